@@ -1,7 +1,7 @@
 // An answer in one line, with a second that says when.
 
 /** @import { Graph } from "./graph.js" */
-/** @import { Answer } from "./types.js" */
+/** @import { Answer, Vertex } from "./types.js" */
 
 import { isGone, isMessage } from "./graph.js";
 import { burstVerb, count, dated, duration, named, span } from "./words.js";
@@ -42,8 +42,7 @@ export function headline(graph) {
     return [answer.complete || isBeside ? `No change at ${node}` : unread, about];
   }
   if (verb === "why-late" && answer.waits) {
-    const total = answer.waits.reduce((sum, wait) => sum + wait.ms, 0);
-    return [`Took ${duration(total)} to reach ${root.node}`, `${root.tuple}, ${dated(root.time)}`];
+    return [took(answer, root), `${root.tuple}, ${dated(root.time)}`];
   }
   const [burst] = answer.bursts ?? [];
   if (burst && burst.changes > 1) {
@@ -68,10 +67,20 @@ function unreadNodes({ missing }) {
   return named((onPath.length > 0 ? onPath : missing).map((gap) => gap.node));
 }
 
+/** From the start of the first wait, as the command counts. @param {Answer} answer @param {Vertex} root */
+function took({ waits = [], waits_from }, root) {
+  if (root.kind === "standing") return "Unknown: the change is older than the lookback";
+  const starts = waits.map((wait) => Date.parse(wait.from));
+  const ends = waits.map((wait) => Date.parse(wait.from) + wait.ms);
+  const end = Math.max(Date.parse(root.time), ...ends);
+  const start = waits_from ? Date.parse(waits_from) : Math.min(end, ...starts);
+  return `Took ${duration(end - start)} to reach ${root.node}`;
+}
+
 /** @param {Graph} graph */
 function effects(graph) {
   const { answer, root } = graph;
-  const least = answer.complete ? "" : "At least ";
+  const least = answer.complete && root?.kind !== "standing" ? "" : "At least ";
   const { tainted } = answer;
   const all = tainted?.length ? graph.all(tainted) : answer.vertices;
   const changes = all.filter((vertex) => vertex !== root && !isMessage(vertex));

@@ -19,6 +19,9 @@ const SHAPE = { appear: "M0-8L7 5H-7Z", flip: "M0-8L7 0 0 8-7 0Z", disappear: "M
 export function nextChange(listing, { question }) {
   const next = listing.changes.find((change) => change.time > question.to);
   if (!next || question.event || question.from !== question.to) return undefined;
+  // A long list has only its latest changes.
+  if (next === listing.changes[0] && listing.change_count > listing.changes.length)
+    return undefined;
   const { node, tuple, from, to } = listing.question;
   const href = followUp({ verb: "why", event: next.id, node, tuple, from, to });
   const later = duration(Date.parse(next.time) - Date.parse(question.to));

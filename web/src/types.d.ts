@@ -108,6 +108,7 @@ export interface Answer {
   leads?: string[];
   in_flight?: { from: string; to: string; since: string }[];
   waits?: Wait[];
+  waits_from?: string;
   tainted?: string[];
   late: string[];
   seal: { height: number; horizon: string; roster: string };

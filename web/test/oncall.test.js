@@ -102,6 +102,25 @@ test("an instant just before a change points to it", async () => {
   await page.getByRole("heading", { name: "Gone at r-2" }).waitFor();
 });
 
+test("a list that lacks its oldest changes points to no next one", async () => {
+  const { changes } = JSON.parse(await lab.run("history", "r-2", "10.9.0.0/16", "--json"));
+  const at = new Date(Date.parse(changes[1].time) - 40).toJSON();
+  await page.route("**/api/history?*", async (route) => {
+    const reply = await (await route.fetch()).json();
+    const answer = JSON.parse(reply.saved);
+    const saved = JSON.stringify({ ...answer, changes: answer.changes.slice(2) });
+    await route.fulfill({ json: { ...reply, saved } });
+  });
+  await open(url, { verb: "why", node: "r-2", tuple: "route(10.9.0.0/16)", at });
+  await page.locator(".slot > *").waitFor();
+  assert.equal(await page.locator("#next").count(), 0);
+});
+
+test("a worker's tuple with no node is not asked of the coordinator", async () => {
+  await open(url, { verb: "why", tuple: "output(nightly, merge)" });
+  await page.locator(".changes", { hasText: "output(nightly, merge)" }).waitFor();
+});
+
 test("search ignores case and r-1 does not find r-10", async () => {
   await open(url, { verb: "effects", node: "r-0", tuple: "originate(10.4.0.0/16)" });
   await page.getByLabel("Search the steps").fill("R-1 REACHED");

@@ -89,6 +89,15 @@ test("a job's name leads to the worker that made it late, or that holds it up", 
   assert.match(await text("#waits .row >> nth=0"), /^\d+\.\d s\s+r-3/);
   assert.match(await text("#verdict"), /Took \d+\.\d s.*Longest wait\s+\d+\.\d s: r-3/s);
   await screenshot(page, "why-late");
+  await page.route("**/api/why-late?*", async (route) => {
+    const reply = await (await route.fetch()).json();
+    const answer = JSON.parse(reply.saved);
+    const waits_from = new Date(Date.parse(answer.waits[0].from) - 600_000).toJSON();
+    await route.fulfill({ json: { ...reply, saved: JSON.stringify({ ...answer, waits_from }) } });
+  });
+  await page.reload();
+  assert.match(await text("#verdict"), /Took 10 min/);
+  await page.unrouteAll({ behavior: "wait" });
 
   await lab.run("put", "r-5", "disk_failed()");
   await lab.run("lab", "submit", "r-1", job, "--job", "weekly", "--no-retry", "--no-wait");

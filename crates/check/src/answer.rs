@@ -43,6 +43,9 @@ pub struct Answer {
     /// `why-late`: longest first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waits: Option<Vec<Wait>>,
+    /// When the first wait began, if `waits` has only the longest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_from: Option<String>,
     /// `effects` of a liar: the vertices that rest on a false step and still stand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tainted: Option<Vec<String>>,

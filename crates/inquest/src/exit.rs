@@ -33,6 +33,7 @@ pub fn of_error(error: &anyhow::Error) -> u8 {
         return match problem.cause {
             Cause::TooNew => TOO_NEW,
             Cause::TooOld => TOO_OLD,
+            Cause::Usage => USAGE,
             _ => ERROR,
         };
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Cluster, Question, Scope, Subject};
 use inquest_roster::NodeId;
-use inquest_rules::{Kind, Pattern, Table, Type, Value};
+use inquest_rules::{Column, Kind, Pattern, Program, Table, Type, Value};
 use tokio::time::timeout;
 
 use crate::{BadQuery, ChangesQuestion, Source};
@@ -50,7 +50,7 @@ pub(crate) async fn check_unchanged(
 }
 
 /// The node that was given the job, or other such name, in a question that names no node. None if
-/// its tuple has no such name.
+/// its tuple has no such name, or belongs at other nodes, as a worker's does.
 pub(crate) async fn home(
     source: &impl Source,
     typed: &str,
@@ -58,6 +58,12 @@ pub(crate) async fn home(
 ) -> Result<Option<NodeId>, BadQuery> {
     let cluster = source.cluster();
     let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(None) };
+    let program = cluster.latest_program();
+    let columns = program.table(search.pattern.table()).into_iter().flat_map(|it| &it.columns);
+    let name = Vec::from_iter(columns.filter(|it| it.ty == Type::Text).take(1).cloned());
+    if introducing(program, &name).is_some_and(|list| !program.is_held_with(search.pattern, list)) {
+        return Ok(None);
+    }
     // Unless the name is very new, this need not wait for a seal.
     if let Some(to) = source.horizon().await.ok().filter(|&horizon| horizon < search.scope.to) {
         let sealed =
@@ -70,6 +76,11 @@ pub(crate) async fn home(
         Names::Known(holder) => Ok(holder),
         Names::Unknown(reason) => Err(BadQuery::Mistaken { reason, meant: None }),
     }
+}
+
+/// The input table that has just these columns.
+fn introducing<'p>(program: &'p Program, columns: &[Column]) -> Option<&'p Table> {
+    program.tables().iter().find(|it| it.kind == Kind::Input && it.columns == columns)
 }
 
 /// Whether the answer would look the same if its tuple had never existed.
@@ -208,8 +219,7 @@ impl<'a, S: Source> Search<'a, S> {
                 _ => continue,
             };
             columns.push(column.clone());
-            let introduces = |it: &&Table| it.kind == Kind::Input && it.columns == columns;
-            let Some(list) = program.tables().iter().find(introduces) else { break };
+            let Some(list) = introducing(program, &columns) else { break };
             let Ok(all) = program.pattern(list.id, &earlier) else { break };
             earlier.push(Some(Value::Text(typed.clone())));
             let Ok(exact) = program.pattern(list.id, &earlier) else { break };

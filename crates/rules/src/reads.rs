@@ -4,11 +4,32 @@ use std::collections::BTreeSet;
 
 use inquest_roster::NodeId;
 
-use crate::expr::{Env, Slots};
+use crate::expr::{Env, ME, Slots};
 use crate::rule::{Check, Rule};
-use crate::{Kind, Pattern, Program, Tuple};
+use crate::{Kind, Pattern, Program, Table, Tuple};
 
 impl Program {
+    /// Whether rules join these tuples with those of `table` at one node, with no message between.
+    /// A job's `done` is so joined with `job`, and a worker's `output` is not. Rules that
+    /// put `me` in a column are for a node that plays two parts, and join nothing.
+    pub fn is_held_with(&self, keys: &Pattern, table: &Table) -> bool {
+        let mut joined = BTreeSet::from([table.head_space()]);
+        loop {
+            let known = joined.len();
+            for rule in &self.rules {
+                let atoms = rule.body.reads().map(|(_, atom)| atom).chain([&rule.head]);
+                let atoms = Vec::from_iter(atoms);
+                let names_me = atoms.iter().flat_map(|it| &it.terms).any(|it| it.1 == Some(ME));
+                if !names_me && atoms.iter().any(|atom| joined.contains(&atom.space)) {
+                    joined.extend(atoms.iter().map(|atom| atom.space));
+                }
+            }
+            if joined.len() == known {
+                return joined.contains(&keys.space());
+            }
+        }
+    }
+
     /// The inputs and received messages that the rules read for these keys, directly or through
     /// derived tuples and choices. An input or a received message reads itself.
     pub fn sources(&self, me: NodeId, keys: &Pattern) -> Vec<Pattern> {

@@ -187,11 +187,12 @@ impl<'a> Typed<'a> {
         }
         let (mut values, mut address) = (Vec::new(), None);
         for (index, (&word, column)) in arguments.iter().zip(&table.columns).enumerate() {
-            if column.ty == Type::Prefix && pasted::address(&unpasted(word.text)).is_some() {
-                if address.replace(index).is_some() {
-                    let mistake = word.mistake("only one column may be an address");
-                    return Err(mistake.hint("give the others as prefixes, or as `_`"));
-                }
+            if column.ty == Type::Prefix
+                && pasted::address(&unpasted(word.text)).is_some()
+                && address.replace(index).is_some()
+            {
+                let mistake = word.mistake("only one column may be an address");
+                return Err(mistake.hint("give the others as prefixes, or as `_`"));
             }
             let is_given = !matches!(word.text, "_" | "*");
             values.push(is_given.then(|| value(word, column.ty, roster)).transpose()?);

@@ -56,6 +56,10 @@ impl<'w> Graph<'w> {
             }
             trail.push(cause);
         }
+        if trail.last().is_some_and(|&at| self.is_standing(at)) {
+            let limit = "waits from before the lookback are left out; give a longer --lookback";
+            self.trails.limits.insert(limit.to_owned());
+        }
         self.trails.from.insert(trail[0], trail);
         let paused = self.wait_for_paused_root(&waits);
         let longest_first = |wait: &Wait| Reverse(wait.to.ms_since(wait.from));
@@ -70,9 +74,19 @@ impl<'w> Graph<'w> {
         waits.extend(paused);
         waits.retain(|wait| wait.from < wait.to);
         waits.sort_by_key(longest_first);
-        waits.truncate(MAX_WAITS);
+        if waits.len() > MAX_WAITS {
+            let limit = format!("only the longest {MAX_WAITS} of {} waits are listed", waits.len());
+            self.trails.limits.insert(limit);
+            self.trails.waits_from = waits.iter().map(|wait| wait.from).min();
+            waits.truncate(MAX_WAITS);
+        }
         self.trails.waits = waits;
         Some(())
+    }
+
+    /// Whether a vertex is older than the lookback.
+    pub fn is_standing(&self, at: usize) -> bool {
+        self.step_at(at).is_some_and(|step| step.standing)
     }
 
     /// A node that stood still itself does not know that its peer was silent.

@@ -72,3 +72,38 @@ fn longest(stage: &Stage, node: usize, text: &str) -> (String, WaitKind, u64) {
     let wait = answer.waits.unwrap().remove(0);
     (wait.node, wait.kind, wait.ms / 1_000)
 }
+
+#[test]
+fn a_trail_with_more_waits_than_are_listed_says_when_the_first_began() {
+    let line: Vec<_> = (1..60).map(|node| (node - 1, node, 1)).collect();
+    let mut stage = Stage::of(60, inquest_rules::STANDARD, &line);
+    let from = stage.now;
+    stage.put(0, ORIGIN);
+    for (sender, receiver, _) in line {
+        let offer = stage.tell(sender, receiver);
+        stage.now = stage.now.plus_ms(1 + sender as u64);
+        stage.accept(receiver, &offer);
+    }
+    stage.wait(1);
+    let answer = stage.ask(Subject::WhyLate { node: id(59), pattern: stage.pattern(ROUTE) });
+    assert!(answer.is_clean(), "{answer:#?}");
+    assert_eq!(answer.limits, ["only the longest 50 of 59 waits are listed"]);
+    assert_eq!(answer.waits_from, Some(from.to_string()));
+}
+
+#[test]
+fn waits_and_effects_say_that_they_end_at_the_lookback() {
+    let mut stage = Stage::converged(&LINE);
+    stage.wait(10);
+    let (node, route, origin) = (id(1), stage.pattern(ROUTE), Some(stage.pattern(ORIGIN)));
+    for subject in [
+        Subject::WhyLate { node, pattern: route },
+        Subject::Effects { node: id(0), pattern: origin },
+    ] {
+        let mut question = stage.question(subject);
+        assert!(stage.walk(question.clone()).1.answer.limits.is_empty());
+        question.scope.lookback_ms = 3_000;
+        let limits = stage.walk(question).1.answer.limits;
+        assert!(limits.iter().any(|it| it.contains("before the lookback")), "{limits:?}");
+    }
+}

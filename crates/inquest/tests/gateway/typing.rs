@@ -28,10 +28,16 @@ fn pasted_words_are_understood_and_a_typo_is_never_just_none() {
             (&["get", "r-2", "done(NIGHTLY)", "--at", &at_end], "did you mean `done(nightly)`"),
             (&["why", "r-0", "nigthly", "--at", &at_end], "did you mean `done(nightly)`"),
             (&["why", "r-0", "rout", "--at", &at_end], "did you mean `route`"),
+            (&["changes", "done(Nightly)", "--to", &at_end], "did you mean `done(nightly)`"),
+            (&["changes", "route(10.1.0.0/16, r-1)"], "did you mean `route(10.1.0.0/16)`"),
+            (&["get", "evict(nightly, load)", "--at", &at_end], "node"),
+            (&["why", "output(nightly, load)", "--at", &at_end], "node"),
         ] {
             let ran = ask(args).exits(2);
             assert!(ran.stderr.contains(reason), "{ran}");
         }
+        let placed = ask(&["get", "place(nightly, load)", "--at", &at_end]).ok().answer();
+        assert_eq!(placed.question.node.as_deref(), Some("r-0"));
         for (args, note) in [
             (["get", "r-0", "task(nightly, lod)"], "the nearest is in task(nightly, load)"),
             (["why", "r-2", "nightly"], "that name was given to r-0"),

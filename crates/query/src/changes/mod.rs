@@ -90,9 +90,9 @@ impl Query {
         let first_input = inputs.first().cloned();
         let (tuple, keys) = match &pattern {
             Some(pattern) if pattern.keys_only() != *pattern => {
-                return Err(BadQuery::Usage(
-                    "`changes` counts by key; leave the other columns out",
-                ));
+                let reason = "`changes` counts by key, and takes no other columns".to_owned();
+                let meant = Some(program.show_pattern(&pattern.keys_only(), cluster.roster()));
+                return Err(BadQuery::Mistaken { reason, meant });
             }
             Some(pattern) => {
                 let keys = Counted { patterns: pattern.covering(), resets: false };

@@ -26,7 +26,10 @@ impl<'a> Screen<'a> {
         let (changed, messages) = (changes.len(), messages.len());
         let (live, undone): (Vec<_>, Vec<_>) =
             changes.into_iter().sorted_by_key(|v| &v.time).partition(|v| v.live == Some(true));
-        let summary = format!("{changed} changes on {nodes} nodes, {} still live", live.len());
+        let is_old = self.root().is_some_and(|root| root.kind == Kind::Standing);
+        let within = if is_old { "within the lookback, " } else { "" };
+        let summary =
+            format!("{within}{changed} changes on {nodes} nodes, {} still live", live.len());
         if let Some(tainted) = answer.tainted.as_ref().filter(|_| answer.names_a_liar()) {
             self.tainted(tainted);
             return self.line("EFFECTS", format!("{summary}, those of its true messages included"));

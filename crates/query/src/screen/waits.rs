@@ -14,9 +14,12 @@ impl Screen<'_> {
         let Some(root) = self.root() else { return self.no_change() };
         self.headline(root);
         let waits = self.answer.waits.as_deref().unwrap_or_default();
-        let (Some(first), Some(longest)) = (waits.iter().map(|w| &w.from).min(), waits.first())
-        else {
-            self.line("TOOK", "no time: nothing waited on the trail below");
+        let first = waits.iter().map(|wait| &wait.from).chain(&self.answer.waits_from).min();
+        let (Some(first), Some(longest)) = (first, waits.first()) else {
+            match root.kind {
+                Kind::Standing => self.line("UNKNOWN", "the change is older than the lookback"),
+                _ => self.line("TOOK", "no time: nothing waited on the trail below"),
+            }
             self.causes();
             return self.trail(root);
         };

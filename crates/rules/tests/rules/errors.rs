@@ -170,3 +170,15 @@ fn an_upgrade_must_keep_the_earlier_tables() {
     assert_eq!(standard.check_upgrade_from(&routing), Ok(()));
     assert!(routing.check_upgrade_from(&standard).unwrap_err().contains("`job`"));
 }
+
+#[test]
+fn a_workers_tables_are_not_held_with_the_job() {
+    let network = Network::new(STANDARD, 3);
+    let job = network.program.table_named("job").unwrap();
+    let is_held = |text: &&str| network.program.is_held_with(&network.pattern(text), job);
+    let coordinators = ["done", "task", "needs", "place", "hosted", "partition", "stored"];
+    assert!(coordinators.iter().all(is_held) && is_held(&"assign(to r-1)"));
+    assert!(
+        !["evict", "output", "ready", "finish", "assign", "stored(to r-1)"].iter().any(is_held)
+    );
+}

@@ -74,6 +74,7 @@ impl Graph<'_> {
             Subject::WhyLate { .. } => {
                 let waits = self.trails.waits.iter();
                 answer.waits = Some(waits.map(|wait| self.wait(wait, ids)).collect());
+                answer.waits_from = self.trails.waits_from.map(|from| from.to_string());
             }
             Subject::Effects { pattern: None, .. } if !self.faults.is_empty() => {
                 answer.tainted = Some(named(&self.tainted()));
