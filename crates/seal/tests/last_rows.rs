@@ -5,7 +5,7 @@ mod fleet;
 use std::sync::Arc;
 
 use fleet::{Fleet, changes, key, seeds};
-use inquest_roster::{Incarnation, NodeId, Signer, Standing};
+use inquest_roster::{Incarnation, NodeId, Signed, Signer, Standing};
 use inquest_seal::{Holding, Message, Report, Saved};
 
 struct Scene {
@@ -64,9 +64,7 @@ fn nor_does_one_that_some_notaries_forget() {
 fn nor_do_holders_that_a_quarantined_key_names_with_it() {
     let mut scene = Scene::new(Standing::Quarantined, 3);
     let (notaries, head) = (scene.notaries.clone(), scene.sealed.head.clone());
-    let signer =
-        Signer::new(key(head.signer), &scene.fleet.rosters, head.signer, Incarnation::default());
-    let signer = Signer { roster_version: head.roster_version, ..signer };
+    let signer = scene.signer(Incarnation::default());
     let holding = signer.sign(Holding { blocks: head.body.blocks, holders: vec![scene.keeper] });
     let report = Report { holding: Some(holding), ..Report::clone(&scene.sealed) };
     scene.send(scene.keeper, &notaries, scene.proof.clone());
@@ -81,6 +79,55 @@ fn nor_do_holders_that_a_quarantined_key_names_with_it() {
         scene.fleet.promises.latest().table.row(head.signer).map(|it| &it.head),
         Some(&head)
     );
+}
+
+/// Those that get new keys forget the proof, and too few of its signers are left to believe it again.
+#[test]
+fn nor_does_one_that_only_some_notaries_still_believe() {
+    for seed in seeds(4) {
+        let standing = [Standing::Retired, Standing::Quarantined][seed as usize % 2];
+        let mut scene = Scene::new(standing, seed);
+        let Message::LastRow(excerpt) = scene.proof.clone() else { unreachable!() };
+        scene.send(scene.keeper, &scene.notaries.clone(), scene.proof.clone());
+        scene.fleet.run(1_000);
+        for signer in excerpt.certificate.signers() {
+            if excerpt.certificate.has_correct_signer(&excerpt.header, &scene.fleet.rosters) {
+                changes::rotate(&mut scene.fleet, signer);
+                scene.fleet.start(signer);
+                changes::assert_settles(&mut scene.fleet);
+            }
+        }
+        let notaries = scene.fleet.notaries();
+        let reports = [scene.sealed.clone(), scene.tail.clone()];
+        for report in &reports[..=seed as usize / 2 % 2] {
+            scene.send(notaries[seed as usize % 7], &notaries, Message::Overlooked(report.clone()));
+        }
+        scene.assert_sealing_goes_on();
+    }
+}
+
+/// Two histories have each ended the log there, with a head from another run of the node.
+#[test]
+fn nor_do_two_last_rows_that_end_at_one_time() {
+    for seed in seeds(2) {
+        let mut scene = Scene::new(Standing::Retired, seed);
+        let (notaries, head) = (scene.notaries.clone(), scene.sealed.head.clone());
+        let signer = scene.signer(Incarnation([1; 8]));
+        let other =
+            Arc::new(Report { head: signer.sign(head.body), ..Report::clone(&scene.sealed) });
+        scene.send(notaries[0], &notaries, Message::Forward(vec![other.clone()]));
+        scene.fleet.run(4_000);
+        let excerpt = scene.fleet.promises.latest().excerpt(head.signer);
+        assert_eq!(excerpt.row.as_ref().map(|row| &row.head), Some(&other.head));
+        lose_the_table(&mut scene.fleet, &notaries, head.signer);
+
+        let (some, rest) = notaries.split_at(3 + seed as usize % 2);
+        scene.send(scene.keeper, some, scene.proof.clone());
+        scene.send(notaries[0], some, Message::Overlooked(scene.sealed.clone()));
+        scene.send(scene.keeper, rest, Message::LastRow(Arc::new(excerpt)));
+        scene.send(notaries[0], rest, Message::Overlooked(other));
+        scene.assert_sealing_goes_on();
+    }
 }
 
 impl Scene {
@@ -103,19 +150,15 @@ impl Scene {
         let notaries = fleet.notaries();
         let is_seated = |it: &NodeId| founders.contains(it) || notaries.contains(it);
         let keeper = (0..20).map(NodeId).find(|it| *it != node && !is_seated(it)).unwrap();
-        let lost = fleet.promises.height();
-        fleet.run_until(2_000, |fleet| fleet.promises.height() > lost);
-        fleet.run(400);
-        for notary in (0..20).map(NodeId).filter(is_seated) {
-            fleet.machine(notary).crash();
-            fleet.machine(notary).disk = Saved::default();
-            fleet.start(notary);
-        }
-        fleet.promises.rows_may_go_back = true;
-        fleet.run_until(30_000, |fleet| fleet.promises.height() > lost + 8 && fleet.is_healthy());
-        fleet.run(400);
-        assert!(fleet.promises.latest().table.row(node).is_none());
+        let seated: Vec<_> = (0..20).map(NodeId).filter(is_seated).collect();
+        lose_the_table(&mut fleet, &seated, node);
         Self { fleet, notaries, keeper, proof: Message::LastRow(Arc::new(excerpt)), sealed, tail }
+    }
+
+    /// The excluded node, under the roster of its sealed head.
+    fn signer(&self, incarnation: Incarnation) -> Signer {
+        let Signed { signer: node, roster_version, .. } = self.sealed.head;
+        Signer { roster_version, ..Signer::new(key(node), &self.fleet.rosters, node, incarnation) }
     }
 
     fn send(&mut self, from: NodeId, to: &[NodeId], message: Message) {
@@ -131,4 +174,19 @@ impl Scene {
         assert!(self.fleet.is_healthy(), "the horizon is {lag_ms} ms behind");
         assert_eq!(self.fleet.promises.proposers.len(), leaders, "leaders keep failing");
     }
+}
+
+fn lose_the_table(fleet: &mut Fleet, notaries: &[NodeId], excluded: NodeId) {
+    let lost = fleet.promises.height();
+    fleet.run_until(2_000, |fleet| fleet.promises.height() > lost);
+    fleet.run(400);
+    for &notary in notaries {
+        fleet.machine(notary).crash();
+        fleet.machine(notary).disk = Saved::default();
+        fleet.start(notary);
+    }
+    fleet.promises.rows_may_go_back = true;
+    fleet.run_until(30_000, |fleet| fleet.promises.height() > lost + 8 && fleet.is_healthy());
+    fleet.run(400);
+    assert!(fleet.promises.latest().table.row(excluded).is_none());
 }

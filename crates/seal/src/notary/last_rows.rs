@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
-use inquest_log::Extension;
-use inquest_roster::NodeId;
+use inquest_log::{Extension, Head};
+use inquest_roster::{Hash, NodeId, Rosters, Signed, Time};
 
 use super::Notary;
 use crate::ledger::sealed_blocks;
@@ -21,18 +21,28 @@ impl Notary {
         let Some(head) = excerpt.row.as_ref().map(|row| &row.head) else { return };
         let known = self.tip.last_rows.get(&node).and_then(|it| it.row.as_ref());
         let is_news = head.body.blocks > sealed_blocks(self.tip.table(), node)
-            && known.is_none_or(|it| it.head.body.closed < head.body.closed)
-            && self.rosters.is_excluded_since(node, version);
+            && known.is_none_or(|it| rank(&it.head) < rank(head))
+            && self.rosters.is_excluded_since(node, version)
+            && is_believed(&excerpt, &self.rosters);
         if !is_news || !self.takes_part() {
             return;
         }
-        if !is_vouched(&excerpt, &self.rosters) {
+        if excerpt.verify(&self.rosters).is_err() {
             return self.shun(from);
         }
         self.tip.last_rows.insert(node, excerpt.clone());
         self.offers.sealed(&self.tip);
         if self.is_seated() {
             self.broadcast(&Message::LastRow(excerpt));
+        }
+    }
+
+    /// After new keys, a notary that lacks a proof may refuse it. Then none may go by it.
+    pub(super) fn review_last_rows(&mut self) {
+        let count = self.tip.last_rows.len();
+        self.tip.last_rows.retain(|_, excerpt| is_believed(excerpt, &self.rosters));
+        if self.tip.last_rows.len() < count {
+            self.offers.sealed(&self.tip);
         }
     }
 
@@ -65,4 +75,13 @@ impl Notary {
         let excerpts = nodes.filter_map(|node| self.tip.last_rows.get(&node));
         excerpts.cloned().map(Message::LastRow).collect()
     }
+}
+
+fn is_believed(excerpt: &Excerpt, rosters: &Rosters) -> bool {
+    excerpt.certificate.has_correct_signer(&excerpt.header, rosters)
+}
+
+/// Two histories can have ended a log at one time, and every notary must prefer the same head.
+fn rank(head: &Signed<Head>) -> (Time, u64, Hash) {
+    (head.body.closed, head.body.blocks, Hash::of_value("last head", head))
 }
