@@ -20,5 +20,4 @@ The node was readmitted on its own disk. The same questions then had the input, 
 
 **Cost.** A few bytes in such a version. Amendments without them are encoded as before.
 
-**What is left.** A version that is signed without a seal notes nothing, and the answer can change as before. The command cannot know the end then, and a guess would deny confirmed
-writes. To refuse would end readmission for a root key that is kept offline. The test is `known_issue_an_input_enters_an_earlier_answer_if_the_readmission_is_signed_without_a_seal`.
+**What is left.** A version that is signed without a seal notes nothing, and answers then [have a gap](readmission-without-an-end.md).

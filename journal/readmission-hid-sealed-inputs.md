@@ -9,5 +9,4 @@ quarantine then lacked a confirmed input for good, although the node had sealed 
 
 **Test.** `a_readmission_while_its_row_has_gone_back_hides_no_sealed_input`.
 
-**What is left.** As for a [readmission without a seal](readmission-changed-the-past.md), an unconfirmed input from the node's last second can enter such an answer. If the quarantine noted no end, or the short one,
-nothing in the roster shows that the row is short (`known_issue_a_sealed_input_is_hidden_if_the_quarantine_too_is_signed_on_the_short_row`).
+**What is left.** An end that is void, or that a restore may have cut, is [a gap](readmission-without-an-end.md).

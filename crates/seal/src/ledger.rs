@@ -204,8 +204,7 @@ impl Tip {
     /// The rollbacks in which `node` may have lost a later row than it has now.
     pub fn rollbacks_since_row(&self, node: NodeId) -> impl Iterator<Item = &Arc<Rollback>> {
         let closed = self.table().row(node).map_or(Time(0), |row| row.head.body.closed);
-        let later = self.rollbacks.iter().filter(move |it| closed < it.lost.header.time);
-        later.filter(move |it| it.may_concern(node, &self.rosters))
+        self.rollbacks.iter().filter(move |it| it.may_have_cut(node, closed, &self.rosters))
     }
 
     /// The head with which a lost seal is known to have ended the log of a node that is still out.

@@ -35,6 +35,17 @@ impl Rollback {
         (first..=last).any(|version| rosters.version(version).is_none_or(|it| it.is_active(node)))
     }
 
+    /// Whether `node`, whose row is now `closed` at this time, may have had a later one in the lost seals.
+    pub fn may_have_cut(&self, node: NodeId, closed: Time, rosters: &Rosters) -> bool {
+        closed < self.lost.header.time && self.may_concern(node, rosters)
+    }
+
+    /// Former notaries can make up one that passes this, but none that [is genuine](Self::is_genuine).
+    pub fn is_certified(&self, rosters: &Rosters) -> bool {
+        self.later.rules_out(&self.lost)
+            && [&self.lost, &self.later].iter().all(|it| it.verify(rosters).is_ok())
+    }
+
     pub fn is_genuine(&self, rosters: &Rosters) -> bool {
         Self::between(&self.lost, &self.later).is_some()
             && is_vouched(&self.lost, rosters)

@@ -85,7 +85,22 @@ impl<'w> Graph<'w> {
             let reason = format!("the notaries have lost the seal of its log up to {sealed}");
             self.gap(node, None, &reason, true);
         }
+        self.doubt_end(node, version, since);
         end.unwrap_or(closed).min(closed)
+    }
+
+    /// A log that has grown since a readmission which noted no end is read whole. That is a gap if an
+    /// answer from before the readmission may have read something else.
+    fn doubt_end(&mut self, node: NodeId, version: u32, since: Time) -> Option<()> {
+        let (back, after) = self.cluster.rosters().return_without_end(node, version)?;
+        let head = &self.seal.row(node).filter(|row| row.head.roster_version >= back)?.head;
+        let until = self.question.scope.to.min(head.body.closed);
+        let query = LogQuery::FirstRecord { after, until };
+        let is_in_doubt = after < until
+            && (after < since
+                || matches!(self.query(node, query, None)?, Finding::Position(Some(_))));
+        let reason = "its readmission does not note how much of its log was sealed before";
+        is_in_doubt.then(|| self.gap(node, None, reason, false))
     }
 
     /// Lists the fleet and its leavers, with a gap for each node of the fleet whose log ends early.

@@ -12,9 +12,13 @@ const EXCLUDED: [Standing; 2] = [Standing::Retired, Standing::Quarantined];
 
 /// Its log ends here, and a second later every other node takes up the roster without it.
 fn exclude(stage: &mut Stage, node: usize, standing: Standing) {
+    exclude_noting(stage, node, standing, true);
+}
+
+fn exclude_noting(stage: &mut Stage, node: usize, standing: Standing, notes_end: bool) {
     stage.nodes[node].is_dead = true;
     stage.close(1_000);
-    stage.amend_noting(Some(node), |roster| roster.nodes[node].standing = standing);
+    stage.amend_noting(notes_end.then_some(node), |roster| roster.nodes[node].standing = standing);
     for other in (0..stage.nodes.len()).filter(|&other| other != node) {
         stage.upgrade(other);
         if stage.nodes[other].incoming[node].is_some() {
@@ -285,8 +289,7 @@ fn an_input_that_is_sealed_only_after_a_readmission_enters_no_earlier_answer() {
 
 /// As when no node answers the command.
 #[test]
-#[should_panic(expected = "the answer has changed")]
-fn known_issue_an_input_enters_an_earlier_answer_if_the_readmission_is_signed_without_a_seal() {
+fn such_an_input_is_a_gap_if_the_readmission_is_signed_without_a_seal() {
     seal_an_input_after_a_readmission(false);
 }
 
@@ -307,8 +310,43 @@ fn seal_an_input_after_a_readmission(notes_end: bool) {
         for (question, before) in questions.iter().zip(before) {
             let after = answer(&stage, question);
             assert!(before.is_clean() && before.outcome == Some(Outcome::NeverOriginated));
-            assert!(after.is_clean() && after.digest == before.digest, "the answer has changed");
+            // The short lookback does not reach the quarantine.
+            match notes_end || lookback_ms == 2_000 {
+                true => assert!(after.is_clean() && after.digest == before.digest),
+                false => assert_end_is_in_doubt(&after),
+            }
         }
+    }
+}
+
+#[track_caller]
+fn assert_end_is_in_doubt(answer: &Answer) {
+    let gaps = &answer.missing;
+    assert!(!answer.complete && gaps.iter().all(|it| it.node == "r-1" && !it.retry), "{gaps:?}");
+}
+
+/// The quarantine was signed without a seal too, or on a row that a restore had cut.
+#[test]
+fn a_readmission_that_notes_no_end_hides_no_input_after_an_early_one() {
+    for notes_start in [true, false] {
+        let mut stage = Stage::new(&[]);
+        stage.wait(3);
+        let (backup, from) = (stage.nodes[1].packer.clone(), stage.now);
+        stage.wait(3);
+        stage.put(1, &format!("originate({PREFIX})"));
+        stage.wait(3);
+        let whole = std::mem::replace(&mut stage.nodes[1].packer, backup);
+        stage.amend_noting(Some(0), |roster| roster.timing.retention_ms += 1);
+        exclude_noting(&mut stage, 1, Standing::Quarantined, notes_start);
+        let why_not =
+            stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern(ROUTE) });
+        let mut members = stage.question(Subject::Members);
+        members.scope.from = from;
+        stage.nodes[1].packer = whole;
+        readmit_noting(&mut stage, 1, false);
+        assert_end_is_in_doubt(&answer(&stage, &why_not));
+        assert_end_is_in_doubt(&answer(&stage, &members));
+        assert!(stage.why_not(0, ROUTE).is_clean(), "the time after the readmission");
     }
 }
 
@@ -367,6 +405,7 @@ fn a_readmission_while_its_row_has_gone_back_hides_no_sealed_input() {
     readmit_on_a_short_row(false);
 }
 
+/// The command notes that end only if no node that it reaches knows of the restore.
 #[test]
 #[should_panic(expected = "the input is hidden")]
 fn known_issue_a_sealed_input_is_hidden_if_the_quarantine_too_is_signed_on_the_short_row() {

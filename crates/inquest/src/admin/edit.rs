@@ -112,7 +112,7 @@ impl Edit {
         check(&draft.roster, base, dir.operator_key()?.public())?;
         let old = survey.on_old_release(&draft.roster);
         let format = if old.is_empty() { Format::LATEST } else { base.format() };
-        let log_ends = survey.log_ends(&draft.roster);
+        let log_ends = survey.log_ends(&draft.roster).await;
         let next = base.extended_noting(format, &root, draft.roster, log_ends)?;
         // Nothing here can tell whether another machine is signing this number at the same moment.
         ensure!(
@@ -123,10 +123,18 @@ impl Edit {
         );
 
         let mut notes = String::new();
+        let lacks_end = |&node: &_| next.return_without_end(node, base.latest().version).is_some();
+        for node in next.latest().active().filter(lacks_end) {
+            notes += &format!(
+                "\nno seal shows for certain where the log of {} ended, so answers about its \
+                 quarantine can have a gap",
+                next.latest().name(node)
+            );
+        }
         let mut keep = || {
             if let Some((name, key)) = &draft.made {
-                notes =
-                    format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
+                notes +=
+                    &format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
             }
             Ok(dir.keep_rosters(&next)?)
         };

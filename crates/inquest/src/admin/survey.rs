@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use inquest_check::Certified;
+use inquest_check::seal::Excerpt;
 use inquest_net::{CallError, Client, Dir, Holdings, Refusal, Request, Response};
 use inquest_roster::{Format, LogEnds, NodeId, Roster, Rosters, SecretKey, Time};
+use inquest_seal::Rollback;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -84,7 +86,7 @@ impl Survey {
     }
 
     /// For the `next` version. The row of a node that it lets back in counts only if it is final.
-    pub fn log_ends(&self, next: &Roster) -> LogEnds {
+    pub async fn log_ends(&self, next: &Roster) -> LogEnds {
         let (Some(seal), last) = (&self.seal, self.rosters.latest()) else { return Vec::new() };
         let nodes = last.members().map(|(node, _)| node);
         let moved = nodes.filter(|&node| match next.is_active(node) {
@@ -93,7 +95,32 @@ impl Survey {
         });
         let end = |node| seal.row(node).map(|row| row.head.body.closed);
         let noted = |node| end(node).max(self.rosters.once_sealed(node)).unwrap_or(Time(0));
-        moved.map(|node| (node, noted(node))).collect()
+        let mut ends = Vec::new();
+        for node in moved {
+            if !next.is_active(node) || self.is_whole(node, end(node).unwrap_or(Time(0))).await {
+                ends.push((node, noted(node)));
+            }
+        }
+        ends
+    }
+
+    /// Whether the nodes know of no restore of the notaries that may have cut a row which is `closed` then.
+    async fn is_whole(&self, node: NodeId, closed: Time) -> bool {
+        let calls = self.running.keys().map(|&it| (it, Request::Rollbacks));
+        let replies = self.call_each(calls).await.into_iter().filter_map(|reply| match reply {
+            (.., Ok(Response::Rollbacks(pairs))) if pairs.len() <= Rollback::MAX_KEPT => {
+                Some(pairs)
+            }
+            _ => None,
+        });
+        let replies: Vec<_> = replies.collect();
+        let has_cut = |[lost, later]: [Excerpt; 2]| {
+            let rollback = Rollback { lost: lost.into(), later: later.into() };
+            rollback.may_have_cut(node, closed, &self.rosters)
+                && rollback.is_certified(&self.rosters)
+        };
+        replies.len() > self.rosters.duties().max_liars()
+            && !replies.into_iter().flatten().any(has_cut)
     }
 
     /// Asks notaries of `version` for a later seal.

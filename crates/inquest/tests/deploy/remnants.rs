@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::Value;
+
 use crate::founding::{back_up, lose_disk};
 use crate::site::{Site, eventually};
 
@@ -83,6 +85,33 @@ fn status_lists_a_retired_node_as_lost_if_its_copies_were_all_restored() {
     fs::copy(site.dir.roster_path(), site.path("r-1.json")).unwrap();
     site.start("r-1");
     eventually("the write from its own disk", || has_write(&site));
+}
+
+#[test]
+fn a_quarantine_and_a_readmission_after_a_restore_hide_no_confirmed_write() {
+    let (mut site, restored) = backed_up();
+    site.put("r-1", EARLY);
+    site.sealed_now();
+    site.kill("r-1");
+    restore_without(&mut site, &restored, "r-1");
+    site.sealed_now();
+    site.run(&["roster", "quarantine", "r-1"]);
+    site.put("r-0", "originate(10.6.0.0/16)");
+    let at = site.sealed_now().to_string();
+
+    site.run(&["roster", "readmit", "r-1"]);
+    fs::copy(site.dir.roster_path(), site.path("r-1.json")).unwrap();
+    site.start("r-1");
+    site.await_ready("r-1");
+    site.await_holding("r-1", EARLY, true);
+    site.sealed_now();
+    let question = ["why-not", "r-0", "route(10.0.0.0/16)", "--at", &at, "--json"];
+    eventually("an answer with no gap to fill", || {
+        let output = site.command(&question).output().unwrap();
+        let Ok(answer) = serde_json::from_slice::<Value>(&output.stdout) else { return false };
+        assert!(answer["outcome"] != "never_originated" || answer["complete"] == false, "{answer}");
+        answer["missing"].as_array().is_some_and(|all| all.iter().all(|gap| gap["retry"] == false))
+    });
 }
 
 /// Nine nodes, and those that have a backup: all but the last, which is no notary.

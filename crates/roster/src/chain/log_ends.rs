@@ -3,7 +3,7 @@
 //! No head of such a node is sealed. Yet its row can shrink in a rollback of the notaries, and grow by
 //! what it had not sealed once it is let back in. Neither the seal nor the log shows that.
 
-use super::{Rosters, Version};
+use super::{Format, Rosters, Version};
 use crate::{NodeId, Time};
 
 impl Rosters {
@@ -21,12 +21,26 @@ impl Rosters {
     /// Where the node's log ended while `version` excluded it, if it has been let back in since.
     /// An end before one that was noted earlier comes from notaries that had lost the row, and is void.
     pub fn end_before_return(&self, node: NodeId, version: u32) -> Option<Time> {
+        let (back, once_sealed) = self.return_after(node, version)?;
+        back.log_end(node).filter(|&end| end >= once_sealed)
+    }
+
+    /// The version that has let the node back in, if it had a place for that end and lacks it. With it,
+    /// a time that the end is not before.
+    pub fn return_without_end(&self, node: NodeId, version: u32) -> Option<(u32, Time)> {
+        let (back, once_sealed) = self.return_after(node, version)?;
+        let lacks_end =
+            back.format > Format::First && self.end_before_return(node, version).is_none();
+        lacks_end.then_some((back.roster.version, once_sealed))
+    }
+
+    /// If `version` excludes the node, the next one that does not, and the latest end noted before that.
+    fn return_after(&self, node: NodeId, version: u32) -> Option<(&Version, Time)> {
         let mut since = self.versions.iter().skip(version as usize);
         since.next().filter(|it| !it.roster.is_active(node))?;
         let back = since.find(|it| it.roster.is_active(node))?;
         let earlier = self.versions.iter().take(back.roster.version as usize);
-        let once_sealed = earlier.filter_map(|it| it.log_end(node)).max();
-        back.log_end(node).filter(|&end| Some(end) >= once_sealed)
+        Some((back, earlier.filter_map(|it| it.log_end(node)).max().unwrap_or_default()))
     }
 }
 
