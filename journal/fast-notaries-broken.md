@@ -11,4 +11,4 @@ All three were found by reading [that fix](fast-notaries.md). The tests are in `
 **What failed.** The second fix was not enough at first. After an outage of a minute, one seal that was behind made every node stop vouching, since the minute of drift was counted from the last agreement.
 It now counts from the first seal that disagrees.
 
-**Cost.** A liar and a frozen node can still stop the sealing for a minute after a reboot of the notaries.
+**Cost.** A liar and a frozen node could still [stop the sealing for a minute](clocks-apart-stalled-the-seals.md) after a reboot of the notaries.

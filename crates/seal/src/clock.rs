@@ -31,6 +31,8 @@ pub(crate) struct Clocks {
     others: BTreeMap<NodeId, Reading>,
     /// When this notary next says that its wall clock has stepped ahead, if it stays there.
     tell_step_at: Option<Time>,
+    /// When to tell it without that hold, if the notaries' clocks stay apart and nothing is sealed.
+    rejoin_at: Option<Time>,
     /// The wall clocks that are said to have stayed ahead, this notary's included.
     steps: BTreeMap<NodeId, Reading>,
     /// The time that most nodes vouch for, and until when it counts in place of a later wall clock.
@@ -58,6 +60,8 @@ const MAX_SEAL_LEAD_MS: u64 = 10_000;
 const HOLD_MS: u64 = 60_000;
 /// The same for a step that is found at a start, and so has stood for some time already.
 const HOLD_AT_START_MS: u64 = 20_000;
+/// The same while some correct notaries have made the step, and nothing is sealed.
+const HOLD_APART_MS: u64 = 2_000;
 /// A step is told this often, and counts for three times as long.
 const TELL_STEP_MS: u64 = 2_000;
 /// A smaller step is left to slewing.
@@ -79,6 +83,7 @@ impl Clocks {
             slewed: now.steady,
             others: BTreeMap::new(),
             tell_step_at: Some(now.steady.plus_ms(HOLD_AT_START_MS)),
+            rejoin_at: None,
             steps: BTreeMap::new(),
             limit: None,
         }
@@ -121,6 +126,26 @@ impl Clocks {
         let at = self.tell_step_at.as_mut().filter(|at| **at <= now.steady)?;
         *at = now.steady.plus_ms(TELL_STEP_MS);
         Some(self.limited_wall(now))
+    }
+
+    /// Liars can give each of two groups of clocks a median of its own, and then neither seals. So a
+    /// notary that is behind its wall clock, and behind a correct notary too, soon tells that step.
+    pub fn review_apart(&mut self, committee: &Committee, now: Now) {
+        let read = committee.notaries.iter().filter_map(|notary| self.others.get(notary));
+        let is_ahead = |it: &&Reading| it.advanced_to(now).ms_since(self.own(now)) > MIN_STEP_MS;
+        let is_apart = self.tell_step_at.is_some()
+            && read.clone().count() + 1 >= committee.quorum
+            && read.filter(is_ahead).count() > committee.max_liars;
+        if self.rejoin_at.take_if(|at| is_apart && *at <= now.steady).is_some() {
+            self.tell_step_at = Some(now.steady);
+        }
+        self.rejoin_at =
+            is_apart.then(|| self.rejoin_at.unwrap_or(now.steady.plus_ms(HOLD_APART_MS)));
+    }
+
+    /// Meanwhile no old reading may count.
+    pub fn is_apart(&self) -> bool {
+        self.rejoin_at.is_some()
     }
 
     /// Follows the steps as far as a quorum has gone, so liars and a minority of wrong clocks
@@ -167,6 +192,7 @@ impl Clocks {
 
     /// A seal from the future shows that the cluster's time has jumped, and all readings are old.
     pub fn observe_seal(&mut self, sealed: Time, now: Now) {
+        self.rejoin_at = None;
         if sealed.ms_since(self.own(now)) > MAX_SEAL_LEAD_MS {
             self.set(sealed, now);
             self.others.clear();

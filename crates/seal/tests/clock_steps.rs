@@ -3,6 +3,7 @@
 mod fleet;
 
 use fleet::{Fleet, Lie, seeds};
+use inquest_roster::NodeId;
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -151,6 +152,33 @@ fn a_liar_and_a_frozen_node_do_not_keep_the_notaries_apart() {
         fleet.run(1_000);
         fleet.start_all();
         fleet.run_until(120_000, |fleet| lead_ms(fleet) > HOUR_MS as u64 - 10_000);
+    }
+}
+
+#[test]
+fn nor_do_they_stall_the_seals_for_longer_than_the_horizon_may_lag() {
+    for seed in seeds(12) {
+        let mut fleet = Fleet::healthy([8, 20, 40][seed as usize % 3], seed);
+        fleet.network.loss = 0.01 * (seed % 2) as f64;
+        let (notaries, count) = (fleet.notaries(), fleet.rosters.duties().max_liars());
+        let all: Vec<_> = fleet.machines.iter().map(|it| it.node).collect();
+        let frozen: Vec<_> = all.iter().filter(|it| !notaries.contains(it)).take(count).collect();
+        // The liars are taken from the larger half.
+        let sides = |&it: &NodeId| notaries.iter().filter(|n| n.0 % 2 == it.0 % 2).count();
+        let liars = notaries.iter().filter(|it| 2 * sides(it) > notaries.len()).take(count);
+        liars.for_each(|&it| fleet.machine(it).lie = Some(Lie::SplitsClocks(HOUR_MS as u64)));
+        for node in all.iter().filter(|it| !frozen.contains(it)) {
+            let machine = fleet.machine(*node);
+            if machine.lie.is_none() {
+                machine.crash();
+                machine.clock_error_ms = HOUR_MS;
+            }
+        }
+        fleet.run(1_000);
+        let height = fleet.promises.height();
+        fleet.start_all();
+        let took_ms = fleet.run_until(120_000, |fleet| fleet.promises.height() > height + 1);
+        assert!(took_ms < 10_000, "seed {seed}: {took_ms} ms");
     }
 }
 

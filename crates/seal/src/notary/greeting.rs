@@ -33,7 +33,9 @@ impl Notary {
             return;
         }
         let notaries = self.height.committee.notaries.clone();
+        self.clocks.review_apart(&self.height.committee, self.now);
         let (asked, wait_ms): (Vec<_>, _) = match &self.waking {
+            _ if self.clocks.is_apart() => (notaries.iter().collect(), READ_CLOCKS_MS),
             Some(waking) => {
                 let height = self.height.number;
                 let unheard = notaries
