@@ -1,6 +1,6 @@
 # Notaries disagreed on a last row
 
-**How it showed.** In the seal simulator, after a rollback that took a retired node's row, with one lying keeper and one lying notary:
+**How it showed.** A reviewer of the [earlier fix](last-row-stopped-the-seals.md) found it in the seal simulator, after a rollback that took a retired node's row, with one lying keeper and one lying notary:
 
 | case | result |
 |---|---|

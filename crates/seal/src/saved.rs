@@ -38,9 +38,10 @@ pub(crate) enum Entry {
     Decided(Arc<Quorum>),
     /// Only in a base, whose other entries belong to the height after this seal.
     Skipped(Arc<Excerpt>),
-    /// These two hold at every height.
+    /// These three hold at every height.
     Seen(Arc<Excerpt>),
     Rollback(Arc<Rollback>),
+    LastRow(Arc<Excerpt>),
 }
 
 pub(crate) struct Loaded {
@@ -89,6 +90,7 @@ impl Loaded {
     fn take(&mut self, entry: Entry, follows_tip: bool, rosters: &Rosters) {
         match entry {
             Entry::Seen(_) | Entry::Rollback(_) => self.remembered.push(entry),
+            Entry::LastRow(excerpt) => _ = self.tip.last_rows.insert(excerpt.node, excerpt),
             _ if !follows_tip => {}
             Entry::Skipped(to) if rosters.version(to.header.next_roster_version).is_some() => {
                 let base = self.tip.ledger.clone();
@@ -96,7 +98,8 @@ impl Loaded {
                     (self.tip.skipped_to(&to, rosters), Some(Skip { base, to }));
             }
             Entry::Decided(decided) => {
-                if let Some(next) = self.replay(&decided, rosters) {
+                if let Some(mut next) = self.replay(&decided, rosters) {
+                    next.last_rows = std::mem::take(&mut self.tip.last_rows);
                     (self.tip, self.skip, self.entries) = (next, None, Vec::new());
                 }
             }

@@ -45,7 +45,7 @@ fn nor_does_one_that_only_some_notaries_are_shown() {
     }
 }
 
-/// Those that restart forget the proof, and then wait for the later head.
+/// Those that restart on empty disks forget the proof, and then wait for the later head.
 #[test]
 fn nor_does_one_that_some_notaries_forget() {
     let mut scene = Scene::new(Standing::Retired, 2);
@@ -53,6 +53,7 @@ fn nor_does_one_that_some_notaries_forget() {
     scene.send(scene.keeper, &notaries, scene.proof.clone());
     scene.fleet.run(2_000);
     for &notary in &notaries[3..] {
+        scene.fleet.machine(notary).disk = Saved::default();
         scene.fleet.start(notary);
         scene.fleet.run(4_000);
     }
@@ -128,6 +129,36 @@ fn nor_do_two_last_rows_that_end_at_one_time() {
         scene.send(notaries[0], rest, Message::Overlooked(other));
         scene.assert_sealing_goes_on();
     }
+}
+
+/// The row is back, and those on empty disks have no proof that it is the last.
+#[test]
+fn nor_does_a_later_head_that_only_some_notaries_would_take() {
+    seeds(2).for_each(|seed| offer_the_tail_after_restarts(seed, 3 + seed as usize % 2, true));
+}
+
+#[test]
+fn a_last_row_stays_the_last_when_every_notary_has_restarted() {
+    offer_the_tail_after_restarts(0, 7, false);
+}
+
+fn offer_the_tail_after_restarts(seed: u64, restarts: usize, loses_disks: bool) {
+    let mut scene = Scene::new(Standing::Retired, seed);
+    let (notaries, head) = (scene.notaries.clone(), scene.sealed.head.clone());
+    let row = |fleet: &Fleet| fleet.promises.latest().table.row(head.signer).cloned();
+    scene.send(scene.keeper, &notaries, scene.proof.clone());
+    scene.send(notaries[0], &notaries, Message::Overlooked(scene.sealed.clone()));
+    scene.fleet.run_until(10_000, |fleet| row(fleet).is_some());
+    for &notary in &notaries[..restarts] {
+        if loses_disks {
+            scene.fleet.machine(notary).disk = Saved::default();
+        }
+        scene.fleet.start(notary);
+        scene.fleet.run(4_000);
+    }
+    scene.send(notaries[0], &notaries, Message::Overlooked(scene.tail.clone()));
+    scene.assert_sealing_goes_on();
+    assert!(row(&scene.fleet).is_some_and(|row| row.head == head), "the log has grown");
 }
 
 impl Scene {

@@ -13,6 +13,7 @@ use inquest_roster::{Hash, NodeId, Rosters, Signed, Time};
 use super::Notary;
 use crate::ledger::sealed_blocks;
 use crate::rollback::is_vouched;
+use crate::saved::Entry;
 use crate::{Message, Report};
 
 impl Notary {
@@ -20,7 +21,8 @@ impl Notary {
         let (node, version) = (excerpt.node, excerpt.header.next_roster_version);
         let Some(head) = excerpt.row.as_ref().map(|row| &row.head) else { return };
         let known = self.tip.last_rows.get(&node).and_then(|it| it.row.as_ref());
-        let is_news = head.body.blocks > sealed_blocks(self.tip.table(), node)
+        let is_news = (head.body.blocks > sealed_blocks(self.tip.table(), node)
+            || self.has_returned(&excerpt))
             && known.is_none_or(|it| rank(&it.head) < rank(head))
             && self.rosters.is_excluded_since(node, version)
             && is_believed(&excerpt, &self.rosters);
@@ -30,11 +32,20 @@ impl Notary {
         if excerpt.verify(&self.rosters).is_err() {
             return self.shun(from);
         }
+        self.save(&Entry::LastRow(excerpt.clone()));
         self.tip.last_rows.insert(node, excerpt.clone());
         self.offers.sealed(&self.tip);
         if self.is_seated() {
             self.broadcast(&Message::LastRow(excerpt));
         }
+    }
+
+    /// Whether it has the sealed row, and is from before the rollbacks. A later seal has a cut row too.
+    fn has_returned(&self, excerpt: &Excerpt) -> bool {
+        let lost = self.tip.rollbacks_since_row(excerpt.node).map(|it| it.lost.header.time);
+        let sealed = self.tip.table().row(excerpt.node).map(|row| &row.head);
+        sealed == excerpt.row.as_ref().map(|row| &row.head)
+            && lost.min().is_some_and(|lost| excerpt.header.time <= lost)
     }
 
     /// After new keys, a notary that lacks a proof may refuse it. Then none may go by it.
