@@ -47,6 +47,8 @@ pub enum LinkMessage {
     /// "You have filled most of my state. With more than `messages` standing, I or a node `hops`
     /// further on must cut a link."
     Allowance { messages: u64, hops: u8 },
+    /// As `Renew`, from a node whose log is still under this version and can take nothing under a later one.
+    RenewUnder { held: Cursor, after: Time, roster_version: u32 },
 }
 
 /// The incarnation before a restart, and how much of its log the node still has.

@@ -13,7 +13,7 @@
 //! one that is waiting for a third.
 
 use inquest_log::ResetReason;
-use inquest_roster::{Format, NodeId, Time, Timing};
+use inquest_roster::{Format, NodeId, Roster, Time, Timing};
 
 use super::{Moment, NEVER, Recorder};
 use crate::link::{LinkMessage, MAX_RENEWALS, heartbeat_ms, renewal_step_ms};
@@ -87,7 +87,7 @@ fn max_patience_ms(timing: &Timing) -> u64 {
 impl Recorder {
     /// Comes first whenever the recorder runs.
     pub(super) fn wake(&mut self, now: Moment) {
-        let timing = self.timing();
+        let timing = Timing { hold_ms: self.hold_ms(), ..self.timing() };
         if let Some(away_ms) = self.catch_up.wake(now.steady, &timing) {
             self.links.values_mut().for_each(|link| link.sender.excuse(now.steady, away_ms));
         }
@@ -147,10 +147,25 @@ impl Recorder {
             }
             let prospect = self.links[&to].receiver.in_prospect(hold_ms, self.put_off(to, now));
             if let Some((held, after)) = prospect.filter(|(_, at)| at.plus_ms(hold_ms) < until) {
-                let message = Message::Link(LinkMessage::Renew { held, after });
+                let roster_version = self.scribe.version;
+                let message = Message::Link(match self.puts_off_upgrade() {
+                    true => LinkMessage::RenewUnder { held, after, roster_version },
+                    false => LinkMessage::Renew { held, after },
+                });
                 out.push(Output::Send { to, message });
             }
         }
+    }
+
+    /// Whether the log keeps its roster version until log time has caught up, since other rules or members
+    /// would be dated before they existed. No earlier release renews under a version that it has left.
+    pub(super) fn puts_off_upgrade(&self) -> bool {
+        let (rosters, new) = (self.scribe.cluster.rosters(), self.scribe.cluster.roster());
+        let differs = |old: &Roster| old.program != new.program || !old.active().eq(new.active());
+        self.catch_up.is_waiting
+            && self.scribe.version < new.version
+            && rosters.format() > Format::First
+            && rosters.version(self.scribe.version).is_some_and(differs)
     }
 
     /// The peers whose parked batches can be logged next, and their date. That is one date at a
@@ -201,10 +216,12 @@ impl Recorder {
         self.expiries().map(|(_, expiry)| expiry).min().unwrap_or(NEVER)
     }
 
-    /// When each peer's beliefs run out, with the renewals at hand.
+    /// When each peer's beliefs run out, with the renewals at hand. An excluded one sends none.
     fn expiries(&self) -> impl Iterator<Item = (NodeId, Time)> {
         let hold_ms = self.hold_ms();
-        let believed = self.links.iter().filter(|&(&peer, _)| self.scribe.engine.has_beliefs(peer));
+        let believed = self.links.iter().filter(|&(&peer, _)| {
+            self.scribe.engine.has_beliefs(peer) && self.scribe.cluster.roster().is_active(peer)
+        });
         believed.filter_map(move |(&peer, link)| {
             Some((peer, link.receiver.renewed(hold_ms)?.plus_ms(hold_ms)))
         })

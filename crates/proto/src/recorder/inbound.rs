@@ -42,7 +42,12 @@ impl Recorder {
                     self.want(deadline);
                 }
             }
-            LinkMessage::Renew { held, after } => self.renew_past(now, from, (held, after), out),
+            LinkMessage::Renew { held, after } => {
+                self.renew_past(now, from, (held, after), self.scribe.signer.roster_version, out)
+            }
+            LinkMessage::RenewUnder { held, after, roster_version } => {
+                self.renew_past(now, from, (held, after), roster_version, out)
+            }
             LinkMessage::Renewal(renewals) => self.receive_renewals(now, from, renewals),
             LinkMessage::Resume { predecessor, incarnation } => {
                 let receiver = self.links.get_mut(&from).map(|link| &mut link.receiver);

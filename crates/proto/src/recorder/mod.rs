@@ -237,7 +237,7 @@ impl Recorder {
             return self.work_halted(now, storage, out);
         }
         // A block ends with a flush, and a node that waits for renewals logs no send.
-        if !self.scribe.engine.has_pending() {
+        if !self.scribe.engine.has_pending() && !self.puts_off_upgrade() {
             self.follow_roster(now, storage)?;
         }
         if std::mem::take(&mut self.is_resuming) {

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use inquest_log::{Commitment, Cursor, MAX_LAG_HOLDS, Message, Span};
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{NodeId, Position, Roster, Signer, Time, Timing};
 
 use super::{Moment, NEVER, Recorder};
 use crate::Output;
@@ -58,7 +58,7 @@ impl Recorder {
         if let Some(cursor) = sent.filter(|_| self.scribe.engine.has_sends(peer)) {
             let time = self.next_send_date(now);
             let until = time.plus_ms(self.stall_ms()).min(self.last_date(now, peer, cursor.until));
-            self.renew(peer, cursor, self.dates(cursor, time, until), out);
+            self.renew(peer, cursor, (time, until), self.scribe.signer.roster_version, out);
         }
     }
 
@@ -70,6 +70,7 @@ impl Recorder {
         now: Moment,
         peer: NodeId,
         (held, after): (Cursor, Time),
+        roster_version: u32,
         out: &mut Vec<Output>,
     ) {
         let timing = self.timing();
@@ -82,7 +83,7 @@ impl Recorder {
         link.renew_at = now.steady.plus_ms(ANSWER_MS);
         self.keep_time(now);
         let last = self.last_date(now, peer, held.until);
-        self.renew(peer, held, self.dates(held, after, now.clock.min(last)), out);
+        self.renew(peer, held, (after, now.clock.min(last)), roster_version, out);
         let sender = &mut self.links.entry(peer).or_default().sender;
         let is_in_time = now.clock <= last.plus_ms(timing.hold_ms / 2);
         if is_in_time && sender.first_send_from(held.until).is_some() {
@@ -93,9 +94,9 @@ impl Recorder {
     }
 
     /// Dates for spans from `cursor` on that leave no gap of a hold time from `after` to `until`.
-    fn dates(&self, cursor: Cursor, after: Time, until: Time) -> Vec<Time> {
-        let (reached, step_ms) =
-            (self.timeline.reached(cursor.until), renewal_step_ms(&self.timing()));
+    fn dates(&self, cursor: Cursor, (after, until): (Time, Time), timing: &Timing) -> Vec<Time> {
+        let reached = self.timeline.reached(cursor.until);
+        let step_ms = renewal_step_ms(timing).min(renewal_step_ms(&self.timing()));
         let next = |&last: &Time| (last < until).then(|| last.plus_ms(step_ms).min(until));
         let dates = std::iter::successors(Some(after), next).skip(1).take(MAX_RENEWALS);
         dates.filter(|&date| date >= reached).collect()
@@ -111,11 +112,26 @@ impl Recorder {
         sent.max(progress).plus_ms(self.stall_ms()).min(latest)
     }
 
-    fn renew(&mut self, to: NodeId, cursor: Cursor, dates: Vec<Time>, out: &mut Vec<Output>) {
+    /// Signs under `roster_version`, if that lists this node's present key.
+    fn renew(
+        &mut self,
+        to: NodeId,
+        cursor: Cursor,
+        span: (Time, Time),
+        roster_version: u32,
+        out: &mut Vec<Output>,
+    ) {
+        let (cluster, me) = (&self.scribe.cluster, self.scribe.signer.node);
+        let key_in = |roster: &Roster| roster.member(me).map(|member| member.key);
+        let roster = cluster.rosters().version(roster_version);
+        let roster =
+            roster.filter(|it| key_in(it) == key_in(cluster.roster())).unwrap_or(cluster.roster());
+        let signer = Signer { roster_version: roster.version, ..self.scribe.signer.clone() };
+        let dates = self.dates(cursor, span, &roster.timing);
         let sign = |time: Time| {
             let (Cursor { session, until }, hash) = (cursor, Message::hash_all(&[]));
             let sent = Some(Span { session, from: until, until, count: 0, hash });
-            self.scribe.signer.sign(Commitment { to, time, position: until, sent, received: None })
+            signer.sign(Commitment { to, time, position: until, sent, received: None })
         };
         let renewals: Vec<_> = dates.into_iter().map(sign).collect();
         if !renewals.is_empty() && self.scribe.cluster.roster().is_active(to) {

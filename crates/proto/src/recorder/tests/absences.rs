@@ -1,7 +1,7 @@
 //! Pauses and restarts that need not reset a link, and ones that must.
 
 use inquest_log::{Commitment, Cursor, Entry, Record, ResetReason};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{Format, NodeId, Roster, Standing, Time};
 use inquest_rules::{Cause, Event};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -170,6 +170,58 @@ fn a_shorter_hold_time_resets_no_live_link() {
     wire.run(8_000);
     assert_eq!(resets(&wire), [0; 2]);
     wire.audit();
+}
+
+/// Node 1 is paused or down for 14 s, and the roster changes shortly before it is back.
+fn change_roster_in_an_absence(seed: u64, change: impl FnOnce(&mut Roster)) -> (Wire, Time) {
+    let mut wire = converged(4, seed);
+    wire.ends[1].paused_until = wire.now.plus_ms(14_000);
+    wire.run(10_000);
+    wire.write(0, originations(10..11), true);
+    wire.run(1_000);
+    wire.amend_in(Format::LATEST, change);
+    wire.run(2_999);
+    let back = wire.now;
+    if seed % 2 == 1 {
+        wire.restart(1);
+    }
+    wire.run(2_500);
+    let mut records = wire.records(1).into_iter();
+    let upgrade = records.find(|it| matches!(it.entry, Entry::Upgrade { .. })).unwrap();
+    assert!(upgrade.time >= back, "seed {seed}: {} ms early", back.ms_since(upgrade.time));
+    wire.run(8_000);
+    wire.audit();
+    (wire, back)
+}
+
+#[test]
+fn new_rules_are_not_dated_into_an_absence() {
+    for (seed, hold_ms) in (0..).zip([6_000, 6_000, 3_000, 5_500, 60_000, 60_000]) {
+        let (wire, back) = change_roster_in_an_absence(seed, |roster| {
+            roster.program +=
+                "derived known(it: prefix).\nrule know: known(P) :- route(P, _, _, _).\n";
+            roster.timing.hold_ms = hold_ms;
+        });
+        assert_eq!(wire.resets(1), [], "seed {seed}");
+        assert_eq!(changes_of_route(&wire, 1, 3).len(), 1, "seed {seed}");
+        assert!(wire.holds(1, "known(10.0.0.10/32)") && changes_of_route(&wire, 1, 10)[0] >= back);
+    }
+}
+
+/// An excluded peer renews nothing, so its word lasts for the hold time, like that of one that died.
+#[test]
+fn nor_is_an_exclusion() {
+    for (seed, excluded) in (0..).zip([2, 2, 3, 3]) {
+        let (wire, back) = change_roster_in_an_absence(seed, |roster| {
+            roster.nodes[excluded].standing = Standing::Quarantined;
+        });
+        let resets = wire.resets(1);
+        assert_eq!(resets.len(), usize::from(excluded == 2), "seed {seed}");
+        assert!(
+            resets.iter().all(|it| it.0 == ResetReason::Silent && back.ms_since(it.1) < 10_000)
+        );
+        assert!(wire.holds(1, &route(10)) && !wire.holds(1, &route(3)));
+    }
 }
 
 /// The peer claims an absence again and again, and acknowledges nothing.
