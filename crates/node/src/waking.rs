@@ -1,4 +1,4 @@
-//! Holds back reads of logs while the node may have missed a revocation.
+//! Holds back operators' writes and reads of logs while the node may have missed a revocation.
 //!
 //! A node that starts, or wakes from a pause, has the roster of before. Its peers tell it of a later
 //! one as soon as they reach it. If none does, it may be the last node that runs, and must answer.

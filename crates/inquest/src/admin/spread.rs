@@ -117,8 +117,13 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     let pending = || rosters.versions().skip(in_office.version as usize);
     let out = roster.members().map(|(node, _)| node).filter(|&node| !roster.is_active(node));
     let leaving: Vec<_> = out.filter(|&node| pending().any(|it| it.is_active(node))).collect();
-    let must_seal =
-        !leaving.is_empty() || survey.has_old_release(roster) && in_office.nodes != roster.nodes;
+    // A node that was missed confirms nothing by a seal of this version, until it has that too.
+    let may_write = |key| roster.operators.iter().any(|it| it.key == key && it.may_write);
+    let mut operators = pending().flat_map(|it| &it.operators);
+    let ends_writes = !missed.is_empty() && operators.any(|it| it.may_write && !may_write(it.key));
+    let must_seal = !leaving.is_empty()
+        || ends_writes
+        || survey.has_old_release(roster) && in_office.nodes != roster.nodes;
     let (awaited, needs_outgoing) = (step.awaited(), step.needs_outgoing());
     if must_seal && awaited.is_empty() && !is_sealed_soon(survey, rosters).await {
         bail!(

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
-use inquest_net::{CallError, Client, Request, read_key};
+use inquest_net::{CallError, Client, Request, Response, read_key};
 use inquest_roster::SecretKey;
 use serde_json::json;
 use tokio::time::timeout;
@@ -112,6 +112,63 @@ fn known_issue_a_node_that_missed_a_revocation_and_reaches_no_peer_shuts_that_ke
     site.start("r-1");
     eventually("one peer to end that", || is_shut_out(&site, &bob, "r-0"));
     assert!(!has_read, "a revoked key has read");
+}
+
+/// A node checks a seal against its roster version, so it then learns of the revocation before it confirms.
+#[test]
+fn a_revocation_that_misses_a_node_returns_only_once_it_is_sealed() {
+    let mut site = Site::running(5);
+    allow(&site, "bob");
+    site.kill("r-0");
+    let revoked = site.run(&["roster", "revoke", "bob"]);
+    assert_eq!(revoked["missed"], json!(["r-0"]));
+    let is_sealed = |name: &&str| match site.call(name, &Request::Seal { after: None }) {
+        Ok(Response::Seal(Some(seal))) => revoked["version"] == seal.header.roster_version,
+        _ => false,
+    };
+    assert!(OTHERS.iter().any(is_sealed));
+}
+
+const OTHERS: [&str; 4] = ["r-1", "r-2", "r-3", "r-4"];
+
+/// Revokes a key while `r-0` is paused, and sends its write once that node runs again. If it `is_cut_off`,
+/// the others stand still until it has logged that. Says whether the write stands in the end.
+fn does_revoked_write_stand(is_cut_off: bool) -> bool {
+    let site = Site::running(5);
+    let client = Client::new(site.dir.rosters().unwrap(), allow(&site, "bob"));
+    let (runtime, node) = (tokio::runtime::Runtime::new().unwrap(), site.node("r-0"));
+    runtime.block_on(client.call(node, &Request::Status)).unwrap();
+    site.signal("r-0", "STOP");
+    assert_eq!(site.run(&["roster", "revoke", "bob"])["missed"], json!(["r-0"]));
+    OTHERS.iter().filter(|_| is_cut_off).for_each(|name| site.signal(name, "STOP"));
+    let write = site.write_request(TUPLE);
+    let reply = runtime.block_on(async {
+        let mut call = Box::pin(client.call(node, &write));
+        assert!(timeout(Duration::from_millis(100), &mut call).await.is_err());
+        site.signal("r-0", "CONT");
+        if is_cut_off {
+            site.await_holding("r-0", TUPLE, true);
+            OTHERS.iter().for_each(|name| site.signal(name, "CONT"));
+        }
+        call.await
+    });
+    assert!(reply.is_err(), "the write was confirmed");
+    eventually("r-0 to record", || {
+        site.call("r-0", &site.write_request("originate(10.1.0.0/16)")).is_ok()
+    });
+    site.run(&["get", "r-0", "originate(_)"])["tuples"].to_string().contains(TUPLE)
+}
+
+#[test]
+fn a_node_that_wakes_logs_no_write_of_a_key_that_was_revoked_meanwhile() {
+    assert!(!does_revoked_write_stand(false));
+}
+
+/// It must go on recording, as a node that is cut off from a fleet with no revocation must.
+#[test]
+#[should_panic(expected = "the write stands")]
+fn known_issue_a_node_that_is_cut_off_logs_no_write_of_a_revoked_key() {
+    assert!(!does_revoked_write_stand(true), "the write stands");
 }
 
 #[test]
