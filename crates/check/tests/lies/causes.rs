@@ -6,11 +6,12 @@ use inquest_check::answer::{Kind, Status};
 use inquest_check::{Answer, Question, Scope, Subject};
 use inquest_log::{Entry, ResetReason};
 use itertools::Itertools;
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::bursts::{LINE, ORIGIN, burst, causes, quiet};
-use crate::stage::{PREFIX, ROUTE, Stage, id};
+use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
 use crate::stories::{Disturbance, Story, World};
 
 const DIAMOND: [(usize, usize, u32); 5] = [(0, 1, 1), (0, 2, 5), (1, 3, 1), (2, 3, 5), (3, 4, 1)];
@@ -282,6 +283,37 @@ fn a_link_that_resets_during_a_burst_changes_no_cause() {
     judge_disturbed(0..60, |random| World::routing(random, 6), reset_a_link);
 }
 
+/// The changes that the pause held up make a second burst. Every other time, links are reset.
+#[test]
+fn a_pause_does_not_stop_the_rerun() {
+    let pause: Disturbance = |stage, random| {
+        stage.pause(random.random_range(0..stage.nodes.len()), 13_000);
+    };
+    let worlds: [fn(&mut ChaCha8Rng) -> World; 4] =
+        [|it| World::routing(it, 6), |_| World::relay(), |_| World::quorum(), World::generated];
+    for (seed, world) in more_seeds().unwrap_or(0..30).cartesian_product(worlds) {
+        let mut story = Story::disturbed(seed, world, pause);
+        let stage = &mut story.stage;
+        let paused = stage.nodes.iter().position(|it| it.conduct != Conduct::Correct).unwrap();
+        let peers = stage.nodes.iter().positions(|it| it.incoming[paused].is_some());
+        let cut = peers.filter(|_| seed % 2 == 1).collect_vec();
+        stage.wait(3);
+        cut.iter().for_each(|&peer| stage.reset(peer, paused));
+        stage.wait(seed % 3);
+        stage.nodes[paused].conduct = Conduct::Correct;
+        cut.iter().for_each(|&peer| stage.reopen(paused, peer));
+        stage.wait(7);
+        for &(node, key) in &story.world.subjects {
+            let answer = burst(&story.stage, node, key);
+            let Answer { limits, missing, faults, .. } = &answer;
+            assert!(
+                answer.is_clean() && limits.iter().all(|it| !it.contains("do not account")),
+                "seed {seed}, r-{node} {key}: {limits:?} {missing:?} {faults:?}, in {story}",
+            );
+        }
+    }
+}
+
 #[test]
 fn a_key_that_rests_on_a_choice_keeps_its_causes() {
     let on_a_choice = |mut world: World, atom: &str| {
@@ -364,7 +396,7 @@ fn judge_disturbed(
 }
 
 /// For a longer hunt, as with `INQUEST_STORIES=1000..5000`.
-fn more_seeds() -> Option<Range<u64>> {
+pub fn more_seeds() -> Option<Range<u64>> {
     let seeds = std::env::var("INQUEST_STORIES").ok()?;
     let (first, end) = seeds.split_once("..").unwrap();
     Some(first.parse().unwrap()..end.parse().unwrap())

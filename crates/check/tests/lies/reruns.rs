@@ -119,6 +119,24 @@ fn an_input_that_makes_good_a_false_send_is_no_cause() {
     assert!(!why.faults.is_empty() && !why.root_causes.contains(&late), "{why:#?}");
 }
 
+/// `r-1` falls back on what the paused `r-4` offered, and loses that in a later burst. The second
+/// origin is dearer, so its withdrawal changes nothing that `r-1` hears.
+#[test]
+fn a_rerun_goes_on_if_the_old_value_rested_on_a_paused_node() {
+    let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 9), (0, 4, 1), (4, 1, 1)]);
+    stage.put(3, ORIGIN);
+    stage.wait(7);
+    stage.pause(4, 8_000);
+    let cause = format!("r-0@{}", stage.retract(0, ORIGIN));
+    stage.wait(1);
+    let fallback = format!("r-3@{}", stage.retract(3, ORIGIN));
+    stage.wait(9);
+    let why = burst(&stage, 1, ROUTE);
+    assert!(why.vertices.iter().any(|it| it.id == fallback), "the fallback is not shown");
+    assert!(why.is_clean() && why.root_causes.contains(&cause), "{why:#?}");
+    assert!(why.limits.is_empty(), "{:?}", why.limits);
+}
+
 #[test]
 fn a_dead_node_beyond_what_changed_leaves_no_gap() {
     let mut stage = quiet(&LINE);

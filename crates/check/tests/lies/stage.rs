@@ -41,10 +41,23 @@ pub struct Node {
     pub extra_records: u64,
     /// A dead node ends no more blocks.
     pub is_dead: bool,
+    pub conduct: Conduct,
     /// By peer: the session to it, with all that has not been delivered.
     pub outgoing: Vec<Option<(Cursor, Vec<Message>)>>,
     /// By peer: what it acknowledges.
     pub incoming: Vec<Option<Cursor>>,
+}
+
+/// What a node does while the network runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Correct,
+    /// Until then, it takes nothing, sends nothing and ends no block.
+    Paused(Time),
+    /// It logs what it receives, and does not act on that.
+    Deaf,
+    /// It ends no tick, and so sends only heartbeats.
+    Mute,
 }
 
 pub fn key(seed: u8) -> SecretKey {
@@ -77,6 +90,7 @@ impl Node {
             skew_ms: 0,
             extra_records: 0,
             is_dead: false,
+            conduct: Conduct::Correct,
             outgoing: vec![None; cluster.roster().nodes.len()],
             incoming: vec![None; cluster.roster().nodes.len()],
         }
@@ -312,6 +326,10 @@ impl Stage {
     }
 
     pub fn receive(&mut self, node: usize, message: &Message) {
+        if self.nodes[node].conduct == Conduct::Deaf {
+            self.forge_receive(node, message);
+            return;
+        }
         let Message { tuple, present, sent_at } = message.clone();
         self.run(node, |engine, at, out| engine.receive(at, tuple, present, sent_at, out));
     }
@@ -328,8 +346,16 @@ impl Stage {
     }
 
     pub fn deliver(&mut self, from: usize, to: usize) {
-        let batch = self.batch(from, to);
-        self.accept(to, &batch);
+        if self.is_awake(from) && self.is_awake(to) {
+            let batch = self.batch(from, to);
+            self.accept(to, &batch);
+        }
+    }
+
+    /// Whether a node would end a tick now.
+    pub fn has_sends_due(&self, node: usize) -> bool {
+        let Node { engine, conduct, .. } = &self.nodes[node];
+        engine.has_pending() && *conduct != Conduct::Mute && self.is_awake(node)
     }
 
     /// Ends a tick, and signs its batch for a peer.
@@ -342,13 +368,11 @@ impl Stage {
     pub fn settle(&mut self) {
         let is_queued = |stage: &Self, from: usize, to: usize| {
             stage.nodes[from].outgoing[to].as_ref().is_some_and(|(_, queue)| !queue.is_empty())
+                && stage.is_awake(from)
+                && stage.is_awake(to)
         };
         loop {
-            for node in 0..self.nodes.len() {
-                if self.nodes[node].engine.has_pending() {
-                    self.flush(node);
-                }
-            }
+            self.end_ticks();
             let due: Vec<_> =
                 pairs(self.nodes.len()).filter(|&(from, to)| is_queued(self, from, to)).collect();
             self.now = self.now.plus_ms(1);
@@ -380,10 +404,19 @@ impl Stage {
     }
 
     pub fn close_block(&mut self, node: usize, closed: Time) {
-        let Node { packer, pages, signer, is_dead: false, .. } = &mut self.nodes[node] else {
-            return;
-        };
-        pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
+        if !self.nodes[node].is_dead && self.is_awake(node) {
+            let Node { packer, pages, signer, .. } = &mut self.nodes[node];
+            pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
+        }
+    }
+
+    /// The hold time is raised first, so that no link is due for a reset.
+    pub fn pause(&mut self, node: usize, ms: u64) {
+        self.end_ticks();
+        self.close(1);
+        self.amend(|roster| roster.timing.hold_ms += ms);
+        (0..self.nodes.len()).for_each(|node| self.upgrade(node));
+        self.nodes[node].conduct = Conduct::Paused(self.now.plus_ms(ms));
     }
 
     /// From now on, a node leaves all questions about its log to the others.
@@ -445,6 +478,22 @@ impl Stage {
     pub fn head(&self, node: usize) -> inquest_roster::Signed<Head> {
         let Node { signer, packer, extra_records, .. } = &self.nodes[node];
         signer.sign(Head { end: packer.head().end + extra_records, ..packer.head() })
+    }
+
+    /// A node whose pause is over wakes here.
+    fn end_ticks(&mut self) {
+        for node in 0..self.nodes.len() {
+            if matches!(self.nodes[node].conduct, Conduct::Paused(until) if until <= self.now) {
+                self.nodes[node].conduct = Conduct::Correct;
+            }
+            if self.has_sends_due(node) {
+                self.flush(node);
+            }
+        }
+    }
+
+    fn is_awake(&self, node: usize) -> bool {
+        !matches!(self.nodes[node].conduct, Conduct::Paused(_))
     }
 
     fn clock(&self, node: usize) -> Time {

@@ -239,7 +239,7 @@ fn tick(stage: &mut Stage, random: &mut ChaCha8Rng) {
     stage.now = stage.now.plus_ms(20);
     for node in nodes {
         let peers = stage.nodes[node].engine.pending_peers();
-        if stage.nodes[node].engine.has_pending() && random.random_bool(0.7) {
+        if stage.has_sends_due(node) && random.random_bool(0.7) {
             stage.flush(node);
             peers.into_iter().for_each(|peer| stage.deliver(node, peer.index()));
         }
