@@ -53,7 +53,8 @@ pub(crate) struct Absence {
     pub reset: Option<(NodeId, Position)>,
     /// For a send: it was withdrawn, and the receiver had not acknowledged that by the window.
     pub is_unacknowledged: bool,
-    /// The sends of other nodes that the standing ones rest on.
+    /// The sends of other nodes that the standing ones rest on. If the rules no longer give those, what
+    /// the node itself lacks for them.
     pub rests_on: Vec<(NodeId, Pattern)>,
     /// What the rules lacked at some time in the window, and the records that blocked them.
     pub missing: BTreeSet<Pattern>,
@@ -108,7 +109,7 @@ impl Absence {
         if pattern.is_outgoing() {
             absence.is_unacknowledged =
                 absence.held.is_empty() && is_unacknowledged(view, scope, pattern)?;
-            absence.rests_on = absence.sends_under(view, end)?;
+            absence.rests_on = absence.rests_on(view, scope, end)?;
         } else if pattern.is_message() {
             absence.senders = senders(view, scope, pattern)?;
             let roster = roster_at(view, scope.to)?;
@@ -121,10 +122,22 @@ impl Absence {
         Ok(absence)
     }
 
-    fn sends_under(&self, view: &View, end: Position) -> Read<Vec<(NodeId, Pattern)>> {
-        let Some((_, send)) = self.standing.first().and_then(row_of) else { return Ok(Vec::new()) };
-        let support = holding::derivation_now(view, &send, end)?.map(|it| it.support);
-        holding::sends_under(view, &support.unwrap_or_default(), end)
+    fn rests_on(&self, view: &View, scope: &Scope, end: Position) -> Read<Vec<(NodeId, Pattern)>> {
+        let Some(send) = self.standing.first().and_then(|it| it.entry.event()) else {
+            return Ok(Vec::new());
+        };
+        if let Some(derivation) = holding::derivation_now(view, &send.tuple, end)? {
+            return holding::sends_under(view, &derivation.support, end);
+        }
+        let mut state = Instant::new(view, scope, end)?;
+        let Some(key) = state.program.pattern_of_key(send.tuple.key()) else {
+            return Ok(Vec::new());
+        };
+        let ways = state.program.ways(view.node(), &key, &mut state)?;
+        let is_cited = |it| matches!(send.cause, Cause::Rule { rule, .. } if rule == it);
+        let way = ways.iter().min_by_key(|way| (!is_cited(way.rule), way.obstacles.len()));
+        let missing = way.into_iter().flat_map(|way| way.missing());
+        Ok(missing.map(|it| (view.node(), it.clone())).collect())
     }
 
     fn find_rival(

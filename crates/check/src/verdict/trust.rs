@@ -73,7 +73,7 @@ impl Graph<'_> {
             match (&vertex.id, &vertex.body) {
                 (_, Body::Step(step)) => step.standing || is_self_reported(&step.record.entry),
                 (Id::InFlight(..), _) => true,
-                (Id::Absent(..), _) => reasons.contains(&at),
+                (Id::Absent(..) | Id::Still(..), _) => reasons.contains(&at),
                 _ => false,
             }
         };

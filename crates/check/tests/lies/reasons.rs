@@ -2,6 +2,7 @@
 
 mod addresses;
 mod jobs;
+mod outages;
 mod planted;
 mod programs;
 mod selections;

@@ -26,7 +26,7 @@ pub struct Way {
     pub is_guess: bool,
     /// Some check needs the values of a missing tuple, and was left out.
     pub(super) is_partial: bool,
-    pub(super) rule: RuleId,
+    pub rule: RuleId,
     /// The variables that the question gives.
     pub(super) bound: Slots,
     /// What a count found too few of.

@@ -1,5 +1,8 @@
 //! Why a node lacked a message: it was not sent, it had not arrived, or its link had been reset.
 
+use std::collections::VecDeque;
+
+use foldhash::HashSet;
 use inquest_log::{Key, Record};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Pattern};
@@ -151,7 +154,7 @@ impl<'w> Graph<'w> {
     }
 
     /// A node that stands still keeps what has been withdrawn since. To get that from it would cure
-    /// nothing, so the way also needs whichever of those sends no longer stand.
+    /// nothing, so the way also needs whichever of those sends no longer stand, all the way up.
     pub(super) fn follow_stale(
         &mut self,
         at: usize,
@@ -159,12 +162,15 @@ impl<'w> Graph<'w> {
         way: &mut Way,
     ) {
         let fleet = self.why_not.outset.map(|outset| &outset.fleet);
-        for (sender, sent) in rests_on {
+        let (mut queue, mut seen) = (VecDeque::from_iter(rests_on), HashSet::default());
+        while let Some(ground @ (holder, tuple)) = queue.pop_front() {
             // A sender that cannot be read is a gap, and no reason to think that it withdrew.
-            if fleet.is_some_and(|fleet| fleet.contains(sender))
-                && self.absence(*sender, sent, Some(at)).is_some()
+            if fleet.is_some_and(|fleet| fleet.contains(holder))
+                && seen.insert(ground)
+                && let Some(absence) = self.absence(*holder, tuple, Some(at))
             {
-                self.lacked(at, *sender, sent, way);
+                self.lacked(at, *holder, tuple, way);
+                queue.extend(&absence.rests_on);
             }
         }
     }

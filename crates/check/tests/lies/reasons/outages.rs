@@ -1,0 +1,64 @@
+//! A node that was away passed nothing on. That does not hide what had changed behind it.
+
+use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Subject};
+
+use super::{ORIGIN, causes, chain};
+use crate::stage::{Conduct, ROUTE, Stage, id};
+
+const DROP: &str = "r-0 Retract originate(10.0.0.0/8)";
+
+/// The origin goes while some nodes behind it are away.
+fn drop_behind(away: &[usize]) -> Stage {
+    let mut stage = Stage::converged(&chain(5));
+    away.iter().for_each(|&node| stage.pause(node, 60_000));
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    stage.wait(3);
+    stage
+}
+
+/// Asks about now, once all are back.
+fn ask_later(mut stage: Stage, subject: Subject) -> Answer {
+    let question = stage.question(subject);
+    stage.nodes.iter_mut().for_each(|node| node.conduct = Conduct::Correct);
+    stage.wait(1);
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean(), "{:?} {:?}", answer.missing, answer.faults);
+    answer
+}
+
+/// After a long outage, a node dates its resets back, and sends what follows only when it is back.
+#[test]
+fn a_send_that_is_due_to_go_does_not_hide_the_withdrawal() {
+    let mut stage = drop_behind(&[1]);
+    stage.reset(1, 0);
+    stage.reset(2, 1);
+    stage.wait(2);
+    stage.reopen(1, 2);
+    let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) };
+    assert_eq!(causes(&ask_later(stage, subject)), [DROP, "r-2 Reset reset(r-1)"]);
+}
+
+#[test]
+fn two_nodes_that_are_away_in_a_row_do_not_hide_the_withdrawal() {
+    let mut stage = drop_behind(&[1, 2]);
+    stage.reset(3, 2);
+    stage.wait(2);
+    stage.reopen(2, 3);
+    let subject = Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) };
+    assert_eq!(causes(&ask_later(stage, subject)), [DROP, "r-3 Reset reset(r-2)"]);
+}
+
+#[test]
+fn a_withdrawal_that_an_outage_kept_from_being_sent_is_why_a_route_stayed() {
+    let mut stage = drop_behind(&[1]);
+    stage.reset(1, 0);
+    stage.wait(2);
+    let subject = Subject::WhyStill { node: id(2), pattern: stage.pattern(ROUTE) };
+    let answer = ask_later(stage, subject);
+    assert_eq!(answer.outcome, Some(Outcome::SentNotReceived));
+    let causes = answer.vertices.iter().filter(|it| answer.root_causes.contains(&it.id));
+    let causes = Vec::from_iter(causes.map(|it| (&*it.node, it.note.as_deref())));
+    assert_eq!(causes, [("r-1", Some("it was not sent, since r-1 was paused or down"))]);
+}
