@@ -16,7 +16,7 @@ use super::holding::{keys_of, sends_under};
 use super::sweep::Instant;
 use super::{is_given, roster_at};
 use crate::queries::changes::SNAPSHOTS_FOR_ALL;
-use crate::{Scope, View};
+use crate::{Claim, Scope, View};
 
 /// The tuple appears once all of these are lifted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,6 +56,8 @@ pub(crate) enum Hindrance {
     },
     /// The rule would cite too many records for this condition.
     TooWide(String),
+    /// The last match did not follow from what it cites, so no change can bring it back.
+    WasFalse(Position),
 }
 
 /// A selection that a match lost.
@@ -174,7 +176,23 @@ impl<'a, 'i> Ways<'a, 'i> {
                 self.found[first..].iter_mut().for_each(|it| it.hindrances.extend(contest.clone()));
             }
         }
+        if has_values && keys.is_exact() {
+            self.as_it_was_falsely()?;
+        }
         Ok(std::mem::take(&mut self.found).into_iter().unique().collect())
+    }
+
+    /// Adds a way for each of the last matches that no rule gave.
+    fn as_it_was_falsely(&mut self) -> Read<()> {
+        for (Record { position, .. }, _) in self.history.clone().last_matches(self.pattern)? {
+            if position >= self.view.floor
+                && (Claim::DoesNotFollow { position }).holds(self.view)?
+            {
+                let hindrances = vec![Hindrance::WasFalse(position)];
+                self.found.push(Way { hindrances, ..Way::default() });
+            }
+        }
+        Ok(())
     }
 
     /// Adds the ways in which the last matches came about. Returns whether the rules still have one.

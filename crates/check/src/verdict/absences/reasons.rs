@@ -44,6 +44,8 @@ pub(in crate::verdict) enum Reason {
     InFlight,
     /// The absence of what a liar owed.
     KeptBack,
+    /// The false step that gave a value which is needed.
+    WasFalse,
     NotChosen,
     /// An input or a choice that holds up a tuple, or the retraction of one that would end it.
     Holds,
@@ -67,6 +69,7 @@ impl Reason {
             Self::Ended | Self::Replaced | Self::Withdrawn | Self::Expelled => Outcome::Withdrawn,
             Self::Reset | Self::Unheard | Self::InFlight => Outcome::SentNotReceived,
             Self::KeptBack => Outcome::NeverSent,
+            Self::WasFalse => Outcome::Unknown,
             Self::NotChosen => Outcome::NotChosen,
             Self::Holds => Outcome::NeverRetracted,
             Self::Unreachable => Outcome::Unreachable,
@@ -129,6 +132,13 @@ impl Graph<'_> {
         };
         let leads: Vec<_> = self.reasons().into_iter().map(|(_, at)| at).filter(is_lead).collect();
         self.trails.leads.extend(leads);
+        // Nothing shows what a liar would have done without the change that ended its value.
+        if self.why_not.reasons.iter().any(|it| it.0 == Reason::WasFalse)
+            && let Some(trail) = self.why_not.ending.and_then(|it| self.trails.from.get(&it))
+            && self.first_doubt(trail).is_none()
+        {
+            self.trails.leads.extend(self.direct_cause(trail));
+        }
     }
 
     /// Picks the causes. Call this once all absences are expanded.
@@ -138,6 +148,7 @@ impl Graph<'_> {
         ways.extend(self.ways_to_pass());
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
+        let lies = take_lies(&mut ways, root);
         let mut leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
         // An exclusion that is known to hold the thing up counts like any other change.
         let held_up = self.held_up_by_exclusion(&leaves);
@@ -147,7 +158,7 @@ impl Graph<'_> {
             }
             leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
         }
-        let leaves = self.try_causes(root, leaves, &ways);
+        let leaves = [lies, self.try_causes(root, leaves, &ways)].concat();
         let has_lost = ways
             .iter()
             .filter(|way| way.goal == Goal::Vertex(root))
@@ -321,4 +332,17 @@ impl Graph<'_> {
         };
         values.iter().flatten().any(|value| subject.contains(value))
     }
+}
+
+/// The false steps that gave a value which is needed, and the rest of the cheapest cure if that takes
+/// one. Their ways are taken out, so that a liar cannot crowd out the true cures with them.
+fn take_lies(ways: &mut Vec<Way>, root: usize) -> Vec<Leaf> {
+    let is_lie = |way: &Way| way.leaves.iter().any(|it| it.0 == Reason::WasFalse);
+    if !ways.iter().any(is_lie) {
+        return Vec::new();
+    }
+    let cheapest = Search::new(ways).cheapest(Goal::Vertex(root), &HashSet::default());
+    let cure = cheapest.filter(|it| it.one.iter().copied().any(is_lie)).map(|it| it.leaves_of_one);
+    let lies = ways.extract_if(.., |way| is_lie(way)).flat_map(|way| way.leaves);
+    lies.map(|(reason, at)| (reason, None, at)).chain(cure.into_iter().flatten()).collect()
 }
