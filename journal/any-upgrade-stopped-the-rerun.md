@@ -8,5 +8,4 @@
 
 **Tests.** `new_rules_for_other_tables_change_no_cause` and `effects_say_so_if_a_new_rule_may_depend_on_the_change`.
 
-**Still open.** A change to the rules that the key rests on: `known_issue_a_new_rule_for_the_asked_table_stops_the_rerun`. It would take an upgrade that can be undone at each node.
-Two programs without loops can make one together, and a rerun decides what is a loop from one program, so that was not built.
+A change to the rules that the key rests on was [fixed later](upgrades-in-a-rerun.md), and the second test was replaced then.

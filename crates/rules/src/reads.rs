@@ -57,11 +57,6 @@ impl Program {
         sources.into_iter().collect()
     }
 
-    /// Whether these keys follow from inputs and choices, with no loop through messages.
-    pub fn is_layered(&self, keys: &Pattern) -> bool {
-        !self.is_recursive(keys.table())
-    }
-
     /// The key of `read`, and those of its values that can decide whether a rule gives a tuple that
     /// is `wanted`. Which of several tuples is preferred is left aside.
     pub fn part_read(&self, wanted: &Pattern, read: &Tuple) -> Option<Pattern> {

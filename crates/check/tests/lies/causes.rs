@@ -338,10 +338,17 @@ fn new_rules_for_other_tables_change_no_cause() {
 }
 
 #[test]
-#[should_panic(expected = "it blames a bystander")]
-fn known_issue_a_new_rule_for_the_asked_table_stops_the_rerun() {
+fn an_idle_new_rule_for_the_asked_table_changes_no_cause() {
     judge_disturbed(
-        6..7,
+        0..60,
+        |random| World::routing(random, 6),
+        |stage, _| {
+            let rule = " input lit(p: prefix). rule light: route(P, me, 0, [me]) :- lit(P).";
+            add_rules(stage, rule);
+        },
+    );
+    judge_disturbed(
+        0..60,
         |_| World::election(),
         |stage, _| {
             add_rules(stage, " input lit(k: text). rule crown: leader(K) :- lit(K).");

@@ -245,7 +245,7 @@ fn a_retired_node_whose_log_is_out_of_reach_is_a_gap_in_a_rerun() {
 
 /// The new rule reads the ban, and its tuple does not cite that.
 #[test]
-fn effects_say_so_if_a_new_rule_may_depend_on_the_change() {
+fn effects_have_what_a_new_rule_makes_of_the_change() {
     let mut stage = voters(1, 0);
     stage.put(0, "ban(k)");
     stage.wait(7);
@@ -257,7 +257,46 @@ fn effects_say_so_if_a_new_rule_may_depend_on_the_change() {
     stage.wait(1);
     let effects =
         stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern("ban(k)")) });
-    assert!(matches!(&effects.limits[..], [it] if it.contains("change of rules")), "{effects:#?}");
+    assert!(effects.is_clean() && effects.limits.is_empty(), "{effects:#?}");
+    assert!(effects.vertices.iter().any(|it| it.tuple == "free(k)"), "{effects:#?}");
+}
+
+/// The old rule would have turned the vote down, and nothing cites the upgrade that replaced it.
+#[test]
+fn an_upgrade_that_the_new_value_needs_is_shown() {
+    let mut stage = voters(2, 1);
+    stage.amend(|roster| roster.program = RULES.replacen("N > L", "N >= L", 1));
+    (0..3).for_each(|node| stage.upgrade(node));
+    let upgrade = format!("r-0@{}", stage.nodes[0].records.len() - 1);
+    stage.wait(1);
+    let vote = format!("r-1@{}", stage.put(1, "yes(k)"));
+    stage.wait(2);
+    let why = burst(&stage, 0, "won(k)");
+    assert!(why.vertices.iter().any(|it| it.id == upgrade), "the upgrade is not shown");
+    assert!(why.is_clean() && why.limits.is_empty(), "{why:#?}");
+    assert_eq!(why.root_causes, [vote]);
+}
+
+/// One program turns pings into pongs, and the other pongs into pings.
+#[test]
+fn two_programs_that_make_a_loop_together_are_rerun() {
+    let tables = "input peer(peer: node). input go(k: text). input on(k: text). derived heard(k: text).
+        message ping(peer: node, k: text). message pong(peer: node, k: text).
+        rule start: ping(P, K) :- peer(P), go(K). rule hear: heard(K) :- on(K), peer(P), pong(P, K).";
+    let old = format!("{tables} rule turn: pong(P, K) :- ping(P, K).");
+    let mut stage = Stage::of(2, &old, &[]);
+    (0..2).for_each(|node| _ = stage.put(node, &format!("peer(r-{})", 1 - node)));
+    stage.wait(7);
+    let on = format!("r-0@{}", stage.put(0, "on(k)"));
+    stage.wait(1);
+    let go = format!("r-0@{}", stage.put(0, "go(k)"));
+    stage.wait(1);
+    stage.amend(|roster| roster.program = format!("{tables} rule turn: ping(P, K) :- pong(P, K)."));
+    stage.upgrade(0);
+    stage.close(1_000);
+    let why = burst(&stage, 0, "heard(k)");
+    assert!(why.is_clean() && why.limits.is_empty(), "{why:#?}");
+    assert!(why.root_causes == [go] && why.vertices.iter().any(|it| it.id == on), "{why:#?}");
 }
 
 /// `r-1` objects only while it is not asked. Without its log, the objection seems to stand in any

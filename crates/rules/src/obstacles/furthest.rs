@@ -13,12 +13,19 @@ impl Program {
     /// Whether the table's tuples can rest on a chain of messages that no choice breaks and that
     /// the rules do not bound, as routes do. Their absence can then take in the whole fleet.
     pub fn is_recursive(&self, table: TableId) -> bool {
+        Self::is_recursive_among(&[self], table)
+    }
+
+    /// The same, if each node may be under any of some versions.
+    pub fn is_recursive_among(versions: &[&Self], table: TableId) -> bool {
         // Whatever is left after as many steps back as there are tables lies on a circle.
         let mut reached = 1_u128 << (table.0 % 128);
-        for _ in 0..self.tables.len() {
-            let tables = self.tables.iter().filter(|table| reached >> table.id.0 & 1 == 1);
-            let derived = tables.filter(|table| table.kind != Kind::Choice);
-            let rules = derived.flat_map(|table| self.writers_of(table.head_space()));
+        for _ in 0..versions.iter().map(|it| it.tables.len()).max().unwrap_or(0) {
+            let rules = versions.iter().flat_map(|program| {
+                let tables = program.tables.iter().filter(|table| reached >> table.id.0 & 1 == 1);
+                let derived = tables.filter(|table| table.kind != Kind::Choice);
+                derived.flat_map(|table| program.writers_of(table.head_space()))
+            });
             let reads = rules.flat_map(|rule| rule.body.reads());
             let next = reads.fold(0, |set, (_, atom)| set | 1 << (atom.space / 2));
             if std::mem::replace(&mut reached, next) == next {

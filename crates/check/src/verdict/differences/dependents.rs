@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use foldhash::HashSet;
 use inquest_log::Record;
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Cause, Event, Kind, Pattern, Program, Tuple};
+use inquest_rules::{Cause, Event, Kind, Pattern, Tuple};
 use itertools::Itertools;
 
 use super::rerun::{Keys, Rerun, Unfit};
@@ -34,7 +34,6 @@ struct Found {
 /// Follows the difference that one input makes.
 struct Spread<'a, 'g, 'w> {
     rerun: &'a mut Rerun<'g, 'w>,
-    program: &'a Program,
     /// The nodes that are known to have an effect.
     reached: &'a [NodeId],
     input: (NodeId, &'a Record),
@@ -90,7 +89,7 @@ impl Graph<'_> {
         let reached = (0..self.vertices.len()).filter(is_timely);
         let reached = reached.map(|at| self.vertices[at].id.node()).unique().collect_vec();
         let found = self.rerun(program, Period { since, until }, root, |rerun| {
-            Spread { rerun, program, reached: &reached, input, has_grown: false }.run()
+            Spread { rerun, reached: &reached, input, has_grown: false }.run()
         });
         let Found { dependents, passing } = found.map_err(|_| self.could_not_rerun()).ok()??;
         // An unread sender's messages stayed as they came, which can make up a difference.
@@ -150,7 +149,7 @@ impl Spread<'_, '_, '_> {
                 }));
             }
             for tuple in changed {
-                let key = self.program.pattern_of_key(tuple.key()).map(|key| (keys.0, key));
+                let key = self.rerun.names.pattern_of_key(tuple.key()).map(|key| (keys.0, key));
                 let Some(key) = key.filter(|key| seen.insert(key.clone())) else { continue };
                 let is_undoing =
                     self.rerun.changes.iter().any(|it| it.place == Some(place) && it.is_undoing);
@@ -193,13 +192,12 @@ impl Spread<'_, '_, '_> {
     fn readers(&mut self, node: NodeId, tuple: &Tuple) -> Result<Vec<Keys>, Unfit> {
         if !tuple.is_outgoing() {
             let event = Event { tuple: tuple.key_only(), present: false, cause: Cause::Input };
-            let affected = self.program.affected(node, &event);
-            if self.rerun.other_programs(node).any(|it| it.affected(node, &event) != affected) {
-                return Err(Unfit::Unlike);
-            }
-            let affected = affected.into_iter();
+            let affected = match self.rerun.under_any_rules(node, |it| it.affected(node, &event)) {
+                Err(Unfit::Unread) => Vec::new().into_iter(),
+                affected => affected?.into_iter(),
+            };
             let is_choice = |keys: &Pattern| {
-                self.program.table(keys.table()).is_some_and(|it| it.kind == Kind::Choice)
+                self.rerun.names.table(keys.table()).is_some_and(|it| it.kind == Kind::Choice)
             };
             return Ok(affected.filter(|it| !is_choice(it)).map(|keys| (node, keys)).collect());
         } else if tuple.peer() == node || self.rerun.has_ended(tuple.peer()) {
@@ -207,7 +205,7 @@ impl Spread<'_, '_, '_> {
         }
         match self.rerun.introduce(tuple.peer(), node) {
             Ok(false) => {
-                let keys = self.program.pattern_of_key(tuple.mirrored(node).key());
+                let keys = self.rerun.names.pattern_of_key(tuple.mirrored(node).key());
                 return Ok(Vec::from_iter(keys.map(|keys| (tuple.peer(), keys))));
             }
             Ok(true) => self.has_grown = true,

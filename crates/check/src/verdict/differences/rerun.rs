@@ -2,11 +2,12 @@
 //! the nodes that it depends on.
 //!
 //! It takes inputs and choices from the logs. Those are a node's own word, so a liar gains nothing
-//! here that it could not gain by really giving them. `links` says what a node would have heard, and
-//! `loops` settles the keys that depend on themselves.
+//! here that it could not gain by really giving them. `links` says what a node would have heard, `loops`
+//! settles the keys that depend on themselves, and `rules` picks each node's program.
 
 mod links;
 mod loops;
+mod rules;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -50,7 +51,7 @@ pub(super) enum Unfit {
     TooLarge,
 }
 
-/// An input, a choice or a reset, or else a group of messages that no such change accounts for.
+/// An input, a choice, a reset or an upgrade, or else a group of messages that no such change accounts for.
 pub(super) struct Change {
     /// None for such a group.
     pub place: Option<Place>,
@@ -75,9 +76,12 @@ pub(super) struct Rerun<'g, 'w> {
     /// Those that the runs so far have come across.
     pub changes: Vec<Change>,
     unread: BTreeMap<NodeId, (Task, Unread)>,
-    program: &'w Program,
+    /// For the tables and their columns.
+    pub names: &'w Program,
+    /// Those that its nodes are known to have been under, and another that it has come across.
+    programs: Vec<&'w Program>,
+    new_program: Option<&'w Program>,
     period: Period,
-    under: usize,
     bits: HashMap<Place, Set>,
     layered: HashMap<TableId, bool>,
     /// For keys with no loop, in any run.
@@ -109,13 +113,20 @@ impl<'w> Graph<'w> {
         under: usize,
         work: impl Fn(&mut Rerun<'_, 'w>) -> Result<T, Unfit>,
     ) -> Result<Option<T>, Unfit> {
-        let mut rerun = Rerun::new(self, program, period, under);
-        let mut found = work(&mut rerun);
-        if matches!(found, Err(Unfit::Unlike)) && rerun.has_read_all() && rerun.loops.were_met() {
-            rerun.loops.start_from(Start::First);
-            found = work(&mut rerun);
-        }
-        let Rerun { unread, mut limits, .. } = rerun;
+        let mut programs = vec![program];
+        let (found, unread, mut limits) = loop {
+            let mut rerun = Rerun::new(self, programs.clone(), period);
+            let mut found = work(&mut rerun);
+            let is_unlike = matches!(found, Err(Unfit::Unlike)) && rerun.new_program.is_none();
+            if is_unlike && rerun.has_read_all() && rerun.loops.were_met() {
+                rerun.loops.start_from(Start::First);
+                found = work(&mut rerun);
+            }
+            match rerun.new_program {
+                Some(new) => programs.push(new),
+                None => break (found, rerun.unread, rerun.limits),
+            }
+        };
         if !self.wanted.is_empty() {
             return Ok(None);
         }
@@ -133,7 +144,7 @@ impl<'w> Graph<'w> {
 
     /// Says that every rerun ended as [`Unfit::Unlike`].
     pub(super) fn could_not_rerun(&mut self) {
-        let limit = "the rules do not account for what the nodes held, as after a change of rules, so changes were weighed one key at a time";
+        let limit = "the rules do not account for what the nodes held, so changes were weighed one key at a time";
         self.trails.limits.insert(limit.to_owned());
     }
 }
@@ -153,17 +164,6 @@ impl<'g, 'w> Rerun<'g, 'w> {
 
     pub fn is_half_spent(&self) -> bool {
         self.evaluated > MAX_EVALUATED / 2 || self.tuples_read > MAX_READ / 2
-    }
-
-    pub fn is_layered(&mut self, keys: &Pattern) -> bool {
-        *self.layered.entry(keys.table()).or_insert_with(|| self.program.is_layered(keys))
-    }
-
-    /// The rules that a node was under at either end of the period, unless they are those being run.
-    pub fn other_programs(&mut self, node: NodeId) -> impl Iterator<Item = &'w Program> + use<'w> {
-        let (program, ends) = (self.program, [self.period.since, self.period.until]);
-        let in_force = ends.map(|time| self.graph.program_at(node, time, Some(self.under)));
-        in_force.into_iter().flatten().filter(move |&it| !std::ptr::eq(it, program))
     }
 
     pub fn bit_of(&self, place: Place) -> Option<Set> {
@@ -197,16 +197,17 @@ impl<'g, 'w> Rerun<'g, 'w> {
         Ok(Some(courses))
     }
 
-    fn new(graph: &'g mut Graph<'w>, program: &'w Program, period: Period, under: usize) -> Self {
+    fn new(graph: &'g mut Graph<'w>, programs: Vec<&'w Program>, period: Period) -> Self {
         let (changes, unread, bits, layered, known, logged, first_reader) = Default::default();
         let (links, loops, evaluated, tuples_read, limits) = Default::default();
         Self {
+            names: graph.cluster.latest_program(),
             graph,
             changes,
             unread,
-            program,
+            programs,
+            new_program: None,
             period,
-            under,
             bits,
             layered,
             known,
@@ -255,7 +256,7 @@ impl<'g, 'w> Rerun<'g, 'w> {
             return Err(Unfit::TooLarge);
         }
         self.evaluated += 1;
-        let kind = self.program.table(keys.1.table()).ok_or(Unfit::Unlike)?.kind;
+        let kind = self.names.table(keys.1.table()).ok_or(Unfit::Unlike)?.kind;
         match run {
             _ if kind == Kind::Derived || keys.1.is_outgoing() => self.derived(keys, run),
             Run::Without(undone) if kind == Kind::Message => self.received(keys, undone),
@@ -314,11 +315,8 @@ impl<'g, 'w> Rerun<'g, 'w> {
     }
 
     fn derived(&mut self, keys: &Keys, run: Run) -> Result<(Vec<Tuple>, Set), Unfit> {
-        let program = self.program;
-        if !self.other_programs(keys.0).all(|it| it.derives_alike(program, keys.1.table())) {
-            return Err(Unfit::Unlike);
-        }
-        let mut reader = Reader { rerun: self, of: keys, run, looked_at: 0 };
+        let (program, looked_at) = self.rules_for(keys, run)?;
+        let mut reader = Reader { rerun: self, of: keys, run, looked_at };
         let candidates = program.evaluate(keys.0, &keys.1, &mut reader)?;
         let best = Derivation::winners(candidates).into_iter().map(|it| it.tuple);
         Ok((best.collect(), reader.looked_at))

@@ -104,7 +104,7 @@ impl<'w> Rerun<'_, 'w> {
                 }
             }
             for (sender, key, tuple) in untaken.into_iter().filter(|it| !idle.contains(&it.0)) {
-                let key = self.program.pattern_of_key(&key).ok_or(Unfit::Unlike)?;
+                let key = self.names.pattern_of_key(&key).ok_or(Unfit::Unlike)?;
                 let courses = self.courses(&(sender, key.mirrored(receiver)))?;
                 let last = courses.and_then(|it| it.values().next()?.turns.last());
                 let last =

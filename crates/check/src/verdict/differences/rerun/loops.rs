@@ -139,7 +139,7 @@ impl Rerun<'_, '_> {
             return Ok(true);
         }
         let mut extents = Vec::new();
-        for source in self.program.sources(*node, keys) {
+        for source in self.sources(*node, keys)? {
             // They are needed next, and have the same pages.
             self.courses(&(*node, source.clone()))?;
             let query = TrailQuery::Extent(Box::new((source, self.period)));
@@ -270,6 +270,10 @@ impl Rerun<'_, '_> {
         Ok(())
     }
 
+    fn sources(&mut self, node: NodeId, keys: &Pattern) -> Result<Vec<Pattern>, Unfit> {
+        self.under_any_rules(node, |program| program.sources(node, keys))
+    }
+
     /// The sends that some keys of a node could have heard, unless all was quiet there. `seen` are
     /// the beliefs whose sends have been given before.
     fn upstream(
@@ -279,7 +283,7 @@ impl Rerun<'_, '_> {
         seen: &mut HashSet<Keys>,
     ) -> Result<Vec<Keys>, Unfit> {
         let (mut has_changed, mut beliefs) = (is_asked, Vec::new());
-        for source in self.program.sources(*node, keys) {
+        for source in self.sources(*node, keys)? {
             let source = (*node, source);
             for course in self.courses(&source)?.into_iter().flat_map(|it| it.values()) {
                 has_changed |= !course.turns.is_empty();
