@@ -27,3 +27,6 @@ would not help, since it takes the same logs to learn that. The test is `a_busy_
 The p50 went from 97 to 206 ms, the p99 from 496 to 581 ms, and the gateway's CPU for each question from 76 to 116 ms. A `why` about a route takes 130 to 220 ms longer, and is partial while a node of its region has no source.
 
 **Limit.** A region has 8 to 128 nodes. Beyond that the answer has a `LIMIT` line, and can still miss such a change: `known_issue_a_change_beyond_a_full_region_is_missed`. A node that saw no change is not looked behind, since its messages would be the same.
+
+That limit was looked at again and kept. In the test, no message at the region's edge differs with the far origin or without it, so nothing short of reading every node that saw a change can find it.
+After a withdrawal that is the whole fleet, which is the cost measured above. To charge each node its own entries would pass that test, whose other nodes are quiet, and change nothing where all are busy.

@@ -11,6 +11,8 @@ use crate::{Cut, Task};
 
 /// How many messages one verdict goes through: a few seconds of work.
 pub(crate) const MAX_COMPARED: usize = 32_000_000;
+/// How many cells and rows all trials of one answer may read.
+pub(crate) const MAX_TRIED: usize = 1 << 25;
 
 const OUT_OF_TIME: &str =
     "the question ran out of time here, since it is too large or the asker is too busy";

@@ -308,7 +308,7 @@ impl Graph<'_> {
 
     /// The values in the key that was asked about, such as a prefix or a job. A node is one only if
     /// nothing else is, and a message's peer never is.
-    fn subject(&self) -> Vec<Value> {
+    pub(super) fn subject(&self) -> Vec<Value> {
         let Some(asked) = self.root.and_then(|root| self.pattern_of(root)) else {
             return Vec::new();
         };

@@ -20,9 +20,7 @@ use crate::WhyNotQuery;
 use crate::queries::{LastChange, Premises, WhyNotFinding};
 use crate::verdict::graph::Graph;
 
-/// How many cells and rows all trials of one answer may read.
-const MAX_WORK: usize = 1 << 25;
-/// And one of them. Routes can go through a great many paths before they settle.
+/// How many cells and rows one trial may read. Routes can go through a great many paths before they settle.
 const WORK_IN_ONE: usize = 1 << 19;
 const WORK_IN_ONE_PER_CELL: usize = 256;
 /// And one that is yet to empty anything. Most edits change little, and so settle much sooner that way.
@@ -267,7 +265,7 @@ impl<'g, 'w> Replica<'g, 'w> {
         let mut queued: HashSet<_> = queue.iter().copied().collect();
         let mut is_known = true;
         while let Some(at) = queue.pop_front() {
-            if self.work > MAX_WORK.min(limit + per_cell * self.cells.len()) {
+            if self.work > self.graph.verifier.max_tried.min(limit + per_cell * self.cells.len()) {
                 return Err(Stop::TooLong);
             }
             queued.remove(&at);

@@ -2,6 +2,7 @@
 
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Subject};
+use inquest_roster::Position;
 use inquest_rules::{Cause, Event, STANDARD, Value};
 
 use super::{ORIGIN, causes};
@@ -129,4 +130,37 @@ fn a_change_that_cannot_be_tried_leaves_the_answer_complete() {
     assert!(answer.is_clean(), "{:?}", answer.missing);
     assert!(answer.outcome == Some(Outcome::LostSelection) && !answer.root_causes.is_empty());
     assert!(answer.limits.iter().any(|it| it.contains("not every change")));
+}
+
+#[test]
+fn a_filter_on_neither_path_is_tried_before_newer_changes_of_links() {
+    hold_back_a_better_offer(|stage| stage.put(4, &format!("deny(r-2, {PREFIX})")));
+}
+
+#[test]
+#[should_panic(expected = "the cause is not named")]
+fn known_issue_a_cut_on_neither_path_is_missed_behind_too_many_newer_changes() {
+    hold_back_a_better_offer(|stage| stage.retract(4, "link(r-2, 1)"));
+}
+
+/// But for a change at `r-4`, `r-3` would go through `r-2`, and not through `r-1`. Then links further
+/// off change their costs, more than the trials can go through.
+fn hold_back_a_better_offer(change: fn(&mut Stage) -> Position) {
+    let links = [(0, 1, 1), (1, 3, 5), (0, 2, 6), (2, 3, 1), (0, 4, 1), (4, 2, 1)];
+    let tail = (5..30).map(|node| (node - 1, node, 1));
+    let mut stage = Stage::of(30, STANDARD, &Vec::from_iter(links.into_iter().chain(tail.clone())));
+    let cause = format!("r-4@{}", change(&mut stage));
+    stage.put(0, ORIGIN);
+    stage.wait(1);
+    let from = stage.now;
+    tail.for_each(|(peer, node, _)| _ = stage.put(node, &format!("link(r-{peer}, 2)")));
+    stage.wait(1);
+    let pattern = stage.pattern(&format!("route({PREFIX}, r-2)"));
+    let mut question = stage.question(Subject::WhyNot { node: id(3), pattern });
+    question.scope.from = from;
+    assert!(stage.walk(question.clone()).1.answer.root_causes.contains(&cause));
+    let mut walk = stage.start(question).trying_at_most(30_000);
+    let answer = walk.run(|source, request| stage.reply(source, request)).answer;
+    assert!(answer.is_clean() && answer.limits.iter().any(|it| it.contains("not every change")));
+    assert!(answer.root_causes.contains(&cause), "the cause is not named");
 }

@@ -96,12 +96,24 @@ impl<'w> Trials<'_, 'w> {
     fn try_each_alone(&mut self, first: usize) {
         let mut order = self.order();
         order.retain(|&at| at >= first);
-        order.iter().for_each(|&at| self.try_alone(at));
-        if self.replica.keep_lag(true) {
-            order.retain(|&at| self.suspects[at].part == Part::NoneFound);
-            order.into_iter().for_each(|at| self.try_alone(at));
+        // Links change all the time. An input about the thing itself is rare, and likelier to matter.
+        let graph = &*self.replica.graph;
+        let (names, subject) = (graph.cluster.latest_program(), graph.subject());
+        let (likely, others): (Vec<_>, Vec<_>) =
+            order.into_iter().partition(|&at| match self.suspects[at] {
+                Suspect { leaf: None, change: Some((_, change)), .. } => {
+                    names.values(&change.key).iter().flatten().any(|it| subject.contains(it))
+                }
+                _ => true,
+            });
+        for mut order in [likely, others] {
+            order.iter().for_each(|&at| self.try_alone(at));
+            if self.replica.keep_lag(true) {
+                order.retain(|&at| self.suspects[at].part == Part::NoneFound);
+                order.into_iter().for_each(|at| self.try_alone(at));
+            }
+            self.replica.keep_lag(false);
         }
-        self.replica.keep_lag(false);
     }
 
     /// It has a part in a cure if it puts the loser ahead of the `winner`, although a third candidate
