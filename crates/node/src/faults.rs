@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::io;
 
-use inquest_check::{Cluster, Evidence, Fault, FaultKind};
+use inquest_check::{Cluster, Evidence, Fault, FaultKind, LostSpan};
 use inquest_roster::{Hash, NodeId, Roster, decode, encode};
 use inquest_store::Folder;
 use itertools::Itertools;
@@ -14,9 +14,7 @@ const INDEX: &str = "index";
 /// How many pieces of each kind are kept against one node while it has one key. A liar can make
 /// evidence against itself without end.
 const MAX_PIECES: usize = 3;
-/// Lost spans have places of their own, since each makes other gaps.
-const MAX_LOST_SPANS: usize = 12;
-/// How the digest of a lost span begins.
+/// How the digest of a lost span begins. Those have places of their own, since each makes other gaps.
 const LOST_SPAN: &[u8] = b"span";
 /// Each key of a witness has places of its own for the heads that it kept. So neither the owner nor
 /// the thief of another key can fill them.
@@ -121,11 +119,23 @@ impl Faults {
         self.current(FaultKind::Lied, cluster).into_iter().chain(losses).collect()
     }
 
+    /// Those of `ids` that fit in so many bytes. Lies come second, so that a liar cannot keep its losses
+    /// out by making the evidence against itself large.
+    pub fn load_within(&self, ids: &[FaultId], mut bytes: usize) -> Vec<Evidence> {
+        let losses_first = (0..ids.len()).sorted_by_key(|&at| ids[at].kind == FaultKind::Lied);
+        let fitting = losses_first.filter_map(|at| {
+            let (evidence, length) = self.load(&ids[at])?;
+            bytes = bytes.checked_sub(length)?;
+            Some((at, evidence))
+        });
+        fitting.sorted_by_key(|&(at, _)| at).map(|(_, evidence)| evidence).collect()
+    }
+
     pub fn wants(&self, id: &FaultId) -> bool {
         let group = |id: &FaultId| (id.node, id.key_since, id.kind, id.is_lost_span(), id.keeper());
         let places = match id.keeper() {
             Some(_) => MAX_KEPT,
-            None if id.is_lost_span() => MAX_LOST_SPANS,
+            None if id.is_lost_span() => LostSpan::MOST_KEPT,
             None => MAX_PIECES,
         };
         let index = self.index.lock();
@@ -194,7 +204,7 @@ fn key_since(node: NodeId, version: u32, cluster: &Cluster) -> u32 {
 mod tests {
     use inquest_check::Damaged;
     use inquest_log::{PageId, PageRef};
-    use inquest_roster::{Incarnation, Signed};
+    use inquest_roster::{Incarnation, Signed, Time};
     use inquest_store::MemoryDisk;
 
     use super::*;
@@ -249,6 +259,25 @@ mod tests {
         assert_eq!((0..9).filter(|&number| keep(2, number)).count(), MAX_KEPT);
         assert!(keep(3, 0));
         assert!(matches!(faults.list(0, usize::MAX), (pieces, 0) if pieces.is_empty()));
+    }
+
+    #[test]
+    fn lies_leave_room_in_a_reply_for_the_losses() {
+        let faults = Faults::open(MemoryDisk::new(1).folder()).unwrap();
+        let Evidence::Damage(Signed { signer, roster_version, incarnation, signature, .. }) =
+            evidence()
+        else {
+            unreachable!()
+        };
+        let body = LostSpan { from: Time(1), until: Time(2) };
+        let loss =
+            Evidence::LostSpan(Signed { signer, roster_version, incarnation, body, signature });
+        let ids = [id(0, 0), id(0, 1), FaultId { kind: FaultKind::LostData, ..id(0, 2) }];
+        for (id, piece) in ids.into_iter().zip([evidence(), evidence(), loss]) {
+            faults.keep(id, &piece).unwrap();
+        }
+        let sent = faults.load_within(&ids, 2 * encode(&evidence()).len());
+        assert!(sent.iter().map(Evidence::lost_span).eq([None, Some(body)]));
     }
 
     #[test]

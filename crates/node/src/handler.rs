@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use inquest_check::{Certified, Cluster, Damaged};
 use inquest_log::{Head, Page, PageRef, Pages, Read, Unread};
-use inquest_net::{Change, Holdings, Refusal, Request, Responder, Response, Written};
+use inquest_net::{
+    Change, Holdings, MAX_MESSAGE_BYTES, Refusal, Request, Responder, Response, Written,
+};
 use inquest_proto::{Author, Input};
 use inquest_roster::{NodeId, Operator, SecretKey, Signer};
 use inquest_store::{LogStore, Shelf};
@@ -107,7 +109,8 @@ impl RequestHandler {
             Request::LiesOf(liar) => {
                 let ids =
                     faults.for_askers(&self.cluster()).into_iter().filter(|id| id.node == *liar);
-                let evidence: Vec<_> = ids.filter_map(|id| Some(faults.load(&id)?.0)).collect();
+                let evidence =
+                    faults.load_within(&ids.collect_vec(), MAX_MESSAGE_BYTES - REPLY_BYTES);
                 Response::Faults { total: evidence.len() as u64, evidence }
             }
             Request::Accuse(evidence) => done(gossip::keep(&self.gossip, evidence)),

@@ -44,6 +44,9 @@ pub struct LostSpan {
 }
 
 impl LostSpan {
+    /// How many are kept under one key. With that many, any other may have been dropped.
+    pub const MOST_KEPT: usize = 48;
+
     pub(super) fn finding(&self) -> Finding {
         let statement = format!("its log lacks writes from {} to {}", self.from, self.until);
         Finding::loss("went on without writes that it may have confirmed", [statement])

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use inquest_log::Head;
 use inquest_roster::{NodeId, Position, Time};
 use itertools::Itertools;
@@ -11,6 +12,10 @@ use itertools::Itertools;
 use super::graph::Graph;
 use crate::queries::{Finding, Left, WhyNotFinding};
 use crate::{ChangeKind, FaultKind, Kept, KnownLie, LogQuery, LostSpan, Scope};
+
+const ALL_TIME: LostSpan = LostSpan { from: Time(0), until: Time(u64::MAX) };
+const TOO_MANY: &str = "it has admitted more losses under one key than can be kept, so any time under \
+                        that key may lack writes; `roster rotate` gives it a new one";
 
 impl<'w> Graph<'w> {
     /// Lists the losses in the window, at the nodes that the question or the answer is about.
@@ -74,32 +79,45 @@ impl<'w> Graph<'w> {
 
     fn note_losses_since(&mut self, node: NodeId, from: Time) {
         let scope = Scope { from, ..self.question.scope };
+        let mut spans_by_key = HashMap::<_, usize>::default();
         for loss in self.losses_of(node) {
             if let Some(kept) = loss.evidence().kept() {
                 self.look_for_kept_heads(kept, &scope);
-            } else if let Some(span) = loss.evidence().lost_span() {
-                self.admit_lost_span(loss, span, &scope);
+            } else if let Some(span @ LostSpan { from, until }) = loss.evidence().lost_span() {
+                if self.admit_lost_span(loss, span, &scope) {
+                    self.gap(
+                        node,
+                        None,
+                        &format!("it lacked writes from {from} to {until}"),
+                        false,
+                    );
+                }
+                let spans = spans_by_key.entry(loss.key()).or_default();
+                *spans += 1;
+                if *spans == LostSpan::MOST_KEPT && self.admit_lost_span(loss, ALL_TIME, &scope) {
+                    self.gap(node, None, TOO_MANY, false);
+                }
             }
         }
     }
 
-    /// A replaced key may be a thief's. So it names nobody, and speaks only for the time before the
-    /// node's first block under a later one.
-    fn admit_lost_span(&mut self, loss: &'w KnownLie, span: LostSpan, scope: &Scope) {
+    /// Whether it bears on the window. A replaced key may be a thief's. So it names nobody, and speaks
+    /// only for the time before the node's first block under a later one.
+    fn admit_lost_span(&mut self, loss: &'w KnownLie, span: LostSpan, scope: &Scope) -> bool {
         let (node, LostSpan { from, until }) = (loss.fault().node, span);
         if from >= scope.to || until < scope.from {
-            return;
+            return false;
         }
         if loss.is_under_former_key() {
             let version = self.version_before(node, from.plus_ms(1).max(scope.from));
             let signed = loss.evidence().roster_version();
             if version.is_none_or(|version| self.cluster.key_changed(node, signed, version)) {
-                return;
+                return false;
             }
         } else {
             self.admit_fault(loss.fault().clone(), loss.evidence(), None);
         }
-        self.gap(node, None, &format!("it lacked writes from {from} to {until}"), false);
+        true
     }
 
     /// That of the last block that closed before `time`. None if the log has yet to be read, or is a gap.

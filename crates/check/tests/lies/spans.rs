@@ -57,6 +57,20 @@ fn a_why_not_that_asks_the_whole_fleet_has_a_gap_for_a_span_in_its_window() {
 }
 
 #[test]
+fn once_no_further_span_can_be_kept_any_time_under_that_key_is_a_gap() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let most = LostSpan::MOST_KEPT;
+    let old = (1..=most as u64).map(|end| admit(&stage.nodes[0].signer, Time(0), Time(end)));
+    let (old, question): (Vec<_>, _) = (old.collect(), stage.question(get(&stage)));
+    assert!(ask_knowing(&stage, question.clone(), &old[1..]).complete);
+    assert!(!ask_knowing(&stage, question.clone(), &old).complete);
+    rotate(&mut stage);
+    stage.wait(2);
+    assert!(!ask_knowing(&stage, question, &old).complete);
+    assert!(ask_knowing(&stage, stage.question(get(&stage)), &old).complete);
+}
+
+#[test]
 fn a_span_stays_a_gap_under_a_new_key_and_names_nobody() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     let (loss, during) = lose_some_seconds(&mut stage);
@@ -133,8 +147,12 @@ fn at(stage: &Stage, subject: Subject, time: Time) -> Question {
 }
 
 fn ask(stage: &Stage, question: Question, loss: &Evidence) -> Answer {
+    ask_knowing(stage, question, std::slice::from_ref(loss))
+}
+
+fn ask_knowing(stage: &Stage, question: Question, losses: &[Evidence]) -> Answer {
     let mut walk = stage.start(question);
-    if let Some(known) = KnownLie::check(loss.clone(), &stage.cluster) {
+    for known in losses.iter().filter_map(|loss| KnownLie::check(loss.clone(), &stage.cluster)) {
         walk.know(Arc::new(known));
     }
     stage.finish(walk).1.answer

@@ -1,7 +1,7 @@
 //! When a node admits the spans in which it lacked writes.
 //!
-//! Other nodes keep only a dozen spans of each node. A keeper could use those up by showing a branch
-//! one block at a time, and the span of the whole branch would then be no gap. So after the first
+//! Other nodes keep only so many spans of each node. A keeper could use those up by showing a branch
+//! one block at a time, and any time at that node would then be a gap. So after the first
 //! few, each admission waits four times as long as the last, and spans that overlap go as one.
 
 use inquest_check::LostSpan;

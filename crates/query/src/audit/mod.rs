@@ -58,7 +58,7 @@ impl Asker {
         scope: Scope,
         seal: &Certified,
     ) -> Result<Vec<String>, AskError> {
-        let known = self.walker().known_lies(&self.cluster(), |it| it == node).await;
+        let known = self.walker().known_lies(&self.cluster(), |it| it == node).await?;
         if known.iter().all(|it| it.fault().kind == FaultKind::Lied) {
             return Ok(Vec::new());
         }

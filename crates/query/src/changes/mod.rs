@@ -190,7 +190,8 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     if tally.recount(cluster.latest_program(), count_again).await {
         tally.prove_leaders(asker, question.scope).await;
     }
-    let known = asker.walker().known_lies(&cluster, |node| tally.counts.contains_key(&node)).await;
+    let known =
+        asker.walker().known_lies(&cluster, |node| tally.counts.contains_key(&node)).await?;
     for loss in known {
         if let Some(span) = loss.evidence().lost_span().filter(|_| !loss.is_under_former_key()) {
             tally.note_lost_span(loss.fault().node, span, question.scope);
@@ -209,7 +210,8 @@ async fn members(
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
     if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node))
-        && let known = asker.walker().known_lies(&cluster, |it| it == node).await
+        && let known = asker.walker().known_lies(&cluster, |it| it == node).await?
+        && known.len() < LostSpan::MOST_KEPT
         && known.iter().all(|it| it.evidence().kept().is_none() && !it.is_under_former_key())
     {
         return Ok((vec![node], Leavers::new(), Gaps::new()));
