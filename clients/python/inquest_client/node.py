@@ -158,9 +158,8 @@ class Node:
     def _read(self) -> None:
         ended = InquestError("the connection to the node has ended")
         for line in self._connection.lines():
-            if line["id"] is None:
-                ended = InquestError(line["message"])
-            else:
+            # An error without an id is about an interrupted line, whose ticket nobody has.
+            if line["id"] is not None:
                 self._settle(line)
         with self._lock:
             self._ended = ended
@@ -185,6 +184,7 @@ class _Connection:
 
     def __init__(self, path: str) -> None:
         self._socket = socket.socket(socket.AF_UNIX)
+        self._socket.settimeout(None)
         try:
             self._socket.connect(path)
         except OSError as error:
@@ -195,6 +195,7 @@ class _Connection:
             ) from None
         self._reader = self._socket.makefile("rb")
         self._sending = threading.Lock()
+        self._is_mid_line = False
         hello = json.loads(self._reader.readline() or "{}")
         if hello.get("protocol") != PROTOCOL:
             self.close()
@@ -212,7 +213,11 @@ class _Connection:
             raise InquestError(f"a line holds at most {MAX_LINE_BYTES} bytes; split the batch")
         try:
             with self._sending:
-                self._socket.sendall(text)
+                # What an interrupted send has left must not spoil the next line.
+                start = b"\n" if self._is_mid_line else b""
+                self._is_mid_line = True
+                self._socket.sendall(start + text)
+                self._is_mid_line = False
         except OSError as error:
             raise InquestError(f"cannot send to the node: {error.strerror}") from None
 

@@ -8,6 +8,7 @@ import tempfile
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from inquest_client import Change, InquestError, Node, Watch, drop, put
 
@@ -99,6 +100,26 @@ class RealNodes(unittest.TestCase):
         with self.assertRaisesRegex(InquestError, "split the batch"):
             node.put(*(f"needs({'j' * 250}, {'t' * 250}, p{n})" for n in range(16_000)))
         self.assertEqual(node.drop("job(none)").logged(PATIENCE).rejected, {})
+
+    def test_the_batch_after_an_interrupted_one_is_logged(self) -> None:
+        node = self.connect("r-2")
+        send = socket.socket.sendall
+
+        def interrupted(connection: socket.socket, text: bytes) -> None:
+            send(connection, text[: len(text) // 2])
+            raise KeyboardInterrupt
+
+        patched = mock.patch.object(socket.socket, "sendall", interrupted)
+        with patched, self.assertRaises(KeyboardInterrupt):
+            node.drop("job(first)")
+        self.assertEqual(node.drop("job(second)").logged(PATIENCE).rejected, {})
+
+    def test_a_default_timeout_of_sockets_ends_no_connection(self) -> None:
+        self.addCleanup(socket.setdefaulttimeout, socket.getdefaulttimeout())
+        self.connect("r-2")
+        socket.setdefaulttimeout(0.000_001)
+        node = self.connect("r-2")
+        self.assertEqual(node.drop("job(none)").confirmed(PATIENCE).rejected, {})
 
     def test_a_stream_of_batches_loses_nothing(self) -> None:
         node = self.connect("r-3")
