@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Cluster, Question, Scope, Subject};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::{Column, Kind, Pattern, Program, Table, Type, Value};
+use itertools::Itertools;
 use tokio::time::timeout;
 
 use crate::{BadQuery, ChangesQuestion, Source};
@@ -14,6 +15,9 @@ use crate::{BadQuery, ChangesQuestion, Source};
 /// How long an answer is held back for those questions. It outlasts a silent node, so that a busy
 /// machine or fleet gets the same notes and exit code as a quiet one.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How far before a window's end every node counts the changes of a name. Counting takes as long as
+/// the span is busy, so the search widens in steps, and only if the question names no node.
+const SPANS_MS: [u64; 4] = [600_000, 3_600_000, 86_400_000, u64::MAX];
 const UNFINISHED: &str = "the search for a typo did not finish; check the spelling";
 
 /// Notes for an answer that [`may_be_about_a_typo`], or a refusal if it clearly is. `typed` is the
@@ -236,10 +240,13 @@ impl<'a, S: Source> Search<'a, S> {
                 holder = Some(node);
                 continue;
             }
-            if let Some(node) = self.former_holder(wider.unwrap_or(holder), &exact).await {
-                holder = Some(node);
-                continue;
-            }
+            let since = match self.former_holder(holder, wider.unwrap_or(holder), &exact).await {
+                Ok(node) => {
+                    holder = Some(node);
+                    continue;
+                }
+                Err(since) => since,
+            };
             let (known, is_all) = self.names_in(wider.unwrap_or(holder), &all).await;
             // A log that could not be read a moment ago may have it after all.
             if let Some((_, node)) = known.iter().find(|(name, _)| *name == typed) {
@@ -257,8 +264,9 @@ impl<'a, S: Source> Search<'a, S> {
             let meant =
                 values[index].as_ref().and_then(|_| program.pattern(table.id, &values).ok());
             let meant = meant.map(|it| if self.pattern.is_outgoing() { it.outgoing() } else { it });
+            let since = since.map(|time| format!(" since {time}")).unwrap_or_default();
             return self.unknown(
-                &column.name,
+                format!("no {} `{typed}` was found{since}", column.name),
                 &typed,
                 meant.map(|it| self.show(&it)),
                 is_other_case,
@@ -267,23 +275,47 @@ impl<'a, S: Source> Search<'a, S> {
         Ok(Names::Known(holder))
     }
 
-    /// The node that last had a name that has been cleared away.
-    async fn former_holder(&self, node: Option<NodeId>, name: &Pattern) -> Option<NodeId> {
-        let question = ChangesQuestion::of_key(self.cluster, node, name, self.window?);
-        let changed = self.source.changes(&question).await.ok()?.keys;
-        let last = changed.into_iter().max_by(|one, other| one.until.cmp(&other.until))?;
-        self.cluster.roster().find(&last.node).ok()
+    /// The node that last had a name that has been cleared away: `holder` within the lookback, or else
+    /// lately at `place`. If none did, the time at which the search stopped short of the lookback.
+    async fn former_holder(
+        &self,
+        holder: Option<NodeId>,
+        place: Option<NodeId>,
+        name: &Pattern,
+    ) -> Result<NodeId, Option<Time>> {
+        let Some(window) = self.window else { return Err(None) };
+        let spans = SPANS_MS.into_iter().take(if holder.is_some() { 1 } else { SPANS_MS.len() });
+        let (mut since, mut is_whole) = (window.to, true);
+        for span_ms in spans.map(|it| it.min(window.lookback_ms.max(SPANS_MS[0]))).dedup() {
+            let question = ChangesQuestion::of_key(self.cluster, place, name, window, span_ms);
+            let changes = self.source.changes(&question).await.ok();
+            let changed = changes.iter().flat_map(|it| &it.keys);
+            let last = changed.max_by(|one, other| one.until.cmp(&other.until));
+            if let Some(node) = last.and_then(|last| self.cluster.roster().find(&last.node).ok()) {
+                return Ok(node);
+            }
+            is_whole &= changes.is_some_and(|it| it.complete);
+            since = if is_whole { question.scope.from } else { since };
+        }
+        let Some(node) = holder else { return Err((since > window.cutoff()).then_some(since)) };
+        let past = self.ask(Subject::History { node, pattern: name.clone() }).await;
+        match past.filter(|it| it.complete || !it.changes.is_empty()) {
+            Some(past) if past.changes.is_empty() => {
+                Err(past.searched_from.as_deref().and_then(Time::parse))
+            }
+            Some(_) => Ok(node),
+            None => Err(Some(since)),
+        }
     }
 
     /// A name that is merely new is no mistake: a script may be waiting for it to appear.
     fn unknown(
         &self,
-        what: &str,
+        reason: String,
         typed: &str,
         meant: Option<String>,
         is_other_case: bool,
     ) -> Result<Names, BadQuery> {
-        let reason = format!("no {what} `{typed}` was found");
         if is_other_case {
             return Err(BadQuery::Mistaken { reason, meant });
         }
@@ -330,3 +362,6 @@ impl<'a, S: Source> Search<'a, S> {
         self.cluster.latest_program().show_pattern(pattern, self.cluster.roster())
     }
 }
+
+#[cfg(test)]
+mod tests;

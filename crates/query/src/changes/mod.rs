@@ -114,14 +114,15 @@ impl Query {
 }
 
 impl ChangesQuestion {
-    /// Where one key changed in a window, or shortly before it.
+    /// Where one key changed in a window, or in so long before its end.
     pub(crate) fn of_key(
         cluster: &Cluster,
         node: Option<NodeId>,
         key: &Pattern,
         window: Scope,
+        span_ms: u64,
     ) -> Self {
-        let earlier_ms = DEFAULT_SPAN_MS.min(cluster.roster().timing.retention_ms / 2);
+        let earlier_ms = span_ms.min(cluster.roster().timing.retention_ms / 2);
         Self {
             node,
             tuple: cluster.latest_program().show_pattern(key, cluster.roster()),
