@@ -108,6 +108,40 @@ fn a_planned_restart_under_load_resets_nothing() {
     }
 }
 
+/// The first two nodes are each stopped for a range of seconds, while the third sends all along.
+fn resets_after_restarts(away: [std::ops::Range<u32>; 2]) -> Vec<usize> {
+    let mut wire = converged(3, 0);
+    for second in 0..25 {
+        for (index, away) in away.iter().enumerate() {
+            if second == away.start {
+                wire.stop(index);
+            } else if second == away.end {
+                wire.restart(index);
+            }
+        }
+        wire.write(2, originations(10 + second..11 + second), true);
+        wire.run(1_000);
+    }
+    wire.audit();
+    resets(&wire)
+}
+
+#[test]
+fn a_restart_beside_a_neighbour_that_stays_away_costs_only_that_link() {
+    assert_eq!(resets_after_restarts([0..7, 0..7]), [0; 3]);
+    for away in [[0..99, 0..1], [5..99, 0..7]] {
+        assert_eq!(resets_after_restarts(away), [0, 1, 0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a link was reset")]
+fn known_issue_neighbours_that_restart_at_overlapping_times_keep_their_link() {
+    for away in [[0..8, 0..1], [0..8, 2..3], [5..12, 0..7], [5..16, 0..7]] {
+        assert_eq!(resets_after_restarts(away), [0; 3], "a link was reset");
+    }
+}
+
 #[test]
 fn a_node_that_stops_for_good_is_forgotten_after_three_hold_times() {
     let mut wire = converged(2, 0);
