@@ -82,8 +82,11 @@ pub fn reset_peer(key: &[u8]) -> Option<NodeId> {
 pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
     let CountRequest { head, keys, from, to } = request;
     let log = Log::new(&head.body, pages);
-    let lost_until = log.loss_before(head.body.closed)?.filter(|loss| loss >= from);
-    let start = log.position_after(lost_until.unwrap_or(from.minus_ms(1)))?;
+    let lost_until = log.loss_before(head.body.closed)?.filter(|&loss| loss >= from.minus_ms(1));
+    let start = match lost_until {
+        Some(loss) => log.block_by_time(loss.plus_ms(1))?.positions.start,
+        None => log.position_after(from.minus_ms(1))?,
+    };
     let end = if lost_until >= Some(*to) { start } else { log.position_after(*to)? };
     if end.saturating_sub(start) > MAX_EVENTS || keys.patterns.len() > MAX_PATTERNS {
         return Err(Unread::TooLarge);

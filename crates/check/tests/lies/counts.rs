@@ -1,7 +1,7 @@
 //! A node's side of `changes`.
 
 use inquest_find::{CountRequest, Counted, count, keepers};
-use inquest_log::Entry;
+use inquest_log::{Entry, Packer, PageSet};
 use inquest_roster::Standing;
 
 use crate::stage::{ROUTE, Stage, id};
@@ -24,6 +24,23 @@ fn an_accepted_loss_is_reported_for_each_window_that_it_touches() {
     assert_eq!(lost_until(before.plus_ms(1), before.plus_ms(2)), Some(until));
     assert_eq!(lost_until(before, until.plus_ms(500)), Some(until));
     assert_eq!(lost_until(until.plus_ms(1), until.plus_ms(500)), None);
+}
+
+#[test]
+fn the_loss_of_a_whole_log_is_reported_for_a_window_that_begins_in_it() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let (lost, from) = (stage.head(0).body, stage.now.minus_ms(1_500));
+    (stage.nodes[0].packer, stage.nodes[0].pages) = (Packer::after_loss(&lost), PageSet::new());
+    stage.log(0, Entry::Lost);
+    stage.close(1_000);
+    stage.put(0, "deny(r-3, 11.0.0.0/8)");
+    stage.close(1_000);
+    for (to, changes) in [(from, 0), (stage.now.minus_ms(1), 1)] {
+        let keys = Counted { patterns: vec![stage.pattern("deny(_, _)")], resets: false };
+        let request = CountRequest { head: stage.head(0), keys, from, to };
+        let counts = count(&stage.nodes[0].pages, &request).unwrap();
+        assert_eq!((counts.lost_until, counts.changes), (Some(lost.closed), changes));
+    }
 }
 
 #[test]
