@@ -51,12 +51,20 @@ pub fn of_error(error: &anyhow::Error) -> u8 {
 
 /// Ends the process with help, or with what was wrong with the arguments.
 pub fn with_usage(error: &clap::Error) -> ! {
+    if error.use_stderr() && std::env::args_os().any(|arg| arg == "--json") {
+        print_failure(error.to_string().trim_start_matches("error: ").trim_end(), USAGE);
+    }
     let is_plain = |arg: std::ffi::OsString| arg == *printable(&arg.to_string_lossy());
     if !error.use_stderr() || std::env::args_os().all(is_plain) {
         error.exit();
     }
     complain(&error.to_string());
     std::process::exit(USAGE.into())
+}
+
+/// What a command that fails prints with `--json`.
+pub fn print_failure(error: &str, code: u8) {
+    print(&format!("{}\n", serde_json::json!({ "error": error, "exit": code })));
 }
 
 /// An error can quote a file or an argument, which must not steer the terminal.
