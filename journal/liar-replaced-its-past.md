@@ -24,5 +24,5 @@ them before any block that does not extend its tail, and keeps those for a minut
 **Cost.** After a rollback, a lagging witness publishes up to 12 KB and two certificates, and questions about that time read one more path of the log. If a correct node had abandoned unsealed
 blocks, a lying witness can make those seconds a gap, once there has been a rollback. At first it could [do much more](kept-heads-made-false-gaps.md).
 
-**What is left.** The old past is not served again. Until the heads are published, about 10 s, the new one can be answered without a gap, as before a correct node's admission. A witness that is
+**What is left.** The old past is not served again. Until the heads were published, about 10 s, the new one [was answered without a gap](replaced-past-was-answered-first.md). A witness that is
 offered the new branch and crashes before it publishes has lost its note.

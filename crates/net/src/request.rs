@@ -63,6 +63,8 @@ pub enum Request {
     Seen { after: Time },
     /// The proofs that seals were lost. Gives [`Response::Rollbacks`].
     Rollbacks,
+    /// Gives [`Response::RollbackAge`].
+    RollbackAge,
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -99,6 +101,8 @@ pub enum Response {
     Seen(Option<Box<Excerpt>>),
     /// Each is a lost seal, and a later one of another history.
     Rollbacks(Vec<[Excerpt; 2]>),
+    /// How many milliseconds ago this process last learnt of a rollback, if it has.
+    RollbackAge(Option<u64>),
 }
 
 /// A node's own word on what is on its disk.

@@ -27,6 +27,8 @@ pub(crate) struct Board {
     /// The node's row in the latest seal that it has seen, in this run or an earlier one.
     pub seen: Mutex<Option<Arc<Excerpt>>>,
     pub rollbacks: Mutex<Vec<Arc<Rollback>>>,
+    /// When those last changed.
+    pub rollbacks_at: Mutex<Option<Instant>>,
     /// The roster version whose notaries sign the next seal, as far as is known.
     pub sealed_version: AtomicU32,
     pub shifts: Mutex<ShiftLog>,
@@ -35,7 +37,7 @@ pub(crate) struct Board {
 
 impl Board {
     pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32, shifts: ShiftLog) -> Self {
-        let (status, replays, refilling, seal, seen, rollbacks) = Default::default();
+        let (status, replays, refilling, seal, seen, rollbacks, rollbacks_at) = Default::default();
         let (cluster, sealed_version) = (watch::Sender::new(cluster), sealed_version.into());
         let (shifts, waking) = (shifts.into(), Waking::new(Instant::now()).into());
         Self {
@@ -47,6 +49,7 @@ impl Board {
             seal,
             seen,
             rollbacks,
+            rollbacks_at,
             sealed_version,
             shifts,
             waking,

@@ -185,7 +185,10 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
                 newer
             })),
             Output::Seen(seen) => *node.board.seen.lock() = Some(seen),
-            Output::Rollbacks(proofs) => *node.board.rollbacks.lock() = proofs,
+            Output::Rollbacks(proofs) => {
+                *node.board.rollbacks.lock() = proofs;
+                *node.board.rollbacks_at.lock() = Some(Instant::now());
+            }
             Output::Local(input) => node.inboxes.tell(&input),
             Output::Interrupted => node.subscribers.interrupt(),
         }

@@ -139,6 +139,9 @@ impl RequestHandler {
                     |it: &Arc<inquest_proto::Rollback>| [(*it.lost).clone(), (*it.later).clone()];
                 Response::Rollbacks(board.rollbacks.lock().iter().map(pair).collect())
             }
+            Request::RollbackAge => Response::RollbackAge(
+                board.rollbacks_at.lock().map(|at| at.elapsed().as_millis() as u64),
+            ),
             Request::Holdings => self.holdings(),
             Request::HasWhole { owner, head } => match self.has_whole(*owner, head) {
                 true => Response::Done,

@@ -17,6 +17,7 @@ use crate::allowance::Deadlines;
 use crate::leads::Leads;
 use crate::pinned::Pinned;
 use crate::seals::Seals;
+use crate::settling::Settling;
 use crate::sources::Sources;
 use crate::walking::{Inquiry, Stage, Walker};
 
@@ -39,6 +40,7 @@ struct Inner {
     seals: Seals,
     pinned: Pinned,
     leads: Leads,
+    settling: Settling,
     walker: Walker,
 }
 
@@ -79,7 +81,8 @@ impl Asker {
     fn new(client: Client, key: SecretKey, dir: Option<Dir>) -> Result<Self, AskError> {
         let seals = Seals::new(Cluster::new(client.rosters())?, dir);
         let (pinned, walker) = (Pinned::default(), Walker::new(client.clone()));
-        Ok(Self(Arc::new(Inner { client, key, seals, pinned, leads: Leads::default(), walker })))
+        let (leads, settling) = Default::default();
+        Ok(Self(Arc::new(Inner { client, key, seals, pinned, leads, settling, walker })))
     }
 
     pub fn client(&self) -> &Client {
@@ -113,7 +116,14 @@ impl Asker {
             let asker = self.clone();
             tokio::spawn(async move { asker.seal().await });
         }
-        self.0.seals.covering(self.client(), time, SEAL_WAIT).await.ok_or(AskError::NoSeal)
+        let seal = self.0.seals.covering(self.client(), time, SEAL_WAIT).await;
+        Ok(self.settled(seal.ok_or(AskError::NoSeal)?).await)
+    }
+
+    /// Just after a rollback, waits for the witnesses' word on the logs in the seal.
+    async fn settled(&self, seal: Certified) -> Certified {
+        self.0.settling.wait(self.client(), &seal).await;
+        seal
     }
 
     /// How far the cluster's time was ahead at each of these real times.
@@ -148,8 +158,11 @@ impl Asker {
         debug!(verb = question.subject.verb(), "began");
         let Inner { pinned, walker, .. } = &*self.0;
         let is_dated = !matches!(question.subject, Subject::Event { .. });
-        let newest =
-            if is_dated { self.seal_for(question.scope.to).await? } else { self.seal().await? };
+        let newest = if is_dated {
+            self.seal_for(question.scope.to).await?
+        } else {
+            self.settled(self.seal().await?).await
+        };
         let cluster = self.cluster();
         let seal = if is_dated {
             self.check_retention(question.scope.from, &newest)?;

@@ -28,6 +28,7 @@ mod query;
 mod read;
 pub mod screen;
 mod seals;
+mod settling;
 mod source;
 mod sources;
 mod spelling;

@@ -21,7 +21,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_log::Head;
-use inquest_roster::{NodeId, Signed};
+use inquest_roster::{NodeId, Signed, Time, decode, encode};
 use parking_lot::Mutex;
 
 use crate::segment::Segment;
@@ -59,6 +59,7 @@ struct State {
 
 const CLAIM_FILE: &str = "claim";
 const DISOWNED_FILE: &str = "disowned";
+const RESEALED_FILE: &str = "resealed";
 const LAST_ROW_FILE: &str = "last-row";
 
 impl LogStore {
@@ -160,6 +161,16 @@ impl LogStore {
     /// Saves that, in place of any earlier such head.
     pub fn disown(&self, head: &Head) -> io::Result<()> {
         self.0.folder.save(DISOWNED_FILE, &head.root.0)
+    }
+
+    /// What was last passed to [`LogStore::note_resealed`].
+    pub fn resealed(&self) -> io::Result<Option<Time>> {
+        Ok(self.0.folder.load(RESEALED_FILE)?.and_then(|bytes| decode(&bytes).ok()))
+    }
+
+    /// Saves that the log up to the `lost` seal's time has been sealed again.
+    pub fn note_resealed(&self, lost: Time) -> io::Result<()> {
+        self.0.folder.save(RESEALED_FILE, &encode(&lost))
     }
 
     /// The file for a block, if there is one.

@@ -49,6 +49,19 @@ fn a_thief_of_its_old_key_cannot_fill_the_places_for_its_heads() {
     });
 }
 
+#[test]
+fn no_question_is_answered_until_witnesses_have_had_time_to_publish() {
+    replace_the_past(|site, owner, _| {
+        site.run(&["get", owner, WRITE]);
+        let rosters = site.dir.rosters().unwrap();
+        let is_old = |&&notary: &&NodeId| {
+            let age = site.call(&rosters.latest().name(notary), &Request::RollbackAge).unwrap();
+            matches!(age, Response::RollbackAge(Some(age_ms)) if age_ms > 10_000)
+        };
+        assert!(rosters.duties().notaries().iter().filter(is_old).count() >= 3);
+    });
+}
+
 /// `meanwhile` gets the owner and the witness, while that has yet to find its old copy.
 fn replace_the_past(meanwhile: impl Fn(&mut Site, &str, &str)) {
     let mut site = Site::running(8);

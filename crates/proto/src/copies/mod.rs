@@ -20,4 +20,4 @@ pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, 
 pub(crate) use recovery::was_quarantined;
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
-pub use witness::{Witness, WitnessOutput};
+pub use witness::{UNSEALED_PATIENCE_MS, Witness, WitnessOutput};

@@ -26,6 +26,7 @@ use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
 use budget::{Backfill, Budget};
+pub use lost_time::UNSEALED_PATIENCE_MS;
 use refill::Refill;
 use replica::Replica;
 
@@ -225,7 +226,7 @@ impl Witness {
     }
 
     pub(crate) fn note_lost_seal(&mut self, time: Time) {
-        self.lost_seal = self.lost_seal.max(Some(time));
+        (self.lost_seal, self.next_upkeep) = (self.lost_seal.max(Some(time)), Time(0));
     }
 
     pub(crate) fn note_own_row(&mut self, excerpt: Arc<Excerpt>) {

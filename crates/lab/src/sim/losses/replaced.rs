@@ -1,12 +1,15 @@
 //! An owner that gets another branch sealed after a rollback, and does not admit it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{
     Answer, Cluster, Evidence, Kept, KeptHeads, KnownLie, Question, Scope, Subject,
 };
 use inquest_log::Head;
+use inquest_proto::Message;
+use inquest_proto::copies::{CopyMessage, UNSEALED_PATIENCE_MS};
 use inquest_roster::{COPIES, Hash, Incarnation, NodeId, Roster, SecretKey, Signed, Signer, Time};
 
 use super::{Fault, Trial};
@@ -26,9 +29,71 @@ fn a_past_that_was_replaced_after_a_rollback_is_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the past has changed")]
-fn known_issue_a_replaced_past_shows_no_gap_until_a_witness_publishes() {
+fn so_it_is_as_soon_as_the_witness_has_seen_a_seal() {
     replace_the_past(28, true, false, 2_000);
+}
+
+/// The witness runs throughout, and the owner hears nothing of its copy. The owner goes on at once, or
+/// when askers have long stopped waiting.
+#[test]
+fn a_running_witness_has_published_by_the_time_that_askers_go_on() {
+    for delay_ms in [0, 90_000] {
+        let mut trial = Trial::of_plain_node(28);
+        let (owner, witness) = (trial.owner, trial.plain_witness());
+        trial.back_up_all();
+        let written = trial.confirm_and_settle();
+        let is_stalling = Arc::new(AtomicBool::new(true));
+        let stalls = is_stalling.clone();
+        trial.world.meddler = Box::new(move |from, to, mut message| {
+            match &mut message {
+                Message::Copy(CopyMessage::Claim(_)) if from == owner && stalls.load(Relaxed) => {
+                    return None;
+                }
+                Message::Copy(CopyMessage::Tail(tail) | CopyMessage::Claimed(_, tail))
+                    if (from, to) == (witness, owner) =>
+                {
+                    *tail = None;
+                }
+                _ => {}
+            }
+            Some(message)
+        });
+        for node in trial.world.nodes().filter(|&node| node != witness) {
+            trial.world.act(Action::Stop(node, Stop::Restore));
+        }
+        trial.world.history.seals.clear();
+        trial.world.heal();
+        trial.wait(|world| !world.history.seals.is_empty());
+        let askers_go_on = trial.world.now.plus_ms(UNSEALED_PATIENCE_MS + 2_000);
+        trial.run(delay_ms);
+        is_stalling.store(false, Relaxed);
+        trial.wait(|world| world.is_recording(owner) && world.now >= askers_go_on);
+        assert!(trial.has_gap(written, &trial.published_by_others()), "the past has changed");
+    }
+}
+
+/// Its copy is behind the seal whenever it starts.
+#[test]
+fn a_witness_that_has_seen_the_log_sealed_again_publishes_nothing_after_a_restart() {
+    let mut trial = Lie::after_a_rollback(29, |_| {}).trial;
+    trial.world.act(Action::Stop(trial.plain_witness(), Stop::Kill));
+    trial.run(20_000);
+    trial.recover();
+    assert!(trial.published_by_others().iter().all(|it| it.kept().is_none()));
+}
+
+/// The asker sees the same as when a liar has replaced those seconds, and the witness is correct.
+#[test]
+fn a_lying_witness_makes_a_gap_only_around_the_blocks_that_were_abandoned() {
+    let mut lie = Lie::after_a_rollback(31, |_| {});
+    let mut heads = lie.heads();
+    heads[..3].iter_mut().for_each(|head| *head = lie.abandoned(head));
+    let [last, fork] = [0, 3].map(|at| heads[at].body.closed);
+    let evidence = [lie.evidence(heads)];
+    assert!(lie.trial.has_gap(last, &evidence) && lie.trial.has_gap(fork.plus_ms(1), &evidence));
+    for time in [fork, last.plus_ms(1)] {
+        assert!(lie.trial.answers(time, &evidence).iter().all(Answer::is_clean));
+    }
 }
 
 /// Asks once the witness has been back for `wait_ms`.
@@ -37,9 +102,7 @@ fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool, wait_ms: u6
     let (owner, witness, before) = (trial.owner, trial.plain_witness(), trial.world.now);
     trial.run(50_000);
     trial.back_up_all();
-    trial.confirm_writes();
-    trial.run(3_000);
-    let written = trial.world.now.minus_ms(2_500);
+    let written = trial.confirm_and_settle();
     assert!(trial.answers(written, &[]).iter().all(|it| it.complete && !it.tuples.is_empty()));
 
     trial.run(if is_proof_late { 90_000 } else { 0 });
@@ -75,13 +138,10 @@ fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool, wait_ms: u6
         trial.run(12_000);
     }
 
-    let published = trial.world.history.published.iter().filter(|(_, by, _)| *by != owner);
-    let known: Vec<_> = published.map(|(.., evidence)| evidence.clone()).collect();
-    let name = trial.world.cluster.roster().name(owner);
-    let has_gap = |it: &Answer| it.missing.iter().any(|gap| gap.node == name && !gap.retry);
-    assert!(trial.answers(written, &known).iter().all(has_gap), "the past has changed");
+    let known = trial.published_by_others();
+    assert!(trial.has_gap(written, &known), "the past has changed");
     for time in [before, trial.world.now.minus_ms(20_000)] {
-        assert!(!trial.answers(time, &known).iter().any(has_gap));
+        assert!(!trial.answers(time, &known).iter().any(|it| trial.is_lasting_gap(it)));
     }
 }
 
@@ -90,9 +150,7 @@ fn a_witness_cannot_make_a_gap_in_a_log_that_is_whole() {
     let mut trial = Trial::of_plain_node(29);
     let (owner, witness) = (trial.owner, trial.plain_witness());
     trial.back_up_all();
-    trial.confirm_writes();
-    trial.run(3_000);
-    let written = trial.world.now.minus_ms(2_500);
+    let written = trial.confirm_and_settle();
     let lost = trial.world.history.latest_seal().unwrap().seal().excerpt(owner);
     trial.notaries().into_iter().for_each(|it| trial.world.act(Action::Stop(it, Stop::Restore)));
     trial.world.history.seals.clear();
@@ -236,6 +294,27 @@ impl Trial {
     pub(super) fn plain_witness(&self) -> NodeId {
         let mut witnesses = self.witnesses().into_iter().take(COPIES);
         witnesses.find(|node| !self.notaries().contains(node)).unwrap()
+    }
+
+    /// Gives a sealed time at which the writes stood.
+    fn confirm_and_settle(&mut self) -> Time {
+        self.confirm_writes();
+        self.run(3_000);
+        self.world.now.minus_ms(2_500)
+    }
+
+    pub(super) fn published_by_others(&self) -> Vec<Evidence> {
+        let published = self.world.history.published.iter().filter(|(_, by, _)| *by != self.owner);
+        published.map(|(.., evidence)| evidence.clone()).collect()
+    }
+
+    fn has_gap(&self, time: Time, known: &[Evidence]) -> bool {
+        self.answers(time, known).iter().all(|answer| self.is_lasting_gap(answer))
+    }
+
+    fn is_lasting_gap(&self, answer: &Answer) -> bool {
+        let name = self.world.cluster.roster().name(self.owner);
+        answer.missing.iter().any(|gap| gap.node == name && !gap.retry)
     }
 
     /// What the owner held at a time, by `get` and by `find`.

@@ -1,7 +1,7 @@
 //! Holds an owner to the blocks that this copy had when the notaries lost their seals.
 //!
-//! Nothing is published while the sealed row is in the copy, and that is so for a correct owner unless this
-//! node lags. Otherwise askers get the [heads](KeptHeads), and look for them in the sealed log.
+//! Nothing is published if those blocks are soon sealed again, and that is so for a correct owner that runs,
+//! unless this node lags. Otherwise askers get the [heads](KeptHeads), and look for them in the sealed log.
 
 use std::iter::successors;
 use std::mem::take;
@@ -14,12 +14,13 @@ use inquest_store::{LogStore, SignedBlock};
 use super::{Context, WitnessOutput};
 use crate::NEVER;
 
-/// How long a sealed head may take to get into the copy.
-const PATIENCE_MS: u64 = 5_000;
+/// How long the blocks may take to be sealed again. Askers wait that out, and could not wait for a
+/// liar that takes its time.
+pub const UNSEALED_PATIENCE_MS: u64 = 6_000;
 /// A witness that comes back can get the new branch before the proof of the rollback.
 const EARLIER_MS: u64 = 60_000;
 /// The wait for a newer seal grows with the time since the rollback, between these two.
-const SEAL_AGE_MS: [u64; 2] = [2_000, 30_000];
+const SEAL_AGE_MS: [u64; 2] = [900, 30_000];
 
 #[derive(Default)]
 pub(super) struct LostTime {
@@ -27,6 +28,7 @@ pub(super) struct LostTime {
     lost: (Time, Time),
     /// Those that are neither published nor sealed again.
     branches: Vec<Branch>,
+    has_published: bool,
     /// The copy as it was before a block came that did not extend it, and until when that counts.
     earlier: (Branch, Time),
 }
@@ -34,11 +36,14 @@ pub(super) struct LostTime {
 #[derive(Default)]
 struct Branch {
     heads: Vec<Signed<Head>>,
-    /// A sealed head that is not known to be of this branch, and since when.
-    stranger: Option<(Head, Time)>,
 }
 
 impl LostTime {
+    pub fn load(store: &LogStore) -> Self {
+        let resealed = store.resealed().inspect_err(|error| tracing::error!("{error}"));
+        Self { lost: (resealed.ok().flatten().unwrap_or_default(), Time(0)), ..Self::default() }
+    }
+
     /// Call it before `block` becomes the tail.
     pub fn note_tail(&mut self, store: &LogStore, block: &SignedBlock, context: &Context) {
         let is_leap = store.head().is_some_and(|tail| tail.body != block.label.previous);
@@ -48,24 +53,41 @@ impl LostTime {
         }
     }
 
-    /// Call it about once a second.
-    pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
+    /// Call it with each seal, and about once a second. A row that is short is left alone unless it `may_grow`.
+    pub fn tend(&mut self, store: &LogStore, may_grow: bool, context: &mut Context) {
         self.note_rollback(store, context);
         if self.branches.is_empty() {
             return;
         }
         let ((lost, since), [least_ms, most_ms]) = (self.lost, SEAL_AGE_MS);
         context.recent_seal((context.now.ms_since(since) / 8).clamp(least_ms, most_ms));
-        let seal = context.last_seal().filter(|seal| seal.time() > lost);
-        if let Some(row) = seal.and_then(|seal| seal.row(store.owner())) {
-            self.branches.retain_mut(|branch| branch.review(store, row.head.body, context));
+        let Some(seal) = context.last_seal().filter(|seal| seal.time() > lost) else { return };
+        let (owner, sealed) = (store.owner(), seal.row(store.owner()).map(|row| row.head.body));
+        let is_late = may_grow && context.now.ms_since(since) >= UNSEALED_PATIENCE_MS;
+        for branch in take(&mut self.branches) {
+            let Some(last) = branch.heads.first().map(|head| head.body) else { continue };
+            let is_on_it = sealed.is_none_or(|it| are_of_one_branch(store, &last, &it));
+            let is_short = sealed.is_none_or(|it| it.blocks < last.blocks);
+            if !is_on_it || is_short && is_late {
+                self.has_published = true;
+                context.out.push(WitnessOutput::Kept(KeptHeads { owner, heads: branch.heads }));
+            } else if is_short {
+                self.branches.push(branch);
+            }
+        }
+        // Or else each start would find the copy behind the seal, and publish.
+        if self.branches.is_empty()
+            && !self.has_published
+            && let Err(error) = store.note_resealed(lost)
+        {
+            tracing::error!("{error}");
         }
     }
 
     fn note_rollback(&mut self, store: &LogStore, context: &Context) {
-        let Some(lost) = context.lost_seal.filter(|&lost| lost != self.lost.0) else { return };
+        let Some(lost) = context.lost_seal.filter(|&lost| lost > self.lost.0) else { return };
         let (earlier, until) = take(&mut self.earlier);
-        self.lost = (lost, context.now);
+        (self.lost, self.has_published) = ((lost, context.now), false);
         self.branches.extend((context.now < until).then_some(earlier));
         self.branches.push(Branch::until(store, lost));
     }
@@ -73,23 +95,7 @@ impl LostTime {
 
 impl Branch {
     fn until(store: &LogStore, time: Time) -> Self {
-        Self { heads: heads_by(store, time), stranger: None }
-    }
-
-    /// Whether it is still open, after a look at the `sealed` head.
-    fn review(&mut self, store: &LogStore, sealed: Head, context: &mut Context) -> bool {
-        let Some(last) = self.heads.first().map(|head| head.body) else { return false };
-        let (sealed, since) = self.stranger.take().unwrap_or((sealed, context.now));
-        if are_of_one_branch(store, &last, &sealed) {
-            return sealed.blocks < last.blocks;
-        }
-        if store.has(&last) && context.now.ms_since(since) < PATIENCE_MS {
-            self.stranger = Some((sealed, since));
-            return true;
-        }
-        let heads = KeptHeads { owner: store.owner(), heads: take(&mut self.heads) };
-        context.out.push(WitnessOutput::Kept(heads));
-        false
+        Self { heads: heads_by(store, time) }
     }
 }
 

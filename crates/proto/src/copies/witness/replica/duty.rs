@@ -138,6 +138,7 @@ impl Replica {
     pub fn take_seal(&mut self, context: &mut Context) {
         let Some(seal) = context.last_seal() else { return };
         let owner = self.store.owner();
+        self.review_lost_time(context);
         if self.is_appointed(context) {
             (self.appointed, self.probation_bytes) = (true, 0);
         }
