@@ -17,4 +17,4 @@ The proof travels ahead of the head to the leader, and from the leader to all. T
 
 **Cost.** A keeper fetches a seal once a second until it has the exclusion, and writes one small file.
 
-**What is left.** If no keeper that kept its disk saw such a seal, a quarantined node stays a gap, and a retired one gets its keepers' last head.
+**What is left.** If no keeper that kept its disk saw such a seal, a quarantined node gets [the head that the roster noted](quarantined-row-without-a-keepers-proof.md), and a retired one gets its keepers' last head.

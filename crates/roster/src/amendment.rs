@@ -2,10 +2,21 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, NodeId, Operator, Roster, Signature, Time, Timing};
+use crate::{Hash, Member, NodeId, Operator, Roster, Signature, Signed, Time, Timing};
 
-/// How far the logs were sealed of nodes that a version takes out, or lets back in.
-pub type LogEnds = Vec<(NodeId, Time)>;
+/// How far the logs were sealed of nodes that a version takes out, or lets back in. For one that it
+/// takes out, also the head that was sealed then.
+pub type LogEnds = Vec<(NodeId, Time, Option<NotedHead>)>;
+
+/// The hash of a signed head. Once its key is out, the signature no longer shows that it was sealed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotedHead(#[serde(with = "hex")] [u8; 32]);
+
+impl NotedHead {
+    pub fn of(head: &Signed<impl Serialize>) -> Self {
+        Self(Hash::of_value("noted head", head).0)
+    }
+}
 
 /// It means nothing until [`Rosters::amended`](crate::Rosters::amended) has checked its signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -199,7 +199,7 @@ fn only_the_start_of_a_huge_name_is_compared_with_each_node() {
 fn log_ends_are_signed_and_travel_with_their_version() {
     let first = founded(Format::First, 0..5);
     let out = next(&first, |roster| roster.nodes[1].standing = Standing::Quarantined);
-    let ends = vec![(NodeId(1), inquest_roster::Time(987_654))];
+    let ends = vec![(NodeId(1), inquest_roster::Time(987_654), None)];
     let [old, new] = [Format::First, Format::Second]
         .map(|format| first.extended_noting(format, &root(), out.clone(), ends.clone()).unwrap());
     assert_eq!(old.once_sealed(NodeId(1)), None);

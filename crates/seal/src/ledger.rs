@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use inquest_check::seal::{Certificate, Excerpt, Header, Row, Seal, Table, Tree};
 use inquest_log::{Abridged, Extension, Head};
-use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Standing, Time};
+use inquest_roster::{Hash, NodeId, NotedHead, Roster, Rosters, Signed, Standing, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::intervals::Intervals;
@@ -216,7 +216,10 @@ impl Tip {
     }
 
     fn lists_head(&self, head: &Signed<Head>) -> bool {
-        self.last_head(head.signer).map_or_else(|| self.lists(head), |last| last == head)
+        let noted = self.rosters.noted_head(head.signer, self.header().next_roster_version);
+        let is_noted = noted.is_some_and(|(noted, _)| noted == NotedHead::of(head));
+        self.last_head(head.signer)
+            .map_or_else(|| is_noted || self.lists(head), |last| last == head)
     }
 
     /// Whether the sealed roster has the signer as active, under the key that it claims to use. A

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use inquest_check::Certified;
 use inquest_check::seal::Excerpt;
 use inquest_net::{CallError, Client, Dir, Holdings, Refusal, Request, Response};
-use inquest_roster::{Format, LogEnds, NodeId, Roster, Rosters, SecretKey, Time};
+use inquest_roster::{Format, LogEnds, NodeId, NotedHead, Roster, Rosters, SecretKey, Time};
 use inquest_seal::Rollback;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
@@ -98,7 +98,7 @@ impl Survey {
         let mut ends = Vec::new();
         for node in moved {
             if !next.is_active(node) || self.is_whole(node, end(node).unwrap_or(Time(0))).await {
-                ends.push((node, noted(node)));
+                ends.push((node, noted(node), self.head_to_note(node, noted(node))));
             }
         }
         ends
@@ -121,6 +121,14 @@ impl Survey {
         };
         replies.len() > self.rosters.duties().max_liars()
             && !replies.into_iter().flatten().any(has_cut)
+    }
+
+    /// For a node that is about to be taken out. Former notaries must not choose it.
+    fn head_to_note(&self, node: NodeId, end: Time) -> Option<NotedHead> {
+        let seal = self.seal.as_ref().filter(|it| it.seal().has_correct_signer(&self.rosters))?;
+        let head = &seal.row(node)?.head;
+        (self.rosters.latest().is_active(node) && head.body.closed == end)
+            .then(|| NotedHead::of(head))
     }
 
     /// Asks notaries of `version` for a later seal.

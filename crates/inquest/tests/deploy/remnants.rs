@@ -114,6 +114,26 @@ fn a_quarantine_and_a_readmission_after_a_restore_hide_no_confirmed_write() {
     });
 }
 
+/// The last node is a witness of r-7, and keeps its copy without the certified row.
+#[test]
+fn a_quarantined_node_gets_back_the_head_that_the_roster_noted() {
+    let (mut site, restored) = backed_up();
+    site.put("r-7", EARLY);
+    let at = site.sealed_now().to_string();
+    site.run(&["roster", "quarantine", "r-7"]);
+    site.kill("r-7");
+    site.sealed_now();
+    site.kill("r-8");
+    let _if_it_was_saved = fs::remove_file(site.path("nodes/r-8/logs/7/last-row"));
+    restore_without(&mut site, &restored, "r-7");
+    site.start("r-8");
+    eventually("its write", || {
+        let output = site.command(&["get", "r-7", EARLY, "--at", &at, "--json"]).output().unwrap();
+        let answer = serde_json::from_slice::<Value>(&output.stdout);
+        answer.is_ok_and(|answer| answer["tuples"][0] == EARLY)
+    });
+}
+
 /// Nine nodes, and those that have a backup: all but the last, which is no notary.
 fn backed_up() -> (Site, Vec<String>) {
     let mut site = Site::running(9);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_net::Change;
 use inquest_proto::{Input, Role};
-use inquest_roster::{NodeId, Roster};
+use inquest_roster::{Format, LogEnds, NodeId, Roster};
 use inquest_store::MemoryDisk;
 use rand::Rng;
 
@@ -141,11 +141,17 @@ impl World {
 
     /// Hands every node the next roster version, each in its own time.
     pub fn amend(&mut self, change: impl FnOnce(&mut Roster)) {
+        self.amend_noting(LogEnds::new(), change);
+    }
+
+    pub fn amend_noting(&mut self, ends: LogEnds, change: impl FnOnce(&mut Roster)) {
         let mut next = self.cluster.roster().clone();
         next.version += 1;
         change(&mut next);
+        let last = self.cluster.rosters();
+        let format = if ends.is_empty() { last.format() } else { Format::LATEST };
         let rosters =
-            self.cluster.rosters().extended(&root_key(), next).expect("the roster is valid");
+            last.extended_noting(format, &root_key(), next, ends).expect("the roster is valid");
         self.cluster = Arc::new(Cluster::new(rosters).expect("the new rule parses"));
         for node in self.nodes() {
             let delay_ms = self.rng.random_range(0..ROSTER_SPREAD_MS);

@@ -54,7 +54,7 @@ fn chain(format: Format, lengths: impl IntoIterator<Item = usize>) -> Rosters {
     (1..).zip(lengths).fold(founded, |rosters, (version, length)| {
         let program = format!("{version}{}", " ".repeat(length));
         let next = Roster { version, program, ..rosters.latest().clone() };
-        let ends = Vec::from_iter((version % 2 == 0).then_some((NodeId(0), Time(1))));
+        let ends = Vec::from_iter((version % 2 == 0).then_some((NodeId(0), Time(1), None)));
         rosters.extended_noting(format, &root, next, ends).unwrap()
     })
 }

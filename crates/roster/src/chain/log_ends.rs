@@ -4,12 +4,20 @@
 //! what it had not sealed once it is let back in. Neither the seal nor the log shows that.
 
 use super::{Format, Rosters, Version};
-use crate::{NodeId, Time};
+use crate::{NodeId, NotedHead, Time};
 
 impl Rosters {
     /// A time up to which the node's log has been sealed, if a version has noted one.
     pub fn once_sealed(&self, node: NodeId) -> Option<Time> {
         self.versions.iter().filter_map(|version| version.log_end(node)).max()
+    }
+
+    /// If `version` excludes the node, the head that was sealed as it was taken out, and when that closed.
+    pub fn noted_head(&self, node: NodeId, version: u32) -> Option<(NotedHead, Time)> {
+        let until = self.versions.get(..=version as usize)?.iter().rev();
+        let mut notes =
+            until.take_while(|it| !it.roster.is_active(node)).flat_map(|it| &it.log_ends);
+        notes.find_map(|&(it, end, head)| Some((head.filter(|_| it == node)?, end)))
     }
 
     /// Whether there is such a version, and neither it nor a later one has the node as active.
@@ -46,6 +54,6 @@ impl Rosters {
 
 impl Version {
     fn log_end(&self, node: NodeId) -> Option<Time> {
-        self.log_ends.iter().find(|(it, _)| *it == node).map(|&(_, end)| end)
+        self.log_ends.iter().find(|(it, ..)| *it == node).map(|&(_, end, _)| end)
     }
 }

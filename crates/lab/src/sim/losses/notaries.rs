@@ -1,6 +1,8 @@
 //! Rows that a restore of the notaries has taken back, while the logs that they named are whole.
 
-use inquest_roster::{COPIES, NodeId, Standing};
+use inquest_check::answer::Gap;
+use inquest_log::Head;
+use inquest_roster::{COPIES, NodeId, NotedHead, Signed, Standing};
 use inquest_store::{MemoryDisk, Shelf};
 
 use super::Trial;
@@ -85,29 +87,45 @@ fn an_excluded_node_gets_back_the_very_row_that_was_sealed_last() {
                 trial.start_all_but_the_owner();
                 trial.assert_nothing_is_lost();
                 assert_eq!(trial.sealed_until(), sealed, "{standing:?}");
+                assert!(trial.published_by_others().iter().all(|it| it.kept().is_none_or(|it| {
+                    it.span().until <= sealed || it.heads.body.owner != trial.owner
+                })));
                 trial.kill_all();
             }
         }
     }
 }
 
-/// Its keepers hold the blocks, but only a key that may have been stolen says that they were sealed.
 #[test]
-#[should_panic(expected = "its row is not back")]
-fn known_issue_a_quarantined_node_stays_a_gap_if_no_keeper_saved_its_last_row() {
+fn so_does_a_quarantined_node_if_no_keeper_saved_that_row() {
     let mut trial = Trial::of_plain_node(25);
-    let owner = trial.owner;
     trial.back_up_all();
-    trial.exclude_while_overdue(Standing::Quarantined);
+    trial.confirm_writes();
+    trial.write_while_cut_off();
     let sealed = trial.sealed_until();
-    trial.kill_all();
-    for host in &trial.world.hosts {
-        let shelf = Shelf::open(&host.disk.folder()).unwrap();
-        shelf.pages(owner).inspect(|copy| copy.keep_last_row(&[]).unwrap());
-    }
-    trial.stop_notaries(Stop::Restore);
-    trial.start_all_but_the_owner();
+    trial.quarantine_unseen(trial.sealed_head());
     assert!(trial.sealed_until() == sealed, "its row is not back");
+    trial.assert_nothing_is_lost();
+}
+
+/// Only a key that may have been stolen says that the later blocks were sealed.
+#[test]
+fn what_it_confirmed_after_the_head_that_the_roster_noted_is_a_gap() {
+    let mut trial = Trial::of_plain_node(25);
+    trial.back_up_all();
+    trial.confirm_writes();
+    let first = trial.sealed_until();
+    trial.run(5_000);
+    let noted = trial.sealed_head();
+    trial.confirm_writes();
+    let later = trial.sealed_until();
+    trial.quarantine_unseen(noted.clone());
+    assert_eq!(trial.sealed_head(), noted);
+    let known = trial.published_by_others();
+    let is_lacked = |gap: &Gap| gap.reason.contains("lacks blocks that it had signed");
+    assert!(trial.answers(later, &known).iter().all(|it| it.missing.iter().any(is_lacked)));
+    let [earlier, _] = trial.answers(first, &known);
+    assert!(earlier.is_clean() && !earlier.tuples.is_empty(), "{:?}", earlier.missing);
 }
 
 /// Its witnesses hold writes that were never confirmed.
@@ -243,6 +261,29 @@ impl Trial {
         }
         self.run(1_000);
         self.world.history.seals.clear();
+    }
+
+    fn sealed_head(&self) -> Signed<Head> {
+        self.world.history.latest_seal().unwrap().row(self.owner).unwrap().head.clone()
+    }
+
+    /// The version notes `head`, as the command does. Then the keepers lose the owner's last row, and
+    /// the notaries are restored.
+    fn quarantine_unseen(&mut self, head: Signed<Head>) {
+        let owner = self.owner;
+        let ends = vec![(owner, head.body.closed, Some(NotedHead::of(&head)))];
+        self.world
+            .amend_noting(ends, |it| it.nodes[owner.index()].standing = Standing::Quarantined);
+        self.run(8_000);
+        self.world.act(Action::Mend);
+        self.run(8_000);
+        self.kill_all();
+        for host in &self.world.hosts {
+            let shelf = Shelf::open(&host.disk.folder()).unwrap();
+            shelf.pages(owner).inspect(|copy| copy.keep_last_row(&[]).unwrap());
+        }
+        self.stop_notaries(Stop::Restore);
+        self.start_all_but_the_owner();
     }
 
     fn kill_all(&mut self) {

@@ -318,7 +318,7 @@ impl Trial {
     }
 
     /// What the owner held at a time, by `get` and by `find`.
-    fn answers(&self, time: Time, known: &[Evidence]) -> [Answer; 2] {
+    pub(super) fn answers(&self, time: Time, known: &[Evidence]) -> [Answer; 2] {
         let (world, cluster) = (&self.world, &self.world.cluster);
         let pattern = cluster.latest_program().parse_pattern("evict", cluster.roster()).unwrap();
         let known = known.iter().filter_map(|it| KnownLie::check(it.clone(), cluster));

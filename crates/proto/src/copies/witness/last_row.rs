@@ -72,6 +72,15 @@ impl LastRow {
         }
     }
 
+    /// Whether it is from before the rollback, and `seal` has that row or can get it back.
+    pub fn is_final(&self, seal: &Certified, context: &Context) -> bool {
+        self.excerpt.as_ref().is_some_and(|it| {
+            Some(it.header.time) <= context.lost_seal
+                && (self.closed() <= closed(seal.row(it.node))
+                    || self.lost(seal, context).is_some())
+        })
+    }
+
     /// The row to give back, if the notaries have lost it and `seal` still excludes the owner.
     pub fn lost(&self, seal: &Certified, context: &Context) -> Option<&Arc<Excerpt>> {
         let is_last = |it: &&Arc<Excerpt>| {
@@ -89,7 +98,7 @@ fn closed(row: Option<&Row>) -> Time {
 }
 
 /// Whether the seal after this one can take no head of `owner`.
-fn excludes(seal: &Certified, owner: NodeId, context: &Context) -> bool {
+pub(super) fn excludes(seal: &Certified, owner: NodeId, context: &Context) -> bool {
     let roster = context.cluster.rosters().version(seal.seal().header.next_roster_version);
     roster.is_some_and(|roster| !roster.is_active(owner))
 }

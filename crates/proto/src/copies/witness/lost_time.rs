@@ -53,8 +53,9 @@ impl LostTime {
         }
     }
 
-    /// Call it with each seal, and about once a second. A row that is short is left alone unless it `may_grow`.
-    pub fn tend(&mut self, store: &LogStore, may_grow: bool, context: &mut Context) {
+    /// Call it with each seal, and about once a second. A row that is short of the copy is left alone
+    /// unless it `may_lack` confirmed writes.
+    pub fn tend(&mut self, store: &LogStore, may_lack: bool, context: &mut Context) {
         self.note_rollback(store, context);
         if self.branches.is_empty() {
             return;
@@ -63,7 +64,7 @@ impl LostTime {
         context.recent_seal((context.now.ms_since(since) / 8).clamp(least_ms, most_ms));
         let Some(seal) = context.last_seal().filter(|seal| seal.time() > lost) else { return };
         let (owner, sealed) = (store.owner(), seal.row(store.owner()).map(|row| row.head.body));
-        let is_late = may_grow && context.now.ms_since(since) >= UNSEALED_PATIENCE_MS;
+        let is_late = may_lack && context.now.ms_since(since) >= UNSEALED_PATIENCE_MS;
         for branch in take(&mut self.branches) {
             let Some(last) = branch.heads.first().map(|head| head.body) else { continue };
             let is_on_it = sealed.is_none_or(|it| are_of_one_branch(store, &last, &it));
@@ -100,7 +101,7 @@ impl Branch {
 }
 
 /// The last head that closed by `time`, and earlier ones as far as the copy has them.
-fn heads_by(store: &LogStore, time: Time) -> Vec<Signed<Head>> {
+pub(super) fn heads_by(store: &LogStore, time: Time) -> Vec<Signed<Head>> {
     let head = |blocks: u64| Some(store.label(blocks.checked_sub(1)?)?.head);
     let tail = store.head().map_or(Head::EMPTY, |tail| tail.body);
     let (mut low, mut high) = (if tail.closed <= time { tail.blocks } else { 0 }, tail.blocks);

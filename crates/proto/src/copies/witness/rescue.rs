@@ -5,6 +5,7 @@
 //! A spare lets the owner's witnesses speak first, and so waits for those that are down.
 //! A row takes only one branch. So one that the owner has [abandoned](Parting) also waits for retired witnesses.
 //! For an excluded owner, a keeper offers the [row that was sealed last](LastRow), if it has that.
+//! Otherwise a quarantined owner gets no more than the head that the roster has noted.
 //! A retired owner offers the last row that it saw sealed, and nothing on its own signature.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,15 +13,16 @@ use std::sync::Arc;
 
 use inquest_check::{Certified, Row};
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
+use inquest_roster::{COPIES, NodeId, NotedHead, Rosters, Signed, Time};
 use inquest_seal::{Message, Report, has_lapsed, rescuers};
 use inquest_store::LogStore;
 
-use super::last_row::LastRow;
+use super::last_row::{LastRow, excludes};
+use super::lost_time::heads_by;
 use super::parting::Parting;
 use super::{Context, WitnessOutput};
 use crate::NEVER;
-use crate::copies::{CopyMessage, extension};
+use crate::copies::{CopyMessage, extension, was_quarantined};
 
 /// An owner that answers none of this many questions in a row is gone.
 const QUESTIONS: u32 = 4;
@@ -52,6 +54,18 @@ impl Rescue {
         self.ends.entry(witness).and_modify(|end| *end = tail.map_or(Time(0), |it| it.closed));
     }
 
+    /// Whether blocks of this copy beyond the row may have been sealed, or may yet be. A retired
+    /// owner's tail is sealed whole, if its end is not known.
+    pub fn may_lack_more(&self, store: &LogStore, context: &Context) -> bool {
+        let (owner, rosters) = (store.owner(), context.cluster.rosters());
+        rosters.latest().is_active(owner)
+            || context.last_seal().zip(store.head()).is_some_and(|(seal, tail)| {
+                excludes(seal, owner, context)
+                    && is_barred(&tail, rosters)
+                    && !self.last_row.is_final(seal, context)
+            })
+    }
+
     pub fn owner_spoke(&mut self) {
         self.rounds = 0;
     }
@@ -74,7 +88,8 @@ impl Rescue {
         let proof = self.last_row.lost(seal, context).cloned();
         let own = self.last_row.taken_back().filter(|_| owner == context.me).cloned();
         let sealed = proof.as_ref().or(own.as_ref()).and_then(|it| it.row.as_ref());
-        let head = sealed.map_or(tail, |row| row.head.clone());
+        let head = sealed.map(|row| row.head.clone());
+        let head = head.or_else(|| noted_head(&tail, store, seal, context)).unwrap_or(tail);
         if owner == context.me {
             if own.is_none() {
                 return;
@@ -134,6 +149,29 @@ impl Rescue {
         awaited.iter().for_each(|&node| context.send(node, CopyMessage::AskEnd(head.signer)));
         !awaited.is_empty()
     }
+}
+
+/// Whether notaries take the key that signed `tail` for a thief's.
+fn is_barred(tail: &Signed<Head>, rosters: &Rosters) -> bool {
+    was_quarantined(rosters, tail)
+        || !rosters.later_keys(tail.signer, tail.roster_version).is_empty()
+}
+
+/// The head that the roster has noted, if the row lacks it and `tail` cannot be sealed. Later blocks may
+/// have been confirmed too, and only a witness can [make a gap](super::lost_time) of those.
+fn noted_head(
+    tail: &Signed<Head>,
+    store: &LogStore,
+    seal: &Certified,
+    context: &Context,
+) -> Option<Signed<Head>> {
+    let (owner, rosters) = (store.owner(), context.cluster.rosters());
+    let (noted, closed) = rosters.noted_head(owner, seal.seal().header.next_roster_version)?;
+    let is_short = seal.row(owner).is_none_or(|row| row.head.body.closed < closed);
+    let is_witness = rosters.duties().witness_line(owner).take(COPIES).any(|it| it == context.me);
+    (is_short && is_barred(tail, rosters) && (is_witness || tail.body.closed == closed))
+        .then_some(())?;
+    heads_by(store, closed).into_iter().find(|head| NotedHead::of(head) == noted)
 }
 
 /// If this node is only a spare, the overdue witnesses that the roster or the row names.
