@@ -80,7 +80,8 @@ function took({ waits = [], waits_from }, root) {
 /** @param {Graph} graph */
 function effects(graph) {
   const { answer, root } = graph;
-  const least = answer.complete && root?.kind !== "standing" ? "" : "At least ";
+  const isOld = answer.vertices.some((vertex) => vertex.kind === "standing");
+  const least = answer.complete && !isOld ? "" : "At least ";
   const { tainted } = answer;
   const all = tainted?.length ? graph.all(tainted) : answer.vertices;
   const changes = all.filter((vertex) => vertex !== root && !isMessage(vertex));

@@ -233,7 +233,7 @@ impl Search<'_> {
         let is_of_kind = |change: &Changed| self.kind.is_none_or(|kind| kind == change.kind);
         let Some(change) = changed(self.view, record)?.filter(is_of_kind) else { return Ok(None) };
         let matches = self.pattern.keys_only() == *self.pattern
-            || address::longest_among(self.pattern, change.sides()).is_some()
+            || address::is_of_a_match(self.view, self.pattern, &change)?
             || address::moves_a_match(self.view, self.pattern, &change)?;
         Ok(matches.then_some(change))
     }

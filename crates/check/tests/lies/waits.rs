@@ -99,6 +99,7 @@ fn waits_and_effects_say_that_they_end_at_the_lookback() {
     for subject in [
         Subject::WhyLate { node, pattern: route },
         Subject::Effects { node: id(0), pattern: origin },
+        Subject::Effects { node: id(0), pattern: None },
     ] {
         let mut question = stage.question(subject);
         assert!(stage.walk(question.clone()).1.answer.limits.is_empty());

@@ -26,7 +26,7 @@ impl<'a> Screen<'a> {
         let (changed, messages) = (changes.len(), messages.len());
         let (live, undone): (Vec<_>, Vec<_>) =
             changes.into_iter().sorted_by_key(|v| &v.time).partition(|v| v.live == Some(true));
-        let is_old = self.root().is_some_and(|root| root.kind == Kind::Standing);
+        let is_old = answer.vertices.iter().any(|vertex| vertex.kind == Kind::Standing);
         let within = if is_old { "within the lookback, " } else { "" };
         let summary =
             format!("{within}{changed} changes on {nodes} nodes, {} still live", live.len());

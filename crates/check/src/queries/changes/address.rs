@@ -47,11 +47,23 @@ pub(crate) fn longest_match(
 }
 
 /// The longest prefix of an address that one of `tuples` matches.
-pub(super) fn longest_among<'t>(
+fn longest_among<'t>(
     pattern: &Pattern,
     tuples: impl Iterator<Item = &'t Tuple> + Clone,
 ) -> Option<Pattern> {
     pattern.covering().into_iter().find(|prefix| tuples.clone().any(|tuple| prefix.matches(tuple)))
+}
+
+/// Whether a side of a change matches. In a value column, another key's longer prefix hides it.
+pub(super) fn is_of_a_match(view: &View, pattern: &Pattern, change: &Changed) -> Read<bool> {
+    let Some(own) = longest_among(pattern, change.sides()) else { return Ok(false) };
+    if !pattern.address() || is_in_key(pattern) || change.position < view.floor {
+        return Ok(true);
+    }
+    let longer = down_to(pattern, Some(&own));
+    let live = view.live(pattern, change.position)?;
+    let mut held = live.iter().filter_map(|(_, record)| record.entry.event());
+    Ok(!held.any(|it| longer.iter().any(|prefix| *prefix != own && prefix.matches(&it.tuple))))
 }
 
 /// Whether a prefix that came took the address from a match, or one that went gave it back to one.

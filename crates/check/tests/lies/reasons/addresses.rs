@@ -133,6 +133,23 @@ fn an_address_in_a_value_means_the_prefix_that_covers_it() {
     }
 }
 
+#[test]
+fn a_shorter_prefix_in_a_value_is_no_change_while_a_longer_one_stands() {
+    let mut stage = Stage::of(2, "input lease(customer: text -> block: prefix).", &[]);
+    let from = stage.now;
+    stage.put(0, "lease(acme, 10.4.9.0/24)");
+    stage.put(0, "lease(isp, 10.0.0.0/8)");
+    stage.retract(0, "lease(isp, 10.0.0.0/8)");
+    stage.put(0, "lease(acme, 10.5.0.0/16)");
+    stage.wait(1);
+    let pattern = stage.pattern("lease(_, 10.4.9.9)");
+    let mut question = stage.question(Subject::History { node: id(0), pattern });
+    question.scope.from = from;
+    let history = stage.walk(question).1.answer;
+    let tuples: Vec<_> = history.changes.iter().map(|change| &change.tuple).collect();
+    assert_eq!(tuples, ["lease(acme, 10.4.9.0/24)", "lease(acme, 10.5.0.0/16)"]);
+}
+
 /// Prefixes come and go at random, and a list of those that stand says what the address saw.
 #[test]
 fn a_history_has_the_changes_of_whichever_prefix_was_longest() {
