@@ -114,24 +114,36 @@ fn a_quarantine_and_a_readmission_after_a_restore_hide_no_confirmed_write() {
     });
 }
 
-/// The last node is a witness of r-7, and keeps its copy without the certified row.
+/// One witness gets its copy back without the certified row, and the last node proves the rollback.
 #[test]
 fn a_quarantined_node_gets_back_the_head_that_the_roster_noted() {
     let (mut site, restored) = backed_up();
-    site.put("r-7", EARLY);
+    let rosters = site.dir.rosters().unwrap();
+    let witness = rosters.duties().witness_line(site.node("r-1")).next().unwrap();
+    let witness = &rosters.latest().name(witness);
+    site.put("r-1", EARLY);
     let at = site.sealed_now().to_string();
-    site.run(&["roster", "quarantine", "r-7"]);
-    site.kill("r-7");
+    site.run(&["roster", "quarantine", "r-1"]);
+    site.kill("r-1");
     site.sealed_now();
-    site.kill("r-8");
-    let _if_it_was_saved = fs::remove_file(site.path("nodes/r-8/logs/7/last-row"));
-    restore_without(&mut site, &restored, "r-7");
-    site.start("r-8");
-    eventually("its write", || {
-        let output = site.command(&["get", "r-7", EARLY, "--at", &at, "--json"]).output().unwrap();
-        let answer = serde_json::from_slice::<Value>(&output.stdout);
-        answer.is_ok_and(|answer| answer["tuples"][0] == EARLY)
-    });
+    site.kill(witness);
+    let copy = format!("nodes/{witness}/logs/1");
+    site.copy(&copy, "copy");
+    let _if_it_was_saved = fs::remove_file(site.path("copy/last-row"));
+    site.start(witness);
+    restore_without(&mut site, &restored, "r-1");
+    site.sealed_now();
+    let has_write = |site: &Site| {
+        let output = site.command(&["get", "r-1", EARLY, "--at", &at, "--json"]).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).is_ok_and(|it| it["tuples"][0] == EARLY)
+    };
+    assert!(!has_write(&site));
+
+    site.kill(witness);
+    fs::remove_dir_all(site.path(&copy)).unwrap();
+    site.copy("copy", &copy);
+    site.start(witness);
+    eventually("its write", || has_write(&site));
 }
 
 /// Nine nodes, and those that have a backup: all but the last, which is no notary.
