@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::bursts::{LINE, ORIGIN, burst, causes, quiet};
-use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
+use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage, id};
 use crate::stories::{Disturbance, Story, World};
 
 const DIAMOND: [(usize, usize, u32); 5] = [(0, 1, 1), (0, 2, 5), (1, 3, 1), (2, 3, 5), (3, 4, 1)];
@@ -151,6 +151,48 @@ fn a_better_offer_that_never_came_is_shown() {
     let noted = answer.vertices.iter().filter_map(|it| Some((&*it.node, it.note.as_deref()?)));
     let note = "r-1 had not taken this, which would have given another value";
     assert_eq!(noted.collect_vec(), [("r-0", note)]);
+}
+
+/// `r-1` signs that it has the better offer, and logs nothing of it.
+#[test]
+fn an_offer_that_was_acknowledged_is_not_verified_as_untaken() {
+    let mut stage = Stage::new(&DIAMOND);
+    stage.put(0, ORIGIN);
+    let inquest_log::Span { session, until, .. } = stage.tell(0, 1).commitment.body.sent.unwrap();
+    stage.nodes[1].incoming[0] = Some(inquest_log::Cursor { session, until });
+    stage.deliver(1, 0);
+    for (from, to) in [(0, 2), (2, 3)] {
+        let offer = stage.tell(from, to);
+        stage.accept(to, &offer);
+    }
+    stage.close(1_000);
+    let answer = burst(&stage, 3, ROUTE);
+    assert_eq!(answer.named(), ["r-1 false-ack"]);
+    let noted = answer.vertices.iter().filter(|it| it.note.is_some()).map(|it| it.status);
+    assert_eq!(noted.collect_vec(), [Status::Unverified]);
+}
+
+/// `r-1` takes the offer of `r-0`, and then a dear one that `r-0` signs and does not log.
+#[test]
+fn an_offer_that_an_unlogged_one_replaced_is_not_called_untaken() {
+    let mut stage = Stage::new(&DIAMOND);
+    stage.put(0, ORIGIN);
+    let offer = stage.tell(0, 1);
+    stage.accept(1, &offer);
+    let sent_at = stage.log(0, Entry::Flush);
+    let tuple = stage.tuple(&format!("advert(r-0, {PREFIX}, 50, [r-0])"));
+    let dear = inquest_log::Message { tuple, present: true, sent_at };
+    stage.nodes[0].outgoing[1].as_mut().unwrap().1.push(dear);
+    stage.deliver(0, 1);
+    for (from, to) in [(0, 2), (2, 3), (1, 3)] {
+        let offer = stage.tell(from, to);
+        stage.accept(to, &offer);
+    }
+    stage.close(1_000);
+    let answer = burst(&stage, 3, ROUTE);
+    let mut notes = answer.vertices.iter().filter_map(|it| it.note.as_deref());
+    assert_eq!(notes.find(|it| it.starts_with("r-1 had not taken")), None);
+    assert_eq!(answer.named(), ["r-0 sent-otherwise"]);
 }
 
 /// The way to the offer that `r-1` had not taken leads from `r-3` to `r-0` with no receive between.

@@ -52,3 +52,15 @@ fn a_partial_why_not_verifies_no_path_of_a_trial() {
 fn a_restored_sender_that_uses_a_session_number_again_hides_no_rival() {
     assert_eq!(run(2_300_011_126, None).violations, []);
 }
+
+#[test]
+fn a_send_that_arrived_before_an_unlogged_one_is_not_called_untaken() {
+    assert_eq!(run(2_310_100_749, None).violations, []);
+    assert_eq!(run(2_310_102_546, None).violations, []);
+    assert_eq!(run(3_045_166_976, None).violations, []);
+}
+
+#[test]
+fn a_send_that_a_liar_acknowledged_is_not_verified_as_untaken() {
+    assert_eq!(run(2_310_102_510, None).violations, []);
+}

@@ -10,6 +10,7 @@ use inquest_rules::{Pattern, Tuple};
 use super::what_if::tuple_in;
 use super::{Period, history};
 use crate::View;
+use crate::view::message_in;
 
 #[derive(Debug, Default)]
 pub(crate) struct Course {
@@ -24,6 +25,8 @@ pub(crate) struct Turn {
     pub position: Position,
     pub time: Time,
     pub tuple: Option<Tuple>,
+    /// For a receive, the position of its send.
+    pub sent_at: Option<Position>,
 }
 
 impl Course {
@@ -41,6 +44,7 @@ impl Course {
                     position: record.position,
                     time: record.time,
                     tuple: tuple_in(&record).cloned(),
+                    sent_at: message_in(&record).map(|message| message.sent_at),
                 });
             }
         }

@@ -14,8 +14,9 @@ use itertools::Itertools;
 
 use super::{Change, Keys, Rerun, Run, Set, Tuples, Unfit, members};
 use crate::TrailQuery;
-use crate::queries::{Course, TrailFinding, is_exclusion};
-use crate::verdict::differences::search::Place;
+use crate::queries::{Course, TrailFinding, Turn, is_exclusion};
+use crate::verdict::differences::trial::Missed;
+use crate::verdict::graph::Trust;
 
 /// How long after the end of its sealed log a node may have stopped.
 const UNSEALED_MS: u64 = 2_000;
@@ -84,8 +85,8 @@ impl<'w> Rerun<'_, 'w> {
     }
 
     /// The sends that some node had not taken by the end, and that would have given `keys` another
-    /// value. Each comes with that node.
-    pub fn missed_sends(&mut self, keys: &Keys) -> Result<Vec<(Place, NodeId)>, Unfit> {
+    /// value. Only that node says so, so its log is held against the sender's.
+    pub fn missed_sends(&mut self, keys: &Keys, under: usize) -> Result<Vec<Missed>, Unfit> {
         let (actual, mut missed) = (self.without(keys, 0)?, Vec::new());
         for (receiver, untaken) in self.links.untaken.clone() {
             if self.is_half_spent() {
@@ -109,10 +110,23 @@ impl<'w> Rerun<'_, 'w> {
                 let last = courses.and_then(|it| it.values().next()?.turns.last());
                 let last =
                     last.filter(|it| it.tuple.as_ref().map(|it| it.mirrored(sender)) == tuple);
-                missed.extend(last.map(|turn| ((sender, turn.position), receiver)));
+                let Some(send) = last else { continue };
+                let until = self.period.until;
+                let trust = self.graph.verify_span(receiver, &key, until, until, Some(under));
+                if !self.has_got_past(&(receiver, key), send)? {
+                    let (send, is_true) = ((sender, send.position), trust == Trust::Verified);
+                    missed.push(Missed { send, receiver, is_true });
+                }
             }
         }
         Ok(missed)
+    }
+
+    /// Whether a node logged a send, or a later one of the same key.
+    fn has_got_past(&mut self, keys: &Keys, send: &Turn) -> Result<bool, Unfit> {
+        let courses = self.courses(keys)?.into_iter().flat_map(BTreeMap::values);
+        let mut turns = courses.flat_map(|course| &course.turns);
+        Ok(turns.any(|it| it.time >= send.time && it.sent_at >= Some(send.position)))
     }
 
     /// Makes a node listen to a sender that may have no session. False if it did already.
