@@ -11,9 +11,12 @@
 
 Questions and node values in tuples took the same path. Texts in rule files are read as before, since signed rosters hold them.
 
-**Tests.** The tables in `rules/src/text/pasted.rs`, and `an_old_roster_file_takes_no_new_node_for_another` on real processes.
+**What the first fix missed.** An independent tester of the fixes found two more. A node that had missed `roster add edge.fra` logged its application's `link(edge.fra, 1)` as `link(edge, 1)`. A node cannot
+know that its roster is the latest, so the socket now takes only exact names. And the peer in `advert(to edge.fra, …)` was not seen as a word of its own, so no seal was fetched.
 
-**Cost.** A command with such words fetches a seal first, which waits a few seconds if no notary answers.
+**Tests.** `a_node_is_taken_only_by_its_exact_name` in `inquest/tests/applications.rs`, the tables in `rules/src/text/pasted.rs`, and `an_old_roster_file_takes_no_new_node_for_another` on real processes.
+
+**Cost.** An application that gives nodes by address or with a domain gets errors. A command with such words fetches a seal first, which waits a few seconds if no notary answers.
 
 **What failed.** To fetch one for every command. That gave each question through a gateway another request, which waits while the sealing stalls.
 

@@ -98,6 +98,20 @@ fn the_error_for_a_text_that_is_not_unicode_has_its_batchs_id() {
 }
 
 #[test]
+fn a_node_is_taken_only_by_its_exact_name() {
+    let cluster = Cluster::line(2);
+    let mut script = Application::connect(&cluster);
+    script.expect("hello");
+    for change in [json!({"put": "link(r-1.fra, 9)"}), json!({"drop": "link(r-1.fra)"})] {
+        script.send(&json!({"id": 1, "changes": [change]}));
+        let refusal = script.expect("error");
+        assert!(refusal["message"].as_str().unwrap().contains("write `r-1`"), "{refusal}");
+    }
+    script.send(&json!({"id": 2, "changes": [{"put": "link( 'r-1' , 9)"}]}));
+    assert_eq!(script.expect("logged")["rejected"], json!([]));
+}
+
+#[test]
 fn each_watch_gets_a_table_once_however_often_it_names_it() {
     let cluster = Cluster::line(2);
     cluster.write("put", "r-0", "originate(10.1.0.0/16)");

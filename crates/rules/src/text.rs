@@ -26,6 +26,22 @@ impl Program {
         read().map_err(|mistake| mistake.located(text))
     }
 
+    /// Reads a tuple or a key, for a reader whose roster may be old. In a later one, anything but a
+    /// node's exact name could stand for another node.
+    pub fn parse_exact(
+        &self,
+        text: &str,
+        roster: &Roster,
+        key_only: bool,
+    ) -> Result<Tuple, ParseError> {
+        let read = || {
+            let typed = Typed::read(self, text, roster)?;
+            typed.check_names(roster)?;
+            typed.tuple(self, key_only)
+        };
+        read().map_err(|mistake| mistake.located(text))
+    }
+
     /// Reads a pattern: `_` and columns left off the end match anything, and an address may stand
     /// for a prefix.
     pub fn parse_pattern(&self, text: &str, roster: &Roster) -> Result<Pattern, ParseError> {
@@ -198,6 +214,25 @@ impl<'a> Typed<'a> {
             values.push(is_given.then(|| value(word, column.ty, roster)).transpose()?);
         }
         Ok(Self { name, table, is_outgoing, arguments, values, address })
+    }
+
+    fn check_names(&self, roster: &Roster) -> Result<(), Mistake> {
+        let check = |word: Word, node: NodeId| {
+            let (typed, name) = (word.text.trim_matches(pasted::QUOTES), roster.name(node));
+            if typed == name || typed.starts_with('#') {
+                return Ok(());
+            }
+            let mistake = word.mistake(format!("`{}` is no node's name", typed.escape_debug()));
+            Err(mistake.hint(format!("write `{name}` if you mean that node")))
+        };
+        self.arguments.iter().zip(&self.values).try_for_each(|(&word, value)| match value {
+            Some(Value::Node(node)) => check(word, *node),
+            Some(Value::Path(nodes)) => {
+                let words = split(word, '[', ']')?.into_iter();
+                words.zip(nodes).try_for_each(|(word, &node)| check(word, node))
+            }
+            _ => Ok(()),
+        })
     }
 
     fn tuple(&self, program: &Program, key_only: bool) -> Result<Tuple, Mistake> {

@@ -178,8 +178,8 @@ fn changes(edits: &[Edit], cluster: &Cluster) -> Result<Vec<Change>, String> {
     let (program, roster) = (cluster.latest_program(), cluster.roster());
     let parsed = edits.iter().map(|edit| {
         let (text, present, tuple) = match edit {
-            Edit::Put(text) => (text, true, program.parse_tuple(text, roster)),
-            Edit::Drop(text) => (text, false, program.parse_key(text, roster)),
+            Edit::Put(text) => (text, true, program.parse_exact(text, roster, false)),
+            Edit::Drop(text) => (text, false, program.parse_exact(text, roster, true)),
         };
         tuple.map(|tuple| Change { tuple, present }).map_err(|error| {
             let hint = error.hint.map(|hint| format!("; {hint}")).unwrap_or_default();

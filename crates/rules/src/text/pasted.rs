@@ -33,7 +33,7 @@ pub fn find_node(roster: &Roster, text: &str) -> Result<NodeId, UnknownNode> {
 /// Whether a node, a tuple or an event's id may give a node in another way than by its exact name. In
 /// a later roster, that can stand for another node.
 pub fn has_alias(roster: &Roster, text: &str) -> bool {
-    let words = text.split(['(', ')', ',', '@']).map(str::trim);
+    let words = text.split(|c: char| c.is_whitespace() || "(),@".contains(c));
     let mut words = words.flat_map(|word| [word, word.trim_matches(['[', ']'])]);
     words.any(|word| by_alias(roster, word).is_some_and(|node| roster.name(node) != word))
 }
@@ -134,7 +134,7 @@ mod tests {
     use super::*;
     use crate::Program;
 
-    fn read(text: &str) -> Result<String, String> {
+    fn roster() -> Roster {
         let member = |number| Member {
             name: ["r-0", "r-1", "r-2", "r-3", "edge", "edge.fra"][usize::from(number)].into(),
             key: PublicKey([number; 32]),
@@ -143,7 +143,11 @@ mod tests {
         };
         let (operators, program, timing) = (Vec::new(), String::new(), Timing::default());
         let nodes = (0..6).map(member).collect();
-        let roster = Roster { version: 0, nodes, operators, program, timing };
+        Roster { version: 0, nodes, operators, program, timing }
+    }
+
+    fn read(text: &str) -> Result<String, String> {
+        let roster = roster();
         let routing = include_str!("../../../../programs/routing.rules");
         let jobs = include_str!("../../../../programs/jobs.rules");
         let program = Program::parse(&format!("{routing}{jobs}")).unwrap();
@@ -179,6 +183,16 @@ mod tests {
         ] {
             assert_eq!(read(pasted).as_deref(), Ok(clean), "{pasted}");
         }
+    }
+
+    #[test]
+    fn an_alias_is_noticed_wherever_a_node_can_stand() {
+        for text in
+            ["X", "X@7", "link( X )", "advert(to X, _)", "route(_, _, _, [r-0, X])", "link('X')"]
+        {
+            assert!(has_alias(&roster(), &text.replace('X', "r-1.ams")), "{text}");
+        }
+        assert!(!has_alias(&roster(), "advert(to edge.fra, _, _, [r-0, r-1])"));
     }
 
     #[test]
