@@ -7,11 +7,11 @@ in a complete answer. With 12 s it named the withdrawal too. And `why-not --gone
 The search looks at what a standing offer rests on, and found nothing. It also looked only one hop up, so two nodes that were away in a row hid the withdrawal as well.
 The absence of a removal was never a root cause.
 
-**Fix.** For such a send, the search follows what its rule lacks (`Absence::rests_on`), and it follows standing sends all the way up (`follow_stale`). A removal that is owed is a root cause, as an owed send is.
+**Fix.** For such a send, the search follows what its rule lacks or is forbidden by (`Absence::find_grounds`), and it follows standing sends all the way up (`follow_stale`). A removal that is owed is a root cause, as an owed send is.
 The note on either says so if the node was paused or down.
 
-**Tests.** The three in `crates/check/tests/lies/reasons/outages.rs`.
+**Tests.** The four in `crates/check/tests/lies/reasons/outages.rs`.
 
 **Cost.** A `why-not` that ends at a reset or a message in flight reads the logs upstream of that message, and is partial if one of them cannot be read.
 
-**Not covered.** If the send is due to go only because a `not` or a condition now fails, that obstacle is not followed until the node has sent the withdrawal.
+A send that is due to go because a condition now fails gets no further cause: the values that it was tested on are not followed until the withdrawal is sent.

@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use inquest_log::{LinkKey, Reach, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Roster, Time};
-use inquest_rules::{Cause, Kind, Pattern, Tuple};
+use inquest_rules::{Cause, Kind, Obstacle, Pattern, Tuple};
 
 pub(crate) use self::departed::Left;
 use self::history::{History, replaced_by, row_of};
@@ -56,6 +56,8 @@ pub(crate) struct Absence {
     /// The sends of other nodes that the standing ones rest on. If the rules no longer give those, what
     /// the node itself lacks for them.
     pub rests_on: Vec<(NodeId, Pattern)>,
+    /// The keys that keep the rules from giving a send that still stands.
+    pub forbidden_by: Vec<Pattern>,
     /// What the rules lacked at some time in the window, and the records that blocked them.
     pub missing: BTreeSet<Pattern>,
     pub blockers: BTreeSet<Position>,
@@ -109,7 +111,7 @@ impl Absence {
         if pattern.is_outgoing() {
             absence.is_unacknowledged =
                 absence.held.is_empty() && is_unacknowledged(view, scope, pattern)?;
-            absence.rests_on = absence.rests_on(view, scope, end)?;
+            absence.find_grounds(view, scope, end)?;
         } else if pattern.is_message() {
             absence.senders = senders(view, scope, pattern)?;
             let roster = roster_at(view, scope.to)?;
@@ -122,22 +124,27 @@ impl Absence {
         Ok(absence)
     }
 
-    fn rests_on(&self, view: &View, scope: &Scope, end: Position) -> Read<Vec<(NodeId, Pattern)>> {
+    fn find_grounds(&mut self, view: &View, scope: &Scope, end: Position) -> Read<()> {
         let Some(send) = self.standing.first().and_then(|it| it.entry.event()) else {
-            return Ok(Vec::new());
+            return Ok(());
         };
         if let Some(derivation) = holding::derivation_now(view, &send.tuple, end)? {
-            return holding::sends_under(view, &derivation.support, end);
+            self.rests_on = holding::sends_under(view, &derivation.support, end)?;
+            return Ok(());
         }
         let mut state = Instant::new(view, scope, end)?;
-        let Some(key) = state.program.pattern_of_key(send.tuple.key()) else {
-            return Ok(Vec::new());
-        };
+        let Some(key) = state.program.pattern_of_key(send.tuple.key()) else { return Ok(()) };
         let ways = state.program.ways(view.node(), &key, &mut state)?;
         let is_cited = |it| matches!(send.cause, Cause::Rule { rule, .. } if rule == it);
-        let way = ways.iter().min_by_key(|way| (!is_cited(way.rule), way.obstacles.len()));
-        let missing = way.into_iter().flat_map(|way| way.missing());
-        Ok(missing.map(|it| (view.node(), it.clone())).collect())
+        if let Some(way) = ways.iter().min_by_key(|it| (!is_cited(it.rule), it.obstacles.len())) {
+            self.rests_on = way.missing().map(|it| (view.node(), it.clone())).collect();
+            for obstacle in &way.obstacles {
+                if let Obstacle::Blocked { by, .. } = obstacle {
+                    self.forbidden_by.extend(holding::keys_of(view, &[*by], end)?);
+                }
+            }
+        }
+        Ok(())
     }
 
     fn find_rival(

@@ -11,6 +11,7 @@ use itertools::Itertools;
 use super::Reason;
 use super::cures::{Goal, Toll, Way};
 use crate::WhyNotQuery;
+use crate::answer::Outcome;
 use crate::queries::{Absence, Dropped, Fate, WhyNotFinding, is_exclusion};
 use crate::verdict::graph::{Graph, Id, Trust};
 
@@ -45,7 +46,7 @@ impl<'w> Graph<'w> {
             let mut way = Way::to(at);
             match (sends, reset_of(*peer)) {
                 (Some(sends), reset) if !sends.standing.is_empty() => {
-                    self.follow_stale(at, &sends.rests_on, &mut way);
+                    self.follow_stale(at, &[(*peer, sent.clone())], &mut way);
                     for send in &sends.standing {
                         self.unreceived(at, *peer, send, reset, way.clone());
                     }
@@ -154,7 +155,8 @@ impl<'w> Graph<'w> {
     }
 
     /// A node that stands still keeps what has been withdrawn since. To get that from it would cure
-    /// nothing, so the way also needs whichever of those sends no longer stand, all the way up.
+    /// nothing, so the way also needs whichever of those sends no longer stand, all the way up,
+    /// and the end of whatever forbids one.
     pub(super) fn follow_stale(
         &mut self,
         at: usize,
@@ -171,6 +173,10 @@ impl<'w> Graph<'w> {
             {
                 self.lacked(at, *holder, tuple, way);
                 queue.extend(&absence.rests_on);
+                for keys in &absence.forbidden_by {
+                    let blocker = Goal::Vertex(self.still_vertex(at, *holder, keys));
+                    way.needs.push((blocker, Some(Outcome::Filtered)));
+                }
             }
         }
     }

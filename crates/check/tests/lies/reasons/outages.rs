@@ -4,7 +4,7 @@ use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Subject};
 
 use super::{ORIGIN, causes, chain};
-use crate::stage::{Conduct, ROUTE, Stage, id};
+use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
 
 const DROP: &str = "r-0 Retract originate(10.0.0.0/8)";
 
@@ -38,6 +38,22 @@ fn a_send_that_is_due_to_go_does_not_hide_the_withdrawal() {
     stage.reopen(1, 2);
     let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) };
     assert_eq!(causes(&ask_later(stage, subject)), [DROP, "r-2 Reset reset(r-1)"]);
+}
+
+/// The node logged the filter, and stopped before the end of that tick.
+#[test]
+fn a_send_that_is_due_to_go_does_not_hide_the_filter() {
+    let mut stage = Stage::converged(&chain(3));
+    stage.pause(1, 60_000);
+    let filter = format!("deny(r-2, {PREFIX})");
+    stage.put(1, &filter);
+    stage.wait(3);
+    stage.reset(2, 1);
+    stage.wait(2);
+    stage.reopen(1, 2);
+    let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) };
+    let answer = ask_later(stage, subject);
+    assert_eq!(causes(&answer), [&format!("r-1 Input {filter}"), "r-2 Reset reset(r-1)"]);
 }
 
 #[test]
