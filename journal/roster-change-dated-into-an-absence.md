@@ -16,4 +16,4 @@ It does not wait for a peer that is now excluded. The test also showed that a no
 **What failed.** The first idea was to log the newer renewals under the old version. Any witness would have proved that a lie.
 
 **What is left.** An excluded peer renews nothing, so its link is reset as silent a hold time after the stop, like that of a peer which died. No later date would pass the checker.
-Release 0.2.0 cannot read the new message, so in the first roster format a `retire` or `quarantine` is still dated early.
+Release 0.2.0 cannot read the new message, so in the first roster format a `retire` or `quarantine` is still dated early (`known_issue_nor_is_an_exclusion_in_the_first_format`).

@@ -207,13 +207,17 @@ fn a_shorter_hold_time_resets_no_live_link() {
 }
 
 /// Node 1 is paused or down for 14 s, and the roster changes shortly before it is back.
-fn change_roster_in_an_absence(seed: u64, change: impl FnOnce(&mut Roster)) -> (Wire, Time) {
+fn change_roster_in_an_absence(
+    seed: u64,
+    format: Format,
+    change: impl FnOnce(&mut Roster),
+) -> (Wire, Time) {
     let mut wire = converged(4, seed);
     wire.ends[1].paused_until = wire.now.plus_ms(14_000);
     wire.run(10_000);
     wire.write(0, originations(10..11), true);
     wire.run(1_000);
-    wire.amend_in(Format::LATEST, change);
+    wire.amend_in(format, change);
     wire.run(2_999);
     let back = wire.now;
     if seed % 2 == 1 {
@@ -231,7 +235,7 @@ fn change_roster_in_an_absence(seed: u64, change: impl FnOnce(&mut Roster)) -> (
 #[test]
 fn new_rules_are_not_dated_into_an_absence() {
     for (seed, hold_ms) in (0..).zip([6_000, 6_000, 3_000, 5_500, 60_000, 60_000]) {
-        let (wire, back) = change_roster_in_an_absence(seed, |roster| {
+        let (wire, back) = change_roster_in_an_absence(seed, Format::LATEST, |roster| {
             roster.program +=
                 "derived known(it: prefix).\nrule know: known(P) :- route(P, _, _, _).\n";
             roster.timing.hold_ms = hold_ms;
@@ -246,7 +250,7 @@ fn new_rules_are_not_dated_into_an_absence() {
 #[test]
 fn nor_is_an_exclusion() {
     for (seed, excluded) in (0..).zip([2, 2, 3, 3]) {
-        let (wire, back) = change_roster_in_an_absence(seed, |roster| {
+        let (wire, back) = change_roster_in_an_absence(seed, Format::LATEST, |roster| {
             roster.nodes[excluded].standing = Standing::Quarantined;
         });
         let resets = wire.resets(1);
@@ -256,6 +260,13 @@ fn nor_is_an_exclusion() {
         );
         assert!(wire.holds(1, &route(10)) && !wire.holds(1, &route(3)));
     }
+}
+
+/// Its peers may run release 0.2.0, which renews only under its latest version.
+#[test]
+#[should_panic(expected = "ms early")]
+fn known_issue_nor_is_an_exclusion_in_the_first_format() {
+    change_roster_in_an_absence(0, Format::First, |it| it.nodes[3].standing = Standing::Retired);
 }
 
 /// The peer claims an absence again and again, and acknowledges nothing.
