@@ -142,6 +142,11 @@ fn a_last_row_stays_the_last_when_every_notary_has_restarted() {
     offer_the_tail_after_restarts(0, 7, false);
 }
 
+#[test]
+fn so_it_does_when_they_have_lost_their_disks_one_after_another() {
+    seeds(2).for_each(|seed| offer_the_tail_after_restarts(seed, 7, true));
+}
+
 fn offer_the_tail_after_restarts(seed: u64, restarts: usize, loses_disks: bool) {
     let mut scene = Scene::new(Standing::Retired, seed);
     let (notaries, head) = (scene.notaries.clone(), scene.sealed.head.clone());

@@ -57,6 +57,19 @@ impl Notary {
         }
     }
 
+    /// Shows one proof to one notary at each seal, for those that have a new seat or an empty disk.
+    pub(super) fn retell_last_row(&mut self) {
+        let nodes: Vec<_> = self.tip.last_rows.keys().copied().collect();
+        if !nodes.is_empty()
+            && let Some(notary) = self.lots.pick(&self.height.committee.notaries)
+        {
+            let node = self.lots.pick(&nodes);
+            for proof in self.last_rows_of(node.into_iter()) {
+                self.send(notary, proof);
+            }
+        }
+    }
+
     /// For the proposal that has been checked.
     pub(super) fn correct_the_leader(&mut self) {
         let Some((_, draft)) = &self.height.checked else { return };

@@ -145,6 +145,7 @@ impl Notary {
         self.review_slow_disks();
         self.sealed(last.round.leader);
         self.tell_guests();
+        self.retell_last_row();
         if followed {
             self.time_leader(before.header());
         }
