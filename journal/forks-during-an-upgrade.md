@@ -18,5 +18,5 @@ The command signs no first-format version that changes one of these, so two of i
 | Refuse such a version from peers and files too | A node that was down must catch up on those that 0.2.0 rightly made. |
 | Take no evidence under a first-format version after 0 | It clears every liar of an old cluster, and voids its saved evidence. |
 
-**What is left.** The command of 0.2.0 can still sign one, and an old node, a liar, a file or `push` can bring it in. A checker cannot repair that. The log of a correct node on the other branch has the very bytes
+**What is left.** The command of 0.2.0 can still sign one, and an old node, a liar or a file can bring it in. A checker cannot repair that. The log of a correct node on the other branch has the very bytes
 of a liar's log in a cluster that never forked, and the checker has the same roster in both. `known_issue_two_versions_of_the_first_format_with_one_number_can_be_confused` shows it.

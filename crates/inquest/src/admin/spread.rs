@@ -36,6 +36,13 @@ pub async fn push(
     keep: impl FnOnce() -> Result<()>,
 ) -> Result<Pushed> {
     let (latest, mut since) = (rosters.latest().version, Instant::now());
+    let known = survey.running.values().map(|it| it.version).max().unwrap_or(0);
+    ensure!(
+        !rosters.is_confusable_after(known),
+        "an earlier release has signed a change of rules, the hold time or nodes' keys that no running \
+         node has, and another of its number would make correct nodes look like liars; go back to a \
+         roster.json of version {known} or earlier, and make the change again with this command"
+    );
     let mut reached = 0;
     loop {
         let whole = Step::to(latest, rosters, &survey);

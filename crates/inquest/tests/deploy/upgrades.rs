@@ -88,6 +88,24 @@ fn a_node_takes_no_such_version_from_the_old_command() {
     eventually("version 1", || site.status("r-3").unwrap().roster_version == 1);
 }
 
+/// The old command has signed it offline, and perhaps another of that number for nodes that are down.
+#[test]
+fn nor_is_one_pushed_that_no_running_node_has() {
+    let site = Site::founded_in_the_first_format(4);
+    let (first, root) = (site.dir.rosters().unwrap(), read_key(&site.dir.root_key_path()).unwrap());
+    let mut next = Roster { version: 1, ..first.latest().clone() };
+    next.timing.hold_ms = 3_000;
+    let second = first.extended(&root, next).unwrap();
+    std::fs::write(site.dir.roster_path(), second.to_json()).unwrap();
+    for change in [&["roster", "push"][..], &["roster", "retention", "40"]] {
+        site.refuse(change, "make the change again");
+        assert_eq!(site.status("r-0").unwrap().roster_version, 0);
+    }
+    let amendments = second.amendments().collect();
+    site.call("r-0", &Request::Amend { known: 0, amendments }).unwrap();
+    assert_eq!(site.run(&["roster", "push"])["adopted"], 4);
+}
+
 /// It cannot read that version, and so cannot vote for it.
 #[test]
 fn the_last_old_node_is_not_taken_out_while_that_needs_its_vote() {
