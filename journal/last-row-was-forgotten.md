@@ -17,4 +17,5 @@ Saving was not enough: disks that were emptied one after another lost it all the
 
 **Cost.** One more kind of entry in a notary's journal, with a certificate for each such row. A notary that has any sends one more certificate at each seal.
 
-**What is left.** If a quorum loses the proof at once, or new keys void it, a lying keeper can still get a retired node's unsealed blocks sealed. That is as if no keeper had saved the row.
+**What is left.** If a quorum loses the proof at once, or new keys void it, a lying keeper can still get a retired node's unsealed blocks sealed. That is as if no keeper had saved the row (`known_issue_no_unsealed_tail_is_sealed_once_new_keys_have_voided_the_proof`).
+To refuse every head without a proof would give up the confirmed writes that only such a head brings back.

@@ -88,16 +88,7 @@ fn nor_does_one_that_only_some_notaries_still_believe() {
     for seed in seeds(4) {
         let standing = [Standing::Retired, Standing::Quarantined][seed as usize % 2];
         let mut scene = Scene::new(standing, seed);
-        let Message::LastRow(excerpt) = scene.proof.clone() else { unreachable!() };
-        scene.send(scene.keeper, &scene.notaries.clone(), scene.proof.clone());
-        scene.fleet.run(1_000);
-        for signer in excerpt.certificate.signers() {
-            if excerpt.certificate.has_correct_signer(&excerpt.header, &scene.fleet.rosters) {
-                changes::rotate(&mut scene.fleet, signer);
-                scene.fleet.start(signer);
-                changes::assert_settles(&mut scene.fleet);
-            }
-        }
+        scene.show_and_void_the_proof();
         let notaries = scene.fleet.notaries();
         let reports = [scene.sealed.clone(), scene.tail.clone()];
         for report in &reports[..=seed as usize / 2 % 2] {
@@ -147,6 +138,40 @@ fn so_it_does_when_they_have_lost_their_disks_one_after_another() {
     seeds(2).for_each(|seed| offer_the_tail_after_restarts(seed, 7, true));
 }
 
+/// The notaries then know only that a row was lost, as when no keeper has saved it.
+#[test]
+#[should_panic(expected = "the tail is sealed")]
+fn known_issue_no_unsealed_tail_is_sealed_once_new_keys_have_voided_the_proof() {
+    let mut scene = Scene::new(Standing::Retired, 0);
+    scene.show_and_void_the_proof();
+    let (notaries, tail) = (scene.fleet.notaries(), scene.tail.clone());
+    scene.send(notaries[0], &notaries, Message::Overlooked(tail.clone()));
+    scene.assert_sealing_goes_on();
+    let row = scene.fleet.promises.latest().table.row(tail.head.signer);
+    assert!(row.is_none_or(|row| row.head != tail.head), "the tail is sealed");
+}
+
+/// Those on empty disks no longer believe the proof of the rollback, and refuse the retired node's head.
+#[test]
+fn a_rollback_that_only_some_notaries_still_believe_does_not_hinder_the_seals() {
+    for seed in seeds(2) {
+        let mut scene = Scene::new(Standing::Retired, seed);
+        for notary in scene.fleet.notaries() {
+            changes::rotate(&mut scene.fleet, notary);
+            scene.fleet.start(notary);
+            changes::assert_settles(&mut scene.fleet);
+        }
+        let notaries = scene.fleet.notaries();
+        for &notary in &notaries[..3 + seed as usize % 2] {
+            scene.fleet.machine(notary).disk = Saved::default();
+            scene.fleet.start(notary);
+            scene.fleet.run(4_000);
+        }
+        scene.send(notaries[0], &notaries, Message::Overlooked(scene.sealed.clone()));
+        scene.assert_sealing_goes_on();
+    }
+}
+
 fn offer_the_tail_after_restarts(seed: u64, restarts: usize, loses_disks: bool) {
     let mut scene = Scene::new(Standing::Retired, seed);
     let (notaries, head) = (scene.notaries.clone(), scene.sealed.head.clone());
@@ -189,6 +214,19 @@ impl Scene {
         let seated: Vec<_> = (0..20).map(NodeId).filter(is_seated).collect();
         lose_the_table(&mut fleet, &seated, node);
         Self { fleet, notaries, keeper, proof: Message::LastRow(Arc::new(excerpt)), sealed, tail }
+    }
+
+    fn show_and_void_the_proof(&mut self) {
+        let Message::LastRow(excerpt) = self.proof.clone() else { unreachable!() };
+        self.send(self.keeper, &self.notaries.clone(), self.proof.clone());
+        self.fleet.run(1_000);
+        for signer in excerpt.certificate.signers() {
+            if excerpt.certificate.has_correct_signer(&excerpt.header, &self.fleet.rosters) {
+                changes::rotate(&mut self.fleet, signer);
+                self.fleet.start(signer);
+                changes::assert_settles(&mut self.fleet);
+            }
+        }
     }
 
     /// The excluded node, under the roster of its sealed head.
