@@ -1,6 +1,6 @@
 //! How one seal follows from the last: a pure function of the leader's changes and time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -38,6 +38,8 @@ pub(crate) struct Tip {
     pub rollbacks: Vec<Arc<Rollback>>,
     /// Likewise: the rows with which the logs of excluded nodes ended in a lost seal.
     pub last_rows: BTreeMap<NodeId, Arc<Excerpt>>,
+    /// The nodes whose heads it neither proposes nor asks for, although it would vote for them.
+    pub disputed: BTreeSet<NodeId>,
 }
 
 /// What a leader adds to the table. Both lists are by ascending signer.
@@ -94,6 +96,7 @@ impl Tip {
             rosters: rosters.clone(),
             rollbacks: Vec::new(),
             last_rows: BTreeMap::new(),
+            disputed: BTreeSet::new(),
         })
     }
 
@@ -110,6 +113,7 @@ impl Tip {
             rosters: rosters.clone(),
             rollbacks: Vec::new(),
             last_rows: BTreeMap::new(),
+            disputed: BTreeSet::new(),
         }
     }
 
@@ -127,7 +131,7 @@ impl Tip {
 
     /// Whether the next seal may have this head. Its signature is not checked.
     pub fn admits(&self, head: &Signed<Head>, extension: &Extension) -> bool {
-        self.lists_head(head) && self.peaks_after(head, extension).is_some()
+        self.wants_head(head) && self.peaks_after(head, extension).is_some()
     }
 
     /// The least that proves an admitted head to a notary with this tip.
@@ -150,7 +154,7 @@ impl Tip {
         // A report that only names holders is kept whole too, so its extension must be a real one.
         let only_holders =
             || lacks_holding(self.table(), report) && extension.ending_at(&head.body).is_some();
-        self.lists_head(head) && holding_fits && (self.admits(head, extension) || only_holders())
+        self.wants_head(head) && holding_fits && (self.admits(head, extension) || only_holders())
     }
 
     /// Whether the next seal may have this statement. Its signature is not checked.
@@ -213,6 +217,10 @@ impl Tip {
         let version = excerpt.header.next_roster_version.min(self.header().next_roster_version);
         let row = excerpt.row.as_ref().filter(|_| self.rosters.is_excluded_since(node, version));
         row.map(|row| &row.head)
+    }
+
+    fn wants_head(&self, head: &Signed<Head>) -> bool {
+        self.lists_head(head) && !self.disputed.contains(&head.signer)
     }
 
     fn lists_head(&self, head: &Signed<Head>) -> bool {

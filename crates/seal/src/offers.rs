@@ -34,6 +34,11 @@ impl Offers {
         new
     }
 
+    /// Of the heads that it would propose.
+    pub fn signers(&self) -> impl Iterator<Item = NodeId> {
+        self.heads.keys().copied()
+    }
+
     pub fn is_full(&self) -> bool {
         self.waiting >= BATCH
     }

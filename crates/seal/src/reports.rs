@@ -4,7 +4,7 @@
 //! it, they show it to every notary. Each passes it on too, and then refuses a proposal that lacks
 //! it, which ends that leader's term. So do complaints from a third of the notaries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use inquest_check::seal::Table;
@@ -89,6 +89,11 @@ impl Reports {
 
     pub fn watched(&self) -> impl Iterator<Item = Arc<Report>> {
         self.watched.values().map(|(report, _)| report.clone())
+    }
+
+    /// Of the reports that it waits to see sealed.
+    pub fn signers(&self) -> BTreeSet<NodeId> {
+        self.watched().map(|report| report.head.signer).chain(self.direct.keys().copied()).collect()
     }
 
     /// Takes one complaint at a time from each notary. Returns whether the leader must be told.

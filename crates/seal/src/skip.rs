@@ -44,6 +44,7 @@ impl Tip {
             rosters: rosters.clone(),
             rollbacks: Vec::new(),
             last_rows: self.last_rows.clone(),
+            disputed: self.disputed.clone(),
         }
     }
 

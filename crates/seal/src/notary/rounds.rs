@@ -95,6 +95,7 @@ impl Notary {
         if let Some(lock) = self.height.lock.clone() {
             self.send(leader, Message::Quorum(Phase::Prevote, lock));
         }
+        self.count_disputes();
         self.forward_to_new_leader();
         self.begin_round();
     }
@@ -132,6 +133,7 @@ impl Notary {
         let mut before = std::mem::replace(&mut self.tip, tip);
         self.tip.last_rows = std::mem::take(&mut before.last_rows);
         self.tip.rollbacks = self.rollbacks().to_vec();
+        self.review_disputes();
         (self.tip_changes, self.skip, self.current) = (changes, skip, true);
         self.forget_shown();
         self.clocks.observe_seal(self.tip.header().time, self.now);
