@@ -28,3 +28,6 @@ starting node may wait for any of its witnesses, and `check` may exit 3 for keys
 An independent tester saw `verified_is_connected` fail on 59 of 914 answers. It took a cause that is no trigger only behind a step of the same node. Since routing is rerun,
 such a change can be at any node upstream, behind the burst's last change. The check now takes that too, if it is an input, choice, reset or send, is about the same prefix or job or
 about none, and is at most 5 s later. It cannot tell whether a far link mattered; the counterfactual tests in `crates/check/tests/lies/causes.rs` do.
+
+A model reviewer found that this also took a far cause beside a trail with a false step, where the manual promises a lead. The trail must now be verified, as in the simulator's judge.
+Five of the testers' records pass that too.

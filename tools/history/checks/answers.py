@@ -75,7 +75,7 @@ def verified_is_connected(history: History) -> Findings:
         verified = {v.id: v for v in answer.vertices if v.status == "verified"}
         bursts = answer.reply.get("bursts", [])
         waiting = [answer.reply["root"], *(b[end] for b in bursts for end in ("first", "last"))]
-        lasts = {burst["last"] for burst in bursts}
+        lasts = {burst["last"] for burst in bursts if _has_verified_trail(burst["last"], answer)}
         while waiting:
             if vertex := verified.pop(waiting.pop(), None):
                 waiting += vertex.causes
@@ -99,6 +99,15 @@ def _is_compared(cause: Vertex, effect: Vertex) -> bool:
     is_related = topic(cause.tuple) in (None, topic(effect.tuple))
     is_related |= effect.tuple == f"reset({cause.node})"
     return is_related and (cause.node == effect.node or is_to_it)
+
+
+def _has_verified_trail(last: str, answer: Call) -> bool:
+    """A change from afar leaves no steps on its way, and may have passed any step of the trail."""
+    unseen = {vertex.id: vertex for vertex in answer.vertices}
+    step = unseen.pop(last, None)
+    while step and step.status == "verified":
+        step = unseen.pop(step.trigger or "", None)
+    return step is None
 
 
 def _is_rerun(cause: Vertex, last: Vertex) -> bool:

@@ -283,6 +283,19 @@ class JudgeTest(unittest.TestCase):
             answer.vertices[-1] = wrong
             self.caught_by("verified_is_connected")
 
+    def test_a_far_cause_that_is_verified_beside_an_unverified_trail(self) -> None:
+        answer = self.calls["bursts"]
+        last = next(v for v in answer.vertices if v.id == answer.reply["bursts"][0]["last"])
+        found = last._replace(
+            id="r-7@9", node="r-7", kind="input", tuple="link(r-3, 1)", causes=[], behind=last.id
+        )
+        doubted = [v._replace(status="unverified") for v in answer.vertices if v != last]
+        answer.vertices[:] = [last, *doubted]
+        answer.reply["root_causes"] = []
+        self.assertNotIn("verified_is_connected", self.broken())
+        answer.vertices.append(found)
+        self.assertIn("verified_is_connected", self.broken())
+
     def test_a_false_accusation(self) -> None:
         self.calls["healed"].reply["faults"].append({**LIED, "node": "r-3"})
         self.caught_by("no_correct_node_is_called_a_liar")
