@@ -6,6 +6,6 @@
 
 **Fix.** It gives up only if the rules or preferences differ for a table that it works out (`Program::derives_alike`), or, in `effects`, if the programs differ on what reads a changed tuple.
 
-**Tests.** `new_rules_for_other_tables_change_no_cause` and `effects_say_so_if_a_new_rule_may_depend_on_the_change`.
+**Tests.** `new_rules_for_other_tables_change_no_cause` and one that is now `effects_have_what_a_new_rule_makes_of_the_change`.
 
 A change to the rules that the key rests on was [fixed later](upgrades-in-a-rerun.md), and the second test was replaced then.

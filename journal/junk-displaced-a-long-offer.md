@@ -1,6 +1,6 @@
 # Junk displaced a long roster offer
 
-**How it showed.** It was a known issue with a test, left by [the last attempt](junk-kept-a-long-offer-out.md). A stranger that sent 32 MiB while a true offer of over 16 KiB was on its way displaced it.
+**How it showed.** It was a known issue with a test, left by the developer who made [the last attempt](junk-kept-a-long-offer-out.md). A stranger that sent 32 MiB while a true offer of over 16 KiB was on its way displaced it.
 
 **Cause.** An offer was kept until it was whole, since only then could its signature be checked.
 

@@ -1,6 +1,6 @@
 # A late date, or an accomplice's early one, hid a lead
 
-**How it showed.** An attack on [the search for leads](misdated-step-hid-its-lead.md) staged two complete answers that named the liar and lacked the withdrawal behind it. In one the liar dated its false step
+**How it showed.** A developer who tried to break [the search for leads](misdated-step-hid-its-lead.md) staged two complete answers that named the liar and lacked the withdrawal behind it. In one the liar dated its false step
 after other news. In the other it dated the step before the withdrawal, and its receiver passed it on under that date.
 
 **Cause.** News was chosen by how near it was to dates that liars give.
