@@ -138,12 +138,17 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--seconds", type=float, default=300, help="how long faults go on")
         command.add_argument("--pause", type=float, default=0.5, help="a client's mean pause, in s")
         command.add_argument("--lie", action="append", help="a kind for the liars [default: drawn]")
+        # Makes the faults meet expired logs. Off because expiry takes up to 25 minutes. Turn it on
+        # after a change to retention. The gain was not measured; journal/runs/promise-checks.md has
+        # the runs that use it.
         command.add_argument("--short-retention", type=int, help="as for `lab up`, in s")
     run.add_argument("--nodes", type=int, default=20)
     run.add_argument("--rate", type=int, default=1000, help="events a node a second")
     run.add_argument("--longest", type=float, default=24, help="the longest outage, in s")
     run.add_argument("--fault", action="append", help="a kind of fault to make [default: all]")
     run.add_argument("--record", type=Path, help="a new folder in which to keep the record")
+    # Checks a rolling upgrade too. Off because it needs an older build. Turn it on before a
+    # release. The gain was not measured; journal/runs/testers.md has a run that uses it.
     run.add_argument("--upgrade-from", type=Path, help="an older binary, on which the nodes begin")
     run.set_defaults(index=0, favour=[])
     clients.add_argument("--dir", type=Path, required=True, help="a folder made by `lab up`")

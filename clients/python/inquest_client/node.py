@@ -108,9 +108,10 @@ class Node:
         self.name = self._connection.node
         threading.Thread(target=self._read, name="inquest-node", daemon=True).start()
 
-    # `urgent` confirms in about half a second, against one to two (docs/rules.md; the design is in
-    # journal/confirming-at-the-seal.md). It is off because it closes a block early, at a cost in
-    # syncs and disk that was not measured. Turn it on when someone waits for the write.
+    # `urgent` confirms sooner: `lab bench record`, whose writes are urgent, had a median of about
+    # 500 ms (docs/figures.md). The gain over a plain batch was not measured;
+    # journal/confirming-at-the-seal.md says why both wait for the seal. It is off because it closes
+    # a block early, which takes more syncs and disk. Turn it on when someone waits for the write.
     def submit(
         self, edits: Iterable[Edit], *, who: str = "", why: str = "", urgent: bool = False
     ) -> Ticket:

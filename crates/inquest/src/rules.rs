@@ -14,6 +14,9 @@ pub enum Command {
     Check {
         file: PathBuf,
         /// Also check that it can replace this rule file in a running cluster
+        // Finds a change that `roster rules` would refuse. Off because a first program replaces
+        // none. Turn it on before a change of rules. The gain was not measured, and it has no
+        // journal entry.
         #[arg(long, value_name = "FILE")]
         after: Option<PathBuf>,
     },

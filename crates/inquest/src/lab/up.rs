@@ -30,9 +30,9 @@ pub struct Up {
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
     /// Run the standard load
-    // Gives the logs a realistic size. Off because it takes about 10 µs of CPU an event
-    // (journal/recording-cost.md), and a quiet cluster is easier to read. Turn it on to test under
-    // load.
+    // Gives the logs a realistic size; that gain was not measured. Off because it takes about 10 µs
+    // of CPU an event (journal/recording-cost.md), and a quiet cluster is easier to read. Turn it
+    // on to test under load.
     #[arg(long, value_name = "EVENTS_PER_NODE_PER_S", default_value_t = 0)]
     rate: u32,
     /// How many prefixes the load churns [default: half the rate, and at most 10,000]

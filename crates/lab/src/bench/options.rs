@@ -72,9 +72,9 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub incidents: Option<PathBuf>,
     /// incident: also ask this many different wide questions at once
-    // Shows whether large answers hold up small ones. Off because they change the load that is
+    // Shows whether large answers hold up small ones: beside 50, small ones had a median of 44 ms
+    // and a p99 of 1.0 s (journal/large-beside-small.md). Off because they change the load that is
     // measured. Turn it on after a change to how questions share an asker.
-    // journal/large-beside-small.md has the runs.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub beside_wide: u32,
     /// incident: freeze a quarter of the machines, all neighbours, for the whole run

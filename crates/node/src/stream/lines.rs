@@ -34,9 +34,10 @@ struct Line<'a> {
     who: String,
     #[serde(default)]
     why: String,
-    // Confirms in about half a second, against one to two (docs/rules.md; the design is in
-    // journal/confirming-at-the-seal.md). Off because it closes a block early, and small blocks
-    // take more syncs and disk; that cost was not measured. Turn it on when someone waits for the
+    // Confirms sooner: `lab bench record`, whose writes are urgent, had a median of about 500 ms
+    // (docs/figures.md). The gain over a plain batch was not measured;
+    // journal/confirming-at-the-seal.md says why both wait for the seal. Off because it closes a
+    // block early, and small blocks take more syncs and disk. Turn it on when someone waits for the
     // write.
     #[serde(default)]
     urgent: bool,
