@@ -294,6 +294,25 @@ fn status_lists_a_log_that_is_short_of_whole_copies() {
 }
 
 #[test]
+fn status_counts_the_copies_of_a_log_whose_owner_is_gone() {
+    let cluster = with_a_sealed_write(5);
+    let await_listed = |is_listed: bool| {
+        eventually(|| {
+            let status = cluster.ask(&["status"]).tried()?;
+            let short = status.json()["short_of_copies"].as_array().unwrap().clone();
+            (short.contains(&json!("r-0")) == is_listed).then_some(()).ok_or(status.stdout)
+        });
+    };
+    cluster.run(&["roster", "retire", "r-0"]).ok();
+    cluster.kill("r-0");
+    await_listed(false);
+    [1, 2].into_iter().for_each(|node| cluster.kill(&name(node)));
+    await_listed(true);
+    start(&cluster, 1..3);
+    await_listed(false);
+}
+
+#[test]
 fn put_says_what_became_of_each_tuple() {
     let cluster = with_a_sealed_write(4);
     let refused = ["finish(j, t0, 1)", "finish(j, t1, 1)"];

@@ -53,8 +53,8 @@ pub enum Request {
     Amend { known: u32, amendments: Vec<Amendment> },
     /// Gives [`Response::Holdings`].
     Holdings,
-    /// Whether the node has all of `owner`'s log up to `head` that has not expired. Gives
-    /// [`Response::Done`] if so.
+    /// Whether the node has all of `owner`'s log up to `head` that has not expired, and is not lost
+    /// everywhere. Gives [`Response::Done`] if so.
     HasWhole { owner: NodeId, head: Head },
     /// Gives [`Response::Shifts`].
     Shifts,

@@ -176,7 +176,7 @@ impl RequestHandler {
     fn has_whole(&self, owner: NodeId, head: &Head) -> bool {
         self.shelf.pages(owner).is_some_and(|log| {
             while log.survey() {}
-            log.has(head) && log.whole_from() <= log.floor() && log.last_damaged().is_none()
+            log.has(head) && log.is_complete() && log.last_damaged().is_none()
         })
     }
 

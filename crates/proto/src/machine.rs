@@ -120,7 +120,7 @@ pub enum Output {
     Status(Box<Status>),
     /// Comes with every round of the auditor.
     Replays(Replays),
-    /// The logs that the node has yet to hold whole since it started, until there are none.
+    /// The logs that the node has yet to hold whole since it started, whenever they change.
     Refilling(Vec<NodeId>),
     /// A whole seal: each new one at a notary, and otherwise on [request](Input::WantSeal).
     Seal(Certified),

@@ -54,7 +54,7 @@ pub struct Fleet {
     pub skewed: Vec<String>,
     /// The active nodes that did not serve their own sealed log just now.
     pub not_serving: Vec<String>,
-    /// The recording nodes whose logs have too few whole copies, on their own word.
+    /// The nodes whose logs have too few whole copies, on their own word or their keepers'.
     #[serde(default)]
     pub short_of_copies: Vec<String>,
     /// Whether enough notaries replied for one to be correct. If not, more faults may be proven.
@@ -110,7 +110,7 @@ impl Asker {
         let (((unserved, waiting, later), seal), cluster) = (sealed?, self.cluster());
         let roster = cluster.roster();
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
-        let short = reports.iter().filter(|(_, it)| it.is_short_of_copies);
+        let short = self.short_of_copies(&seal, &reports).await;
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
         let mut doubted = Vec::new();
         for evidence in offered.into_iter().unique_by(inquest_roster::encode) {
@@ -154,7 +154,7 @@ impl Asker {
             waiting,
             late: late.map(|row| roster.name(row.head.signer)).collect(),
             not_serving: unserved.into_iter().map(|node| roster.name(node)).collect(),
-            short_of_copies: short.map(|(&node, _)| roster.name(node)).collect(),
+            short_of_copies: short.into_iter().map(|node| roster.name(node)).collect(),
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
             faults_complete,
             faults,

@@ -8,6 +8,7 @@ mod asker;
 mod audit;
 mod cache;
 mod changes;
+mod copies;
 mod cpu;
 mod dating;
 mod early;

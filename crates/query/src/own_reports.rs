@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inquest_net::{Request, Response};
-use inquest_roster::{COPIES, NodeId, Time};
+use inquest_roster::{NodeId, Time};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Asker;
@@ -19,7 +19,8 @@ pub(crate) struct OwnReport {
     /// The least skew that explains the reply, so that a slow one does not look like a wrong clock.
     /// A clock that is ahead is positive.
     pub skew_ms: i64,
-    pub is_short_of_copies: bool,
+    /// How many witnesses have all of its log. None unless it is recording.
+    pub whole_copies: Option<usize>,
 }
 
 impl Asker {
@@ -46,8 +47,7 @@ impl Asker {
         };
         let nearest = status.clock.max(asked).min(Time::now());
         let skew_ms = i64::try_from(status.clock.0).ok()?.saturating_sub_unsigned(nearest.0);
-        let wanted = self.cluster().rosters().duties().witness_line(node).take(COPIES).count();
-        let is_short_of_copies = status.recording && status.holders.len() < wanted;
-        Some((node, OwnReport { skew_ms, is_short_of_copies }))
+        let whole_copies = status.recording.then_some(status.holders.len());
+        Some((node, OwnReport { skew_ms, whole_copies }))
     }
 }

@@ -53,6 +53,8 @@ struct State {
     unreadable: BTreeSet<u64>,
     newly_damaged: Vec<u64>,
     keepers: Vec<NodeId>,
+    /// Where the whole part began when it was found that nobody has the block before it.
+    given_up_at: Option<u64>,
     aside: aside::Aside,
     claimed: u64,
 }
@@ -99,6 +101,18 @@ impl LogStore {
     /// Blocks before this one have expired, or may.
     pub fn floor(&self) -> u64 {
         self.0.state.lock().floor
+    }
+
+    /// Whether every block before the tail is stored, has expired or is given up.
+    pub fn is_complete(&self) -> bool {
+        let state = self.0.state.lock();
+        state.whole_from <= state.floor || state.given_up_at == Some(state.whole_from)
+    }
+
+    /// Notes that nobody has the missing blocks before `number`. Kept in memory only, and void while
+    /// the whole part of the copy begins anywhere else.
+    pub fn give_up_before(&self, number: u64) {
+        self.0.state.lock().given_up_at = Some(number);
     }
 
     /// The last block that is known to be damaged and is not yet repaired.

@@ -41,8 +41,8 @@ pub enum CopyMessage {
     Challenge(PageId),
     Sample(Option<Packed>),
     Fetch(Fetch),
-    /// Newest first. Empty if the sender lacks the block, or may not show it. A starting owner is
-    /// then shown the last block before it, with no pages but those that link it to a later head.
+    /// Newest first. Empty if the sender lacks the block. A starting owner is then shown the last block
+    /// before it, with no pages but those that link it to a later head.
     Fetched(Fetch, Vec<SignedBlock>),
     /// "This node is gone, and you are in line to keep its log." Sent to that node itself, it asks
     /// whether it is still there.

@@ -13,6 +13,7 @@ mod refill;
 mod repair;
 mod replica;
 mod rescue;
+mod sources;
 mod strays;
 
 use std::collections::BTreeMap;
@@ -68,7 +69,7 @@ pub enum WitnessOutput {
     Grown(Grown),
     /// Asks for a call of [`Witness::seal`]. Rare while all is well.
     FetchSeal,
-    /// The logs that it has yet to hold whole since it started. Not repeated once there are none.
+    /// The logs that it has yet to hold whole since it started. Said only when they change.
     Refilling(Vec<NodeId>),
 }
 
@@ -294,7 +295,8 @@ impl Witness {
         (gone && keeps).then_some(CopyMessage::Adopted(owner, tail))
     }
 
-    /// None while the reader has had its fill, so that it asks again rather than gives up.
+    /// None while the reader has had its fill or may not see the block, so that it asks again rather
+    /// than gives up.
     fn answer(&mut self, now: Time, from: NodeId, fetch: Fetch) -> Option<CopyMessage> {
         let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(fetch.owner));
         let mut line = self.cluster.rosters().duties().witness_line(fetch.owner).take(COPIES);
@@ -304,7 +306,12 @@ impl Witness {
         drop(line);
         let sealed = row.map(|row| row.head.body);
         let store = self.shelf.pages(fetch.owner);
-        let store = store.filter(|store| entitled || store.keepers().contains(&from));
+        let may_show = |store: &LogStore| entitled || store.keepers().contains(&from);
+        if let Some(store) = store.as_ref().filter(|store| !may_show(store)) {
+            self.reader(from, now).has_credit(now).then_some(())?;
+            self.reader(from, now).spend(0);
+            return (!store.has(&fetch.head)).then_some(CopyMessage::Fetched(fetch, Vec::new()));
+        }
         self.in_flight.retain(|&(.., arrival)| now < arrival);
         let is_repeat = self.in_flight.iter().any(|&(to, it, _)| (to, it) == (from, fetch));
         (!is_repeat && self.reader(from, now).has_credit(now)).then(|| {
@@ -348,6 +355,11 @@ impl Witness {
             let lacking = refill.review(replicas, context);
             context.out.extend(lacking.map(WitnessOutput::Refilling));
         });
+        for owner in self.refill.overdue(now) {
+            if self.seal.as_ref().is_some_and(|(seal, _)| orphan::is_gone(seal, owner)) {
+                self.admit(owner, now);
+            }
+        }
     }
 
     fn with_context(

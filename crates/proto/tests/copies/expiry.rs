@@ -1,7 +1,7 @@
 //! Only time in which the fleet has run ages its history.
 
-use inquest_roster::Timing;
-use inquest_store::SEGMENT_BLOCKS;
+use inquest_roster::{NodeId, Timing};
+use inquest_store::{MemoryDisk, SEGMENT_BLOCKS};
 
 use crate::Fleet;
 
@@ -24,4 +24,27 @@ fn a_leap_of_the_clusters_time_expires_nothing() {
     assert_eq!(whole_from(&fleet), [0, 0]);
     fleet.run(20 * MINUTE_MS);
     assert_eq!(whole_from(&fleet), [SEGMENT_BLOCKS; 2]);
+}
+
+#[test]
+fn a_new_keeper_does_not_wait_for_the_expired_blocks_of_a_dead_owner() {
+    let timing = Timing { retention_ms: 2 * MINUTE_MS, lookback_ms: 5_000, ..Timing::default() };
+    let mut fleet = Fleet::with_timing(5, 0, timing);
+    fleet.run(5_000);
+    // Its own log is then too short to tell that the time has passed.
+    fleet.kill(3);
+    fleet.nodes[0].block_ms = 20;
+    fleet.run(90_000);
+    fleet.kill(0);
+    fleet.run_until(15 * MINUTE_MS, |fleet| {
+        [1, 2, 4].iter().all(|&node| fleet.store(node, 0).unwrap().whole_from() > 0)
+    });
+    fleet.kill(4);
+    fleet.run(30_000);
+    fleet.restart_on(3, MemoryDisk::new(0));
+    let lacks = |fleet: &Fleet| {
+        fleet.nodes[3].refilling.as_ref().is_none_or(|logs| logs.contains(&NodeId(0)))
+    };
+    fleet.run_until(2 * MINUTE_MS, |fleet| !lacks(fleet));
+    assert_eq!(fleet.store(3, 0).unwrap().whole_from(), SEGMENT_BLOCKS);
 }

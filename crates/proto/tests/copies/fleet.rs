@@ -11,6 +11,7 @@ use inquest_proto::copies::{
     AuditMessage, AuditOutput, Audits, CopyMessage, DRAW_EVERY, Loss, Outbox, Recovery, Replays,
     Replicator, Resume, Witness, WitnessOutput,
 };
+use inquest_proto::{Input, Machine, Now};
 use inquest_roster::{
     Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
 };
@@ -221,7 +222,7 @@ impl Fleet {
     }
 
     /// Only owners hear of it.
-    pub fn retire(&mut self, node: u16) {
+    pub fn retire(&mut self, node: u16) -> Rosters {
         let mut next = self.cluster.roster().clone();
         next.version += 1;
         next.nodes[usize::from(node)].standing = Standing::Retired;
@@ -231,6 +232,16 @@ impl Fleet {
                 Owner::Recovering(recovery) => recovery.set_rosters(rosters.clone()),
                 Owner::Recording(own) => own.replicator.set_rosters(rosters.clone()),
             }
+        }
+        rosters
+    }
+
+    /// Witnesses hear of it too.
+    pub fn retire_everywhere(&mut self, node: u16) {
+        self.cluster = Arc::new(Cluster::new(self.retire(node)).unwrap());
+        let now = Now { steady: self.now, wall: self.now };
+        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+            process.witness.handle(now, Input::Cluster(self.cluster.clone()), &mut Vec::new());
         }
     }
 

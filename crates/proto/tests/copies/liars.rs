@@ -233,7 +233,7 @@ fn a_stranger_can_neither_read_a_log_nor_hand_one_over() {
         fleet.send(NodeId(reader), NodeId(5), CopyMessage::Adopt(NodeId(0)));
         fleet.run(3_000);
     }
-    assert_eq!(*given.borrow(), [(6, true), (6, true), (2, false)]);
+    assert_eq!(*given.borrow(), [(2, false)]);
     assert!(fleet.store(5, 0).is_none());
 
     let block = fleet.store(1, 0).unwrap().block(3).unwrap();

@@ -6,6 +6,7 @@ mod failures;
 mod fleet;
 mod liars;
 mod overload;
+mod refills;
 mod rollbacks;
 mod spares;
 

@@ -8,10 +8,10 @@ use inquest_store::MemoryDisk;
 use crate::Fleet;
 
 /// A reply has 256 blocks, and the limit lets one through in about five seconds.
-const BACKFILL_BYTES: usize = 25_000;
+pub const BACKFILL_BYTES: usize = 25_000;
 
 /// Node 0 has 2,000 blocks, and the others are nearly idle.
-fn with_a_long_log() -> Fleet {
+pub fn with_a_long_log() -> Fleet {
     let mut fleet = Fleet::new(7, 0);
     fleet.nodes.iter_mut().for_each(|node| node.block_ms = 2_000);
     fleet.nodes[0].block_ms = 20;
@@ -208,7 +208,7 @@ fn an_emptied_keeper_of_a_gone_owner_waits_for_that_log_wherever_it_is_in_line()
 }
 
 #[track_caller]
-fn assert_whole_when_refilled(fleet: &mut Fleet, node: u16) {
+pub fn assert_whole_when_refilled(fleet: &mut Fleet, node: u16) {
     assert!(!fleet.whole_copies(0).contains(&node));
     fleet.run_until(150_000, |fleet| fleet.nodes[usize::from(node)].refilling == Some(Vec::new()));
     assert!(fleet.whole_copies(0).contains(&node));

@@ -84,6 +84,7 @@ impl LogStore {
             let all = state.tail.take_if(|tail| tail.number() < number).is_some();
             let first_kept = if all { u64::MAX } else { number - number % SEGMENT_BLOCKS };
             state.floor = if all { 0 } else { number };
+            state.given_up_at.take_if(|_| all);
             state.whole_from = if all { 0 } else { state.whole_from.max(first_kept) };
             state.damaged.retain(|&damaged| damaged >= first_kept);
             (state.segments.clone(), first_kept)

@@ -1,8 +1,9 @@
 //! Which logs a node has yet to hold whole since it started, perhaps on an empty or an old disk.
 //!
-//! Until there are none, its disk is no reason to let another one go.
+//! Until there are none, its disk is no reason to let another one go. No wait ends with time: only a
+//! whole copy ends it, or a seal or roster by which others are to keep the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use inquest_check::{Certified, Cluster};
 use inquest_roster::{COPIES, NodeId, Time};
@@ -10,10 +11,11 @@ use inquest_roster::{COPIES, NodeId, Time};
 use super::replica::Replica;
 use super::{Context, orphan};
 
-/// How long an owner, or the keepers of one that is gone, have to offer a log. If they do not, they
-/// have found other witnesses.
-const OFFER_MS: u64 = 60_000;
+/// How long the keepers of a gone owner have to offer its log. Then this node looks for it itself.
+const OFFER_MS: u64 = 30_000;
+/// How old a seal may be in that time, and afterwards.
 const SEAL_AGE_MS: u64 = 5_000;
+const LATER_SEAL_AGE_MS: u64 = 15_000;
 /// A keeper whose own log ends this long before the seal may soon be passed over.
 const SILENT_MS: u64 = 5_000;
 
@@ -21,40 +23,60 @@ const SILENT_MS: u64 = 5_000;
 pub(super) struct Refill {
     /// When the first seal came.
     since: Option<Time>,
-    /// The logs that are not yet whole, from then on.
-    lacking: BTreeSet<NodeId>,
+    /// The logs that have been whole since, each with the end of any gap that was given up.
+    whole: BTreeMap<NodeId, Option<u64>>,
+    /// As of the last review.
+    lacking: Option<Vec<NodeId>>,
 }
 
 impl Refill {
-    /// The logs that are still lacking. None if that is not known yet, or was said to be none before.
+    /// The logs that are still lacking, if that is known and has changed.
     pub fn review(
         &mut self,
-        replicas: &BTreeMap<NodeId, Replica>,
+        replicas: &mut BTreeMap<NodeId, Replica>,
         context: &mut Context,
     ) -> Option<Vec<NodeId>> {
-        if self.since.is_some() && self.lacking.is_empty() {
+        let (me, now, cluster) = (context.me, context.now, context.cluster);
+        let known = self.whole.len();
+        // Blocks that were given up may turn up, as when a retired keeper is started again.
+        self.whole.retain(|owner, given_up| {
+            let gap_end = replicas.get(owner).and_then(Replica::gap_end);
+            gap_end.zip(*given_up).is_none_or(|(end, given_up)| end >= given_up)
+        });
+        if self.whole.len() == known && self.lacking.as_ref().is_some_and(Vec::is_empty) {
             return None;
         }
-        let (me, now, cluster) = (context.me, context.now, context.cluster);
-        if self.since.is_none_or(|since| now.ms_since(since) < OFFER_MS) {
-            context.recent_seal(SEAL_AGE_MS);
-        }
+        context.recent_seal(if self.is_overdue(now) { LATER_SEAL_AGE_MS } else { SEAL_AGE_MS });
         let seal = context.last_seal()?;
-        let since = *self.since.get_or_insert_with(|| {
-            let is_kept = |&owner: &NodeId| owner == me || may_keep(me, owner, seal, cluster);
-            let owners = cluster.roster().members().map(|(owner, _)| owner);
-            self.lacking.extend(owners.filter(is_kept));
-            now
-        });
-        self.lacking.retain(|&owner| {
-            let Some(row) = seal.row(owner) else { return false };
-            match replicas.get(&owner) {
-                Some(replica) if owner == me || replica.is_on_duty() => !replica.is_whole(),
-                Some(replica) if replica.has_all_up_to(&row.head.body) => false,
-                _ => now.ms_since(since) < OFFER_MS,
+        self.since.get_or_insert(now);
+        let mut lacking = Vec::new();
+        for row in seal.rows() {
+            let owner = row.head.signer;
+            let mut is_lacking = !self.whole.contains_key(&owner)
+                && (owner == me || may_keep(me, owner, seal, cluster));
+            if let Some(replica) = replicas.get_mut(&owner) {
+                let is_whole = || match owner == me || replica.is_on_duty() {
+                    true => replica.is_whole(),
+                    false => replica.has_all_up_to(&row.head.body),
+                };
+                if is_lacking && is_whole() {
+                    self.whole.insert(owner, replica.gap_end());
+                    is_lacking = false;
+                }
+                replica.set_awaited(is_lacking && self.is_overdue(now));
             }
-        });
-        Some(self.lacking.iter().copied().collect())
+            lacking.extend(is_lacking.then_some(owner));
+        }
+        (self.lacking.replace(lacking.clone()).as_ref() != Some(&lacking)).then_some(lacking)
+    }
+
+    /// The lacking logs, once they should have been offered.
+    pub fn overdue(&self, now: Time) -> Vec<NodeId> {
+        self.lacking.clone().filter(|_| self.is_overdue(now)).unwrap_or_default()
+    }
+
+    fn is_overdue(&self, now: Time) -> bool {
+        self.since.is_some_and(|since| now.ms_since(since) >= OFFER_MS)
     }
 }
 

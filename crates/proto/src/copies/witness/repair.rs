@@ -1,10 +1,13 @@
 //! Finds what a store lacks or has damaged, and asks for it, from the newest block down.
+//!
+//! A gap is passed over once its sources have failed. It is given up only if they said that they lack it.
 
 use inquest_log::Head;
 use inquest_roster::{NodeId, Time};
 use inquest_store::LogStore;
 
 use super::Context;
+use super::sources::Sources;
 use crate::copies::{CopyMessage, Fetch};
 
 const FETCH_TIMEOUT_MS: u64 = 1_500;
@@ -34,7 +37,14 @@ pub(super) struct Repair {
     turn: usize,
     /// Once a gap has been passed over: the stored block that this pass has got down to.
     below: Option<u64>,
-    given_up: bool,
+    /// Where the whole part of the copy began when it passed over the first.
+    whole_from: u64,
+    /// Whether it has passed over a gap that a silent node may be able to fill.
+    is_in_doubt: bool,
+    /// Who has said that it lacks the block that is being asked for.
+    denials: Vec<(NodeId, Head)>,
+    /// The last target that nobody had.
+    lost_target: Option<Head>,
     next_pass: Time,
 }
 
@@ -57,14 +67,14 @@ impl Repair {
         self.due
     }
 
-    /// Whether the last pass ended with gaps that nobody could fill.
-    pub fn has_given_up(&self) -> bool {
-        self.given_up
+    /// Whether every node that may have had `target` has said that it does not.
+    pub fn has_given_up(&self, target: &Head) -> bool {
+        self.lost_target == Some(*target)
     }
 
     /// Starts again from the tail, without waiting.
     pub fn hurry(&mut self, now: Time) {
-        self.below = None;
+        (self.below, self.is_in_doubt) = (None, false);
         if self.asked.is_none() && (self.failures == 0 || self.due.is_none()) {
             self.due = Some(now);
         }
@@ -88,12 +98,18 @@ impl Repair {
         overdue.or(self.asked.take_if(|asked| is_it(asked))).map(|asked| asked.at)
     }
 
+    /// `source` lacks the block that ends in `head`.
+    pub fn denied(&mut self, source: NodeId, head: Head) {
+        self.denials.retain(|&(node, _)| node != source);
+        self.denials.push((source, head));
+    }
+
     /// A reply to what was asked at `asked_at` has been `stored`, or was of no use.
     pub fn answered(&mut self, now: Time, asked_at: Time, stored: bool, urgent: bool) {
         if stored {
             self.put_aside();
             (self.failures, self.latency_ms) = (0, now.ms_since(asked_at));
-            self.given_up &= urgent;
+            self.lost_target = None;
             self.due = Some(now.plus_ms(if urgent { 0 } else { BACKFILL_PAUSE_MS }));
         } else if self.asked.is_none() {
             self.failed(now);
@@ -117,7 +133,7 @@ impl Repair {
         &mut self,
         store: &LogStore,
         target: Option<Head>,
-        (sources, is_waiting): (&[NodeId], bool),
+        (sources, is_waiting): (&Sources, bool),
         context: &mut Context,
     ) {
         if self.asked.is_some() {
@@ -131,7 +147,10 @@ impl Repair {
                 None => return,
             },
         };
-        if self.failures >= 2 * sources.len() {
+        if self.failures >= 2 * sources.asked.len() {
+            let denials = self.denials.drain(..).filter(|&(_, denied)| denied == head);
+            let deniers: Vec<_> = denials.map(|(node, _)| node).collect();
+            self.is_in_doubt |= !sources.are_exhausted(&deniers, store, context);
             return self.pass_over(store, head, target.is_some(), context);
         }
         let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
@@ -142,7 +161,7 @@ impl Repair {
             turn if turn % 2 == 0 => 0,
             turn => turn.div_ceil(2),
         };
-        let source = sources[turn % sources.len()];
+        let source = sources.asked[turn % sources.asked.len()];
         context.send(source, CopyMessage::Fetch(fetch));
         self.asked = Some(Asked { source, fetch, at: context.now });
         let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
@@ -166,8 +185,7 @@ impl Repair {
             None => None,
         };
         if wanted.is_none() {
-            let gave_up = self.below.is_some();
-            self.end_pass(now, gave_up);
+            self.end_pass(store, now, self.below.is_some());
         }
         wanted
     }
@@ -176,18 +194,27 @@ impl Repair {
         // A newer seal may name other holders.
         context.recent_seal(NEXT_PASS_MS);
         (self.failures, self.turn) = (0, 0);
-        self.below = store.last_before(head.blocks.saturating_sub(1)).filter(|_| !is_target);
         if self.below.is_none() {
-            // A node that has just started may not know yet whom to ask.
-            let tried = !is_target && context.last_seal().is_some();
-            self.end_pass(context.now, tried);
+            self.whole_from = store.whole_from();
+        }
+        self.below = store.last_before(head.blocks.saturating_sub(1)).filter(|_| !is_target);
+        if is_target && !self.is_in_doubt {
+            self.lost_target = Some(head);
+        }
+        if self.below.is_none() {
+            self.end_pass(store, context.now, !is_target);
         }
     }
 
-    fn end_pass(&mut self, now: Time, given_up: bool) {
-        let next_pass = now.plus_ms(if given_up { NEXT_PASS_MS } else { 0 });
-        let overdue = std::mem::take(&mut self.overdue);
-        *self = Self { given_up, next_pass, overdue, ..Self::default() };
+    fn end_pass(&mut self, store: &LogStore, now: Time, left_gaps: bool) {
+        let gives_up = left_gaps && !self.is_in_doubt;
+        if gives_up {
+            store.give_up_before(self.whole_from);
+        }
+        let rests = left_gaps && store.is_complete() || self.lost_target.is_some();
+        let next_pass = now.plus_ms(if rests { NEXT_PASS_MS } else { 0 });
+        let (overdue, lost_target) = (std::mem::take(&mut self.overdue), self.lost_target);
+        *self = Self { next_pass, overdue, lost_target, ..Self::default() };
     }
 }
 

@@ -178,7 +178,9 @@ impl Replica {
         let owner = self.store.owner();
         let seal = context.last_seal().filter(|seal| orphan::is_gone(seal, owner));
         let row = seal.and_then(|seal| seal.row(owner));
-        row.is_some_and(|row| self.is_named(context) || self.store.has(&row.head.body))
+        row.is_some_and(|row| {
+            self.is_awaited || self.is_named(context) || self.store.has(&row.head.body)
+        })
     }
 
     fn is_neglected(&self, context: &Context) -> bool {

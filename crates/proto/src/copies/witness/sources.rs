@@ -1,0 +1,60 @@
+//! Whom to ask for a missing block, and who must lack it before it is given up.
+
+use inquest_log::Log;
+use inquest_roster::{COPIES, NodeId};
+use inquest_seal::expiry_ms;
+use inquest_store::LogStore;
+
+use super::{Context, orphan};
+
+/// How far down the line the log of a gone owner is looked for. No seal says where it has moved.
+const ORPHAN_REACH: usize = 3 * COPIES;
+
+pub(super) struct Sources {
+    /// The likeliest first.
+    pub asked: Vec<NodeId>,
+    /// Also those that are not worth a timeout while the owner waits.
+    all: Vec<NodeId>,
+}
+
+impl Sources {
+    pub fn of(store: &LogStore, first: Option<NodeId>, is_urgent: bool, context: &Context) -> Self {
+        let (owner, seal) = (store.owner(), context.last_seal());
+        let holders = seal.and_then(|seal| seal.row(owner)).into_iter().flat_map(|it| &it.holders);
+        let mut all = Vec::new();
+        let mut add = |nodes: &mut dyn Iterator<Item = NodeId>| {
+            for node in nodes {
+                if node != context.me && !all.contains(&node) {
+                    all.push(node);
+                }
+            }
+            all.len()
+        };
+        let named = add(&mut first.into_iter().chain(store.keepers()).chain(holders.copied()));
+        // Keepers that are out of reach are soon replaced, and no longer named.
+        let is_gone = seal.is_some_and(|seal| orphan::is_gone(seal, owner));
+        let line = context.cluster.rosters().duties().witness_line(owner);
+        let active = Some(owner).filter(|&owner| context.cluster.roster().is_active(owner));
+        add(&mut line.take(if is_gone { ORPHAN_REACH } else { COPIES }).chain(active));
+        Self { asked: all[..if is_urgent { named } else { all.len() }].to_vec(), all }
+    }
+
+    /// Whether a block that the `deniers` lack is to be had nowhere. A silent node may have it, until
+    /// the roster takes that node out. For blocks that are past their time, being gone is enough.
+    pub fn are_exhausted(&self, deniers: &[NodeId], store: &LogStore, context: &Context) -> bool {
+        // A node that has just started may not know yet whom to ask.
+        let Some(seal) = context.last_seal() else { return false };
+        let roster = context.cluster.roster();
+        let mut silent =
+            self.all.iter().filter(|&node| roster.is_active(*node) && !deniers.contains(node));
+        let lacks_only_expired = || {
+            let cutoff = seal.time().minus_ms(expiry_ms(&roster.timing));
+            let sealed = seal.row(store.owner()).map(|row| row.head.body);
+            let needed = sealed
+                .filter(|head| store.has(head))
+                .and_then(|head| Log::new(&head, store).oldest_needed(cutoff).ok());
+            !deniers.is_empty() && needed.is_some_and(|needed| store.whole_from() <= needed)
+        };
+        silent.all(|&node| orphan::is_gone(seal, node) && lacks_only_expired())
+    }
+}
