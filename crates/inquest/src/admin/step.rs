@@ -239,7 +239,9 @@ impl Copies {
             let may_keep = |&node: &NodeId| {
                 holdings(node).map_or(is_named(node), |it| it.logs.contains(&owner))
             };
-            if step.leaving.iter().any(may_keep) {
+            // No row says where the log of a gone owner has moved, so a node that is down may have it.
+            let is_gone = !step.runs(owner) || !step.old.is_active(owner);
+            if step.leaving.iter().any(|node| may_keep(node) || is_gone && !step.runs(*node)) {
                 // An earlier release cannot be asked, so the owner's word stands for it.
                 let keepers = survey.running.keys().copied().filter(may_keep);
                 let (asked, trusted): (BTreeSet<_>, _) =

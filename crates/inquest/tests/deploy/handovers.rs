@@ -138,6 +138,25 @@ fn a_dead_rack_is_retired_and_hands_over_its_logs_if_it_comes_back() {
     eventually("the past of r-0", || has_history(&site, &at));
 }
 
+#[test]
+fn retiring_a_dead_keeper_names_a_log_that_had_moved_to_it() {
+    let mut site = Site::running(13);
+    write_history(&site);
+    for name in names(0..2) {
+        site.run(&["roster", "retire", &name]);
+        site.kill(&name);
+    }
+    let first = inquest_net::Request::Blocks { owner: site.node("r-0"), from: 0, until: 1 };
+    eventually(
+        "a copy",
+        || matches!(site.call("r-4", &first), Ok(inquest_net::Response::Blocks(it)) if !it.is_empty()),
+    );
+    names(2..5).iter().for_each(|name| site.kill(name));
+    let output = site.command(&["roster", "retire", "r-4"]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("no running node has the log of: r-0"), "{output:?}");
+}
+
 /// Without `r-13`, the three other dead nodes would be notaries.
 #[test]
 fn a_revocation_does_not_succeed_behind_a_retirement_that_is_held_back() {
