@@ -62,7 +62,9 @@ impl Board {
 
     /// Why it is too soon to take down another node, or replace another disk, if it is.
     pub fn unreadiness(&self) -> Option<String> {
-        self.obstacle().or_else(|| match self.refilling.lock().as_deref() {
+        let has_old_rules = self.status.borrow().has_old_rules;
+        let upgrade = || has_old_rules.then(|| "it has yet to take up the new rules".into());
+        self.obstacle().or_else(upgrade).or_else(|| match self.refilling.lock().as_deref() {
             None => Some("it is checking its copies".into()),
             Some([]) => None,
             Some(logs) => {

@@ -81,6 +81,8 @@ pub struct Status {
     ///
     /// [`Input::AcceptLoss`]: crate::Input::AcceptLoss
     pub awaits_lost_data: bool,
+    /// Whether the log has yet to take up the rules of the latest roster, which may not fit.
+    pub has_old_rules: bool,
     pub incarnation: Incarnation,
     pub roster_version: u32,
     /// The node's log time.

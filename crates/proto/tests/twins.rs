@@ -183,6 +183,35 @@ fn a_node_whose_reset_can_never_fit_starts_again_from_its_inputs_on_an_operators
     site.assert_no_liar(0);
 }
 
+#[test]
+fn a_node_rests_while_the_rules_do_not_fit_and_never_looks_healthy() {
+    let mut site = Site::new(0);
+    site.tuning.state_bytes = 8 << 20;
+    (0..NODES).for_each(|index| site.start(index, &MemoryDisk::new(0)));
+    site.run(3_000);
+    for index in 0..NODES {
+        (0..100).for_each(|it| site.write(index, &format!("originate(11.0.0.{it}/32)")));
+    }
+    site.run(2_000);
+    let table = "derived big(a: prefix, b: prefix, c: prefix).\nrule big: big(A, B, C) :-";
+    site.change_rules(&format!("{table} originate(A), originate(B), originate(C)."));
+    site.run(1_000);
+    let mut tries = Vec::new();
+    for _ in 0..3_000 {
+        site.run(10);
+        let status = &site.processes[&0].1;
+        assert!(status.phase != Phase::Recording || status.has_old_rules);
+        tries.extend(Some(status.incarnation).filter(|it| !tries.contains(it)));
+    }
+    assert!(tries.len() <= 2, "{} tries", tries.len());
+    assert!(site.processes[&0].1.waiting_for.as_ref().unwrap().starts_with("an operator"));
+
+    site.change_rules("");
+    site.run(5_000);
+    assert!(!site.processes[&0].1.has_old_rules);
+    site.assert_one_goes_on_with_all_that_was_confirmed();
+}
+
 impl Site {
     fn new(seed: u64) -> Self {
         let member = |index| Member {
@@ -240,6 +269,16 @@ impl Site {
         let node = Node::start(config, &disk.folder(), Now { steady: self.now, wall: self.now });
         self.disks.insert(index, disk.clone());
         self.processes.insert(index, (node.unwrap(), Status::default()));
+    }
+
+    /// To those of routing, and `more`.
+    fn change_rules(&mut self, more: &str) {
+        let mut next = self.cluster.roster().clone();
+        next.version += 1;
+        next.program = format!("{}\n{more}", inquest_rules::ROUTING);
+        let rosters = self.cluster.rosters().extended(&key(99), next).unwrap();
+        self.cluster = Arc::new(Cluster::new(rosters).unwrap());
+        (0..NODES).for_each(|index| self.post(index, Input::Cluster(self.cluster.clone())));
     }
 
     fn recording(&self) -> Vec<usize> {

@@ -28,6 +28,9 @@ use crate::{
 
 /// A node whose log was taken over starts again once its row has stood still for this long.
 const STAND_BY_MS: u64 = 10_000;
+/// How long a node rests once the same rules have not fitted twice. Each try holds it up for many
+/// seconds. A second may succeed, since the node has lost its links by then.
+const UNFIT_RULES_MS: u64 = 600_000;
 const RIVAL: &str = "another process with this key to stop";
 /// What the node knew to be sealed no longer is, so it starts over as after a restart.
 const ROLLBACK: &str = "the notaries, which have gone back to an earlier seal";
@@ -57,6 +60,8 @@ pub(super) struct Owner {
     gathering: Gathering,
     /// Whether the last start failed because a reset does not fit.
     is_stuck: bool,
+    /// The roster version whose rules did not fit at the last try.
+    unfit_version: Option<u32>,
     /// Who has let a node whose reset does not fit start again from its inputs alone.
     fresh_start: Option<Author>,
     next_status: Time,
@@ -87,7 +92,13 @@ impl Machine for Owner {
             self.is_stuck = error.kind() == io::ErrorKind::Deadlock;
             let is_overrun = self.is_stuck || error.kind() == io::ErrorKind::OutOfMemory;
             let awaited = if is_overrun { "an operator" } else { "the disk" };
+            let is_unfit =
+                matches!(&self.stage, Stage::Writing(life) if life.recorder.has_unfit_rules());
             self.end_incarnation(now, format!("{awaited}: {error}"), out);
+            let version = self.credentials.cluster.roster().version;
+            if is_unfit && self.unfit_version.replace(version) == Some(version) {
+                self.stage = Stage::Resting { until: now.steady.plus_ms(UNFIT_RULES_MS) };
+            }
         }
         self.post(out);
         self.publish_status(now, out);
@@ -147,6 +158,7 @@ impl Owner {
             trouble: None,
             acceptance: None,
             is_stuck: false,
+            unfit_version: None,
             fresh_start: None,
             next_status: Time(0),
             last_status: (Phase::CatchingUp, 0),
@@ -187,7 +199,8 @@ impl Owner {
             Input::Cluster(cluster) => {
                 self.reporter.set_rosters(cluster.rosters().clone());
                 match &mut self.stage {
-                    Stage::Resting { .. } | Stage::StandingBy { .. } => {}
+                    Stage::Resting { until } => *until = now.steady.plus_ms(RETRY_MS).min(*until),
+                    Stage::StandingBy { .. } => {}
                     Stage::CatchingUp(recovery) => recovery.set_rosters(cluster.rosters().clone()),
                     Stage::Writing(life) => {
                         life.keeper.signer.follow(cluster.rosters());

@@ -209,6 +209,11 @@ impl Recorder {
         close.min(self.wanted.max(self.next_tick()))
     }
 
+    /// Whether it has failed because new rules derive more than the node can hold.
+    pub fn has_unfit_rules(&self) -> bool {
+        self.scribe.has_unfit_rules
+    }
+
     /// When the pace next allows a tick.
     pub fn next_tick(&self) -> Time {
         self.tick_limit.ready_at(self.timing().tick_ms)
@@ -319,6 +324,9 @@ impl Recorder {
         let head = self.head();
         (status.events, status.blocks) = (head.events, head.blocks);
         (status.time, status.roster_version) = (self.scribe.time, self.scribe.version);
+        let (rosters, version) = (self.scribe.cluster.rosters(), self.scribe.version);
+        let own = rosters.version(version).filter(|_| version < rosters.latest().version);
+        status.has_old_rules = own.is_some_and(|own| own.program != rosters.latest().program);
         status.incoming_links = self.fan_in();
         status.unacknowledged = self.links.values().map(|link| link.sender.unacknowledged()).sum();
         let weights = self.links.keys().map(|&peer| self.scribe.engine.weight_of_beliefs(peer));
@@ -431,6 +439,7 @@ impl Recorder {
         self.scribe.date(self.scribe.time);
         self.scribe.append(Entry::Upgrade { roster_version });
         self.scribe.apply(&Step::Upgrade(cluster.latest_program()));
+        self.scribe.has_unfit_rules = self.scribe.is_overrun;
         let excluded = self.links.keys().filter(|&&peer| !cluster.roster().is_active(peer));
         for peer in excluded.copied().collect::<Vec<_>>() {
             self.reset(peer, ResetReason::Excluded);

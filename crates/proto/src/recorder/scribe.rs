@@ -50,6 +50,8 @@ pub(super) struct Scribe {
     pub offender: Option<NodeId>,
     /// Whether a step that may not be refused has gone past its budget. Nothing more may be saved.
     pub is_overrun: bool,
+    /// Whether that came of a change of rules.
+    pub has_unfit_rules: bool,
     /// Set by each block that has a snapshot, or tried one.
     pub has_new_snapshot: bool,
 }
@@ -99,6 +101,7 @@ impl Scribe {
             closed_state_bytes: 0,
             offender: None,
             is_overrun: false,
+            has_unfit_rules: false,
             has_new_snapshot: true,
         }
     }
