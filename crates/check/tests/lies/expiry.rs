@@ -112,3 +112,21 @@ fn an_expired_record_that_rests_on_a_lie_leaves_no_gap() {
     assert_eq!(answer.named(), ["r-1 inconsistent"]);
     assert!(answer.complete, "{:?}", answer.missing);
 }
+
+#[test]
+#[should_panic(expected = "the gap is said to be temporary")]
+fn known_issue_time_that_expired_before_retention_was_raised_is_a_permanent_gap() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let why = Subject::Why { node: id(0), pattern: stage.pattern(ROUTE), change: None };
+    let question = stage.question(why);
+    stage.wait(80);
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    stage.wait(10);
+    stage.amend(|roster| roster.timing.retention_ms = 1_000);
+    expire(&mut stage, kept_from);
+    stage.amend(|roster| roster.timing.retention_ms = 86_400_000);
+    let gaps = stage.walk(question).1.answer.missing;
+    assert!(!gaps.is_empty());
+    assert!(gaps.iter().all(|gap| !gap.retry), "the gap is said to be temporary");
+}

@@ -101,6 +101,10 @@ impl Survey {
                 ends.push((node, noted(node), self.head_to_note(node, noted(node))));
             }
         }
+        // Or a row that then stands still would lapse by the shorter retention.
+        if next.timing.retention_ms > last.timing.retention_ms {
+            ends.extend(last.active().map(|node| (node, noted(node), None)));
+        }
         ends
     }
 

@@ -222,6 +222,15 @@ fn what_a_node_seals_after_its_readmission_changes_no_answer_about_its_quarantin
 }
 
 #[test]
+fn a_longer_retention_notes_how_far_each_log_is_sealed() {
+    let site = Site::running(4);
+    let before = site.sealed_now();
+    site.run(&["roster", "retention", "60"]);
+    let noted = site.dir.rosters().unwrap().noted_end(site.node("r-1"), 1);
+    assert!(noted.is_some_and(|end| end >= before), "{noted:?}");
+}
+
+#[test]
 fn operators_may_do_only_what_the_roster_says() {
     let site = Site::running(2);
     let public = site.run(&["keygen", "ana.key"])["key"].as_str().unwrap().to_owned();

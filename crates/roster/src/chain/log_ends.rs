@@ -20,6 +20,11 @@ impl Rosters {
         notes.find_map(|&(it, end, head)| Some((head.filter(|_| it == node)?, end)))
     }
 
+    /// How far the node's log was sealed as `version` was signed, if that version says so.
+    pub fn noted_end(&self, node: NodeId, version: u32) -> Option<Time> {
+        self.versions.get(version as usize)?.log_end(node)
+    }
+
     /// Whether there is such a version, and neither it nor a later one has the node as active.
     pub fn is_excluded_since(&self, node: NodeId, version: u32) -> bool {
         let mut since = self.versions.iter().skip(version as usize).peekable();

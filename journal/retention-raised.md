@@ -1,0 +1,21 @@
+# After retention is raised
+
+An independent tester of the operator's tools found the second of these, and suspected the first from the code.
+
+**A row lapsed too soon (fixed).** A row stopped binding by the shortest retention since its roster version. So a liar that stayed silent for the old retention could come back with
+another log, although questions still reached its past. A version that lengthens retention now notes how far each log was sealed. Nothing after that point had expired, so a row that
+is not before it lapses only by later versions. A row from an older backup lapses as before.
+
+Tests: `a_longer_retention_keeps_a_silent_nodes_row_binding` and `a_longer_retention_notes_how_far_each_log_is_sealed`.
+
+Cost: about ten bytes for each node in that version. A version that is signed with no seal in reach, or in the first format, notes nothing, and the old retention then still counts.
+If it is signed just after a restore from a backup older than retention, a node that has not yet sealed again may be unable to link its log to its row.
+
+**Expired time is a gap that says "asking again may help" (open).** Nothing that an asker can check shows what was deleted.
+
+| option | verdict |
+|---|---|
+| Exit 6 for what was past the old retention when it was raised | If a mistaken `retention 1` is undone at once, history that every disk still has could never be asked about. |
+| Call every gap in that time permanent | Deletion lags, and skips time in which the fleet was off. A node that is merely down would then get a false "will not help". |
+
+Test: `known_issue_time_that_expired_before_retention_was_raised_is_a_permanent_gap`.
