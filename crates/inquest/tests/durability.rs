@@ -298,9 +298,11 @@ fn status_counts_the_copies_of_a_log_whose_owner_is_gone() {
     let cluster = with_a_sealed_write(5);
     let await_listed = |is_listed: bool| {
         eventually(|| {
-            let status = cluster.ask(&["status"]).tried()?;
-            let short = status.json()["short_of_copies"].as_array().unwrap().clone();
-            (short.contains(&json!("r-0")) == is_listed).then_some(()).ok_or(status.stdout)
+            // Without a quorum it exits 5, and still gives its report.
+            let status = cluster.ask(&["status"]);
+            let report = serde_json::from_str(&status.stdout).unwrap_or(Value::Null);
+            let listed = report["short_of_copies"].as_array().map(|it| it.contains(&json!("r-0")));
+            (listed == Some(is_listed)).then_some(()).ok_or(status.stdout)
         });
     };
     cluster.run(&["roster", "retire", "r-0"]).ok();
