@@ -10,4 +10,4 @@ The asker fetches the losses of every log that it has read. `audit` lists them a
 
 **Tests.** The first three in `crates/check/tests/lies/spans.rs`. `an_accepted_loss_keeps_every_choice_and_its_gap_outlasts_a_new_key_and_the_notaries` asks `why-not` at an unlinked node, and `audit`.
 
-**Cost.** After a restore, a `why-not` that looks for an input at such a node is partial until the span has left the lookback. A tuple that stands is explained as before.
+**Cost.** After a restore, a `why-not` that looks for an input at such a node is partial until the span has left the lookback. For a tuple that stands, see [lost-drop-was-denied](lost-drop-was-denied.md).

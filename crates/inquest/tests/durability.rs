@@ -356,6 +356,10 @@ fn an_accepted_loss_keeps_every_choice_and_its_gap_outlasts_a_new_key_and_the_no
 
     start(&cluster, 2..5);
     confirm(&cluster, "r-2", SEALED);
+    eventually(|| {
+        let ran = cluster.run(&["why-not", "nightly"]);
+        ran.stderr.contains("r-1 may have had it").then_some(()).ok_or(ran.to_string())
+    });
     cluster.run(&["roster", "rotate", "r-1"]).ok();
     cluster.await_exit("r-1");
     await_gap(&["get", "r-1", "budget(_)"]);

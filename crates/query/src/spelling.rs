@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use inquest_check::answer::Outcome;
+use inquest_check::answer::{Gap, Outcome};
 use inquest_check::{Answer, Cluster, Question, Scope, Subject};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Column, Kind, Pattern, Program, Table, Type, Value};
@@ -80,6 +80,12 @@ pub(crate) async fn home(
         Names::Known(holder) => Ok(holder),
         Names::Unknown(reason) => Err(BadQuery::Mistaken { reason, meant: None }),
     }
+}
+
+/// A clause about the first gap that may have taken a name for good.
+fn permanent(gaps: &[Gap]) -> Option<String> {
+    let Gap { node, reason, .. } = gaps.iter().find(|gap| !gap.retry)?;
+    Some(format!(", but {node} may have had it ({reason})"))
 }
 
 /// The input table that has just these columns.
@@ -240,12 +246,12 @@ impl<'a, S: Source> Search<'a, S> {
                 holder = Some(node);
                 continue;
             }
-            let since = match self.former_holder(holder, wider.unwrap_or(holder), &exact).await {
+            let short = match self.former_holder(holder, wider.unwrap_or(holder), &exact).await {
                 Ok(node) => {
                     holder = Some(node);
                     continue;
                 }
-                Err(since) => since,
+                Err(short) => short,
             };
             let (known, is_all) = self.names_in(wider.unwrap_or(holder), &all).await;
             // A log that could not be read a moment ago may have it after all.
@@ -264,9 +270,8 @@ impl<'a, S: Source> Search<'a, S> {
             let meant =
                 values[index].as_ref().and_then(|_| program.pattern(table.id, &values).ok());
             let meant = meant.map(|it| if self.pattern.is_outgoing() { it.outgoing() } else { it });
-            let since = since.map(|time| format!(" since {time}")).unwrap_or_default();
             return self.unknown(
-                format!("no {} `{typed}` was found{since}", column.name),
+                format!("no {} `{typed}` was found{short}", column.name),
                 &typed,
                 meant.map(|it| self.show(&it)),
                 is_other_case,
@@ -276,16 +281,16 @@ impl<'a, S: Source> Search<'a, S> {
     }
 
     /// The node that last had a name that has been cleared away: `holder` within the lookback, or else
-    /// lately at `place`. If none did, the time at which the search stopped short of the lookback.
+    /// lately at `place`. If none did, a clause that says where the search fell short, if it did.
     async fn former_holder(
         &self,
         holder: Option<NodeId>,
         place: Option<NodeId>,
         name: &Pattern,
-    ) -> Result<NodeId, Option<Time>> {
-        let Some(window) = self.window else { return Err(None) };
+    ) -> Result<NodeId, String> {
+        let Some(window) = self.window else { return Err(String::new()) };
         let spans = SPANS_MS.into_iter().take(if holder.is_some() { 1 } else { SPANS_MS.len() });
-        let (mut since, mut is_whole) = (window.to, true);
+        let (mut since, mut is_whole, mut lost) = (window.to, true, None);
         for span_ms in spans.map(|it| it.min(window.lookback_ms.max(SPANS_MS[0]))).dedup() {
             let question = ChangesQuestion::of_key(self.cluster, place, name, window, span_ms);
             let changes = self.source.changes(&question).await.ok();
@@ -294,17 +299,24 @@ impl<'a, S: Source> Search<'a, S> {
             if let Some(node) = last.and_then(|last| self.cluster.roster().find(&last.node).ok()) {
                 return Ok(node);
             }
+            lost = lost.or_else(|| permanent(&changes.as_ref()?.missing));
             is_whole &= changes.is_some_and(|it| it.complete);
             since = if is_whole { question.scope.from } else { since };
         }
-        let Some(node) = holder else { return Err((since > window.cutoff()).then_some(since)) };
+        let short = |lost: Option<String>, since: Option<Time>| {
+            lost.or(since.map(|time| format!(" since {time}"))).unwrap_or_default()
+        };
+        let Some(node) = holder else {
+            return Err(short(lost, (since > window.cutoff()).then_some(since)));
+        };
         let past = self.ask(Subject::History { node, pattern: name.clone() }).await;
+        let lost = lost.or_else(|| permanent(&past.as_ref()?.missing));
         match past.filter(|it| it.complete || !it.changes.is_empty()) {
             Some(past) if past.changes.is_empty() => {
-                Err(past.searched_from.as_deref().and_then(Time::parse))
+                Err(short(lost, past.searched_from.as_deref().and_then(Time::parse)))
             }
             Some(_) => Ok(node),
-            None => Err(Some(since)),
+            None => Err(short(lost, Some(since))),
         }
     }
 

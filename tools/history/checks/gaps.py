@@ -94,13 +94,14 @@ def _is_a_flooders_delay(gap: Json, call: Call, timeline: Timeline) -> bool:
 
 
 def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
-    """Four kinds of gap may stay.
+    """Five kinds of gap may stay.
 
     One is at a liar that hides its log, or has one that an audit cannot follow. One is at a node
     that had gone for good by the window's end, and is permanent once that is retired. The others
-    are permanent. They name a node that has lost every copy of its log, or else one that the answer
-    names too: a liar, or one that has lost a tail between the answer's earliest step and the
-    window's end. A `get` about a time after a total loss is complete again.
+    are permanent. They name a node that was in quarantine at the window's end, one that has lost
+    every copy of its log, or else one that the answer names too: a liar, or one that has lost a
+    tail between the answer's earliest step and the window's end. A `get` about a time after a total
+    loss is complete again.
     """
     liars, end = timeline.setup.liars, seconds(call.args["to"])
     if HIDING & {*liars.get(gap["node"], [])}:
@@ -111,6 +112,9 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     if gap["node"] in timeline.lost_to("", gone):
         is_retired = timeline.retirements.get(gap["node"], inf) + HORIZON_S < call.start
         return not (is_retired and gap.get("retry"))
+    is_excluded = "the roster excludes it" in gap["reason"] and gap.get("retry") is False
+    if is_excluded and gap["node"] in timeline.struck({"quarantine"}, end, end):
+        return True
     lost = _culprits(gap) & timeline.struck({"total-loss"}, call.end)
     if lost and not gap.get("retry"):
         return call.verb != "get" or bool(

@@ -389,6 +389,14 @@ class JudgeTest(unittest.TestCase):
         self.calls["partial"].reply["missing"][0]["retry"] = False
         self.assertNotIn("gaps_fill_after_healing", self.broken())
 
+    def test_a_gap_outlasts_a_quarantine_only_for_a_window_that_ends_in_it(self) -> None:
+        self.history.faults = [Fault("quarantine", 25, 40, ["r-3"])]
+        partial = self.calls["partial"]
+        partial.reply["missing"][0] |= {"retry": False, "reason": "the roster excludes it"}
+        for end, stays in ((24, False), (30, True), (41, False)):
+            partial.args = {**partial.args, "to": rfc3339(end)}
+            self.assertEqual("gaps_fill_after_healing" not in self.broken(), stays)
+
     def test_an_accepted_loss_that_status_does_not_list(self) -> None:
         self.history.faults.append(Fault("total-loss", 150, 170, ["r-0"]))
         self.caught_by("an_accepted_loss_is_listed")

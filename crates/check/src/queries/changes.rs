@@ -70,14 +70,13 @@ struct Search<'a> {
 }
 
 impl Changes {
-    /// Those of as much of the window as the log has sealed. Nothing later is known, so none of them
+    /// `scope` is as much of the window as the log has sealed. Nothing later is known, so none of them
     /// is explained.
     pub(super) fn sealed(view: &View, scope: &Scope, pattern: &Pattern, limit: u16) -> Read<Self> {
-        let scope = scope.until(view.head.body.closed);
         if scope.is_instant() {
             return Err(Unread::Unsealed);
         }
-        Ok(Self { lead: None, ..Self::read(view, &scope, pattern, None, limit)? })
+        Ok(Self { lead: None, ..Self::read(view, scope, pattern, None, limit)? })
     }
 
     /// With a `limit` of 0 the latest change is only listed, not explained.

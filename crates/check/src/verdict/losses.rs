@@ -1,6 +1,6 @@
 //! Losses that a log does not show: spans that its node has admitted, and heads that a witness kept.
 //!
-//! Each is a gap in an answer that covers it, and in one that has searched back through it in vain.
+//! Each is a gap in an answer that covers it, and in one that has searched back through it.
 
 use std::sync::Arc;
 
@@ -10,8 +10,8 @@ use inquest_roster::{NodeId, Position, Time};
 use itertools::Itertools;
 
 use super::graph::Graph;
-use crate::queries::{Finding, Left, WhyNotFinding};
-use crate::{ChangeKind, FaultKind, Kept, KnownLie, LogQuery, LostSpan, Scope};
+use crate::queries::{Finding, Holding, Left, WhyNotFinding};
+use crate::{FaultKind, Kept, KnownLie, LogQuery, LostSpan, Scope, Subject};
 
 const ALL_TIME: LostSpan = LostSpan { from: Time(0), until: Time(u64::MAX) };
 const TOO_MANY: &str = "it has admitted more losses under one key than can be kept, so any time under \
@@ -26,7 +26,7 @@ impl<'w> Graph<'w> {
             let owners = self.owners();
             nodes.retain(|node| *node == asked || owners.contains(node));
         }
-        nodes.into_iter().for_each(|node| self.note_losses_since(node, self.question.scope.from));
+        nodes.into_iter().for_each(|node| self.note_losses_in(node, self.question.scope));
     }
 
     /// Lists the losses in the time that a finding speaks for.
@@ -34,12 +34,15 @@ impl<'w> Graph<'w> {
         if self.losses_of(node).next().is_some()
             && let Some(from) = self.searched_from(node, query, finding)
         {
-            self.note_losses_since(node, from);
+            self.note_losses_in(node, Scope { from, ..self.question.scope });
+        }
+        if let Some(loss) = self.kept_inputs(finding).and_then(|holding| holding.loss) {
+            self.gap(node, None, &loss.describe(), false);
         }
     }
 
-    /// A tuple that stands needs no search. One that is missing may have been given in any lost span
-    /// since it last went.
+    /// Any lost span since a key's last change may have had another. What only says how things stand
+    /// needs no search.
     fn searched_from(&mut self, node: NodeId, query: &LogQuery, finding: &Finding) -> Option<Time> {
         let scope = self.question.scope;
         let as_far_as = |cut: Option<Time>| Some(cut.unwrap_or_default().max(scope.cutoff()));
@@ -49,8 +52,7 @@ impl<'w> Graph<'w> {
                 None => as_far_as(removal.unsearched),
             },
             Finding::Changes(changes) if scope.is_instant() => match changes.latest.last() {
-                Some(last) if last.kind == ChangeKind::Disappear => as_far_as(Some(last.time)),
-                Some(_) => None,
+                Some(last) => as_far_as(Some(last.time)),
                 None => as_far_as(changes.unsearched),
             },
             &Finding::WhyNot(WhyNotFinding::Left(Left::Withdrawn(position))) => {
@@ -60,7 +62,18 @@ impl<'w> Graph<'w> {
             Finding::WhyNot(WhyNotFinding::Prefixes(found, cut)) if found.is_empty() => {
                 as_far_as(*cut)
             }
-            _ => query.spans_the_window().then_some(scope.from),
+            _ => match self.kept_inputs(finding).and_then(Holding::given_since) {
+                Some(since) => as_far_as(Some(since.min(scope.from))),
+                None => query.spans_the_window().then_some(scope.from),
+            },
+        }
+    }
+
+    /// The finding, if the answer takes it to show that its inputs were never taken back.
+    fn kept_inputs<'f>(&self, finding: &'f Finding) -> Option<&'f Holding> {
+        match (finding, &self.question.subject) {
+            (Finding::WhyNot(WhyNotFinding::Holding(it)), Subject::WhyStill { .. }) => Some(it),
+            _ => None,
         }
     }
 
@@ -77,8 +90,7 @@ impl<'w> Graph<'w> {
         own.filter(|it| it.fault().kind != FaultKind::Lied)
     }
 
-    fn note_losses_since(&mut self, node: NodeId, from: Time) {
-        let scope = Scope { from, ..self.question.scope };
+    pub fn note_losses_in(&mut self, node: NodeId, scope: Scope) {
         let mut spans_by_key = HashMap::<_, usize>::default();
         for loss in self.losses_of(node) {
             if let Some(kept) = loss.evidence().kept() {
@@ -121,7 +133,7 @@ impl<'w> Graph<'w> {
     }
 
     /// That of the last block that closed before `time`. None if the log has yet to be read, or is a gap.
-    fn version_before(&mut self, node: NodeId, time: Time) -> Option<u32> {
+    pub fn version_before(&mut self, node: NodeId, time: Time) -> Option<u32> {
         match self.seal.row(node).map(|row| &row.head) {
             None => Some(0),
             Some(head) if head.body.closed < time => Some(head.roster_version),

@@ -89,6 +89,41 @@ impl<'w> Graph<'w> {
         end.unwrap_or(closed).min(closed)
     }
 
+    /// How far a log is sealed, as far as this question goes.
+    pub fn sealed_until(&mut self, node: NodeId) -> Option<Time> {
+        let closed = self.seal.row(node)?.head.body.closed;
+        Some(self.end_before_return(node).map_or(closed, |end| end.min(closed)))
+    }
+
+    /// Whether no more of a node's log will ever count for this question.
+    pub fn is_out(&mut self, node: NodeId) -> bool {
+        !self.cluster.roster().is_active(node) || self.end_before_return(node).is_some()
+    }
+
+    /// Where the log ended of a node that was out at the end of the window, and has been let back in.
+    /// None also while a finding is wanted.
+    pub fn end_before_return(&mut self, node: NodeId) -> Option<Time> {
+        if let Some(&end) = self.ends.get(&node) {
+            return end;
+        }
+        let (rosters, to) = (self.cluster.rosters(), self.question.scope.to);
+        rosters.once_sealed(node)?;
+        let end_under = |version| rosters.end_before_return(node, version).filter(|&end| end < to);
+        let last_out = (0..rosters.latest().version).rfind(|&it| end_under(it).is_some())?;
+        // The search below can come back here, to list a gap.
+        self.ends.insert(node, None);
+        let wanted = self.wanted.len();
+        // Its own log shows most cheaply that it was back.
+        let last = self.version_before(node, to).filter(|&version| version <= last_out);
+        let last = last.and_then(|_| self.in_force(to)).filter(|last| !last.has(node));
+        let end = last.and_then(|last| end_under(last.newest.version));
+        match self.wanted.len() == wanted {
+            true => self.ends.insert(node, end),
+            false => self.ends.remove(&node),
+        };
+        end
+    }
+
     /// A log that has grown since a readmission which noted no end is read whole. That is a gap if an
     /// answer from before the readmission may have read something else.
     fn doubt_end(&mut self, node: NodeId, version: u32, since: Time) -> Option<()> {

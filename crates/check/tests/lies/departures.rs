@@ -1,11 +1,13 @@
 //! Questions about nodes that have left the roster, or have yet to start.
 
 use inquest_check::answer::{Kind, Outcome};
-use inquest_check::{Answer, Question, Subject};
+use inquest_check::{Answer, Question, Scope, Subject};
 use inquest_log::{Entry, Message, ResetReason};
 use inquest_roster::{Member, Standing, Time};
 use inquest_rules::{Engine, STANDARD};
 
+use crate::bursts::{LINE, ORIGIN};
+use crate::reruns::{before_detour, take_detour};
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key};
 
 const EXCLUDED: [Standing; 2] = [Standing::Retired, Standing::Quarantined];
@@ -463,6 +465,87 @@ fn a_history_past_the_end_of_a_log_lists_the_sealed_part() {
         assert_eq!((before.changes.len(), &after.changes), (2, &before.changes));
         assert!(matches!(&after.missing[..], [gap] if gap.node == "r-1"), "{:?}", after.missing);
     }
+}
+
+#[test]
+fn effects_go_through_the_sealed_part_of_an_excluded_node_and_it_holds_none_of_them() {
+    for standing in EXCLUDED {
+        let mut stage = Stage::converged(&LINE);
+        exclude(&mut stage, 3, standing);
+        let answer =
+            stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern(ORIGIN)) });
+        let routes = || answer.vertices.iter().filter(|it| it.tuple.starts_with("route"));
+        let live = routes().filter(|it| it.live == Some(true));
+        assert!(routes().any(|it| it.node == "r-4"), "{:?}", answer.missing);
+        assert!(live.map(|it| &it.node).eq(["r-0", "r-1", "r-2"]));
+        assert!(answer.missing.iter().all(|gap| gap.node == "r-3" && !gap.retry));
+    }
+}
+
+/// It takes an input that it seals only once it is back.
+#[test]
+fn a_readmission_fills_no_gap_of_the_quarantine() {
+    let mut stage = Stage::new(&LINE);
+    let from = stage.now;
+    stage.put(0, ORIGIN);
+    stage.wait(2);
+    stage.put(3, ORIGIN);
+    stage.nodes[3].is_dead = true;
+    stage.nodes[3].outgoing.fill(None);
+    stage.flush(3);
+    exclude(&mut stage, 3, Standing::Quarantined);
+    let (node, route) = (id(3), || stage.pattern(ROUTE));
+    let subjects = [
+        Subject::Effects { node: id(0), pattern: Some(stage.pattern(ORIGIN)) },
+        Subject::Effects { node: id(2), pattern: None },
+        Subject::Effects { node, pattern: Some(route()) },
+        Subject::Effects { node, pattern: None },
+        Subject::History { node, pattern: route() },
+        Subject::Get { node, pattern: route() },
+        Subject::Burst { node, pattern: route() },
+        Subject::WhyLate { node, pattern: route() },
+        Subject::WhyNot { node, pattern: stage.pattern("route(11.0.0.0/8)") },
+        Subject::WhyStill { node, pattern: route() },
+    ];
+    let instants = subjects.map(|subject| stage.question(subject));
+    let windows = instants.clone().map(|it| Question { scope: Scope { from, ..it.scope }, ..it });
+    let questions = [instants, windows].concat();
+    let before: Vec<_> = questions.iter().map(|question| answer(&stage, question)).collect();
+    readmit(&mut stage, 3);
+    for (question, before) in questions.iter().zip(before) {
+        let after = answer(&stage, question);
+        let facts = |it: Answer| (it.missing, it.changes, it.vertices, it.digest);
+        assert_eq!(facts(after), facts(before), "{:?}", question);
+    }
+}
+
+/// The fleet has taken it in again, and it has yet to start.
+#[test]
+fn but_it_fills_one_of_the_time_since() {
+    let mut stage = Stage::converged(&[]);
+    exclude(&mut stage, 0, Standing::Quarantined);
+    stage.amend_noting(Some(0), |roster| roster.nodes[0].standing = Standing::Active);
+    (1..5).for_each(|node| stage.upgrade(node));
+    stage.close(1_000);
+    let question = stage.question(Subject::Get { node: id(0), pattern: stage.pattern(ROUTE) });
+    assert!(answer(&stage, &question).missing[0].retry);
+    stage.nodes[0].is_dead = false;
+    stage.close(1);
+    assert!(answer(&stage, &question).is_clean());
+}
+
+/// Only a rerun of its rules shows that the `deny` is a cause.
+#[test]
+fn a_rerun_keeps_its_gap_for_a_dead_node_that_is_retired() {
+    let mut stage = before_detour();
+    stage.nodes[0].is_dead = true;
+    take_detour(&mut stage);
+    stage.wait(2);
+    let question = stage.question(Subject::Burst { node: id(4), pattern: stage.pattern(ROUTE) });
+    assert!(answer(&stage, &question).missing.iter().any(|gap| gap.node == "r-0" && gap.retry));
+    exclude(&mut stage, 0, Standing::Retired);
+    let after = answer(&stage, &question);
+    assert!(after.missing.iter().any(|gap| gap.node == "r-0" && !gap.retry), "{:?}", after.limits);
 }
 
 /// The questions that go to every node.

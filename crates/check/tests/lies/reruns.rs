@@ -3,7 +3,7 @@
 use inquest_check::answer::Status;
 use inquest_check::{Answer, Subject};
 use inquest_log::Entry;
-use inquest_roster::Standing;
+use inquest_roster::{Standing, Time};
 use inquest_rules::{Cause, Event, STANDARD};
 
 use crate::bursts::{LINE, ORIGIN, burst, quiet};
@@ -379,4 +379,27 @@ fn withdraw_both_ends(inputs: usize) {
     stage.wait(1);
     let is_shown = burst(&stage, 1, ROUTE).vertices.iter().any(|it| it.id == fallback);
     assert!(is_shown, "the withdrawal of the fallback is not shown");
+}
+
+/// `r-6` originates and denies `r-5` at once, so `r-4` takes the way through `r-2`, and not the better
+/// one through `r-5`, `r-0` and `r-1`. Also gives the time of that.
+pub fn detour() -> (Stage, Time) {
+    let mut stage = before_detour();
+    let time = stage.now;
+    take_detour(&mut stage);
+    stage.wait(13);
+    (stage, time)
+}
+
+pub fn before_detour() -> Stage {
+    let links = [(6, 5, 1), (5, 0, 1), (0, 1, 1), (1, 4, 1), (6, 2, 5), (2, 4, 5)];
+    let mut stage = Stage::of(7, STANDARD, &links);
+    stage.put(6, "originate(11.0.0.0/8)");
+    stage.wait(7);
+    stage
+}
+
+pub fn take_detour(stage: &mut Stage) {
+    stage.put(6, ORIGIN);
+    stage.put(6, "deny(r-5, 10.0.0.0/8)");
 }

@@ -2,12 +2,16 @@
 
 use std::sync::Arc;
 
-use inquest_check::answer::Outcome;
+use inquest_check::answer::{Gap, Outcome};
 use inquest_check::{Answer, Evidence, KnownLie, LostSpan, Question, Subject};
+use inquest_log::{Entry, Packer, PageSet};
 use inquest_roster::{Signer, Time};
+use inquest_rules::Engine;
 
+use crate::bursts::ORIGIN;
+use crate::reruns::detour;
 use crate::rosters::rotate;
-use crate::stage::{Reading, Stage, id};
+use crate::stage::{ROUTE, Reading, Stage, id};
 
 const LOST: &str = "originate(172.16.0.0/16)";
 const LOST_ROUTE: &str = "route(172.16.0.0/16)";
@@ -43,6 +47,71 @@ fn but_not_for_one_before_the_last_withdrawal_or_the_lookback() {
             let answer = ask(&stage, stage.question(subject), &loss);
             assert!(answer.complete, "{:?} {:?}", answer.question, answer.missing);
         }
+    }
+}
+
+/// The span may have had a drop.
+#[test]
+fn what_has_stood_since_before_a_span_has_its_gap() {
+    for is_given_again in [false, true] {
+        let mut stage = Stage::converged(&[(0, 1, 1), (2, 3, 1)]);
+        let (loss, _) = lose_some_seconds(&mut stage);
+        if is_given_again {
+            for write in [Stage::retract, Stage::put] {
+                write(&mut stage, 0, ORIGIN);
+                stage.wait(7);
+            }
+        }
+        let (node, input) = (id(0), || stage.pattern(ORIGIN));
+        for subject in [
+            Subject::WhyStill { node, pattern: input() },
+            Subject::WhyStill { node, pattern: stage.pattern(ROUTE) },
+            Subject::Why { node, pattern: input(), change: None },
+            Subject::Burst { node, pattern: input() },
+            Subject::History { node, pattern: input() },
+            Subject::Effects { node, pattern: Some(input()) },
+        ] {
+            let answer = ask(&stage, stage.question(subject), &loss);
+            assert_eq!(has_gap(&answer), !is_given_again, "{:?}", answer.question);
+            let outcome = if is_given_again { Outcome::NeverRetracted } else { Outcome::Unknown };
+            assert_eq!(answer.outcome, answer.question.gone.then_some(outcome));
+        }
+        assert!(
+            ask(&stage, stage.question(Subject::Get { node, pattern: input() }), &loss).complete
+        );
+    }
+}
+
+#[test]
+fn an_input_that_was_logged_again_after_a_loss_may_have_been_taken_back() {
+    let mut stage = Stage::converged(&[]);
+    start_empty(&mut stage, false);
+    stage.put(0, ORIGIN);
+    stage.wait(9);
+    let answer = stage.ask(Subject::WhyStill { node: id(0), pattern: stage.pattern(ORIGIN) });
+    assert!(matches!(&answer.missing[..], [gap, ..] if !gap.retry), "{:?}", answer.outcome);
+    assert!(stage.ask(Subject::Get { node: id(0), pattern: stage.pattern(ORIGIN) }).is_clean());
+}
+
+/// No trail goes through `r-0`. Only a rerun of its rules shows that the `deny` is a cause.
+#[test]
+fn a_rerun_has_a_gap_for_a_log_that_lost_its_period() {
+    for is_total in [false, true] {
+        let (mut stage, from) = detour();
+        let question =
+            stage.question(Subject::Burst { node: id(4), pattern: stage.pattern(ROUTE) });
+        let before = stage.walk(question.clone()).1.answer;
+        assert!(before.is_clean() && before.root_causes.len() == 2, "{:?}", before.root_causes);
+        let after = if is_total {
+            stage.wait(2);
+            start_empty(&mut stage, true);
+            stage.close(1_000);
+            stage.walk(question).1.answer
+        } else {
+            ask(&stage, question, &admit(&stage.nodes[0].signer, from, from.plus_ms(1_000)))
+        };
+        let is_the_loss = |gap: &Gap| gap.node == "r-0" && !gap.retry;
+        assert!(after.missing.iter().any(is_the_loss), "{is_total} {:?}", after.limits);
     }
 }
 
@@ -134,6 +203,16 @@ fn lose_some_seconds(stage: &mut Stage) -> (Evidence, Time) {
     let loss = admit(&stage.nodes[0].signer, from, stage.now);
     stage.wait(5);
     (loss, from.plus_ms(1_500))
+}
+
+/// `r-0` logs a loss, of the time since its last block or of all its pages.
+fn start_empty(stage: &mut Stage, is_total: bool) {
+    let node = &mut stage.nodes[0];
+    node.engine = Engine::new(stage.cluster.latest_program().clone(), id(0));
+    if is_total {
+        (node.packer, node.pages) = (Packer::after_loss(&node.packer.head()), PageSet::new());
+    }
+    stage.log(0, Entry::Lost);
 }
 
 fn admit(signer: &Signer, from: Time, until: Time) -> Evidence {

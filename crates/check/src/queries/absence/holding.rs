@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use inquest_log::{Read, Record, Unread};
-use inquest_roster::{NodeId, Position};
-use inquest_rules::{Cause, Derivation, Pattern, Tuple};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Cause, Derivation, Event, Pattern, Tuple};
 use itertools::Itertools;
 
+use super::super::Loss;
 use super::super::changes::{MAX_VERSIONS, longest_match, superseded, versions};
 use super::super::state::held_before;
 use super::history::row_of;
@@ -29,6 +30,8 @@ pub(crate) struct Holding {
     pub is_due_to_go: bool,
     /// For a send that does not stand, its withdrawal.
     pub withdrawal: Option<Record>,
+    /// The loss after which an input or a choice among them was logged again.
+    pub loss: Option<Loss>,
 }
 
 impl Holding {
@@ -69,7 +72,18 @@ impl Holding {
             holding.earlier = superseded(view, input.position, event)?;
         }
         holding.supports = holding.supports.into_iter().unique().collect();
-        Ok(Self { held, ..holding })
+        holding.held = held;
+        if let Some(since) = holding.given_since() {
+            holding.loss = Loss::during(view, since, scope.to)?;
+        }
+        Ok(holding)
+    }
+
+    /// The time of the oldest input or choice that is held.
+    pub fn given_since(&self) -> Option<Time> {
+        let is_given = |it: &Event| matches!(it.cause, Cause::Input | Cause::Choice { .. });
+        let given = self.held.iter().filter(|it| it.entry.event().is_some_and(is_given));
+        given.map(|it| it.time).min()
     }
 }
 

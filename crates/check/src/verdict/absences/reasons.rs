@@ -105,6 +105,12 @@ impl Graph<'_> {
         if reasons.clone().any(|(reason, ..)| *reason == Reason::NeverGiven) && self.is_doubted() {
             return Vec::new();
         }
+        // Nor can it be said that nothing was taken back, if a drop may have been lost.
+        if reasons.clone().any(|(_, outcome, _)| *outcome == Outcome::NeverRetracted)
+            && self.gaps.iter().any(|gap| !gap.retry && gap.under.is_none())
+        {
+            return Vec::new();
+        }
         let qualified = |outcome| match outcome {
             Outcome::NeverOriginated if self.unsearched.is_some() => Outcome::NotOriginated,
             outcome => outcome,

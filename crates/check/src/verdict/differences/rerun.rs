@@ -21,9 +21,9 @@ use itertools::Itertools;
 use self::links::Links;
 use self::loops::{Loops, Start};
 use super::search::Place;
-use crate::queries::{Course, Finding, Period, TrailFinding};
+use crate::queries::{Course, Finding, Loss, Period, TrailFinding};
 use crate::verdict::graph::Graph;
-use crate::{Task, TrailQuery};
+use crate::{Scope, Task, TrailQuery};
 
 /// The most times that the keys of a pattern are worked out, in all runs together.
 const MAX_EVALUATED: usize = 300_000;
@@ -75,7 +75,10 @@ pub(super) struct Rerun<'g, 'w> {
     graph: &'g mut Graph<'w>,
     /// Those that the runs so far have come across.
     pub changes: Vec<Change>,
-    unread: BTreeMap<NodeId, (Task, Unread)>,
+    /// The node that is asked.
+    node: NodeId,
+    /// The logs that it has asked for, each with what first kept it from being read.
+    logs: BTreeMap<NodeId, Option<Lack>>,
     /// For the tables and their columns.
     pub names: &'w Program,
     /// Those that its nodes are known to have been under, and another that it has come across.
@@ -96,6 +99,11 @@ pub(super) struct Rerun<'g, 'w> {
     pub limits: BTreeSet<String>,
 }
 
+enum Lack {
+    Unread(Task, Unread),
+    Lost(Loss),
+}
+
 struct Reader<'r, 'g, 'w> {
     rerun: &'r mut Rerun<'g, 'w>,
     of: &'r Keys,
@@ -113,9 +121,9 @@ impl<'w> Graph<'w> {
         under: usize,
         work: impl Fn(&mut Rerun<'_, 'w>) -> Result<T, Unfit>,
     ) -> Result<Option<T>, Unfit> {
-        let mut programs = vec![program];
-        let (found, unread, mut limits) = loop {
-            let mut rerun = Rerun::new(self, programs.clone(), period);
+        let (mut programs, node) = (vec![program], self.vertices[under].id.node());
+        let (found, logs, mut limits) = loop {
+            let mut rerun = Rerun::new(self, node, programs.clone(), period);
             let mut found = work(&mut rerun);
             let is_unlike = matches!(found, Err(Unfit::Unlike)) && rerun.new_program.is_none();
             if is_unlike && rerun.has_read_all() && rerun.loops.were_met() {
@@ -124,20 +132,26 @@ impl<'w> Graph<'w> {
             }
             match rerun.new_program {
                 Some(new) => programs.push(new),
-                None => break (found, rerun.unread, rerun.limits),
+                None => break (found, rerun.logs, rerun.limits),
             }
         };
         if !self.wanted.is_empty() {
             return Ok(None);
         }
+        let scope = Scope { from: period.since, to: period.until, ..self.question.scope };
+        logs.keys().for_each(|&node| self.note_losses_in(node, scope));
         match found {
-            Err(Unfit::Unlike) if unread.is_empty() => return Err(Unfit::Unlike),
+            Err(Unfit::Unlike) if logs.values().all(Option::is_none) => return Err(Unfit::Unlike),
             Err(Unfit::TooLarge) => limits = [TOO_LARGE.to_owned()].into(),
             _ => {}
         }
         self.trails.limits.extend(limits);
-        for (node, (task, error)) in unread {
-            self.unread(node, task, error, Some(under));
+        for (node, lack) in logs {
+            match lack {
+                Some(Lack::Unread(task, error)) => self.unread(node, task, error, Some(under)),
+                Some(Lack::Lost(loss)) => self.gap(node, Some(under), &loss.describe(), false),
+                None => {}
+            }
         }
         Ok(found.ok())
     }
@@ -197,14 +211,20 @@ impl<'g, 'w> Rerun<'g, 'w> {
         Ok(Some(courses))
     }
 
-    fn new(graph: &'g mut Graph<'w>, programs: Vec<&'w Program>, period: Period) -> Self {
-        let (changes, unread, bits, layered, known, logged, first_reader) = Default::default();
+    fn new(
+        graph: &'g mut Graph<'w>,
+        node: NodeId,
+        programs: Vec<&'w Program>,
+        period: Period,
+    ) -> Self {
+        let (changes, logs, bits, layered, known, logged, first_reader) = Default::default();
         let (links, loops, evaluated, tuples_read, limits) = Default::default();
         Self {
             names: graph.cluster.latest_program(),
             graph,
             changes,
-            unread,
+            node,
+            logs,
             programs,
             new_program: None,
             period,
@@ -328,21 +348,35 @@ impl<'g, 'w> Rerun<'g, 'w> {
         query: TrailQuery,
     ) -> Result<Option<&'w TrailFinding>, Unfit> {
         let task = Task::Query(query.into());
-        let is_cut = |graph: &Graph| graph.cut_before(node, &task).is_some();
-        match self.graph.find(node, &task) {
-            None => Ok(None),
-            Some(Ok(Finding::Trail(found))) => Ok(Some(found)),
+        let until = self.period.until;
+        let found = match self.graph.end_before_return(node) {
+            Some(end) if end < until => Some(Err(Unread::Unsealed)),
+            _ => self.graph.find(node, &task),
+        };
+        let lack = match found {
+            None => return Ok(None),
+            Some(Ok(Finding::Trail(found))) => {
+                self.logs.entry(node).or_default();
+                return Ok(Some(found));
+            }
+            Some(Ok(&Finding::Lost(loss))) => Lack::Lost(loss),
+            Some(Ok(_)) => return Err(Unfit::Unlike),
             // Where an asker ran out of time or memory is no fact about the past, so that is a gap.
-            Some(Err(Unread::TooLarge)) if !is_cut(self.graph) => Err(Unfit::TooLarge),
-            Some(Ok(_) | Err(Unread::Malformed(_))) => Err(Unfit::Unlike),
-            Some(Err(Unread::Unsealed)) if !self.graph.cluster.roster().is_active(node) => {
-                Err(Unfit::Unlike)
+            Some(Err(Unread::TooLarge)) if self.graph.cut_before(node, &task).is_none() => {
+                return Err(Unfit::TooLarge);
             }
-            Some(Err(error)) => {
-                self.unread.entry(node).or_insert((task, error));
-                Err(Unfit::Unread)
+            // What a node logs once it is out is no cause. Effects have a gap for it anyway.
+            Some(Err(Unread::Unsealed))
+                if !self.graph.forward
+                    && self.graph.is_out(node)
+                    && self.graph.is_excluding(self.node, node, until) =>
+            {
+                return Err(Unfit::Unlike);
             }
-        }
+            Some(Err(error)) => Lack::Unread(task, error),
+        };
+        self.logs.entry(node).or_default().get_or_insert(lack);
+        Err(Unfit::Unread)
     }
 }
 

@@ -143,10 +143,9 @@ impl<'w> Rerun<'_, 'w> {
     }
 
     /// Whether a node's log ends before the period, so that it can have had no part in it.
-    pub fn has_ended(&self, node: NodeId) -> bool {
-        let is_active = self.graph.cluster.roster().is_active(node);
-        let alive_at = if is_active { self.period.since } else { self.period.until };
-        self.graph.seal.row(node).is_none_or(|row| row.head.body.closed < alive_at)
+    pub fn has_ended(&mut self, node: NodeId) -> bool {
+        let alive_at = if self.graph.is_out(node) { self.period.until } else { self.period.since };
+        self.graph.sealed_until(node).is_none_or(|closed| closed < alive_at)
     }
 
     /// Whether a run with nothing undone is what really happened.
