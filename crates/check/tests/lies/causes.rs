@@ -195,6 +195,21 @@ fn an_offer_that_an_unlogged_one_replaced_is_not_called_untaken() {
     assert_eq!(answer.named(), ["r-0 sent-otherwise"]);
 }
 
+/// `r-0` signs a dearer offer for `r-1` than it logs. Long after, `r-3` gets a cheaper link to `r-2`,
+/// which the true offer would still have beaten.
+#[test]
+fn an_old_false_offer_that_decides_a_change_is_named() {
+    let mut stage = Stage::new(&DIAMOND);
+    stage.put(0, ORIGIN);
+    stage.flush(0);
+    let dear = stage.tuple(&format!("advert(r-0, {PREFIX}, 50, [r-0])"));
+    stage.nodes[0].outgoing[1].as_mut().unwrap().1[0].tuple = dear;
+    stage.wait(12);
+    stage.put(3, "link(r-2, 4)");
+    stage.wait(1);
+    assert_eq!(burst(&stage, 3, ROUTE).named(), ["r-0 sent-otherwise"]);
+}
+
 /// The way to the offer that `r-1` had not taken leads from `r-3` to `r-0` with no receive between.
 #[test]
 fn a_false_offer_that_was_not_taken_is_no_gap_at_a_node_that_does_not_exist() {

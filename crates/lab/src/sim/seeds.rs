@@ -57,6 +57,8 @@ fn a_restored_sender_that_uses_a_session_number_again_hides_no_rival() {
 fn a_send_that_arrived_before_an_unlogged_one_is_not_called_untaken() {
     assert_eq!(run(2_310_100_749, None).violations, []);
     assert_eq!(run(2_310_102_546, None).violations, []);
+    assert_eq!(run(2_310_112_126, None).violations, []);
+    assert_eq!(run(2_310_120_047, None).violations, []);
     assert_eq!(run(3_045_166_976, None).violations, []);
 }
 

@@ -110,10 +110,11 @@ impl<'w> Rerun<'_, 'w> {
                 let last = courses.and_then(|it| it.values().next()?.turns.last());
                 let last =
                     last.filter(|it| it.tuple.as_ref().map(|it| it.mirrored(sender)) == tuple);
-                let Some(send) = last else { continue };
                 let until = self.period.until;
                 let trust = self.graph.verify_span(receiver, &key, until, until, Some(under));
-                if !self.has_got_past(&(receiver, key), send)? {
+                if let Some(send) = last
+                    && !self.has_got_past(&(receiver, key), send)?
+                {
                     let (send, is_true) = ((sender, send.position), trust == Trust::Verified);
                     missed.push(Missed { send, receiver, is_true });
                 }
