@@ -1,11 +1,6 @@
-# `why --event` ignored a window
+# `why --event` ignores a window
 
-**How it showed.** An independent tester gave `--at` beside `--event`, and it made no difference.
+An independent tester noticed that `--at` makes no difference beside `--event`. That is no wrong answer: an id names one change, and the answer shows its time.
 
-**Cause.** An event has its own time, and nothing refused another.
-
-**Fix.** The command refuses the two together. The API still ignores the window, since the web page's links from a timeline carry it.
-
-**Test.** A row of the table of mistakes in `inquest/tests/incident.rs`. It also showed that an error in the options printed no JSON under `--json`, as the manual promises for every failure. It does now.
-
-**Cost.** A script that gives both now exits 2.
+Refusing the two together was tried, and undone. It broke `every_question_has_one_digest_by_every_way`, which gives one time to every question as a script would, and
+users gained nothing. The manual now says that the window has no effect.

@@ -41,7 +41,7 @@ pub enum Command {
         #[arg(long, value_parser = change_kind())]
         change: Option<ChangeKind>,
         /// Explain this change, as listed by `history`
-        #[arg(long, value_name = "ID", conflicts_with_all = ["change", "at", "around", "from", "to"])]
+        #[arg(long, value_name = "ID", conflicts_with = "change")]
         event: Option<String>,
         #[command(flatten)]
         options: Options,

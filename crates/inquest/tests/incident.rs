@@ -158,7 +158,7 @@ fn each_mistake_has_its_exit_code_and_names_a_fix() {
         (&["get", "r-3", "route(10.4.0.1/16)"], 2, "did you mean 10.4.0.0/16?"),
         (&["why", "r-3", ROUTE, "--at", "3pm"], 2, "write 03:12"),
         (&["why", "--event", "e7c1"], 2, "`history` lists them"),
-        (&["why", "--event", "r-3@1", "--at", "-5m"], 2, "cannot be used with"),
+        (&["why", "--event", "r-3@1", "--change", "flip"], 2, "cannot be used with"),
         (&["put", "r-3", NEAR], 2, "only inputs can be given"),
         (&["lab", "start", "r3"], 2, "the nearest name is `r-3`"),
         (&["lab", "lie", "r-3", "drip", "--about", "rout"], 2, "did you mean `route`?"),
