@@ -1,6 +1,6 @@
 # A send that had arrived was shown as not taken
 
-**How it showed.** A sweep of the simulator found it in seeds 2310100749, 2310102546, 2310112126 and 2310120047, and a developer's random run in seed 3045166976. In the first, `why` verified an equivocator's offer with the note "r-2 had not taken this". `r-2` had taken it, and then a dearer one that the liar signed and did not log. In seed 2310102510 the receiver was the liar, and had acknowledged the send. Staged, that answer was complete and clean.
+**How it showed.** A sweep of the simulator found it in seeds 2310100749, 2310102546, 2310112126, 2310120047 and 2310121624, and a developer's random run in seed 3045166976. In the first, `why` verified an equivocator's offer with the note "r-2 had not taken this". `r-2` had taken it, and then a dearer one that the liar signed and did not log. In seeds 2310102510 and 2310120595 the receiver was the liar. Staged with a receiver that had acknowledged the send, the answer was complete and clean.
 
 **Cause.** The rerun took any belief that differed from its sender's last logged send for a send on its way, and never checked the receiver's log for that key.
 

@@ -59,10 +59,12 @@ fn a_send_that_arrived_before_an_unlogged_one_is_not_called_untaken() {
     assert_eq!(run(2_310_102_546, None).violations, []);
     assert_eq!(run(2_310_112_126, None).violations, []);
     assert_eq!(run(2_310_120_047, None).violations, []);
+    assert_eq!(run(2_310_121_624, None).violations, []);
     assert_eq!(run(3_045_166_976, None).violations, []);
 }
 
 #[test]
 fn a_send_that_a_liar_acknowledged_is_not_verified_as_untaken() {
     assert_eq!(run(2_310_102_510, None).violations, []);
+    assert_eq!(run(2_310_120_595, None).violations, []);
 }
