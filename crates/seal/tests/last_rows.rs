@@ -48,17 +48,21 @@ fn nor_does_one_that_only_some_notaries_are_shown() {
 /// Those that restart on empty disks forget the proof, and then wait for the later head.
 #[test]
 fn nor_does_one_that_some_notaries_forget() {
-    let mut scene = Scene::new(Standing::Retired, 2);
-    let notaries = scene.notaries.clone();
-    scene.send(scene.keeper, &notaries, scene.proof.clone());
-    scene.fleet.run(2_000);
-    for &notary in &notaries[3..] {
-        scene.fleet.machine(notary).disk = Saved::default();
-        scene.fleet.start(notary);
-        scene.fleet.run(4_000);
+    for loses_disks in [false, true] {
+        let mut scene = Scene::new(Standing::Retired, 2);
+        let notaries = scene.notaries.clone();
+        scene.send(scene.keeper, &notaries, scene.proof.clone());
+        scene.fleet.run(2_000);
+        for &notary in &notaries[3..] {
+            if loses_disks {
+                scene.fleet.machine(notary).disk = Saved::default();
+            }
+            scene.fleet.start(notary);
+            scene.fleet.run(4_000);
+        }
+        scene.send(notaries[0], &notaries, Message::Overlooked(scene.tail.clone()));
+        scene.assert_sealing_goes_on();
     }
-    scene.send(notaries[0], &notaries, Message::Overlooked(scene.tail.clone()));
-    scene.assert_sealing_goes_on();
 }
 
 #[test]
