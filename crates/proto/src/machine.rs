@@ -79,8 +79,9 @@ pub enum Input {
     Seal(Certified),
     /// From the notary, for the owner: seals are proven lost, and the node's log has nothing of their time.
     RolledBack(LostSpan),
-    /// From the notary, for the owner and the witness: the time of the latest seal that is proven lost.
-    LostSeal(Time),
+    /// From the notary, for the owner and the witness: the time of the latest seal that is proven lost,
+    /// and the roster version that it names for the next.
+    LostSeal(Time, u32),
     /// From the notary of a retired node, for the witness: the node's row in a seal that it has seen.
     OwnRow(Arc<inquest_check::seal::Excerpt>),
     /// From the witness, for the notary: heads of the lost time that the sealed log may lack.
@@ -97,7 +98,7 @@ impl Input {
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
             Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
             Self::Seal(_) | Self::OwnRow(_) => &[Role::Witness],
-            Self::LostSeal(_) => &[Role::Owner, Role::Witness],
+            Self::LostSeal(..) => &[Role::Owner, Role::Witness],
             Self::Kept(_) => &[Role::Notary],
             Self::Grown(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),

@@ -47,6 +47,8 @@ pub struct Witness {
     seal: Option<(Certified, Time)>,
     /// The time of the latest seal that is proven lost.
     lost_seal: Option<Time>,
+    /// The roster version that it names for the next seal.
+    lost_version: u32,
     next_seal_request: Time,
     next_upkeep: Time,
     /// What each node may still fetch from this one.
@@ -82,6 +84,7 @@ struct Context<'a> {
     own: Option<LogStore>,
     seal: Option<&'a (Certified, Time)>,
     lost_seal: Option<Time>,
+    lost_version: u32,
     wants_seal: bool,
     backfill: &'a mut Backfill,
     out: &'a mut Vec<WitnessOutput>,
@@ -99,6 +102,7 @@ impl Witness {
             shelf,
             seal: None,
             lost_seal: None,
+            lost_version: 0,
             next_seal_request: now,
             next_upkeep: now.plus_ms(UPKEEP_MS),
             readers: BTreeMap::new(),
@@ -226,8 +230,11 @@ impl Witness {
         self.backfill = Backfill::limited(bytes, now);
     }
 
-    pub(crate) fn note_lost_seal(&mut self, time: Time) {
-        (self.lost_seal, self.next_upkeep) = (self.lost_seal.max(Some(time)), Time(0));
+    pub(crate) fn note_lost_seal(&mut self, time: Time, version: u32) {
+        if Some(time) > self.lost_seal {
+            (self.lost_seal, self.lost_version) = (Some(time), version);
+        }
+        self.next_upkeep = Time(0);
     }
 
     pub(crate) fn note_own_row(&mut self, excerpt: Arc<Excerpt>) {
@@ -369,10 +376,21 @@ impl Witness {
         work: impl FnOnce(&mut BTreeMap<NodeId, Replica>, &mut Refill, &mut Context),
     ) {
         let (me, cluster, seal) = (self.me, &*self.cluster, self.seal.as_ref());
-        let (backfill, lost_seal) = (&mut self.backfill, self.lost_seal);
+        let (backfill, lost_seal, lost_version) =
+            (&mut self.backfill, self.lost_seal, self.lost_version);
         let own = self.shelf.pages(me);
-        let mut context =
-            Context { now, me, cluster, own, seal, lost_seal, wants_seal: false, backfill, out };
+        let mut context = Context {
+            now,
+            me,
+            cluster,
+            own,
+            seal,
+            lost_seal,
+            lost_version,
+            wants_seal: false,
+            backfill,
+            out,
+        };
         work(&mut self.replicas, &mut self.refill, &mut context);
         if context.wants_seal {
             self.request_seal(now, out);

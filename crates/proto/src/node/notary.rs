@@ -170,10 +170,12 @@ impl NotaryMachine {
             self.rollbacks = running.notary.rollbacks().to_vec();
             out.push(Output::Rollbacks(self.rollbacks.clone()));
         }
-        let lost_seal = running.notary.rollbacks().iter().map(|it| it.lost.header.time).max();
-        if lost_seal > self.lost_seal {
-            self.lost_seal = lost_seal;
-            out.extend(lost_seal.map(|time| Output::Local(Input::LostSeal(time))));
+        let lost = running.notary.rollbacks().iter().map(|it| &it.lost.header);
+        if let Some(lost) =
+            lost.max_by_key(|it| it.time).filter(|it| Some(it.time) > self.lost_seal)
+        {
+            self.lost_seal = Some(lost.time);
+            out.push(Output::Local(Input::LostSeal(lost.time, lost.next_roster_version)));
         }
         if *self.complain_at.get_or_insert(now.steady.plus_ms(COMPLAIN_MS[0])) <= now.steady {
             self.complain_at = Some(now.steady.plus_ms(COMPLAIN_MS[1]));

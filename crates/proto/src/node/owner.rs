@@ -212,7 +212,7 @@ impl Owner {
                 self.credentials.cluster = cluster;
             }
             Input::WantSeal => self.reporter.fetch_seal(now.steady, &mut self.reporter_outputs),
-            Input::LostSeal(time) => {
+            Input::LostSeal(time, _) => {
                 self.lost_seal = Some(time);
                 if let Stage::CatchingUp(recovery) = &mut self.stage {
                     recovery.lost_seal(time);

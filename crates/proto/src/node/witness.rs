@@ -14,7 +14,7 @@ impl Machine for Witness {
                 self.receive(now.steady, from, message, &mut outputs);
             }
             Input::Seal(seal) => self.seal(now.steady, seal, &mut outputs),
-            Input::LostSeal(time) => self.note_lost_seal(time),
+            Input::LostSeal(time, version) => self.note_lost_seal(time, version),
             Input::OwnRow(excerpt) => self.note_own_row(excerpt),
             Input::Cluster(cluster) => self.set_cluster(cluster),
             _ => {}

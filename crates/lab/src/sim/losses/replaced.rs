@@ -10,7 +10,9 @@ use inquest_check::{
 use inquest_log::Head;
 use inquest_proto::Message;
 use inquest_proto::copies::{CopyMessage, UNSEALED_PATIENCE_MS};
-use inquest_roster::{COPIES, Hash, Incarnation, NodeId, Roster, SecretKey, Signed, Signer, Time};
+use inquest_roster::{
+    COPIES, Hash, Incarnation, NodeId, Roster, SecretKey, Signed, Signer, Standing, Time,
+};
 
 use super::{Fault, Trial};
 use crate::sim::asking::{ask_through, reply};
@@ -80,6 +82,41 @@ fn a_witness_that_has_seen_the_log_sealed_again_publishes_nothing_after_a_restar
     trial.run(20_000);
     trial.recover();
     assert!(trial.published_by_others().iter().all(|it| it.kept().is_none()));
+}
+
+/// Its witnesses have blocks beyond its last row, and it comes back without them. One of them may be
+/// down from before the restore until after that.
+#[test]
+fn what_a_quarantined_node_never_sealed_is_no_gap_once_it_is_back() {
+    for (seed, is_witness_late) in [(28, false), (29, true)] {
+        let mut trial = Trial::of_plain_node(seed);
+        let (owner, witness) = (trial.owner, trial.plain_witness());
+        trial.confirm_writes();
+        let notaries = trial.notaries();
+        notaries.iter().for_each(|&it| trial.world.act(Action::Stop(it, Stop::Kill)));
+        trial.run(1_000);
+        trial.write();
+        trial.run(2_000);
+        let unsealed = trial.world.now.minus_ms(1_500);
+        trial.world.act(Action::Stop(owner, Stop::Wipe));
+        trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Quarantined);
+        notaries.iter().for_each(|&it| trial.world.start(it));
+        trial.run(20_000);
+        trial.back_up_all();
+        trial.run(5_000);
+        if is_witness_late {
+            trial.world.act(Action::Stop(witness, Stop::Kill));
+        }
+        trial.stop_notaries(Stop::Restore);
+        notaries.iter().for_each(|&it| trial.world.start(it));
+        trial.run(30_000);
+        trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Active);
+        trial.recover();
+        let known = trial.published_by_others();
+        let kept = known.iter().filter_map(Evidence::kept);
+        let mut heads = kept.filter(|it| it.heads.body.owner == owner).map(Kept::span);
+        assert!(heads.all(|span| span.until < unsealed), "seed {seed}");
+    }
 }
 
 /// The asker sees the same as when a liar has replaced those seconds, and the witness is correct.

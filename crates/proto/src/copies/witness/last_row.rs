@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Row};
+use inquest_log::Head;
 use inquest_roster::{NodeId, Time, decode, encode};
 use inquest_store::LogStore;
 use serde::{Deserialize, Serialize};
@@ -79,6 +80,19 @@ impl LastRow {
                 && (self.closed() <= closed(seal.row(it.node))
                     || self.lost(seal, context).is_some())
         })
+    }
+
+    /// The owner's head in the lost seal, if it was excluded all the way from this row to that seal.
+    /// A later readmission does not change that.
+    pub fn head_at_rollback(&self, context: &Context) -> Option<Head> {
+        let Excerpt { header, node, row, .. } = self.excerpt.as_deref()?;
+        let (rosters, versions) =
+            (context.cluster.rosters(), header.next_roster_version..=context.lost_version);
+        let is_out = |version| rosters.version(version).is_some_and(|it| !it.is_active(*node));
+        let was_out =
+            Some(header.time) <= context.lost_seal && !versions.is_empty() && { versions }
+                .all(is_out);
+        row.as_ref().filter(|_| was_out).map(|row| row.head.body)
     }
 
     /// The row to give back, if the notaries have lost it and `seal` still excludes the owner.

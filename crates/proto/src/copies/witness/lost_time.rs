@@ -11,6 +11,7 @@ use inquest_log::Head;
 use inquest_roster::{Signed, Time};
 use inquest_store::{LogStore, SignedBlock};
 
+use super::last_row::LastRow;
 use super::{Context, WitnessOutput};
 use crate::NEVER;
 
@@ -45,9 +46,15 @@ impl LostTime {
     }
 
     /// Call it before `block` becomes the tail.
-    pub fn note_tail(&mut self, store: &LogStore, block: &SignedBlock, context: &Context) {
+    pub fn note_tail(
+        &mut self,
+        store: &LogStore,
+        block: &SignedBlock,
+        last_row: &LastRow,
+        context: &Context,
+    ) {
         let is_leap = store.head().is_some_and(|tail| tail.body != block.label.previous);
-        self.note_rollback(store, context);
+        self.note_rollback(store, last_row, context);
         if is_leap && context.now >= self.earlier.1 {
             self.earlier = (Branch::until(store, NEVER), context.now.plus_ms(EARLIER_MS));
         }
@@ -55,8 +62,14 @@ impl LostTime {
 
     /// Call it with each seal, and about once a second. A row that is short of the copy is left alone
     /// unless it `may_lack` confirmed writes.
-    pub fn tend(&mut self, store: &LogStore, may_lack: bool, context: &mut Context) {
-        self.note_rollback(store, context);
+    pub fn tend(
+        &mut self,
+        store: &LogStore,
+        last_row: &LastRow,
+        may_lack: bool,
+        context: &mut Context,
+    ) {
+        self.note_rollback(store, last_row, context);
         if self.branches.is_empty() {
             return;
         }
@@ -85,12 +98,14 @@ impl LostTime {
         }
     }
 
-    fn note_rollback(&mut self, store: &LogStore, context: &Context) {
+    fn note_rollback(&mut self, store: &LogStore, last_row: &LastRow, context: &Context) {
         let Some(lost) = context.lost_seal.filter(|&lost| lost > self.lost.0) else { return };
         let (earlier, until) = take(&mut self.earlier);
         (self.lost, self.has_published) = ((lost, context.now), false);
-        self.branches.extend((context.now < until).then_some(earlier));
-        self.branches.push(Branch::until(store, lost));
+        // What an excluded owner signed beyond its last row was never sealed, and it may come back without.
+        let end = last_row.head_at_rollback(context).filter(|head| store.has(head));
+        self.branches.extend((end.is_none() && context.now < until).then_some(earlier));
+        self.branches.push(Branch::until(store, end.map_or(lost, |head| head.closed)));
     }
 }
 
