@@ -123,7 +123,10 @@ impl Edit {
         );
 
         let mut notes = String::new();
-        let lacks_end = |&node: &_| next.return_without_end(node, base.latest().version).is_some();
+        let lacks_end = |&node: &_| {
+            base.latest().member(node).is_some()
+                && next.return_without_end(node, base.latest().version).is_some()
+        };
         for node in next.latest().active().filter(lacks_end) {
             notes += &format!(
                 "\nno seal shows for certain where the log of {} ended, so answers about its \

@@ -45,6 +45,15 @@ fn a_node_joins_and_another_retires() {
     site.assert_nobody_is_accused();
 }
 
+#[test]
+fn a_new_node_is_not_said_to_have_been_quarantined() {
+    let mut site = Site::new(4);
+    let address = site.free_address().to_string();
+    let output = site.command(&["roster", "add", "edge", &address]).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("the new key of edge") && !text.contains("quarantine"), "{output:?}");
+}
+
 /// By the old file, `r-1.ams` is `r-1` with a domain.
 #[test]
 fn an_old_roster_file_takes_no_new_node_for_another() {
