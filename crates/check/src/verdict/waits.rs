@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use inquest_log::{Entry, Record, ResetReason};
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{NodeId, Position, Roster, Time};
 use inquest_rules::Cause;
 use itertools::Itertools;
 
@@ -102,13 +102,28 @@ impl<'w> Graph<'w> {
                     self.trail_query(self.vertices[at].id.node(), TrailQuery::Stall(time), Some(at))
                 && until > time.plus_ms(PAUSE_MS)
             {
+                let is_excluded = self.came_back_without(self.vertices[at].id.node(), until, peer);
                 let peer = self.cluster.roster().name(peer);
-                let note = format!(
+                let mut note = format!(
                     "it was not running itself, and so heard nothing from {peer} within the hold time"
                 );
+                if is_excluded {
+                    note += &format!("; when it was back, the roster had excluded {peer}");
+                }
                 self.vertices[at].note = Some(note);
             }
         }
+    }
+
+    /// Whether the version that `node` took up after a stall excludes `peer`, which then renewed nothing.
+    fn came_back_without(&mut self, node: NodeId, back: Time, peer: NodeId) -> bool {
+        let rosters = self.cluster.rosters();
+        let excludes = |roster: &Roster| roster.member(peer).is_some() && !roster.is_active(peer);
+        rosters.versions().any(excludes)
+            && self
+                .version_before(node, back.plus_ms(2 * PAUSE_MS))
+                .and_then(|version| rosters.version(version))
+                .is_some_and(excludes)
     }
 
     fn wait_between(&self, cause: usize, at: usize) -> Option<Wait<'w>> {

@@ -2,6 +2,7 @@
 
 use inquest_check::Subject;
 use inquest_check::answer::{Kind, WaitKind};
+use inquest_roster::Standing;
 
 use crate::bursts::{LINE, ORIGIN};
 use crate::stage::{ROUTE, Reading, Stage, id};
@@ -48,6 +49,22 @@ fn a_node_that_stood_still_does_not_blame_its_peer_for_a_reset() {
         stage.close(pause_ms);
         let note = stage.why(1, ROUTE).vertex(1, Kind::Reset).note.clone().unwrap();
         assert_eq!(note.contains("not running itself"), is_its_own, "{note}");
+    }
+}
+
+#[test]
+fn and_names_an_exclusion_that_it_came_back_to() {
+    for (excluded_after_s, is_named) in [(0, true), (10, false)] {
+        let mut stage = Stage::converged(&LINE);
+        stage.reset(1, 0);
+        stage.close(9_000);
+        stage.wait(excluded_after_s);
+        stage.nodes[0].is_dead = true;
+        stage.amend(|roster| roster.nodes[0].standing = Standing::Quarantined);
+        (1..stage.nodes.len()).for_each(|node| stage.upgrade(node));
+        stage.wait(3);
+        let note = stage.why(1, ROUTE).vertex(1, Kind::Reset).note.clone().unwrap();
+        assert_eq!(note.contains("the roster had excluded r-0"), is_named, "{note}");
     }
 }
 

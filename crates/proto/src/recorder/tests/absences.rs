@@ -262,6 +262,21 @@ fn nor_is_an_exclusion() {
     }
 }
 
+/// The node is back within 12 s of a planned stop.
+#[test]
+#[should_panic(expected = "before the exclusion")]
+fn known_issue_an_absent_node_keeps_a_neighbours_routes_until_that_is_excluded() {
+    let mut wire = converged(4, 0);
+    wire.stop(1);
+    wire.run(8_000);
+    let excluded = wire.now;
+    wire.amend_in(Format::LATEST, |roster| roster.nodes[2].standing = Standing::Quarantined);
+    wire.run(3_000);
+    wire.restart(1);
+    wire.run(8_000);
+    assert!(wire.resets(1)[0].1 >= excluded, "the link was reset before the exclusion");
+}
+
 /// Its peers may run release 0.2.0, which renews only under its latest version.
 #[test]
 #[should_panic(expected = "ms early")]

@@ -1,0 +1,21 @@
+# A neighbour was excluded during a planned stop
+
+**How it showed.** An independent tester of the fixes stopped a node for 11 s, and quarantined its neighbour after 7 s. The node's log lost the neighbour's route after 5 s, before the command.
+`why` said only that the node had not been running.
+
+**Cause.** A node that was away keeps a link only by renewals that the peer signs over the gap. An excluded peer signs none, so the link expires one hold time after its last commitment.
+
+**Fix, in part.** The note on such a reset says that the roster had excluded the peer when the node was back. Notes are outside the digest. The date is still early.
+
+**Tests.** `and_names_an_exclusion_that_it_came_back_to` in `crates/check/tests/lies/waits.rs`, and
+`known_issue_an_absent_node_keeps_a_neighbours_routes_until_that_is_excluded` in `crates/proto/src/recorder/tests/absences.rs`.
+
+**Cost.** One more query of the node's log for such a reset, and only if a roster version excludes the peer.
+
+**Ways to a right date.** None of these was built.
+
+| way | obstacle |
+|---|---|
+| Keep the beliefs until the exclusion, with no renewal. | Beliefs that outlast the hold time are proof of a lie, in every release. |
+| Take renewals from the excluded peer. | It may be gone, and its key may be a thief's. |
+| Have peers renew ahead before a planned stop, and save those renewals. | It needs an exchange at shutdown and a new file, and does nothing for a pause. This is the one to try. |
