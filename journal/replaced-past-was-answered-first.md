@@ -21,7 +21,7 @@ A witness saves that a log has been sealed again. Its copy is behind the seal at
 
 **Tests.** `so_it_is_as_soon_as_the_witness_has_seen_a_seal` and the next two in `crates/lab/src/sim/losses/replaced.rs`, and `no_question_is_answered_until_witnesses_have_had_time_to_publish` on real processes.
 
-**Cost.** Questions wait up to 12 s after a rollback, and after a cold start of a fleet that has had one. An asker makes one more round of calls for each seal that it uses. Witnesses that lag, or whose owner is down,
+**Cost.** Questions wait up to 12 s after a rollback, and [at first](restarts-renewed-a-rollback.md) after each restart of the notaries. An asker makes one more round of calls for each seal that it uses. Witnesses that lag, or whose owner is down,
 publish heads that turn out to be harmless. Each log has eight places for a witness, and a rollback takes one or two.
 
 ## What no design can tell

@@ -21,4 +21,4 @@ it, one of operations and one of the core. The first also found that a node's th
 
 **Cost.** While at most one notary answers and others are paused, a question waits 6 s. A link too slow for a liar's evidence gets a refusal where it got an answer without that liar's name.
 
-**What stays.** If one notary alone replies, and the node does not, its list is believed. Evidence that only one of three notaries has yet is waited for only at their pace.
+**What stays.** One notary alone was still believed, and the refusals [have since become gaps](one-list-hid-a-loss.md). Evidence that only one of three notaries has yet is waited for only at their pace.

@@ -101,7 +101,8 @@ pub enum Response {
     Seen(Option<Box<Excerpt>>),
     /// Each is a lost seal, and a later one of another history.
     Rollbacks(Vec<[Excerpt; 2]>),
-    /// How many milliseconds ago this process last learnt of a rollback, if it has.
+    /// How many milliseconds ago this process last learnt of a rollback, if it has. One that an earlier
+    /// process had known for long enough does not count.
     RollbackAge(Option<u64>),
 }
 

@@ -27,7 +27,7 @@ pub(crate) struct Board {
     /// The node's row in the latest seal that it has seen, in this run or an earlier one.
     pub seen: Mutex<Option<Arc<Excerpt>>>,
     pub rollbacks: Mutex<Vec<Arc<Rollback>>>,
-    /// When those last changed.
+    /// When those last changed. None if they had all been waited out before.
     pub rollbacks_at: Mutex<Option<Instant>>,
     /// The roster version whose notaries sign the next seal, as far as is known.
     pub sealed_version: AtomicU32,

@@ -185,9 +185,9 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
                 newer
             })),
             Output::Seen(seen) => *node.board.seen.lock() = Some(seen),
-            Output::Rollbacks(proofs) => {
+            Output::Rollbacks { proofs, are_new } => {
                 *node.board.rollbacks.lock() = proofs;
-                *node.board.rollbacks_at.lock() = Some(Instant::now());
+                *node.board.rollbacks_at.lock() = are_new.then(Instant::now);
             }
             Output::Local(input) => node.inboxes.tell(&input),
             Output::Interrupted => node.subscribers.interrupt(),

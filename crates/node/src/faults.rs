@@ -64,6 +64,10 @@ impl FaultId {
         self.kind == FaultKind::LostData && self.digest.starts_with(LOST_SPAN)
     }
 
+    pub fn is_loss(&self) -> bool {
+        self.is_lost_span() || self.keeper().is_some()
+    }
+
     /// The witness, if this names kept heads. They are no fault, and are only for askers.
     fn keeper(&self) -> Option<[u8; 2]> {
         let rest = self.digest.strip_prefix(KEPT).filter(|_| self.kind == FaultKind::LostData);
@@ -113,7 +117,7 @@ impl Faults {
 
     /// The faults that can change an answer: lies, and lost spans under any key. And kept heads, which can too.
     pub fn for_askers(&self, cluster: &Cluster) -> Vec<FaultId> {
-        let losses = self.ids().into_iter().filter(|id| id.is_lost_span() || id.keeper().is_some());
+        let losses = self.ids().into_iter().filter(FaultId::is_loss);
         // An asker reads only so many pieces, and the earlier keys are the likelier to be stolen.
         let losses = losses.sorted_by_key(|id| Reverse(id.key_since));
         self.current(FaultKind::Lied, cluster).into_iter().chain(losses).collect()

@@ -2,6 +2,8 @@
 //!
 //! A node that has evidence offers its list to a few notaries, often while something on it is new
 //! and seldom after, and each asks for what it lacks. Notaries do the same among themselves.
+//! Losses also go to their node and its witnesses, which askers turn to when notaries are out of reach,
+//! and are offered as soon as a peer connects, which may have missed them.
 //! Nothing is kept or passed on before it has been verified here.
 //!
 //! Nodes tell each other their roster version when they connect, when it changes and now and then,
@@ -15,6 +17,7 @@ use foldhash::{HashMap, HashSet};
 use inquest_check::Evidence;
 use inquest_net::{Lane, Mesh};
 use inquest_roster::{Amendment, Format, NodeId, decode, encode};
+use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
@@ -68,8 +71,8 @@ struct Gossiper<'a> {
     node: &'a Handles,
     eager_rounds: u32,
     next_round: Instant,
-    /// Those who may ask for evidence, once each.
-    offered: HashSet<NodeId>,
+    /// Those who may ask for evidence, and how many times.
+    offered: HashMap<NodeId, usize>,
     /// When each peer will be back within its share.
     owing: HashMap<NodeId, Instant>,
     /// The peers that are known to send amendments.
@@ -128,7 +131,10 @@ impl Gossiper<'_> {
                     let _ = self.hear(STRANGERS, Gossip::Amendments(known, versions));
                 }
             }
-            GossipJob::Greet(peer) => self.tell_version(peer),
+            GossipJob::Greet(peer) => {
+                self.offer_losses_to(peer);
+                self.tell_version(peer);
+            }
             GossipJob::Announce => {
                 self.node.mesh.connected_peers().into_iter().for_each(|to| self.tell_version(to));
                 self.take(GossipJob::Spread);
@@ -183,7 +189,8 @@ impl Gossiper<'_> {
                     self.send(from, &Gossip::Want(lacking));
                 }
             }
-            Gossip::Want(ids) if self.offered.remove(&from) => {
+            Gossip::Want(ids) if self.offered.get(&from).is_some_and(|&times| times > 0) => {
+                self.offered.entry(from).and_modify(|times| *times -= 1);
                 for id in ids.into_iter().take(MAX_WANTED) {
                     if let Some((evidence, _)) = node.faults.load(&id) {
                         self.send(from, &Gossip::Evidence(id, Box::new(evidence)));
@@ -240,9 +247,42 @@ impl Gossiper<'_> {
         let notaries = cluster.rosters().duties().notaries().iter().copied();
         let others: Vec<_> = notaries.filter(|&notary| notary != self.node.me).collect();
         for &notary in others.choose_multiple(&mut rand::rng(), fanout) {
-            self.offered.insert(notary);
+            self.let_ask(notary, 1);
             self.send(notary, &offer);
         }
+        let mut by_keeper = HashMap::<_, Vec<_>>::default();
+        for (owner, ids) in self.losses() {
+            let keepers = cluster.rosters().duties().keepers(owner).collect_vec();
+            if keepers.contains(&self.node.me) {
+                let others = keepers.into_iter().filter(|&it| it != self.node.me);
+                others.for_each(|keeper| by_keeper.entry(keeper).or_default().extend(&ids));
+            }
+        }
+        by_keeper.into_iter().for_each(|(keeper, ids)| self.offer_all(keeper, &ids));
+    }
+
+    fn offer_losses_to(&mut self, peer: NodeId) {
+        let cluster = self.node.rosters.cluster();
+        let duties = cluster.rosters().duties();
+        let keeps = |owner| duties.is_notary(peer) || duties.keepers(owner).contains(&peer);
+        let kept = self.losses().filter(|&(owner, _)| keeps(owner));
+        self.offer_all(peer, &kept.flat_map(|(_, ids)| ids).take(MAX_OFFERED).collect_vec());
+    }
+
+    fn losses(&self) -> impl Iterator<Item = (NodeId, Vec<FaultId>)> + use<> {
+        let losses = self.node.faults.ids().into_iter().filter(FaultId::is_loss);
+        losses.into_group_map_by(|id| id.node).into_iter()
+    }
+
+    /// In parts, so that the peer can ask for all of them at once.
+    fn offer_all(&mut self, to: NodeId, ids: &[FaultId]) {
+        self.let_ask(to, ids.len().div_ceil(MAX_WANTED));
+        ids.chunks(MAX_WANTED).for_each(|part| self.send(to, &Gossip::Offer(part.to_vec())));
+    }
+
+    fn let_ask(&mut self, peer: NodeId, times: usize) {
+        let allowed = self.offered.entry(peer).or_default();
+        *allowed = times.max(*allowed);
     }
 
     /// Any message may be lost, and any write may fail.

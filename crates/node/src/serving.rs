@@ -136,7 +136,7 @@ impl<'a> Crew<'a> {
                 return refuse(call, Refusal::ReadOnly);
             }
             (Request::Read(_) | Request::Blocks { .. } | Request::Count(_), _)
-            | (Request::Write { .. } | Request::AcceptLoss { .. }, _)
+            | (Request::Write { .. } | Request::AcceptLoss { .. } | Request::Liars, _)
                 if may_be_behind(handler) =>
             {
                 return put_off(handler.clone(), call);

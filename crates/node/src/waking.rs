@@ -2,6 +2,7 @@
 //!
 //! A node that starts, or wakes from a pause, has the roster of before. Its peers tell it of a later
 //! one as soon as they reach it. If none does, it may be the last node that runs, and must answer.
+//! Its list of admitted losses waits too, since peers offer those in the same moment.
 
 use std::time::{Duration, Instant};
 

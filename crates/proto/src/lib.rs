@@ -22,5 +22,5 @@ pub use inquest_seal::{Now, Rollback};
 pub use link::{Envelope, LinkMessage};
 pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;
-pub use node::{Boot, Config, KEY_REPLACED, Node};
+pub use node::{Boot, Config, KEY_REPLACED, Node, SETTLING_MS};
 pub use recorder::{Aside, Tuning};

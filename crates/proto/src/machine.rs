@@ -128,7 +128,11 @@ pub enum Output {
     /// The node's row in the latest seal that it has seen, at a start and with each later one.
     Seen(Arc<inquest_check::seal::Excerpt>),
     /// The proofs of lost seals that the node keeps, at a start and whenever they change.
-    Rollbacks(Vec<Arc<inquest_seal::Rollback>>),
+    Rollbacks {
+        proofs: Vec<Arc<inquest_seal::Rollback>>,
+        /// False if askers have waited out all of them, in this run or an earlier one.
+        are_new: bool,
+    },
     /// Proof of a fault, to be kept and passed on.
     Evidence(Box<Evidence>),
     /// For the driver to hand to [another machine](Input::roles) of this node.

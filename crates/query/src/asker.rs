@@ -52,10 +52,6 @@ pub enum AskError {
     Program(#[from] BadProgram),
     #[error("no notary gave a seal; is the cluster running, and is this its roster?")]
     NoSeal,
-    #[error(
-        "the notaries did not say in time which losses have been admitted, so no answer can be called complete; ask again, or see `inquest status`"
-    )]
-    NoLosses,
     #[error("{refused}{}", if *.stalled { "; sealing has stopped, so too few notaries are connected, or else this machine's clock is ahead of the cluster's; see `inquest status`" } else { "" })]
     Refused { refused: Refused, stalled: bool },
     #[error("other large questions have held the memory that this one needs for too long")]

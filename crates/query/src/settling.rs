@@ -9,14 +9,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::Certified;
 use inquest_net::{Client, Request, Response};
-use inquest_proto::copies::UNSEALED_PATIENCE_MS;
+use inquest_proto::SETTLING_MS;
 use inquest_roster::Time;
 use rand::seq::IndexedRandom;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-/// With the time for a witness to hear of the rollback, and for its heads to reach an asker's list.
-const SETTLING: Duration = Duration::from_millis(UNSEALED_PATIENCE_MS + 6_000);
+const SETTLING: Duration = Duration::from_millis(SETTLING_MS);
 /// So many notaries are asked, and so many must say the same. Under a third of them lie.
 const ASKED: usize = 6;
 const AGREEING: usize = 3;

@@ -70,6 +70,11 @@ impl Duties {
         self.notaries.len() * 2 / 3 + 1
     }
 
+    /// The node and its first witnesses. Beside the notaries, they keep the evidence of its losses.
+    pub fn keepers(&self, owner: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        std::iter::once(owner).chain(self.witness_line(owner).take(COPIES))
+    }
+
     /// Every other active node, in the order in which `owner` takes them as witnesses: the first
     /// [`COPIES`] that respond hold its log. One node of each other host comes first, and nodes on
     /// the owner's own host come last.

@@ -13,6 +13,8 @@ use super::graph::Graph;
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
 use crate::{FaultKind, Kept, KnownLie, LogQuery, LostSpan, Scope, Subject};
 
+/// The reason of the gap at a node whose admissions the asker could not learn.
+pub const LOSSES_UNKNOWN: &str = "too few notaries and witnesses said whether it has lost writes";
 const ALL_TIME: LostSpan = LostSpan { from: Time(0), until: Time(u64::MAX) };
 const TOO_MANY: &str = "it has admitted more losses under one key than can be kept, so any time under \
                         that key may lack writes; `roster rotate` gives it a new one";
@@ -27,6 +29,18 @@ impl<'w> Graph<'w> {
             nodes.retain(|node| *node == asked || owners.contains(node));
         }
         nodes.into_iter().for_each(|node| self.note_losses_in(node, self.question.scope));
+    }
+
+    /// A log may lack writes, unless the asker has learned what its node has admitted.
+    pub fn note_unknown_losses(&mut self) {
+        let asked = self.question.subject.about().0;
+        for &node in &self.verifier.unknown_losses {
+            let matters = asked.is_none_or(|asked| asked == node) || self.read.contains(&node);
+            let is_gap = self.gaps.iter().any(|gap| gap.node == node && gap.retry);
+            if matters && !is_gap && self.seal.row(node).is_some() {
+                self.gap(node, None, LOSSES_UNKNOWN, true);
+            }
+        }
     }
 
     /// Lists the losses in the time that a finding speaks for.

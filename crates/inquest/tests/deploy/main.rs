@@ -1,6 +1,7 @@
 //! Clusters made as `docs/deploy.md` says, without the lab: real `inquest node` processes.
 
 mod absences;
+mod admissions;
 mod attach;
 mod clocks;
 mod evidence;

@@ -62,6 +62,23 @@ fn no_question_is_answered_until_witnesses_have_had_time_to_publish() {
     });
 }
 
+#[test]
+fn a_restart_does_not_make_a_rollback_new_again() {
+    replace_the_past(|site, owner, _| {
+        let age = |site: &Site| match site.call(owner, &Request::RollbackAge) {
+            Ok(Response::RollbackAge(age_ms)) => age_ms,
+            other => panic!("{other:?}"),
+        };
+        eventually("an old rollback", || age(site) > Some(14_000));
+        site.kill(owner);
+        site.start(owner);
+        site.await_ready(owner);
+        let proofs = site.call(owner, &Request::Rollbacks);
+        assert!(matches!(proofs, Ok(Response::Rollbacks(proofs)) if !proofs.is_empty()));
+        assert_eq!(age(site), None);
+    });
+}
+
 /// `meanwhile` gets the owner and the witness, while that has yet to find its old copy.
 fn replace_the_past(meanwhile: impl Fn(&mut Site, &str, &str)) {
     let mut site = Site::running(8);

@@ -254,7 +254,10 @@ impl World {
             }
             Output::Standing { tuples, .. } => host.application.restore(now, tuples),
             Output::Changed(changes) => host.application.observe(now, changes),
-            Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) | Output::Rollbacks(_) => {}
+            Output::Replays(_)
+            | Output::Refilling(_)
+            | Output::Seen(_)
+            | Output::Rollbacks { .. } => {}
             Output::Interrupted => {
                 let greeting = host.application.greeting();
                 self.tell(node, greeting);

@@ -15,6 +15,7 @@ mod lost_spans;
 mod notary;
 mod owner;
 mod rollbacks;
+mod settled;
 mod witness;
 
 use std::io;
@@ -32,6 +33,7 @@ pub use boot::Boot;
 use notary::NotaryMachine;
 use owner::Owner;
 use rollbacks::Losses;
+pub use settled::SETTLING_MS;
 
 /// How long a machine waits after its disk has failed, before it starts over.
 const RETRY_MS: u64 = 1_000;

@@ -12,6 +12,7 @@ use inquest_store::{Folder, Journal};
 use super::abandoned::Abandoned;
 use super::boot::{Anchor, Boot};
 use super::rollbacks::Losses;
+use super::settled::Settled;
 use super::{Credentials, RETRY_MS};
 use crate::copies::{AuditMessage, CopyMessage, DRAW_EVERY};
 use crate::{Aside, Input, Machine, Message, Now, Output};
@@ -45,6 +46,7 @@ pub(super) struct NotaryMachine {
     losses: Losses,
     /// As in the last [`Output::Rollbacks`].
     rollbacks: Vec<Arc<Rollback>>,
+    settled: Settled,
     /// The time of the latest lost seal that the witness has been told of.
     lost_seal: Option<Time>,
     /// When to say next for whom a notary without a seal waits.
@@ -84,6 +86,7 @@ impl NotaryMachine {
             abandoned,
             seen: Time(0),
             credentials,
+            settled: Settled::new(folder.clone()),
             folder,
             aside,
             boot,
@@ -168,8 +171,10 @@ impl NotaryMachine {
         }
         if self.rollbacks != running.notary.rollbacks() {
             self.rollbacks = running.notary.rollbacks().to_vec();
-            out.push(Output::Rollbacks(self.rollbacks.clone()));
+            let are_new = self.settled.are_new(now.steady, &self.rollbacks);
+            out.push(Output::Rollbacks { proofs: self.rollbacks.clone(), are_new });
         }
+        self.settled.save_if_due(now.steady, &self.rollbacks);
         let lost = running.notary.rollbacks().iter().map(|it| &it.lost.header);
         if let Some(lost) =
             lost.max_by_key(|it| it.time).filter(|it| Some(it.time) > self.lost_seal)
@@ -203,6 +208,7 @@ impl NotaryMachine {
     }
 
     fn start(&mut self, now: Now) -> io::Result<Running> {
+        self.settled.load()?;
         let base = self.folder.load(BASE_FILE)?;
         let mut journal = Journal::open(&self.folder, JOURNAL_FILE)?;
         let appended = journal.replay(journal_base(base.as_deref().unwrap_or_default()))?;

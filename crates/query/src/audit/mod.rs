@@ -58,8 +58,10 @@ impl Asker {
         scope: Scope,
         seal: &Certified,
     ) -> Result<Vec<String>, AskError> {
-        let known = self.walker().known_lies(&self.cluster(), |it| it == node).await?;
-        if known.iter().all(|it| it.fault().kind == FaultKind::Lied) {
+        let known = self.walker().known_lies(&self.cluster(), |it| it == node).await;
+        if known.unknown.is_empty()
+            && known.lies.iter().all(|it| it.fault().kind == FaultKind::Lied)
+        {
             return Ok(Vec::new());
         }
         let name = self.cluster().roster().name(node);

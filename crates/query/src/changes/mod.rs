@@ -14,7 +14,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inquest_check::{Answer, Certified, Cluster, LostSpan, Question, Scope, Subject, Verifier};
+use inquest_check::{
+    Answer, Certified, Cluster, LOSSES_UNKNOWN, LostSpan, Question, Scope, Subject, Verifier,
+};
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
@@ -191,9 +193,11 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     if tally.recount(cluster.latest_program(), count_again).await {
         tally.prove_leaders(asker, question.scope).await;
     }
-    let known =
-        asker.walker().known_lies(&cluster, |node| tally.counts.contains_key(&node)).await?;
-    for loss in known {
+    let known = asker.walker().known_lies(&cluster, |node| tally.counts.contains_key(&node)).await;
+    for node in known.unknown {
+        tally.gaps.entry(node).or_insert_with(|| (LOSSES_UNKNOWN.to_owned(), true));
+    }
+    for loss in known.lies {
         if let Some(span) = loss.evidence().lost_span().filter(|_| !loss.is_under_former_key()) {
             tally.note_lost_span(loss.fault().node, span, question.scope);
         }
@@ -211,7 +215,7 @@ async fn members(
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
     if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node))
-        && let known = asker.walker().known_lies(&cluster, |it| it == node).await?
+        && let known = asker.walker().known_lies(&cluster, |it| it == node).await.lies
         && known.len() < LostSpan::MOST_KEPT
         && known.iter().all(|it| it.evidence().kept().is_none() && !it.is_under_former_key())
     {
