@@ -8,6 +8,7 @@ mod choices;
 mod histories;
 mod mixes;
 mod notaries;
+mod readmission;
 mod remnants;
 mod replaced;
 mod restored;

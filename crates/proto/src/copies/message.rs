@@ -1,5 +1,8 @@
 //! What owners and witnesses say to each other.
 
+use std::sync::Arc;
+
+use inquest_check::seal::Excerpt;
 use inquest_log::{Extension, Head, MAX_CONTENT_BYTES, Packed, PageId};
 use inquest_roster::{NodeId, Signed};
 use inquest_store::SignedBlock;
@@ -68,6 +71,10 @@ pub enum CopyMessage {
     AskStart(Span),
     /// With the proof that the span's head extends it.
     Start(NodeId, Head, Box<Extension>),
+    /// "Your copy ends under a key that was quarantined. How much of it had been sealed?"
+    AskOnceSealed,
+    /// The last row that the sender has saved, and the head that the roster has noted.
+    OnceSealed(Option<Arc<Excerpt>>, Option<Signed<Head>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,7 +128,7 @@ impl CopyMessage {
     pub fn is_for_owner(&self) -> bool {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
-            Self::Claimed(..) | Self::Stray(_) => true,
+            Self::Claimed(..) | Self::Stray(_) | Self::OnceSealed(..) => true,
             Self::Fetched(fetch, _) => fetch.recovering,
             _ => false,
         }

@@ -128,6 +128,10 @@ impl Witness {
         }
         let reply = match message {
             CopyMessage::AskTail => Some(CopyMessage::Tail(own.and_then(|log| log.head()))),
+            CopyMessage::AskOnceSealed if self.reader(from, now).has_credit(now) => {
+                self.reader(from, now).spend(0);
+                own.map(|log| rescue::once_sealed(&log, self.cluster.rosters()))
+            }
             CopyMessage::Claim(blocks) => self.claim(now, from, blocks),
             CopyMessage::Challenge(page) => {
                 let sample = own

@@ -20,6 +20,11 @@ impl Rosters {
         notes.find_map(|&(it, end, head)| Some((head.filter(|_| it == node)?, end)))
     }
 
+    /// The latest such head, even if the node has been let back in since.
+    pub fn last_noted_head(&self, node: NodeId) -> Option<(NotedHead, Time)> {
+        (0..=self.latest().version).rev().find_map(|version| self.noted_head(node, version))
+    }
+
     /// How far the node's log was sealed as `version` was signed, if that version says so.
     pub fn noted_end(&self, node: NodeId, version: u32) -> Option<Time> {
         self.versions.get(version as usize)?.log_end(node)

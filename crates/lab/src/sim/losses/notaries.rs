@@ -263,7 +263,7 @@ impl Trial {
         self.world.history.seals.clear();
     }
 
-    fn sealed_head(&self) -> Signed<Head> {
+    pub(super) fn sealed_head(&self) -> Signed<Head> {
         self.world.history.latest_seal().unwrap().row(self.owner).unwrap().head.clone()
     }
 

@@ -391,7 +391,7 @@ impl Trial {
         });
     }
 
-    fn accept_loss(&mut self) {
+    pub(super) fn accept_loss(&mut self) {
         self.await_operator();
         let operator = Author { who: "operator".into(), why: "a fire".into() };
         self.world.tell(self.owner, Input::AcceptLoss(operator));

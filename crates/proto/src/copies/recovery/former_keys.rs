@@ -50,6 +50,10 @@ impl Recovery {
         }
     }
 
+    pub(super) fn lost_seal_time(&self) -> Option<Time> {
+        self.former_keys.lost_seal
+    }
+
     pub(super) fn is_suspect(&self, tail: &Signed<Head>) -> bool {
         self.is_ruled_out(tail) || self.is_in_doubt(tail)
     }
@@ -59,12 +63,13 @@ impl Recovery {
         let Some(claim) = &self.claim else { return false };
         let tails = self.tails.values().flatten();
         let longer = tails.filter(|tail| tail.body.blocks > claim.resume.head.blocks);
-        let Some(tail) =
-            longer.filter(|it| self.is_in_doubt(it)).max_by_key(|it| it.roster_version)
-        else {
+        let tail = longer.filter(|it| self.is_in_doubt(it)).max_by_key(|it| it.roster_version);
+        if tail.is_none() && !self.has_open_tail(&claim.resume.head) {
             return false;
+        }
+        let is_final = |version| {
+            tail.is_none_or(|it| version > it.roster_version && self.is_replaced(it, version))
         };
-        let is_final = |version| version > tail.roster_version && self.is_replaced(tail, version);
         !self.former_keys.sealed_version.is_none_or(is_final)
             || now.ms_since(*self.former_keys.waits_since.get_or_insert(now)) < PROOF_WAIT_MS
     }
@@ -89,7 +94,7 @@ impl Recovery {
         self.is_replaced(tail, self.rosters.latest().version) && (was_quarantined || is_beyond_disk)
     }
 
-    fn is_replaced(&self, tail: &Signed<Head>, version: u32) -> bool {
+    pub(super) fn is_replaced(&self, tail: &Signed<Head>, version: u32) -> bool {
         let key_in = |version| self.member(version).map(|member| member.key);
         key_in(tail.roster_version) != key_in(version)
     }

@@ -63,6 +63,10 @@ impl LastRow {
         self.excerpt.as_ref().filter(|_| self.was_lost)
     }
 
+    pub fn into_excerpt(self) -> Option<Arc<Excerpt>> {
+        self.excerpt
+    }
+
     fn closed(&self) -> Time {
         closed(self.excerpt.as_ref().and_then(|it| it.row.as_ref()))
     }

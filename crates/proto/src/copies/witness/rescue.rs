@@ -171,7 +171,17 @@ fn noted_head(
     let is_witness = rosters.duties().witness_line(owner).take(COPIES).any(|it| it == context.me);
     (is_short && is_barred(tail, rosters) && (is_witness || tail.body.closed == closed))
         .then_some(())?;
+    find_noted(store, (noted, closed))
+}
+
+fn find_noted(store: &LogStore, (noted, closed): (NotedHead, Time)) -> Option<Signed<Head>> {
     heads_by(store, closed).into_iter().find(|head| NotedHead::of(head) == noted)
+}
+
+/// The answer to [`CopyMessage::AskOnceSealed`].
+pub(super) fn once_sealed(store: &LogStore, rosters: &Rosters) -> CopyMessage {
+    let noted = rosters.last_noted_head(store.owner()).and_then(|note| find_noted(store, note));
+    CopyMessage::OnceSealed(LastRow::load(store).into_excerpt(), noted)
 }
 
 /// If this node is only a spare, the overdue witnesses that the roster or the row names.

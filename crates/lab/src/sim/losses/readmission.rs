@@ -1,0 +1,84 @@
+//! A quarantined node that returns on an empty disk, while restored notaries lack its last row.
+
+use inquest_roster::{NotedHead, Standing};
+use inquest_store::Shelf;
+
+use super::Trial;
+use crate::sim::plan::{Action, Stop};
+
+/// What shows how far the log was sealed.
+#[derive(Clone, Copy, PartialEq)]
+enum Proof {
+    /// The quarantine was signed offline, and the witness has saved the last row.
+    Row,
+    Note,
+    Nothing,
+}
+
+#[test]
+fn it_gets_back_the_row_that_a_witness_has_saved() {
+    let mut trial = readmit(Proof::Row);
+    trial.recover();
+    trial.confirm_writes();
+    trial.assert_nothing_is_lost();
+}
+
+/// The witness has later blocks, and nothing shows whether those were sealed.
+#[test]
+fn it_gets_back_the_noted_head_and_leaves_the_rest_to_an_operator() {
+    let mut trial = readmit(Proof::Note);
+    trial.run(40_000);
+    assert!(!trial.world.is_recording(trial.owner));
+    trial.accept_loss();
+    trial.assert_nothing_is_lost();
+}
+
+#[test]
+fn without_either_it_gives_up_nothing_by_itself() {
+    let mut trial = readmit(Proof::Nothing);
+    trial.run(40_000);
+    assert!(!trial.world.is_recording(trial.owner));
+    trial.accept_loss();
+    trial.assert_losses_are_gaps(false);
+}
+
+#[test]
+fn it_waits_for_the_noted_head_even_if_no_keeper_shows_it() {
+    let mut trial = readmit_beside(Proof::Note, Stop::Restore);
+    trial.run(40_000);
+    assert!(!trial.world.is_recording(trial.owner));
+    trial.accept_loss();
+}
+
+fn readmit(proof: Proof) -> Trial {
+    readmit_beside(proof, Stop::Kill)
+}
+
+/// One witness meets `its_stop`, and the others are restored. All start with the roster that has let
+/// the owner back in.
+fn readmit_beside(proof: Proof, its_stop: Stop) -> Trial {
+    let mut trial = Trial::of_plain_node(25);
+    let (owner, witness) = (trial.owner, trial.plain_witness());
+    trial.back_up_all();
+    trial.confirm_writes();
+    let head = trial.sealed_head();
+    trial.run(4_000);
+    let note = (owner, head.body.closed, Some(NotedHead::of(&head)));
+    let ends = Vec::from_iter((proof == Proof::Note).then_some(note));
+    trial.world.amend_noting(ends, |it| it.nodes[owner.index()].standing = Standing::Quarantined);
+    trial.run(12_000);
+    trial.world.act(Action::Stop(owner, Stop::Wipe));
+    trial.rotate_key();
+    trial.run(5_000);
+    for node in trial.world.nodes().filter(|&node| node != owner) {
+        let stop = if node == witness { its_stop } else { Stop::Restore };
+        trial.world.act(Action::Stop(node, stop));
+    }
+    if proof != Proof::Row {
+        let shelf = Shelf::open(&trial.world.host(witness).disk.folder()).unwrap();
+        shelf.pages(owner).unwrap().keep_last_row(&[]).unwrap();
+    }
+    trial.world.history.seals.clear();
+    trial.world.heal();
+    trial
+}
