@@ -16,3 +16,5 @@ The history checker's `gaps_fill_after_healing` demanded that this permanent gap
 **Cost.** A question that meets a readmitted node reads one more block of its log, and one of every log if it is about the quarantine.
 
 **What is left.** Where the fleet's roster still had the node, in the second or so after its log ends, or where the readmission noted no end, the gap still fills after `readmit`, with what the node really logged.
+`known_issue_a_permanent_gap_from_before_the_fleet_took_up_the_quarantine_stays` and `known_issue_a_permanent_gap_outlasts_a_readmission_that_notes_no_end` show both.
+No fix was tried. In the first case the node was a member, and the same gap is promised to fill until the quarantine is signed, so keeping it would withhold a true answer for good. In the second, the roster does not say where to stop reading.

@@ -14,4 +14,4 @@ The note on either says so if the node was paused or down.
 
 **Cost.** A `why-not` that ends at a reset or a message in flight reads the logs upstream of that message, and is partial if one of them cannot be read.
 
-A send that is due to go because a condition now fails gets no further cause: the values that it was tested on are not followed until the withdrawal is sent.
+**See also** [a condition that now fails](stale-send-failed-a-condition.md), and [a filter at the node that is away](open-filter-hides-a-withdrawal.md).

@@ -26,6 +26,7 @@ pub(crate) use self::outset::{Fate, Outset, WhyNotFinding};
 pub(crate) use self::premises::{LastChange, Premises};
 pub(crate) use self::severed::Dropped;
 use self::sweep::{Instant, Sweep};
+use self::ways::Ways;
 pub(crate) use self::ways::{Contest, Hindrance, Way};
 use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, under_prefix};
 use super::effects::all_versions;
@@ -136,13 +137,29 @@ impl Absence {
         let Some(key) = state.program.pattern_of_key(send.tuple.key()) else { return Ok(()) };
         let ways = state.program.ways(view.node(), &key, &mut state)?;
         let is_cited = |it| matches!(send.cause, Cause::Rule { rule, .. } if rule == it);
-        if let Some(way) = ways.iter().min_by_key(|it| (!is_cited(it.rule), it.obstacles.len())) {
-            self.rests_on = way.missing().map(|it| (view.node(), it.clone())).collect();
-            for obstacle in &way.obstacles {
-                if let Obstacle::Blocked { by, .. } = obstacle {
-                    self.forbidden_by.extend(holding::keys_of(view, &[*by], end)?);
+        let way = ways.into_iter().min_by_key(|it| (!is_cited(it.rule), it.obstacles.len()));
+        let Some(way) = way else { return Ok(()) };
+        self.rests_on = way.missing().map(|it| (view.node(), it.clone())).collect();
+        for obstacle in &way.obstacles {
+            if let Obstacle::Blocked { by, .. } = obstacle {
+                self.forbidden_by.extend(holding::keys_of(view, &[*by], end)?);
+            }
+        }
+        if way.obstacles.iter().any(|it| matches!(it, Obstacle::Condition { .. })) {
+            let mut search = Ways::new(view, scope, &key, &mut state);
+            for hindrance in search.behind_condition(&way)? {
+                match hindrance {
+                    Hindrance::Missing { pattern, .. } => {
+                        self.rests_on.push((view.node(), pattern))
+                    }
+                    Hindrance::BlockedBy(keys) => self.forbidden_by.push(keys),
+                    Hindrance::Blocked { by } => {
+                        self.forbidden_by.extend(holding::keys_of(view, &[by], end)?);
+                    }
+                    _ => {}
                 }
             }
+            self.unsearched = self.unsearched.max(search.history.unsearched);
         }
         Ok(())
     }

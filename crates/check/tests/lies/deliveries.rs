@@ -180,3 +180,25 @@ fn a_backdated_withdrawal_is_no_gap_at_its_correct_sender() {
     );
     assert!(answer.complete, "{:?}", answer.missing);
 }
+
+/// The first send never arrives. What the message caused follows from the second.
+#[test]
+fn effects_follow_a_message_that_was_lost_in_a_reset_and_sent_again() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let origin = "originate(11.0.0.0/8)";
+    stage.put(0, origin);
+    stage.tell(0, 1);
+    stage.reset(1, 0);
+    stage.close(1_000);
+    stage.reopen(0, 1);
+    stage.wait(3);
+    let answer = stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern(origin)) });
+    assert!(answer.is_clean(), "{answer:#?}");
+    let is_send_live = |node, kind| {
+        let send = &answer.vertex(node, kind).causes[0];
+        answer.vertices.iter().find(|it| it.id == *send).unwrap().live
+    };
+    assert_eq!(is_send_live(0, Kind::InFlight), Some(false));
+    assert_eq!(is_send_live(1, Kind::Receive), Some(true));
+    assert_eq!(answer.vertex(1, Kind::Appear).live, Some(true));
+}

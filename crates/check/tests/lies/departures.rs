@@ -670,3 +670,33 @@ fn a_node_that_most_have_excluded_is_read_as_far_as_it_has_sealed() {
     let window = members(&stage, from, stage.now.minus_ms(1));
     assert!(window.complete && window.nodes.contains(&"r-1".into()), "{:?}", window.nodes);
 }
+
+/// Asks a node about a time after its log's end, before and after it is readmitted.
+fn assert_gap_outlasts_readmission(ms_after_end: u64, notes_end: bool) {
+    let mut stage = Stage::converged(&[]);
+    let mut question = stage.question(Subject::Get { node: id(0), pattern: stage.pattern(ROUTE) });
+    let at = question.scope.to.plus_ms(ms_after_end);
+    (question.scope.from, question.scope.to) = (at, at);
+    exclude(&mut stage, 0, Standing::Quarantined);
+    let is_permanent = |it: Answer| it.missing.iter().any(|gap| gap.node == "r-0" && !gap.retry);
+    assert!(is_permanent(answer(&stage, &question)));
+    readmit_noting(&mut stage, 0, notes_end);
+    assert!(is_permanent(answer(&stage, &question)), "a permanent gap has filled");
+}
+
+#[test]
+fn a_permanent_gap_outlasts_a_readmission() {
+    assert_gap_outlasts_readmission(2_000, true);
+}
+
+#[test]
+#[should_panic(expected = "a permanent gap has filled")]
+fn known_issue_a_permanent_gap_from_before_the_fleet_took_up_the_quarantine_stays() {
+    assert_gap_outlasts_readmission(500, true);
+}
+
+#[test]
+#[should_panic(expected = "a permanent gap has filled")]
+fn known_issue_a_permanent_gap_outlasts_a_readmission_that_notes_no_end() {
+    assert_gap_outlasts_readmission(2_000, false);
+}

@@ -32,8 +32,17 @@ impl<'a> Screen<'a> {
             let what = self.vertex(&news.vertex).map(words::message).unwrap_or_default();
             self.line("PENDING", format!("{what} is in flight from {from} to {to} since {since}"));
         }
+        self.untaken();
         self.answer.retries.iter().take(LISTED).for_each(|retry| self.retry(retry));
         self.earlier_bursts(earlier);
+    }
+
+    /// The sends that would have given another value. No other send in a `why` has a note.
+    fn untaken(&mut self) {
+        let sends = self.answer.vertices.iter();
+        let sends = sends.filter(|it| it.kind == Kind::Send && it.note.is_some());
+        let lines = sends.map(|send| ("UNTAKEN", self.row(send, deed(send)))).collect();
+        self.some_of(lines, "such messages");
     }
 
     /// How the root causes that are on none of these trails came to bear on the change.

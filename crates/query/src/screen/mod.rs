@@ -394,6 +394,34 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_send_that_was_not_taken_has_its_line() {
+        use serde_json::{from_value, json};
+
+        let time = "2027-01-05T03:19:44.209Z";
+        let vertex = |id: &str, kind: &str, note: Option<&str>| {
+            from_value(json!({
+                "id": id, "node": &id[..3], "time": time, "kind": kind, "tuple": "offer(a)",
+                "status": "verified", "self_reported": false, "causes": [], "note": note,
+            }))
+            .unwrap()
+        };
+        let note = "r-1 had not taken this, which would have given another value";
+        let burst = json!({
+            "from": time, "to": time, "changes": 1, "first": "r-3@1", "last": "r-3@1",
+            "cut": false, "causes": [],
+        });
+        let answer = Answer {
+            root: Some("r-3@1".into()),
+            bursts: Some(vec![from_value(burst).unwrap()]),
+            vertices: vec![vertex("r-3@1", "appear", None), vertex("r-0@2", "send", Some(note))],
+            ..Answer::default()
+        };
+        let text = Screen::new(&answer, TimeZone::UTC).verdict();
+        let said = format!("r-0     sent offer(a) ({note})");
+        assert!(text.lines().any(|it| it.starts_with("UNTAKEN") && it.ends_with(&said)), "{text}");
+    }
+
+    #[test]
     fn a_search_that_stopped_early_has_its_line() {
         let answer = Answer { limits: vec!["r-2 heard too much".into()], ..Answer::default() };
         let text = Screen::new(&answer, TimeZone::UTC).verdict();

@@ -147,7 +147,7 @@ impl<'a> Screen<'a> {
         let _ = writeln!(self.text, "  ...           {}", printable(&text));
     }
 
-    fn row(&self, vertex: &Vertex, deed: String) -> String {
+    pub(super) fn row(&self, vertex: &Vertex, deed: String) -> String {
         let time = if vertex.kind == Kind::Absent {
             String::new()
         } else {

@@ -89,6 +89,8 @@ pub(super) struct Ways<'a, 'i> {
     pub ranges: BTreeSet<Pattern>,
     /// The change that ended the last match, if that was looked for.
     ending: Option<Position>,
+    /// A match stands although the rules no longer give it, so they would not call it owed.
+    is_held: bool,
     found: Vec<Way>,
 }
 
@@ -121,6 +123,7 @@ impl<'a, 'i> Ways<'a, 'i> {
             history,
             ranges: BTreeSet::new(),
             ending: None,
+            is_held: false,
             found: Vec::new(),
         }
     }
@@ -180,6 +183,14 @@ impl<'a, 'i> Ways<'a, 'i> {
             self.as_it_was_falsely()?;
         }
         Ok(std::mem::take(&mut self.found).into_iter().unique().collect())
+    }
+
+    /// For a send that still stands: what keeps a way from passing its conditions, if one change would
+    /// let it. That is the lack of an earlier value, or a tuple that is one too many for a count.
+    pub fn behind_condition(&mut self, way: &rules::Way) -> Read<Vec<Hindrance>> {
+        self.is_held = true;
+        self.with_one_change(std::slice::from_ref(way), false)?;
+        Ok(self.found.drain(..).next().unwrap_or_default().hindrances)
     }
 
     /// Adds a way for each of the last matches that no rule gave.
@@ -301,7 +312,11 @@ impl<'a, 'i> Ways<'a, 'i> {
     }
 
     fn is_cured_by(&mut self, supposition: Supposition) -> Read<bool> {
-        let pattern = self.pattern;
+        let (pattern, program) = (self.pattern, self.state.program);
+        if self.is_held {
+            let supposed = &mut Supposed(self.state, supposition);
+            return Ok(!program.evaluate(self.view.node(), pattern, supposed)?.is_empty());
+        }
         let is_open = |way: &rules::Way| match &way.obstacles[..] {
             [Obstacle::Owed(owed)] => pattern.matches(&owed.tuple),
             obstacles => obstacles.is_empty(),

@@ -78,3 +78,43 @@ fn a_withdrawal_that_an_outage_kept_from_being_sent_is_why_a_route_stayed() {
     let causes = Vec::from_iter(causes.map(|it| (&*it.node, it.note.as_deref())));
     assert_eq!(causes, [("r-1", Some("it was not sent, since r-1 was paused or down"))]);
 }
+
+/// Asks `r-2` about an offer that `r-1` still makes, having stopped in the tick of a change.
+fn after_a_stale_offer(change: impl FnOnce(&mut Stage), asked: &str) -> Vec<String> {
+    let mut stage = Stage::converged(&[(0, 1, 1), (0, 2, 1), (1, 2, 1)]);
+    stage.pause(1, 60_000);
+    change(&mut stage);
+    stage.wait(3);
+    stage.reset(2, 1);
+    stage.wait(2);
+    stage.reopen(1, 2);
+    let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern(asked) };
+    causes(&ask_later(stage, subject))
+}
+
+/// The route of `r-1` now leads through `r-2`, so it may not be offered there.
+#[test]
+fn a_send_that_is_due_to_go_does_not_hide_what_fails_its_condition() {
+    let offer = format!("advert(r-1, {PREFIX})");
+    let raised = after_a_stale_offer(|stage| _ = stage.put(1, "link(r-0, 9)"), &offer);
+    let cut = after_a_stale_offer(|stage| _ = stage.retract(1, "link(r-0, 1)"), &offer);
+    assert_eq!(cut, ["r-2 Reset reset(r-1)", "r-1 Retract link(r-0, 1)"]);
+    assert_eq!(raised, ["r-2 Reset reset(r-1)", "r-1 Input link(r-0, 9)"]);
+}
+
+/// Without the filter, `r-1` would offer a route that it keeps only because it is away.
+#[test]
+#[should_panic(expected = "the withdrawal is not named")]
+fn known_issue_a_filter_at_a_node_that_is_away_does_not_hide_the_withdrawal() {
+    let mut stage = Stage::converged(&chain(3));
+    let filter = format!("deny(r-2, {PREFIX})");
+    stage.put(1, &filter);
+    stage.wait(1);
+    stage.pause(1, 60_000);
+    stage.retract(0, ORIGIN);
+    stage.wait(3);
+    let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) };
+    let causes = causes(&ask_later(stage, subject));
+    assert!(causes.contains(&format!("r-1 Input {filter}")), "{causes:?}");
+    assert!(causes.iter().any(|it| it == DROP), "the withdrawal is not named");
+}
