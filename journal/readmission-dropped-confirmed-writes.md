@@ -9,11 +9,11 @@ restore, the node went on from the restored row. Its confirmed writes since the 
 It waits for an operator in two cases: it cannot get a head that was sealed, or a keeper has later blocks from the time of lost seals and no row shows where the log ended. A guard in `readmit` would not
 do, since the command may come before the restore, or be signed offline.
 
-`rotate` was not affected, since a tail under a rotated key is taken once a rollback is proven. A retired node never starts a log again.
+A keeper that the restored row does not name can start after the node has gone on. It then shows the same proofs unasked, and the node writes again what was confirmed up to that head.
+
+The tester's case did not show with `rotate`, since a starting node takes a tail under a rotated key once a rollback is proven. A retired node never starts a log again.
 
 **Tests.** `crates/lab/src/sim/losses/readmission.rs`, and the tester's script on 12 processes.
 
 **Cost.** Two new messages between owners and witnesses. A readmitted node on an empty disk waits up to 4 s for the proof of a rollback if a keeper has blocks beyond its row. After a restore to before a quarantine, it can
 need `accept-loss`.
-
-**Still open.** If the quarantine noted no head, and the only keeper is not named in the restored row and starts after the node, the node has gone on and admitted the span. It takes no writes from a keeper under a former key.

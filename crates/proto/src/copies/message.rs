@@ -1,14 +1,11 @@
 //! What owners and witnesses say to each other.
 
-use std::sync::Arc;
-
-use inquest_check::seal::Excerpt;
 use inquest_log::{Extension, Head, MAX_CONTENT_BYTES, Packed, PageId};
 use inquest_roster::{NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
 
-use super::AuditMessage;
+use super::{AuditMessage, OnceSealed};
 
 /// The largest block that can be copied. With the small ones before it in a reply, it has to fit
 /// the transport's 256 MiB.
@@ -73,8 +70,8 @@ pub enum CopyMessage {
     Start(NodeId, Head, Box<Extension>),
     /// "Your copy ends under a key that was quarantined. How much of it had been sealed?"
     AskOnceSealed,
-    /// The last row that the sender has saved, and the head that the roster has noted.
-    OnceSealed(Option<Arc<Excerpt>>, Option<Signed<Head>>),
+    /// It also goes with a `Stray` under such a key.
+    OnceSealed(Box<OnceSealed>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ mod audits;
 mod extension;
 mod fetch;
 mod message;
+mod once_sealed;
 mod recovery;
 mod replicator;
 mod witness;
@@ -17,6 +18,7 @@ pub use audits::{AuditMessage, AuditOutput, Audits, DRAW_EVERY, Grown, LIVE_REPL
 pub(crate) use extension::{extension, leads_to};
 pub(crate) use message::is_oversize;
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
+pub use once_sealed::OnceSealed;
 pub(crate) use recovery::was_quarantined;
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};

@@ -7,7 +7,7 @@
 //!
 //! | a keeper might | why it cannot |
 //! |---|---|
-//! | make up a write | Each block must lead by hash to a head that the node signed with the key that it has now, or that it has set aside itself. |
+//! | make up a write | Each block must lead by hash to a head that the node signed with the key that it has now, that it has set aside itself, or that was [once sealed](crate::copies::OnceSealed). |
 //! | bring back an overwritten one | Any later write of the key wins, even one that [changed nothing](unchanged). |
 //! | show the same blocks twice | A restored write keeps its first time, and is no later than itself. |
 //! | bring in one that was never confirmed | Only blocks from the time of a [proven rollback](Salvage::allow) are taken. |
@@ -111,8 +111,17 @@ impl Salvage {
             out.push((from, CopyMessage::Disowned(head.body)));
         }
         match message {
-            CopyMessage::Stray(head) if self.is_news(from, &head, signer) => {
+            CopyMessage::Stray(head)
+                if self.is_news(from, &head, signer) && self.is_genuine(from, &head) =>
+            {
                 self.branches.insert(from, Branch::new(head.body, self.was_own(from, &head), now));
+            }
+            CopyMessage::OnceSealed(proof) if !self.spans.is_empty() => {
+                let proof = proof.checked(self.store.owner(), &self.rosters);
+                let latest = proof.heads().max_by_key(|head| head.body.closed);
+                if let Some(head) = latest.filter(|head| self.is_news(from, head, signer)) {
+                    self.branches.insert(from, Branch::new(head.body, true, now));
+                }
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 let Self { rosters, store, spans, settled, .. } = self;
@@ -165,8 +174,11 @@ impl Salvage {
             && broken.len() < MAX_BROKEN
             && !broken.contains(&head.body.root)
             && branch::is_abandoned(&self.store, &head.body) == Some(true)
-            && (self.was_own(keeper, head)
-                || branch::is_under_present_key(&self.rosters, self.store.owner(), head))
+    }
+
+    fn is_genuine(&self, keeper: NodeId, head: &Signed<Head>) -> bool {
+        self.was_own(keeper, head)
+            || branch::is_under_present_key(&self.rosters, self.store.owner(), head)
     }
 
     /// Whether the node itself has set the branch aside. No thief of a former key can put one there.

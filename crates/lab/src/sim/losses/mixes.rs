@@ -168,7 +168,7 @@ impl Trial {
     }
 
     /// After the backup, so that the restored row names none of those that hold the writes.
-    fn replace_the_witnesses(&mut self) {
+    pub(super) fn replace_the_witnesses(&mut self) {
         self.back_up_all();
         for witness in self.witnesses() {
             self.world.amend(|roster| roster.nodes[witness.index()].standing = Standing::Retired);

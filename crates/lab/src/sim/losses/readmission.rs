@@ -50,6 +50,24 @@ fn it_waits_for_the_noted_head_even_if_no_keeper_shows_it() {
     trial.accept_loss();
 }
 
+/// The quarantine was signed offline, and the restored row does not name the keeper.
+#[test]
+fn a_late_keeper_gives_back_its_writes_after_it_has_gone_on() {
+    let mut trial = Trial::of_plain_node(24);
+    let owner = trial.owner;
+    trial.replace_the_witnesses();
+    trial.confirm_writes();
+    let late = trial.witnesses().into_iter().find(|it| !trial.notaries().contains(it)).unwrap();
+    trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Quarantined);
+    trial.run(12_000);
+    trial.rotate_key();
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.restore_all_but(late);
+    trial.wait(|world| world.is_recording(owner));
+    trial.recover();
+    trial.assert_nothing_is_lost();
+}
+
 fn readmit(proof: Proof) -> Trial {
     readmit_beside(proof, Stop::Kill)
 }

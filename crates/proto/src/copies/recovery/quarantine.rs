@@ -4,17 +4,16 @@
 //! head that the roster has noted. If later blocks may have been confirmed too, an operator must decide.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
 use inquest_log::Head;
-use inquest_roster::{NodeId, NotedHead, Signed};
+use inquest_roster::{NodeId, Signed};
 
 use super::{Recovery, rank, was_quarantined};
-use crate::copies::{CopyMessage, Outbox};
+use crate::copies::{CopyMessage, OnceSealed, Outbox};
 
 /// What each keeper that has answered could prove.
-pub(super) type Proofs = BTreeMap<NodeId, (Option<Arc<Excerpt>>, Option<Signed<Head>>)>;
+pub(super) type Proofs = BTreeMap<NodeId, OnceSealed>;
 
 impl Recovery {
     pub(super) fn ask_for_proofs(&self, sealed: &Head, out: &mut Outbox) {
@@ -24,25 +23,12 @@ impl Recovery {
     }
 
     /// A head that is news sends the node back to choose again.
-    pub(super) fn take_proofs(
-        &mut self,
-        from: NodeId,
-        row: Option<Arc<Excerpt>>,
-        noted: Option<Signed<Head>>,
-    ) {
+    pub(super) fn take_proofs(&mut self, from: NodeId, proof: OnceSealed) {
         if self.proofs.contains_key(&from) {
             return;
         }
-        let (me, rosters) = (self.store.owner(), &self.rosters);
-        let row = row.filter(|it| {
-            it.node == me
-                && it.certificate.has_correct_signer(&it.header, rosters)
-                && it.verify(rosters).is_ok()
-        });
-        let note = rosters.last_noted_head(me).map(|(note, _)| note);
-        let noted = noted.filter(|head| Some(NotedHead::of(head)) == note);
         let known = self.proven_heads().len();
-        self.proofs.insert(from, (row, noted));
+        self.proofs.insert(from, proof.checked(self.store.owner(), &self.rosters));
         if self.proven_heads().len() > known {
             (self.descent, self.claim) = (None, None);
         }
@@ -51,9 +37,7 @@ impl Recovery {
     /// The heads beyond the row that are proven to have been sealed.
     pub(super) fn proven_heads(&self) -> Vec<Head> {
         let Some(sealed) = &self.sealed else { return Vec::new() };
-        let heads = self.proofs.values().flat_map(|(excerpt, noted)| {
-            excerpt.iter().flat_map(|it| &it.row).map(|row| &row.head).chain(noted)
-        });
+        let heads = self.proofs.values().flat_map(OnceSealed::heads);
         let heads = heads.filter(|it| it.roster_version >= sealed.roster_version);
         let mut heads: Vec<_> = heads.map(|it| it.body).collect();
         heads.retain(|it| it.blocks > sealed.head.blocks && !self.abandoned.contains(&it.root));
@@ -67,7 +51,6 @@ impl Recovery {
     }
 
     /// Whether blocks beyond `head` were sealed, or a keeper has some that a lost seal may have had.
-    /// Once the node has gone on, it takes nothing from a late keeper under the former key.
     pub(super) fn may_cut_confirmed(&self, head: &Head) -> bool {
         let me = self.store.owner();
         let known = self.lost_seal_time().max(self.rosters.once_sealed(me));
@@ -78,7 +61,7 @@ impl Recovery {
 
     /// Whether a tail goes beyond `head`, and no row shows where the log ended under its key.
     pub(super) fn has_open_tail(&self, head: &Head) -> bool {
-        let rows = || self.proofs.values().filter_map(|(row, _)| row.as_ref());
+        let rows = || self.proofs.values().filter_map(|it| it.row.as_ref());
         self.quarantined_beyond(head).any(|(_, tail)| !rows().any(|row| self.ends(row, tail)))
     }
 

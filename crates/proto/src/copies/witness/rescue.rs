@@ -22,7 +22,7 @@ use super::lost_time::heads_by;
 use super::parting::Parting;
 use super::{Context, WitnessOutput};
 use crate::NEVER;
-use crate::copies::{CopyMessage, extension, was_quarantined};
+use crate::copies::{CopyMessage, OnceSealed, extension, was_quarantined};
 
 /// An owner that answers none of this many questions in a row is gone.
 const QUESTIONS: u32 = 4;
@@ -181,7 +181,8 @@ fn find_noted(store: &LogStore, (noted, closed): (NotedHead, Time)) -> Option<Si
 /// The answer to [`CopyMessage::AskOnceSealed`].
 pub(super) fn once_sealed(store: &LogStore, rosters: &Rosters) -> CopyMessage {
     let noted = rosters.last_noted_head(store.owner()).and_then(|note| find_noted(store, note));
-    CopyMessage::OnceSealed(LastRow::load(store).into_excerpt(), noted)
+    let row = LastRow::load(store).into_excerpt();
+    CopyMessage::OnceSealed(Box::new(OnceSealed { row, noted }))
 }
 
 /// If this node is only a spare, the overdue witnesses that the roster or the row names.

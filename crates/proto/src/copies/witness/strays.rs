@@ -10,7 +10,8 @@ use inquest_roster::{Signed, Time};
 use inquest_store::LogStore;
 
 use super::Context;
-use crate::copies::CopyMessage;
+use super::rescue::once_sealed;
+use crate::copies::{CopyMessage, was_quarantined};
 
 const FIRST_PAUSE_MS: u64 = 1_000;
 const MAX_PAUSE_MS: u64 = 16_000;
@@ -51,6 +52,11 @@ impl Strays {
         self.next_showing = context.now.plus_ms(self.pause_ms);
         for head in &self.shown {
             context.send(store.owner(), CopyMessage::Stray(head.clone()));
+        }
+        let (owner, rosters) = (store.owner(), context.cluster.rosters());
+        let has_returned = rosters.latest().is_active(owner);
+        if has_returned && self.shown.iter().any(|head| was_quarantined(rosters, head)) {
+            context.send(owner, once_sealed(store, rosters));
         }
     }
 }
