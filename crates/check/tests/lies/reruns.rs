@@ -403,3 +403,41 @@ pub fn take_detour(stage: &mut Stage) {
     stage.put(6, ORIGIN);
     stage.put(6, "deny(r-5, 10.0.0.0/8)");
 }
+
+#[test]
+fn a_neighbour_that_was_cut_off_counts_as_one_that_was_down() {
+    [20_000, 4_000].into_iter().for_each(assert_cut_off_is_like_dead);
+}
+
+#[test]
+#[should_panic(expected = "the answer changes once the neighbour is sealed")]
+fn known_issue_so_does_one_that_was_cut_off_for_over_ten_minutes() {
+    assert_cut_off_is_like_dead(620_000);
+}
+
+/// A node that is cut off is not sealed until it is back, and till then looks like a dead one.
+fn assert_cut_off_is_like_dead(cut_for_ms: u64) {
+    let vertices = [false, true].map(|is_dead| {
+        let mut stage = Stage::new(&[(0, 1, 15), (0, 2, 1), (1, 2, 1)]);
+        stage.put(2, "originate(11.0.0.0/8)");
+        stage.wait(10);
+        stage.nodes[2].is_dead = is_dead;
+        for second in 0..6 + cut_for_ms / 1_000 {
+            if second == 6 {
+                [(0, 2), (1, 2), (2, 0), (2, 1)].into_iter().for_each(|it| stage.reset(it.0, it.1));
+            }
+            stage.deliver(0, 1);
+            stage.deliver(1, 0);
+            stage.close(1_000);
+        }
+        stage.put(0, ORIGIN);
+        let offer = stage.tell(0, 1);
+        stage.accept(1, &offer);
+        stage.flush(1);
+        stage.close(1_000);
+        let answer = burst(&stage, 1, ROUTE);
+        assert!(answer.is_clean() && answer.root.is_some(), "{answer:#?}");
+        Vec::from_iter(answer.vertices.into_iter().map(|it| (it.node, it.tuple)))
+    });
+    assert_eq!(vertices[0], vertices[1], "the answer changes once the neighbour is sealed");
+}

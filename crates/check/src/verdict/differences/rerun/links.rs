@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use foldhash::HashMap;
-use inquest_log::{Key, Record};
+use inquest_log::{Entry, Key, Record, ResetReason};
 use inquest_roster::NodeId;
 use inquest_rules::Tuple;
 use itertools::Itertools;
 
 use super::{Change, Keys, Rerun, Run, Set, Tuples, Unfit, members};
 use crate::TrailQuery;
-use crate::queries::{Course, TrailFinding, Turn, is_exclusion};
+use crate::queries::{Course, Period, TrailFinding, Turn, is_exclusion};
+use crate::rule::UNCHANGED_MS;
 use crate::verdict::differences::trial::Missed;
 use crate::verdict::graph::Trust;
 
@@ -219,7 +220,8 @@ impl<'w> Rerun<'_, 'w> {
             let query = TrailQuery::LastReset(Box::new((peer, self.period)));
             let Some(TrailFinding::Record(reset)) = self.finding(node, query)? else { continue };
             let can_be_asked = !reset.as_ref().is_some_and(is_exclusion)
-                && (heard.contains(&peer) || self.was_running(peer));
+                && (heard.contains(&peer)
+                    || !self.had_fallen_silent(node, peer)? && self.was_running(peer));
             senders.push(Sender { peer, reset: reset.as_ref(), can_be_asked });
         }
         Ok(senders)
@@ -248,6 +250,20 @@ impl<'w> Rerun<'_, 'w> {
             _ => Ok(None),
         };
         Ok(at(period.since)?.zip(at(period.until)?).map(Into::into))
+    }
+
+    /// Whether a peer without a session was silent from before the period on. One that was cut off is
+    /// sealed only once it is back, so it must count as down even then.
+    fn had_fallen_silent(&mut self, node: NodeId, peer: NodeId) -> Result<bool, Unfit> {
+        let Period { since, until } = self.period;
+        let earlier =
+            since.minus_ms(UNCHANGED_MS).max(self.graph.question.scope.cutoff()).min(since);
+        let query = TrailQuery::LastReset(Box::new((peer, Period { since: earlier, until })));
+        let Some(TrailFinding::Record(reset)) = self.finding(node, query)? else { return Ok(true) };
+        Ok(reset.as_ref().is_some_and(|reset| {
+            matches!(reset.entry, Entry::Reset { reason: ResetReason::Silent, .. })
+                && self.graph.silent_from(node, reset.time, None).is_none_or(|from| from < since)
+        }))
     }
 
     /// A node that was down must count the same before and after it has come back and sealed more.
