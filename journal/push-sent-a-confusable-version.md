@@ -11,4 +11,7 @@ the other's logs by its own rules.
 
 **Cost.** Such a change must be made again with the new command.
 
+**What failed.** The refusal first advised to make the change again, always. An independent tester restored the founders from before a true version. Following the advice forked that version, stranded
+the node that it had added, and lost that node's write. The message now says first to start a node that has the version, or to install the file.
+
 **What is left.** Peers and files, for the reasons in the earlier entry.

@@ -9,7 +9,10 @@ is not before it lapses only by later versions. A row from an older backup lapse
 Tests: `a_longer_retention_keeps_a_silent_nodes_row_binding` and `a_longer_retention_notes_how_far_each_log_is_sealed`.
 
 Cost: about ten bytes for each node in that version. A version that is signed with no seal in reach, or in the first format, notes nothing, and the old retention then still counts.
-If it is signed just after a restore from a backup older than retention, a node that has not yet sealed again may be unable to link its log to its row.
+
+**That fix lost data (fixed).** An independent tester of it restored the notaries from a backup older than retention, and raised retention while a node was down. The note made that node's
+stale row bind again, so it gave up its intact log: 44 events stayed sealed, of 29,553. A row that has lapsed, by the seal's time or the command's clock, is no longer noted.
+Test: `but_not_for_a_row_that_has_lapsed`.
 
 **Expired time is a gap that says "asking again may help" (open).** Nothing that an asker can check shows what was deleted.
 

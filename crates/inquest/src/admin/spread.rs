@@ -40,8 +40,9 @@ pub async fn push(
     ensure!(
         !rosters.is_confusable_after(known),
         "an earlier release has signed a change of rules, the hold time or nodes' keys that no running \
-         node has, and another of its number would make correct nodes look like liars; go back to a \
-         roster.json of version {known} or earlier, and make the change again with this command"
+         node has, and another of its number would make correct nodes look like liars. If a node has \
+         ever had it, start that node, or copy this roster.json to the nodes and restart them. Only if \
+         none has, go back to a roster.json of version {known} or earlier, and make the change again"
     );
     let mut reached = 0;
     loop {

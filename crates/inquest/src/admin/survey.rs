@@ -103,7 +103,15 @@ impl Survey {
         }
         // Or a row that then stands still would lapse by the shorter retention.
         if next.timing.retention_ms > last.timing.retention_ms {
-            ends.extend(last.active().map(|node| (node, noted(node), None)));
+            // A row from an old backup must stay lapsed, since its node cannot link its log to it.
+            let now = seal.time().max(Time::now());
+            let has_lapsed = |&node: &NodeId| {
+                seal.row(node).is_some_and(|row| {
+                    inquest_seal::has_lapsed(&row.head, now, &self.rosters, last.version)
+                })
+            };
+            let binding = last.active().filter(|node| !has_lapsed(node));
+            ends.extend(binding.map(|node| (node, noted(node), None)));
         }
         ends
     }

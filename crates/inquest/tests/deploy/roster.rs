@@ -6,7 +6,7 @@ use inquest_net::{CallError, Refusal, Request, read_key};
 use inquest_roster::{Roster, Rosters, SecretKey, Time};
 use serde_json::{Value, json};
 
-use crate::site::{Site, eventually};
+use crate::site::{Site, eventually, with_fake_clock};
 
 const ROUTE: &str = "route(10.4.0.0/16";
 
@@ -237,6 +237,16 @@ fn a_longer_retention_notes_how_far_each_log_is_sealed() {
     site.run(&["roster", "retention", "60"]);
     let noted = site.dir.rosters().unwrap().noted_end(site.node("r-1"), 1);
     assert!(noted.is_some_and(|end| end >= before), "{noted:?}");
+}
+
+/// The command's clock makes each row as old as one from a backup of two months ago.
+#[test]
+fn but_not_for_a_row_that_has_lapsed() {
+    let site = Site::running(4);
+    let mut raise = site.command(&["roster", "retention", "60"]);
+    let ran = with_fake_clock(&mut raise).env("FAKETIME", "+60d").output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+    assert_eq!(site.dir.rosters().unwrap().noted_end(site.node("r-1"), 1), None);
 }
 
 #[test]

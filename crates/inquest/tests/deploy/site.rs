@@ -141,10 +141,8 @@ impl Site {
         let mut command = self.command(&["node", "--config", &format!("{name}.toml")]);
         let clock = self.path(&format!("{name}.clock"));
         if clock.exists() {
-            // The loader expands `$LIB`.
-            command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
-            command.env("FAKETIME_TIMESTAMP_FILE", clock).env("FAKETIME_CACHE_DURATION", "1");
-            command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+            with_fake_clock(&mut command).env("FAKETIME_TIMESTAMP_FILE", clock);
+            command.env("FAKETIME_CACHE_DURATION", "1");
         }
         let process = command.stderr(log.unwrap()).spawn().unwrap();
         assert!(self.processes.insert(name.into(), process).is_none());
@@ -333,6 +331,12 @@ impl Stream {
         self.0.read_line(&mut line)?;
         Ok(if line.is_empty() { Value::Null } else { serde_json::from_str(&line).unwrap() })
     }
+}
+
+pub fn with_fake_clock(command: &mut Command) -> &mut Command {
+    // The loader expands `$LIB`.
+    command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+    command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
 }
 
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {

@@ -98,7 +98,7 @@ fn nor_is_one_pushed_that_no_running_node_has() {
     let second = first.extended(&root, next).unwrap();
     std::fs::write(site.dir.roster_path(), second.to_json()).unwrap();
     for change in [&["roster", "push"][..], &["roster", "retention", "40"]] {
-        site.refuse(change, "make the change again");
+        site.refuse(change, "If a node has ever had it, start that node");
         assert_eq!(site.status("r-0").unwrap().roster_version, 0);
     }
     let amendments = second.amendments().collect();
