@@ -77,6 +77,8 @@ pub enum Input {
     WantSeal,
     /// From the owner machine, for the witness.
     Seal(Certified),
+    /// From the owner machine, for the witness: a seal has this incarnation, so the node records.
+    Announced(inquest_roster::Incarnation),
     /// From the notary, for the owner: seals are proven lost, and the node's log has nothing of their time.
     RolledBack(LostSpan),
     /// From the notary, for the owner and the witness: the time of the latest seal that is proven lost,
@@ -97,7 +99,7 @@ impl Input {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
             Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
-            Self::Seal(_) | Self::OwnRow(_) => &[Role::Witness],
+            Self::Seal(_) | Self::Announced(_) | Self::OwnRow(_) => &[Role::Witness],
             Self::LostSeal(..) => &[Role::Owner, Role::Witness],
             Self::Kept(_) => &[Role::Notary],
             Self::Grown(_) => &[Role::Auditor],

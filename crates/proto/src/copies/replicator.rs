@@ -150,7 +150,22 @@ impl Replicator {
 
     /// Those of them that hold the whole log.
     pub fn whole_copies(&self) -> Vec<NodeId> {
-        self.candidates.iter().filter(|it| it.is_settled()).map(|it| it.node).collect()
+        let is_whole = |it: &&Candidate| it.is_settled() && it.held() >= self.sealed.blocks;
+        self.candidates.iter().filter(is_whole).map(|it| it.node).collect()
+    }
+
+    /// Whether the log lacks blocks that nobody has, though they are within the retention and it
+    /// admits no loss after them. No copy is whole then.
+    pub fn has_hole(&self) -> bool {
+        let from = self.store.whole_from();
+        let is_given_up = from > self.store.floor() && self.store.is_complete();
+        let Some(next) = is_given_up.then(|| self.store.label(from)).flatten() else {
+            return false;
+        };
+        let last = Log::new(&self.head, &self.store.in_passing()).block(self.head.blocks - 1);
+        let age_ms = self.head.closed.ms_since(next.previous.closed);
+        age_ms < self.rosters.latest().timing.retention_ms
+            && last.is_ok_and(|last| last.origin < next.previous.end)
     }
 
     /// Takes the node's row in the seal of `time`. False if this log does not extend its head: the
@@ -304,10 +319,13 @@ impl Replicator {
             let fits =
                 counted < wanted && enlisted < MAX_ENLISTED && self.candidates[rank].is_ready(now);
             let returns = fits && self.may_return(&self.candidates[rank], now);
+            // Spares that have had no room would otherwise take turns, ahead of one that has some.
+            let yields = self.candidates[rank].was_full()
+                && self.candidates[rank..].iter().any(|it| it.is_ready(now) && !it.was_full());
             let candidate = &mut self.candidates[rank];
             if returns {
                 candidate.enlist(now, self.head.blocks);
-            } else if fits && spares_from.is_some_and(|from| rank >= from) {
+            } else if fits && !yields && spares_from.is_some_and(|from| rank >= from) {
                 self.brake.enlisted_spare(candidate.has_copy(now));
                 candidate.enlist(now, self.head.blocks);
                 spares_from = self.spares_from(now);

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster, Evidence, KeptHeads};
-use inquest_roster::{COPIES, NodeId, Time};
+use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
@@ -223,6 +223,9 @@ impl Witness {
         }
         let has_room = self.shelf.has_room();
         self.with_replicas(now, out, |replica, context| replica.work(has_room, context));
+        if self.refill.revoke(&self.replicas, now) {
+            self.review_refill(now, out);
+        }
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -232,6 +235,11 @@ impl Witness {
     /// In place of the usual rate and allowance for old blocks, which are too much for a test.
     pub fn limit_backfill(&mut self, bytes: usize, now: Time) {
         self.backfill = Backfill::limited(bytes, now);
+    }
+
+    pub(crate) fn note_announced(&mut self, incarnation: Incarnation) {
+        self.refill.announced(incarnation);
+        self.next_upkeep = Time(0);
     }
 
     pub(crate) fn note_lost_seal(&mut self, time: Time, version: u32) {

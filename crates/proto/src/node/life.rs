@@ -205,7 +205,9 @@ impl Life {
         status.copies = self.keeper.replicator.copies();
         let copied = self.keeper.replicator.copied();
         status.confirmed_blocks = copied.map_or(0, |copied| copied.head.body.blocks);
-        status.holders = self.keeper.replicator.whole_copies();
+        if !self.keeper.replicator.has_hole() {
+            status.holders = self.keeper.replicator.whole_copies();
+        }
         if self.unannounced > 0 {
             let awaited = if copied.is_some() { "a seal" } else { "its witnesses" };
             status.waiting_for = Some(awaited.into());

@@ -218,7 +218,8 @@ impl Owner {
                     recovery.lost_seal(time);
                 }
             }
-            Input::Seal(_) | Input::OwnRow(_) | Input::Kept(_) | Input::Grown(_) => {}
+            Input::Seal(_) | Input::Announced(_) | Input::OwnRow(_) => {}
+            Input::Kept(_) | Input::Grown(_) => {}
         }
         Ok(())
     }
@@ -420,6 +421,7 @@ impl Owner {
                     self.end_incarnation(now, RIVAL.into(), out);
                     self.stage = standing_by;
                 } else if life.phase() != phase {
+                    out.push(Output::Local(Input::Announced(life.keeper.signer.incarnation)));
                     let loss = life.admitted_loss(&self.credentials.cluster);
                     out.extend(loss.map(|evidence| Output::Evidence(Box::new(evidence))));
                 }

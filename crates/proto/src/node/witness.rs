@@ -14,6 +14,7 @@ impl Machine for Witness {
                 self.receive(now.steady, from, message, &mut outputs);
             }
             Input::Seal(seal) => self.seal(now.steady, seal, &mut outputs),
+            Input::Announced(incarnation) => self.note_announced(incarnation),
             Input::LostSeal(time, version) => self.note_lost_seal(time, version),
             Input::OwnRow(excerpt) => self.note_own_row(excerpt),
             Input::Cluster(cluster) => self.set_cluster(cluster),

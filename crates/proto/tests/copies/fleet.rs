@@ -55,6 +55,8 @@ pub struct Fleet {
     pub looks_away: Vec<u16>,
     /// Nodes that serve nothing to those that are drawn for a log.
     pub withholding: Vec<u16>,
+    /// What witnesses get when they ask for a seal, in place of the latest.
+    pub old_seal: Option<Certified>,
     busy_until: BTreeMap<NodeId, Time>,
     flying: BTreeMap<(Time, u64), (NodeId, NodeId, CopyMessage)>,
     sent: u64,
@@ -95,6 +97,7 @@ struct Recording {
     next_block: Time,
     announced: bool,
     sealed: bool,
+    has_told_witness: bool,
 }
 
 impl Fleet {
@@ -143,6 +146,7 @@ impl Fleet {
             replays_copies: true,
             looks_away: Vec::new(),
             withholding: Vec::new(),
+            old_seal: None,
             busy_until: BTreeMap::new(),
             flying: BTreeMap::new(),
             sent: 0,
@@ -437,7 +441,7 @@ impl Fleet {
         self.sealed_at.ms_since(START) / 1_000
     }
 
-    fn certified(&mut self) -> Certified {
+    pub fn certified(&mut self) -> Certified {
         if self.seal.is_none() {
             self.seal = Some(self.seal_at(self.sealed_at.minus_ms(2_000)));
         }
@@ -455,7 +459,7 @@ impl Fleet {
         let (me, now, mut sends) = (NodeId(node), self.now, Outbox::new());
         let (row, rosters) = (self.rows.get(&me), self.cluster.rosters());
         let slot = &mut self.nodes[usize::from(node)];
-        let Some(Process { shelf, owner, .. }) = &mut slot.process else { return };
+        let Some(Process { shelf, owner, witness, .. }) = &mut slot.process else { return };
         let store = shelf.pages(me).unwrap();
         let recover = || Owner::Recovering(Box::new(Recovery::new(rosters.clone(), store.clone())));
         match owner {
@@ -479,6 +483,10 @@ impl Fleet {
                 }
             }
             Owner::Recording(own) => {
+                if own.sealed && !std::mem::replace(&mut own.has_told_witness, true) {
+                    let input = Input::Announced(own.signer.incarnation);
+                    witness.handle(Now { steady: now, wall: now }, input, &mut Vec::new());
+                }
                 own.work(now, slot.block_ms, &mut slot.extra, &mut sends);
                 slot.promised = own.replicator.saved().copied().unwrap_or(slot.promised);
                 if own.replicator.broken_at().is_some()
@@ -541,7 +549,7 @@ impl Fleet {
                     unreachable!("no witness is told of a rollback")
                 }
                 WitnessOutput::FetchSeal => {
-                    let seal = self.certified();
+                    let seal = self.old_seal.clone().unwrap_or_else(|| self.certified());
                     self.give_seal(node, seal);
                 }
             }
@@ -570,6 +578,7 @@ impl Recording {
             next_block: now,
             announced: false,
             sealed: false,
+            has_told_witness: false,
         })
     }
 

@@ -261,3 +261,12 @@ fn a_witness_stores_a_backlog_with_a_few_syncs() {
     assert!(copy.head().unwrap().body.blocks > before.body.blocks + 20);
     assert_eq!(fleet.nodes[1].disk.syncs() - syncs, 3);
 }
+
+#[test]
+fn spares_that_stay_full_do_not_keep_taking_the_turn_of_one_with_room() {
+    for seed in [1, 6] {
+        let mut fleet = running(30, seed);
+        (1..=18).for_each(|node| fleet.nodes[node].disk.set_full(true));
+        fleet.run_until(8_000, |fleet| fleet.holders(0).iter().all(|&it| it > 18));
+    }
+}

@@ -1,5 +1,6 @@
-//! When a node on an empty disk says that its copies are whole.
+//! When a node on an empty or an old disk says that its copies are whole.
 
+use inquest_check::Certified;
 use inquest_proto::copies::CopyMessage;
 use inquest_roster::NodeId;
 use inquest_store::MemoryDisk;
@@ -125,4 +126,118 @@ fn a_log_whose_start_is_lost_everywhere_is_not_waited_for() {
     fleet.run(OUTAGE_MS);
     assert!((0..3).all(|node| !lacks(&fleet, node)));
     assert!(fleet.replicator(0, |own| own.whole_copies().len()) >= 2);
+    assert!(!fleet.replicator(0, |own| own.has_hole()));
+}
+
+#[test]
+fn an_owner_tells_of_sealed_blocks_that_nobody_has() {
+    let (mut fleet, backup, _) = with_a_backup();
+    (1..4).for_each(|node| {
+        fleet.restart_on(node, if node == 1 { backup.backup() } else { MemoryDisk::new(0) })
+    });
+    fleet.limit_backfill(BACKFILL_BYTES);
+    fleet.run(3_000);
+    assert!(!fleet.replicator(0, |own| own.has_hole()));
+    assert_eq!(fleet.whole_copies(0), [0]);
+    empty(&mut fleet, 0);
+    fleet.run_until(OUTAGE_MS, |fleet| is_ready(fleet, 0));
+    assert!(fleet.whole_copies(0).is_empty() && fleet.replicator(0, |own| own.has_hole()));
+}
+
+/// Node 0's log has grown long since this backup of node 1, and this seal.
+fn with_a_backup() -> (Fleet, MemoryDisk, Certified) {
+    let mut fleet = crate::running(7, 0);
+    fleet.run(3_000);
+    let (seal, backup) = (fleet.certified(), fleet.nodes[1].disk.backup());
+    fleet.nodes[0].block_ms = 20;
+    fleet.run(30_000);
+    fleet.nodes[0].block_ms = 1_000;
+    fleet.run(3_000);
+    (fleet, backup, seal)
+}
+
+fn is_ready(fleet: &Fleet, node: u16) -> bool {
+    fleet.nodes[usize::from(node)].refilling == Some(Vec::new())
+}
+
+#[test]
+fn an_old_seal_does_not_make_a_copy_whole() {
+    for (is_owner_dead, has_rows) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (mut fleet, backup, seal) = with_a_backup();
+        if is_owner_dead {
+            fleet.kill(0);
+        }
+        fleet.old_seal = Some(if has_rows { seal } else { Fleet::new(7, 0).certified() });
+        cut_off(&mut fleet, &[1]);
+        fleet.restart_on(1, backup);
+        fleet.limit_backfill(BACKFILL_BYTES);
+        for second in 0..10 {
+            fleet.run(1_000);
+            assert!(!is_ready(&fleet, 1), "ready after {second} s");
+        }
+        cut_off(&mut fleet, &[]);
+        fleet.run(5_000);
+        assert!(!is_ready(&fleet, 1));
+        fleet.old_seal = None;
+        assert_whole_when_refilled(&mut fleet, 1);
+    }
+}
+
+/// The notaries have gone back too, so even a new seal shows little of the log, or none.
+#[test]
+fn a_copy_that_is_whole_by_the_seal_is_lacking_once_its_owner_shows_more() {
+    for has_row in [true, false] {
+        let (mut fleet, backup, seal) = with_a_backup();
+        fleet.kill(0);
+        fleet.rows.remove(&NodeId(0));
+        fleet
+            .rows
+            .extend(seal.row(NodeId(0)).filter(|_| has_row).map(|it| (NodeId(0), it.clone())));
+        fleet.meddler = Box::new(|from, to, message| {
+            (!matches!(message, CopyMessage::Handover(_))).then_some((from, to, message))
+        });
+        fleet.run(1_000);
+        fleet.restart_on(1, backup);
+        fleet.run_until(60_000, |fleet| is_ready(fleet, 1));
+        fleet.limit_backfill(BACKFILL_BYTES);
+        let held = fleet.tail(1, 0);
+        fleet.start(0);
+        fleet.run_until(30_000, |fleet| fleet.tail(1, 0) != held);
+        assert!(lacks(&fleet, 1));
+        assert!(!fleet.replicator(0, |own| own.whole_copies()).contains(&NodeId(1)));
+        fleet.run_until(OUTAGE_MS, |fleet| is_ready(fleet, 1));
+        let copy = fleet.store(1, 0).unwrap();
+        assert!((0..fleet.tail(1, 0).blocks).all(|number| copy.block(number).is_some()));
+    }
+}
+
+#[test]
+fn a_witness_that_was_long_cut_off_is_not_ready_until_it_has_caught_up() {
+    let mut fleet = crate::running(7, 0);
+    fleet.run_until(10_000, |fleet| is_ready(fleet, 1));
+    cut_off(&mut fleet, &[1]);
+    fleet.nodes[0].block_ms = 20;
+    fleet.run(40_000);
+    fleet.nodes[0].block_ms = 1_000;
+    fleet.limit_backfill(BACKFILL_BYTES);
+    cut_off(&mut fleet, &[]);
+    fleet.run_until(30_000, |fleet| lacks(fleet, 1));
+    assert_whole_when_refilled(&mut fleet, 1);
+}
+
+#[test]
+fn copies_that_trail_under_load_leave_their_nodes_ready() {
+    let mut fleet = crate::running(7, 0);
+    let all_are_ready = |fleet: &Fleet| (0..7).all(|node| is_ready(fleet, node));
+    fleet.run_until(10_000, all_are_ready);
+    fleet.nodes[0].block_ms = 100;
+    // Two blocks in a row are dropped, and have to be fetched.
+    fleet.meddler = Box::new(|from, to, message| {
+        let is_dropped = matches!(&message, CopyMessage::Offer(it) if it.head.blocks % 5 < 2);
+        (!is_dropped).then_some((from, to, message))
+    });
+    for step in 0..4_500 {
+        fleet.run(20);
+        assert!(all_are_ready(&fleet), "step {step}");
+    }
 }

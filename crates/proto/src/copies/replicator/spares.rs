@@ -38,7 +38,7 @@ impl Replicator {
     }
 
     pub(super) fn note_shortage(&mut self, now: Time) {
-        let whole = self.whole_copies().len();
+        let whole = self.candidates.iter().filter(|candidate| candidate.is_settled()).count();
         self.shortage.note(now, self.wanted().saturating_sub(whole));
     }
 }

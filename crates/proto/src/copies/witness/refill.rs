@@ -1,12 +1,14 @@
 //! Which logs a node has yet to hold whole since it started, perhaps on an empty or an old disk.
 //!
 //! Until there are none, its disk is no reason to let another one go. No wait ends with time: only a
-//! whole copy ends it, or a seal or roster by which others are to keep the log.
+//! whole copy ends it, or a seal or roster by which others are to keep the log. Any notary may hand out
+//! an old seal, so the node's own log is lacking until a seal has its present incarnation, and no
+//! earlier seal settles anything.
 
 use std::collections::BTreeMap;
 
 use inquest_check::{Certified, Cluster};
-use inquest_roster::{COPIES, NodeId, Time};
+use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 
 use super::replica::Replica;
 use super::{Context, orphan};
@@ -18,18 +20,49 @@ const SEAL_AGE_MS: u64 = 5_000;
 const LATER_SEAL_AGE_MS: u64 = 15_000;
 /// A keeper whose own log ends this long before the seal may soon be passed over.
 const SILENT_MS: u64 = 5_000;
+/// A copy that lacks no more than this of the newest blocks stays whole.
+const TRAILING_BLOCKS: u64 = 2;
+/// One that has kept up with its owner has this long to fetch more, as after a burst.
+const CATCH_UP_MS: u64 = 30_000;
 
 #[derive(Default)]
 pub(super) struct Refill {
     /// When the first seal came.
     since: Option<Time>,
-    /// The logs that have been whole since, each with the end of any gap that was given up.
-    whole: BTreeMap<NodeId, Option<u64>>,
+    /// The one that this node records under. A seal without it may be of any age.
+    incarnation: Option<Incarnation>,
+    whole: BTreeMap<NodeId, Whole>,
     /// As of the last review.
     lacking: Option<Vec<NodeId>>,
 }
 
+/// A copy as it was when it was last seen whole.
+#[derive(Default)]
+struct Whole {
+    blocks: u64,
+    /// The end of any gap that was given up.
+    given_up: Option<u64>,
+    /// When, if it was level with its owner's offers. A seal alone may not show all of the log.
+    kept_up: Option<Time>,
+}
+
 impl Refill {
+    /// Judges every copy afresh, since the last incarnation may have ended with a lost seal.
+    pub fn announced(&mut self, incarnation: Incarnation) {
+        (self.incarnation, self.lacking) = (Some(incarnation), None);
+        self.whole.clear();
+    }
+
+    /// Whether any copy has turned out not to be whole after all.
+    pub fn revoke(&mut self, replicas: &BTreeMap<NodeId, Replica>, now: Time) -> bool {
+        let known = self.whole.len();
+        self.whole
+            .retain(|owner, whole| replicas.get(owner).is_none_or(|it| whole.follow(it, now)));
+        let has_revoked = self.whole.len() < known;
+        self.lacking.take_if(|_| has_revoked);
+        has_revoked
+    }
+
     /// The logs that are still lacking, if that is known and has changed.
     pub fn review(
         &mut self,
@@ -37,32 +70,35 @@ impl Refill {
         context: &mut Context,
     ) -> Option<Vec<NodeId>> {
         let (me, now, cluster) = (context.me, context.now, context.cluster);
-        let known = self.whole.len();
-        // Blocks that were given up may turn up, as when a retired keeper is started again.
-        self.whole.retain(|owner, given_up| {
-            let gap_end = replicas.get(owner).and_then(Replica::gap_end);
-            gap_end.zip(*given_up).is_none_or(|(end, given_up)| end >= given_up)
-        });
-        if self.whole.len() == known && self.lacking.as_ref().is_some_and(Vec::is_empty) {
+        if self.lacking.as_ref().is_some_and(Vec::is_empty) {
             return None;
         }
+        let own_row = context.last_seal().and_then(|seal| seal.row(me));
+        let is_fresh = own_row.is_some_and(|row| Some(row.head.incarnation) == self.incarnation);
         context.recent_seal(if self.is_overdue(now) { LATER_SEAL_AGE_MS } else { SEAL_AGE_MS });
+        context.wants_seal |= !is_fresh && self.incarnation.is_some();
         let seal = context.last_seal()?;
         self.since.get_or_insert(now);
+        let rowless = cluster.roster().active().filter(|&node| seal.row(node).is_none());
         let mut lacking = Vec::new();
-        for row in seal.rows() {
-            let owner = row.head.signer;
+        for owner in seal.rows().map(|row| row.head.signer).chain(rowless) {
+            let sealed = seal.row(owner).map(|row| &row.head.body);
             let mut is_lacking = !self.whole.contains_key(&owner)
                 && (owner == me || may_keep(me, owner, seal, cluster));
-            if let Some(replica) = replicas.get_mut(&owner) {
-                let is_whole = || match owner == me || replica.is_on_duty() {
-                    true => replica.is_whole(),
-                    false => replica.has_all_up_to(&row.head.body),
-                };
-                if is_lacking && is_whole() {
-                    self.whole.insert(owner, replica.gap_end());
-                    is_lacking = false;
+            let replica = replicas.get(&owner);
+            let is_whole = || match replica {
+                Some(replica) if owner == me => is_fresh && replica.is_whole(),
+                Some(replica) if replica.is_on_duty() => replica.is_whole_with(sealed),
+                _ => sealed.is_none_or(|head| replica.is_some_and(|it| it.has_all_up_to(head))),
+            };
+            if is_lacking && is_whole() {
+                is_lacking = false;
+                if is_fresh {
+                    let whole = replica.map(|replica| Whole::of(replica, now));
+                    self.whole.insert(owner, whole.unwrap_or_default());
                 }
+            }
+            if let Some(replica) = replicas.get_mut(&owner) {
                 replica.set_awaited(is_lacking && self.is_overdue(now));
             }
             lacking.extend(is_lacking.then_some(owner));
@@ -77,6 +113,30 @@ impl Refill {
 
     fn is_overdue(&self, now: Time) -> bool {
         self.since.is_some_and(|since| now.ms_since(since) >= OFFER_MS)
+    }
+}
+
+impl Whole {
+    fn of(replica: &Replica, now: Time) -> Self {
+        let kept_up = replica.is_witnessing().then_some(now);
+        Self { blocks: replica.blocks(), given_up: replica.gap_end(), kept_up }
+    }
+
+    /// Whether the copy still counts as whole.
+    fn follow(&mut self, replica: &Replica, now: Time) -> bool {
+        // Blocks that were given up may turn up, as when a retired keeper is started again.
+        if replica.gap_end().zip(self.given_up).is_some_and(|(end, given_up)| end < given_up) {
+            return false;
+        }
+        if !replica.is_on_duty() {
+            return true;
+        }
+        if replica.is_whole() {
+            *self = Self::of(replica, now);
+            return true;
+        }
+        replica.lacks_up_to() <= self.blocks.saturating_add(TRAILING_BLOCKS)
+            || self.kept_up.is_some_and(|at| now.ms_since(at) < CATCH_UP_MS)
     }
 }
 
