@@ -1,4 +1,4 @@
-//! An operator's word that a starting node is to go on without data.
+//! An operator's word that a node is to go on without data.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,9 @@ pub(crate) async fn accept(board: Arc<Board>, inboxes: Arc<Inboxes>, operator: A
     match status.waiting_for.filter(|_| status.awaits_lost_data) {
         Some(awaited) => {
             inboxes.tell(&Input::AcceptLoss(operator));
-            let records = updates.wait_for(|status| status.phase == Phase::Recording);
+            let is_hole = status.phase == Phase::Recording;
+            let records = updates
+                .wait_for(|it| it.phase == Phase::Recording && !(is_hole && it.awaits_lost_data));
             match timeout(SEAL_TIMEOUT, records).await.is_ok_and(|it| it.is_ok()) {
                 true => Response::LossAccepted { awaited },
                 false => Response::Refused(Refusal::NotRecording(format!(

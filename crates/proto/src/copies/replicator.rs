@@ -154,18 +154,17 @@ impl Replicator {
         self.candidates.iter().filter(is_whole).map(|it| it.node).collect()
     }
 
-    /// Whether the log lacks blocks that nobody has, though they are within the retention and it
-    /// admits no loss after them. No copy is whole then.
-    pub fn has_hole(&self) -> bool {
+    /// When the last block closed that nobody has, if that is within the retention and the log
+    /// admits no loss after it. No copy is whole then.
+    pub fn hole_until(&self) -> Option<Time> {
         let from = self.store.whole_from();
-        let is_given_up = from > self.store.floor() && self.store.is_complete();
-        let Some(next) = is_given_up.then(|| self.store.label(from)).flatten() else {
-            return false;
-        };
-        let last = Log::new(&self.head, &self.store.in_passing()).block(self.head.blocks - 1);
-        let age_ms = self.head.closed.ms_since(next.previous.closed);
-        age_ms < self.rosters.latest().timing.retention_ms
-            && last.is_ok_and(|last| last.origin < next.previous.end)
+        (from > self.store.floor() && self.store.is_complete()).then_some(())?;
+        let lost = self.store.label(from)?.previous;
+        let last =
+            Log::new(&self.head, &self.store.in_passing()).block(self.head.blocks - 1).ok()?;
+        let age_ms = self.head.closed.ms_since(lost.closed);
+        (age_ms < self.rosters.latest().timing.retention_ms && last.origin < lost.end)
+            .then_some(lost.closed)
     }
 
     /// Takes the node's row in the seal of `time`. False if this log does not extend its head: the

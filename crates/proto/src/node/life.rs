@@ -3,7 +3,7 @@
 use std::io;
 use std::mem::replace;
 
-use inquest_check::{Claim, Cluster, Evidence, Row};
+use inquest_check::{Claim, Cluster, Evidence, LostSpan, Row};
 use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
 use inquest_roster::{NodeId, Signed, Signer, Time};
 use inquest_rules::Tuple;
@@ -199,14 +199,37 @@ impl Life {
         Evidence::prove(cluster, &signed, &pages, Claim::Lost { position }).ok()?
     }
 
+    /// Admits that the blocks that nobody has are lost. Only an operator can tell that no old disk has them.
+    pub fn accept_hole(&mut self, operator: &Author, out: &mut Vec<Output>) -> io::Result<()> {
+        let Some(until) = self.hole_until().filter(|_| self.unannounced == 0) else {
+            return Ok(());
+        };
+        let whole = self.store.reach_from(self.store.floor())?.map(|head| head.body.closed);
+        let from = whole.filter(|&time| time < until).unwrap_or(Time(0));
+        let Author { who, why } = operator;
+        tracing::warn!(who, why, %from, %until, "an operator has accepted the loss of old blocks");
+        self.lost_spans.add(LostSpan { from, until })?;
+        self.lost_spans.publish(&self.keeper.signer, out);
+        Ok(())
+    }
+
+    fn hole_until(&self) -> Option<Time> {
+        self.keeper.replicator.hole_until().filter(|&until| !self.lost_spans.has_end(until))
+    }
+
     pub fn describe(&self, status: &mut Status) {
         self.recorder.describe(status);
         status.incarnation = self.keeper.signer.incarnation;
         status.copies = self.keeper.replicator.copies();
         let copied = self.keeper.replicator.copied();
         status.confirmed_blocks = copied.map_or(0, |copied| copied.head.body.blocks);
-        if !self.keeper.replicator.has_hole() {
-            status.holders = self.keeper.replicator.whole_copies();
+        match self.hole_until() {
+            Some(until) => {
+                let awaited = format!("blocks of its log up to {until}, which no keeper has");
+                status.waiting_for.get_or_insert(awaited);
+                status.awaits_lost_data |= self.unannounced == 0;
+            }
+            None => status.holders = self.keeper.replicator.whole_copies(),
         }
         if self.unannounced > 0 {
             let awaited = if copied.is_some() { "a seal" } else { "its witnesses" };

@@ -5,7 +5,7 @@
 use std::io;
 
 use inquest_check::{Evidence, LostSpan};
-use inquest_roster::{Signer, decode, encode};
+use inquest_roster::{Signer, Time, decode, encode};
 use inquest_store::Folder;
 
 use crate::Output;
@@ -28,6 +28,10 @@ impl LostSpans {
     pub fn add(&mut self, span: LostSpan) -> io::Result<()> {
         self.spans.push(span);
         self.data.save(FILE, &encode(&self.spans))
+    }
+
+    pub fn has_end(&self, until: Time) -> bool {
+        self.spans.iter().any(|span| span.until == until)
     }
 
     pub fn publish(&mut self, signer: &Signer, out: &mut Vec<Output>) {

@@ -188,7 +188,7 @@ impl Owner {
                     out.push(Output::Written { id, outcome: Outcome::Refused(refusal) });
                 }
             }
-            Input::AcceptLoss(operator) => self.accept_loss(now, operator, out),
+            Input::AcceptLoss(operator) => self.accept_loss(now, operator, out)?,
             Input::RolledBack(span) => {
                 self.rolled_back.push(span);
                 if let Stage::Writing(life) = &mut self.stage {
@@ -255,7 +255,7 @@ impl Owner {
         Ok(())
     }
 
-    fn accept_loss(&mut self, now: Now, operator: Author, out: &mut Vec<Output>) {
+    fn accept_loss(&mut self, now: Now, operator: Author, out: &mut Vec<Output>) -> io::Result<()> {
         if let Stage::CatchingUp(recovery) = &mut self.stage
             && recovery.at_stake().is_some()
         {
@@ -268,7 +268,10 @@ impl Owner {
             tracing::warn!(who, why, "an operator has accepted the loss of what peers have said");
             self.fresh_start = Some(operator);
             self.end_incarnation(now, "a start from its inputs".into(), out);
+        } else if let Stage::Writing(life) = &mut self.stage {
+            life.accept_hole(&operator, out)?;
         }
+        Ok(())
     }
 
     fn copy_message(&mut self, now: Now, from: NodeId, message: CopyMessage) {

@@ -126,7 +126,7 @@ fn a_log_whose_start_is_lost_everywhere_is_not_waited_for() {
     fleet.run(OUTAGE_MS);
     assert!((0..3).all(|node| !lacks(&fleet, node)));
     assert!(fleet.replicator(0, |own| own.whole_copies().len()) >= 2);
-    assert!(!fleet.replicator(0, |own| own.has_hole()));
+    assert!(fleet.replicator(0, |own| own.hole_until().is_none()));
 }
 
 #[test]
@@ -137,11 +137,13 @@ fn an_owner_tells_of_sealed_blocks_that_nobody_has() {
     });
     fleet.limit_backfill(BACKFILL_BYTES);
     fleet.run(3_000);
-    assert!(!fleet.replicator(0, |own| own.has_hole()));
+    assert!(fleet.replicator(0, |own| own.hole_until().is_none()));
     assert_eq!(fleet.whole_copies(0), [0]);
     empty(&mut fleet, 0);
     fleet.run_until(OUTAGE_MS, |fleet| is_ready(fleet, 0));
-    assert!(fleet.whole_copies(0).is_empty() && fleet.replicator(0, |own| own.has_hole()));
+    assert!(
+        fleet.whole_copies(0).is_empty() && fleet.replicator(0, |own| own.hole_until().is_some())
+    );
 }
 
 /// Node 0's log has grown long since this backup of node 1, and this seal.

@@ -41,6 +41,30 @@ fn so_it_is_with_the_blocks_on_both_sides_of_a_gap_in_a_copy() {
 }
 
 #[test]
+fn old_blocks_that_nobody_has_are_reported_until_an_operator_accepts_their_loss() {
+    let mut trial = Trial::of_plain_node(32);
+    let (keeper, owner) = (trial.plain_witness(), trial.owner);
+    trial.confirm_each(&[(GONE, true)]);
+    trial.run(3_000);
+    let missing = trial.world.history.latest_seal().unwrap().row(owner).unwrap().head.body.blocks;
+    (0..40).for_each(|_| trial.confirm_each(&[(FIRST, true), (FIRST, false)]));
+    trial.run(10_000);
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.run(3_000);
+    trial.lose_block_at(keeper, missing);
+    trial.lose_all_copies_but(keeper);
+    let await_report = |trial: &mut Trial, report: (bool, usize)| {
+        trial.wait(|world| {
+            let status = &world.hosts[owner.index()].process.as_ref().unwrap().status;
+            world.is_recording(owner) && (status.awaits_lost_data, status.holders.len()) == report
+        })
+    };
+    await_report(&mut trial, (true, 0));
+    trial.accept_loss();
+    await_report(&mut trial, (false, COPIES));
+}
+
+#[test]
 fn so_it_is_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_head() {
     let mut trial = Trial::of_plain_node(35);
     let keeper = trial.plain_witness();
@@ -333,8 +357,12 @@ impl Trial {
         self.confirm_each(&[(GONE, true)]);
         self.world.act(Action::Stop(owner, Stop::Kill));
         self.run(3_000);
-        self.world.act(Action::Stop(keeper, Stop::Kill));
+        self.lose_block_at(keeper, missing);
+    }
 
+    fn lose_block_at(&mut self, keeper: NodeId, missing: u64) {
+        let owner = self.owner;
+        self.world.act(Action::Stop(keeper, Stop::Kill));
         let open = |disk: &MemoryDisk| Shelf::open(&disk.folder()).unwrap().log(owner).unwrap();
         let copy = open(&self.world.host(keeper).disk);
         let kept = (0..copy.head().unwrap().body.blocks).filter(|&number| number != missing);
