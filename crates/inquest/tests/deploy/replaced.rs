@@ -79,24 +79,57 @@ fn a_restart_does_not_make_a_rollback_new_again() {
     });
 }
 
-/// `meanwhile` gets the owner and the witness, while that has yet to find its old copy.
-fn replace_the_past(meanwhile: impl Fn(&mut Site, &str, &str)) {
+/// The node is correct, and would admit the loss if it ran.
+#[test]
+#[should_panic(expected = "a confirmed write is denied")]
+fn known_issue_a_node_that_is_down_when_a_rollback_is_proven_has_a_gap() {
+    let (mut site, restored, [owner, _], at) = write_after_a_backup();
+    site.kill("r-7");
+    restored.iter().for_each(|name| site.kill(name));
+    restored.iter().for_each(|name| lose_disk(&site, name));
+    restored.iter().for_each(|name| site.start(name));
+    eventually("a write in the new history", || {
+        let mut put = site.command(&["put", &owner, "originate(10.5.0.0/16)"]);
+        put.output().unwrap().status.success()
+    });
+    site.sealed_now();
+    site.kill(&owner);
+    site.start("r-7");
+    for name in restored.iter().filter(|&name| *name != owner) {
+        eventually("the proof of the rollback", || {
+            let proofs = site.call(name, &Request::Rollbacks);
+            matches!(proofs, Ok(Response::Rollbacks(proofs)) if !proofs.is_empty())
+        });
+    }
+    let output = site.command(&["get", &owner, WRITE, "--at", &at]).output().unwrap();
+    assert_ne!(output.status.code(), Some(0), "a confirmed write is denied: {output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("it lacked writes"), "{output:?}");
+}
+
+/// Gives the nodes that have a backup, the owner of the write and its first witness, and a time after it.
+fn write_after_a_backup() -> (Site, Vec<String>, [String; 2], String) {
     let mut site = Site::running(8);
     // r-7 is no notary, and keeps its disk.
     let restored: Vec<_> = (0..7).map(|number| format!("r-{number}")).collect();
     let rosters = site.dir.rosters().unwrap();
     let witnesses = |node| rosters.duties().witness_line(node).take(COPIES).collect::<Vec<_>>();
     let node = (0..7).map(NodeId).find(|&it| !witnesses(it).contains(&NodeId(7))).unwrap();
-    let [owner, witness] = [node, witnesses(node)[0]].map(|it| &restored[it.index()]);
+    let [owner, witness] = [node, witnesses(node)[0]].map(|it| restored[it.index()].clone());
     restored.iter().for_each(|name| site.kill(name));
     for name in &restored {
         site.copy(&format!("nodes/{name}"), &format!("{name}.backup"));
     }
     restored.iter().for_each(|name| site.start(name));
     restored.iter().for_each(|name| site.await_ready(name));
-    site.put(owner, WRITE);
+    site.put(&owner, WRITE);
     let at = site.sealed_now().to_string();
+    (site, restored, [owner, witness], at)
+}
 
+/// `meanwhile` gets the owner and the witness, while that has yet to find its old copy.
+fn replace_the_past(meanwhile: impl Fn(&mut Site, &str, &str)) {
+    let (mut site, restored, [owner, witness], at) = write_after_a_backup();
+    let (owner, witness, node) = (&owner, &witness, site.node(&owner));
     restored.iter().for_each(|name| site.kill(name));
     let copy = format!("nodes/{witness}/logs/{}", node.0);
     site.copy(&copy, "copy");
