@@ -212,11 +212,18 @@ impl Tip {
     }
 
     /// The head with which a lost seal is known to have ended the log of a node that is still out.
-    pub fn last_head(&self, node: NodeId) -> Option<&Signed<Head>> {
+    fn last_head(&self, node: NodeId) -> Option<&Signed<Head>> {
         let excerpt = self.last_rows.get(&node)?;
         let version = excerpt.header.next_roster_version.min(self.header().next_roster_version);
         let row = excerpt.row.as_ref().filter(|_| self.rosters.is_excluded_since(node, version));
         row.map(|row| &row.head)
+    }
+
+    /// The head of a node that is out, from a lost seal. Unlike the [last](Self::last_head), it may be
+    /// from before a readmission, and then bars no later head.
+    pub fn proven_head(&self, node: NodeId) -> Option<&Signed<Head>> {
+        let row = self.last_rows.get(&node)?.row.as_ref()?;
+        self.rosters.is_excluded_since(node, self.header().next_roster_version).then_some(&row.head)
     }
 
     fn wants_head(&self, head: &Signed<Head>) -> bool {
@@ -226,8 +233,9 @@ impl Tip {
     fn lists_head(&self, head: &Signed<Head>) -> bool {
         let noted = self.rosters.noted_head(head.signer, self.header().next_roster_version);
         let is_noted = noted.is_some_and(|(noted, _)| noted == NotedHead::of(head));
+        let was_sealed = is_noted || self.proven_head(head.signer) == Some(head);
         self.last_head(head.signer)
-            .map_or_else(|| is_noted || self.lists(head), |last| last == head)
+            .map_or_else(|| was_sealed || self.lists(head), |last| last == head)
     }
 
     /// Whether the sealed roster has the signer as active, under the key that it claims to use. A

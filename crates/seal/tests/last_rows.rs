@@ -5,7 +5,7 @@ mod fleet;
 use std::sync::Arc;
 
 use fleet::{Fleet, changes, key, seeds};
-use inquest_roster::{Incarnation, NodeId, Signed, Signer, Standing};
+use inquest_roster::{Incarnation, NodeId, SecretKey, Signed, Signer, Standing};
 use inquest_seal::{Holding, Message, Report, Saved};
 
 struct Scene {
@@ -173,6 +173,31 @@ fn a_rollback_that_only_some_notaries_still_believe_does_not_hinder_the_seals() 
         }
         scene.send(notaries[0], &notaries, Message::Overlooked(scene.sealed.clone()));
         scene.assert_sealing_goes_on();
+    }
+}
+
+/// Only some notaries are shown the proof, and the thief of the former key offers a later head.
+#[test]
+fn a_row_from_before_a_readmission_comes_back_and_does_not_grow() {
+    for seed in seeds(2) {
+        let mut scene = Scene::new(Standing::Quarantined, seed);
+        let head = scene.sealed.head.clone();
+        let key = SecretKey::from_seed([7; 32]).public();
+        scene.fleet.sign_roster(|roster| {
+            let member = &mut roster.nodes[head.signer.index()];
+            (member.key, member.standing) = (key, Standing::Active);
+        });
+        changes::set_standing(&mut scene.fleet, head.signer, Standing::Retired);
+        changes::assert_settles(&mut scene.fleet);
+        let notaries = scene.fleet.notaries();
+        scene.send(scene.keeper, &notaries[..2], scene.proof.clone());
+        for report in [&scene.tail, &scene.sealed, &scene.tail].map(Arc::clone) {
+            scene.fleet.run(2_000);
+            scene.send(notaries[0], &notaries, Message::Overlooked(report));
+        }
+        scene.assert_sealing_goes_on();
+        let row = scene.fleet.promises.latest().table.row(head.signer).cloned();
+        assert_eq!(row.map(|row| row.head), Some(head));
     }
 }
 

@@ -13,10 +13,11 @@ impl Rosters {
     }
 
     /// If `version` excludes the node, the head that was sealed as it was taken out, and when that closed.
+    /// That can be from before a readmission: no head is noted while the notaries lack an earlier one.
     pub fn noted_head(&self, node: NodeId, version: u32) -> Option<(NotedHead, Time)> {
+        self.excludes(node, version).then_some(())?;
         let until = self.versions.get(..=version as usize)?.iter().rev();
-        let mut notes =
-            until.take_while(|it| !it.roster.is_active(node)).flat_map(|it| &it.log_ends);
+        let mut notes = until.flat_map(|it| &it.log_ends);
         notes.find_map(|&(it, end, head)| Some((head.filter(|_| it == node)?, end)))
     }
 
@@ -28,6 +29,11 @@ impl Rosters {
     /// How far the node's log was sealed as `version` was signed, if that version says so.
     pub fn noted_end(&self, node: NodeId, version: u32) -> Option<Time> {
         self.versions.get(version as usize)?.log_end(node)
+    }
+
+    /// Whether there is such a version, and it does not have the node as active.
+    pub fn excludes(&self, node: NodeId, version: u32) -> bool {
+        self.version(version).is_some_and(|it| !it.is_active(node))
     }
 
     /// Whether there is such a version, and neither it nor a later one has the node as active.

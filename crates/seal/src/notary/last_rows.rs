@@ -3,12 +3,13 @@
 //! Such a node gets that row again, and no other. Every voter must know of it, so the proof goes
 //! ahead of the head: to the leader, and from the leader to all. Notaries that lack it could insist on
 //! a head that the others refuse. So each passes it on once, and shows it to a leader that lacks it.
+//! A row from before a readmission is given back too, once the node is out again, but its log may go on.
 
 use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
-use inquest_log::{Extension, Head};
-use inquest_roster::{Hash, NodeId, Rosters, Signed, Time};
+use inquest_log::Extension;
+use inquest_roster::{Hash, NodeId, Rosters, Time};
 
 use super::Notary;
 use crate::ledger::sealed_blocks;
@@ -20,11 +21,12 @@ impl Notary {
     pub(super) fn on_last_row(&mut self, from: NodeId, excerpt: Arc<Excerpt>) {
         let (node, version) = (excerpt.node, excerpt.header.next_roster_version);
         let Some(head) = excerpt.row.as_ref().map(|row| &row.head) else { return };
-        let known = self.tip.last_rows.get(&node).and_then(|it| it.row.as_ref());
+        let known = self.tip.last_rows.get(&node);
         let is_news = (head.body.blocks > sealed_blocks(self.tip.table(), node)
             || self.has_returned(&excerpt))
-            && known.is_none_or(|it| rank(&it.head) < rank(head))
-            && self.rosters.is_excluded_since(node, version)
+            && known.is_none_or(|it| rank(it) < rank(&excerpt))
+            && self.rosters.excludes(node, version)
+            && !self.rosters.latest().is_active(node)
             && is_believed(&excerpt, &self.rosters);
         if !is_news || !self.takes_part() {
             return;
@@ -76,7 +78,7 @@ impl Notary {
         let is_other = |&node: &NodeId| {
             let drafted = draft.table.row(node).map(|row| &row.head);
             drafted != self.tip.table().row(node).map(|row| &row.head)
-                && self.tip.last_head(node).is_some_and(|last| Some(last) != drafted)
+                && self.tip.proven_head(node).is_some_and(|last| Some(last) != drafted)
         };
         for proof in self.last_rows_of(self.tip.last_rows.keys().copied().filter(is_other)) {
             self.send(self.height.round.leader, proof);
@@ -106,6 +108,8 @@ fn is_believed(excerpt: &Excerpt, rosters: &Rosters) -> bool {
 }
 
 /// Two histories can have ended a log at one time, and every notary must prefer the same head.
-fn rank(head: &Signed<Head>) -> (Time, u64, Hash) {
-    (head.body.closed, head.body.blocks, Hash::of_value("last head", head))
+/// Of two proofs for one head, only the later may show that no readmission followed.
+fn rank(excerpt: &Excerpt) -> Option<(Time, u64, Hash, u32)> {
+    let (head, version) = (&excerpt.row.as_ref()?.head, excerpt.header.next_roster_version);
+    Some((head.body.closed, head.body.blocks, Hash::of_value("last head", head), version))
 }

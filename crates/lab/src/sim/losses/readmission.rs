@@ -68,13 +68,41 @@ fn a_late_keeper_gives_back_its_writes_after_it_has_gone_on() {
     trial.assert_nothing_is_lost();
 }
 
+#[test]
+fn its_saved_row_comes_back_if_it_never_runs_again() {
+    give_up(Proof::Row, Standing::Retired);
+    give_up(Proof::Row, Standing::Quarantined);
+}
+
+#[test]
+fn its_noted_head_comes_back_if_it_never_runs_again() {
+    give_up(Proof::Note, Standing::Retired);
+}
+
+/// The owner stays down, and is taken out again after the restore.
+fn give_up(proof: Proof, standing: Standing) {
+    let mut trial = restore_after_readmission(proof, Stop::Kill);
+    let owner = trial.owner;
+    trial.world.nodes().filter(|&node| node != owner).for_each(|node| trial.world.start(node));
+    trial.run(15_000);
+    trial.world.amend(|it| it.nodes[owner.index()].standing = standing);
+    trial.run(40_000);
+    trial.assert_nothing_is_lost();
+}
+
 fn readmit(proof: Proof) -> Trial {
     readmit_beside(proof, Stop::Kill)
 }
 
-/// One witness meets `its_stop`, and the others are restored. All start with the roster that has let
-/// the owner back in.
+/// All start with the roster that has let the owner back in.
 fn readmit_beside(proof: Proof, its_stop: Stop) -> Trial {
+    let mut trial = restore_after_readmission(proof, its_stop);
+    trial.world.heal();
+    trial
+}
+
+/// One witness meets `its_stop`, and the others are restored. None is started.
+fn restore_after_readmission(proof: Proof, its_stop: Stop) -> Trial {
     let mut trial = Trial::of_plain_node(25);
     let (owner, witness) = (trial.owner, trial.plain_witness());
     trial.back_up_all();
@@ -97,6 +125,5 @@ fn readmit_beside(proof: Proof, its_stop: Stop) -> Trial {
         shelf.pages(owner).unwrap().keep_last_row(&[]).unwrap();
     }
     trial.world.history.seals.clear();
-    trial.world.heal();
     trial
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Row};
 use inquest_log::Head;
-use inquest_roster::{NodeId, Time, decode, encode};
+use inquest_roster::{NodeId, Signed, Time, decode, encode};
 use inquest_store::LogStore;
 use serde::{Deserialize, Serialize};
 
@@ -92,7 +92,7 @@ impl LastRow {
         let Excerpt { header, node, row, .. } = self.excerpt.as_deref()?;
         let (rosters, versions) =
             (context.cluster.rosters(), header.next_roster_version..=context.lost_version);
-        let is_out = |version| rosters.version(version).is_some_and(|it| !it.is_active(*node));
+        let is_out = |version| rosters.excludes(*node, version);
         let was_out =
             Some(header.time) <= context.lost_seal && !versions.is_empty() && { versions }
                 .all(is_out);
@@ -109,6 +109,23 @@ impl LastRow {
         };
         self.taken_back().filter(is_last)
     }
+
+    /// Likewise if the owner was let back in meanwhile and is out again, and this copy has no block
+    /// from that time.
+    pub fn lost_before_return(
+        &self,
+        tail: &Signed<Head>,
+        seal: &Certified,
+        context: &Context,
+    ) -> Option<&Arc<Excerpt>> {
+        let rosters = context.cluster.rosters();
+        self.taken_back().filter(|it| {
+            tail.roster_version <= it.header.next_roster_version
+                && self.closed() > closed(seal.row(it.node))
+                && rosters.is_excluded_since(it.node, seal.seal().header.next_roster_version)
+                && it.certificate.has_correct_signer(&it.header, rosters)
+        })
+    }
 }
 
 fn closed(row: Option<&Row>) -> Time {
@@ -117,6 +134,5 @@ fn closed(row: Option<&Row>) -> Time {
 
 /// Whether the seal after this one can take no head of `owner`.
 pub(super) fn excludes(seal: &Certified, owner: NodeId, context: &Context) -> bool {
-    let roster = context.cluster.rosters().version(seal.seal().header.next_roster_version);
-    roster.is_some_and(|roster| !roster.is_active(owner))
+    context.cluster.rosters().excludes(owner, seal.seal().header.next_roster_version)
 }

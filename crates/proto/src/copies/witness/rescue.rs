@@ -85,7 +85,8 @@ impl Rescue {
             return context.wants_seal = true;
         };
         let (rosters, owner) = (context.cluster.rosters(), store.owner());
-        let proof = self.last_row.lost(seal, context).cloned();
+        let earlier = || self.last_row.lost_before_return(&tail, seal, context);
+        let proof = self.last_row.lost(seal, context).or_else(earlier).cloned();
         let own = self.last_row.taken_back().filter(|_| owner == context.me).cloned();
         let sealed = proof.as_ref().or(own.as_ref()).and_then(|it| it.row.as_ref());
         let head = sealed.map(|row| row.head.clone());
