@@ -9,6 +9,8 @@ cores of a machine that other work kept at a load of 60 to 160. A find had to re
 | Clients and connectors | 9059d75 | 9 | In nine runs with faults, no complete answer lacked a confirmed write. Direct questions, `--gateway` and the API agreed. |
 | The operator's tools | 9059d75 | 5 | 21 random runs with about 60,000 confirmed writes, with upgrades, torn backups and roster changes. Three more broke in the harness. |
 | The first fixes | 5730e33 | 5 | 3,400 questions by address and at a window's ends, against its own oracles. |
+| The second fixes | f2614d1 | 6 | A rolling upgrade from 0.2.0. 84 past answers stayed the same through later changes of rules and roster. |
+| The third fixes | 4e29e4e | 5 | Refills under random wipes and roster changes. Sealing after a restore, with notaries paused in turn. |
 
 Three finds were made twice.
 
