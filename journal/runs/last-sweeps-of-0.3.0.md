@@ -9,8 +9,14 @@
 | `5730e33` | 2,250 | 2310110000 | 2310112126 |
 | `f2614d1` | 1,750 | 2310120000 | 2310120047, 2310120595, 2310121624 |
 | `a1bb72e`, with the change of `c4b36be` | 500 | 2310400000 | none |
+| `4e29e4e` | 3,500 | 2330000000 | 2330001388, 2330002899, 2330003004 |
+| `ccb400e`, with the fixes for those three | 100 | 3284420581 | 3284420589 |
 
-All seven red seeds verified [a send as not taken](../a-taken-send-called-untaken.md) beside a liar, and pass on the code of the last row. None accused a correct node, changed an answer or lost a write.
-The judge was not changed. At this rate of one in 1,500, the last row is too small to show that nothing is left.
+The seven red seeds of the first four rows verified [a send as not taken](../a-taken-send-called-untaken.md) beside a liar, and pass on the code of the fifth row. None accused a correct node, changed an answer or lost a write.
+
+On `4e29e4e`, one seed [listed an invalid input](../invalid-input-was-listed.md) and two [verified a send behind a lead](../verified-behind-a-lead.md). All three pass now.
+Seed 3284420589 is red on `4e29e4e` too, and is [still open](../open-lead-through-a-lost-route.md).
+
+The judge was not changed. About one fresh seed in 1,200 was red on `4e29e4e`, and no sweep of that size has run since, so more are likely to be left.
 
 `--edits 2 --reach 6` ran at `9059d75`, and not again: 10,233 cases and 646,417 answers, none red.

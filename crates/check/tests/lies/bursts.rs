@@ -502,3 +502,57 @@ fn the_loss_of_the_longest_match_is_explained_although_a_shorter_one_flaps_later
     let [_, lost] = &answer.bursts.as_ref().unwrap()[..] else { panic!("{answer:#?}") };
     assert_eq!(lost.causes, [&*answer.vertex(4, Kind::Retract).id]);
 }
+
+/// `r-1` gives its route a false trigger, and keeps it after a reset has taken the offer away.
+#[test]
+fn nothing_is_verified_behind_a_reset_that_is_only_a_lead() {
+    let mut stage = Stage::new(&[(0, 1, 6), (0, 2, 1), (1, 2, 9)]);
+    stage.put(0, ORIGIN);
+    let batch = stage.tell(0, 1);
+    stage.admit(1, &batch);
+    let support = [stage.forge_receive(1, &batch.messages[0]), stage.held(1, "link(r-0)")];
+    let route = format!("route({PREFIX}, r-0, 6, [r-1, r-0])");
+    stage.forge(1, stage.derived(1, "learn", &route, support[1], &support));
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    stage.flush(0);
+    stage.nodes[0].outgoing[1] = None;
+    stage.retract(0, "link(r-1, 6)");
+    stage.retract(1, "link(r-0, 6)");
+    stage.nodes[1].conduct = crate::stage::Conduct::Deaf;
+    stage.wait(1);
+    stage.close(1_000);
+    stage.reset(1, 0);
+    stage.close(0);
+    let answer = stage.why_not(1, &format!("advert(r-0, {PREFIX})"));
+    assert_eq!(leads(&answer), [("r-1", Kind::Reset, "reset(r-0)")]);
+    let behind = answer.vertices.iter().filter(|it| it.behind.is_some());
+    assert_eq!(behind.map(|it| it.status).collect::<Vec<_>>(), [Status::Unverified]);
+}
+
+/// The cut at `r-2` is undone, so it is no root cause. It is a lead, since `r-5` ignores what came of it.
+#[test]
+fn an_untaken_send_is_not_verified_if_the_trail_of_the_burst_ends_at_a_lead() {
+    let links = [(4, 3, 3), (3, 2, 5), (2, 0, 3), (0, 1, 5), (0, 5, 5), (1, 5, 7)];
+    let mut stage = Stage::of(6, inquest_rules::STANDARD, &links);
+    stage.put(4, ORIGIN);
+    stage.wait(1);
+    stage.retract(2, "link(r-3, 5)");
+    for (from, to) in [(2, 0), (0, 5)] {
+        let withdrawal = stage.tell(from, to);
+        stage.accept(to, &withdrawal);
+    }
+    stage.nodes[5].conduct = crate::stage::Conduct::Deaf;
+    stage.now = stage.now.plus_ms(1);
+    stage.deliver(0, 1);
+    let withdrawal = stage.tell(1, 5);
+    stage.accept(5, &withdrawal);
+    stage.settle();
+    stage.close(100);
+    stage.put(2, "link(r-3, 4)");
+    stage.wait(5);
+    let answer = burst(&stage, 5, ROUTE);
+    assert_eq!(leads(&answer), [("r-2", Kind::Retract, "link(r-3, 5)")]);
+    let untaken = answer.vertices.iter().filter(|it| it.note.is_some());
+    assert_eq!(untaken.map(|it| it.status).collect::<Vec<_>>(), [Status::Unverified]);
+}

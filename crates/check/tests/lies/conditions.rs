@@ -1,11 +1,11 @@
 //! One lie for each condition of "verified". tools/switch-off-checks.py relies on these names.
 
 use inquest_check::answer::{Kind, Status};
-use inquest_check::{Row, Seal};
+use inquest_check::{Row, Seal, Subject};
 use inquest_log::{Entry, Message};
 use inquest_rules::{Cause, Event};
 
-use crate::stage::{PREFIX, ROUTE, Reading, Stage};
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
 const LINE: [(usize, usize, u32); 2] = [(0, 1, 1), (1, 2, 1)];
 
@@ -141,4 +141,19 @@ fn still_stood_holds_a_choice_to_what_must_be_absent() {
     let answer = stage.why_event(0, forbidden);
     assert_eq!(answer.root_status(), Status::Faulty);
     assert_eq!(answer.named(), ["r-0 disallowed"]);
+}
+
+#[test]
+fn an_input_that_does_not_fit_its_table_names_its_node_in_a_list() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let link = stage.tuple("link(r-2, 1)");
+    let tuple = inquest_rules::Tuple::new(link.key(), &[link.value(), &[7]].concat());
+    stage.forge(1, Event { tuple, present: true, cause: Cause::Input });
+    stage.close(1_000);
+    let get = |text| Subject::Get { node: id(1), pattern: stage.pattern(text) };
+    let find = Subject::Find { pattern: stage.pattern("link(_)") };
+    for subject in [get("link(r-2)"), get("link(_)"), find] {
+        assert_eq!(stage.ask(subject).named(), ["r-1 does-not-follow"]);
+    }
+    assert!(stage.ask(get("link(r-0)")).is_clean());
 }

@@ -68,3 +68,24 @@ fn a_send_that_a_liar_acknowledged_is_not_verified_as_untaken() {
     assert_eq!(run(2_310_102_510, None).violations, []);
     assert_eq!(run(2_310_120_595, None).violations, []);
 }
+
+#[test]
+fn a_get_lists_no_invalid_input_unmarked() {
+    assert_eq!(run(2_330_003_004, None).violations, []);
+}
+
+#[test]
+fn an_untaken_send_is_not_verified_for_a_burst_whose_trail_ends_at_a_lead() {
+    assert_eq!(run(2_330_001_388, None).violations, []);
+}
+
+#[test]
+fn a_send_is_not_verified_behind_a_reset_that_is_a_lead() {
+    assert_eq!(run(2_330_002_899, None).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "is a lead to a correct node, and has no true trail")]
+fn known_issue_a_lead_about_a_job_has_a_trail_that_is_about_that_job() {
+    assert_eq!(run(3_284_420_589, None).violations, []);
+}
