@@ -11,6 +11,7 @@ cores of a machine that other work kept at a load of 60 to 160. A find had to re
 | The first fixes | 5730e33 | 5 | 3,400 questions by address and at a window's ends, against its own oracles. |
 | The second fixes | f2614d1 | 6 | A rolling upgrade from 0.2.0. 84 past answers stayed the same through later changes of rules and roster. |
 | The third fixes | 4e29e4e | 5 | Refills under random wipes and roster changes. Sealing after a restore, with notaries paused in turn. |
+| The fourth fixes, and every promise | 12b522c | 4 | 96 of the written cases. Four could not be set up, and those of crashes were not run. |
 
 Three finds were made twice.
 
@@ -78,3 +79,17 @@ no write that it lost had a sound copy, and each one sampled was a gap.
 - (f) A quarantined node's gap says `retry: false`, and fills after `readmit`. `history` of it then lists changes during the quarantine that a complete `changes` leaves out.
 - (g) A `why-not` for one next hop names a nearer obstacle, and not the missing origin as well. Not judged.
 - (h) `effects` shows a send as `in_flight` after the same message came again in a later send.
+
+## The record at 12b522c
+
+The load was 25 to 330. P31, P36 and P37 were not checked.
+
+| run | seed | faults | confirmed writes | answers | verdict |
+|---|---|---|---|---|---|
+| The independent check, all acts, on 20 nodes | 94407211 | 23 | 58,430 | 7,716 | **Broken:** 11 late horizons and 20 checks of writes, in two clusters at once, while the tester ran more than its cores carry. 700 calls were skipped. |
+| Its crashes and partitions again, one at a time | 94407211 | 17 | 31,587 | 4,935 | Held. 84 calls were skipped, and 10 questions not asked again. |
+| Its restores, roster changes and retirement | 94407322 | 6 | 23,441 | 2,974 | Held. |
+| The same | 94407433 | 6 | 24,505 | 3,070 | **Broken:** one answer of 1,239 ran out of time after healing, at a load near 300. |
+| `tools/history`, 10 nodes | 9440751 | 22 | 326 | 1,824 | **Broken:** [a true step was faulty](../true-step-of-a-liar-was-faulty.md). One `why` that ran as the fleet was killed had a false permanent gap, which did not repeat. |
+
+Leads that it had no time for: three notaries that have not heard of a loss, and answer first; losses that are offered to a peer before the roster version that it needs; and `rotate` while a node is down, then a restore and `retire`.
