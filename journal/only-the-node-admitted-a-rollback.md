@@ -9,6 +9,13 @@ Another node kept its disk and proved the rollback. `get` at the time of the wri
 **Cause.** `missing` in `crates/proto/src/node/rollbacks.rs` finds the lost span, and only the owner runs it. The node's row is past the lost seal, so
 there is no gap for unsealed time. Its witnesses were restored too, so they have no other branch to publish.
 
-**State.** Open. `missing` needs little more than the proof of the rollback and the sealed log, so an asker could run it.
+**Fix.** The asker gets the proofs of rollbacks with each list of liars. For each node that an answer rests on, the verdict looks in the sealed log for a jump
+from before the lost horizon to a start after the lost seal, unless the node has admitted that span. The node uses the same code. A saved answer carries the times
+of the lost seals, which can only add gaps.
 
-**Test.** `known_issue_a_node_that_is_down_when_a_rollback_is_proven_has_a_gap` in `crates/inquest/tests/deploy/replaced.rs`.
+**Still open.** If the clocks were behind, the log has other blocks with the lost times, and shows no jump. The node tells that case from an ordinary restart by how far
+the restored notaries had sealed it, which only it remembers. Without that, every node that restarted after the backup would have a gap. `status` lists only admitted losses.
+
+**Test.** `a_node_that_is_down_when_a_rollback_is_proven_has_a_gap` in `crates/inquest/tests/deploy/replaced.rs`.
+
+**Cost.** One more request beside each request for a list. For the retention period after a rollback, one more lookup in each log that an answer rests on. Neither was measured.

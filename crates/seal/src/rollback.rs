@@ -17,7 +17,7 @@ pub struct Rollback {
 
 /// The latest rollbacks, each with the last of its lost seals that is known.
 #[derive(Default)]
-pub(crate) struct Rollbacks(Vec<Arc<Rollback>>);
+pub struct Rollbacks(Vec<Arc<Rollback>>);
 
 impl Rollback {
     /// How many a node remembers.

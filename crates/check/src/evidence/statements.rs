@@ -47,6 +47,10 @@ impl LostSpan {
     /// How many are kept under one key. With that many, any other may have been dropped.
     pub const MOST_KEPT: usize = 48;
 
+    pub(crate) fn bears_on(&self, scope: &crate::Scope) -> bool {
+        self.from < scope.to && scope.from <= self.until
+    }
+
     pub(super) fn finding(&self) -> Finding {
         let statement = format!("its log lacks writes from {} to {}", self.from, self.until);
         Finding::loss("went on without writes that it may have confirmed", [statement])

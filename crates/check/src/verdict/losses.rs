@@ -1,4 +1,4 @@
-//! Losses that a log does not show: spans that its node has admitted, and heads that a witness kept.
+//! Losses that a log does not show: spans that its node has admitted or a rollback implies, and heads that a witness kept.
 //!
 //! Each is a gap in an answer that covers it, and in one that has searched back through it.
 
@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::graph::Graph;
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
-use crate::{FaultKind, Kept, KnownLie, LogQuery, LostSpan, Scope, Subject};
+use crate::{FaultKind, Kept, KnownLie, LogQuery, LostSeal, LostSpan, Scope, Subject, Task};
 
 /// The reason of the gap at a node whose admissions the asker could not learn.
 pub const LOSSES_UNKNOWN: &str = "too few notaries and witnesses said whether it has lost writes";
@@ -23,7 +23,8 @@ impl<'w> Graph<'w> {
     /// Lists the losses in the window, at the nodes that the question or the answer is about.
     pub fn note_losses(&mut self) {
         let losses = self.known.iter().map(|it| it.fault()).filter(|it| it.kind != FaultKind::Lied);
-        let mut nodes = losses.map(|fault| fault.node).dedup().collect_vec();
+        let rolled_back = self.verifier.lost_seals.iter().map(|&(node, _)| node);
+        let mut nodes = losses.map(|fault| fault.node).merge(rolled_back).dedup().collect_vec();
         if let Some(asked) = self.question.subject.about().0.filter(|_| !nodes.is_empty()) {
             let owners = self.owners();
             nodes.retain(|node| *node == asked || owners.contains(node));
@@ -45,7 +46,7 @@ impl<'w> Graph<'w> {
 
     /// Lists the losses in the time that a finding speaks for.
     pub fn note_losses_under(&mut self, node: NodeId, query: &LogQuery, finding: &Finding) {
-        if self.losses_of(node).next().is_some()
+        if (self.losses_of(node).next().is_some() || self.lost_seals_of(node).next().is_some())
             && let Some(from) = self.searched_from(node, query, finding)
         {
             self.note_losses_in(node, Scope { from, ..self.question.scope });
@@ -105,18 +106,14 @@ impl<'w> Graph<'w> {
     }
 
     pub fn note_losses_in(&mut self, node: NodeId, scope: Scope) {
+        self.lost_seals_of(node).for_each(|lost| self.look_for_skipped_time(node, lost, &scope));
         let mut spans_by_key = HashMap::<_, usize>::default();
         for loss in self.losses_of(node) {
             if let Some(kept) = loss.evidence().kept() {
                 self.look_for_kept_heads(kept, &scope);
-            } else if let Some(span @ LostSpan { from, until }) = loss.evidence().lost_span() {
+            } else if let Some(span) = loss.evidence().lost_span() {
                 if self.admit_lost_span(loss, span, &scope) {
-                    self.gap(
-                        node,
-                        None,
-                        &format!("it lacked writes from {from} to {until}"),
-                        false,
-                    );
+                    self.note_lost_span(node, span);
                 }
                 let spans = spans_by_key.entry(loss.key()).or_default();
                 *spans += 1;
@@ -127,11 +124,41 @@ impl<'w> Graph<'w> {
         }
     }
 
+    fn note_lost_span(&mut self, node: NodeId, LostSpan { from, until }: LostSpan) {
+        self.gap(node, None, &format!("it lacked writes from {from} to {until}"), false);
+    }
+
+    fn lost_seals_of(&self, node: NodeId) -> impl Iterator<Item = LostSeal> + use<'w> {
+        let first = (node, LostSeal { horizon: Time(0), time: Time(0) });
+        let own = self.verifier.lost_seals.range(first..).take_while(move |it| it.0 == node);
+        own.map(|&(_, lost)| lost)
+    }
+
+    /// Finds the span that the node would admit if it ran, unless it has.
+    fn look_for_skipped_time(&mut self, node: NodeId, lost: LostSeal, scope: &Scope) {
+        let current = self.losses_of(node).filter(|it| !it.is_under_former_key());
+        let mut admitted = current.filter_map(|it| it.evidence().lost_span());
+        if self.seal.row(node).is_none_or(|row| row.head.body.closed <= lost.time)
+            || admitted.any(|it| it.from < lost.horizon && it.until > lost.time)
+        {
+            return;
+        }
+        let task = Task::Query(LogQuery::Skipped(lost));
+        match self.find(node, &task) {
+            Some(Ok(&Finding::Skipped(Some(span)))) if span.bears_on(scope) => {
+                self.note_lost_span(node, span)
+            }
+            Some(Err(error)) => self.unread(node, task, error, None),
+            // If the log itself was lost then, the queries that read that time find it out.
+            _ => {}
+        }
+    }
+
     /// Whether it bears on the window. A replaced key may be a thief's. So it names nobody, and speaks
     /// only for the time before the node's first block under a later one.
     fn admit_lost_span(&mut self, loss: &'w KnownLie, span: LostSpan, scope: &Scope) -> bool {
-        let (node, LostSpan { from, until }) = (loss.fault().node, span);
-        if from >= scope.to || until < scope.from {
+        let (node, from) = (loss.fault().node, span.from);
+        if !span.bears_on(scope) {
             return false;
         }
         if loss.is_under_former_key() {

@@ -81,8 +81,7 @@ fn a_restart_does_not_make_a_rollback_new_again() {
 
 /// The node is correct, and would admit the loss if it ran.
 #[test]
-#[should_panic(expected = "a confirmed write is denied")]
-fn known_issue_a_node_that_is_down_when_a_rollback_is_proven_has_a_gap() {
+fn a_node_that_is_down_when_a_rollback_is_proven_has_a_gap() {
     let (mut site, restored, [owner, _], at) = write_after_a_backup();
     site.kill("r-7");
     restored.iter().for_each(|name| site.kill(name));
@@ -101,9 +100,15 @@ fn known_issue_a_node_that_is_down_when_a_rollback_is_proven_has_a_gap() {
             matches!(proofs, Ok(Response::Rollbacks(proofs)) if !proofs.is_empty())
         });
     }
-    let output = site.command(&["get", &owner, WRITE, "--at", &at]).output().unwrap();
-    assert_ne!(output.status.code(), Some(0), "a confirmed write is denied: {output:?}");
-    assert!(String::from_utf8_lossy(&output.stdout).contains("it lacked writes"), "{output:?}");
+    let questions: [&[&str]; 2] = [
+        &["get", &owner, WRITE, "--at", &at],
+        &["changes", "originate", "--node", &owner, "--from", &at, "--to", &at],
+    ];
+    for question in questions {
+        let output = site.command(question).arg("--json").output().unwrap();
+        assert_eq!(output.status.code(), Some(3), "a confirmed write is denied: {output:?}");
+        assert!(String::from_utf8_lossy(&output.stdout).contains("it lacked writes"), "{output:?}");
+    }
 }
 
 /// Gives the nodes that have a backup, the owner of the write and its first witness, and a time after it.

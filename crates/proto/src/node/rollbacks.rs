@@ -13,9 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use inquest_check::LostSpan;
 use inquest_check::seal::Excerpt;
-use inquest_log::{BlockInfo, Head, Log, Read};
+use inquest_check::{LostSeal, LostSpan};
+use inquest_log::{Head, Log, Read};
 use inquest_roster::{Rosters, Time, decode, encode};
 use inquest_seal::Rollback;
 use inquest_store::{Folder, LogStore};
@@ -27,8 +27,6 @@ const RETRY_MS: u64 = 100;
 /// How much later one node's row can end than another's in the same seal.
 const KEPT_SLACK_MS: u64 = 2_000;
 const MAX_STANDSTILLS: usize = 64;
-/// How many starts in a row are taken into one span.
-const MAX_STARTS: usize = 64;
 
 pub(super) struct Losses {
     store: LogStore,
@@ -126,7 +124,7 @@ fn missing(
     let pages = store.in_passing();
     let log = Log::new(&head, &pages);
     let block = log.block_by_time(lost.horizon)?;
-    let mut from = if block.closed > lost.time { start_of_absence(&log, &block)? } else { None };
+    let mut from = LostSeal::of(lost).skipped_in(&log)?.map(|span| span.from);
     let kept = rollback.later.row.as_ref().map(|row| row.head.body.closed);
     if let Some(kept) = kept.filter(|&kept| kept < lost.horizon) {
         let (since, until) =
@@ -139,22 +137,4 @@ fn missing(
         }
     }
     Ok(from.map(|from| LostSpan { from, until: block.closed.max(lost.time) }))
-}
-
-/// When the node stopped, if it was not recording as `block` began. A start closes one block, and the
-/// next only once that is sealed.
-fn start_of_absence(log: &Log, block: &BlockInfo) -> Read<Option<Time>> {
-    let is_start = |block: &BlockInfo| match block.number.checked_sub(1) {
-        Some(before) => Read::Ok(log.block(before)?.incarnation != block.incarnation),
-        None => Ok(true),
-    };
-    let mut from = is_start(block)?.then_some(block.opened);
-    for number in (0..block.number).rev().take(MAX_STARTS) {
-        let earlier = log.block(number)?;
-        if !is_start(&earlier)? {
-            break;
-        }
-        from = Some(earlier.opened);
-    }
-    Ok(from)
 }

@@ -215,9 +215,10 @@ async fn members(
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
     if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node))
-        && let known = asker.walker().known_lies(&cluster, |it| it == node).await.lies
-        && known.len() < LostSpan::MOST_KEPT
-        && known.iter().all(|it| it.evidence().kept().is_none() && !it.is_under_former_key())
+        && let known = asker.walker().known_lies(&cluster, |it| it == node).await
+        && known.lost_seals.is_empty()
+        && known.lies.len() < LostSpan::MOST_KEPT
+        && known.lies.iter().all(|it| it.evidence().kept().is_none() && !it.is_under_former_key())
     {
         return Ok((vec![node], Leavers::new(), Gaps::new()));
     }

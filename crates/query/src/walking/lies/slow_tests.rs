@@ -44,6 +44,7 @@ impl Handler for Notary {
             Ok(Request::Liars) => {
                 (*to_list, Response::Liars(Vec::from_iter(has_loss.then_some((NodeId(0), 1)))))
             }
+            Ok(Request::Rollbacks) => (*to_list, Response::Rollbacks(Vec::new())),
             _ => (*to_give, Response::Faults { evidence: vec![loss.clone()], total: 1 }),
         };
         tokio::spawn(async move {
@@ -86,7 +87,7 @@ async fn learned_in(manners: impl Fn(&Rosters) -> Vec<Manner>, size: usize) -> [
     let lies = Lies::new(Client::new(rosters.clone(), key(99)));
     let cluster = Arc::new(Cluster::new(rosters).unwrap());
     let ask = async || {
-        let Known { lies, unknown } = lies.among(&cluster, |node| node == NodeId(0)).await;
+        let Known { lies, unknown, .. } = lies.among(&cluster, |node| node == NodeId(0)).await;
         (!lies.is_empty() || unknown.is_empty()).then_some(lies.len())
     };
     tokio::join!(ask(), ask()).into()
