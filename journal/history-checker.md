@@ -149,7 +149,7 @@ processes on two VMs of 6. Four nodes told three kinds of lie each, and one of t
 | failure | checks | state |
 |---|---|---|
 | `why NODE 'route(_)'` took 69 s at the median, and 26 of 118 took over 120 s. Those that were looked at read all 80 logs, 36 to 155 MB, for under 100 vertices, and took 2 GB each. They saturated the clients' machines. | `exit_codes_match`, `service_goes_on` | fixed since: [one-rule.md](one-rule.md#a-wildcard-followed-every-key-upstream) |
-| Three of those had a permanent gap at a correct node: "more resets or disputes than can be settled". | `gaps_fill_after_healing` | open |
+| Three of those had a permanent gap at a correct node: "more resets or disputes than can be settled". | `gaps_fill_after_healing` | fixed since, if a log was unsealed or out of reach: [too-many-disputes.md](too-many-disputes.md) |
 | After five `roster retire` in a row, many rows stood still for about 6 s, and 21 questions about the present were partial. The first round saw 3.5 s after one. | `gaps_fill_after_healing` | open |
 | Six `find` questions lacked a running node's sealed log, within 20 s of one another. The saturated clients may be the cause. | `the_past_stays_answerable`, `gaps_fill_after_healing` | not traced |
 | A record that only renewed a route's causes was listed as a burst, or as the end of an earlier one. Two questions. | `bursts_match_history` | fixed since, and checked on one machine only |
