@@ -50,7 +50,8 @@ pub trait Source: Sync {
 }
 
 /// Reads what an operator typed, which may name something in a roster version yet to be learned.
-/// An address or a name with a domain may also stand for another node in that version.
+/// An address or a name with a domain may also stand for another node in that version, and a bare
+/// word for a table.
 pub async fn resolve<T>(
     source: &impl Source,
     typed: &[&String],
@@ -58,8 +59,13 @@ pub async fn resolve<T>(
 ) -> Result<T, BadQuery> {
     let known = source.cluster();
     let first = read(&known);
+    let may_be_table = |text: &str| {
+        !text.contains(['.', ':', '@'])
+            && known.roster().members().all(|(_, member)| member.name != text)
+            && known.latest_program().tuple_for_bare(text).is_some()
+    };
     let may_differ = match &first {
-        Ok(_) => typed.iter().any(|text| has_alias(known.roster(), text)),
+        Ok(_) => typed.iter().any(|text| has_alias(known.roster(), text) || may_be_table(text)),
         Err(error) => error.may_need_newer_roster(),
     };
     if !may_differ {

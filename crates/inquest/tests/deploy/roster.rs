@@ -164,6 +164,21 @@ fn new_rules_reach_a_node_that_was_down_and_an_old_roster_file() {
 }
 
 #[test]
+fn an_old_roster_file_takes_no_new_table_for_a_job() {
+    let site = Site::running(4);
+    let old_roster = fs::read(site.dir.roster_path()).unwrap();
+    let rules = inquest_rules::STANDARD.to_owned() + "\ninput drained(peer: node).\n";
+    fs::write(site.path("next.rules"), rules).unwrap();
+    site.run(&["roster", "rules", "next.rules"]);
+    eventually("the rules", || site.status("r-0").is_some_and(|it| it.roster_version == 1));
+    site.await_ready("r-0");
+    site.run(&["put", "r-0", "drained(r-1)"]);
+
+    fs::write(site.dir.roster_path(), old_roster).unwrap();
+    assert_eq!(site.run(&["get", "r-0", "drained"])["tuples"], json!(["drained(r-1)"]));
+}
+
+#[test]
 fn quarantine_retracts_a_nodes_word_and_a_rebuilt_machine_returns() {
     let mut site = routed(5);
     site.run(&["roster", "quarantine", "r-1"]);
