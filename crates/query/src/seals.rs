@@ -100,11 +100,11 @@ impl Seals {
             time > Time::now().plus_ms(FUTURE_MS).max(seal.time().plus_ms(MAX_LOG_LEAD_MS))
         };
         loop {
-            let seal = self.latest(client).await;
-            if seal.as_ref().is_none_or(|seal| covers(seal) || is_future(seal))
-                || Instant::now() >= deadline
-            {
-                return seal;
+            let Some(seal) = self.latest(client).await else {
+                return self.held_by_others(client, time).await;
+            };
+            if covers(&seal) || is_future(&seal) || Instant::now() >= deadline {
+                return Some(seal);
             }
             tokio::time::sleep(POLL).await;
         }
@@ -202,6 +202,14 @@ impl Seals {
         if Some(seal.header.time) <= self.known.lock().seal.as_ref().map(Certified::time) {
             return;
         }
+        if let Some(seal) = self.checked(seal).await {
+            let mut known = self.known.lock();
+            (known.seal, known.helpful) = (Some(seal), Some(from));
+            known.height_tried = Instant::now();
+        }
+    }
+
+    async fn checked(&self, seal: Seal) -> Option<Certified> {
         let cluster = self.cluster();
         let size = Size::Findings(cluster.roster().nodes.len());
         let check = move || {
@@ -210,11 +218,27 @@ impl Seals {
                 && seal.check_heads(seal.rows().map(|row| row.head.signer), rosters).is_ok();
             is_sound.then_some(seal)
         };
-        if let Some(seal) = in_lane(size, check).await {
-            let mut known = self.known.lock();
-            (known.seal, known.helpful) = (Some(seal), Some(from));
-            known.height_tried = Instant::now();
+        in_lane(size, check).await
+    }
+
+    /// A seal that covers `time`, from a node that is no notary. It may be minutes old, so it is not
+    /// kept as the newest.
+    async fn held_by_others(&self, client: &Client, time: Time) -> Option<Certified> {
+        let (cluster, request) = (self.cluster(), Request::Seal { after: None });
+        let others =
+            cluster.roster().active().filter(|&it| !cluster.rosters().duties().is_notary(it));
+        let others = others.choose_multiple(&mut rand::rng(), MAX_CANVASSED);
+        let call = |node| tokio::time::timeout(PATIENCE, client.call(node, &request));
+        let mut calls: FuturesUnordered<_> = others.into_iter().map(call).collect();
+        while let Some(reply) = calls.next().await {
+            if let Ok(Ok(Response::Seal(Some(seal)))) = reply
+                && seal.header.horizon >= time
+                && let Some(seal) = self.checked(*seal).await
+            {
+                return Some(seal);
+            }
         }
+        None
     }
 
     /// Whether a third of the nodes may have moved on to a newer roster, and were not lately asked.

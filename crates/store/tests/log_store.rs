@@ -273,3 +273,17 @@ fn a_block_that_could_not_be_read_for_a_while_is_not_lost() {
     assert_eq!(store.reach_from(2).unwrap(), store.head());
     assert!(!store.has_lost_from(0));
 }
+
+/// A node signs for what the store calls wrong, and is then named for lost data.
+#[test]
+fn a_page_that_could_not_be_read_is_missing_and_not_wrong() {
+    let (disk, blocks) = (MemoryDisk::new(0), blocks(5, 20, 99));
+    let (store, head) = (filled(&disk.folder(), &blocks), &blocks[4].label.head.body);
+    let read = || Log::new(head, &store.uncached()).record(0);
+    disk.fail_reads(0..u64::MAX);
+    for attempt in 0..2 {
+        assert!(matches!(read(), Err(Unread::Missing(_))), "attempt {attempt}");
+    }
+    disk.fail_reads(0..0);
+    assert!(read().is_ok());
+}

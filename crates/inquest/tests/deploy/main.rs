@@ -8,6 +8,7 @@ mod evidence;
 mod founding;
 mod handovers;
 mod mistakes;
+mod no_notaries;
 mod remnants;
 mod replaced;
 mod revocations;

@@ -100,8 +100,9 @@ fn a_node_that_is_down_when_a_rollback_is_proven_has_a_gap() {
             matches!(proofs, Ok(Response::Rollbacks(proofs)) if !proofs.is_empty())
         });
     }
-    let questions: [&[&str]; 2] = [
+    let questions: [&[&str]; 3] = [
         &["get", &owner, WRITE, "--at", &at],
+        &["audit", &owner, "--from", &at, "--to", &at],
         &["changes", "originate", "--node", &owner, "--from", &at, "--to", &at],
     ];
     for question in questions {

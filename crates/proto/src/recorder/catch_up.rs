@@ -22,6 +22,8 @@ use crate::{Message, Output};
 /// How often a node that is catching up looks at what has come, and how often it asks again.
 const POLL_MS: u64 = 10;
 const ASK_MS: u64 = 250;
+/// The node logs nothing while it waits, and a longer hold time makes no renewal come later.
+const MAX_PATIENCE_MS: u64 = 3_000;
 /// For this many hold times after an absence, a node takes another to be likely.
 const UNSTEADY_HOLDS: u64 = 5;
 
@@ -81,7 +83,7 @@ impl CatchUp {
 }
 
 fn max_patience_ms(timing: &Timing) -> u64 {
-    timing.hold_ms / 2
+    (timing.hold_ms / 2).min(MAX_PATIENCE_MS)
 }
 
 impl Recorder {

@@ -60,6 +60,7 @@ impl Asker {
     ) -> Result<Vec<String>, AskError> {
         let known = self.walker().known_lies(&self.cluster(), |it| it == node).await;
         if known.unknown.is_empty()
+            && known.lost_seals.is_empty()
             && known.lies.iter().all(|it| it.fault().kind == FaultKind::Lied)
         {
             return Ok(Vec::new());

@@ -19,7 +19,7 @@ const MAX_RUNS_PASSED: usize = 64;
 const MAX_PAGES_IN_PASSING: usize = 256;
 
 /// A page is checked against its hash before it is given out. [`Unread::Wrong`] means that this
-/// disk has damaged it; a page that the store never had, or has replaced, is [`Unread::Missing`].
+/// disk has damaged it; a page that the store never had, has replaced or cannot read is [`Unread::Missing`].
 impl Pages for LogStore {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
         let (caches, owner) = (&self.0.caches, self.owner());
@@ -227,14 +227,14 @@ impl LogStore {
         found
     }
 
-    /// After a read has failed: whether that is because the block is damaged.
+    /// After a read has failed: whether the block is damaged for certain, and not just unreadable.
     fn inspect(&self, number: u64) -> bool {
         // With writers held off, a block that is being replaced cannot look damaged.
         let _writing = self.0.writing.lock();
         let expected = {
             let state = self.0.state.lock();
             if state.damaged.contains(&number) {
-                return true;
+                return !state.unreadable.contains(&number);
             }
             if state.tail.as_ref().is_none_or(|tail| number > tail.number()) {
                 return false;
@@ -260,6 +260,6 @@ impl LogStore {
                 state.newly_damaged.push(number);
             }
         }
-        damaged
+        damaged && !is_unreadable
     }
 }

@@ -206,6 +206,24 @@ fn a_shorter_hold_time_resets_no_live_link() {
     wire.audit();
 }
 
+#[test]
+fn a_long_hold_time_makes_a_restarted_node_wait_no_longer_for_a_dead_peer() {
+    let mut wire = converged(2, 0);
+    wire.amend(|roster| roster.timing.hold_ms = 40_000);
+    wire.run(1_000);
+    wire.kill(0);
+    wire.run(30_000);
+    wire.restart(1);
+    let mut without_room_ms = 0;
+    for _ in 0..300 {
+        wire.run(100);
+        without_room_ms += if wire.ends[1].recorder.has_room() { 0 } else { 100 };
+    }
+    assert!(without_room_ms <= 3_000, "it took no write for {without_room_ms} ms");
+    assert!(!wire.holds(1, &route(0)));
+    wire.audit();
+}
+
 /// Node 1 is paused or down for 14 s, and the roster changes shortly before it is back.
 fn change_roster_in_an_absence(
     seed: u64,
