@@ -9,7 +9,7 @@ use inquest_log::Head;
 use inquest_roster::{NodeId, Position, Time};
 use itertools::Itertools;
 
-use super::graph::Graph;
+use super::graph::{Body, Graph, Trust};
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
 use crate::{FaultKind, Kept, KnownLie, LogQuery, LostSeal, LostSpan, Scope, Subject, Task};
 
@@ -29,7 +29,21 @@ impl<'w> Graph<'w> {
             let owners = self.owners();
             nodes.retain(|node| *node == asked || owners.contains(node));
         }
-        nodes.into_iter().for_each(|node| self.note_losses_in(node, self.question.scope));
+        for node in nodes {
+            let earlier_gaps = self.gaps.len();
+            self.note_losses_in(node, self.question.scope);
+            if self.gaps.len() > earlier_gaps {
+                self.doubt_absences(node);
+            }
+        }
+    }
+
+    /// The node may have had in the window what its log now lacks.
+    fn doubt_absences(&mut self, node: NodeId) {
+        let own = self.vertices.iter_mut().filter(|vertex| vertex.id.node() == node);
+        for absence in own.filter(|vertex| matches!(vertex.body, Body::Absence)) {
+            absence.trust.lower_to(Trust::listed("its log may lack writes of that time"));
+        }
     }
 
     /// A log may lack writes, unless the asker has learned what its node has admitted.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::answer::{Gap, Outcome};
+use inquest_check::answer::{Gap, Outcome, Status};
 use inquest_check::{Answer, Evidence, KnownLie, LostSpan, Question, Subject};
 use inquest_log::{Entry, Packer, PageSet};
 use inquest_roster::{Signer, Time};
@@ -48,6 +48,29 @@ fn but_not_for_one_before_the_last_withdrawal_or_the_lookback() {
             assert!(answer.complete, "{:?} {:?}", answer.question, answer.missing);
         }
     }
+}
+
+#[test]
+fn no_absence_is_verified_in_a_span() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (2, 3, 1)]);
+    let (loss, within) = lose_some_seconds(&mut stage);
+    let status_at = |time| {
+        let subject = Subject::WhyNot { node: id(0), pattern: stage.pattern(LOST) };
+        ask(&stage, at(&stage, subject, time), &loss).root_status()
+    };
+    assert_eq!(status_at(within), Status::Unverified);
+    assert_eq!(status_at(within.plus_ms(4_000)), Status::Verified);
+}
+
+/// A gateway passes on the proof of a walk that was told of no admission.
+#[test]
+#[should_panic(expected = "the loss is hidden")]
+fn known_issue_a_proof_that_leaves_out_an_admission_has_a_gap() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (2, 3, 1)]);
+    let (loss, within) = lose_some_seconds(&mut stage);
+    let question = at(&stage, get(&stage), within);
+    assert!(has_gap(&ask(&stage, question.clone(), &loss)));
+    assert!(!ask_knowing(&stage, question, &[]).complete, "the loss is hidden");
 }
 
 /// The span may have had a drop.
