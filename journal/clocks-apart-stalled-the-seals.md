@@ -12,3 +12,4 @@ since pulled back does not count. A step still takes a quorum, and still goes no
 **Cost.** If the notaries' clocks are really fast, and a liar splits them, that time is sealed after seconds and not after a minute. A liar that keeps silent has the same effect, unless more nodes than may lie vouch against it.
 
 **What is left.** If the two set most of the notaries back, the seals go on from the old time, and leap within a minute. The notaries cannot tell that from fast clocks, which that minute gives time to correct.
+`known_issue_a_liar_and_a_frozen_node_do_not_set_the_seals_back` shows it. In that test neither of the two departs from what a correct node does that has kept running, so no rule of the notaries can tell the cases apart.

@@ -13,8 +13,7 @@ there is no gap for unsealed time. Its witnesses were restored too, so they have
 from before the lost horizon to a start after the lost seal, unless the node has admitted that span. The node uses the same code. A saved answer carries the times
 of the lost seals, which can only add gaps.
 
-**Still open.** If the clocks were behind, the log has other blocks with the lost times, and shows no jump. The node tells that case from an ordinary restart by how far
-the restored notaries had sealed it, which only it remembers. Without that, every node that restarted after the backup would have a gap. `status` lists only admitted losses.
+**Still open.** If the clocks were behind, the log has other blocks with the lost times, and shows no jump. That has [its own entry](clocks-behind-hid-a-rollback.md). `status` lists only admitted losses.
 
 **Test.** `a_node_that_is_down_when_a_rollback_is_proven_has_a_gap` in `crates/inquest/tests/deploy/replaced.rs`.
 

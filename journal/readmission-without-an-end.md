@@ -24,4 +24,4 @@ On real processes, `a_quarantine_and_a_readmission_after_a_restore_hide_no_confi
 | Take the end from the row's late spans | Only eight are kept, and restored notaries would give too early a one. |
 
 **What is left.** If no running node knows of the restore, the command sees just what it sees when the node had stopped at the time of the backup. It must note that end then, or no readmission
-could note one. `known_issue_a_sealed_input_is_hidden_if_the_quarantine_too_is_signed_on_the_short_row` shows the result.
+could note one. The asker [doubts that end](readmission-on-an-unknown-restore.md) once the restore is proven.

@@ -3,7 +3,8 @@
 //! A node that has evidence offers its list to a few notaries, often while something on it is new
 //! and seldom after, and each asks for what it lacks. Notaries do the same among themselves.
 //! Losses also go to their node and its witnesses, which askers turn to when notaries are out of reach,
-//! and are offered as soon as a peer connects, which may have missed them.
+//! and are offered as soon as a peer connects, which may have missed them. They are offered again
+//! once it has the roster version that it needs to verify them.
 //! Nothing is kept or passed on before it has been verified here.
 //!
 //! Nodes tell each other their roster version when they connect, when it changes and now and then,
@@ -208,7 +209,7 @@ impl Gossiper<'_> {
                 match version.cmp(&own) {
                     Ordering::Greater => self.send(from, &Gossip::WantAfter(own)),
                     Ordering::Less => self.tell_version(from),
-                    Ordering::Equal => {}
+                    Ordering::Equal => self.offer_losses_to(from),
                 }
             }
             Gossip::WantAfter(known) if known < own => {
@@ -306,3 +307,6 @@ impl Gossiper<'_> {
         self.node.mesh.send(to, Lane::Gossip, encode(gossip).into());
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -220,6 +220,12 @@ impl Reporter {
         out: &mut Vec<ReporterOutput>,
     ) {
         let Header { height, time, .. } = excerpt.header;
+        if self.height == 0 && self.floor.ms_since(time) > self.intervals().grace_ms() {
+            // It may have been restored with its clock behind. A notary that is asked for a row beyond
+            // its next seal asks to see this node's last one.
+            let ask = Message::AskRow { node: self.signer.node, after: height.saturating_add(3) };
+            return out.push(ReporterOutput::Send(from, ask));
+        }
         let is_news = (time, height) > (self.time, self.height) && time >= self.floor;
         if excerpt.node != self.signer.node || !is_news || !is_vouched(&excerpt, &self.rosters) {
             return;

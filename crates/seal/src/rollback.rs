@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use inquest_check::LostSeal;
 use inquest_check::seal::Excerpt;
 use inquest_roster::{NodeId, Rosters, Time};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,10 @@ impl Rollback {
         later.rules_out(lost).then(|| Self { lost: lost.clone(), later: later.clone() })
     }
 
+    pub fn lost_seal(&self) -> LostSeal {
+        LostSeal::of(&self.lost.header, &self.later)
+    }
+
     /// Whether `node` was active under any roster that the lost seals may have been under.
     pub fn may_concern(&self, node: NodeId, rosters: &Rosters) -> bool {
         let last = self.lost.header.next_roster_version;
@@ -50,6 +55,15 @@ impl Rollback {
         Self::between(&self.lost, &self.later).is_some()
             && is_vouched(&self.lost, rosters)
             && is_vouched(&self.later, rosters)
+    }
+
+    /// Whether `other` has the same lost seal, and shows the notaries to have gone no further back.
+    pub(crate) fn implies(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| {
+            let head = it.later.row.as_ref().map(|row| &row.head);
+            head.map_or((Time(0), 0), |head| (head.body.closed, head.roster_version))
+        });
+        self.lost.header == other.lost.header && own.0 <= others.0 && own.1 <= others.1
     }
 
     /// Whether `other` is about the same rollback, and shows no later seal to be lost.

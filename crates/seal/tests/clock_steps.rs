@@ -182,6 +182,28 @@ fn nor_do_they_stall_the_seals_for_longer_than_the_horizon_may_lag() {
     }
 }
 
+/// The fleet was off for an hour, and a liar and a frozen node vouch for the old time. Two correct nodes
+/// that kept running say the same to notaries with fast clocks.
+#[test]
+#[should_panic(expected = "the seals go on from the old time")]
+fn known_issue_a_liar_and_a_frozen_node_do_not_set_the_seals_back() {
+    let mut fleet = Fleet::healthy(20, 1);
+    let notaries = fleet.notaries();
+    let (liar, frozen) = (notaries[0], (0..20).map(NodeId).find(|it| !notaries.contains(it)));
+    for node in (0..20).map(NodeId).filter(|&it| it != liar && Some(it) != frozen) {
+        fleet.machine(node).crash();
+        fleet.machine(node).clock_error_ms = HOUR_MS;
+    }
+    fleet.run(1_000);
+    let height = fleet.promises.height();
+    fleet.start_all();
+    fleet.run_until(10_000, |fleet| fleet.promises.height() > height + 1);
+    let has_resumed = |fleet: &Fleet| lead_ms(fleet) > HOUR_MS as u64 - 10_000;
+    let was_right = has_resumed(&fleet);
+    fleet.run_until(90_000, has_resumed);
+    assert!(was_right, "the seals go on from the old time");
+}
+
 #[test]
 fn a_restart_before_the_fleet_has_replied_makes_no_fast_clock_believed() {
     let mut fleet = Fleet::healthy(20, 1);

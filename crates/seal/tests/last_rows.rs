@@ -155,25 +155,54 @@ fn known_issue_no_unsealed_tail_is_sealed_once_new_keys_have_voided_the_proof() 
     assert!(row.is_none_or(|row| row.head != tail.head), "the tail is sealed");
 }
 
-/// Those on empty disks no longer believe the proof of the rollback, and refuse the retired node's head.
+/// Those on empty disks can no longer believe the proof of the rollback by its signatures.
 #[test]
 fn a_rollback_that_only_some_notaries_still_believe_does_not_hinder_the_seals() {
     for seed in seeds(2) {
         let mut scene = Scene::new(Standing::Retired, seed);
-        for notary in scene.fleet.notaries() {
-            changes::rotate(&mut scene.fleet, notary);
-            scene.fleet.start(notary);
-            changes::assert_settles(&mut scene.fleet);
-        }
+        scene.rotate_and_wipe(3 + seed as usize % 2);
         let notaries = scene.fleet.notaries();
-        for &notary in &notaries[..3 + seed as usize % 2] {
-            scene.fleet.machine(notary).disk = Saved::default();
-            scene.fleet.start(notary);
-            scene.fleet.run(4_000);
-        }
         scene.send(notaries[0], &notaries, Message::Overlooked(scene.sealed.clone()));
         scene.assert_sealing_goes_on();
     }
+}
+
+/// Those on empty disks take the word of the others for the rollback.
+#[test]
+fn a_retired_row_returns_after_new_keys_and_empty_disks() {
+    for (seed, wiped) in [(0, 3), (1, 4), (2, 7)] {
+        let mut scene = Scene::new(Standing::Retired, seed);
+        scene.rotate_and_wipe(wiped);
+        let (notaries, head) = (scene.fleet.notaries(), scene.sealed.head.clone());
+        for _ in 0..15 {
+            scene.send(scene.keeper, &notaries, Message::Report(scene.sealed.clone()));
+            scene.fleet.run(1_000);
+        }
+        let row = scene.fleet.promises.latest().table.row(head.signer);
+        assert!(row.is_some_and(|row| row.head == head), "the row is lost with {wiped} disks");
+    }
+}
+
+/// Thieves of the former keys could have made the proof.
+#[test]
+fn the_word_of_one_notary_or_of_other_nodes_proves_no_rollback() {
+    let mut scene = Scene::new(Standing::Retired, 0);
+    let (notaries, head) = (scene.fleet.notaries(), scene.sealed.head.clone());
+    let proof = scene.fleet.machine(notaries[0]).rollbacks()[0].clone();
+    scene.rotate_and_wipe(0);
+    let (liar, newcomer) = (notaries[0], notaries[1]);
+    let others: Vec<_> = (0..20).map(NodeId).filter(|it| !notaries.contains(it)).collect();
+    (0..20).for_each(|node| scene.fleet.machine(NodeId(node)).crash());
+    scene.fleet.machine(newcomer).disk = Saved::default();
+    scene.fleet.start(newcomer);
+    for from in others.into_iter().filter(|&it| it != head.signer).chain([liar, liar]) {
+        scene.send(from, &[newcomer], Message::Rollback(proof.clone()));
+    }
+    scene.fleet.run(1_000);
+    assert!(scene.fleet.machine(newcomer).rollbacks().is_empty());
+    scene.send(notaries[2], &[newcomer], Message::Rollback(proof));
+    scene.fleet.run(1_000);
+    assert_eq!(scene.fleet.machine(newcomer).rollbacks().len(), 1);
 }
 
 /// Only some notaries are shown the proof, and the thief of the former key offers a later head.
@@ -255,6 +284,20 @@ impl Scene {
                 self.fleet.start(signer);
                 changes::assert_settles(&mut self.fleet);
             }
+        }
+    }
+
+    /// Every notary gets a new key, and then some lose their disks in turn.
+    fn rotate_and_wipe(&mut self, wiped: usize) {
+        for notary in self.fleet.notaries() {
+            changes::rotate(&mut self.fleet, notary);
+            self.fleet.start(notary);
+            changes::assert_settles(&mut self.fleet);
+        }
+        for &notary in &self.fleet.notaries()[..wiped] {
+            self.fleet.machine(notary).disk = Saved::default();
+            self.fleet.start(notary);
+            self.fleet.run(4_000);
         }
     }
 

@@ -142,8 +142,8 @@ impl<'w> Graph<'w> {
         self.gap(node, None, &format!("it lacked writes from {from} to {until}"), false);
     }
 
-    fn lost_seals_of(&self, node: NodeId) -> impl Iterator<Item = LostSeal> + use<'w> {
-        let first = (node, LostSeal { horizon: Time(0), time: Time(0) });
+    pub fn lost_seals_of(&self, node: NodeId) -> impl Iterator<Item = LostSeal> + use<'w> {
+        let first = (node, LostSeal::default());
         let own = self.verifier.lost_seals.range(first..).take_while(move |it| it.0 == node);
         own.map(|&(_, lost)| lost)
     }
@@ -152,19 +152,23 @@ impl<'w> Graph<'w> {
     fn look_for_skipped_time(&mut self, node: NodeId, lost: LostSeal, scope: &Scope) {
         let current = self.losses_of(node).filter(|it| !it.is_under_former_key());
         let mut admitted = current.filter_map(|it| it.evidence().lost_span());
-        if self.seal.row(node).is_none_or(|row| row.head.body.closed <= lost.time)
-            || admitted.any(|it| it.from < lost.horizon && it.until > lost.time)
-        {
+        let Some(row) = self.seal.row(node) else { return };
+        if admitted.any(|it| it.from < lost.reach && it.until >= lost.time) {
             return;
         }
-        let task = Task::Query(LogQuery::Skipped(lost));
-        match self.find(node, &task) {
-            Some(Ok(&Finding::Skipped(Some(span)))) if span.bears_on(scope) => {
-                self.note_lost_span(node, span)
+        let skipped = (row.head.body.closed > lost.time).then_some(LogQuery::Skipped(lost));
+        let standstill =
+            lost.standstill(row, &self.seal.seal().header).filter(|_| scope.from <= lost.time);
+        let restarted = standstill.map(|sealed| LogQuery::Relogged(lost, sealed));
+        for task in skipped.into_iter().chain(restarted).map(Task::Query) {
+            match self.find(node, &task) {
+                Some(Ok(&Finding::Skipped(Some(span)))) if span.bears_on(scope) => {
+                    return self.note_lost_span(node, span);
+                }
+                Some(Err(error)) => return self.unread(node, task, error, None),
+                // If the log itself was lost then, the queries that read that time find it out.
+                _ => {}
             }
-            Some(Err(error)) => self.unread(node, task, error, None),
-            // If the log itself was lost then, the queries that read that time find it out.
-            _ => {}
         }
     }
 

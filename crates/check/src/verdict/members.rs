@@ -127,7 +127,8 @@ impl<'w> Graph<'w> {
     /// A log that has grown since a readmission which noted no end is read whole. That is a gap if an
     /// answer from before the readmission may have read something else.
     fn doubt_end(&mut self, node: NodeId, version: u32, since: Time) -> Option<()> {
-        let (back, after) = self.cluster.rosters().return_without_end(node, version)?;
+        let without_end = self.cluster.rosters().return_without_end(node, version);
+        let (back, after) = without_end.or_else(|| self.return_on_a_cut_row(node, version))?;
         let head = &self.seal.row(node).filter(|row| row.head.roster_version >= back)?.head;
         let until = self.question.scope.to.min(head.body.closed);
         let query = LogQuery::FirstRecord { after, until };
@@ -136,6 +137,16 @@ impl<'w> Graph<'w> {
                 || matches!(self.query(node, query, None)?, Finding::Position(Some(_))));
         let reason = "its readmission does not note how much of its log was sealed before";
         is_in_doubt.then(|| self.gap(node, None, reason, false))
+    }
+
+    /// The version that has let the node back in and the end that it notes, if a seal was lost between
+    /// that end and the node's return. The command may not have known of that.
+    fn return_on_a_cut_row(&mut self, node: NodeId, version: u32) -> Option<(u32, Time)> {
+        let rosters = self.cluster.rosters();
+        let end = rosters.end_before_return(node, version)?;
+        let back = (version..).find(|&it| !rosters.excludes(node, it))?;
+        let lost = self.lost_seals_of(node).map(|it| it.time).filter(|&time| time > end).min()?;
+        (self.version_before(node, lost)? < back).then_some((back, end))
     }
 
     /// Lists the fleet and its leavers, with a gap for each node of the fleet whose log ends early.

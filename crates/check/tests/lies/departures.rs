@@ -1,7 +1,7 @@
 //! Questions about nodes that have left the roster, or have yet to start.
 
 use inquest_check::answer::{Kind, Outcome};
-use inquest_check::{Answer, Question, Scope, Subject};
+use inquest_check::{Answer, LostSeal, Question, Scope, Subject};
 use inquest_log::{Entry, Message, ResetReason};
 use inquest_roster::{Member, Standing, Time};
 use inquest_rules::{Engine, STANDARD};
@@ -404,24 +404,49 @@ fn an_excluded_node_whose_row_has_gone_back_is_a_gap() {
 /// The command then notes an end that is too early, and the node seals the rest again itself.
 #[test]
 fn a_readmission_while_its_row_has_gone_back_hides_no_sealed_input() {
-    readmit_on_a_short_row(false);
+    let (stage, question, before, _) = readmit_on_a_short_row(false);
+    let after = answer(&stage, &question);
+    assert!(after.is_clean());
+    assert_eq!((after.outcome, after.digest), (before.outcome, before.digest));
 }
 
-/// The command notes that end only if no node that it reaches knows of the restore.
+/// The command notes that end if no node that it reaches knows of the restore. The node proves the
+/// restore as it returns.
 #[test]
-#[should_panic(expected = "the input is hidden")]
-fn known_issue_a_sealed_input_is_hidden_if_the_quarantine_too_is_signed_on_the_short_row() {
-    readmit_on_a_short_row(true);
+fn such_an_input_is_a_gap_if_the_quarantine_too_is_signed_on_the_short_row() {
+    let (stage, question, _, lost) = readmit_on_a_short_row(true);
+    let gaps = answer_after_losing(&stage, &question, lost).missing;
+    assert!(gaps.iter().any(|gap| gap.node == "r-1"), "the input is hidden");
 }
 
-fn readmit_on_a_short_row(is_short_all_along: bool) {
+#[test]
+fn a_restore_after_a_readmission_leaves_its_end_as_it_is() {
+    let mut stage = withdrawn_at(1, &[]);
+    exclude(&mut stage, 1, Standing::Quarantined);
+    stage.lookback_ms = 2_000;
+    let question = stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern(ROUTE) });
+    readmit(&mut stage, 1);
+    stage.wait(3);
+    let lost = stage.now;
+    stage.wait(3);
+    assert!(answer_after_losing(&stage, &question, lost).is_clean());
+}
+
+fn answer_after_losing(stage: &Stage, question: &Question, time: Time) -> Answer {
+    let mut walk = stage.start(question.clone());
+    walk.know_lost_seal(id(1), LostSeal { reach: time, time, kept: None, proven: stage.now });
+    stage.finish(walk).1.answer
+}
+
+/// Also gives a question about the quarantine, its true answer, and the time of a lost seal.
+fn readmit_on_a_short_row(is_short_all_along: bool) -> (Stage, Question, Answer, Time) {
     let mut stage = Stage::new(&[]);
     stage.wait(3);
     let backup = stage.nodes[1].packer.clone();
     stage.wait(3);
     stage.put(1, &format!("originate({PREFIX})"));
     stage.wait(3);
-    let whole = stage.nodes[1].packer.clone();
+    let (whole, lost) = (stage.nodes[1].packer.clone(), stage.now.minus_ms(1_000));
     if is_short_all_along {
         stage.nodes[1].packer = backup.clone();
     }
@@ -434,13 +459,8 @@ fn readmit_on_a_short_row(is_short_all_along: bool) {
     stage.amend_noting(Some(1), |roster| roster.nodes[1].standing = Standing::Active);
     stage.nodes[1].packer = whole;
     come_back(&mut stage, 1);
-    let after = answer(&stage, &question);
-    assert!(before.is_clean() && after.is_clean());
-    assert_eq!(
-        (after.outcome, after.digest),
-        (before.outcome, before.digest),
-        "the input is hidden"
-    );
+    assert!(before.is_clean());
+    (stage, question, before, lost)
 }
 
 #[test]

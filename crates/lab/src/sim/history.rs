@@ -19,6 +19,8 @@ pub(super) struct History {
     pub wire: Wire,
     /// Evidence that nodes published unasked: when, and who.
     pub published: Vec<(Time, NodeId, Evidence)>,
+    /// The proofs that each node last had.
+    pub rollbacks: BTreeMap<NodeId, Vec<std::sync::Arc<inquest_proto::Rollback>>>,
     /// Each seal by height, and when it first appeared.
     pub seals: BTreeMap<u64, (Time, Certified)>,
     /// The heights at which two different seals appeared.

@@ -4,6 +4,7 @@
 //! So each is judged here: every confirmed write is in the sealed log or, if it has no copy left, in
 //! an admitted gap. And nobody is called a liar.
 
+mod absent;
 mod choices;
 mod histories;
 mod mixes;

@@ -3,7 +3,8 @@
 //! A seal vouches that every node that was not overdue had sealed its log up to the horizon. If that
 //! seal is lost, and this node's log goes straight from before that horizon to a start after the
 //! seal, then writes that were confirmed may be missing in between. A node that was merely down has
-//! the same log, and no row is left to tell the two apart.
+//! the same log, and no row is left to tell the two apart. If the backup is about as late as that
+//! horizon, the seal's time takes its place.
 //!
 //! If the clocks were behind after the restore, the log has other blocks with the lost times. So a
 //! start leaves the same doubt if the restored notaries sealed it before they passed the lost seal.
@@ -13,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use inquest_check::LostSpan;
 use inquest_check::seal::Excerpt;
-use inquest_check::{LostSeal, LostSpan};
 use inquest_log::{Head, Log, Read};
 use inquest_roster::{Rosters, Time, decode, encode};
 use inquest_seal::Rollback;
@@ -24,8 +25,6 @@ use serde::{Deserialize, Serialize};
 const FILE: &str = "rollbacks";
 /// How often the log is tried again, while it does not reach over a lost seal.
 const RETRY_MS: u64 = 100;
-/// How much later one node's row can end than another's in the same seal.
-const KEPT_SLACK_MS: u64 = 2_000;
 const MAX_STANDSTILLS: usize = 64;
 
 pub(super) struct Losses {
@@ -116,25 +115,15 @@ fn missing(
     sealed: Time,
     rosters: &Rosters,
 ) -> Read<Option<LostSpan>> {
-    let lost = &rollback.lost.header;
+    let lost = rollback.lost_seal();
     if !rollback.may_concern(store.owner(), rosters) {
         return Ok(None);
     }
     let head = store.head().map_or(Head::EMPTY, |head| head.body);
     let pages = store.in_passing();
     let log = Log::new(&head, &pages);
-    let block = log.block_by_time(lost.horizon)?;
-    let mut from = LostSeal::of(lost).skipped_in(&log)?.map(|span| span.from);
-    let kept = rollback.later.row.as_ref().map(|row| row.head.body.closed);
-    if let Some(kept) = kept.filter(|&kept| kept < lost.horizon) {
-        let (since, until) =
-            (kept.minus_ms(KEPT_SLACK_MS), from.unwrap_or(lost.horizon).min(sealed));
-        if since < until {
-            let first = log.block_by_time(since)?;
-            if first.incarnation != log.block_by_time(until)?.incarnation {
-                from = Some(first.opened);
-            }
-        }
-    }
+    let block = log.block_by_time(lost.reach)?;
+    let skipped = lost.skipped_in(&log)?.map(|span| span.from);
+    let from = lost.restarted_in(&log, skipped.unwrap_or(sealed).min(sealed))?.or(skipped);
     Ok(from.map(|from| LostSpan { from, until: block.closed.max(lost.time) }))
 }

@@ -92,7 +92,8 @@ impl Notary {
                 if self.timekeeping.doubts_start() { Message::Unsure } else { Message::Standing };
             self.send(from, reply(Box::new(standing)));
         }
-        self.tell_rollbacks(from, false);
+        // One that is behind may have lost its disk.
+        self.tell_rollbacks(from, theirs.0.saturating_add(1) < self.height.number);
         if self.is_seated() && self.waking.as_ref().is_some_and(|waking| !waking.has_heard(from)) {
             self.hello(from);
         }

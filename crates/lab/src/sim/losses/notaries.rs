@@ -290,7 +290,7 @@ impl Trial {
         self.world.nodes().for_each(|node| self.world.act(Action::Stop(node, Stop::Kill)));
     }
 
-    fn start_all_but_the_owner(&mut self) {
+    pub(super) fn start_all_but_the_owner(&mut self) {
         let owner = self.owner;
         self.world.nodes().filter(|&node| node != owner).for_each(|node| self.world.start(node));
         self.run(50_000);

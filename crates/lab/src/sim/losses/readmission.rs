@@ -53,11 +53,30 @@ fn it_waits_for_the_noted_head_even_if_no_keeper_shows_it() {
 /// The quarantine was signed offline, and the restored row does not name the keeper.
 #[test]
 fn a_late_keeper_gives_back_its_writes_after_it_has_gone_on() {
+    go_on_before_a_keeper(true).assert_nothing_is_lost();
+}
+
+/// A thief of that key and a lying keeper could show the same blocks.
+#[test]
+fn its_writes_are_a_gap_if_that_keeper_missed_the_quarantine() {
+    go_on_before_a_keeper(false).assert_losses_are_gaps(false);
+}
+
+#[test]
+#[should_panic(expected = "lost a write")]
+fn known_issue_a_late_keeper_that_missed_the_quarantine_gives_back_its_writes() {
+    go_on_before_a_keeper(false).assert_nothing_is_lost();
+}
+
+fn go_on_before_a_keeper(has_last_row: bool) -> Trial {
     let mut trial = Trial::of_plain_node(24);
     let owner = trial.owner;
     trial.replace_the_witnesses();
     trial.confirm_writes();
     let late = trial.witnesses().into_iter().find(|it| !trial.notaries().contains(it)).unwrap();
+    if !has_last_row {
+        trial.world.act(Action::Stop(late, Stop::Kill));
+    }
     trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Quarantined);
     trial.run(12_000);
     trial.rotate_key();
@@ -65,7 +84,7 @@ fn a_late_keeper_gives_back_its_writes_after_it_has_gone_on() {
     trial.restore_all_but(late);
     trial.wait(|world| world.is_recording(owner));
     trial.recover();
-    trial.assert_nothing_is_lost();
+    trial
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Notaries on loopback that take their time. `r-0` has admitted a loss.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use bytes::Bytes;
 use inquest_net::{Call, Former, Handler, Lane, Mesh};
 use inquest_roster::{
@@ -23,7 +25,13 @@ struct Manner {
     has_loss: bool,
 }
 
-struct Notary(Manner, Evidence);
+struct Notary {
+    manner: Manner,
+    loss: Evidence,
+    has_listed: Arc<AtomicBool>,
+    /// For its proofs of rollbacks, before it had given a list.
+    was_asked_early: AtomicBool,
+}
 
 impl Handler for Notary {
     fn message(&self, _: NodeId, _: Lane, _: Bytes) -> bool {
@@ -39,16 +47,21 @@ impl Handler for Notary {
     fn offered(&self, _: Bytes) {}
 
     fn call(&self, call: Call) {
-        let Self(Manner { to_list, to_give, has_loss }, loss) = self;
+        let Self { manner: Manner { to_list, to_give, has_loss }, loss, .. } = self;
         let (delay, reply) = match decode(&call.request) {
             Ok(Request::Liars) => {
                 (*to_list, Response::Liars(Vec::from_iter(has_loss.then_some((NodeId(0), 1)))))
             }
-            Ok(Request::Rollbacks) => (*to_list, Response::Rollbacks(Vec::new())),
+            Ok(Request::Rollbacks) => {
+                self.was_asked_early.fetch_or(!self.has_listed.load(SeqCst), SeqCst);
+                (PROMPT, Response::Rollbacks(Vec::new()))
+            }
             _ => (*to_give, Response::Faults { evidence: vec![loss.clone()], total: 1 }),
         };
+        let has_listed = self.has_listed.clone();
         tokio::spawn(async move {
             tokio::time::sleep(delay).await;
+            has_listed.fetch_or(matches!(reply, Response::Liars(_)), SeqCst);
             call.responder.send(&reply);
         });
     }
@@ -65,6 +78,15 @@ async fn learned(manners: [Manner; NOTARIES]) -> [Option<usize>; 2] {
 }
 
 async fn learned_in(manners: impl Fn(&Rosters) -> Vec<Manner>, size: usize) -> [Option<usize>; 2] {
+    learned_of(manners, size, &Mutex::default()).await
+}
+
+/// Adds the nodes to `started`.
+async fn learned_of(
+    manners: impl Fn(&Rosters) -> Vec<Manner>,
+    size: usize,
+    started: &Mutex<Vec<Arc<Notary>>>,
+) -> [Option<usize>; 2] {
     let key = |seed: usize| SecretKey::from_seed([seed as u8; 32]);
     let listeners = join_all((0..size).map(|_| TcpListener::bind("127.0.0.1:0"))).await;
     let listeners = listeners.into_iter().map(Result::unwrap).collect_vec();
@@ -81,7 +103,9 @@ async fn learned_in(manners: impl Fn(&Rosters) -> Vec<Manner>, size: usize) -> [
     let owner = Signer::new(key(0), &rosters, NodeId(0), Incarnation([1; 8]));
     let loss = Evidence::LostSpan(owner.sign(LostSpan { from: Time(1), until: Time(2) }));
     for (number, (listener, manner)) in listeners.into_iter().zip(manners(&rosters)).enumerate() {
-        let notary = Arc::new(Notary(manner, loss.clone()));
+        let (has_listed, was_asked_early) = Default::default();
+        let notary = Arc::new(Notary { manner, loss: loss.clone(), has_listed, was_asked_early });
+        started.lock().push(notary.clone());
         tokio::spawn(Mesh::new(key(number), rosters.clone(), 0, notary).unwrap().listen(listener));
     }
     let lies = Lies::new(Client::new(rosters.clone(), key(99)));
@@ -143,6 +167,36 @@ async fn a_witness_stands_in_for_the_missing_notaries() {
 #[tokio::test]
 async fn any_three_notaries_are_enough() {
     assert_eq!(join_all([(); 4].map(|()| beside(3, None))).await, [Some(0); 4]);
+}
+
+/// Of 60 nodes, three may lie.
+#[tokio::test]
+async fn as_many_prompt_notaries_as_may_lie_hide_no_loss() {
+    let manners = |rosters: &Rosters| {
+        let (duties, mut manners) = (rosters.duties(), vec![taking(NEVER, NEVER); 60]);
+        let others =
+            duties.notaries().iter().filter(|&&it| !duties.keepers(NodeId(0)).contains(&it));
+        others.take(duties.max_liars()).for_each(|liar| manners[liar.index()] = IGNORANT);
+        manners
+    };
+    assert_eq!(learned_in(manners, 60).await, [None; 2]);
+}
+
+/// The small side of a partition says the same when nothing was lost.
+#[tokio::test]
+#[should_panic(expected = "the loss is missed")]
+async fn known_issue_three_notaries_that_have_not_heard_of_a_loss_do_not_rule_it_out() {
+    let knowing = taking(NEVER, NEVER);
+    let learned = learned([knowing, knowing, IGNORANT, IGNORANT, IGNORANT]).await;
+    assert!(!learned.contains(&Some(0)), "the loss is missed");
+}
+
+/// A notary that has just started puts off its list until its peers have told it what they know.
+#[tokio::test]
+async fn proofs_of_rollbacks_are_asked_for_after_the_list() {
+    let notaries = Mutex::new(Vec::new());
+    learned_of(|_| vec![taking(SLOW, PROMPT); NOTARIES], NOTARIES, &notaries).await;
+    assert!(notaries.lock().iter().all(|it| !it.was_asked_early.load(SeqCst)));
 }
 
 #[tokio::test]

@@ -1,0 +1,174 @@
+//! What askers make of a proven rollback without the owner's word, as when that is down.
+
+use inquest_check::{Answer, Question, Scope, Subject};
+use inquest_find::Walk;
+use inquest_proto::Message;
+use inquest_roster::{COPIES, NodeId, Standing, Time};
+
+use super::Trial;
+use crate::sim::asking::reply;
+use crate::sim::plan::{Action, Stop};
+
+/// Its log has other blocks with the lost times, and no witness has the old ones.
+#[test]
+fn writes_that_it_lost_while_clocks_were_behind_are_a_gap() {
+    // It stops before the restored notaries have passed the lost seal, or after.
+    restore_with_clocks_behind(30, 60_000, true);
+    restore_with_clocks_behind(31, 0, true);
+}
+
+/// It takes none of their seals, which are earlier than its last.
+#[test]
+fn a_node_without_a_seat_shows_its_later_seal_to_notaries_with_clocks_behind() {
+    restore_with_clocks_behind(30, 60_000, false);
+}
+
+/// Its row then looks like that of a node that has restarted since the backup, and lost nothing.
+#[test]
+#[should_panic(expected = "confirmed writes are denied")]
+fn known_issue_they_stay_a_gap_if_it_returns_and_has_yet_to_hear_of_the_rollback() {
+    let (mut trial, written) = restore_with_clocks_behind(31, 0, true);
+    let owner = trial.owner;
+    trial.world.meddler = Box::new(move |_, to, message| {
+        let is_proof = matches!(message, Message::Seal(inquest_seal::Message::Rollback(_)));
+        Some(message).filter(|_| to != owner || !is_proof)
+    });
+    trial.recover();
+    assert!(trial.admitted_spans(owner).is_empty());
+    assert!(!trial.answer_knowing_rollbacks(written).complete, "confirmed writes are denied");
+}
+
+/// The node that keeps its disk `is_notary` or not, and starts once the owner has stopped. Also gives a
+/// time at which the lost writes stood.
+fn restore_with_clocks_behind(seed: u64, ahead_ms: u64, is_notary: bool) -> (Trial, Time) {
+    let mut trial = Trial::of_plain_node(seed);
+    let (owner, prover) = (trial.owner, trial.unconcerned_node(is_notary));
+    trial.run(10_000);
+    let earlier = trial.world.now.minus_ms(8_000);
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(10_000);
+    let written = trial.world.now.minus_ms(3_000);
+    trial.run(ahead_ms);
+    trial.world.act(Action::StepEveryClock(-3_600_000));
+    trial.restore_all_but(prover);
+    trial.run(15_000);
+    assert!(trial.sealed_until() > written);
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.world.start(prover);
+    trial.run(20_000);
+    assert!(!trial.world.history.rollbacks.is_empty(), "seed {seed}: nobody has a proof");
+
+    let answer = trial.answer_knowing_rollbacks(written);
+    assert!(!answer.complete, "seed {seed}: no gap");
+    assert!(answer.missing[0].reason.contains("it lacked writes"), "{:?}", answer.missing);
+    assert!(trial.answer_knowing_rollbacks(earlier).is_clean());
+    (trial, written)
+}
+
+/// A node that has just died holds the horizon back, while rows and confirmations go on.
+#[test]
+fn so_are_writes_between_the_horizon_and_the_time_of_the_lost_seal() {
+    let mut trial = Trial::of_plain_node(37);
+    let (owner, prover) = (trial.owner, trial.unconcerned_node(false));
+    let dead = trial.unconcerned_node(true);
+    trial.world.act(Action::Stop(dead, Stop::Kill));
+    trial.run(1_000);
+    trial.back_up_all();
+    let backed_up = trial.world.now;
+    trial.write();
+    trial.await_confirmation();
+    let written = trial.world.history.confirmed.last().unwrap().1;
+    trial.world.run_until(backed_up.plus_ms(2_000));
+    trial.restore_all_but(prover);
+    trial.recover();
+    let lost = &trial.world.history.rollbacks[&prover][0].lost.header;
+    assert!(lost.horizon < backed_up && written <= lost.time, "{lost:?} {backed_up} {written}");
+
+    assert!(!trial.answer_knowing_rollbacks(written).complete, "a confirmed write is denied");
+    assert!(trial.admitted_spans(owner).iter().any(|it| it.from < written && written <= it.until));
+}
+
+/// It has restarted since the backup, and its witnesses give its row back.
+#[test]
+fn a_log_that_is_whole_has_no_such_gap() {
+    for (seed, is_retired, step_ms) in [(32, false, 0), (33, true, 0), (34, false, -3_600_000)] {
+        let mut trial = Trial::of_plain_node(seed);
+        let owner = trial.owner;
+        let late = trial.witnesses().into_iter().find(|it| !trial.notaries().contains(it));
+        trial.back_up_all();
+        trial.run(4_000);
+        trial.world.act(Action::Stop(owner, Stop::Kill));
+        trial.recover();
+        trial.confirm_writes();
+        trial.run(4_000);
+        let written = trial.world.now.minus_ms(3_000);
+        match is_retired {
+            true => trial.retire_owner(),
+            false => trial.world.act(Action::Stop(owner, Stop::Kill)),
+        }
+        trial.world.act(Action::StepEveryClock(step_ms));
+        trial.world.act(Action::Stop(late.unwrap(), Stop::Kill));
+        trial.stop_notaries(Stop::Restore);
+        trial.notaries().into_iter().for_each(|notary| trial.world.start(notary));
+        trial.run(8_000);
+        trial.start_all_but_the_owner();
+        let answer = trial.answer_knowing_rollbacks(written);
+        assert!(answer.is_clean() && !answer.tuples.is_empty(), "{seed}: {:?}", answer.missing);
+    }
+}
+
+/// A thief of the former key and a lying witness could show the same blocks.
+#[test]
+fn the_row_of_a_node_that_was_rotated_while_down_is_a_gap_once_it_is_retired() {
+    let (trial, written) = rotate_restore_and_retire();
+    let answers = trial.answers(written, &trial.published_by_others());
+    assert!(answers.iter().all(|it| !it.complete || !it.tuples.is_empty()));
+}
+
+#[test]
+#[should_panic(expected = "lost a write")]
+fn known_issue_the_row_of_a_node_that_was_rotated_while_down_returns() {
+    rotate_restore_and_retire().0.assert_nothing_is_lost();
+}
+
+fn rotate_restore_and_retire() -> (Trial, Time) {
+    let mut trial = Trial::of_plain_node(35);
+    let owner = trial.owner;
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(4_000);
+    let written = trial.world.now.minus_ms(3_000);
+    trial.world.act(Action::Stop(owner, Stop::Wipe));
+    trial.rotate_key();
+    trial.run(8_000);
+    trial.stop_notaries(Stop::Restore);
+    trial.start_all_but_the_owner();
+    trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Retired);
+    trial.run(50_000);
+    (trial, written)
+}
+
+impl Trial {
+    /// No keeper of the owner's log.
+    fn unconcerned_node(&self, is_notary: bool) -> NodeId {
+        let duties = self.world.cluster.rosters().duties();
+        let mut others = duties.witness_line(self.owner).skip(2 * COPIES);
+        others.find(|&it| duties.is_notary(it) == is_notary).unwrap()
+    }
+
+    /// What the owner held at a time, for an asker that has a notary's proofs and no admission.
+    fn answer_knowing_rollbacks(&self, time: Time) -> Answer {
+        let (world, cluster) = (&self.world, &self.world.cluster);
+        let pattern = cluster.latest_program().parse_pattern("evict", cluster.roster()).unwrap();
+        let subject = Subject::Get { node: self.owner, pattern };
+        let question = Question { subject, scope: Scope { from: time, to: time, lookback_ms: 0 } };
+        let seal = world.history.latest_seal().unwrap().clone();
+        let mut walk = Walk::new(cluster.clone(), seal, question).unwrap();
+        let proofs = &world.history.rollbacks[&self.notaries()[0]];
+        proofs.iter().for_each(|it| _ = walk.know_lost_seal(self.owner, it.lost_seal()));
+        let answer = walk.run(|source, request| reply(world, source, request)).answer;
+        assert_eq!(walk.proof().check(cluster).unwrap().answer.missing, answer.missing);
+        answer
+    }
+}
