@@ -75,7 +75,7 @@ no write that it lost had a sound copy, and each one sampled was a gap.
 | restores, 2 nodes | 521 | 5 | 50 | 104 | held; 0 lost |
 | restores, 2 nodes | 522 | 6 | 160 | 304 | held; 0 lost |
 
-- (e) One answer exits 3, not 4: a `false-obstacle` liar is unverified ("had acknowledged more than its log shows") and not named, after its key was rotated. One attempt did not repeat it.
+- (e) One answer exits 3, not 4: a `false-obstacle` liar is unverified ("had acknowledged more than its log shows") and not named, after its key was rotated. One attempt did not repeat it. [A later one did](../made-up-receives-named-nobody.md), in memory.
 - (f) A quarantined node's gap says `retry: false`, and fills after `readmit`. `history` of it then lists changes during the quarantine that a complete `changes` leaves out.
 - (g) A `why-not` for one next hop names a nearer obstacle, and not the missing origin as well. Not judged.
 - (h) `effects` shows a send as `in_flight` after the same message came again in a later send.

@@ -79,6 +79,11 @@ impl Session {
 }
 
 impl Receipt {
+    /// Whether the offence is about a batch as a whole, and not about one receive.
+    pub fn is_in_false_batch(&self) -> bool {
+        matches!(self, Self::Offence(Claim::BadBatch { .. } | Claim::BrokenChain { .. }))
+    }
+
     /// The batch of the receive at `position`.
     pub(super) fn of(view: &View, position: Position) -> Read<Self> {
         let record = view.log.record(position)?;

@@ -35,8 +35,9 @@ impl<'w> Graph<'w> {
         if self.forward {
             // Every other receive here was found from its send.
             if self.root == Some(at) && !step.standing && message_in(&step.record).is_some() {
-                let batch = LogQuery::Batch { position: step.record.position };
-                let lack = self.receipt(node, batch, Some(at)).err();
+                let position = step.record.position;
+                let lack = self.receipt(node, LogQuery::Batch { position }, Some(at)).err();
+                let lack = lack.map(|lack| self.without_send(node, position, lack));
                 self.vertices[at].trust.lower_to(lack.unwrap_or(Trust::Verified));
             }
             return self.follow_effects(at, node, step);
@@ -182,6 +183,11 @@ impl<'w> Graph<'w> {
                 _ => self.unread(peer, step, error, under),
             }
         }
+        let is_unread = logged.is_err() && !(is_past_end && head.is_some());
+        let receipt = receipt.map_err(|lack| match is_unread {
+            true => self.without_send(node, receive.record.position, lack),
+            false => lack,
+        });
         let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
         let signed = batch.commitment.body.time;
         let is_unreached = is_past_end || logged_at > Some(signed);

@@ -114,7 +114,7 @@ fn a_cure_that_was_tried_without_some_log_is_only_a_lead() {
     assert_eq!((partial.root_status(), partial.leads), (Status::Verified, Some(vec![ban])));
 }
 
-fn withhold(stage: &mut Stage, unserved: usize) {
+pub fn withhold(stage: &mut Stage, unserved: usize) {
     stage.meddle =
         Box::new(move |_, request, reply| (request.head.signer != id(unserved)).then_some(reply));
 }
