@@ -15,6 +15,14 @@ The history checker's `gaps_fill_after_healing` demanded that this permanent gap
 
 **Cost.** A question that meets a readmitted node reads one more block of its log, and one of every log if it is about the quarantine.
 
-**What is left.** Where the fleet's roster still had the node, in the second or so after its log ends, or where the readmission noted no end, the gap still fills after `readmit`, with what the node really logged.
-`known_issue_a_permanent_gap_from_before_the_fleet_took_up_the_quarantine_stays` and `known_issue_a_permanent_gap_outlasts_a_readmission_that_notes_no_end` show both.
-No fix was tried. In the first case the node was a member, and the same gap is promised to fill until the quarantine is signed, so keeping it would withhold a true answer for good. In the second, the roster does not say where to stop reading.
+**What was left.** Three kinds of gap still said that they were permanent and filled after `readmit`. A developer found the last by reading.
+
+| gap | now |
+|---|---|
+| The time between the end of the log and the fleet taking up the quarantine | Has `retry`. The node was a member then, so keeping the gap would withhold a true answer for good. |
+| The quarantine itself, if the readmission noted no end | Stays, as a permanent gap beside what the log shows. |
+| A send that the node had not sealed, behind a step of another node | Has `retry`. |
+
+The tests are `a_gap_from_before_the_fleet_took_up_the_quarantine_says_that_it_may_fill` and `a_permanent_gap_outlasts_a_readmission_that_notes_no_end`, which replace two known issues, and `so_does_one_for_a_send_that_it_had_not_sealed`.
+A gap at a quarantined node now costs one block of every log. Under a quarantine that is never lifted, the first and third kind keep `retry`, like a dead node's gap, until `retire`.
+Setting `retry` on every such gap was rejected: most never fill. The history checker is unchanged, since the gap that it lets stay is the one that must.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use inquest_log::Unread;
-use inquest_roster::{NodeId, Roster, Time};
+use inquest_roster::{Format, NodeId, Roster, Time};
 use itertools::Itertools;
 
 use super::graph::Graph;
@@ -95,9 +95,25 @@ impl<'w> Graph<'w> {
         Some(self.end_before_return(node).map_or(closed, |end| end.min(closed)))
     }
 
-    /// Whether no more of a node's log will ever count for this question.
+    /// Whether the roster excludes a node, or did at the end of the window.
     pub fn is_out(&mut self, node: NodeId) -> bool {
         !self.cluster.roster().is_active(node) || self.end_before_return(node).is_some()
+    }
+
+    /// Whether no more of a node's log will ever count for the end of the window. A quarantine ensures
+    /// that only from when the fleet took it up, and only if a readmission has a place for the log's end.
+    pub fn stays_out(&mut self, node: NodeId) -> bool {
+        let (rosters, to) = (self.cluster.rosters(), self.question.scope.to);
+        !self.may_seal_more(node)
+            || self.end_before_return(node).is_some()
+            || (!rosters.latest().is_active(node)
+                && rosters.format() > Format::First
+                && self.in_force(to).is_some_and(|last| !last.has(node)))
+    }
+
+    pub fn may_seal_more(&self, node: NodeId) -> bool {
+        let roster = self.cluster.roster();
+        roster.member(node).is_some() && !roster.is_retired(node)
     }
 
     /// Where the log ended of a node that was out at the end of the window, and has been let back in.
@@ -113,15 +129,33 @@ impl<'w> Graph<'w> {
         // The search below can come back here, to list a gap.
         self.ends.insert(node, None);
         let wanted = self.wanted.len();
-        // Its own log shows most cheaply that it was back.
-        let last = self.version_before(node, to).filter(|&version| version <= last_out);
-        let last = last.and_then(|_| self.in_force(to)).filter(|last| !last.has(node));
-        let end = last.and_then(|last| end_under(last.newest.version));
+        let end = self.excluded_by(node, last_out).and_then(end_under);
         match self.wanted.len() == wanted {
             true => self.ends.insert(node, end),
             false => self.ends.remove(&node),
         };
         end
+    }
+
+    /// The version in force at the end of the window, if it excludes a node that was back after `last_out`.
+    fn excluded_by(&mut self, node: NodeId, last_out: u32) -> Option<u32> {
+        let to = self.question.scope.to;
+        // Its own log shows most cheaply that it was back.
+        self.version_before(node, to).filter(|&version| version <= last_out)?;
+        self.in_force(to).filter(|last| !last.has(node)).map(|last| last.newest.version)
+    }
+
+    /// A node that was out at the end of the window stays a gap, even if its readmission noted no end.
+    pub fn doubt_return(&mut self, node: NodeId, under: Option<usize>) -> Option<()> {
+        let (rosters, to) = (self.cluster.rosters(), self.question.scope.to);
+        let lacks_end =
+            |&version: &u32| rosters.return_without_end(node, version).is_some_and(|it| it.1 < to);
+        let last_out = (0..rosters.latest().version).rfind(lacks_end)?;
+        self.excluded_by(node, last_out).filter(lacks_end)?;
+        let reason =
+            "the roster excludes it at that time, and its readmission notes no end of its log";
+        self.gap(node, under, reason, false);
+        Some(())
     }
 
     /// A log that has grown since a readmission which noted no end is read whole. That is a gap if an

@@ -26,7 +26,7 @@ impl<'w> Graph<'w> {
         };
         let program = cluster.program(covering.unwrap_or(*first)).map(|program| &**program);
         if program.is_none() {
-            self.unsealed(node, under);
+            self.unsealed_earlier(node, under);
         }
         program
     }

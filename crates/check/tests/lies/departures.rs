@@ -5,6 +5,7 @@ use inquest_check::{Answer, LostSeal, Question, Scope, Subject};
 use inquest_log::{Entry, Message, ResetReason};
 use inquest_roster::{Member, Standing, Time};
 use inquest_rules::{Engine, STANDARD};
+use itertools::Itertools;
 
 use crate::bursts::{LINE, ORIGIN};
 use crate::reruns::{before_detour, take_detour};
@@ -691,32 +692,61 @@ fn a_node_that_most_have_excluded_is_read_as_far_as_it_has_sealed() {
     assert!(window.complete && window.nodes.contains(&"r-1".into()), "{:?}", window.nodes);
 }
 
-/// Asks a node about a time after its log's end, before and after it is readmitted.
-fn assert_gap_outlasts_readmission(ms_after_end: u64, notes_end: bool) {
+/// The `retry` of each gap at `r-0`, while that is quarantined and once it is readmitted.
+fn gaps_around_readmission(
+    mut stage: Stage,
+    question: &Question,
+    notes_end: bool,
+) -> [Vec<bool>; 2] {
+    let gaps = |stage: &Stage| {
+        let missing = answer(stage, question).missing.into_iter();
+        missing.filter(|gap| gap.node == "r-0").map(|gap| gap.retry).dedup().collect()
+    };
+    let before = gaps(&stage);
+    readmit_noting(&mut stage, 0, notes_end);
+    [before, gaps(&stage)]
+}
+
+/// Excludes `r-0`, and gives a question to it about a time after its log's end.
+fn asked_after_its_end(ms: u64, standing: Standing) -> (Stage, Question) {
     let mut stage = Stage::converged(&[]);
     let mut question = stage.question(Subject::Get { node: id(0), pattern: stage.pattern(ROUTE) });
-    let at = question.scope.to.plus_ms(ms_after_end);
+    let at = question.scope.to.plus_ms(ms);
     (question.scope.from, question.scope.to) = (at, at);
-    exclude(&mut stage, 0, Standing::Quarantined);
-    let is_permanent = |it: Answer| it.missing.iter().any(|gap| gap.node == "r-0" && !gap.retry);
-    assert!(is_permanent(answer(&stage, &question)));
-    readmit_noting(&mut stage, 0, notes_end);
-    assert!(is_permanent(answer(&stage, &question)), "a permanent gap has filled");
+    exclude(&mut stage, 0, standing);
+    (stage, question)
 }
 
 #[test]
 fn a_permanent_gap_outlasts_a_readmission() {
-    assert_gap_outlasts_readmission(2_000, true);
+    let (stage, question) = asked_after_its_end(2_000, Standing::Quarantined);
+    assert_eq!(gaps_around_readmission(stage, &question, true), [[false], [false]]);
 }
 
 #[test]
-#[should_panic(expected = "a permanent gap has filled")]
-fn known_issue_a_permanent_gap_from_before_the_fleet_took_up_the_quarantine_stays() {
-    assert_gap_outlasts_readmission(500, true);
+fn a_permanent_gap_outlasts_a_readmission_that_notes_no_end() {
+    let (stage, question) = asked_after_its_end(2_000, Standing::Quarantined);
+    assert_eq!(gaps_around_readmission(stage, &question, false), [[false], [false]]);
 }
 
 #[test]
-#[should_panic(expected = "a permanent gap has filled")]
-fn known_issue_a_permanent_gap_outlasts_a_readmission_that_notes_no_end() {
-    assert_gap_outlasts_readmission(2_000, false);
+fn a_gap_from_before_the_fleet_took_up_the_quarantine_says_that_it_may_fill() {
+    for notes_end in [true, false] {
+        let (stage, question) = asked_after_its_end(500, Standing::Quarantined);
+        assert_eq!(gaps_around_readmission(stage, &question, notes_end), [vec![true], vec![]]);
+    }
+    let (stage, question) = asked_after_its_end(500, Standing::Retired);
+    assert!(matches!(&answer(&stage, &question).missing[..], [gap] if !gap.retry));
+}
+
+#[test]
+fn so_does_one_for_a_send_that_it_had_not_sealed() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, ORIGIN);
+    let offer = stage.tell(0, 1);
+    stage.accept(1, &offer);
+    let position = stage.held(1, ROUTE);
+    exclude(&mut stage, 0, Standing::Quarantined);
+    let question = stage.question(Subject::Event { node: id(1), position });
+    assert_eq!(gaps_around_readmission(stage, &question, true), [vec![true], vec![]]);
 }

@@ -148,6 +148,7 @@ impl<'w> Graph<'w> {
         self.trails.limits.extend(limits);
         for (node, lack) in logs {
             match lack {
+                Some(Lack::Unread(_, Unread::Unsealed)) => self.unsealed(node, Some(under)),
                 Some(Lack::Unread(task, error)) => self.unread(node, task, error, Some(under)),
                 Some(Lack::Lost(loss)) => self.gap(node, Some(under), &loss.describe(), false),
                 None => {}
