@@ -18,4 +18,4 @@ The senders must have sealed up to the later start. On a slow link a lead can be
 **Wrong guess.** This had been judged impossible, because the same logs come from a run in which that news was not the liar's reason. But a lead claims no reason. Following each sender's last news, however old,
 was dropped unbuilt: at a hub it would bury the lead under changes that made no difference.
 
-**What remains.** News that a liar keeps back for over ten minutes before it sends anything false. That is how far back any key is checked.
+News that a liar kept back for over ten minutes was still hidden. That has [its own fix](old-news-hid-its-lead.md).

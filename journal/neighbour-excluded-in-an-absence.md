@@ -19,3 +19,7 @@
 | Keep the beliefs until the exclusion, with no renewal. | Beliefs that outlast the hold time are proof of a lie, in every release. |
 | Take renewals from the excluded peer. | It may be gone, and its key may be a thief's. |
 | Have peers renew ahead before a planned stop, and save those renewals. | It needs an exchange at shutdown and a new file, and does nothing for a pause. This is the one to try. |
+
+**Why a pause has no fix in these formats.** The first way was staged in `a_belief_that_is_kept_past_the_hold_time_until_an_exclusion_proves_a_lie` (`crates/check/tests/lies/departures.rs`), and the node is named for `overheld`.
+So a later date needs the peer's signature for the time in between. A paused node has asked for none, and once it wakes the peer may be gone. It then cannot tell a peer that ran until the command from one that died as the pause began,
+for which the early date is the right one. Excusing a late date by a later exclusion would let a liar keep a dead neighbour's routes until that is retired, and 0.1.0 and 0.2.0 would still call the correct node a liar.

@@ -15,7 +15,7 @@
 The seven red seeds of the first four rows verified [a send as not taken](../a-taken-send-called-untaken.md) beside a liar, and pass on the code of the fifth row. None accused a correct node, changed an answer or lost a write.
 
 On `4e29e4e`, one seed [listed an invalid input](../invalid-input-was-listed.md) and two [verified a send behind a lead](../verified-behind-a-lead.md). All three pass now.
-Seed 3284420589 is red on `4e29e4e` too, and is [still open](../open-lead-through-a-lost-route.md).
+Seed 3284420589 is red on `4e29e4e` too, and was [fixed later](../lead-through-a-lost-route.md).
 
 The judge was not changed. About one fresh seed in 1,200 was red on `4e29e4e`, and no sweep of that size has run since, so more are likely to be left.
 

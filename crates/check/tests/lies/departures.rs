@@ -750,3 +750,13 @@ fn so_does_one_for_a_send_that_it_had_not_sealed() {
     let question = stage.question(Subject::Event { node: id(1), position });
     assert_eq!(gaps_around_readmission(stage, &question, true), [vec![true], vec![]]);
 }
+
+/// So a node that was away, and gets no renewals from an excluded peer, cannot choose the later date.
+#[test]
+fn a_belief_that_is_kept_past_the_hold_time_until_an_exclusion_proves_a_lie() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.close(8_000);
+    let route = stage.question(Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) });
+    exclude(&mut stage, 0, Standing::Quarantined);
+    assert_eq!(answer(&stage, &route).named(), ["r-1 overheld"]);
+}

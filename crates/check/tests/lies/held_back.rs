@@ -202,6 +202,23 @@ fn a_step_that_is_dated_late_does_not_hide_the_lead() {
     }
 }
 
+/// A second false step replaces a value that the rules never gave.
+#[test]
+fn news_that_is_kept_back_for_over_ten_minutes_does_not_hide_the_lead() {
+    for (ms, has_lied) in [(700_000, false), (86_400_000, false), (700_000, true)] {
+        let mut stage = line();
+        withdraw(&mut stage, 2);
+        if has_lied {
+            offer_falsely(&mut stage, 2);
+            stage.deliver(2, 3);
+        }
+        stage.close(ms);
+        send_falsely(&mut stage, 2, !has_lied);
+        stage.deliver(2, 3);
+        assert_leads_to_the_withdrawal(&ask(stage));
+    }
+}
+
 #[test]
 fn an_accomplice_that_agrees_to_an_early_date_does_not_hide_the_lead() {
     let mut stage = line();

@@ -85,7 +85,6 @@ fn a_send_is_not_verified_behind_a_reset_that_is_a_lead() {
 }
 
 #[test]
-#[should_panic(expected = "is a lead to a correct node, and has no true trail")]
-fn known_issue_a_lead_about_a_job_has_a_trail_that_is_about_that_job() {
+fn a_cut_link_that_a_job_needs_is_a_lead_although_it_took_only_routes() {
     assert_eq!(run(3_284_420_589, None).violations, []);
 }

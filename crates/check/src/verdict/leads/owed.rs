@@ -51,9 +51,11 @@ impl<'w> Graph<'w> {
         let program = self.program_at(at.node, *time, under)?;
         let had = self.replaced_at(at)?;
         let until = time.plus_ms(at.transit_ms).min(scope.to).max(*time);
-        let mut changes = Vec::new();
-        for ms in [QUIET_MS, UNCHANGED_MS] {
-            let period = Period { since: time.minus_ms(ms).max(scope.cutoff()).min(*time), until };
+        let mut last = None;
+        // Each search reads much more than the one before, and the last reads the whole lookback.
+        let starts = [QUIET_MS, UNCHANGED_MS, u64::MAX].map(|ms| time.minus_ms(ms));
+        for since in starts.into_iter().map(|it| it.max(scope.cutoff()).min(*time)).dedup() {
+            let (period, mut changes) = (Period { since, until }, Vec::new());
             let (before, latest, read) = Default::default();
             let graph = &mut *self;
             let mut lawful = Lawful {
@@ -67,10 +69,12 @@ impl<'w> Graph<'w> {
                 read,
                 has_read_all: true,
             };
-            changes.clear();
             let found = lawful.changes_since(&had, &mut changes);
+            if !lawful.has_read_all {
+                break;
+            }
+            last = last.or(changes.first().copied());
             match found {
-                _ if !lawful.has_read_all => return None,
                 Ok(true) => {
                     let ends = changes.last().into_iter().chain(changes.first());
                     return Some(ends.copied().collect());
@@ -82,8 +86,7 @@ impl<'w> Graph<'w> {
                 }
             }
         }
-        changes.truncate(1);
-        Some(changes)
+        Some(Vec::from_iter(last))
     }
 
     /// What stood in place of the false step, in the liar's form.

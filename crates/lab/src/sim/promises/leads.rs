@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::Answer;
 use inquest_check::answer::{Kind, Status, Vertex};
-use inquest_rules::{Event, Value};
+use inquest_log::Entry;
+use inquest_rules::{Cause, Event, Value};
 
 use super::Finding;
 use super::answers::{Answers, Judged};
@@ -54,7 +55,7 @@ fn is_unmade_choice(Answers { truth, .. }: &Answers, judged: &Judged, absence: &
 }
 
 /// A correct node's lead must lie, by true steps alone, behind something that reached the break in the
-/// trail, and that is about the prefix or the job that was asked about.
+/// trail, and that is about the prefix or the job that was asked about, or cuts a link that it needs.
 fn is_framed(
     answers: &Answers,
     judged: &Judged,
@@ -82,8 +83,11 @@ fn is_framed(
     };
     // The rules say what an absence depends on, so a liar has no say in those edges.
     let behind = answer.vertices.iter().filter(|it| it.behind.is_some()).map(|it| &it.id);
-    let obstacles =
-        answer.vertices.iter().filter(|it| it.kind == Kind::Absent).flat_map(|it| &it.causes);
+    let absences = answer.vertices.iter().filter(|it| it.kind == Kind::Absent);
+    let obstacles = absences.clone().flat_map(|it| &it.causes);
+    let cuts = absences.flat_map(|absence| {
+        absence.causes.iter().filter(|id| shows_a_cut(answers, judged, by_id, absence, id))
+    });
     let reaches_lead = |first: &String| {
         let (mut open, mut seen) = (vec![first.clone()], BTreeSet::new());
         while let Some(id) = open.pop() {
@@ -96,7 +100,29 @@ fn is_framed(
         seen.contains(&lead.id)
     };
     let is_correct = answers.node(&lead.node).is_some_and(|node| !truth.liars.contains(&node));
-    is_correct && !behind.chain(obstacles).filter(is_relevant).any(reaches_lead)
+    is_correct && !behind.chain(obstacles).filter(is_relevant).chain(cuts).any(reaches_lead)
+}
+
+/// Whether a record drops a belief in a reset, on a link that stayed down to the end of the window, from
+/// a node that the absence waits for. Such a link holds up every prefix and job, whatever the belief was.
+fn shows_a_cut(
+    answers: &Answers,
+    judged: &Judged,
+    by_id: &BTreeMap<&String, &Vertex>,
+    absence: &Vertex,
+    id: &str,
+) -> bool {
+    let (truth, end) = (answers.truth, judged.asked.question.scope.to);
+    let Some((node, position)) = record_of(truth, id) else { return false };
+    let Some(Event { tuple, cause: Cause::Reset { .. }, .. }) = truth.event(node, position) else {
+        return false;
+    };
+    let mut awaited = absence.causes.iter().filter_map(|id| by_id.get(id)).chain([&absence]);
+    let later = (position..).map_while(|at| truth.record(node, at));
+    awaited.any(|it| it.kind == Kind::Absent && answers.node(&it.node) == Some(tuple.peer()))
+        && !later
+            .take_while(|record| record.time <= end)
+            .any(|record| matches!(&record.entry, Entry::Batch(it) if it.signer == tuple.peer()))
 }
 
 /// A vertex under the digest gets no new edge, so a trail may go on in the log alone: by the logged
