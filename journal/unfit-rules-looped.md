@@ -10,4 +10,7 @@ next version, and says why. It does not rest for good, since a try can succeed o
 
 **Test.** `a_node_rests_while_the_rules_do_not_fit_and_never_looks_healthy`.
 
+**The first try.** It stayed a known issue that `/ready` gave 200 for up to 20 s. The owner said whether its rules were old, and says nothing while it tries new ones.
+`/ready` now compares the log's roster version with the chain that the node has saved. Test: `a_node_is_not_ready_under_new_rules_before_its_owner_has_said_anything`.
+
 **Cost.** Every node gives 503 for the moment that a change of rules takes.

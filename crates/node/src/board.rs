@@ -62,13 +62,14 @@ impl Board {
 
     /// Why it is too soon to take down another node, or replace another disk, if it is.
     pub fn unreadiness(&self) -> Option<String> {
-        let has_old_rules = self.status.borrow().has_old_rules;
+        // The roster is the board's, since the owner says nothing while it tries new rules.
+        let cluster = self.cluster();
+        let has_old_rules = self.status.borrow().has_old_rules(cluster.rosters());
         let upgrade = || has_old_rules.then(|| "it has yet to take up the new rules".into());
         self.obstacle().or_else(upgrade).or_else(|| match self.refilling.lock().as_deref() {
             None => Some("it is checking its copies".into()),
             Some([]) => None,
             Some(logs) => {
-                let cluster = self.cluster();
                 let names: Vec<_> = logs.iter().map(|&log| cluster.roster().name(log)).collect();
                 Some(format!("it records, but is still copying the logs of {}", names.join(", ")))
             }
@@ -83,5 +84,37 @@ impl Board {
         let status = self.status.borrow();
         let waiting_for = status.waiting_for.as_deref().unwrap_or("its witnesses and a seal");
         (status.phase != Phase::Recording).then(|| format!("it is waiting for {waiting_for}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_roster::{Hash, Member, Roster, Rosters, SecretKey, Standing, Timing};
+    use inquest_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_node_is_not_ready_under_new_rules_before_its_owner_has_said_anything() {
+        let root = SecretKey::from_seed([9; 32]);
+        let (name, address) = ("r-0".into(), "host:1".into());
+        let key = SecretKey::from_seed([1; 32]).public();
+        let nodes =
+            [Member { name, key, address, standing: Standing::Active }].into_iter().collect();
+        let (program, timing) = (inquest_rules::STANDARD.to_owned(), Timing::default());
+        let first = Roster { version: 0, nodes, operators: Vec::new(), program, timing };
+        let founded = Rosters::found(&root, first.clone()).unwrap();
+        let program = format!("{}\ninput extra(a: prefix).", first.program);
+        let changed = founded.extended(&root, Roster { version: 1, program, ..first }).unwrap();
+
+        let shifts = ShiftLog::open(MemoryDisk::new(0).folder(), Hash::default(), None);
+        let board = Board::new(NodeId(0), Arc::new(Cluster::new(founded).unwrap()), 0, shifts);
+        board.status.send_modify(|status| status.phase = Phase::Recording);
+        *board.refilling.lock() = Some(Vec::new());
+        assert_eq!(board.unreadiness(), None);
+        board.cluster.send_replace(Arc::new(Cluster::new(changed).unwrap()));
+        assert!(board.unreadiness().is_some_and(|why| why.contains("new rules")));
+        board.status.send_modify(|status| status.roster_version = 1);
+        assert_eq!(board.unreadiness(), None);
     }
 }

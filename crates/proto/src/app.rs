@@ -1,6 +1,6 @@
 //! What the application and the operator give to a node, and get back.
 
-use inquest_roster::{Incarnation, NodeId, Position, Time};
+use inquest_roster::{Incarnation, NodeId, Position, Rosters, Time};
 use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
 
@@ -81,8 +81,6 @@ pub struct Status {
     ///
     /// [`Input::AcceptLoss`]: crate::Input::AcceptLoss
     pub awaits_lost_data: bool,
-    /// Whether the log has yet to take up the rules of the latest roster, which may not fit.
-    pub has_old_rules: bool,
     pub incarnation: Incarnation,
     pub roster_version: u32,
     /// The node's log time.
@@ -116,6 +114,15 @@ pub struct Status {
     /// How close the state is to what the node could snapshot and retract.
     pub state_percent: usize,
     pub counters: Counters,
+}
+
+impl Status {
+    /// Whether the log has yet to take up the rules of the latest roster, which may not fit.
+    pub fn has_old_rules(&self, rosters: &Rosters) -> bool {
+        let (version, latest) = (self.roster_version, rosters.latest());
+        let own = rosters.version(version).filter(|_| version < latest.version);
+        own.is_some_and(|own| own.program != latest.program)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -200,7 +200,7 @@ fn a_node_rests_while_the_rules_do_not_fit_and_never_looks_healthy() {
     for _ in 0..3_000 {
         site.run(10);
         let status = &site.processes[&0].1;
-        assert!(status.phase != Phase::Recording || status.has_old_rules);
+        assert!(status.phase != Phase::Recording || status.has_old_rules(site.cluster.rosters()));
         tries.extend(Some(status.incarnation).filter(|it| !tries.contains(it)));
     }
     assert!(tries.len() <= 2, "{} tries", tries.len());
@@ -208,7 +208,7 @@ fn a_node_rests_while_the_rules_do_not_fit_and_never_looks_healthy() {
 
     site.change_rules("");
     site.run(5_000);
-    assert!(!site.processes[&0].1.has_old_rules);
+    assert!(!site.processes[&0].1.has_old_rules(site.cluster.rosters()));
     site.assert_one_goes_on_with_all_that_was_confirmed();
 }
 

@@ -324,9 +324,6 @@ impl Recorder {
         let head = self.head();
         (status.events, status.blocks) = (head.events, head.blocks);
         (status.time, status.roster_version) = (self.scribe.time, self.scribe.version);
-        let (rosters, version) = (self.scribe.cluster.rosters(), self.scribe.version);
-        let own = rosters.version(version).filter(|_| version < rosters.latest().version);
-        status.has_old_rules = own.is_some_and(|own| own.program != rosters.latest().program);
         status.incoming_links = self.fan_in();
         status.unacknowledged = self.links.values().map(|link| link.sender.unacknowledged()).sum();
         let weights = self.links.keys().map(|&peer| self.scribe.engine.weight_of_beliefs(peer));
