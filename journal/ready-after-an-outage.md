@@ -21,4 +21,4 @@ not ready until it has them. `status` asks the keepers of each log whose owner d
 **Cost.** A node stays unready for as long as it lacks a log: while its disk is full, or an owner withholds its log. After a restart, a keeper of a log with a lost part
 is unready until every node that may have that part has answered or is retired. `status` makes up to six more calls for each gone node, and lists a log with no copy left for the retention period.
 
-**Limits.** A log that has moved past the first nine in line is waited for only once one of its keepers has offered it. A spare of a running owner does not wait for that log; `COPIES` covers it.
+**Later.** [Spares, read errors and logs that have moved far](ready-without-three-kinds-of-copy.md).

@@ -52,7 +52,7 @@ pub enum CopyMessage {
     /// The next block of a log whose owner is gone. It may have been confirmed and never sealed.
     /// Sent to the owner itself, without pages, it says where a surplus copy ends.
     Handover(Box<SignedBlock>),
-    /// "Do you keep all this? Then I can delete my copy." Answered only if so.
+    /// "Do you keep all this? Then I can do without my copy." Answered only if so.
     AskSpan(Span),
     Vouched(Span),
     /// For the node's [`Audits`](super::Audits).
@@ -104,6 +104,7 @@ pub struct Holding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     pub owner: NodeId,
+    /// `u64::MAX` stands for the oldest block that is to be had.
     pub from: u64,
     pub head: Head,
 }

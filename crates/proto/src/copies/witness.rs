@@ -1,6 +1,7 @@
 //! The keeper of every log on a node's disk: it takes copies, repairs them, hands them
 //! to those who may read them, and lets them expire.
 
+mod absences;
 mod ageing;
 mod budget;
 mod disposal;
@@ -14,7 +15,9 @@ mod repair;
 mod replica;
 mod rescue;
 mod sources;
+mod spare_logs;
 mod strays;
+mod unreadable;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,10 +29,12 @@ use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
+use absences::Absences;
 use budget::{Backfill, Budget};
 pub use lost_time::UNSEALED_PATIENCE_MS;
 use refill::Refill;
 use replica::Replica;
+use unreadable::Unreadable;
 
 /// How often the slow work is looked at: orphans, scrubbing and expiry.
 const UPKEEP_MS: u64 = 1_000;
@@ -57,6 +62,8 @@ pub struct Witness {
     in_flight: Vec<(NodeId, Fetch, Time)>,
     backfill: Backfill,
     refill: Refill,
+    absences: Absences,
+    unreadable: Unreadable,
 }
 
 #[derive(Debug)]
@@ -85,6 +92,7 @@ struct Context<'a> {
     seal: Option<&'a (Certified, Time)>,
     lost_seal: Option<Time>,
     lost_version: u32,
+    absences: &'a Absences,
     wants_seal: bool,
     backfill: &'a mut Backfill,
     out: &'a mut Vec<WitnessOutput>,
@@ -109,6 +117,8 @@ impl Witness {
             in_flight: Vec::new(),
             backfill: Backfill::new(now),
             refill: Refill::default(),
+            absences: Absences::default(),
+            unreadable: Unreadable::default(),
         })
     }
 
@@ -194,6 +204,7 @@ impl Witness {
                 kept.then_some(CopyMessage::Vouched(span))
             }
             CopyMessage::Vouched(span) => {
+                self.refill.spare_logs.vouched(from, &span);
                 return self.with_replica(span.owner, now, out, |replica, context| {
                     replica.vouched(from, &span, context);
                 });
@@ -205,6 +216,7 @@ impl Witness {
 
     pub fn seal(&mut self, now: Time, seal: Certified, out: &mut Vec<WitnessOutput>) {
         if self.seal.as_ref().is_none_or(|(known, _)| known.time() <= seal.time()) {
+            self.absences.note(&seal, now);
             self.seal = Some((seal, now));
             self.with_replicas(now, out, Replica::take_seal);
         }
@@ -314,8 +326,8 @@ impl Witness {
         (gone && keeps).then_some(CopyMessage::Adopted(owner, tail))
     }
 
-    /// None while the reader has had its fill or may not see the block, so that it asks again rather
-    /// than gives up.
+    /// None while the reader has had its fill or may not see the block, or the disk gives errors, so
+    /// that it asks again rather than gives up.
     fn answer(&mut self, now: Time, from: NodeId, fetch: Fetch) -> Option<CopyMessage> {
         let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(fetch.owner));
         let mut line = self.cluster.rosters().duties().witness_line(fetch.owner).take(COPIES);
@@ -329,26 +341,28 @@ impl Witness {
         if let Some(store) = store.as_ref().filter(|store| !may_show(store)) {
             self.reader(from, now).has_credit(now).then_some(())?;
             self.reader(from, now).spend(0);
-            return (!store.has(&fetch.head)).then_some(CopyMessage::Fetched(fetch, Vec::new()));
+            let lacks = !store.has(&fetch.head) && self.unreadable.may_deny(&fetch, store, now);
+            return lacks.then_some(CopyMessage::Fetched(fetch, Vec::new()));
         }
         self.in_flight.retain(|&(.., arrival)| now < arrival);
         let is_repeat = self.in_flight.iter().any(|&(to, it, _)| (to, it) == (from, fetch));
-        (!is_repeat && self.reader(from, now).has_credit(now)).then(|| {
-            let mut blocks = store.as_ref().map_or(Vec::new(), |store| fetch.answer(store));
-            if blocks.is_empty() && fetch.recovering && from == fetch.owner {
-                blocks.extend(
-                    store.and_then(|store| fetch.next_best(&store, self.cluster.rosters(), sealed)),
-                );
-            }
-            let bytes = blocks.iter().map(|block| block.packed_bytes()).sum();
-            self.reader(from, now).spend(bytes);
-            self.in_flight.push((
-                from,
-                fetch,
-                now.plus_ms((bytes / SLOW_LINK_BYTES_PER_MS) as u64),
-            ));
-            CopyMessage::Fetched(fetch, blocks)
-        })
+        (!is_repeat && self.reader(from, now).has_credit(now)).then_some(())?;
+        let mut blocks = store.as_ref().map_or(Vec::new(), |store| fetch.answer(store));
+        if blocks.is_empty()
+            && store.as_ref().is_some_and(|it| !self.unreadable.may_deny(&fetch, it, now))
+        {
+            self.reader(from, now).spend(0);
+            return None;
+        }
+        if blocks.is_empty() && fetch.recovering && from == fetch.owner {
+            blocks.extend(
+                store.and_then(|store| fetch.next_best(&store, self.cluster.rosters(), sealed)),
+            );
+        }
+        let bytes = blocks.iter().map(|block| block.packed_bytes()).sum();
+        self.reader(from, now).spend(bytes);
+        self.in_flight.push((from, fetch, now.plus_ms((bytes / SLOW_LINK_BYTES_PER_MS) as u64)));
+        Some(CopyMessage::Fetched(fetch, blocks))
     }
 
     fn reader(&mut self, node: NodeId, now: Time) -> &mut Budget {
@@ -399,6 +413,7 @@ impl Witness {
             seal,
             lost_seal,
             lost_version,
+            absences: &self.absences,
             wants_seal: false,
             backfill,
             out,

@@ -90,17 +90,7 @@ fn emptied_witnesses_wait_for_the_keepers_that_a_log_has_moved_to() {
 #[test]
 fn a_log_that_is_gone_is_given_up_once_its_last_keeper_is_retired() {
     for has_begun in [true, false] {
-        let mut fleet = with_a_long_log();
-        [0, 2].into_iter().for_each(|node| fleet.kill(node));
-        [0, 2].into_iter().for_each(|node| fleet.retire_everywhere(node));
-        // No spare makes a copy.
-        fleet.meddler = Box::new(|from, to, message| {
-            let is_lost = matches!(message, CopyMessage::Adopt(_)) && to.0 > 3;
-            (!is_lost).then_some((from, to, message))
-        });
-        fleet.run(40_000);
-        empty(&mut fleet, 1);
-        fleet.run_until(30_000, |fleet| !has_begun || has_part(fleet, 1));
+        let mut fleet = with_a_last_copy(has_begun);
         fleet.kill(3);
         assert_waits(&mut fleet, 1);
         fleet.retire_everywhere(3);
@@ -242,4 +232,103 @@ fn copies_that_trail_under_load_leave_their_nodes_ready() {
         fleet.run(20);
         assert!(all_are_ready(&fleet), "step {step}");
     }
+}
+
+/// Only node 3 has the old blocks of node 0's log, and node 1 has been emptied.
+fn with_a_last_copy(has_begun: bool) -> Fleet {
+    let mut fleet = with_a_long_log();
+    [0, 2].into_iter().for_each(|node| fleet.kill(node));
+    [0, 2].into_iter().for_each(|node| fleet.retire_everywhere(node));
+    // No spare makes a copy.
+    fleet.meddler = Box::new(|from, to, message| {
+        let is_lost = matches!(message, CopyMessage::Adopt(_)) && to.0 > 3;
+        (!is_lost).then_some((from, to, message))
+    });
+    fleet.run(40_000);
+    empty(&mut fleet, 1);
+    fleet.run_until(30_000, |fleet| !has_begun || has_part(fleet, 1));
+    fleet
+}
+
+#[test]
+fn a_block_that_its_keeper_cannot_read_for_a_while_is_waited_for() {
+    let mut fleet = with_a_last_copy(true);
+    fleet.nodes[3].disk.fail_reads(0..u64::MAX);
+    assert_waits(&mut fleet, 1);
+    fleet.nodes[3].disk.fail_reads(0..0);
+    assert_whole_when_refilled(&mut fleet, 1);
+}
+
+#[test]
+fn but_not_for_ever() {
+    let mut fleet = with_a_last_copy(true);
+    fleet.nodes[3].disk.fail_reads(0..u64::MAX);
+    fleet.run_until(900_000, |fleet| !lacks(fleet, 1));
+    fleet.nodes[3].disk.fail_reads(0..0);
+    fleet.run_until(OUTAGE_MS, |fleet| lacks(fleet, 1));
+    assert_whole_when_refilled(&mut fleet, 1);
+}
+
+/// Node 4 has a whole copy of node 0's log, in place of node 3.
+fn with_a_whole_spare() -> Fleet {
+    let mut fleet = with_a_long_log();
+    fleet.kill(3);
+    fleet.run_until(400_000, |fleet| fleet.store(4, 0).is_some_and(|it| it.whole_from() == 0));
+    fleet
+}
+
+#[test]
+fn an_emptied_spare_waits_for_the_log_of_a_running_owner() {
+    let mut fleet = with_a_whole_spare();
+    empty(&mut fleet, 4);
+    fleet.run_until(OUTAGE_MS, |fleet| is_ready(fleet, 4));
+    assert_eq!(fleet.whole_copies(0), [0, 1, 2, 4]);
+}
+
+#[test]
+fn or_for_the_spare_that_has_taken_its_place() {
+    let mut fleet = with_a_whole_spare();
+    fleet.kill(4);
+    fleet.run(310_000);
+    empty(&mut fleet, 4);
+    fleet.limit_backfill(BACKFILL_BYTES / 4);
+    assert_eq!(fleet.whole_copies(0), [0, 1, 2]);
+    fleet.run_until(3 * OUTAGE_MS, |fleet| is_ready(fleet, 4));
+    assert_eq!(fleet.whole_copies(0), [0, 1, 2, 5]);
+}
+
+#[test]
+fn a_node_that_becomes_a_spare_stays_ready() {
+    let mut fleet = with_a_long_log();
+    fleet.kill(3);
+    for second in 0..60 {
+        fleet.run(1_000);
+        assert!(is_ready(&fleet, 4), "not ready after {second} s");
+    }
+    assert_eq!(fleet.holders(0), [1, 2, 4]);
+}
+
+#[test]
+fn a_log_is_waited_for_however_far_down_the_line_it_has_moved() {
+    let mut fleet = Fleet::new(15, 0);
+    fleet.nodes.iter_mut().for_each(|node| node.block_ms = 2_000);
+    fleet.run(10_000);
+    fleet.kill(0);
+    fleet.retire_everywhere(0);
+    // The nodes in between are passed over.
+    fleet.meddler = Box::new(|from, to, message| {
+        let is_lost = matches!(message, CopyMessage::Adopt(NodeId(0))) && (2..11).contains(&to.0);
+        (!is_lost).then_some((from, to, message))
+    });
+    fleet.run_until(OUTAGE_MS, |fleet| fleet.whole_copies(0).contains(&12));
+    (1..4).for_each(|node| fleet.kill(node));
+    fleet.run(30_000);
+    let keepers = fleet.whole_copies(0);
+    assert_eq!(keepers, [11, 12, 13]);
+    keepers.iter().for_each(|&node| fleet.kill(node));
+    cut_off(&mut fleet, &[]);
+    (1..4).for_each(|node| empty(&mut fleet, node));
+    assert_waits(&mut fleet, 1);
+    keepers.iter().for_each(|&node| fleet.start(node));
+    assert_whole_when_refilled(&mut fleet, 1);
 }

@@ -69,9 +69,22 @@ impl Surplus {
 }
 
 impl Span {
+    /// As much of the log up to `head` as is to be had.
+    pub(super) fn whole(owner: NodeId, head: Head) -> Self {
+        Self { owner, from: u64::MAX, head }
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
+        self.from == u64::MAX
+    }
+
     /// Blocks that have expired here are of no use anywhere.
     pub(super) fn is_in(&self, store: &LogStore) -> bool {
-        store.whole_from() <= self.from.max(store.floor()) && store.has(&self.head)
+        let reaches_back = match self.is_whole() {
+            true => store.is_complete(),
+            false => store.whole_from() <= self.from.max(store.floor()),
+        };
+        reaches_back && store.has(&self.head)
     }
 }
 

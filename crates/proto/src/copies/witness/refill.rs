@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use inquest_check::{Certified, Cluster};
 use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 
+use super::absences::runs;
 use super::replica::Replica;
+use super::spare_logs::SpareLogs;
 use super::{Context, orphan};
 
 /// How long the keepers of a gone owner have to offer its log. Then this node looks for it itself.
@@ -18,8 +20,6 @@ const OFFER_MS: u64 = 30_000;
 /// How old a seal may be in that time, and afterwards.
 const SEAL_AGE_MS: u64 = 5_000;
 const LATER_SEAL_AGE_MS: u64 = 15_000;
-/// A keeper whose own log ends this long before the seal may soon be passed over.
-const SILENT_MS: u64 = 5_000;
 /// A copy that lacks no more than this of the newest blocks stays whole.
 const TRAILING_BLOCKS: u64 = 2;
 /// One that has kept up with its owner has this long to fetch more, as after a burst.
@@ -32,6 +32,7 @@ pub(super) struct Refill {
     /// The one that this node records under. A seal without it may be of any age.
     incarnation: Option<Incarnation>,
     whole: BTreeMap<NodeId, Whole>,
+    pub spare_logs: SpareLogs,
     /// As of the last review.
     lacking: Option<Vec<NodeId>>,
 }
@@ -51,6 +52,7 @@ impl Refill {
     pub fn announced(&mut self, incarnation: Incarnation) {
         (self.incarnation, self.lacking) = (Some(incarnation), None);
         self.whole.clear();
+        self.spare_logs = SpareLogs::default();
     }
 
     /// Whether any copy has turned out not to be whole after all.
@@ -83,8 +85,15 @@ impl Refill {
         let mut lacking = Vec::new();
         for owner in seal.rows().map(|row| row.head.signer).chain(rowless) {
             let sealed = seal.row(owner).map(|row| &row.head.body);
-            let mut is_lacking = !self.whole.contains_key(&owner)
-                && (owner == me || may_keep(me, owner, seal, cluster));
+            let is_keeper = owner == me || may_keep(me, owner, seal, cluster);
+            let mut is_lacking = match is_keeper {
+                true => !self.whole.contains_key(&owner),
+                false => {
+                    !is_gone(owner, seal, cluster)
+                        && is_fresh
+                        && self.spare_logs.awaits(owner, seal, context)
+                }
+            };
             let replica = replicas.get(&owner);
             let is_whole = || match replica {
                 Some(replica) if owner == me => is_fresh && replica.is_whole(),
@@ -93,7 +102,9 @@ impl Refill {
             };
             if is_lacking && is_whole() {
                 is_lacking = false;
-                if is_fresh {
+                if !is_keeper {
+                    self.spare_logs.note_whole(owner);
+                } else if is_fresh {
                     let whole = replica.map(|replica| Whole::of(replica, now));
                     self.whole.insert(owner, whole.unwrap_or_default());
                 }
@@ -102,6 +113,9 @@ impl Refill {
                 replica.set_awaited(is_lacking && self.is_overdue(now));
             }
             lacking.extend(is_lacking.then_some(owner));
+        }
+        if is_fresh && lacking.is_empty() {
+            self.spare_logs.note_ready();
         }
         (self.lacking.replace(lacking.clone()).as_ref() != Some(&lacking)).then_some(lacking)
     }
@@ -143,13 +157,13 @@ impl Whole {
 /// An owner that is gone does not go back to its line. Its log stays with those who hold it, and
 /// passes on only in place of one that is silent.
 fn may_keep(me: NodeId, owner: NodeId, seal: &Certified, cluster: &Cluster) -> bool {
-    let is_gone = !cluster.roster().is_active(owner) || orphan::is_gone(seal, owner);
-    let Some(row) = seal.row(owner).filter(|_| is_gone) else {
+    let Some(row) = seal.row(owner).filter(|_| is_gone(owner, seal, cluster)) else {
         return cluster.rosters().duties().witness_line(owner).take(COPIES).any(|node| node == me);
     };
-    let runs = |node| {
-        seal.row(node).is_some_and(|row| seal.time().ms_since(row.head.body.closed) <= SILENT_MS)
-    };
     let candidates = orphan::candidates(row, cluster.rosters());
-    candidates.filter(|&node| node == me || runs(node)).take(COPIES).any(|node| node == me)
+    candidates.filter(|&node| node == me || runs(seal, node)).take(COPIES).any(|node| node == me)
+}
+
+fn is_gone(owner: NodeId, seal: &Certified, cluster: &Cluster) -> bool {
+    !cluster.roster().is_active(owner) || orphan::is_gone(seal, owner)
 }

@@ -8,6 +8,7 @@ use inquest_store::LogStore;
 use super::{Context, orphan};
 
 /// How far down the line the log of a gone owner is looked for. No seal says where it has moved.
+/// A keeper further down offers it if it runs, so as many more are asked of those that are down.
 const ORPHAN_REACH: usize = 3 * COPIES;
 
 pub(super) struct Sources {
@@ -36,6 +37,10 @@ impl Sources {
         let line = context.cluster.rosters().duties().witness_line(owner);
         let active = Some(owner).filter(|&owner| context.cluster.roster().is_active(owner));
         add(&mut line.take(if is_gone { ORPHAN_REACH } else { COPIES }).chain(active));
+        if is_gone {
+            let rest = context.cluster.rosters().duties().witness_line(owner).skip(ORPHAN_REACH);
+            add(&mut rest.filter(|&node| context.absences.has(node)).take(ORPHAN_REACH));
+        }
         Self { asked: all[..if is_urgent { named } else { all.len() }].to_vec(), all }
     }
 
