@@ -14,6 +14,16 @@ Cost: about ten bytes for each node in that version. A version that is signed wi
 stale row bind again, so it gave up its intact log: 44 events stayed sealed, of 29,553. A row that has lapsed, by the seal's time or the command's clock, is no longer noted.
 Test: `but_not_for_a_row_that_has_lapsed`.
 
+**A version that noted nothing (partly fixed).** The next version that is signed in format 2 with a seal in reach now notes each row that still binds and would lapse early.
+The upgrade steps ask for such a version anyway. Tests: `a_later_version_is_to_note_a_row_that_still_binds_and_has_no_note` and `so_does_the_next_version_after_one_that_noted_nothing`.
+Until then the old retention counts, since no seal says when a version took effect: `known_issue_a_longer_retention_that_notes_nothing_keeps_a_row_binding`.
+
+| option | verdict |
+|---|---|
+| Refuse to lengthen retention without a note | A mistaken `retention 1` could not be undone while sealing has stopped, or during an upgrade. |
+| Note the command's clock | Answers and readmitted nodes take a note as proof that the log was sealed so far. |
+| Let the longer retention count without a note | That is the lost log above. |
+
 **Expired time is a gap that says "asking again may help" (open).** Nothing that an asker can check shows what was deleted.
 
 | option | verdict |

@@ -102,17 +102,15 @@ impl Survey {
             }
         }
         // Or a row that then stands still would lapse by the shorter retention.
-        if next.timing.retention_ms > last.timing.retention_ms {
-            // A row from an old backup must stay lapsed, since its node cannot link its log to it.
-            let now = seal.time().max(Time::now());
-            let has_lapsed = |&node: &NodeId| {
-                seal.row(node).is_some_and(|row| {
-                    inquest_seal::has_lapsed(&row.head, now, &self.rosters, last.version)
-                })
-            };
-            let binding = last.active().filter(|node| !has_lapsed(node));
-            ends.extend(binding.map(|node| (node, noted(node), None)));
-        }
+        let now = seal.time().max(Time::now());
+        let needs_note = |&node: &NodeId| match seal.row(node) {
+            Some(row) => {
+                inquest_seal::would_lapse_early(&row.head, now, &self.rosters, &next.timing)
+            }
+            None => next.timing.retention_ms > last.timing.retention_ms,
+        };
+        let staying = last.active().filter(|&node| next.is_active(node));
+        ends.extend(staying.filter(needs_note).map(|node| (node, noted(node), None)));
         ends
     }
 

@@ -254,6 +254,22 @@ fn a_longer_retention_notes_how_far_each_log_is_sealed() {
     assert!(noted.is_some_and(|end| end >= before), "{noted:?}");
 }
 
+/// Node 1 is silent from before the version that had no place for the note.
+#[test]
+fn so_does_the_next_version_after_one_that_noted_nothing() {
+    let mut site = Site::running(5);
+    let before = site.sealed_now();
+    site.kill("r-1");
+    let (first, root) = (site.dir.rosters().unwrap(), read_key(&site.dir.root_key_path()).unwrap());
+    let mut next = Roster { version: 1, ..first.latest().clone() };
+    next.timing.retention_ms *= 2;
+    fs::write(site.dir.roster_path(), first.extended(&root, next).unwrap().to_json()).unwrap();
+    site.run(&["roster", "push"]);
+    site.run(&["roster", "hold", "7"]);
+    let noted = site.dir.rosters().unwrap().noted_end(site.node("r-1"), 2);
+    assert!(noted.is_some_and(|end| end >= before), "{noted:?}");
+}
+
 /// The command's clock makes each row as old as one from a backup of two months ago.
 #[test]
 fn but_not_for_a_row_that_has_lapsed() {
