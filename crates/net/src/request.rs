@@ -54,7 +54,7 @@ pub enum Request {
     /// Gives [`Response::Holdings`].
     Holdings,
     /// Whether the node has all of `owner`'s log up to `head` that has not expired, and is not lost
-    /// everywhere. Gives [`Response::Done`] if so.
+    /// everywhere. Gives [`Response::Done`] if so, or [`Response::HoleUntil`].
     HasWhole { owner: NodeId, head: Head },
     /// Gives [`Response::Shifts`].
     Shifts,
@@ -104,6 +104,8 @@ pub enum Response {
     /// How many milliseconds ago this process last learnt of a rollback, if it has. One that an earlier
     /// process had known for long enough does not count.
     RollbackAge(Option<u64>),
+    /// The copy has all that is to be had, but no node has the block that closed at this time.
+    HoleUntil(Time),
 }
 
 /// A node's own word on what is on its disk.

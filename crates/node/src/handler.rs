@@ -10,6 +10,7 @@ use inquest_log::{Head, Page, PageRef, Pages, Read, Unread};
 use inquest_net::{
     Change, Holdings, MAX_MESSAGE_BYTES, Refusal, Request, Responder, Response, Written,
 };
+use inquest_proto::copies::Wholeness;
 use inquest_proto::{Author, Input};
 use inquest_roster::{NodeId, Operator, SecretKey, Signer};
 use inquest_store::{LogStore, Shelf};
@@ -143,9 +144,10 @@ impl RequestHandler {
                 board.rollbacks_at.lock().map(|at| at.elapsed().as_millis() as u64),
             ),
             Request::Holdings => self.holdings(),
-            Request::HasWhole { owner, head } => match self.has_whole(*owner, head) {
-                true => Response::Done,
-                false => invalid("this node has no whole copy of that log".into()),
+            Request::HasWhole { owner, head } => match self.wholeness(*owner, head) {
+                Wholeness::Whole => Response::Done,
+                Wholeness::HoleUntil(time) => Response::HoleUntil(time),
+                Wholeness::Partial => invalid("this node has no whole copy of that log".into()),
             },
             Request::LogTime => match board.obstacle() {
                 Some(why) => Response::Refused(Refusal::NotRecording(why)),
@@ -173,11 +175,9 @@ impl RequestHandler {
         })
     }
 
-    fn has_whole(&self, owner: NodeId, head: &Head) -> bool {
-        self.shelf.pages(owner).is_some_and(|log| {
-            while log.survey() {}
-            log.has(head) && log.is_complete() && log.last_damaged().is_none()
-        })
+    fn wholeness(&self, owner: NodeId, head: &Head) -> Wholeness {
+        let timing = self.gossip.rosters.saved().latest().timing;
+        self.shelf.pages(owner).map_or(Wholeness::Partial, |log| Wholeness::of(&log, head, &timing))
     }
 
     fn read(&self, request: &inquest_find::Request, responder: &Responder) -> Response {

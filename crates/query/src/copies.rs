@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::{Certified, Row};
 use inquest_net::{CallError, Refusal, Request, Response};
-use inquest_roster::{COPIES, NodeId};
+use inquest_roster::{COPIES, NodeId, Time};
 use itertools::Itertools;
 use tokio::time::timeout;
 
@@ -21,16 +21,30 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const ASKED: usize = 2 * COPIES;
 
 type Reports = BTreeMap<NodeId, OwnReport>;
+/// Each node that has admitted a lost span, and the end of that span.
+type Admitted = [(NodeId, Time)];
 
 impl Asker {
-    pub(crate) async fn short_of_copies(&self, seal: &Certified, reports: &Reports) -> Vec<NodeId> {
+    pub(crate) async fn short_of_copies(
+        &self,
+        seal: &Certified,
+        reports: &Reports,
+        admitted: &Admitted,
+    ) -> Vec<NodeId> {
         let cluster = self.cluster();
         let owners = cluster.roster().members().map(|(owner, _)| owner);
-        let counts: Vec<_> = owners.map(|owner| self.if_short(owner, seal, reports)).collect();
+        let counts: Vec<_> =
+            owners.map(|owner| self.if_short(owner, seal, reports, admitted)).collect();
         join_all(counts).await.into_iter().flatten().collect()
     }
 
-    async fn if_short(&self, owner: NodeId, seal: &Certified, reports: &Reports) -> Option<NodeId> {
+    async fn if_short(
+        &self,
+        owner: NodeId,
+        seal: &Certified,
+        reports: &Reports,
+        admitted: &Admitted,
+    ) -> Option<NodeId> {
         let cluster = self.cluster();
         let wanted = cluster.rosters().duties().witness_line(owner).take(COPIES).count();
         if let Some(whole) = reports.get(&owner).and_then(|it| it.whole_copies) {
@@ -45,15 +59,16 @@ impl Asker {
         let keepers = row.holders.iter().copied().take(COPIES).chain(line).unique();
         let running = keepers.filter(|node| *node != owner && reports.contains_key(node));
         let calls: FuturesUnordered<_> =
-            running.take(ASKED).map(|keeper| self.has_whole(keeper, row)).collect();
+            running.take(ASKED).map(|keeper| self.has_whole(keeper, row, admitted)).collect();
         let whole = calls.filter(|&is_whole| std::future::ready(is_whole)).take(wanted).count();
         (whole.await < wanted).then_some(owner)
     }
 
-    async fn has_whole(&self, keeper: NodeId, row: &Row) -> bool {
+    async fn has_whole(&self, keeper: NodeId, row: &Row, admitted: &Admitted) -> bool {
         let request = Request::HasWhole { owner: row.head.signer, head: row.head.body };
         match timeout(PATIENCE, self.client().call(keeper, &request)).await {
             Ok(Ok(Response::Done)) => true,
+            Ok(Ok(Response::HoleUntil(time))) => admitted.contains(&(row.head.signer, time)),
             // An earlier release cannot be asked, so the owner's word stands for it.
             Ok(Err(CallError::Refused(refusal))) if refusal == Refusal::unreadable() => {
                 row.holders.iter().take(COPIES).contains(&keeper)

@@ -110,19 +110,20 @@ impl Asker {
         let (((unserved, waiting, later), seal), cluster) = (sealed?, self.cluster());
         let roster = cluster.roster();
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
-        let short = self.short_of_copies(&seal, &reports).await;
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
-        let mut doubted = Vec::new();
+        let (mut doubted, mut admitted) = (Vec::new(), Vec::new());
         for evidence in offered.into_iter().unique_by(inquest_roster::encode) {
             if let Ok(fault) = evidence.verify(&cluster) {
                 let accusation = Accusation::of(&fault, roster);
                 let is_former = evidence.is_under_former_key(&cluster);
                 doubted
                     .extend(evidence.lost_span().filter(|_| is_former).map(|it| (fault.node, it)));
+                admitted.extend(evidence.lost_span().map(|it| (fault.node, it.until)));
                 let proven = if is_former { &mut former } else { &mut current };
                 proven.entry((fault.node, fault.kind)).or_insert((accusation, evidence));
             }
         }
+        let short = self.short_of_copies(&seal, &reports, &admitted).await;
         let (faults, evidence) = current.into_values().unzip();
         let (former_faults, former_evidence) = former.into_values().unzip();
         let nodes: Vec<_> =

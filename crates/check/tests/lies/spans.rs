@@ -73,6 +73,47 @@ fn known_issue_a_proof_that_leaves_out_an_admission_has_a_gap() {
     assert!(!ask_knowing(&stage, question, &[]).complete, "the loss is hidden");
 }
 
+#[test]
+#[should_panic(expected = "the gap is said to be temporary")]
+fn known_issue_blocks_whose_loss_is_accepted_leave_only_permanent_gaps() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let first = stage.nodes[0].packer.head().blocks;
+    let (from, time) = (stage.now, stage.now.plus_ms(1_500));
+    stage.put(0, LOST);
+    stage.wait(3);
+    let (lost, loss) = (
+        first..stage.nodes[0].packer.head().blocks,
+        admit(&stage.nodes[0].signer, from, stage.now),
+    );
+    stage.wait(5);
+    lose_blocks(&mut stage, lost);
+    let answer = ask(&stage, at(&stage, get(&stage), time), &loss);
+    assert!(has_gap(&answer));
+    assert!(answer.missing.iter().all(|gap| !gap.retry), "the gap is said to be temporary");
+}
+
+/// The lookback's cutoff is before the first block, and the way there leads through block 15 but not 14.
+#[test]
+#[should_panic(expected = "block 15 hides the present")]
+fn known_issue_the_present_can_be_read_after_the_accepted_loss_of_any_old_block() {
+    for number in [14, 15] {
+        let mut stage = Stage::converged(&[(0, 1, 1)]);
+        while stage.nodes[0].packer.head().blocks < number {
+            stage.close(1_000);
+        }
+        let from = stage.nodes[0].packer.head().closed;
+        stage.close(1_000);
+        let loss = admit(&stage.nodes[0].signer, from, stage.nodes[0].packer.head().closed);
+        stage.wait(5);
+        // Enough records for a snapshot.
+        (0..200).for_each(|_| stage.flush(0));
+        stage.wait(5);
+        lose_blocks(&mut stage, number..number + 1);
+        let answer = ask(&stage, at(&stage, get(&stage), stage.now.minus_ms(1_500)), &loss);
+        assert!(answer.complete, "block {number} hides the present: {:?}", answer.missing);
+    }
+}
+
 /// The span may have had a drop.
 #[test]
 fn what_has_stood_since_before_a_span_has_its_gap() {
@@ -236,6 +277,12 @@ fn start_empty(stage: &mut Stage, is_total: bool) {
         (node.packer, node.pages) = (Packer::after_loss(&node.packer.head()), PageSet::new());
     }
     stage.log(0, Entry::Lost);
+}
+
+/// Of `r-0`.
+fn lose_blocks(stage: &mut Stage, lost: std::ops::Range<u64>) {
+    let pages = &mut stage.nodes[0].pages;
+    *pages = pages.packed().into_iter().filter(|page| !lost.contains(&page.id.block)).collect();
 }
 
 fn admit(signer: &Signer, from: Time, until: Time) -> Evidence {

@@ -251,7 +251,12 @@ impl Copies {
             }
         }
         for reply in survey.call_each(calls.into_iter()).await {
-            if let (node, Request::HasWhole { owner, .. }, Ok(Response::Done)) = reply {
+            if let (
+                node,
+                Request::HasWhole { owner, .. },
+                Ok(Response::Done | Response::HoleUntil(_)),
+            ) = reply
+            {
                 whole.entry(owner).or_default().insert(node);
             }
         }

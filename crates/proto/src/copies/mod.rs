@@ -12,6 +12,7 @@ mod message;
 mod once_sealed;
 mod recovery;
 mod replicator;
+mod wholeness;
 mod witness;
 
 pub use audits::{AuditMessage, AuditOutput, Audits, DRAW_EVERY, Grown, LIVE_REPLAYS, Replays};
@@ -22,4 +23,5 @@ pub use once_sealed::OnceSealed;
 pub(crate) use recovery::was_quarantined;
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
+pub use wholeness::Wholeness;
 pub use witness::{UNSEALED_PATIENCE_MS, Witness, WitnessOutput};

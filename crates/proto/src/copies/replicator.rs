@@ -15,6 +15,7 @@ use inquest_log::{Head, Log, Packed, Page, Pages};
 use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
+use super::wholeness::hole_until;
 use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
 use candidate::Candidate;
 use challenge::CHALLENGE_EVERY_MS;
@@ -154,17 +155,9 @@ impl Replicator {
         self.candidates.iter().filter(is_whole).map(|it| it.node).collect()
     }
 
-    /// When the last block closed that nobody has, if that is within the retention and the log
-    /// admits no loss after it. No copy is whole then.
+    /// When the last block closed that nobody has, if the log is not whole without it.
     pub fn hole_until(&self) -> Option<Time> {
-        let from = self.store.whole_from();
-        (from > self.store.floor() && self.store.is_complete()).then_some(())?;
-        let lost = self.store.label(from)?.previous;
-        let last =
-            Log::new(&self.head, &self.store.in_passing()).block(self.head.blocks - 1).ok()?;
-        let age_ms = self.head.closed.ms_since(lost.closed);
-        (age_ms < self.rosters.latest().timing.retention_ms && last.origin < lost.end)
-            .then_some(lost.closed)
+        hole_until(&self.store, &self.head, &self.rosters.latest().timing)
     }
 
     /// Takes the node's row in the seal of `time`. False if this log does not extend its head: the

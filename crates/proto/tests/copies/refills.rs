@@ -1,7 +1,7 @@
 //! When a node on an empty or an old disk says that its copies are whole.
 
 use inquest_check::Certified;
-use inquest_proto::copies::CopyMessage;
+use inquest_proto::copies::{CopyMessage, Wholeness};
 use inquest_roster::NodeId;
 use inquest_store::MemoryDisk;
 
@@ -267,6 +267,20 @@ fn but_not_for_ever() {
     fleet.nodes[3].disk.fail_reads(0..0);
     fleet.run_until(OUTAGE_MS, |fleet| lacks(fleet, 1));
     assert_whole_when_refilled(&mut fleet, 1);
+}
+
+#[test]
+fn a_keeper_tells_of_a_gone_owners_blocks_that_nobody_has() {
+    let mut fleet = with_a_last_copy(true);
+    let wholeness = |fleet: &Fleet, node| {
+        let timing = fleet.cluster.roster().timing;
+        Wholeness::of(&fleet.store(node, 0).unwrap(), &fleet.sealed(0), &timing)
+    };
+    assert_eq!([1, 3].map(|it| wholeness(&fleet, it)), [Wholeness::Partial, Wholeness::Whole]);
+    fleet.kill(3);
+    fleet.retire_everywhere(3);
+    fleet.run_until(OUTAGE_MS, |fleet| !lacks(fleet, 1));
+    assert!(matches!(wholeness(&fleet, 1), Wholeness::HoleUntil(_)));
 }
 
 /// Node 4 has a whole copy of node 0's log, in place of node 3.
