@@ -26,7 +26,10 @@ const STRAINED_WRITE_MS: u64 = 250;
 pub(super) struct Writes {
     /// Outcomes to give once the records are durable.
     unsynced: Vec<Output>,
+    /// The last of these are those in `unsynced`.
     unconfirmed: VecDeque<(u64, Time)>,
+    /// How many of the first are sealed, and wait only to be reported as logged.
+    sealed: usize,
     watches: Vec<(u64, Vec<TableId>)>,
     /// Writes that came while log time was behind the clock.
     deferred: Vec<Write>,
@@ -110,11 +113,19 @@ impl Recorder {
 
     /// Enough witnesses hold the log up to `head`.
     pub fn confirm(&mut self, head: &Head, out: &mut Vec<Output>) {
-        while let Some((id, time)) =
-            self.writes.unconfirmed.pop_front_if(|(_, time)| *time <= head.closed)
-        {
-            out.push(Output::Written { id, outcome: Outcome::Confirmed { time } });
-        }
+        let sealed = self.writes.unconfirmed.iter().take_while(|(_, time)| *time <= head.closed);
+        self.writes.sealed = self.writes.sealed.max(sealed.count());
+        self.give_confirmations(out);
+    }
+
+    /// A block can be closed, and sealed, while the node waits and reports nothing. No write is
+    /// confirmed before it is reported as logged.
+    fn give_confirmations(&mut self, out: &mut Vec<Output>) {
+        let Writes { unsynced, unconfirmed, sealed, .. } = &mut self.writes;
+        let count = (unconfirmed.len() - unsynced.len()).min(*sealed);
+        *sealed -= count;
+        let confirmed = |(id, time)| Output::Written { id, outcome: Outcome::Confirmed { time } };
+        out.extend(unconfirmed.drain(..count).map(confirmed));
     }
 
     /// Every write whose fate is still open, for a recorder that is being dropped.
@@ -146,6 +157,7 @@ impl Recorder {
             out.push(Output::Changed(std::mem::take(&mut self.scribe.changes)));
         }
         out.append(&mut self.writes.unsynced);
+        self.give_confirmations(out);
         for (id, tables) in std::mem::take(&mut self.writes.watches) {
             let tuples = tables.iter().flat_map(|&table| self.start_watching(table)).collect();
             out.push(Output::Standing { id, tuples });

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::wire::{Wire, originations, route};
-use crate::{LinkMessage, Message, Output};
+use crate::{LinkMessage, Message, Outcome, Output};
 
 /// Every link of the line carries beliefs both ways.
 fn converged(nodes: usize, seed: u64) -> Wire {
@@ -74,6 +74,34 @@ fn full_disks_are_waited_out_and_only_nodes_that_ran_on_reset_a_link() {
         );
         wire.audit();
     }
+}
+
+/// Its block is stored as the disk has room again, and sealed while the node waits for a dead peer.
+#[test]
+fn a_write_that_waited_for_the_disk_is_logged_before_it_is_confirmed() {
+    let mut wire = converged(2, 0);
+    wire.confirm(0, &mut Vec::new());
+    wire.ends[0].disk.is_full = true;
+    wire.write(0, originations(7..8), true);
+    wire.kill(1);
+    wire.run(13_000);
+    wire.ends[0].disk.is_full = false;
+    let mut out = Vec::new();
+    for _ in 0..100 {
+        wire.now = wire.now.plus_ms(100);
+        let (now, end) = (wire.moment(0), &mut wire.ends[0]);
+        end.recorder.tick(now, &mut end.disk, &mut out).unwrap();
+        wire.confirm(0, &mut out);
+    }
+    let outcomes = out.into_iter().filter_map(|output| match output {
+        Output::Written { outcome, .. } => Some(outcome),
+        _ => None,
+    });
+    let outcomes: Vec<_> = outcomes.collect();
+    assert!(
+        matches!(outcomes[..], [Outcome::Logged { .. }, Outcome::Confirmed { .. }]),
+        "{outcomes:?}"
+    );
 }
 
 #[test]
