@@ -27,7 +27,8 @@ Three finds were made twice.
 | 12 nodes, a liar that floods | 7710612 | 38 | 544 | 2,214 | (a), (c) |
 
 - (a) `verified_is_connected` failed. [The check was wrong](../history-checker-excuses.md#causes-that-only-a-rerun-finds). Of 248 such filters, 243 changed the route by the tester's own shortest paths; five were not explained.
-- (b) One log had eight copies for minutes, after a twin with paused witnesses, a cold start and a partition. Not repeated, and not traced.
+- (b) One log had eight copies for minutes, after a twin with paused witnesses, a cold start and a partition. That run was not traced. In memory, three stalled witnesses, a cold start and a partition give eight, and four
+  65 s later: `known_issue_a_partition_soon_after_such_a_stall_leaves_at_most_six_copies`. A write needs three witnesses in reach, so the only other choice is to confirm none.
 - (c) Healthy nodes were not sealed 17 to 19 s into a damaged backlog. The cores were saturated. Not traced.
 - (d) One answer had a gap with `retry` at a node 2 s after its restart. Not traced.
 

@@ -114,6 +114,39 @@ fn known_issue_three_witnesses_that_stall_together_leave_at_most_six_copies() {
     assert!(most_copies(&fleet) <= 6, "{} copies of one log", most_copies(&fleet));
 }
 
+/// Three witnesses stall, and the fleet starts cold before their spares have deleted their copies.
+/// Then a partition leaves the owner two of those six. Gives the number of copies at its end.
+fn go_through_a_stall_a_cold_start_and_a_partition(fleet: &mut Fleet) -> usize {
+    let cut_off = |fleet: &mut Fleet, nodes: &'static [u16], ms| {
+        fleet.meddler = Box::new(move |from, to, message| {
+            (nodes.contains(&from.0) == nodes.contains(&to.0)).then_some((from, to, message))
+        });
+        fleet.run(ms);
+    };
+    cut_off(fleet, &[1, 2, 3], 15_000);
+    cut_off(fleet, &[], 15_000);
+    (0..12).for_each(|node| fleet.kill(node));
+    (0..12).for_each(|node| fleet.start(node));
+    fleet.run(20_000);
+    cut_off(fleet, &[3, 4, 5, 6], 20_000);
+    cut_off(fleet, &[], 0);
+    copies(fleet, 0).count()
+}
+
+#[test]
+#[should_panic(expected = "8 copies of one log")]
+fn known_issue_a_partition_soon_after_such_a_stall_leaves_at_most_six_copies() {
+    let copies = go_through_a_stall_a_cold_start_and_a_partition(&mut running(12, 0));
+    assert!(copies <= 6, "{copies} copies of one log");
+}
+
+#[test]
+fn the_copies_that_such_a_partition_adds_are_deleted() {
+    let mut fleet = running(12, 0);
+    go_through_a_stall_a_cold_start_and_a_partition(&mut fleet);
+    fleet.run_until(300_000, |fleet| most_copies(fleet) == 4);
+}
+
 /// As in a quarantine, the owner runs on unheard, and comes back on an empty disk.
 #[test]
 fn an_owner_that_is_shut_out_just_after_other_outages_has_at_most_six_copies() {
