@@ -1,11 +1,12 @@
 //! The application stream, by hand and through the Python client.
 
 use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::site::Site;
+use crate::site::{Site, eventually};
 
 #[test]
 fn bad_lines_get_errors_and_later_lines_still_count() {
@@ -30,6 +31,27 @@ fn bad_lines_get_errors_and_later_lines_still_count() {
     assert_eq!(stream.receive()["type"], "logged");
     assert_eq!(stream.receive(), json!({"type": "confirmed", "id": 3}));
     assert_eq!(stream.receive(), Value::Null);
+}
+
+/// The node cannot record until the others start, and reads only 1,024 batches meanwhile.
+#[test]
+fn what_a_closed_connection_left_unread_is_logged_before_the_changes_of_a_new_one() {
+    let mut site = Site::new(4);
+    site.start("r-0");
+    eventually("the socket", || UnixStream::connect(site.dir.socket_path("r-0")).is_ok());
+    let tuple = |id: u32| format!("originate(10.{}.{}.0/24)", id / 256, id % 256);
+    let puts = (0..1_200).map(|id| json!({"id": id, "changes": [{"put": tuple(id)}]}).to_string());
+    let mut closed = site.attach("r-0");
+    closed.send(&Vec::from_iter(puts).join("\n"));
+    closed.0.get_ref().shutdown(Shutdown::Both).unwrap();
+    let mut successor = site.attach("r-0");
+    successor.send(&json!({"id": 0, "changes": [{"drop": tuple(1_199)}]}).to_string());
+
+    ["r-1", "r-2", "r-3"].into_iter().for_each(|name| site.start(name));
+    assert_eq!(successor.receive()["type"], "logged");
+    site.await_holding("r-0", &tuple(1_198), true);
+    site.put("r-0", "link(r-1, 1)");
+    assert_eq!(site.run(&["get", "r-0", &tuple(1_199)])["tuples"], json!([]));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The application stream: JSON lines on a Unix socket. `docs/rules.md` has the protocol.
 
+mod backlogs;
 mod lines;
 
 use std::fs::{self, Permissions};
@@ -23,6 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::backlogs::{Backlogs, Turn};
 use self::lines::{Incoming, Outgoing};
 use crate::start::Network;
 use crate::subscription::Part;
@@ -60,7 +62,7 @@ pub(crate) fn bind(path: &Path) -> anyhow::Result<UnixListener> {
 /// Parsing and printing tuples gets a thread of its own, so that it never delays a link.
 pub(crate) async fn accept(app: App, listener: UnixListener) {
     let places = Arc::new(Semaphore::new(MAX_APPLICATIONS));
-    let (mut thread, mut refuse_at) = (None, None);
+    let (mut thread, mut refuse_at, mut backlogs) = (None, None, Backlogs::default());
     loop {
         let accepted = listener.accept().await.map(|(stream, _)| stream);
         let deadline = *refuse_at.get_or_insert_with(|| Instant::now() + WAIT_FOR_PLACE);
@@ -73,10 +75,11 @@ pub(crate) async fn accept(app: App, listener: UnixListener) {
         };
         refuse_at = None;
         let started = accepted.and_then(UnixStream::into_std).and_then(|stream| {
+            let turn = backlogs.add(&stream)?;
             let runtime = thread.take().map_or_else(|| Network::new("stream"), Ok)?;
             let app = app.clone();
             thread.insert(runtime).handle().spawn(async move {
-                if let Err(error) = converse(app, stream).await {
+                if let Err(error) = converse(app, stream, turn).await {
                     tracing::debug!("an application left: {error}");
                 }
                 drop(place);
@@ -97,7 +100,7 @@ async fn refuse(mut stream: UnixStream) -> io::Result<()> {
 
 /// Ends when the application has closed its sending side, and has had every reply or has hung up.
 /// All that it sent is taken, whether or not it reads the replies.
-async fn converse(app: App, stream: PlainStream) -> io::Result<()> {
+async fn converse(app: App, stream: PlainStream, turn: Turn) -> io::Result<()> {
     let (mut reader, writer) = UnixStream::from_std(stream)?.into_split();
     let (replies, outgoing) = mpsc::channel(MAX_QUEUED);
     let (submitted, to_log) = mpsc::channel(MAX_QUEUED);
@@ -109,7 +112,7 @@ async fn converse(app: App, stream: PlainStream) -> io::Result<()> {
     helpers.spawn(report_confirmed(to_confirm, replies.clone()));
     let mut write = pin!(write(&app, writer, outgoing, watched));
     {
-        let mut read = pin!(read(&app, &mut reader, submitted, watches, replies));
+        let mut read = pin!(read(&app, &mut reader, turn, submitted, watches, replies));
         tokio::select! {
             result = &mut read => result?,
             result = &mut write => return read.await.and(result),
@@ -131,6 +134,7 @@ async fn hang_up(socket: &OwnedReadHalf) -> io::Result<()> {
 async fn read(
     app: &App,
     reader: &mut OwnedReadHalf,
+    mut turn: Turn,
     submitted: mpsc::Sender<(u64, Ticket, OwnedSemaphorePermit)>,
     watches: mpsc::Sender<Vec<TableId>>,
     replies: mpsc::Sender<Outgoing>,
@@ -156,6 +160,7 @@ async fn read(
             Ok(Incoming::Blank) => {}
             Ok(Incoming::Watch(tables)) => drop(watches.send(tables).await),
             Ok(Incoming::Batch { id, changes, author, urgent }) => {
+                turn.wait().await;
                 let count = changes.len().min(MAX_WRITE_TUPLES) as u32;
                 let room =
                     open.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;

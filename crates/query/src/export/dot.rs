@@ -24,6 +24,10 @@ pub fn dot(answer: &Answer) -> String {
             let _ = writeln!(text, "  gap{index} -> {} [style=dashed];", label_of(under));
         }
     }
+    for (index, limit) in answer.limits.iter().enumerate() {
+        let _ =
+            writeln!(text, "  limit{index} [label={}, style=dashed];", label(&["LIMIT", limit]));
+    }
     for (index, fault) in answer.faults.iter().enumerate() {
         let label = label(&["FAULT", &fault.summary]);
         let _ = writeln!(text, "  fault{index} [label={label}, shape=note, fillcolor=mistyrose];");

@@ -8,7 +8,7 @@ use crate::screen::{deed, repeat_command};
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'@').remove(b'!');
 
 /// The graph in W3C PROV-JSON. A vertex is an entity that is attributed to its node and derived
-/// from its causes. Gaps and faults are entities too, so that no reader takes a part for the whole.
+/// from its causes. Gaps, limits and faults are entities too, so that no reader takes a part for the whole.
 pub fn prov(answer: &Answer) -> Value {
     let prefix = json!({
         "inquest": "urn:inquest:term:",
@@ -34,6 +34,11 @@ pub fn prov(answer: &Answer) -> Value {
         document.add("entity", &id, fields);
         let under = gap.under.as_ref().map_or("answer:summary".into(), |id| name("vertex", id));
         document.derive(&under, &id, "Missing");
+    }
+    for (index, limit) in answer.limits.iter().enumerate() {
+        let id = format!("answer:limit{index}");
+        document.add("entity", &id, json!({ "prov:type": term("Limit"), "prov:label": limit }));
+        document.derive("answer:summary", &id, "Missing");
     }
     for (index, fault) in answer.faults.iter().enumerate() {
         let fields = json!({
