@@ -19,5 +19,5 @@ seal from before the start. After every tick, a whole copy that is known to lack
 
 **Cost.** One more seal is fetched for each incarnation, and `/ready` comes a second or two later. A node that does not record, such as a retired one, asks for a seal every 15 s.
 
-**What failed.** The load test first lost a tenth of all messages at ten blocks a second. Repair does not keep up with that: a copy lacked blocks that were 30 s old, and its node
-was rightly unready. The test now drops two offers in five.
+**What failed.** The load test first lost a tenth of all messages at ten blocks a second. A copy lacked blocks that were 30 s old, and its node was unready. The test was changed to drop two
+offers in five. That was wrong: [the repair was at fault](old-gaps-starved.md), and both workloads are now tested.

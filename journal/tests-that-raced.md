@@ -15,3 +15,20 @@ early without it. They are now ignored unless asked for, fail without the data, 
 
 **CI deleted the record of a failed history run.** It is kept under `target/`. CI's clusters live on a RAM disk where there is room, since a stall of
 the disk for minutes breaks promises that are about the product.
+
+## A model review of the last changes to tests
+
+A model that had written none of them read each change, and undid some of the fixes.
+
+| change | verdict |
+|---|---|
+| b98a499 replaced the message loss in a load test | Weakened. [The product was at fault](old-gaps-starved.md), and the loss is back. |
+| b98a499 has the test fleet tell a witness its node's incarnation | Sound. A real node does so. |
+| d385626 made a known issue an ordinary test | Stricter: exit 3 exactly, and for `changes` too. |
+| d385626 has the mock notary answer `Rollbacks` | Sound. The asker now sends that, and it takes as long as the list. |
+| d2bcfc1 expects another message | As strict. The old advice lost a write, and the command must still refuse. |
+| 9911734 expects unknown losses in place of a refusal | As strict, on the same cases. `admissions.rs` checks that they become a gap. |
+| 32a0b59, d3b43f6 | Stricter. |
+| 97ddfee, fab281a, 9859e57 and d2bcfc1 moved shared steps | Same behaviour. |
+| 9911734's three new query tests | Only `the_empty_lists_of_too_few_rule_out_no_loss` failed without the fix. Two new tests keep the node that knows out of the first call, and both fail without it. |
+| The two tests of [given-up blocks](old-blocks-were-given-up-in-silence.md) | Both fail without the fix. The simulator's did not look at the admission, and now checks that it is published, and its span. Its first setup is not in the history, so only the final one was read. |

@@ -220,17 +220,35 @@ fn a_witness_that_was_long_cut_off_is_not_ready_until_it_has_caught_up() {
 #[test]
 fn copies_that_trail_under_load_leave_their_nodes_ready() {
     let mut fleet = crate::running(7, 0);
-    let all_are_ready = |fleet: &Fleet| (0..7).all(|node| is_ready(fleet, node));
     fleet.run_until(10_000, all_are_ready);
-    fleet.nodes[0].block_ms = 100;
     // Two blocks in a row are dropped, and have to be fetched.
     fleet.meddler = Box::new(|from, to, message| {
         let is_dropped = matches!(&message, CopyMessage::Offer(it) if it.head.blocks % 5 < 2);
         (!is_dropped).then_some((from, to, message))
     });
+    assert_ready_under_load(&mut fleet);
+}
+
+#[test]
+fn so_do_copies_that_trail_while_a_tenth_of_all_messages_is_lost() {
+    for seed in [0, 1, 2, 4, 14, 15] {
+        let mut fleet = crate::running(7, seed);
+        fleet.run_until(10_000, all_are_ready);
+        fleet.loss = 0.1;
+        assert_ready_under_load(&mut fleet);
+    }
+}
+
+fn all_are_ready(fleet: &Fleet) -> bool {
+    (0..7).all(|node| is_ready(fleet, node))
+}
+
+#[track_caller]
+fn assert_ready_under_load(fleet: &mut Fleet) {
+    fleet.nodes[0].block_ms = 100;
     for step in 0..4_500 {
         fleet.run(20);
-        assert!(all_are_ready(&fleet), "step {step}");
+        assert!(all_are_ready(fleet), "step {step}");
     }
 }
 

@@ -46,12 +46,15 @@ fn old_blocks_that_nobody_has_are_reported_until_an_operator_accepts_their_loss(
     let (keeper, owner) = (trial.plain_witness(), trial.owner);
     trial.confirm_each(&[(GONE, true)]);
     trial.run(3_000);
-    let missing = trial.world.history.latest_seal().unwrap().row(owner).unwrap().head.body.blocks;
+    let before = trial.world.history.latest_seal().unwrap().row(owner).unwrap().head.body;
     (0..40).for_each(|_| trial.confirm_each(&[(FIRST, true), (FIRST, false)]));
     trial.run(10_000);
     trial.world.act(Action::Stop(owner, Stop::Kill));
     trial.run(3_000);
-    trial.lose_block_at(keeper, missing);
+    let shelf = Shelf::open(&trial.world.host(keeper).disk.folder()).unwrap();
+    let lost = shelf.log(owner).unwrap().label(before.blocks).unwrap().head.body;
+    drop(shelf);
+    trial.lose_block_at(keeper, before.blocks);
     trial.lose_all_copies_but(keeper);
     let await_report = |trial: &mut Trial, report: (bool, usize)| {
         trial.wait(|world| {
@@ -60,8 +63,11 @@ fn old_blocks_that_nobody_has_are_reported_until_an_operator_accepts_their_loss(
         })
     };
     await_report(&mut trial, (true, 0));
+    assert!(trial.admitted_spans(owner).is_empty());
     trial.accept_loss();
     await_report(&mut trial, (false, COPIES));
+    let [span] = Vec::from_iter(trial.admitted_spans(owner))[..] else { panic!("not one span") };
+    assert!(span.from <= before.closed && span.until == lost.closed, "{span:?}");
 }
 
 #[test]

@@ -15,6 +15,9 @@ const FETCH_TIMEOUT_MS: u64 = 1_500;
 const BACKFILL_PAUSE_MS: u64 = 20;
 /// How many fetches that have timed out may still be answered.
 const MAX_OVERDUE: usize = 4;
+/// How far a fetch may reach on to further gaps, and how much that is stored may come again with it.
+const SPAN_BLOCKS: u64 = 64;
+const SPAN_BYTES: usize = 64 << 10;
 /// The pause after a source has failed.
 const RETRY_MS: u64 = 100;
 /// How soon to try again the gaps that nobody could fill.
@@ -154,7 +157,11 @@ impl Repair {
             return self.pass_over(store, head, target.is_some(), context);
         }
         let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
-        let down_to = stored.max(store.floor()).min(head.blocks.saturating_sub(1));
+        let mut down_to = stored.max(store.floor()).min(head.blocks.saturating_sub(1));
+        // Where fetches get lost, gaps open faster than one fetch for each can close them.
+        if target.is_none() && !self.overdue.is_empty() {
+            down_to = lowest_gap_near(store, down_to);
+        }
         let fetch = Fetch { owner: store.owner(), head, down_to, recovering: false };
         let turn = match self.turn {
             turn if !is_waiting => turn,
@@ -216,6 +223,21 @@ impl Repair {
         let (overdue, lost_target) = (std::mem::take(&mut self.overdue), self.lost_target);
         *self = Self { next_pass, overdue, lost_target, ..Self::default() };
     }
+}
+
+/// The lowest missing block that is a short way under `gap`, or else `gap`.
+fn lowest_gap_near(store: &LogStore, gap: u64) -> u64 {
+    let (mut lowest, mut bytes) = (gap, 0);
+    for number in (gap.saturating_sub(SPAN_BLOCKS).max(store.floor())..gap).rev() {
+        match store.block(number) {
+            Some(block) => bytes += block.packed_bytes(),
+            None => lowest = number,
+        }
+        if bytes > SPAN_BYTES {
+            break;
+        }
+    }
+    lowest
 }
 
 impl Scrubber {

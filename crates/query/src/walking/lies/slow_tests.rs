@@ -74,16 +74,19 @@ fn taking(to_list: Duration, to_give: Duration) -> Manner {
 /// How many losses of `r-0` each of two questions at the same time learns of. None if it learns of none,
 /// and cannot rule them out.
 async fn learned(manners: [Manner; NOTARIES]) -> [Option<usize>; 2] {
-    learned_in(|_| manners.to_vec(), NOTARIES).await
+    learned_in(|_, _| manners.to_vec(), NOTARIES).await
 }
 
-async fn learned_in(manners: impl Fn(&Rosters) -> Vec<Manner>, size: usize) -> [Option<usize>; 2] {
+async fn learned_in(
+    manners: impl Fn(&Rosters, &Lies) -> Vec<Manner>,
+    size: usize,
+) -> [Option<usize>; 2] {
     learned_of(manners, size, &Mutex::default()).await
 }
 
 /// Adds the nodes to `started`.
 async fn learned_of(
-    manners: impl Fn(&Rosters) -> Vec<Manner>,
+    manners: impl Fn(&Rosters, &Lies) -> Vec<Manner>,
     size: usize,
     started: &Mutex<Vec<Arc<Notary>>>,
 ) -> [Option<usize>; 2] {
@@ -102,13 +105,14 @@ async fn learned_of(
     let rosters = Rosters::found(&key(200), roster).unwrap();
     let owner = Signer::new(key(0), &rosters, NodeId(0), Incarnation([1; 8]));
     let loss = Evidence::LostSpan(owner.sign(LostSpan { from: Time(1), until: Time(2) }));
-    for (number, (listener, manner)) in listeners.into_iter().zip(manners(&rosters)).enumerate() {
+    let lies = Lies::new(Client::new(rosters.clone(), key(99)));
+    let manners = manners(&rosters, &lies);
+    for (number, (listener, manner)) in listeners.into_iter().zip(manners).enumerate() {
         let (has_listed, was_asked_early) = Default::default();
         let notary = Arc::new(Notary { manner, loss: loss.clone(), has_listed, was_asked_early });
         started.lock().push(notary.clone());
         tokio::spawn(Mesh::new(key(number), rosters.clone(), 0, notary).unwrap().listen(listener));
     }
-    let lies = Lies::new(Client::new(rosters.clone(), key(99)));
     let cluster = Arc::new(Cluster::new(rosters).unwrap());
     let ask = async || {
         let Known { lies, unknown, .. } = lies.among(&cluster, |node| node == NodeId(0)).await;
@@ -135,12 +139,18 @@ async fn losses_are_unknown_if_nobody_tells_of_them() {
     assert_eq!(join_all(cases).await, [[None; 2]; 2]);
 }
 
+/// Those that keep nothing of `r-0`.
+fn other_notaries(rosters: &Rosters) -> Vec<NodeId> {
+    let (duties, keepers) = (rosters.duties(), rosters.duties().keepers(NodeId(0)).collect_vec());
+    duties.notaries().iter().copied().filter(|it| !keepers.contains(it)).collect()
+}
+
 /// Of 12 nodes, only some notaries that keep nothing of `r-0` run, with empty lists, and maybe a witness.
 async fn beside(notaries: usize, witness: Option<Manner>) -> Option<usize> {
-    let manners = |rosters: &Rosters| {
-        let (duties, mut manners) = (rosters.duties(), vec![taking(NEVER, NEVER); 12]);
-        let keepers = duties.keepers(NodeId(0)).collect_vec();
-        for notary in duties.notaries().iter().filter(|it| !keepers.contains(it)).take(notaries) {
+    let manners = |rosters: &Rosters, _: &Lies| {
+        let mut manners = vec![taking(NEVER, NEVER); 12];
+        let keepers = rosters.duties().keepers(NodeId(0)).collect_vec();
+        for notary in other_notaries(rosters).into_iter().take(notaries) {
             manners[notary.index()] = IGNORANT;
         }
         witness.into_iter().for_each(|manner| manners[keepers[1].index()] = manner);
@@ -164,6 +174,20 @@ async fn a_witness_stands_in_for_the_missing_notaries() {
     assert_eq!(join_all(cases).await, [Some(1), Some(1), None, Some(0)]);
 }
 
+/// That witness is a notary too, so the first call for lists would mostly reach it.
+#[tokio::test]
+async fn so_does_one_that_is_not_asked_as_a_notary() {
+    let manners = |rosters: &Rosters, lies: &Lies| {
+        let (duties, mut manners) = (rosters.duties(), vec![taking(NEVER, NEVER); 12]);
+        let witness = duties.keepers(NodeId(0)).nth(1).unwrap();
+        manners[other_notaries(rosters)[0].index()] = IGNORANT;
+        manners[witness.index()] = taking(PROMPT, PROMPT);
+        lies.state.lock().shun(witness, duties.notaries().len());
+        manners
+    };
+    assert_eq!(learned_in(manners, 12).await, [Some(1); 2]);
+}
+
 #[tokio::test]
 async fn any_three_notaries_are_enough() {
     assert_eq!(join_all([(); 4].map(|()| beside(3, None))).await, [Some(0); 4]);
@@ -172,7 +196,7 @@ async fn any_three_notaries_are_enough() {
 /// Of 60 nodes, three may lie.
 #[tokio::test]
 async fn as_many_prompt_notaries_as_may_lie_hide_no_loss() {
-    let manners = |rosters: &Rosters| {
+    let manners = |rosters: &Rosters, _: &Lies| {
         let (duties, mut manners) = (rosters.duties(), vec![taking(NEVER, NEVER); 60]);
         let others =
             duties.notaries().iter().filter(|&&it| !duties.keepers(NodeId(0)).contains(&it));
@@ -195,8 +219,22 @@ async fn known_issue_three_notaries_that_have_not_heard_of_a_loss_do_not_rule_it
 #[tokio::test]
 async fn proofs_of_rollbacks_are_asked_for_after_the_list() {
     let notaries = Mutex::new(Vec::new());
-    learned_of(|_| vec![taking(SLOW, PROMPT); NOTARIES], NOTARIES, &notaries).await;
+    learned_of(|_, _| vec![taking(SLOW, PROMPT); NOTARIES], NOTARIES, &notaries).await;
     assert!(notaries.lock().iter().all(|it| !it.was_asked_early.load(SeqCst)));
+}
+
+/// The first call for lists leaves out one notary of seven. Here that is the one that knows.
+#[tokio::test]
+async fn a_notary_that_was_not_asked_at_first_is_heard_too() {
+    let manners = |rosters: &Rosters, lies: &Lies| {
+        let (others, mut manners) = (other_notaries(rosters), vec![taking(NEVER, NEVER); 12]);
+        for (notary, manner) in others.iter().zip([taking(PROMPT, PROMPT), IGNORANT, IGNORANT]) {
+            manners[notary.index()] = manner;
+        }
+        lies.state.lock().shun(others[0], rosters.duties().notaries().len());
+        manners
+    };
+    assert_eq!(learned_in(manners, 12).await, [Some(1); 2]);
 }
 
 #[tokio::test]
