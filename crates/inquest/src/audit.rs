@@ -8,7 +8,9 @@ use inquest_check::answer::Accusation;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::fault_in_full;
-use inquest_query::{Asker, Audit, Query, read_in_cluster_time, resolve, unless_starved};
+use inquest_query::{
+    Asker, Audit, Query, default_start, read_in_cluster_time, resolve, unless_starved,
+};
 use inquest_rules::find_node;
 use jiff::Zoned;
 use serde_json::json;
@@ -44,7 +46,8 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let (mut scope, notes) = dated.covering_both(|scope| scope);
     notes.iter().for_each(|note| exit::complain(&format!("note: {note}")));
     if [&query.at, &query.around, &query.from].iter().all(|time| time.is_none()) {
-        scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS);
+        scope.from =
+            default_start(scope.to, DEFAULT_SPAN_MS, &asker.cluster(), now.timestamp().into());
     }
     let Audit { from, to, blocks, records, faults, missing } =
         unless_starved(began, asker.audit(node, scope)).await??;

@@ -11,6 +11,8 @@ use crate::{BadTime, Source, When, parse_span_ms};
 const AROUND_MS: u64 = 5 * 60_000;
 /// How far back `history` goes when no time is given.
 const HISTORY_MS: u64 = 24 * 3_600_000;
+/// A default window does not begin in time that may expire while its question waits.
+const EXPIRING_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -100,8 +102,7 @@ impl Query {
         }
         let timeless = [&self.at, &self.around, &self.from].iter().all(|time| time.is_none());
         if verb == Verb::History && timeless {
-            let kept_ms = cluster.roster().timing.retention_ms;
-            scope.from = scope.to.minus_ms(HISTORY_MS.min(kept_ms / 2));
+            scope.from = default_start(scope.to, HISTORY_MS, cluster, now.timestamp().into());
         }
         Ok(Question { subject, scope })
     }
@@ -214,6 +215,13 @@ impl Query {
         self.pattern(cluster)?;
         Ok(Subject::Event { node, position })
     }
+}
+
+/// The start of a window that was given none: `span_ms` before its end, as far as that is kept.
+pub fn default_start(to: Time, span_ms: u64, cluster: &Cluster, now: Time) -> Time {
+    let kept_ms = cluster.roster().timing.retention_ms;
+    let oldest = now.minus_ms(kept_ms - EXPIRING_MS.min(kept_ms / 4));
+    to.minus_ms(span_ms.min(kept_ms / 2)).max(oldest.min(to))
 }
 
 fn hint(error: &ParseError) -> String {

@@ -28,7 +28,7 @@ use tokio::time::{Instant, timeout_at};
 pub use self::report::{ChangedKey, ChangedTuple, Changes};
 use crate::allowance::Deadlines;
 use crate::dating::read_in_cluster_time;
-use crate::{AskError, Asker, BadQuery, Query, Source, spelling};
+use crate::{AskError, Asker, BadQuery, Query, Source, default_start, spelling};
 
 /// Resets are listed like a table of this name, and can be asked for by it.
 const RESET: &str = "reset";
@@ -105,8 +105,7 @@ impl Query {
         };
         let mut scope = self.scope(cluster, now)?;
         if scope.from == scope.to && self.from.is_none() {
-            let kept_ms = cluster.roster().timing.retention_ms;
-            scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS.min(kept_ms / 2));
+            scope.from = default_start(scope.to, DEFAULT_SPAN_MS, cluster, now.timestamp().into());
         }
         let node = self.node.as_ref().map(|_| self.node(cluster)).transpose()?;
         let pattern = pattern.or(first_input);
@@ -124,13 +123,13 @@ impl ChangesQuestion {
         window: Scope,
         span_ms: u64,
     ) -> Self {
-        let earlier_ms = span_ms.min(cluster.roster().timing.retention_ms / 2);
+        let earlier = default_start(window.to, span_ms, cluster, Time::now());
         Self {
             node,
             tuple: cluster.latest_program().show_pattern(key, cluster.roster()),
             pattern: key.clone(),
             keys: Counted { patterns: vec![key.clone()], resets: false },
-            scope: Scope { from: window.from.min(window.to.minus_ms(earlier_ms)), ..window },
+            scope: Scope { from: window.from.min(earlier), ..window },
             names_clock: false,
         }
     }

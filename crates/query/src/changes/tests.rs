@@ -160,3 +160,16 @@ async fn a_lead_that_few_notaries_tell_of_moves_no_relative_time() {
         assert_eq!((dated.read.to, dated.if_real.is_some()), (meant, is_doubtful));
     }
 }
+
+#[test]
+fn a_default_window_does_not_begin_before_the_retention() {
+    let (cluster, now) = (cluster(), Zoned::now());
+    let oldest = Time::from(now.timestamp()).minus_ms(cluster.roster().timing.retention_ms);
+    let (node, tuple) = (Some("r-0".into()), Some("route(_)".into()));
+    let to = oldest.plus_ms(5 * 60_000);
+    let query = Query { node, tuple, to: Some(to.to_string()), ..Query::default() };
+    let history = query.question(crate::Verb::History, &cluster, &now).unwrap().scope;
+    for Scope { from, .. } in [history, query.changes(&cluster, &now).unwrap().scope] {
+        assert!(oldest < from && from < to, "{from} to {to}");
+    }
+}
