@@ -18,7 +18,7 @@ mod salvage;
 pub use app::{Author, Change, Counters, MAX_WRITE_TUPLES, Outcome, Phase, Refusal, Status, Write};
 pub use auditor::Auditor;
 pub use conduct::{Conduct, Honest, Invention, Scene, Step};
-pub use inquest_seal::{Now, Rollback, Rollbacks};
+pub use inquest_seal::{Hearsay, Now, Rollback, Rollbacks};
 pub use link::{Envelope, LinkMessage};
 pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;

@@ -84,6 +84,8 @@ pub enum Input {
     /// From the notary, for the owner and the witness: the time of the latest seal that is proven lost,
     /// and the roster version that it names for the next.
     LostSeal(Time, u32),
+    /// From the notary, for the owner: the same time by a proof that former notaries could have made up.
+    DoubtedSeal(Time),
     /// From the notary of a retired node, for the witness: the node's row in a seal that it has seen.
     OwnRow(Arc<inquest_check::seal::Excerpt>),
     /// From the witness, for the notary: heads of the lost time that the sealed log may lack.
@@ -98,7 +100,7 @@ impl Input {
         match self {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
-            Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
+            Self::AcceptLoss(_) | Self::RolledBack(_) | Self::DoubtedSeal(_) => &[Role::Owner],
             Self::Seal(_) | Self::Announced(_) | Self::OwnRow(_) => &[Role::Witness],
             Self::LostSeal(..) => &[Role::Owner, Role::Witness],
             Self::Kept(_) => &[Role::Notary],

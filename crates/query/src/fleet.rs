@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
 use inquest_check::{Certified, Cluster, Evidence, LostSpan};
 use inquest_net::{CallError, Refusal, Request, Response};
-use inquest_proto::Rollback;
+use inquest_proto::{Hearsay, Rollback, Rollbacks};
 use inquest_roster::{COPIES, NodeId, Standing, Time};
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
@@ -192,14 +192,17 @@ impl Asker {
         let cluster = self.cluster();
         let ask = |notary| async move {
             match self.client().call(notary, &Request::Rollbacks).await {
-                Ok(Response::Rollbacks(pairs)) if pairs.len() <= Rollback::MAX_KEPT => Some(pairs),
+                Ok(Response::Rollbacks(pairs)) if pairs.len() <= Rollback::MAX_KEPT => {
+                    Some(pairs.into_iter().map(|pair| (notary, pair)).collect())
+                }
                 _ => None,
             }
         };
-        let pairs = self.offered(ask).await.0.into_iter().unique_by(inquest_roster::encode);
-        let claimed =
-            pairs.map(|[lost, later]| Rollback { lost: lost.into(), later: later.into() });
-        claimed.filter(|rollback| rollback.is_genuine(cluster.rosters())).collect()
+        let (mut hearsay, mut known) = (Hearsay::default(), Rollbacks::default());
+        for (from, pair) in self.offered(ask).await.0 {
+            hearsay.learn(from, pair, &mut known, cluster.rosters());
+        }
+        known.all().iter().map(|it| Rollback::clone(it)).collect()
     }
 
     /// All that some notaries give, and whether enough replied for one to be correct.

@@ -70,7 +70,9 @@ impl Rollback {
     fn covers(&self, other: &Self) -> bool {
         let kept = self.later.row.as_ref().map_or(Time(0), |row| row.head.body.closed);
         let lost = self.lost.header.time;
+        // Without a row, it would pass for every earlier rollback.
         (kept.min(lost)..=lost).contains(&other.lost.header.time)
+            && (self.later.row.is_some() || other.later.header.time > lost)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fleet::{Fleet, changes, key, seeds};
 use inquest_roster::{Incarnation, NodeId, SecretKey, Signed, Signer, Standing};
-use inquest_seal::{Holding, Message, Report, Saved};
+use inquest_seal::{Hearsay, Holding, Message, Report, Rollbacks, Saved};
 
 struct Scene {
     fleet: Fleet,
@@ -185,17 +185,16 @@ fn a_retired_row_returns_after_new_keys_and_empty_disks() {
 
 /// Thieves of the former keys could have made the proof.
 #[test]
-fn the_word_of_one_notary_or_of_other_nodes_proves_no_rollback() {
+fn the_word_of_one_node_and_of_retired_ones_proves_no_rollback() {
     let mut scene = Scene::new(Standing::Retired, 0);
     let (notaries, head) = (scene.fleet.notaries(), scene.sealed.head.clone());
     let proof = scene.fleet.machine(notaries[0]).rollbacks()[0].clone();
     scene.rotate_and_wipe(0);
     let (liar, newcomer) = (notaries[0], notaries[1]);
-    let others: Vec<_> = (0..20).map(NodeId).filter(|it| !notaries.contains(it)).collect();
     (0..20).for_each(|node| scene.fleet.machine(NodeId(node)).crash());
     scene.fleet.machine(newcomer).disk = Saved::default();
     scene.fleet.start(newcomer);
-    for from in others.into_iter().filter(|&it| it != head.signer).chain([liar, liar]) {
+    for from in [head.signer, liar, liar] {
         scene.send(from, &[newcomer], Message::Rollback(proof.clone()));
     }
     scene.fleet.run(1_000);
@@ -203,6 +202,34 @@ fn the_word_of_one_notary_or_of_other_nodes_proves_no_rollback() {
     scene.send(notaries[2], &[newcomer], Message::Rollback(proof));
     scene.fleet.run(1_000);
     assert_eq!(scene.fleet.machine(newcomer).rollbacks().len(), 1);
+}
+
+/// As an asker hears them.
+#[test]
+fn a_proof_whose_signers_have_new_keys_counts_from_two_notaries() {
+    let mut scene = Scene::new(Standing::Retired, 0);
+    scene.rotate_and_wipe(0);
+    let (mut hearsay, mut known) = (Hearsay::default(), Rollbacks::default());
+    let counts = [0, 0, 1].map(|seat| {
+        let notary = scene.notaries[seat];
+        let proof = scene.fleet.machine(notary).rollbacks()[0].clone();
+        assert!(!proof.is_genuine(&scene.fleet.rosters));
+        let pair = [(*proof.lost).clone(), (*proof.later).clone()];
+        hearsay.learn(notary, pair, &mut known, &scene.fleet.rosters);
+        known.all().len()
+    });
+    assert_eq!(counts, [0, 0, 1]);
+}
+
+#[test]
+fn a_proof_without_a_row_displaces_no_earlier_rollback() {
+    let mut scene = Scene::new(Standing::Retired, 0);
+    let (notaries, excluded) = (scene.notaries.clone(), scene.sealed.head.signer);
+    let first = scene.fleet.machine(scene.keeper).rollbacks()[0].lost.header.time;
+    lose_the_table(&mut scene.fleet, &notaries, excluded);
+    let proofs = scene.fleet.machine(scene.keeper).rollbacks();
+    assert!(proofs[0].later.row.is_none() && proofs[0].lost.header.time > first);
+    assert!(proofs.iter().any(|it| it.lost.header.time == first), "the first is forgotten");
 }
 
 /// Only some notaries are shown the proof, and the thief of the former key offers a later head.

@@ -165,11 +165,20 @@ impl<'w> Graph<'w> {
                 Some(Ok(&Finding::Skipped(Some(span)))) if span.bears_on(scope) => {
                     return self.note_lost_span(node, span);
                 }
+                Some(Err(_)) if self.is_well_after(node, lost, scope) => return,
                 Some(Err(error)) => return self.unread(node, task, error, None),
                 // If the log itself was lost then, the queries that read that time find it out.
                 _ => {}
             }
         }
+    }
+
+    /// Whether the window begins after any span that the log can skip over `lost`. True also while a
+    /// finding is wanted.
+    fn is_well_after(&mut self, node: NodeId, lost: LostSeal, scope: &Scope) -> bool {
+        let task = Task::Query(LogQuery::Parted { since: lost.reach, until: scope.from });
+        scope.from > lost.time
+            && matches!(self.find(node, &task), None | Some(Ok(Finding::Parted(true))))
     }
 
     /// Whether it bears on the window. A replaced key may be a thief's. So it names nobody, and speaks

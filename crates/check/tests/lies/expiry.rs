@@ -20,6 +20,25 @@ fn expire(stage: &mut Stage, time: Time) {
     }
 }
 
+#[test]
+fn an_unreadable_block_at_a_lost_seal_is_no_gap_of_a_later_time() {
+    let mut stage = Stage::new(&[]);
+    stage.wait(2);
+    let time = stage.now;
+    stage.wait(6);
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    stage.put(0, &format!("originate({})", crate::stage::PREFIX));
+    stage.wait(3);
+    expire(&mut stage, kept_from);
+    stage.lookback_ms = 500;
+    let (node, pattern) = (crate::stage::id(0), stage.pattern("originate"));
+    let mut walk = stage.start(stage.question(inquest_check::Subject::Get { node, pattern }));
+    walk.know_lost_seal(node, inquest_check::LostSeal { reach: time, time, ..Default::default() });
+    let answer = stage.finish(walk).1.answer;
+    assert!(answer.is_clean() && answer.tuples.len() == 1, "{:?}", answer.missing);
+}
+
 /// The send replaces one that has expired, and that the snapshot before the lookback lacks.
 #[test]
 fn a_send_from_just_before_the_lookback_is_checked_on_the_copies_of_its_own_time() {

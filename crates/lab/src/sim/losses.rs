@@ -10,6 +10,7 @@ mod histories;
 mod mixes;
 mod notaries;
 mod readmission;
+mod rebuilt;
 mod remnants;
 mod replaced;
 mod restored;

@@ -49,6 +49,8 @@ pub(super) struct NotaryMachine {
     settled: Settled,
     /// The time of the latest lost seal that the witness has been told of.
     lost_seal: Option<Time>,
+    /// As in the last [`Input::DoubtedSeal`].
+    doubted_seal: Option<Time>,
     /// When to say next for whom a notary without a seal waits.
     complain_at: Option<Time>,
 }
@@ -100,6 +102,7 @@ impl NotaryMachine {
             losses,
             rollbacks: Vec::new(),
             lost_seal: None,
+            doubted_seal: None,
             complain_at: None,
         }
     }
@@ -181,6 +184,10 @@ impl NotaryMachine {
         {
             self.lost_seal = Some(lost.time);
             out.push(Output::Local(Input::LostSeal(lost.time, lost.next_roster_version)));
+        }
+        if self.doubted_seal < running.notary.doubted_seal() {
+            self.doubted_seal = running.notary.doubted_seal();
+            out.extend(self.doubted_seal.map(|time| Output::Local(Input::DoubtedSeal(time))));
         }
         if *self.complain_at.get_or_insert(now.steady.plus_ms(COMPLAIN_MS[0])) <= now.steady {
             self.complain_at = Some(now.steady.plus_ms(COMPLAIN_MS[1]));

@@ -50,6 +50,8 @@ pub(super) struct Owner {
     rolled_back: Vec<LostSpan>,
     /// See [`Input::LostSeal`].
     lost_seal: Option<Time>,
+    /// See [`Input::DoubtedSeal`].
+    doubted_seal: Option<Time>,
     /// Watches that wait for recording to start.
     watches: Vec<(u64, Vec<TableId>)>,
     /// Why the last incarnation ended, until the next one records.
@@ -153,6 +155,7 @@ impl Owner {
             stage: Stage::Resting { until: Time(0) },
             seal: None,
             lost_seal: None,
+            doubted_seal: None,
             rolled_back: Vec::new(),
             watches: Vec::new(),
             trouble: None,
@@ -218,6 +221,12 @@ impl Owner {
                     recovery.lost_seal(time);
                 }
             }
+            Input::DoubtedSeal(time) => {
+                self.doubted_seal = Some(time);
+                if let Stage::CatchingUp(recovery) = &mut self.stage {
+                    recovery.doubted_seal(time);
+                }
+            }
             Input::Seal(_) | Input::Announced(_) | Input::OwnRow(_) => {}
             Input::Kept(_) | Input::Grown(_) => {}
         }
@@ -237,6 +246,7 @@ impl Owner {
                     replaced.and_then(|it| inquest_roster::decode(&it).ok()).unwrap_or(0),
                 );
                 self.lost_seal.into_iter().for_each(|time| recovery.lost_seal(time));
+                self.doubted_seal.into_iter().for_each(|time| recovery.doubted_seal(time));
                 if let Some((header, row)) = &self.seal {
                     recovery.sealed_under(header.next_roster_version);
                     recovery.sealed(now.steady, header.time, row.as_ref(), &mut self.outbox);
@@ -244,7 +254,13 @@ impl Owner {
                 self.stage = Stage::CatchingUp(Box::new(recovery));
                 self.gathering = Gathering::new(self.store.clone());
             }
-            Stage::CatchingUp(recovery) => recovery.tick(now.steady, &mut self.outbox),
+            Stage::CatchingUp(recovery) => {
+                recovery.tick(now.steady, &mut self.outbox);
+                // Any node answers this with its proofs of rollbacks.
+                let ask = inquest_seal::Message::AskRow { node: self.credentials.me, after: 0 };
+                let send = |to| Output::Send { to, message: Message::Seal(ask.clone()) };
+                out.extend(recovery.keepers_in_doubt().map(send));
+            }
             Stage::Writing(life) => {
                 life.tick(now, out)?;
                 if life.keeper.replicator.wants_whole_seal() {

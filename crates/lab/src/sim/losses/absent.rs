@@ -151,7 +151,7 @@ fn rotate_restore_and_retire() -> (Trial, Time) {
 
 impl Trial {
     /// No keeper of the owner's log.
-    fn unconcerned_node(&self, is_notary: bool) -> NodeId {
+    pub(super) fn unconcerned_node(&self, is_notary: bool) -> NodeId {
         let duties = self.world.cluster.rosters().duties();
         let mut others = duties.witness_line(self.owner).skip(2 * COPIES);
         others.find(|&it| duties.is_notary(it) == is_notary).unwrap()

@@ -2,9 +2,11 @@
 //!
 //! Once the new key is sealed, the node's row has all that was confirmed under the old one, unless the
 //! notaries have gone back. Any node that saw a lost seal proves that, and the proof reaches all.
+//! If its signers have new keys too, it takes the word of more nodes than may lie. With fewer, an
+//! operator must decide.
 
 use inquest_log::Head;
-use inquest_roster::{Member, Rosters, Signed, Standing, Time};
+use inquest_roster::{Member, NodeId, Rosters, Signed, Standing, Time};
 
 use super::Recovery;
 
@@ -19,6 +21,8 @@ pub(super) struct FormerKeys {
     sealed_version: Option<u32>,
     /// The time of the latest seal that is proven lost.
     lost_seal: Option<Time>,
+    /// Likewise by a proof that is not believed.
+    doubted_seal: Option<Time>,
     waits_since: Option<Time>,
 }
 
@@ -48,6 +52,26 @@ impl Recovery {
         if had_doubt {
             (self.descent, self.claim) = (None, None);
         }
+    }
+
+    /// The seal of `time` is lost, unless former notaries have made it up.
+    pub fn doubted_seal(&mut self, time: Time) {
+        self.former_keys.doubted_seal = Some(time);
+    }
+
+    /// Those whose tails would be taken if a rollback were proven.
+    pub fn keepers_in_doubt(&self) -> impl Iterator<Item = NodeId> {
+        let head = self.claim.as_ref().map(|claim| claim.resume.head);
+        let is_longer =
+            move |tail: &Signed<Head>| head.is_some_and(|it| tail.body.blocks > it.blocks);
+        let tails = self.tails.iter().filter_map(|(&node, tail)| Some((node, tail.as_ref()?)));
+        tails.filter(move |(_, it)| is_longer(it) && self.is_in_doubt(it)).map(|(node, _)| node)
+    }
+
+    /// Whether a tail beyond the claimed `head` may have been sealed, by a proof that is not believed.
+    pub(super) fn may_cut_doubted(&self, head: &Head) -> bool {
+        self.former_keys.doubted_seal > Some(head.closed)
+            && self.keepers_in_doubt().next().is_some()
     }
 
     pub(super) fn lost_seal_time(&self) -> Option<Time> {

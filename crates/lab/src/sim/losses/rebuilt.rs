@@ -1,0 +1,80 @@
+//! Notaries that are rebuilt from a backup with new keys, so that no lost seal is vouched.
+
+use inquest_proto::Message;
+use inquest_roster::{COPIES, NodeId};
+
+use super::Trial;
+use crate::sim::plan::{Action, Stop};
+
+#[test]
+fn they_get_their_writes_back_from_running_witnesses() {
+    for (seed, rotated) in [(40, 5), (41, 7)] {
+        let (mut trial, _) = rebuild(seed, rotated);
+        trial.recover();
+        trial.assert_nothing_is_lost();
+        assert!(trial.admitted_spans(trial.owner).is_empty());
+    }
+}
+
+/// Thieves of the former keys and one lying witness could show the same.
+#[test]
+fn if_only_one_witness_shows_the_rollback_an_operator_decides() {
+    let (mut trial, witness) = rebuild(42, 7);
+    trial.world.meddler = Box::new(move |from, _, message| {
+        let is_proof = matches!(message, Message::Seal(inquest_seal::Message::Rollback(_)));
+        Some(message).filter(|_| from == witness || !is_proof)
+    });
+    let owner = trial.owner;
+    trial.notaries().into_iter().for_each(|notary| trial.world.start(notary));
+    trial.run(40_000);
+    assert!(!trial.world.is_recording(owner), "it has gone on without confirmed writes");
+
+    trial.world.meddler = Box::new(|_, _, message| Some(message));
+    trial.recover();
+    trial.assert_nothing_is_lost();
+}
+
+/// Thieves of the former keys could have made the proof that this node has.
+#[test]
+#[should_panic(expected = "lost a write")]
+fn known_issue_lost_writes_are_a_gap_if_only_one_node_has_kept_its_disk() {
+    let mut trial = Trial::of_plain_node(43);
+    let (prover, notaries) = (trial.unconcerned_node(false), trial.notaries());
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(5_000);
+    for node in trial.world.nodes().filter(|&node| node != prover) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+    }
+    trial.world.history.seals.clear();
+    rotate(&mut trial, &notaries);
+    trial.world.heal();
+    trial.run(40_000);
+    assert!(trial.world.is_recording(trial.owner));
+    trial.assert_losses_are_gaps(false);
+}
+
+/// The owner is the first of those that get new keys. Also gives one of its witnesses, which runs on.
+fn rebuild(seed: u64, rotated: usize) -> (Trial, NodeId) {
+    let mut trial = Trial::choosing(seed, |world| world.cluster.rosters().duties().notaries()[0]);
+    let notaries = trial.notaries();
+    let witness = trial.witnesses().into_iter().take(COPIES).find(|it| !notaries.contains(it));
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(5_000);
+    trial.stop_notaries(Stop::Restore);
+    rotate(&mut trial, &notaries[..rotated]);
+    (trial, witness.unwrap())
+}
+
+fn rotate(trial: &mut Trial, nodes: &[NodeId]) {
+    let owner = trial.owner;
+    for &node in nodes {
+        trial.owner = node;
+        trial.rotate_key();
+    }
+    trial.owner = owner;
+    for notary in trial.notaries() {
+        trial.world.host(notary).cluster = trial.world.cluster.clone();
+    }
+}
