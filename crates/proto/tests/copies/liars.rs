@@ -317,6 +317,14 @@ fn nor_by_a_node_that_was_down_for_its_rotation() {
     assert_ignores_former_key(false, 0);
 }
 
+/// Release 0.2.0 confirmed a write once the witnesses had it. Such a tail looks just like a thief's.
+#[test]
+#[should_panic(expected = "the tail is dropped")]
+fn known_issue_an_unsealed_tail_of_the_last_release_outlasts_a_rotation() {
+    let (own, _, resume) = recover_beside_former_key(false, |it, _, _| it.sealed_under(2));
+    assert!(resume.is_none_or(|it| it.lost || it.head != own), "the tail is dropped");
+}
+
 #[test]
 fn unless_the_notaries_are_proven_to_have_lost_a_seal() {
     let (_, fetches, resume) = recover_beside_former_key(false, |recovery, now, ms| {
