@@ -102,19 +102,53 @@ fn a_send_that_is_due_to_go_does_not_hide_what_fails_its_condition() {
     assert_eq!(raised, ["r-2 Reset reset(r-1)", "r-1 Input link(r-0, 9)"]);
 }
 
-/// Without the filter, `r-1` would offer a route that it keeps only because it is away.
-#[test]
-#[should_panic(expected = "the withdrawal is not named")]
-fn known_issue_a_filter_at_a_node_that_is_away_does_not_hide_the_withdrawal() {
+/// A change at `r-1` keeps the route from `r-2`. Then `r-1` is away, and the origin may go meanwhile.
+fn behind_an_absent_node(change: impl FnOnce(&mut Stage), is_dropped: bool) -> Vec<String> {
     let mut stage = Stage::converged(&chain(3));
-    let filter = format!("deny(r-2, {PREFIX})");
-    stage.put(1, &filter);
+    change(&mut stage);
     stage.wait(1);
     stage.pause(1, 60_000);
-    stage.retract(0, ORIGIN);
+    if is_dropped {
+        stage.retract(0, ORIGIN);
+    }
     stage.wait(3);
     let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) };
-    let causes = causes(&ask_later(stage, subject));
-    assert!(causes.contains(&format!("r-1 Input {filter}")), "{causes:?}");
-    assert!(causes.iter().any(|it| it == DROP), "the withdrawal is not named");
+    causes(&ask_later(stage, subject))
+}
+
+/// Without the filter, `r-1` would offer a route that it keeps only because it is away.
+#[test]
+fn a_filter_at_a_node_that_is_away_does_not_hide_the_withdrawal() {
+    let filter = format!("deny(r-2, {PREFIX})");
+    let (deny, named) =
+        (|stage: &mut Stage| _ = stage.put(1, &filter), format!("r-1 Input {filter}"));
+    assert_eq!(behind_an_absent_node(deny, true), [DROP, &named]);
+    assert_eq!(behind_an_absent_node(deny, false), [named]);
+}
+
+#[test]
+fn a_cut_link_at_a_node_that_is_away_does_not_hide_the_withdrawal() {
+    let (cut, named) =
+        (|stage: &mut Stage| _ = stage.retract(1, "link(r-2, 1)"), "r-1 Retract link(r-2, 1)");
+    assert_eq!(behind_an_absent_node(cut, true), [DROP, named]);
+    assert_eq!(behind_an_absent_node(cut, false), [named]);
+}
+
+#[test]
+fn nor_does_a_filter_under_rules_without_a_loop() {
+    let rules = "input origin(prefix: prefix). input feed(peer: node). input pass(peer: node). input deny(peer: node).
+        message ad(peer: node, prefix: prefix). message relay(peer: node, prefix: prefix).
+        rule tell: ad(N, P) :- origin(P), feed(N).
+        rule pass_on: relay(N, P) :- ad(_, P), pass(N), not deny(N).";
+    let (mut stage, origin) = (Stage::of(3, rules, &[]), format!("origin({PREFIX})"));
+    for (node, input) in [(1, "deny(r-2)"), (1, "pass(r-2)"), (0, "feed(r-1)"), (0, &origin)] {
+        stage.put(node, input);
+    }
+    stage.wait(1);
+    stage.pause(1, 60_000);
+    stage.retract(0, &origin);
+    stage.wait(3);
+    let pattern = stage.pattern(&format!("relay(r-1, {PREFIX})"));
+    let causes = causes(&ask_later(stage, Subject::WhyNot { node: id(2), pattern }));
+    assert_eq!(causes, ["r-1 Input deny(r-2)", &format!("r-0 Retract {origin}")]);
 }
