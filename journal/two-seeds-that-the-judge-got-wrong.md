@@ -14,3 +14,8 @@ Seed 91002706 looked alike, but there [the answer was wrong](a-repeated-retracti
 **2300006211: a `get` without a liar's send.** The liar ignored an offer, and so withdrew its own. The offer was withdrawn 130 ms before the instant asked about, and the liar logged no flush
 in between, so the lawful run still had the send. The honest run that looks the same flushes at once. The judge allowed that for absences and lists of changes, and now for `get` and `find`.
 A change to the links has since moved the seed off this case, so it was confirmed on the earlier code and is no test.
+
+**1944165345: a send that was `verified`, and later `faulty`.** An independent tester's sweep found it. An equivocator logged one offer and signed another, 2 ms before the horizon.
+Its receiver logged the batch 1 ms after its own sealed log ended, so under the first seal no correct node's log had anything against the send. The later answer named the liar, as new evidence must.
+The judge knew only of late evidence about messages to a liar. It now also accepts a faulty send whose disproving batch is in the later seal and not in the earlier one.
+`a_false_batch_that_was_sealed_after_the_first_answer_is_new_evidence` runs the seed.

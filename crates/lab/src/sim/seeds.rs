@@ -70,6 +70,11 @@ fn a_send_that_a_liar_acknowledged_is_not_verified_as_untaken() {
 }
 
 #[test]
+fn a_false_batch_that_was_sealed_after_the_first_answer_is_new_evidence() {
+    assert_eq!(run(1_944_165_345, None).violations, []);
+}
+
+#[test]
 fn a_get_lists_no_invalid_input_unmarked() {
     assert_eq!(run(2_330_003_004, None).violations, []);
 }

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::Answer;
 use inquest_check::answer::{Accusation, Status, Vertex};
+use inquest_roster::NodeId;
 
 use super::answers::{Answers, Judged, outline};
-use super::falsehoods::window_end;
+use super::falsehoods::{record_of, window_end};
 use super::{Case, Finding};
 use crate::sim::asking::Asked;
 
@@ -74,8 +75,25 @@ fn has_new_evidence(answers: &Answers, earlier: &Asked, later: &Asked) -> bool {
     earlier.sealed != later.sealed
         && liars.any(|liar| {
             answers.truth.liars.contains(&liar)
-                && answers.truth.was_unsettled(liar, end, &earlier.sealed)
+                && (answers.truth.was_unsettled(liar, end, &earlier.sealed)
+                    || has_newly_disproved_send(answers, liar, earlier, later))
         })
+}
+
+/// Whether the later answer marks a send of the liar as faulty, and the batch that disproves it is
+/// sealed at its receiver only under the later seal.
+fn has_newly_disproved_send(
+    answers: &Answers,
+    liar: NodeId,
+    earlier: &Asked,
+    later: &Asked,
+) -> bool {
+    let faulty = later.verdict.answer.vertices.iter().filter(|it| it.status == Status::Faulty);
+    faulty.filter_map(|it| record_of(answers.truth, &it.id)).any(|(node, position)| {
+        let told_otherwise =
+            |it: &Asked| answers.truth.was_told_otherwise(node, position, &it.sealed);
+        node == liar && told_otherwise(earlier).is_none() && told_otherwise(later) == Some(true)
+    })
 }
 
 /// The vertices of `answer` that have another status in `first`.
