@@ -57,9 +57,9 @@ impl CatchUp {
         }
     }
 
-    /// Lets the node wait for renewals although it has not been away.
+    /// Makes the node wait for renewals although it has not been away.
     pub fn be_patient(&mut self, timing: &Timing) {
-        self.patience_ms = max_patience_ms(timing);
+        (self.patience_ms, self.is_waiting) = (max_patience_ms(timing), true);
     }
 
     /// Whether the node has lately been away.
@@ -120,7 +120,10 @@ impl Recorder {
         }
         while self.unpark_until(now, self.next_to_take(now), out) {}
         let hold_ms = self.hold_ms();
-        if self.first_expiry() > now.clock || self.catch_up.patience_ms == 0 {
+        // A move to another roster version closes a block, and is dated a millisecond after it.
+        let is_due_to_move = self.scribe.version < self.scribe.cluster.roster().version;
+        let resumed_at = now.clock.max(self.scribe.time).plus_ms(is_due_to_move.into());
+        if self.first_expiry() > resumed_at || self.catch_up.patience_ms == 0 {
             // Their senders sign them again.
             for receiver in self.links.values_mut().map(|link| &mut link.receiver) {
                 receiver.drop_parked_before(receiver.renewed(hold_ms).unwrap_or_default());
@@ -150,7 +153,7 @@ impl Recorder {
             let prospect = self.links[&to].receiver.in_prospect(hold_ms, self.put_off(to, now));
             if let Some((held, after)) = prospect.filter(|(_, at)| at.plus_ms(hold_ms) < until) {
                 let roster_version = self.scribe.version;
-                let message = Message::Link(match self.puts_off_upgrade() {
+                let message = Message::Link(match self.may_renew_under_own_version() {
                     true => LinkMessage::RenewUnder { held, after, roster_version },
                     false => LinkMessage::Renew { held, after },
                 });
@@ -160,14 +163,21 @@ impl Recorder {
     }
 
     /// Whether the log keeps its roster version until log time has caught up, since other rules or members
-    /// would be dated before they existed. No earlier release renews under a version that it has left.
+    /// would be dated before they existed.
     pub(super) fn puts_off_upgrade(&self) -> bool {
         let (rosters, new) = (self.scribe.cluster.rosters(), self.scribe.cluster.roster());
         let differs = |old: &Roster| old.program != new.program || !old.active().eq(new.active());
-        self.catch_up.is_waiting
-            && self.scribe.version < new.version
-            && rosters.format() > Format::First
+        self.may_renew_under_own_version()
             && rosters.version(self.scribe.version).is_some_and(differs)
+    }
+
+    /// Whether the log waits under an earlier roster version than its peers may have. No earlier
+    /// release renews under a version that it has left.
+    fn may_renew_under_own_version(&self) -> bool {
+        let cluster = &self.scribe.cluster;
+        self.catch_up.is_waiting
+            && self.scribe.version < cluster.roster().version
+            && cluster.rosters().format() > Format::First
     }
 
     /// The peers whose parked batches can be logged next, and their date. That is one date at a
@@ -207,6 +217,20 @@ impl Recorder {
         let may_be_mixed = self.scribe.cluster.rosters().format() == Format::First;
         let kept_ms = if may_be_mixed { max_patience_ms(&self.timing()) * 2 / 3 } else { 0 };
         self.catch_up.patience_ms > kept_ms
+    }
+
+    /// Whether a peer's beliefs may stand at `time` while its renewals are awaited. A shorter hold
+    /// time can have run out before log time, and only the longest is held against a node.
+    pub(super) fn may_yet_renew(&self, peer: NodeId, time: Time) -> bool {
+        let cluster = &self.scribe.cluster;
+        let longest_ms = cluster.longest_hold_ms(self.scribe.version);
+        self.catch_up.is_waiting
+            && self.catch_up.patience_ms > 0
+            && cluster.roster().is_active(peer)
+            && self.links[&peer]
+                .receiver
+                .committed()
+                .is_some_and(|at| at.plus_ms(longest_ms) > time)
     }
 
     /// Why a hold time ran out.

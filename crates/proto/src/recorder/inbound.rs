@@ -95,6 +95,7 @@ impl Recorder {
                         self.scribe.date(expiry);
                         self.scribe.append(Entry::Batch(Box::new(renewal)));
                     }
+                    None if self.may_yet_renew(peer, time) => return self.scribe.date(time),
                     None if self.expire(peer, expiry) => {}
                     None => return,
                 }

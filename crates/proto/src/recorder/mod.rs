@@ -310,7 +310,7 @@ impl Recorder {
         self.scribe.cluster = cluster;
         // The hold time may have changed.
         (self.next_expiry, self.hurried) = (Time(0), true);
-        if self.timing().hold_ms < hold_ms {
+        if self.timing().hold_ms < hold_ms && self.halt.is_none() {
             self.catch_up.be_patient(&self.scribe.cluster.roster().timing);
         }
     }

@@ -235,6 +235,28 @@ fn a_shorter_hold_time_resets_no_live_link() {
 }
 
 #[test]
+fn a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats() {
+    for (hold_ms, seconds) in (1..20).flat_map(|seconds| [(6_000, seconds), (3_000, seconds)]) {
+        for (is_cut, has_unsent) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut wire = converged(3, 0);
+            wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = 60_000);
+            wire.run(seconds * 1_000);
+            wire.cuts.extend(is_cut.then_some((0, 1)));
+            if has_unsent {
+                wire.write(1, originations(11..12), true);
+            }
+            wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = hold_ms);
+            wire.write(1, originations(10..11), true);
+            wire.run(8_000);
+            assert_eq!(wire.holds(1, &route(0)), !is_cut, "{hold_ms} ms after {seconds} s");
+            assert_eq!(resets(&wire)[1..], [usize::from(is_cut), 0], "{hold_ms} ms, {seconds} s");
+            assert!(wire.holds(2, &route(10)));
+            wire.audit();
+        }
+    }
+}
+
+#[test]
 fn a_long_hold_time_makes_a_restarted_node_wait_no_longer_for_a_dead_peer() {
     let mut wire = converged(2, 0);
     wire.amend(|roster| roster.timing.hold_ms = 40_000);
@@ -281,7 +303,7 @@ fn change_roster_in_an_absence(
 #[test]
 fn new_rules_are_not_dated_into_an_absence() {
     for (seed, hold_ms) in (0..).zip([6_000, 6_000, 3_000, 5_500, 60_000, 60_000]) {
-        let (wire, back) = change_roster_in_an_absence(seed, Format::LATEST, |roster| {
+        let (wire, back) = change_roster_in_an_absence(seed, Format::Second, |roster| {
             roster.program +=
                 "derived known(it: prefix).\nrule know: known(P) :- route(P, _, _, _).\n";
             roster.timing.hold_ms = hold_ms;
@@ -296,7 +318,7 @@ fn new_rules_are_not_dated_into_an_absence() {
 #[test]
 fn nor_is_an_exclusion() {
     for (seed, excluded) in (0..).zip([2, 2, 3, 3]) {
-        let (wire, back) = change_roster_in_an_absence(seed, Format::LATEST, |roster| {
+        let (wire, back) = change_roster_in_an_absence(seed, Format::Second, |roster| {
             roster.nodes[excluded].standing = Standing::Quarantined;
         });
         let resets = wire.resets(1);
@@ -316,7 +338,7 @@ fn known_issue_an_absent_node_keeps_a_neighbours_routes_until_that_is_excluded()
     wire.stop(1);
     wire.run(8_000);
     let excluded = wire.now;
-    wire.amend_in(Format::LATEST, |roster| roster.nodes[2].standing = Standing::Quarantined);
+    wire.amend_in(Format::Second, |roster| roster.nodes[2].standing = Standing::Quarantined);
     wire.run(3_000);
     wire.restart(1);
     wire.run(8_000);

@@ -1,0 +1,17 @@
+# Lowering the hold time reset healthy links
+
+**How it showed.** An independent tester of the operator's tools ran `roster hold 60`, and `roster hold 6` 14 s later. Up to seven links of six healthy nodes were reset as `Silent`, and routes flapped.
+
+**Cause.** An idle link's last heartbeat can be older than the new hold time. The node did wait for renewals, but log time was already past that expiry, so its next tick logged the reset.
+The earlier test had lowered the hold time just after a heartbeat.
+
+**Fix.** While a node waits for renewals, an active peer's beliefs stand as long as the longest hold time, which is the one that it is held to. It starts to wait as it learns of the shorter one.
+A node with sends pending cannot move to the new version meanwhile, so it asks for renewals under its own.
+
+**Test.** `a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats`, in memory. It audits each log.
+
+**Cost.** After the hold time is lowered, a node with a dead neighbour logs nothing for up to 3 s.
+
+**What failed.** To spare every expiry that log time had reached. That also kept an excluded peer's beliefs, and an existing test convicted the node as `overheld`.
+
+**What stays.** In the first roster format nobody renews under an earlier version, so a node with sends pending can still reset an idle link.
