@@ -125,14 +125,20 @@ impl Faults {
 
     /// Those of `ids` that fit in so many bytes. Lies come second, so that a liar cannot keep its losses
     /// out by making the evidence against itself large.
-    pub fn load_within(&self, ids: &[FaultId], mut bytes: usize) -> Vec<Evidence> {
+    ///
+    /// None if a loss cannot be read just now. An asker would take the rest for all there is.
+    pub fn load_within(&self, ids: &[FaultId], mut bytes: usize) -> Option<Vec<Evidence>> {
+        let mut lacks_a_loss = false;
         let losses_first = (0..ids.len()).sorted_by_key(|&at| ids[at].kind == FaultKind::Lied);
         let fitting = losses_first.filter_map(|at| {
-            let (evidence, length) = self.load(&ids[at])?;
+            let (id, loaded) = (&ids[at], self.load(&ids[at]));
+            lacks_a_loss |= loaded.is_none() && id.is_loss() && self.index.lock().contains(id);
+            let (evidence, length) = loaded?;
             bytes = bytes.checked_sub(length)?;
             Some((at, evidence))
         });
-        fitting.sorted_by_key(|&(at, _)| at).map(|(_, evidence)| evidence).collect()
+        let pieces = fitting.sorted_by_key(|&(at, _)| at).map(|(_, evidence)| evidence).collect();
+        (!lacks_a_loss).then_some(pieces)
     }
 
     pub fn wants(&self, id: &FaultId) -> bool {
@@ -266,6 +272,20 @@ mod tests {
     }
 
     #[test]
+    fn a_loss_that_cannot_be_read_is_not_left_out_of_a_reply() {
+        let disk = MemoryDisk::new(1);
+        let faults = Faults::open(disk.folder()).unwrap();
+        let digest = *[KEPT, &[2, 0, 0, 0]].concat().first_chunk().unwrap();
+        let ids = [FaultId { kind: FaultKind::LostData, digest, ..id(0, 0) }];
+        faults.keep(ids[0], &evidence()).unwrap();
+        let sent = || faults.load_within(&ids, usize::MAX).map(|pieces| pieces.len());
+        disk.fail_reads(0..u64::MAX);
+        assert_eq!(sent(), None);
+        disk.fail_reads(0..0);
+        assert_eq!(sent(), Some(1));
+    }
+
+    #[test]
     fn lies_leave_room_in_a_reply_for_the_losses() {
         let faults = Faults::open(MemoryDisk::new(1).folder()).unwrap();
         let Evidence::Damage(Signed { signer, roster_version, incarnation, signature, .. }) =
@@ -280,7 +300,7 @@ mod tests {
         for (id, piece) in ids.into_iter().zip([evidence(), evidence(), loss]) {
             faults.keep(id, &piece).unwrap();
         }
-        let sent = faults.load_within(&ids, 2 * encode(&evidence()).len());
+        let sent = faults.load_within(&ids, 2 * encode(&evidence()).len()).unwrap();
         assert!(sent.iter().map(Evidence::lost_span).eq([None, Some(body)]));
     }
 

@@ -110,9 +110,10 @@ impl RequestHandler {
             Request::LiesOf(liar) => {
                 let ids =
                     faults.for_askers(&self.cluster()).into_iter().filter(|id| id.node == *liar);
-                let evidence =
-                    faults.load_within(&ids.collect_vec(), MAX_MESSAGE_BYTES - REPLY_BYTES);
-                Response::Faults { total: evidence.len() as u64, evidence }
+                match faults.load_within(&ids.collect_vec(), MAX_MESSAGE_BYTES - REPLY_BYTES) {
+                    Some(evidence) => Response::Faults { total: evidence.len() as u64, evidence },
+                    None => invalid("this node cannot read its evidence just now".into()),
+                }
             }
             Request::Accuse(evidence) => done(gossip::keep(&self.gossip, evidence)),
             Request::Blocks { owner, from, until } => self.blocks(*owner, *from, *until),
