@@ -11,3 +11,5 @@ and the judge followed only obstacles about the job. Without a liar, `the_reset_
 **Test.** `a_cut_link_that_a_job_needs_is_a_lead_although_it_took_only_routes` in `crates/lab/src/sim/seeds.rs`, which was a known issue.
 
 **What failed.** Showing the reset by one of the job's own messages mended `r-2@304`. The judge then objected to `r-3@270`, which had taken only routes, and is on the very link that the job's `data` needed. That change was undone.
+
+**Review.** An independent tester agreed that the old check was wrong, and found the new one too wide in two ways. It now takes only the reset itself as such a lead, and only at the other end of that very link.

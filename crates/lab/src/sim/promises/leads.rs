@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use inquest_check::Answer;
 use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_log::Entry;
+use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Value};
 
 use super::Finding;
@@ -85,8 +86,8 @@ fn is_framed(
     let behind = answer.vertices.iter().filter(|it| it.behind.is_some()).map(|it| &it.id);
     let absences = answer.vertices.iter().filter(|it| it.kind == Kind::Absent);
     let obstacles = absences.clone().flat_map(|it| &it.causes);
-    let cuts = absences.flat_map(|absence| {
-        absence.causes.iter().filter(|id| shows_a_cut(answers, judged, by_id, absence, id))
+    let mut cuts = absences.flat_map(|absence| {
+        absence.causes.iter().filter_map(|id| cut_shown_by(answers, judged, by_id, absence, id))
     });
     let reaches_lead = |first: &String| {
         let (mut open, mut seen) = (vec![first.clone()], BTreeSet::new());
@@ -100,29 +101,35 @@ fn is_framed(
         seen.contains(&lead.id)
     };
     let is_correct = answers.node(&lead.node).is_some_and(|node| !truth.liars.contains(&node));
-    is_correct && !behind.chain(obstacles).filter(is_relevant).chain(cuts).any(reaches_lead)
+    is_correct
+        && !behind.chain(obstacles).filter(is_relevant).any(reaches_lead)
+        && !cuts.any(|reset| Some(reset) == record_of(truth, &lead.id))
 }
 
-/// Whether a record drops a belief in a reset, on a link that stayed down to the end of the window, from
-/// a node that the absence waits for. Such a link holds up every prefix and job, whatever the belief was.
-fn shows_a_cut(
+/// The reset in which a record drops a belief, if the absence waits on that link and it stayed down to
+/// the end of the window. Such a link holds up every prefix and job, whatever the belief was.
+fn cut_shown_by(
     answers: &Answers,
     judged: &Judged,
     by_id: &BTreeMap<&String, &Vertex>,
     absence: &Vertex,
     id: &str,
-) -> bool {
+) -> Option<(NodeId, Position)> {
     let (truth, end) = (answers.truth, judged.asked.question.scope.to);
-    let Some((node, position)) = record_of(truth, id) else { return false };
-    let Some(Event { tuple, cause: Cause::Reset { .. }, .. }) = truth.event(node, position) else {
-        return false;
+    let (node, position) = record_of(truth, id)?;
+    let Event { tuple, cause: Cause::Reset { reset }, .. } = truth.event(node, position)? else {
+        return None;
     };
-    let mut awaited = absence.causes.iter().filter_map(|id| by_id.get(id)).chain([&absence]);
+    let is_at = |it: &Vertex, node| it.kind == Kind::Absent && answers.node(&it.node) == Some(node);
+    let mut awaited = absence.causes.iter().filter_map(|id| by_id.get(id));
+    let addressee = absence.tuple.split(['(', ',', ')']).nth(1).and_then(|it| answers.node(it));
+    let is_on_link = is_at(absence, node) && awaited.any(|it| is_at(it, tuple.peer()))
+        || is_at(absence, tuple.peer()) && addressee == Some(node);
     let later = (position..).map_while(|at| truth.record(node, at));
-    awaited.any(|it| it.kind == Kind::Absent && answers.node(&it.node) == Some(tuple.peer()))
-        && !later
-            .take_while(|record| record.time <= end)
-            .any(|record| matches!(&record.entry, Entry::Batch(it) if it.signer == tuple.peer()))
+    let is_back = later
+        .take_while(|record| record.time <= end)
+        .any(|record| matches!(&record.entry, Entry::Batch(it) if it.signer == tuple.peer()));
+    (is_on_link && !is_back).then_some((node, *reset))
 }
 
 /// A vertex under the digest gets no new edge, so a trail may go on in the log alone: by the logged
