@@ -8,7 +8,7 @@ use fleet::changes::{add, assert_settles, change_at_random, rotate, set_standing
 use fleet::{Fleet, Lie};
 use inquest_log::Packer;
 use inquest_roster::{Incarnation, NodeId, Roster, SecretKey, Signer, Standing};
-use inquest_seal::{Message, Report};
+use inquest_seal::{Message, Report, Saved};
 use rand::seq::IndexedRandom;
 
 #[test]
@@ -31,6 +31,40 @@ fn every_key_can_be_replaced_while_the_fleet_is_down() {
         fleet.start_all();
         assert_settles(&mut fleet);
     }
+}
+
+/// Three founders are retired. Then this many notaries get new keys, and all of them start on empty
+/// disks. Says whether the sealing goes on.
+fn seals_after_a_rebuild(new_keys: usize) -> bool {
+    let mut fleet = Fleet::healthy(16, 1);
+    for founder in fleet.notaries().into_iter().step_by(3) {
+        set_standing(&mut fleet, founder, Standing::Retired);
+        assert_settles(&mut fleet);
+    }
+    let notaries = fleet.notaries();
+    notaries.iter().for_each(|&node| fleet.machine(node).crash());
+    fleet.run(2_000);
+    notaries.iter().take(new_keys).for_each(|&node| rotate(&mut fleet, node));
+    spread(&mut fleet, 1.0);
+    (fleet.promises.rows_may_go_back, fleet.promises.votes_may_repeat) = (true, true);
+    let height = fleet.promises.height();
+    for node in notaries {
+        fleet.machine(node).disk = Saved::default();
+        fleet.start(node);
+    }
+    fleet.run(60_000);
+    fleet.promises.height() > height + 10
+}
+
+#[test]
+fn sealing_goes_on_when_every_notary_is_rebuilt_and_enough_keep_their_keys() {
+    assert!(seals_after_a_rebuild(0) && seals_after_a_rebuild(2));
+}
+
+#[test]
+#[should_panic(expected = "the sealing has stopped")]
+fn known_issue_sealing_goes_on_when_every_notary_is_rebuilt_with_a_new_key() {
+    assert!(seals_after_a_rebuild(7), "the sealing has stopped");
 }
 
 #[test]
