@@ -34,9 +34,11 @@ fn every_key_can_be_replaced_while_the_fleet_is_down() {
 }
 
 /// Three founders are retired. Then this many notaries get new keys, and all of them start on empty
-/// disks. Says whether the sealing goes on.
-fn seals_after_a_rebuild(new_keys: usize) -> bool {
+/// disks or on a backup from before. Says whether the sealing goes on.
+fn seals_after_a_rebuild(new_keys: usize, has_backup: bool) -> bool {
     let mut fleet = Fleet::healthy(16, 1);
+    let disks = fleet.machines.iter().map(|it| has_backup.then(|| it.disk.clone()));
+    let disks: Vec<Saved> = disks.map(Option::unwrap_or_default).collect();
     for founder in fleet.notaries().into_iter().step_by(3) {
         set_standing(&mut fleet, founder, Standing::Retired);
         assert_settles(&mut fleet);
@@ -49,7 +51,7 @@ fn seals_after_a_rebuild(new_keys: usize) -> bool {
     (fleet.promises.rows_may_go_back, fleet.promises.votes_may_repeat) = (true, true);
     let height = fleet.promises.height();
     for node in notaries {
-        fleet.machine(node).disk = Saved::default();
+        fleet.machine(node).disk = disks[node.index()].clone();
         fleet.start(node);
     }
     fleet.run(60_000);
@@ -58,13 +60,18 @@ fn seals_after_a_rebuild(new_keys: usize) -> bool {
 
 #[test]
 fn sealing_goes_on_when_every_notary_is_rebuilt_and_enough_keep_their_keys() {
-    assert!(seals_after_a_rebuild(0) && seals_after_a_rebuild(2));
+    assert!(seals_after_a_rebuild(0, false) && seals_after_a_rebuild(2, false));
+}
+
+#[test]
+fn and_when_every_notary_is_rebuilt_with_a_new_key() {
+    assert!(seals_after_a_rebuild(7, false), "the sealing has stopped");
 }
 
 #[test]
 #[should_panic(expected = "the sealing has stopped")]
-fn known_issue_sealing_goes_on_when_every_notary_is_rebuilt_with_a_new_key() {
-    assert!(seals_after_a_rebuild(7), "the sealing has stopped");
+fn known_issue_and_when_they_start_on_a_backup_from_before_the_retirements() {
+    assert!(seals_after_a_rebuild(7, true), "the sealing has stopped");
 }
 
 #[test]
