@@ -11,4 +11,7 @@ The drop was confirmed, and the prefix stood.
 
 **Cost.** A second file descriptor for each connection. A new application's first batch waits for at most one socket buffer of each closed connection.
 
-**What lost.** To wait before every batch: two connections that both hang up could wait for each other. Connections that are open together have no order, nor has an operator's `put` beside them.
+**What failed.** At first the closed connection still stopped at 1,024 batches. A second tester then showed that 63 brief connections waited behind it and kept every place, and that an operator's `drop` was
+still undone. Now a connection that has hung up is read on within 0.1 s, as far as the node's queue goes. `closed_connections_behind_a_backlog_keep_no_places` fails without that.
+
+**What lost.** To wait before every batch: two connections that both hang up could wait for each other. Connections that are open together have no order, and an operator's `put` follows only what is in the node's queue.

@@ -33,25 +33,44 @@ fn bad_lines_get_errors_and_later_lines_still_count() {
     assert_eq!(stream.receive(), Value::Null);
 }
 
-/// The node cannot record until the others start, and reads only 1,024 batches meanwhile.
-#[test]
-fn what_a_closed_connection_left_unread_is_logged_before_the_changes_of_a_new_one() {
+fn numbered(id: u32) -> String {
+    format!("originate(10.{}.{}.0/24)", id / 256, id % 256)
+}
+
+/// `r-0` cannot record until the others start. Of an open connection it reads only 1,024 batches meanwhile.
+fn with_a_closed_backlog() -> Site {
     let mut site = Site::new(4);
     site.start("r-0");
     eventually("the socket", || UnixStream::connect(site.dir.socket_path("r-0")).is_ok());
-    let tuple = |id: u32| format!("originate(10.{}.{}.0/24)", id / 256, id % 256);
-    let puts = (0..1_200).map(|id| json!({"id": id, "changes": [{"put": tuple(id)}]}).to_string());
+    let put = |id| json!({"id": id, "changes": [{"put": numbered(id)}]}).to_string();
     let mut closed = site.attach("r-0");
-    closed.send(&Vec::from_iter(puts).join("\n"));
+    closed.send(&Vec::from_iter((0..1_200).map(put)).join("\n"));
     closed.0.get_ref().shutdown(Shutdown::Both).unwrap();
+    site
+}
+
+#[test]
+fn what_a_closed_connection_left_unread_is_logged_before_the_changes_of_a_new_one() {
+    let mut site = with_a_closed_backlog();
     let mut successor = site.attach("r-0");
-    successor.send(&json!({"id": 0, "changes": [{"drop": tuple(1_199)}]}).to_string());
+    successor.send(&json!({"id": 0, "changes": [{"drop": numbered(1_199)}]}).to_string());
 
     ["r-1", "r-2", "r-3"].into_iter().for_each(|name| site.start(name));
     assert_eq!(successor.receive()["type"], "logged");
-    site.await_holding("r-0", &tuple(1_198), true);
+    site.await_holding("r-0", &numbered(1_198), true);
     site.put("r-0", "link(r-1, 1)");
-    assert_eq!(site.run(&["get", "r-0", &tuple(1_199)])["tuples"], json!([]));
+    assert_eq!(site.run(&["get", "r-0", &numbered(1_199)])["tuples"], json!([]));
+}
+
+#[test]
+fn closed_connections_behind_a_backlog_keep_no_places() {
+    let site = with_a_closed_backlog();
+    // A connection that is refused gets an error in place of the greeting.
+    for _ in 0..70 {
+        let mut brief = site.attach("r-0");
+        brief.send(r#"{"id": 0, "changes": [{"put": "originate(11.0.0.0/8)"}]}"#);
+        brief.0.get_ref().shutdown(Shutdown::Both).unwrap();
+    }
 }
 
 #[test]

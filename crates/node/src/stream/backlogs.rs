@@ -7,6 +7,8 @@ use std::sync::{Arc, Weak};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::watch;
 
+use super::HANG_UP_POLL;
+
 /// The connections that are still being read.
 #[derive(Default)]
 pub(super) struct Backlogs(Vec<Weak<Backlog>>);
@@ -19,7 +21,7 @@ struct Backlog {
 
 /// One connection's place among them. Drop it once its last batch has been submitted.
 pub(super) struct Turn {
-    _own: Arc<Backlog>,
+    own: Arc<Backlog>,
     earlier: Vec<Weak<Backlog>>,
 }
 
@@ -30,7 +32,7 @@ impl Backlogs {
         self.0.retain(|backlog| backlog.strong_count() > 0);
         let earlier = self.0.clone();
         self.0.push(Arc::downgrade(&own));
-        Ok(Turn { _own: own, earlier })
+        Ok(Turn { own, earlier })
     }
 }
 
@@ -43,6 +45,13 @@ impl Turn {
             if let Some(mut unread) = closed.map(|backlog| backlog.unread.subscribe()) {
                 let _dropped = unread.changed().await;
             }
+        }
+    }
+
+    /// Ends once this connection's application has hung up.
+    pub async fn hang_up(&self) {
+        while !self.own.has_hung_up() {
+            tokio::time::sleep(HANG_UP_POLL).await;
         }
     }
 }

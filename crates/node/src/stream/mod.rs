@@ -164,7 +164,13 @@ async fn read(
                 let count = changes.len().min(MAX_WRITE_TUPLES) as u32;
                 let room =
                     open.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
-                let _ = submitted.send((id, app.submit(changes, author, urgent).await, room)).await;
+                let ticket = app.submit(changes, author, urgent).await;
+                // Replies that nobody will read hold up no batch.
+                tokio::select! {
+                    biased;
+                    _ = submitted.send((id, ticket, room)) => {}
+                    () = turn.hang_up() => {}
+                }
             }
             Err(error) => drop(replies.send(error).await),
         }

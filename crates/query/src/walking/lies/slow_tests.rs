@@ -16,13 +16,16 @@ const NOTARIES: usize = 5;
 const PROMPT: Duration = Duration::ZERO;
 const SLOW: Duration = Duration::from_millis(900);
 const NEVER: Duration = Duration::from_secs(3_600);
-const IGNORANT: Manner = Manner { to_list: PROMPT, to_give: PROMPT, has_loss: false };
+const IGNORANT: Manner =
+    Manner { to_list: PROMPT, to_give: PROMPT, has_loss: false, is_old: false };
 
 #[derive(Clone, Copy)]
 struct Manner {
     to_list: Duration,
     to_give: Duration,
     has_loss: bool,
+    /// It runs 0.2.0.
+    is_old: bool,
 }
 
 struct Notary {
@@ -47,11 +50,12 @@ impl Handler for Notary {
     fn offered(&self, _: Bytes) {}
 
     fn call(&self, call: Call) {
-        let Self { manner: Manner { to_list, to_give, has_loss }, loss, .. } = self;
+        let Self { manner: Manner { to_list, to_give, has_loss, is_old }, loss, .. } = self;
         let (delay, reply) = match decode(&call.request) {
             Ok(Request::Liars) => {
                 (*to_list, Response::Liars(Vec::from_iter(has_loss.then_some((NodeId(0), 1)))))
             }
+            Ok(Request::Rollbacks) if *is_old => (PROMPT, Response::Refused(Refusal::unreadable())),
             Ok(Request::Rollbacks) => {
                 self.was_asked_early.fetch_or(!self.has_listed.load(SeqCst), SeqCst);
                 (PROMPT, Response::Rollbacks(Vec::new()))
@@ -68,7 +72,7 @@ impl Handler for Notary {
 }
 
 fn taking(to_list: Duration, to_give: Duration) -> Manner {
-    Manner { to_list, to_give, has_loss: true }
+    Manner { to_list, to_give, has_loss: true, ..IGNORANT }
 }
 
 /// How many losses of `r-0` each of two questions at the same time learns of. None if it learns of none,
@@ -119,6 +123,14 @@ async fn learned_of(
         (!lies.is_empty() || unknown.is_empty()).then_some(lies.len())
     };
     tokio::join!(ask(), ask()).into()
+}
+
+#[tokio::test]
+async fn the_lists_of_notaries_that_run_the_last_release_count() {
+    for has_loss in [false, true] {
+        let old = Manner { has_loss, is_old: true, ..IGNORANT };
+        assert_eq!(learned([old; NOTARIES]).await, [Some(has_loss.into()); 2]);
+    }
 }
 
 #[tokio::test]
