@@ -9,3 +9,5 @@
 **Test.** `a_default_window_does_not_begin_before_the_retention`.
 
 **Cost.** Near expiry, the same words ask about a shorter window each time. The answer shows the window.
+
+**What failed.** The first version also cut a window that ended before that time, to an instant. A second tester showed that in an outage, when nothing expires, `changes` then said `NONE` about kept time. Such a window now stays whole.

@@ -10,3 +10,8 @@
 
 **Cost.** Behind a false step that replaces another false value, or one that has been out of date for ten minutes, the senders' logs are read for those keys over the whole lookback. On long logs that can reach a limit and
 make the answer partial. This was not measured. If the rules never gave the receiver's value, the lead is the last news that changed their result, which can now be days old.
+
+**What failed.** At first the third search ran behind every false step that replaced a false value, which is most of a liar's steps. An independent tester showed that an old loss at a bystander then made `why` partial for good,
+and on long logs each such question would have read a week of them. It now runs only if no news of the last ten minutes changed the result: `recent_news_spares_the_search_of_the_whole_lookback`.
+
+**What stays.** Recent news hides older news that was kept back: `known_issue_old_news_behind_recent_news_is_a_lead`.

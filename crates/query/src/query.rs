@@ -221,7 +221,9 @@ impl Query {
 pub fn default_start(to: Time, span_ms: u64, cluster: &Cluster, now: Time) -> Time {
     let kept_ms = cluster.roster().timing.retention_ms;
     let oldest = now.minus_ms(kept_ms - EXPIRING_MS.min(kept_ms / 4));
-    to.minus_ms(span_ms.min(kept_ms / 2)).max(oldest.min(to))
+    let start = to.minus_ms(span_ms.min(kept_ms / 2));
+    // Nothing expires in an outage, so an earlier window may be kept whole. If not, it is refused.
+    if oldest < to { start.max(oldest) } else { start }
 }
 
 fn hint(error: &ParseError) -> String {

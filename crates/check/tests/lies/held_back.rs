@@ -202,6 +202,32 @@ fn a_step_that_is_dated_late_does_not_hide_the_lead() {
     }
 }
 
+/// `r-2` keeps a withdrawal back for 700 s. Then other news changes its route, and it lies.
+fn lie_after_old_and_recent_news() -> Answer {
+    let mut stage = line();
+    withdraw(&mut stage, 2);
+    stage.close(700_000);
+    stage.reopen(4, 2);
+    chatter(&mut stage);
+    stage.close(100);
+    offer_falsely(&mut stage, 2);
+    stage.deliver(2, 3);
+    ask(stage)
+}
+
+#[test]
+fn recent_news_spares_the_search_of_the_whole_lookback() {
+    let answer = lie_after_old_and_recent_news();
+    assert!(answer.complete, "{:?}", answer.missing);
+    assert_eq!(leads(&answer), [("r-4", Kind::Input, ORIGIN)]);
+}
+
+#[test]
+#[should_panic(expected = "the lead is hidden")]
+fn known_issue_old_news_behind_recent_news_is_a_lead() {
+    assert_leads_to_the_withdrawal(&lie_after_old_and_recent_news());
+}
+
 /// A second false step replaces a value that the rules never gave.
 #[test]
 fn news_that_is_kept_back_for_over_ten_minutes_does_not_hide_the_lead() {

@@ -172,4 +172,6 @@ fn a_default_window_does_not_begin_before_the_retention() {
     for Scope { from, .. } in [history, query.changes(&cluster, &now).unwrap().scope] {
         assert!(oldest < from && from < to, "{from} to {to}");
     }
+    let earlier = Query { to: Some(oldest.to_string()), ..query }.changes(&cluster, &now).unwrap();
+    assert_eq!(earlier.scope.from, oldest.minus_ms(DEFAULT_SPAN_MS));
 }

@@ -55,6 +55,10 @@ impl<'w> Graph<'w> {
         // Each search reads much more than the one before, and the last reads the whole lookback.
         let starts = [QUIET_MS, UNCHANGED_MS, u64::MAX].map(|ms| time.minus_ms(ms));
         for since in starts.into_iter().map(|it| it.max(scope.cutoff()).min(*time)).dedup() {
+            // The rules never gave a false value, so a liar's every later step would cost the last.
+            if last.is_some() && since < time.minus_ms(UNCHANGED_MS) {
+                break;
+            }
             let (period, mut changes) = (Period { since, until }, Vec::new());
             let (before, latest, read) = Default::default();
             let graph = &mut *self;
