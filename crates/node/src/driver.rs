@@ -25,6 +25,9 @@ const STRETCH_MS: u64 = 5;
 const ROUND_MS: u64 = 25;
 /// How long a machine's last messages have to leave when the node stops.
 const LAST_WORDS: Duration = Duration::from_millis(100);
+/// How long it waits at most for the replies, and how often it looks for them.
+const LAST_REPLIES: Duration = Duration::from_millis(500);
+const LAST_POLL: Duration = Duration::from_millis(5);
 
 /// Where a machine's inputs come from, and where its outputs go.
 #[derive(Clone)]
@@ -55,9 +58,9 @@ pub(crate) fn drive(node: &Handles, role: Role, machine: Box<dyn Machine>) {
     }
     driver.machine.stop(node.clock.now(), &mut driver.outputs);
     if !driver.outputs.is_empty() {
-        dispatch(node, &mut driver.outputs);
-        std::thread::sleep(LAST_WORDS);
+        driver.take_last_replies();
     }
+    driver.machine.exit();
 }
 
 struct Driver<'a> {
@@ -88,6 +91,25 @@ impl Driver<'_> {
         }
         dispatch(self.node, &mut self.outputs);
         now.steady < until
+    }
+
+    /// Sends the last messages of a machine that was stopped, and gives it what links bring meanwhile.
+    fn take_last_replies(&mut self) {
+        dispatch(self.node, &mut self.outputs);
+        let start = Instant::now();
+        while start.elapsed()
+            < if self.machine.awaits_replies() { LAST_REPLIES } else { LAST_WORDS }
+        {
+            let job = (self.role == Role::Owner).then(|| self.node.inboxes.links.pop()).flatten();
+            match job.map(|job| job.into_input(self.role)) {
+                Some(Some(input)) => {
+                    self.machine.handle(self.node.clock.now(), input, &mut self.outputs);
+                    dispatch(self.node, &mut self.outputs);
+                }
+                Some(None) => {}
+                None => std::thread::sleep(LAST_POLL),
+            }
+        }
     }
 
     /// Ends a round of the owner, and says when the next is due if nothing calls for it before.

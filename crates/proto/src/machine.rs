@@ -28,8 +28,16 @@ pub trait Machine: Send {
         true
     }
 
-    /// The last call before the process ends in good order.
+    /// The process is about to end in good order. Only links' messages and [`Machine::exit`] follow.
     fn stop(&mut self, _now: Now, _out: &mut Vec<Output>) {}
+
+    /// Whether a machine that was stopped would like to wait for more of links' messages.
+    fn awaits_replies(&self) -> bool {
+        false
+    }
+
+    /// The last call.
+    fn exit(&mut self) {}
 
     /// No ordinary tick comes before this, so a driver may take links' messages and writes in rounds.
     fn next_tick(&self) -> Time {

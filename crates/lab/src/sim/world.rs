@@ -145,6 +145,7 @@ impl World {
         let clocks = host.clocks(now);
         if let Some(process) = &mut host.process {
             process.machine(Role::Owner).stop(clocks, &mut outputs);
+            process.machine(Role::Owner).exit();
         }
         outputs.into_iter().for_each(|output| self.act_on(node, output));
     }

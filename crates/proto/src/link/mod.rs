@@ -49,6 +49,8 @@ pub enum LinkMessage {
     Allowance { messages: u64, hops: u8 },
     /// As `Renew`, from a node whose log is still under this version and can take nothing under a later one.
     RenewUnder { held: Cursor, after: Time, roster_version: u32 },
+    /// "I am about to stop, and hold this." Answered by a `Renewal` that is dated ahead.
+    RenewAhead { held: Cursor },
 }
 
 /// The incarnation before a restart, and how much of its log the node still has.

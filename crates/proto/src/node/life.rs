@@ -5,7 +5,7 @@ use std::mem::replace;
 
 use inquest_check::{Claim, Cluster, Evidence, LostSpan, Row};
 use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
-use inquest_roster::{NodeId, Signed, Signer, Time};
+use inquest_roster::{NodeId, Signed, Signer, Time, decode, encode};
 use inquest_rules::Tuple;
 use inquest_store::{Folder, Journal, LogStore};
 
@@ -17,6 +17,8 @@ use crate::{Author, NEVER, Output, Phase, Status};
 
 /// One is in use. The other takes over when records outlast the block that was being packed.
 const JOURNAL_FILES: [&str; 2] = ["journal", "journal-2"];
+/// What peers had signed ahead at the last planned stop.
+const RENEWALS_FILE: &str = "renewals";
 /// While sealing has stopped there may be many more, and then there is no hurry.
 const MAX_BLOCKS_AHEAD_OF_ROSTER: usize = 64;
 
@@ -83,6 +85,8 @@ impl Life {
         };
         let (mut recorder, unlogged) =
             Recorder::restore(identity, past, now).map_err(io::Error::other)?;
+        let saved = data.load(RENEWALS_FILE)?.and_then(|bytes| decode(&bytes).ok());
+        recorder.recall_renewals(now, saved.unwrap_or_default());
         let mut lost_spans = LostSpans::load(data)?;
         unlogged.into_iter().try_for_each(|span| lost_spans.add(span))?;
         carry_past_oversize(&store, &resume.head, &mut recorder);
@@ -98,6 +102,11 @@ impl Life {
             reported: (0, 0),
             confirmed: 0,
         })
+    }
+
+    pub fn save_renewals(&self, data: &Folder) -> io::Result<()> {
+        let renewals = self.recorder.renewals_at_hand();
+        if renewals.is_empty() { Ok(()) } else { data.save(RENEWALS_FILE, &encode(&renewals)) }
     }
 
     pub fn phase(&self) -> Phase {

@@ -142,6 +142,14 @@ impl<M: Machine> Machine for Conducted<M> {
         self.machine.stop(now, out);
     }
 
+    fn awaits_replies(&self) -> bool {
+        self.machine.awaits_replies()
+    }
+
+    fn exit(&mut self) {
+        self.machine.exit();
+    }
+
     fn has_room(&self) -> bool {
         self.machine.has_room()
     }

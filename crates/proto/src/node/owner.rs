@@ -62,6 +62,7 @@ pub(super) struct Owner {
     gathering: Gathering,
     /// Whether the last start failed because a reset does not fit.
     is_stuck: bool,
+    is_stopping: bool,
     /// The roster version whose rules did not fit at the last try.
     unfit_version: Option<u32>,
     /// Who has let a node whose reset does not fit start again from its inputs alone.
@@ -89,6 +90,12 @@ enum Stage {
 
 impl Machine for Owner {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
+        if self.is_stopping {
+            if matches!(input, Input::Message { message: Message::Link(_), .. }) {
+                self.take(now, input, out).expect("a link's message touches no disk");
+            }
+            return;
+        }
         let result = self.take(now, input, out).and_then(|()| self.settle(now, out));
         if let Err(error) = result {
             self.is_stuck = error.kind() == io::ErrorKind::Deadlock;
@@ -119,8 +126,25 @@ impl Machine for Owner {
 
     fn stop(&mut self, now: Now, out: &mut Vec<Output>) {
         let now = self.moment(now);
-        if let Some(recorder) = self.stage.recorder() {
-            recorder.announce_absence(now, out);
+        self.is_stopping = true;
+        if let Stage::Writing(life) = &mut self.stage
+            && life.phase() == Phase::Recording
+            && let Err(error) = life.recorder.leave(now, &mut life.keeper, out)
+        {
+            tracing::warn!("cannot tell its peers that it stops: {error}");
+            self.stage = Stage::Resting { until: NEVER };
+        }
+    }
+
+    fn awaits_replies(&self) -> bool {
+        matches!(&self.stage, Stage::Writing(life) if life.recorder.awaits_renewals_ahead())
+    }
+
+    fn exit(&mut self) {
+        if let Stage::Writing(life) = &self.stage
+            && let Err(error) = life.save_renewals(&self.data)
+        {
+            tracing::warn!("{error}");
         }
     }
 
@@ -161,6 +185,7 @@ impl Owner {
             trouble: None,
             acceptance: None,
             is_stuck: false,
+            is_stopping: false,
             unfit_version: None,
             fresh_start: None,
             next_status: Time(0),

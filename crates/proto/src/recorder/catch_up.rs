@@ -238,12 +238,12 @@ impl Recorder {
         if expiry <= self.catch_up.restarted { ResetReason::Restarted } else { ResetReason::Silent }
     }
 
-    fn first_expiry(&self) -> Time {
+    pub(super) fn first_expiry(&self) -> Time {
         self.expiries().map(|(_, expiry)| expiry).min().unwrap_or(NEVER)
     }
 
     /// When each peer's beliefs run out, with the renewals at hand. An excluded one sends none.
-    fn expiries(&self) -> impl Iterator<Item = (NodeId, Time)> {
+    pub(super) fn expiries(&self) -> impl Iterator<Item = (NodeId, Time)> {
         let hold_ms = self.hold_ms();
         let believed = self.links.iter().filter(|&(&peer, _)| {
             self.scribe.engine.has_beliefs(peer) && self.scribe.cluster.roster().is_active(peer)

@@ -31,6 +31,9 @@ impl Recorder {
         }
         self.wake(now);
         match message {
+            LinkMessage::Renewal(renewals) => self.receive_renewals(now, from, renewals),
+            LinkMessage::RenewAhead { held } => self.renew_for_leaver(now, from, held, out),
+            _ if self.left_at.is_some() => {}
             LinkMessage::Batch(envelope) => self.receive_batch(now, from, envelope, out),
             LinkMessage::Knock { serial } => self.say_holding(from, serial, out),
             LinkMessage::Holding { serial, held } => {
@@ -48,7 +51,6 @@ impl Recorder {
             LinkMessage::RenewUnder { held, after, roster_version } => {
                 self.renew_past(now, from, (held, after), roster_version, out)
             }
-            LinkMessage::Renewal(renewals) => self.receive_renewals(now, from, renewals),
             LinkMessage::Resume { predecessor, incarnation } => {
                 let receiver = self.links.get_mut(&from).map(|link| &mut link.receiver);
                 let held = receiver.and_then(|it| it.resume(predecessor, incarnation));
@@ -229,7 +231,12 @@ impl Recorder {
         }
     }
 
-    fn receive_renewals(&mut self, now: Moment, from: NodeId, renewals: Vec<Signed<Commitment>>) {
+    pub(super) fn receive_renewals(
+        &mut self,
+        now: Moment,
+        from: NodeId,
+        renewals: Vec<Signed<Commitment>>,
+    ) {
         let latest = now.upper_bound.plus_ms(MAX_DRAG_MS).plus_ms(self.stall_ms());
         let mut genuine = Vec::new();
         for commitment in renewals.into_iter().take(MAX_RENEWALS) {

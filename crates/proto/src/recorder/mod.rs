@@ -17,6 +17,7 @@ mod catch_up;
 mod ended;
 mod full_disk;
 mod inbound;
+mod leaving;
 mod outbound;
 mod packing;
 mod rate_limit;
@@ -142,6 +143,8 @@ pub(crate) struct Recorder {
     timeline: Timeline,
     /// Whether sessions were kept through a restart, and their senders have not been told yet.
     is_resuming: bool,
+    /// When, by the cluster's clock, the node began to [stop](leaving).
+    left_at: Option<Time>,
     /// No peer's hold time runs out before this log time.
     next_expiry: Time,
     /// When a tick is next wanted. The pace may put it off.
@@ -186,6 +189,8 @@ struct Link {
     barred_until: Time,
     /// When the peer may next ask for renewals.
     renew_at: Time,
+    /// The same, for renewals ahead.
+    renew_ahead_at: Time,
 }
 
 impl Recorder {

@@ -44,7 +44,7 @@ impl Timeline {
 
 impl Recorder {
     /// Lets peers keep what stands for a while without hearing from this node.
-    pub fn announce_absence(&mut self, now: Moment, out: &mut Vec<Output>) {
+    pub(super) fn announce_absence(&mut self, now: Moment, out: &mut Vec<Output>) {
         if self.is_stalled() {
             return;
         }
@@ -56,10 +56,31 @@ impl Recorder {
     pub(super) fn renew_ahead(&mut self, now: Moment, peer: NodeId, out: &mut Vec<Output>) {
         let sent = self.links.get(&peer).and_then(|link| link.sender.sent());
         if let Some(cursor) = sent.filter(|_| self.scribe.engine.has_sends(peer)) {
-            let time = self.next_send_date(now);
-            let until = time.plus_ms(self.stall_ms()).min(self.last_date(now, peer, cursor.until));
-            self.renew(peer, cursor, (time, until), self.scribe.signer.roster_version, out);
+            self.renew_ahead_at(now, peer, cursor, out);
         }
+    }
+
+    /// Answers a peer that is about to stop, and holds `held`.
+    pub(super) fn renew_for_leaver(
+        &mut self,
+        now: Moment,
+        peer: NodeId,
+        held: Cursor,
+        out: &mut Vec<Output>,
+    ) {
+        let link = self.links.get_mut(&peer);
+        if let Some(link) =
+            link.filter(|it| it.renew_ahead_at <= now.steady && it.sender.covers(held))
+        {
+            link.renew_ahead_at = now.steady.plus_ms(ANSWER_MS);
+            self.renew_ahead_at(now, peer, held, out);
+        }
+    }
+
+    fn renew_ahead_at(&mut self, now: Moment, peer: NodeId, cursor: Cursor, out: &mut Vec<Output>) {
+        let time = self.next_send_date(now);
+        let until = time.plus_ms(self.stall_ms()).min(self.last_date(now, peer, cursor.until));
+        self.renew(peer, cursor, (time, until), self.scribe.signer.roster_version, out);
     }
 
     /// Answers a peer that holds `held`, and has no commitment dated later than `after`. It gets

@@ -123,6 +123,7 @@ impl Recorder {
             full_disk: Default::default(),
             timeline: Default::default(),
             is_resuming: false,
+            left_at: None,
             next_expiry: Time(0),
             wanted: Time(0),
             hurried: false,

@@ -163,10 +163,89 @@ fn a_restart_beside_a_neighbour_that_stays_away_costs_only_that_link() {
 }
 
 #[test]
-#[should_panic(expected = "a link was reset")]
-fn known_issue_neighbours_that_restart_at_overlapping_times_keep_their_link() {
+fn neighbours_that_restart_at_overlapping_times_keep_their_link() {
     for away in [[0..8, 0..1], [0..8, 2..3], [5..12, 0..7], [5..16, 0..7]] {
         assert_eq!(resets_after_restarts(away), [0; 3], "a link was reset");
+    }
+}
+
+#[test]
+fn so_do_they_at_any_overlap_within_three_hold_times() {
+    for (first, start) in
+        [1, 4, 7, 11].into_iter().flat_map(|it| [0, 1, 3, 6, 10].map(|at| (it, at)))
+    {
+        for end in [1, 5, 11].map(|it| start + it).into_iter().filter(|&end| end < 18) {
+            for away in [[0..first, start..end], [start..end, 0..first]] {
+                assert_eq!(resets_after_restarts(away.clone()), [0; 3], "{away:?}");
+            }
+        }
+    }
+}
+
+/// What the second signs as it stops does not reach the first, and nobody may sign further ahead.
+#[test]
+#[should_panic(expected = "a link was reset")]
+fn known_issue_so_do_they_if_their_absences_last_longer_together() {
+    assert_eq!(resets_after_restarts([0..11, 10..21]), [0; 3], "a link was reset");
+}
+
+/// The neighbour withdraws a route after it has signed ahead, and then lives or dies.
+#[test]
+fn saved_renewals_keep_a_withdrawn_route_no_longer_than_three_hold_times() {
+    for dies in [false, true] {
+        let mut wire = converged(2, 0);
+        wire.stop(1);
+        wire.run(500);
+        wire.write(0, originations(0..1), false);
+        wire.run(500);
+        if dies {
+            wire.kill(0);
+        }
+        wire.run(7_000);
+        wire.restart(1);
+        wire.run(if dies { 10_100 } else { 500 });
+        assert!(!wire.holds(1, &route(0)));
+        assert_eq!(wire.resets(1).len(), usize::from(dies));
+        wire.run(2_000);
+        wire.audit();
+    }
+}
+
+#[test]
+fn stops_at_any_moment_under_load_convict_nobody_and_converge() {
+    for seed in 0..30 {
+        let (mut wire, mut rng) = (converged(3, seed), ChaCha8Rng::seed_from_u64(seed));
+        if seed % 2 == 0 {
+            (wire.loss, wire.duplication, wire.max_delay_ms) = (0.03, 0.05, 60);
+        }
+        wire.outdated.extend((seed % 5 == 0).then_some(1));
+        let mut is_down = [false; 3];
+        for _ in 0..30 {
+            for _ in 0..4 {
+                wire.run(rng.random_range(0..40));
+                for index in [0, 2] {
+                    let number = 10 * index as u32 + rng.random_range(10..16);
+                    if !is_down[index] && wire.ends[index].recorder.has_room() {
+                        wire.write(index, originations(number..number + 1), rng.random());
+                    }
+                }
+            }
+            let index = rng.random_range(0..3);
+            match is_down[index] {
+                true => wire.restart(index),
+                false => wire.stop(index),
+            }
+            is_down[index] ^= true;
+            let longest_ms = if rng.random() { 30 } else { 5_000 };
+            wire.run(rng.random_range(0..longest_ms));
+        }
+        (0..3).filter(|&index| is_down[index]).for_each(|index| wire.restart(index));
+        wire.loss = 0.0;
+        wire.run(35_000);
+        for number in 0..40 {
+            assert_eq!(wire.holds(0, &route(number)), wire.holds(2, &route(number)), "seed {seed}");
+        }
+        wire.audit();
     }
 }
 
@@ -256,6 +335,25 @@ fn a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats() 
     }
 }
 
+/// The last heartbeat is older than one answer's renewals reach.
+#[test]
+fn a_far_shorter_hold_time_resets_no_idle_link() {
+    for (long_ms, seconds) in [(600_000, 40), (600_000, 70), (600_000, 110), (3_600_000, 500)] {
+        for has_unsent in [false, true] {
+            let mut wire = converged(3, 0);
+            wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = long_ms);
+            wire.run(seconds * 1_000);
+            if has_unsent {
+                wire.write(1, originations(11..12), true);
+            }
+            wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = 3_000);
+            wire.run(8_000);
+            assert_eq!(resets(&wire), [0; 3], "{long_ms} ms, {seconds} s, {has_unsent}");
+            wire.audit();
+        }
+    }
+}
+
 #[test]
 fn a_long_hold_time_makes_a_restarted_node_wait_no_longer_for_a_dead_peer() {
     let mut wire = converged(2, 0);
@@ -332,16 +430,33 @@ fn nor_is_an_exclusion() {
 
 /// The node is back within 12 s of a planned stop.
 #[test]
+fn a_stopped_node_keeps_a_neighbours_routes_until_that_is_excluded() {
+    for format in [Format::First, Format::Second] {
+        let mut wire = converged(4, 0);
+        wire.stop(1);
+        wire.run(8_000);
+        let excluded = wire.now;
+        wire.amend_in(format, |roster| roster.nodes[2].standing = Standing::Quarantined);
+        wire.run(3_000);
+        wire.restart(1);
+        wire.run(8_000);
+        assert!(wire.resets(1)[0].1 >= excluded, "the link was reset before the exclusion");
+        assert!(matches!(wire.resets(1)[..], [(ResetReason::Excluded, _)]));
+        wire.audit();
+    }
+}
+
+/// It has asked for no renewals ahead.
+#[test]
 #[should_panic(expected = "before the exclusion")]
-fn known_issue_an_absent_node_keeps_a_neighbours_routes_until_that_is_excluded() {
+fn known_issue_so_does_a_paused_node() {
     let mut wire = converged(4, 0);
-    wire.stop(1);
+    wire.ends[1].paused_until = wire.now.plus_ms(11_000);
     wire.run(8_000);
     let excluded = wire.now;
     wire.amend_in(Format::Second, |roster| roster.nodes[2].standing = Standing::Quarantined);
-    wire.run(3_000);
-    wire.restart(1);
-    wire.run(8_000);
+    wire.run(11_000);
+    wire.audit();
     assert!(wire.resets(1)[0].1 >= excluded, "the link was reset before the exclusion");
 }
 
