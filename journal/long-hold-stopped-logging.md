@@ -10,4 +10,7 @@
 
 **Cost.** If both ends are away for longer than a raised hold time, and return over 3 s apart, their link is now reset.
 
+**A bug in the fix.** An independent tester of the fixes found that each stall of the waiting node still took up to a twelfth of the hold time off the 3 s. From a hold time of 36 s, a slow first seal used it all,
+and healthy links were reset. A stall now takes a sixth of the wait at most: `a_long_hold_time_leaves_a_slowly_starting_node_its_wait_for_a_live_peer`.
+
 **What lost.** To keep the long wait for an expiry that fell in the node's own absence. A dead neighbour would still stop it for up to five minutes.

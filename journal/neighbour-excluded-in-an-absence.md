@@ -5,20 +5,21 @@
 
 **Cause.** A node that was away keeps a link only by renewals that the peer signs over the gap. An excluded peer signs none, so the link expires one hold time after its last commitment.
 
-**Fix, in part.** The note on such a reset says that the roster had excluded the peer when the node was back. Notes are outside the digest. The date is still early.
+**Fix.** A stopping node [saves renewals](overlapping-restarts.md) that its peers sign ahead. If it is back within 18 s, it logs the exclusion at its return. The tester's case passes on real processes.
+
+**After a pause, a crash or a longer stop.** The note on such a reset says that the roster had excluded the peer when the node was back. Notes are outside the digest. The date is still early.
 
 **Tests.** `and_names_an_exclusion_that_it_came_back_to` in `crates/check/tests/lies/waits.rs`, and
-`known_issue_an_absent_node_keeps_a_neighbours_routes_until_that_is_excluded` in `crates/proto/src/recorder/tests/absences.rs`.
+`a_stopped_node_keeps_a_neighbours_routes_until_that_is_excluded` and `known_issue_so_does_a_paused_node` in `crates/proto/src/recorder/tests/absences.rs`.
 
 **Cost.** One more query of the node's log for such a reset, and only if a roster version excludes the peer.
 
-**Ways to a right date.** None of these was built.
+**Other ways to a right date.** Neither was built.
 
 | way | obstacle |
 |---|---|
 | Keep the beliefs until the exclusion, with no renewal. | Beliefs that outlast the hold time are proof of a lie, in every release. |
 | Take renewals from the excluded peer. | It may be gone, and its key may be a thief's. |
-| Have peers renew ahead before a planned stop, and save those renewals. | It needs an exchange at shutdown and a new file, and does nothing for a pause. This is the one to try. |
 
 **Why a pause has no fix in these formats.** The first way was staged in `a_belief_that_is_kept_past_the_hold_time_until_an_exclusion_proves_a_lie` (`crates/check/tests/lies/departures.rs`), and the node is named for `overheld`.
 So a later date needs the peer's signature for the time in between. A paused node has asked for none, and once it wakes the peer may be gone. It then cannot tell a peer that ran until the command from one that died as the pause began,

@@ -9,6 +9,7 @@ The earlier test had lowered the hold time just after a heartbeat.
 A node with sends pending cannot move to the new version meanwhile, so it asks for renewals under its own.
 
 **Test.** `a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats`, in memory. It audits each log.
+A tester suspected that a heartbeat older than one answer's renewals reach would still cause a reset. `a_far_shorter_hold_time_resets_no_idle_link` goes from 600 s and 3,600 s to 3 s, and shows none.
 
 **Cost.** After the hold time is lowered, a node with a dead neighbour logs nothing for up to 3 s.
 

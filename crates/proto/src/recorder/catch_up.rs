@@ -76,7 +76,7 @@ impl CatchUp {
         }
         self.patience_ms = match was_away && !self.is_waiting {
             true => max_patience_ms(timing),
-            false => self.patience_ms.saturating_sub(gap_ms.min(heartbeat_ms(timing) / 2)),
+            false => self.patience_ms.saturating_sub(gap_ms.min(max_patience_ms(timing) / 6)),
         };
         was_away.then_some(gap_ms)
     }

@@ -25,7 +25,8 @@ pub(super) struct RecentPast {
 }
 
 impl RecentPast {
-    /// Reads about a hold time of blocks. None if the node has been away too long to resume.
+    /// Reads the blocks of as long as a peer may leave a send unacknowledged. None if the node has
+    /// been away too long to resume.
     pub fn read(log: &Log, journal: &[Record], now: Time, hold_ms: u64) -> Option<Self> {
         let head = log.head();
         if now.ms_since(head.closed) > hold_ms.saturating_mul(MAX_STALL_HOLDS + 1) {
@@ -35,7 +36,7 @@ impl RecentPast {
         let mut blocks = blocks.peekable();
         let incarnation = blocks.peek()?.incarnation;
         let recent = blocks.take_while(|block| {
-            head.closed.ms_since(block.closed) < hold_ms
+            head.closed.ms_since(block.closed) < hold_ms.saturating_mul(MAX_STALL_HOLDS)
                 && head.end - block.positions.start <= MAX_RECORDS
         });
         let start =

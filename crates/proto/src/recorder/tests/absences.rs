@@ -372,6 +372,21 @@ fn a_long_hold_time_makes_a_restarted_node_wait_no_longer_for_a_dead_peer() {
     wire.audit();
 }
 
+/// It sleeps until its first block is sealed.
+#[test]
+fn a_long_hold_time_leaves_a_slowly_starting_node_its_wait_for_a_live_peer() {
+    let mut wire = converged(2, 0);
+    wire.amend(|roster| roster.timing.hold_ms = 36_000);
+    wire.run(1_000);
+    wire.kill(1);
+    wire.run(38_000);
+    wire.restart(1);
+    wire.ends[1].paused_until = wire.now.plus_ms(4_000);
+    wire.run(10_000);
+    assert_eq!(wire.resets(1), []);
+    wire.audit();
+}
+
 /// Node 1 is paused or down for 14 s, and the roster changes shortly before it is back.
 fn change_roster_in_an_absence(
     seed: u64,
