@@ -8,7 +8,7 @@
 
 Another tester suspected a second way to forget, and a test showed it. A proof whose node has no row in the later seal passed for every earlier rollback, and displaced them. It now does so only for proofs that were made after its lost seal.
 
-**Tests.** `a_proof_whose_signers_have_new_keys_counts_from_two_notaries` and `a_proof_without_a_row_displaces_no_earlier_rollback`, in `crates/seal/tests/last_rows.rs`, and the tester's script on 12 processes.
+**Tests.** `a_proof_whose_signers_have_new_keys_counts_from_two_notaries` and `a_proof_without_a_row_displaces_no_earlier_rollback`, in `crates/seal/tests/last_rows.rs`, and the tester's script on 12 processes. For askers, `a_rollback_under_former_keys_counts_once_more_than_may_lie_show_it`.
 
 **Cost.** A liar that shows a proof by former notaries can delay each list by 0.4 s while another notary is paused.
 

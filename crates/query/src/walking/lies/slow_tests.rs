@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
+use inquest_check::seal::{Excerpt, Seal};
 use inquest_net::{Call, Former, Handler, Lane, Mesh};
 use inquest_roster::{
     Incarnation, Member, Operator, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
@@ -31,6 +32,7 @@ struct Manner {
 struct Notary {
     manner: Manner,
     loss: Evidence,
+    rollbacks: Vec<[Excerpt; 2]>,
     has_listed: Arc<AtomicBool>,
     /// For its proofs of rollbacks, before it had given a list.
     was_asked_early: AtomicBool,
@@ -58,7 +60,7 @@ impl Handler for Notary {
             Ok(Request::Rollbacks) if *is_old => (PROMPT, Response::Refused(Refusal::unreadable())),
             Ok(Request::Rollbacks) => {
                 self.was_asked_early.fetch_or(!self.has_listed.load(SeqCst), SeqCst);
-                (PROMPT, Response::Rollbacks(Vec::new()))
+                (PROMPT, Response::Rollbacks(self.rollbacks.clone()))
             }
             _ => (*to_give, Response::Faults { evidence: vec![loss.clone()], total: 1 }),
         };
@@ -94,7 +96,31 @@ async fn learned_of(
     size: usize,
     started: &Mutex<Vec<Arc<Notary>>>,
 ) -> [Option<usize>; 2] {
-    let key = |seed: usize| SecretKey::from_seed([seed as u8; 32]);
+    let (listeners, rosters) = found(size).await;
+    let owner = Signer::new(key(0), &rosters, NodeId(0), Incarnation([1; 8]));
+    let loss = Evidence::LostSpan(owner.sign(LostSpan { from: Time(1), until: Time(2) }));
+    let lies = Lies::new(Client::new(rosters.clone(), key(99)));
+    let manners = manners(&rosters, &lies);
+    for (number, (listener, manner)) in listeners.into_iter().zip(manners).enumerate() {
+        let (has_listed, was_asked_early) = Default::default();
+        let (loss, rollbacks) = (loss.clone(), Vec::new());
+        let notary = Arc::new(Notary { manner, loss, rollbacks, has_listed, was_asked_early });
+        started.lock().push(notary.clone());
+        tokio::spawn(Mesh::new(key(number), rosters.clone(), 0, notary).unwrap().listen(listener));
+    }
+    let cluster = Arc::new(Cluster::new(rosters).unwrap());
+    let ask = async || {
+        let Known { lies, unknown, .. } = lies.among(&cluster, |node| node == NodeId(0)).await;
+        (!lies.is_empty() || unknown.is_empty()).then_some(lies.len())
+    };
+    tokio::join!(ask(), ask()).into()
+}
+
+fn key(seed: usize) -> SecretKey {
+    SecretKey::from_seed([seed as u8; 32])
+}
+
+async fn found(size: usize) -> (Vec<TcpListener>, Rosters) {
     let listeners = join_all((0..size).map(|_| TcpListener::bind("127.0.0.1:0"))).await;
     let listeners = listeners.into_iter().map(Result::unwrap).collect_vec();
     let nodes = listeners.iter().enumerate().map(|(number, listener)| Member {
@@ -107,22 +133,44 @@ async fn learned_of(
     let (program, timing) = (inquest_rules::STANDARD.to_owned(), Timing::default());
     let roster = Roster { version: 0, nodes: nodes.collect(), operators, program, timing };
     let rosters = Rosters::found(&key(200), roster).unwrap();
-    let owner = Signer::new(key(0), &rosters, NodeId(0), Incarnation([1; 8]));
-    let loss = Evidence::LostSpan(owner.sign(LostSpan { from: Time(1), until: Time(2) }));
-    let lies = Lies::new(Client::new(rosters.clone(), key(99)));
-    let manners = manners(&rosters, &lies);
-    for (number, (listener, manner)) in listeners.into_iter().zip(manners).enumerate() {
+    (listeners, rosters)
+}
+
+/// Whether an asker believes a rollback that this many notaries show, beyond those that may lie. Every
+/// signer of its seals has a new key.
+async fn believes_a_rollback(beyond_liars: usize) -> bool {
+    const NEW: usize = 100;
+    let (listeners, first) = found(NOTARIES).await;
+    let signer = |node: NodeId| Signer::new(key(node.index()), &first, node, Incarnation([1; 8]));
+    let signers = first.latest().active().map(signer).collect_vec();
+    let seal = |time| Seal::signed_by(&signers, &first, 1, time, []).excerpt(NodeId(0));
+    let proof = [2_000, 1_000].map(|ms| seal(Time::now().minus_ms(ms)));
+    let mut next = Roster { version: 1, ..first.latest().clone() };
+    next.nodes.iter_mut().zip(NEW..).for_each(|(node, seed)| node.key = key(seed).public());
+    let rosters = first.extended(&key(200), next).unwrap();
+    let loss = Evidence::LostSpan(signers[0].sign(LostSpan { from: Time(1), until: Time(2) }));
+    for (number, listener) in listeners.into_iter().enumerate() {
+        let shows = number < rosters.duties().max_liars() + beyond_liars;
+        let (manner, loss) = (IGNORANT, loss.clone());
+        let rollbacks = Vec::from_iter(shows.then(|| proof.clone()));
         let (has_listed, was_asked_early) = Default::default();
-        let notary = Arc::new(Notary { manner, loss: loss.clone(), has_listed, was_asked_early });
-        started.lock().push(notary.clone());
-        tokio::spawn(Mesh::new(key(number), rosters.clone(), 0, notary).unwrap().listen(listener));
+        let notary = Arc::new(Notary { manner, loss, rollbacks, has_listed, was_asked_early });
+        let mesh = Mesh::new(key(NEW + number), rosters.clone(), 0, notary).unwrap();
+        tokio::spawn(mesh.listen(listener));
     }
+    let lies = Lies::new(Client::new(rosters.clone(), key(99)));
     let cluster = Arc::new(Cluster::new(rosters).unwrap());
-    let ask = async || {
-        let Known { lies, unknown, .. } = lies.among(&cluster, |node| node == NodeId(0)).await;
-        (!lies.is_empty() || unknown.is_empty()).then_some(lies.len())
-    };
-    tokio::join!(ask(), ask()).into()
+    // Each twice: one node's word does not count again.
+    for notary in cluster.roster().active().chain(cluster.roster().active()) {
+        assert!(lies.learn_rollbacks(&cluster, notary).await);
+    }
+    !lies.among(&cluster, |node| node == NodeId(0)).await.lost_seals.is_empty()
+}
+
+#[tokio::test]
+async fn a_rollback_under_former_keys_counts_once_more_than_may_lie_show_it() {
+    assert!(!believes_a_rollback(0).await);
+    assert!(believes_a_rollback(1).await);
 }
 
 #[tokio::test]
