@@ -52,17 +52,23 @@ impl Recorder {
     ///
     /// Also gives the span of a loss that the caller must admit, since the log does not. A choice outlives
     /// its causes, but cannot be logged again without them. So a node that has one keeps its state.
+    /// And if the loss is a log's first record, readers cannot tell it from the log's start.
     pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<(Self, Option<LostSpan>)> {
         let intact = match &past {
             Past::Cut { log, journal, .. } => Some((*log, journal.clone())),
             _ => None,
         };
+        let cut_at = match &past {
+            Past::Kept { .. } => None,
+            Past::Cut { log, .. } => Some(*log.head()),
+            Past::Lost { head, .. } => Some(*head),
+        };
+        let since = |head: &Head| LostSpan { from: head.closed, until: now.clock.max(head.closed) };
         let (recorder, refused) = Self::rebuild(identity.clone(), past, now)?;
         if let Some((log, journal)) = intact.filter(|_| !refused.is_empty()) {
             let (kept, _) = Self::rebuild(identity.clone(), Past::Kept { log, journal }, now)?;
-            let from = log.head().closed;
             if !kept.is_halted() {
-                return Ok((kept, Some(LostSpan { from, until: now.clock.max(from) })));
+                return Ok((kept, Some(since(log.head()))));
             }
         }
         for choice in refused {
@@ -72,7 +78,7 @@ impl Recorder {
                  writes its key"
             );
         }
-        Ok((recorder, None))
+        Ok((recorder, cut_at.as_ref().filter(|head| head.end == 0).map(since)))
     }
 
     /// Also gives what could not be given again after a loss.

@@ -165,3 +165,17 @@ fn a_witness_proves_a_hidden_record_whose_block_was_packed_after_a_restart() {
     });
     assert_eq!(proven, 1);
 }
+
+#[test]
+fn a_loss_before_the_first_record_is_admitted_outside_the_log() {
+    let mut wire = Wire::line(1, 0);
+    wire.run(2_000);
+    let head = wire.ends[0].recorder.head();
+    assert!(head.end == 0 && head.blocks > 0);
+    let span = inquest_check::LostSpan { from: head.closed, until: wire.now };
+    assert_eq!(wire.unlogged_losses(0), [Some(span); 2]);
+
+    let mut linked = Wire::line(2, 0);
+    linked.run(2_000);
+    assert_eq!(linked.unlogged_losses(0), [None; 2]);
+}
