@@ -9,6 +9,6 @@ Before it leaves one out, it waits for the rotation to be sealed, so that an old
 
 **Tests.** `nor_by_a_node_that_was_down_for_its_rotation`, and the two after it in `proto/tests/copies/liars.rs`.
 
-**Cost.** Such a start takes 4 s more if a witness has unsealed blocks that the disk lacks. Those were not confirmed, and are dropped.
+**Cost.** Such a start takes 4 s more if a witness has unsealed blocks that the disk lacks. Those were not confirmed, and are dropped. In the first roster format, [an operator decides](rotation-during-an-upgrade.md).
 
 **What is left.** After a proven rollback the two cases do look the same, and the tail is taken. If the proof comes over 4 s late, the writes are lost, and the node admits the gap.

@@ -164,6 +164,10 @@ impl Rosters {
         self.last().format
     }
 
+    pub fn format_at(&self, version: u32) -> Option<Format> {
+        self.versions.get(version as usize).map(|version| version.format)
+    }
+
     /// The cluster's identity: the fingerprint of version 0.
     pub fn cluster(&self) -> Hash {
         self.versions[0].fingerprint
@@ -251,6 +255,12 @@ impl Rosters {
         let mut keys: Vec<_> = self.versions().skip(version as usize).filter_map(key_in).collect();
         keys.dedup();
         keys.split_off(1)
+    }
+
+    /// Whether `version` has given `node` another key than it had in the `earlier` one.
+    pub fn is_rotated(&self, node: NodeId, earlier: u32, version: u32) -> bool {
+        let key_in = |version| Some(self.version(version)?.member(node)?.key);
+        earlier < version && key_in(earlier).zip(key_in(version)).is_some_and(|(a, b)| a != b)
     }
 
     /// Duties under the latest version.

@@ -220,7 +220,7 @@ impl Tip {
     }
 
     /// The head of a node that is out, from a lost seal. Unlike the [last](Self::last_head), it may be
-    /// from before a readmission, and then bars no later head.
+    /// from before a readmission or a new key, and then bars no later head.
     pub fn proven_head(&self, node: NodeId) -> Option<&Signed<Head>> {
         let row = self.last_rows.get(&node)?.row.as_ref()?;
         self.rosters.is_excluded_since(node, self.header().next_roster_version).then_some(&row.head)

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use inquest_check::FaultKind;
 use inquest_log::{Entry, Head, Log, Packer, Record};
 use inquest_proto::copies::{CopyMessage, Fetch, Holding, Offer, Recovery};
-use inquest_roster::{NodeId, Roster, SecretKey, Signer, Standing, Time};
+use inquest_roster::{Format, NodeId, Roster, SecretKey, Signer, Standing, Time};
 use inquest_store::{Label, MemoryDisk, SignedBlock};
 
 use crate::{Fleet, assert_comes_back, running};
@@ -308,44 +308,56 @@ fn a_witness_that_invents_a_claim_delays_no_promise() {
 
 #[test]
 fn a_tail_under_a_former_key_is_not_taken_up() {
-    assert_ignores_former_key(true, 0);
-    assert_ignores_former_key(false, 2);
+    for format in [Format::First, Format::Second] {
+        assert_ignores_former_key(format, true, 0);
+        assert_ignores_former_key(format, false, 2);
+    }
 }
 
 #[test]
 fn nor_by_a_node_that_was_down_for_its_rotation() {
-    assert_ignores_former_key(false, 0);
+    assert_ignores_former_key(Format::Second, false, 0);
 }
 
 /// Release 0.2.0 confirmed a write once the witnesses had it. Such a tail looks just like a thief's.
 #[test]
-#[should_panic(expected = "the tail is dropped")]
-fn known_issue_an_unsealed_tail_of_the_last_release_outlasts_a_rotation() {
-    let (own, _, resume) = recover_beside_former_key(false, |it, _, _| it.sealed_under(2));
-    assert!(resume.is_none_or(|it| it.lost || it.head != own), "the tail is dropped");
+fn in_the_first_format_only_an_operator_gives_it_up() {
+    for is_accepted in [false, true] {
+        let (own, fetches, resume) = recover_beside_former_key(Format::First, false, |it, _, _| {
+            it.sealed_under(2);
+            if is_accepted {
+                it.accept_loss();
+            }
+        });
+        assert!(!fetches, "it fetches the forged blocks");
+        assert_eq!(resume.map(|it| (it.head, it.lost)), is_accepted.then_some((own, true)));
+    }
 }
 
 #[test]
-fn unless_the_notaries_are_proven_to_have_lost_a_seal() {
-    let (_, fetches, resume) = recover_beside_former_key(false, |recovery, now, ms| {
-        if ms == 3_000 {
-            recovery.lost_seal(now);
-        }
-    });
+fn it_is_taken_up_if_the_notaries_are_proven_to_have_lost_a_seal() {
+    let (_, fetches, resume) =
+        recover_beside_former_key(Format::First, false, |recovery, now, ms| {
+            if ms == 3_000 {
+                recovery.lost_seal(now);
+            }
+        });
     assert!(fetches && resume.is_none());
 }
 
 #[test]
 fn a_seal_from_before_the_rotation_cuts_no_tail_under_the_old_key() {
-    let (_, fetches, resume) = recover_beside_former_key(false, |it, _, _| it.sealed_under(1));
+    let (_, fetches, resume) =
+        recover_beside_former_key(Format::Second, false, |it, _, _| it.sealed_under(1));
     assert!(!fetches && resume.is_none());
 }
 
-fn assert_ignores_former_key(is_quarantined: bool, lost_key_at: u32) {
-    let (own, fetches, resume) = recover_beside_former_key(is_quarantined, |recovery, _, _| {
-        recovery.lost_key_at(lost_key_at);
-        recovery.sealed_under(2);
-    });
+fn assert_ignores_former_key(format: Format, is_quarantined: bool, lost_key_at: u32) {
+    let (own, fetches, resume) =
+        recover_beside_former_key(format, is_quarantined, |recovery, _, _| {
+            recovery.lost_key_at(lost_key_at);
+            recovery.sealed_under(2);
+        });
     assert!(!fetches, "it fetches the forged blocks");
     assert_eq!(resume.map(|it| (it.head, it.lost)), Some((own, false)));
 }
@@ -353,20 +365,24 @@ fn assert_ignores_former_key(is_quarantined: bool, lost_key_at: u32) {
 /// A witness has the key that node 0 had, and shows it blocks that it has signed with that. Gives the
 /// node's own head, whether it asks for those blocks, and where it goes on from.
 fn recover_beside_former_key(
+    format: Format,
     is_quarantined: bool,
     meanwhile: impl Fn(&mut Recovery, inquest_roster::Time, u64),
 ) -> (inquest_log::Head, bool, Option<inquest_proto::copies::Resume>) {
     let mut fleet = running(8, 0);
-    let (stolen, own) = (fleet.signer(0), fleet.tail(0, 0));
-    let forged = fork(&fleet, &stolen, fleet.sealed(0).blocks, 9)[8].label.head.clone();
+    let (mut stolen, own) = (fleet.signer(0), fleet.tail(0, 0));
     let mut rosters = fleet.cluster.rosters().clone();
     let standing = if is_quarantined { Standing::Quarantined } else { Standing::Active };
     for (standing, key) in [(standing, [0; 32]), (Standing::Active, [99; 32])] {
         let mut next = Roster { version: rosters.latest().version + 1, ..rosters.latest().clone() };
         (next.nodes[0].standing, next.nodes[0].key) =
             (standing, SecretKey::from_seed(key).public());
-        rosters = rosters.extended(&SecretKey::from_seed([255; 32]), next).unwrap();
+        rosters = rosters.extended_in(format, &SecretKey::from_seed([255; 32]), next).unwrap();
     }
+    if format > Format::First {
+        stolen.follow(&rosters.up_to(1).unwrap());
+    }
+    let forged = fork(&fleet, &stolen, fleet.sealed(0).blocks, 9)[8].label.head.clone();
 
     let (now, row, mut sends) = (fleet.now, &fleet.rows[&NodeId(0)], Vec::new());
     let mut recovery = Recovery::new(rosters, fleet.store(0, 0).unwrap());

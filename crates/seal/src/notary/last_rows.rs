@@ -4,6 +4,7 @@
 //! ahead of the head: to the leader, and from the leader to all. Notaries that lack it could insist on
 //! a head that the others refuse. So each passes it on once, and shows it to a leader that lacks it.
 //! A row from before a readmission is given back too, once the node is out again, but its log may go on.
+//! So is the last row under a key that was replaced.
 
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use inquest_roster::{Hash, NodeId, Rosters, Time};
 
 use super::Notary;
 use crate::ledger::sealed_blocks;
-use crate::rollback::is_vouched;
+use crate::rollback::{ends_a_key, is_vouched};
 use crate::saved::Entry;
 use crate::{Message, Report};
 
@@ -25,7 +26,7 @@ impl Notary {
         let is_news = (head.body.blocks > sealed_blocks(self.tip.table(), node)
             || self.has_returned(&excerpt))
             && known.is_none_or(|it| rank(it) < rank(&excerpt))
-            && self.rosters.excludes(node, version)
+            && (self.rosters.excludes(node, version) || ends_a_key(&excerpt, &self.rosters))
             && !self.rosters.latest().is_active(node)
             && is_believed(&excerpt, &self.rosters);
         if !is_news || !self.takes_part() {

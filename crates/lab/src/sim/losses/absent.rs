@@ -118,38 +118,76 @@ fn a_log_that_is_whole_has_no_such_gap() {
     }
 }
 
+#[test]
+fn the_row_of_a_node_that_was_rotated_while_down_returns() {
+    let (trial, written) = rotate_restore_and_retire(8_000);
+    trial.assert_nothing_is_lost();
+    let answers = trial.answers(written, &trial.published_by_others());
+    assert!(answers.iter().all(|it| !it.complete || !it.tuples.is_empty()));
+}
+
 /// A thief of the former key and a lying witness could show the same blocks.
 #[test]
-fn the_row_of_a_node_that_was_rotated_while_down_is_a_gap_once_it_is_retired() {
-    let (trial, written) = rotate_restore_and_retire();
+fn it_is_a_gap_if_no_keeper_saw_the_new_key_sealed() {
+    let (trial, written) = rotate_restore_and_retire(0);
     let answers = trial.answers(written, &trial.published_by_others());
     assert!(answers.iter().all(|it| !it.complete || !it.tuples.is_empty()));
 }
 
 #[test]
 #[should_panic(expected = "lost a write")]
-fn known_issue_the_row_of_a_node_that_was_rotated_while_down_returns() {
-    rotate_restore_and_retire().0.assert_nothing_is_lost();
+fn known_issue_it_returns_if_no_keeper_saw_the_new_key_sealed() {
+    rotate_restore_and_retire(0).0.assert_nothing_is_lost();
 }
 
-fn rotate_restore_and_retire() -> (Trial, Time) {
+#[test]
+fn the_row_at_a_rotation_does_not_end_a_log_that_went_on() {
+    for is_retired_first in [false, true] {
+        let mut trial = Trial::of_plain_node(36);
+        let owner = trial.owner;
+        trial.back_up_all();
+        trial.rotate_while_down(8_000);
+        trial.recover();
+        trial.confirm_writes();
+        trial.run(4_000);
+        match is_retired_first {
+            true => trial.retire_owner(),
+            false => trial.world.act(Action::Stop(owner, Stop::Wipe)),
+        }
+        trial.restore_and_retire();
+        trial.assert_nothing_is_lost();
+    }
+}
+
+/// The notaries are restored `sealing_ms` after the rotation.
+fn rotate_restore_and_retire(sealing_ms: u64) -> (Trial, Time) {
     let mut trial = Trial::of_plain_node(35);
-    let owner = trial.owner;
     trial.back_up_all();
-    trial.confirm_writes();
-    trial.run(4_000);
-    let written = trial.world.now.minus_ms(3_000);
-    trial.world.act(Action::Stop(owner, Stop::Wipe));
-    trial.rotate_key();
-    trial.run(8_000);
-    trial.stop_notaries(Stop::Restore);
-    trial.start_all_but_the_owner();
-    trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Retired);
-    trial.run(50_000);
+    let written = trial.rotate_while_down(sealing_ms);
+    trial.restore_and_retire();
     (trial, written)
 }
 
 impl Trial {
+    /// Gives a time at which the owner had the writes that it confirms first.
+    fn rotate_while_down(&mut self, sealing_ms: u64) -> Time {
+        self.confirm_writes();
+        self.run(4_000);
+        let written = self.world.now.minus_ms(3_000);
+        self.world.act(Action::Stop(self.owner, Stop::Wipe));
+        self.rotate_key();
+        self.run(sealing_ms);
+        written
+    }
+
+    fn restore_and_retire(&mut self) {
+        let owner = self.owner;
+        self.stop_notaries(Stop::Restore);
+        self.start_all_but_the_owner();
+        self.world.amend(|it| it.nodes[owner.index()].standing = Standing::Retired);
+        self.run(50_000);
+    }
+
     /// No keeper of the owner's log.
     pub(super) fn unconcerned_node(&self, is_notary: bool) -> NodeId {
         let duties = self.world.cluster.rosters().duties();

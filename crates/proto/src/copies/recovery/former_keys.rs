@@ -3,10 +3,11 @@
 //! Once the new key is sealed, the node's row has all that was confirmed under the old one, unless the
 //! notaries have gone back. Any node that saw a lost seal proves that, and the proof reaches all.
 //! If its signers have new keys too, it takes the word of more nodes than may lie. With fewer, an
-//! operator must decide.
+//! operator must decide. So too in the first roster format: release 0.2.0 may have written the tail, and
+//! it confirmed writes before they were sealed.
 
 use inquest_log::Head;
-use inquest_roster::{Member, NodeId, Rosters, Signed, Standing, Time};
+use inquest_roster::{Format, Member, NodeId, Rosters, Signed, Standing, Time};
 
 use super::Recovery;
 
@@ -61,17 +62,24 @@ impl Recovery {
 
     /// Those whose tails would be taken if a rollback were proven.
     pub fn keepers_in_doubt(&self) -> impl Iterator<Item = NodeId> {
+        self.tails_in_doubt().map(|(node, _)| node)
+    }
+
+    fn tails_in_doubt(&self) -> impl Iterator<Item = (NodeId, &Signed<Head>)> {
         let head = self.claim.as_ref().map(|claim| claim.resume.head);
         let is_longer =
             move |tail: &Signed<Head>| head.is_some_and(|it| tail.body.blocks > it.blocks);
         let tails = self.tails.iter().filter_map(|(&node, tail)| Some((node, tail.as_ref()?)));
-        tails.filter(move |(_, it)| is_longer(it) && self.is_in_doubt(it)).map(|(node, _)| node)
+        tails.filter(move |(_, it)| is_longer(it) && self.is_in_doubt(it))
     }
 
-    /// Whether a tail beyond the claimed `head` may have been sealed, by a proof that is not believed.
+    /// Whether a tail beyond the claimed `head` may have been sealed, by a proof that is not believed,
+    /// or confirmed without a seal.
     pub(super) fn may_cut_doubted(&self, head: &Head) -> bool {
-        self.former_keys.doubted_seal > Some(head.closed)
-            && self.keepers_in_doubt().next().is_some()
+        self.tails_in_doubt().any(|(_, tail)| {
+            self.former_keys.doubted_seal > Some(head.closed)
+                || self.rosters.format_at(tail.roster_version) == Some(Format::First)
+        })
     }
 
     pub(super) fn lost_seal_time(&self) -> Option<Time> {

@@ -2,6 +2,7 @@
 //!
 //! After a rollback, it shows the notaries exactly how far that log was sealed. The owner's signature
 //! cannot: its key may have been stolen, and a copy may go on beyond the seal.
+//! The last row under a replaced key is kept too, since the owner may never run with the new one.
 
 use std::sync::Arc;
 
@@ -9,12 +10,13 @@ use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Row};
 use inquest_log::Head;
 use inquest_roster::{NodeId, Signed, Time, decode, encode};
+use inquest_seal::ends_a_key;
 use inquest_store::LogStore;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 
-/// How often a seal is fetched, until one has the exclusion.
+/// How often a seal is fetched, until one has the exclusion or the new key.
 const SEAL_AGE_MS: u64 = 1_000;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -36,11 +38,15 @@ impl LastRow {
         let Some(seal) = context.last_seal().filter(|seal| excludes(seal, owner, context)) else {
             if !cluster.roster().is_active(owner) {
                 context.recent_seal(SEAL_AGE_MS);
+            } else if owner != context.me {
+                self.keep_at_rotation(store, context);
             }
             return;
         };
         let kept = self.closed();
-        if kept < closed(seal.row(owner)) {
+        if kept < closed(seal.row(owner))
+            || kept == closed(seal.row(owner)) && self.is_from_rotation(context)
+        {
             *self = Self { excerpt: Some(Arc::new(seal.seal().excerpt(owner))), was_lost: false };
         } else if kept > closed(seal.row(owner)) && !self.was_lost {
             self.was_lost = true;
@@ -50,7 +56,34 @@ impl LastRow {
         self.save(store);
     }
 
-    /// Takes a row of this node's own log, if that is later than the one that it has.
+    /// Once a new key is sealed, the row has all that was confirmed under the key of this copy's tail.
+    fn keep_at_rotation(&mut self, store: &LogStore, context: &mut Context) {
+        let (owner, rosters) = (store.owner(), context.cluster.rosters());
+        let is_replaced =
+            |head: &Signed<Head>, version| rosters.is_rotated(owner, head.roster_version, version);
+        let Some(tail) = store.head().filter(|it| is_replaced(it, rosters.latest().version)) else {
+            return;
+        };
+        let version = |seal: &Certified| seal.seal().header.next_roster_version;
+        let Some(seal) = context.last_seal().filter(|it| is_replaced(&tail, version(it))) else {
+            context.recent_seal(SEAL_AGE_MS);
+            return;
+        };
+        let row = seal.row(owner).filter(|row| is_replaced(&row.head, version(seal)));
+        if self.closed() < closed(row) {
+            self.keep(Arc::new(seal.seal().excerpt(owner)), store);
+        }
+    }
+
+    /// Then the owner was active, and its log may have gone on.
+    fn is_from_rotation(&self, context: &Context) -> bool {
+        let rosters = context.cluster.rosters();
+        self.excerpt.as_deref().is_some_and(|it| {
+            !rosters.excludes(it.node, it.header.next_roster_version) && ends_a_key(it, rosters)
+        })
+    }
+
+    /// Takes a row, if that is later than the one that it has.
     pub fn keep(&mut self, excerpt: Arc<Excerpt>, store: &LogStore) {
         if self.closed() < closed(excerpt.row.as_ref()) {
             *self = Self { excerpt: Some(excerpt), was_lost: false };
@@ -81,6 +114,7 @@ impl LastRow {
     pub fn is_final(&self, seal: &Certified, context: &Context) -> bool {
         self.excerpt.as_ref().is_some_and(|it| {
             Some(it.header.time) <= context.lost_seal
+                && !self.is_from_rotation(context)
                 && (self.closed() <= closed(seal.row(it.node))
                     || self.lost(seal, context).is_some())
         })
@@ -110,8 +144,8 @@ impl LastRow {
         self.taken_back().filter(is_last)
     }
 
-    /// Likewise if the owner was let back in meanwhile and is out again, and this copy has no block
-    /// from that time.
+    /// Likewise if the owner was let back in or given a new key meanwhile and is now out, and this copy
+    /// has no block from that time.
     pub fn lost_before_return(
         &self,
         tail: &Signed<Head>,
@@ -120,7 +154,10 @@ impl LastRow {
     ) -> Option<&Arc<Excerpt>> {
         let rosters = context.cluster.rosters();
         self.taken_back().filter(|it| {
-            tail.roster_version <= it.header.next_roster_version
+            let version = it.header.next_roster_version;
+            tail.roster_version <= version
+                && (!self.is_from_rotation(context)
+                    || rosters.is_rotated(it.node, tail.roster_version, version))
                 && self.closed() > closed(seal.row(it.node))
                 && rosters.is_excluded_since(it.node, seal.seal().header.next_roster_version)
                 && it.certificate.has_correct_signer(&it.header, rosters)
