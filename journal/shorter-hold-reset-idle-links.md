@@ -16,3 +16,6 @@ A tester suspected that a heartbeat older than one answer's renewals reach would
 **What failed.** To spare every expiry that log time had reached. That also kept an excluded peer's beliefs, and an existing test convicted the node as `overheld`.
 
 **What stays.** In the first roster format nobody renews under an earlier version, so a node with sends pending can still reset an idle link.
+
+An independent tester of the fixes lowered the hold time from 60 s to 6 s while a node was in a planned stop, and its neighbours reset its links. Its renewals were signed 40 s apart, and no longer join up:
+`known_issue_a_shorter_hold_time_resets_no_link_from_a_node_in_a_planned_stop`. No fix was tried. A stopping node could sign its first renewals 2 s apart, which suits the shortest hold time.

@@ -372,6 +372,23 @@ fn a_long_hold_time_makes_a_restarted_node_wait_no_longer_for_a_dead_peer() {
     wire.audit();
 }
 
+/// The renewals that it signed as it stopped are further apart than the new hold time.
+#[test]
+#[should_panic(expected = "a link was reset")]
+fn known_issue_a_shorter_hold_time_resets_no_link_from_a_node_in_a_planned_stop() {
+    let mut wire = converged(2, 0);
+    wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = 60_000);
+    wire.run(7_000);
+    wire.stop(1);
+    wire.run(500);
+    wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = 6_000);
+    wire.run(8_000);
+    wire.restart(1);
+    wire.run(3_000);
+    wire.audit();
+    assert_eq!(wire.resets(0), [], "a link was reset");
+}
+
 /// It sleeps until its first block is sealed.
 #[test]
 fn a_long_hold_time_leaves_a_slowly_starting_node_its_wait_for_a_live_peer() {
