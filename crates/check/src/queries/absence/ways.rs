@@ -16,7 +16,6 @@ use super::holding::{keys_of, sends_under};
 use super::sweep::Instant;
 use super::{is_given, roster_at};
 use crate::queries::changes::SNAPSHOTS_FOR_ALL;
-use crate::queries::trail::stalled_until;
 use crate::{Claim, Scope, View};
 
 /// The tuple appears once all of these are lifted.
@@ -29,8 +28,6 @@ pub(crate) struct Way {
     pub is_aside: bool,
     /// If only conditions fail: the keys that might pass with other values from upstream.
     pub tested: Vec<Pattern>,
-    /// If the node stood still: the sends of other nodes under what it would have passed on.
-    pub rests_on: Vec<(NodeId, Pattern)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -363,7 +360,6 @@ impl<'a, 'i> Ways<'a, 'i> {
             tested = keys_of(self.view, &way.on, self.state.before)?;
             tested.retain(|keys| !is_given(self.view, keys) && self.has_values(keys));
         }
-        let rests_on = self.maybe_stale(way, &hindrances)?;
         let with = |more: Option<&Pattern>| Way {
             hindrances: hindrances
                 .iter()
@@ -373,35 +369,12 @@ impl<'a, 'i> Ways<'a, 'i> {
             is_guess: way.is_guess,
             is_aside: false,
             tested: tested.clone(),
-            rests_on: rests_on.clone(),
         };
         match alternatives {
             Some(more) => self.found.extend(more.iter().map(Some).map(with)),
             None => self.found.push(with(None)),
         }
         Ok(())
-    }
-
-    /// The sends under a thing that the node had, and that only a blocker or an absent input held back.
-    /// A node that runs takes their withdrawals, so there are none unless it stood still.
-    fn maybe_stale(
-        &self,
-        way: &rules::Way,
-        hindrances: &[Hindrance],
-    ) -> Read<Vec<(NodeId, Pattern)>> {
-        let (view, to) = (self.view, self.scope.to);
-        let holds_back = |hindrance: &Hindrance| match hindrance {
-            Hindrance::Blocked { .. } | Hindrance::BlockedBy(_) => true,
-            Hindrance::Missing { pattern, .. } => {
-                self.state.program.table(pattern.table()).is_some_and(|it| it.kind == Kind::Input)
-            }
-            _ => false,
-        };
-        let is_held_back = !hindrances.is_empty() && hindrances.iter().all(holds_back);
-        if way.on.is_empty() || !is_held_back || stalled_until(view, to)? <= to {
-            return Ok(Vec::new());
-        }
-        sends_under(view, &way.on, self.state.before)
     }
 
     /// The tuples that would raise a count of inputs or messages.

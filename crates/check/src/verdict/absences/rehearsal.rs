@@ -51,9 +51,10 @@ impl Graph<'_> {
             match (&self.vertices[goal.vertex()?].id, results.get(goal)?) {
                 (Id::Still(_, keys), _) => gone.push((**keys).clone()),
                 (Id::Absent(holder, _), Rehearsal::Gives(tuple)) if *holder != node => {
-                    let is_belief = pattern.is_message() && !pattern.is_outgoing();
-                    let arrives = is_belief && way.leaves.is_empty();
-                    return arrives.then(|| Rehearsal::Gives(tuple.mirrored(*holder)));
+                    return way
+                        .leaves
+                        .is_empty()
+                        .then(|| Rehearsal::Gives(tuple.mirrored(*holder)));
                 }
                 (_, Rehearsal::Gives(tuple)) => come.push((SUPPOSED, tuple.clone())),
                 _ => return None,
