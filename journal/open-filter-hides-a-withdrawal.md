@@ -8,7 +8,7 @@
 A cut link at that node hides the withdrawal in the same way, and so does a filter under rules without a loop.
 
 **What was tried.** `6011e79` followed `sends_under` for a blocked way if the node had stood still, and kept trials from dropping what it found there. On a chain, that named both causes,
-in memory and with a killed process. The simulator found nothing against it in 1,900 seeds. An independent tester of the fix then got wrong causes in complete answers, so it was undone:
+in memory and with a killed process. The simulator found nothing against it in 2,900 seeds. An independent tester of the fix then got wrong causes in complete answers, so it was undone:
 
 - The node had a second offer that still stood. A new filter on the path of its best offer was named, although lifting the node's own filter is enough.
   `a_filter_upstream_of_a_node_that_is_away_is_no_cause_beside_a_second_offer` guards against that.

@@ -11,12 +11,19 @@
 | `a1bb72e`, with the change of `c4b36be` | 500 | 2310400000 | none |
 | `4e29e4e` | 3,500 | 2330000000 | 2330001388, 2330002899, 2330003004 |
 | `ccb400e`, with the fixes for those three | 100 | 3284420581 | 3284420589 |
+| `d385626` | 4,000 | 2350000000 | none |
+| `947dce3`, with the change of `6011e79` | 800 | 2360000000 | none |
+| `184807c` | 2,000 | 2370000000 | none |
 
 The seven red seeds of the first four rows verified [a send as not taken](../a-taken-send-called-untaken.md) beside a liar, and pass on the code of the fifth row. None accused a correct node, changed an answer or lost a write.
 
 On `4e29e4e`, one seed [listed an invalid input](../invalid-input-was-listed.md) and two [verified a send behind a lead](../verified-behind-a-lead.md). All three pass now.
 Seed 3284420589 is red on `4e29e4e` too, and was [fixed later](../lead-through-a-lost-route.md).
 
-The judge was not changed. About one fresh seed in 1,200 was red on `4e29e4e`, and no sweep of that size has run since, so more are likely to be left.
+The judge was not changed for any of those. About one fresh seed in 1,200 was red on `4e29e4e`, and none of the 6,800 in the last three rows.
+The last two rows have a change to `why-not` that was [undone later](../open-filter-hides-a-withdrawal.md). A tester's seed, 1944165345, was red on `cfee006`, and there [the judge was wrong](../two-seeds-that-the-judge-got-wrong.md).
+
+One of the 1,000 seeds from 2370001000 took about a quarter of an hour in a test build, where the 1,000 before it took 115 s together. It ended with every promise held. Which seed it was, and why it was slow, is not known.
+Of three stack samples, one was in the search for a liar's owed news (`verdict/leads/owed.rs`), and two were in `verdict/survey.rs`, each in another phase of the run.
 
 `--edits 2 --reach 6` ran at `9059d75`, and not again: 10,233 cases and 646,417 answers, none red.
