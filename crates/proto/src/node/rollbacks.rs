@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::LostSpan;
-use inquest_check::seal::Excerpt;
+use inquest_check::seal::{Excerpt, Row};
 use inquest_log::{Head, Log, Read};
 use inquest_roster::{Rosters, Time, decode, encode};
 use inquest_seal::Rollback;
@@ -33,6 +33,8 @@ pub(super) struct Losses {
     memory: Memory,
     /// The time of the latest seal that the node has seen in this run, and where its row ended there.
     seen: (Time, Time),
+    /// The spans that were sealed late, by that row.
+    late: Vec<(Time, Time)>,
     /// The times of the lost seals that have been dealt with in this run.
     settled: BTreeSet<Time>,
     next_try: Time,
@@ -51,14 +53,15 @@ impl Losses {
     /// `store` is the node's own log.
     pub fn load(store: LogStore, data: Folder) -> io::Result<Self> {
         let memory = data.load(FILE)?.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
-        let (seen, settled) = Default::default();
-        Ok(Self { store, data, memory, seen, settled, next_try: Time(0) })
+        let (seen, late, settled) = Default::default();
+        Ok(Self { store, data, memory, seen, late, settled, next_try: Time(0) })
     }
 
     /// Takes the node's row in a seal that is later than any before.
     pub fn see(&mut self, excerpt: &Excerpt) {
         let closed = excerpt.row.as_ref().map_or(Time(0), |row| row.head.body.closed);
         self.seen = (excerpt.header.time, closed);
+        self.late = excerpt.row.as_ref().map(|row| row.late.clone()).unwrap_or_default();
         if closed < excerpt.header.horizon {
             let standstills = &mut self.memory.standstills;
             standstills.pop_if(|(last, _)| *last == closed);
@@ -96,8 +99,11 @@ impl Losses {
     fn judge(&mut self, rollback: &Rollback, rosters: &Rosters) -> Option<Option<LostSpan>> {
         let (lost, (seen, closed)) = (rollback.lost.header.time, self.seen);
         (seen > lost).then_some(())?;
-        let later = self.memory.standstills.iter().filter(|&&(_, until)| until > lost);
-        let sealed = later.map(|&(closed, _)| closed).min().unwrap_or(lost);
+        // A late span shows a standstill that the node may have been down for.
+        let unseen = self.late.iter().map(|&(after, until)| (after, until.plus_ms(Row::LATE_MS)));
+        let standstills = self.memory.standstills.iter().copied().chain(unseen);
+        let later = standstills.filter(|&(_, until)| until > lost);
+        let sealed = later.map(|(closed, _)| closed).min().unwrap_or(lost);
         let span = missing(&self.store, rollback, sealed, rosters).ok()?;
         (span.is_some() || closed > lost).then_some(())?;
         self.memory.verdicts.insert(lost, span);

@@ -89,6 +89,42 @@ fn so_are_writes_between_the_horizon_and_the_time_of_the_lost_seal() {
     assert!(trial.admitted_spans(owner).iter().any(|it| it.from < written && written <= it.until));
 }
 
+/// Its log is like that of a node whose last confirmed block was lost with all its witnesses.
+#[test]
+#[should_panic(expected = "a false loss")]
+fn known_issue_notaries_on_a_backup_of_the_last_seconds_admit_no_loss() {
+    let mut trial = Trial::of_plain_node(38);
+    trial.run(10_000);
+    trial.back_up_all();
+    trial.run(2_000);
+    trial.stop_notaries(Stop::Restore);
+    trial.recover();
+    trial.run(10_000);
+    let admits = |&notary: &NodeId| !trial.admitted_spans(notary).is_empty();
+    assert!(!trial.notaries().iter().any(admits), "a false loss");
+}
+
+/// It has restarted since the backup, and comes back once its witnesses have given its row back.
+#[test]
+fn a_node_whose_log_is_whole_admits_no_loss_if_it_returns_late() {
+    let mut trial = Trial::of_plain_node(32);
+    let owner = trial.owner;
+    trial.run(10_000);
+    trial.back_up_all();
+    trial.run(4_000);
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.recover();
+    trial.confirm_writes();
+    trial.run(8_000);
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.stop_notaries(Stop::Restore);
+    trial.start_all_but_the_owner();
+    trial.recover();
+    trial.run(10_000);
+    trial.assert_nothing_is_lost();
+    assert_eq!(trial.admitted_spans(owner), [].into(), "a false loss");
+}
+
 /// It has restarted since the backup, and its witnesses give its row back.
 #[test]
 fn a_log_that_is_whole_has_no_such_gap() {
