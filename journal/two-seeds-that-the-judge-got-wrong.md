@@ -19,3 +19,4 @@ A change to the links has since moved the seed off this case, so it was confirme
 Its receiver logged the batch 1 ms after its own sealed log ended, so under the first seal no correct node's log had anything against the send. The later answer named the liar, as new evidence must.
 The judge knew only of late evidence about messages to a liar. It now also accepts a faulty send whose disproving batch is in the later seal and not in the earlier one.
 `a_false_batch_that_was_sealed_after_the_first_answer_is_new_evidence` runs the seed.
+An independent reader agreed that the old check contradicted another, and accepted the new one. It is less strict in such runs: once there is new evidence, the judge lets any status fall and the causes differ, as it already did for acknowledgements.
