@@ -1,6 +1,6 @@
 # Notaries on empty disks could not learn of a rollback
 
-**How it showed.** It was a known issue, with a test only that sealing goes on. After a rollback every notary got a new key, and three of seven lost their disks. A retired node's row never returned.
+**How it showed.** The developer of [an earlier fix](disputed-heads.md) left it as a known issue, with a test only that sealing goes on. After a rollback every notary got a new key, and three of seven lost their disks. A retired node's row never returned.
 
 **Cause.** A proof is believed only while enough of its signers keep their keys. Those on empty disks refused it, and so refused the retired node's head. The others had also told each peer only once.
 

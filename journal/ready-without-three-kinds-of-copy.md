@@ -1,6 +1,6 @@
 # `/ready` gave 200 without three kinds of copy
 
-**How it showed.** All three were known issues with no test. Two were noted as limits of [an earlier fix](ready-after-an-outage.md). Each now has a test in memory that failed.
+**How it showed.** All three were known issues with no test. Developers had noted them, two as limits of [an earlier fix](ready-after-an-outage.md). The developer of this fix showed each in a test in memory that failed.
 
 | case | cause | fix |
 |---|---|---|

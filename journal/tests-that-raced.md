@@ -32,3 +32,21 @@ A model that had written none of them read each change, and undid some of the fi
 | 97ddfee, fab281a, 9859e57 and d2bcfc1 moved shared steps | Same behaviour. |
 | 9911734's three new query tests | Only `the_empty_lists_of_too_few_rule_out_no_loss` failed without the fix. Two new tests keep the node that knows out of the first call, and both fail without it. |
 | The two tests of [given-up blocks](old-blocks-were-given-up-in-silence.md) | Both fail without the fix. The simulator's did not look at the admission, and now checks that it is published, and its span. Its first setup is not in the history, so only the final one was read. |
+
+## A second model review, of the changes after d385626
+
+The model had written none of them. It read the diffs, and undid no fix. No seed, load or time limit was changed.
+
+| change | verdict |
+|---|---|
+| 3e899af moved `nor_by_a_node_that_was_down_for_its_rotation` to roster format 2 | Needed. In format 1 the node now waits, and `in_the_first_format_only_an_operator_gives_it_up` pins that and what follows `accept-loss`. |
+| 3e899af moved `a_seal_from_before_the_rotation_cuts_no_tail_under_the_old_key` to format 2 | Format 2 is needed, since in format 1 the node waits anyway. But format 1 was dropped without need. It runs in both now, as does the renamed test of a proven rollback. |
+| 3e899af changed the gap test of a rotated row | Stricter. The old case keeps its check and must now lose nothing. A harder case has the gap. |
+| 947dce3 expects a gap for a readmission on a cut row | Less than the known issue asked for, which was the whole answer. That test never passed, and the wrong answer is gone. The test hands the lost seal to the checker, so it does not show that askers fetch it. |
+| 947dce3 has the mock notary answer `Rollbacks` at once | Sound. The two requests now follow one another, and take as long together as before. |
+| 82b8061 lets nodes that are not notaries vouch for a rollback | It follows the fix, and any correct node may be that witness. One liar, twice, and a retired node still prove nothing. |
+| 3435cff expects a gap before the quarantine to fill | As strict. It now checks every gap's `retry` before and after, and that a retired node's is permanent. |
+| 00eb951 gives a stopping node 100 ms in the test harness | Sound. A real node waits for its peers too. Both former known issues pass on their old cases. |
+| b658282 | Tightens the judge of 0ceb6f1: the lead must be the very reset, on the awaited link. |
+| cc9eb73, dfc4623, 31a92cc | They only add cases or checks. |
+| 024fb04, 7ba0391, ddfce18, 184807c, 7eba1d6, 479b25e, b836afe, 47d7e4b, d9c66ae | Moved steps or new signatures, with the same checks. |

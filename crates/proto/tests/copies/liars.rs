@@ -336,20 +336,23 @@ fn in_the_first_format_only_an_operator_gives_it_up() {
 
 #[test]
 fn it_is_taken_up_if_the_notaries_are_proven_to_have_lost_a_seal() {
-    let (_, fetches, resume) =
-        recover_beside_former_key(Format::First, false, |recovery, now, ms| {
+    for format in [Format::First, Format::Second] {
+        let (_, fetches, resume) = recover_beside_former_key(format, false, |recovery, now, ms| {
             if ms == 3_000 {
                 recovery.lost_seal(now);
             }
         });
-    assert!(fetches && resume.is_none());
+        assert!(fetches && resume.is_none());
+    }
 }
 
 #[test]
 fn a_seal_from_before_the_rotation_cuts_no_tail_under_the_old_key() {
-    let (_, fetches, resume) =
-        recover_beside_former_key(Format::Second, false, |it, _, _| it.sealed_under(1));
-    assert!(!fetches && resume.is_none());
+    for format in [Format::First, Format::Second] {
+        let (_, fetches, resume) =
+            recover_beside_former_key(format, false, |it, _, _| it.sealed_under(1));
+        assert!(!fetches && resume.is_none());
+    }
 }
 
 fn assert_ignores_former_key(format: Format, is_quarantined: bool, lost_key_at: u32) {
