@@ -9,5 +9,6 @@ mod mid_tick;
 mod padding;
 mod restarts;
 mod runaway;
+mod saved_renewals;
 mod statements;
 mod wire;
