@@ -31,3 +31,9 @@ about none, and is at most 5 s later. It cannot tell whether a far link mattered
 
 A model reviewer found that this also took a far cause beside a trail with a false step, where the manual promises a lead. The trail must now be verified, as in the simulator's judge.
 Five of the testers' records pass that too.
+
+## One node left to tell of losses
+
+`the_past_stays_answerable` failed in one of 27 runs with CI's settings. Seven of eight nodes were down, and the last was a witness. It served the log, and the answer had the gap `too few notaries and witnesses said whether it has lost writes`.
+That is [the documented rule](../docs/failures.md#who-knows-of-a-loss): a lone witness may be a liar that hides an admission, and a complete answer would then deny a confirmed write. The check was older than that rule.
+It now excuses that one gap, only if its node is away and fewer than two correct notaries and witnesses of it are in reach. A log that is not served is caught as before.

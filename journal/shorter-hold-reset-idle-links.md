@@ -5,8 +5,7 @@
 **Cause.** An idle link's last heartbeat can be older than the new hold time. The node did wait for renewals, but log time was already past that expiry, so its next tick logged the reset.
 The earlier test had lowered the hold time just after a heartbeat.
 
-**Fix.** While a node waits for renewals, an active peer's beliefs stand as long as the longest hold time, which is the one that it is held to. It starts to wait as it learns of the shorter one.
-A node with sends pending cannot move to the new version meanwhile, so it asks for renewals under its own.
+**Fix.** A node starts to wait for renewals as it learns of the shorter hold time. Meanwhile its log stays under the old version, an active peer's beliefs stand for that version's hold time, and it asks for renewals under that version.
 
 **Test.** `a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats`, in memory. It audits each log.
 A tester suspected that a heartbeat older than one answer's renewals reach would still cause a reset. `a_far_shorter_hold_time_resets_no_idle_link` goes from 600 s and 3,600 s to 3 s, and shows none.
@@ -15,7 +14,9 @@ A tester suspected that a heartbeat older than one answer's renewals reach would
 
 **What failed.** To spare every expiry that log time had reached. That also kept an excluded peer's beliefs, and an existing test convicted the node as `overheld`.
 
-**What stays.** In the first roster format nobody renews under an earlier version, so a node with sends pending can still reset an idle link.
+The next version moved the log on at once, and logged a dead neighbour's reset after that. A second tester found that the checker then saw an overdue belief, and left a correct node unverified for good. The test now looks for that too.
+
+**What stays.** In the first roster format nobody renews under an earlier version, so idle links can still be reset there. `roster hold` moves an upgraded fleet to the second.
 
 An independent tester of the fixes lowered the hold time from 60 s to 6 s while a node was in a planned stop, and its neighbours reset its links. Its renewals were signed 40 s apart, and no longer join up:
 `known_issue_a_shorter_hold_time_resets_no_link_from_a_node_in_a_planned_stop`. No fix was tried. A stopping node could sign its first renewals 2 s apart, which suits the shortest hold time.

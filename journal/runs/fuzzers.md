@@ -15,3 +15,6 @@ Each target ran for ten minutes on one busy core, from the samples that `fuzz/ru
 | | `response` | 36,841 | Nothing |
 | `4c23485` | `request`, from the first run's corpus | 5,714,924 | Nothing |
 | | `proof`, likewise | 381,364 | Nothing |
+| `d385626` | `evidence`; `page`; `message` | 14,924,878; 14,261,857; 11,278,019 | Nothing |
+| | `request`; `rules`; `file` | 8,754,710; 4,499,405; 504,911 | Nothing |
+| | `log`; `proof`; `response` | 341,638; 284,014; 79,250 | Nothing |

@@ -94,3 +94,22 @@ The load was 25 to 330. P31, P36 and P37 were not checked.
 | `tools/history`, 10 nodes | 9440751 | 22 | 326 | 1,824 | **Broken:** [a true step was faulty](../true-step-of-a-liar-was-faulty.md). One `why` that ran as the fleet was killed had a false permanent gap, which did not repeat. |
 
 Leads that it had no time for: three notaries that have not heard of a loss, and answer first; losses that are offered to a peer before the roster version that it needs; and `rotate` while a node is down, then a restore and `retire`.
+
+## Testers of d385626 and of the fixes after it
+
+The load was 50 to 130. A regression is a bug that a fix made, and that no release had.
+
+| tester | commit | finds | what held |
+|---|---|---|---|
+| The core, and every promise | d385626 | 4 | Eight runs with 179 faults, 2,669 confirmed writes and 12,026 answers. No write with a sound copy was lost, no correct node was called a liar, and no digest changed. |
+| Clients and connectors | d385626 | 4 | 60,000 confirmed writes under faults. The README's commands and the incident guide gave their exit codes, but for the examples with jobs, which were skipped. |
+| The operator's tools | d385626 | 5 | Four random runs of restores, upgrades and roster changes on 12 and 39 nodes, with about 45,000 confirmed writes. |
+| The last fixes before it | d385626 | 4, one a regression | `/ready` and `COPIES` raised no false alarm. |
+| Hold times, the socket and default windows | 184807c | 5, three regressions | 608 questions after random changes of the hold time, kills and pauses. |
+| Verdicts beside liars | 184807c | 4, three regressions | No correct node was accused. One fix was undone. |
+| Copies and restores | 184807c | 4, three regressions | A rolling upgrade, and eight replaced disks. |
+| Renewals over a stop | e0c776d | 2, both regressions | Five random runs, also beside 0.2.0. |
+| New keys and restores | e0c776d | 2, one a regression | New keys and empty disks for all 12 nodes under load. |
+
+Seen once in the core's run with seed 9101, and not traced: seven copies of a log for over 70 s after three old disks and a pause, and a healthy node whose row stood still for 5 s.
+`tc netem` was not available, so no link was slow or lossy.

@@ -9,6 +9,8 @@ from ..timeline import LOSE_A_TAIL, SEALING_S, Timeline
 from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
 
+LOSSES_UNKNOWN = "too few notaries and witnesses said"
+
 
 def gaps_fill_after_healing(history: History) -> Findings:
     """Each gap is one that a fault explains for now, or one that cannot be helped."""
@@ -59,8 +61,18 @@ def the_past_stays_answerable(history: History) -> Findings:
             excused |= timeline.struck({"total-loss"}, call.end, call.start - RECOVERY_S)
             owed = set(filter(history.is_correct, owed - excused))
             gaps = [gap for gap in call.reply["missing"] if gap["node"] in owed and gap["retry"]]
+            gaps = [gap for gap in gaps if not _has_too_few_to_tell(gap, away, steady, history)]
             if away:
                 yield f"[{call}] lacks {gaps[0]}" if gaps else None
+
+
+def _has_too_few_to_tell(
+    gap: Json, away: set[str], witnesses: dict[str, set[str]], history: History
+) -> bool:
+    """One node's word does not rule out another's loss, since it may lie."""
+    tellers = witnesses.get(gap["node"], set()) | {*history.setup.notaries}
+    in_reach = set(filter(history.is_correct, tellers - away))
+    return gap["reason"].startswith(LOSSES_UNKNOWN) and gap["node"] in away and len(in_reach) < 2
 
 
 def _is_passing(gap: Json, call: Call, timeline: Timeline) -> bool:

@@ -596,6 +596,19 @@ class JudgeTest(unittest.TestCase):
             self.history.faults[0].sides = [["mr-4", near], [m for m in far if m != near]]
             self.caught_by("the_past_stays_answerable")
 
+    def test_losses_are_unknown_only_if_one_node_is_left_to_tell(self) -> None:
+        self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
+        gap = self.calls["partial"].reply["missing"][0]
+        gap["reason"] = "too few notaries and witnesses said whether it has lost writes"
+        self.history.setup.notaries = ["r-0", "r-1", "r-2", "r-3"]
+        self.history.setup.liars = {}
+        self.history.faults = [Fault("kill", 100, 120, targets=["r-0", "r-1", "r-3"])]
+        self.assertNotIn("the_past_stays_answerable", self.broken())
+        self.history.faults[0].targets = ["r-0", "r-3"]
+        self.caught_by("the_past_stays_answerable")
+        self.history.faults[0].targets, gap["reason"] = ["r-0", "r-1", "r-3"], "it was not served"
+        self.caught_by("the_past_stays_answerable")
+
     def test_a_node_that_stays_overdue(self) -> None:
         self.calls["healed"].reply["nodes"][3]["sealed_until"] = rfc3339(100)
         self.caught_by("nodes_come_back")

@@ -163,10 +163,14 @@ impl Recorder {
     }
 
     /// Whether the log keeps its roster version until log time has caught up, since other rules or members
-    /// would be dated before they existed.
+    /// would be dated before they existed, and beliefs would be overdue under a shorter hold time.
     pub(super) fn puts_off_upgrade(&self) -> bool {
         let (rosters, new) = (self.scribe.cluster.rosters(), self.scribe.cluster.roster());
-        let differs = |old: &Roster| old.program != new.program || !old.active().eq(new.active());
+        let differs = |old: &Roster| {
+            old.program != new.program
+                || !old.active().eq(new.active())
+                || old.timing.hold_ms > new.timing.hold_ms
+        };
         self.may_renew_under_own_version()
             && rosters.version(self.scribe.version).is_some_and(differs)
     }
@@ -220,17 +224,15 @@ impl Recorder {
     }
 
     /// Whether a peer's beliefs may stand at `time` while its renewals are awaited. A shorter hold
-    /// time can have run out before log time, and only the longest is held against a node.
+    /// time can have run out before log time, but the log's own version still has the longer one.
     pub(super) fn may_yet_renew(&self, peer: NodeId, time: Time) -> bool {
         let cluster = &self.scribe.cluster;
-        let longest_ms = cluster.longest_hold_ms(self.scribe.version);
-        self.catch_up.is_waiting
+        let own = cluster.rosters().version(self.scribe.version);
+        let held = self.links[&peer].receiver.committed().zip(own);
+        self.puts_off_upgrade()
             && self.catch_up.patience_ms > 0
             && cluster.roster().is_active(peer)
-            && self.links[&peer]
-                .receiver
-                .committed()
-                .is_some_and(|at| at.plus_ms(longest_ms) > time)
+            && held.is_some_and(|(at, own)| at.plus_ms(own.timing.hold_ms) > time)
     }
 
     /// Why a hold time ran out.

@@ -330,6 +330,18 @@ fn a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats() 
             assert_eq!(wire.holds(1, &route(0)), !is_cut, "{hold_ms} ms after {seconds} s");
             assert_eq!(resets(&wire)[1..], [usize::from(is_cut), 0], "{hold_ms} ms, {seconds} s");
             assert!(wire.holds(2, &route(10)));
+            // A checker goes by the log's own hold time, so no belief may be overdue as it moves on.
+            let records = wire.records(1);
+            let moved =
+                records.iter().rfind(|it| matches!(it.entry, Entry::Upgrade { .. })).unwrap();
+            let reset = records.iter().find(|it| matches!(it.entry, Entry::Reset { .. }));
+            let heard = records.iter().rfind(|it| match &it.entry {
+                Entry::Batch(batch) => batch.signer == NodeId(0),
+                _ => false,
+            });
+            if let Some(reset) = reset.filter(|it| it.position > moved.position) {
+                assert!(reset.time.ms_since(heard.unwrap().time) <= hold_ms, "after {seconds} s");
+            }
             wire.audit();
         }
     }
