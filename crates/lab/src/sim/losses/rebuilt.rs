@@ -54,6 +54,35 @@ fn known_issue_lost_writes_are_a_gap_if_only_one_node_has_kept_its_disk() {
     trial.assert_losses_are_gaps(false);
 }
 
+/// Each has a proof with another lost seal.
+#[test]
+#[should_panic(expected = "lost a write")]
+fn known_issue_lost_writes_are_a_gap_if_the_nodes_with_newer_disks_stopped_in_turn() {
+    let mut trial = Trial::of_plain_node(43);
+    let (notaries, witnesses) = (trial.notaries(), trial.witnesses());
+    let is_restored = |node: &NodeId| {
+        *node == trial.owner || notaries.contains(node) || witnesses[..COPIES].contains(node)
+    };
+    let provers: Vec<_> = trial.world.nodes().filter(|it| !is_restored(it)).take(3).collect();
+    assert!(provers.len() > trial.world.cluster.rosters().duties().max_liars());
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(5_000);
+    for &node in &provers {
+        trial.world.act(Action::Stop(node, Stop::Kill));
+        trial.run(1_500);
+    }
+    for node in trial.world.nodes().filter(|node| !provers.contains(node)) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+    }
+    trial.world.history.seals.clear();
+    rotate(&mut trial, &notaries);
+    trial.world.heal();
+    trial.run(40_000);
+    assert!(trial.world.is_recording(trial.owner));
+    trial.assert_losses_are_gaps(false);
+}
+
 /// The owner is the first of those that get new keys. Also gives one of its witnesses, which runs on.
 fn rebuild(seed: u64, rotated: usize) -> (Trial, NodeId) {
     let mut trial = Trial::choosing(seed, |world| world.cluster.rosters().duties().notaries()[0]);
