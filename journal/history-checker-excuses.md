@@ -37,3 +37,5 @@ Five of the testers' records pass that too.
 `the_past_stays_answerable` failed in one of 27 runs with CI's settings. Seven of eight nodes were down, and the last was a witness. It served the log, and the answer had the gap `too few notaries and witnesses said whether it has lost writes`.
 That is [the documented rule](../docs/failures.md#who-knows-of-a-loss): a lone witness may be a liar that hides an admission, and a complete answer would then deny a confirmed write. The check was older than that rule.
 It now excuses that one gap, only if its node is away and fewer than two correct notaries and witnesses of it are in reach. A log that is not served is caught as before.
+An independent reader judged that the product follows its manual, and that the check is less strict than before: the rule gives up a complete answer from a lone witness, to keep a loss from being silent.
+On its advice the excuse takes the exact reason, the witnesses of that time, and no fleet in which one notary is enough. It still goes by the first notaries.

@@ -606,7 +606,12 @@ class JudgeTest(unittest.TestCase):
         self.assertNotIn("the_past_stays_answerable", self.broken())
         self.history.faults[0].targets = ["r-0", "r-3"]
         self.caught_by("the_past_stays_answerable")
-        self.history.faults[0].targets, gap["reason"] = ["r-0", "r-1", "r-3"], "it was not served"
+        self.history.faults[0].targets = ["r-0", "r-1", "r-3"]
+        self.history.setup.notaries = ["r-0", "r-1", "r-2"]
+        self.caught_by("the_past_stays_answerable")
+        self.history.setup.notaries = ["r-0", "r-1", "r-3"]
+        self.assertNotIn("the_past_stays_answerable", self.broken())
+        gap["reason"] = "it was not served"
         self.caught_by("the_past_stays_answerable")
 
     def test_a_node_that_stays_overdue(self) -> None:

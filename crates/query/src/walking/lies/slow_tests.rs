@@ -182,6 +182,14 @@ async fn the_lists_of_notaries_that_run_the_last_release_count() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the answer is partial")]
+async fn known_issue_a_lone_correct_witness_is_enough_for_a_complete_answer() {
+    let mut manners = [taking(NEVER, NEVER); NOTARIES];
+    manners[1] = IGNORANT;
+    assert_eq!(learned(manners).await, [Some(0); 2], "the answer is partial");
+}
+
+#[tokio::test]
 async fn slow_notaries_hide_no_loss() {
     let slow = [taking(SLOW, SLOW), taking(PROMPT, SLOW), taking(PROMPT, PROMPT)];
     let mut cases = slow.map(|manner| [manner; NOTARIES]).to_vec();
