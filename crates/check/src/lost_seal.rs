@@ -11,8 +11,6 @@ use crate::seal::{Excerpt, Header, Row};
 
 /// How many starts in a row are taken into one span.
 const MAX_STARTS: usize = 64;
-/// How much later one node's row can end than another's in the same seal.
-const KEPT_SLACK_MS: u64 = 2_000;
 
 /// The times of a seal that a rollback has lost.
 #[derive(
@@ -30,9 +28,12 @@ pub struct LostSeal {
 }
 
 impl LostSeal {
+    /// How much later one node's row can end than another's in the same seal.
+    pub const KEPT_SLACK_MS: u64 = 2_000;
+
     pub fn of(lost: &Header, later: &Excerpt) -> Self {
         let kept = later.row.as_ref().map(|row| row.head.body.closed);
-        let recent = lost.horizon.minus_ms(KEPT_SLACK_MS)..=lost.time;
+        let recent = lost.horizon.minus_ms(Self::KEPT_SLACK_MS)..=lost.time;
         let is_recent = kept.is_some_and(|kept| recent.contains(&kept));
         let reach = if is_recent { lost.time } else { lost.horizon };
         let kept = kept.filter(|&kept| kept < reach);
@@ -51,7 +52,7 @@ impl LostSeal {
     /// time from which writes may then be missing.
     pub fn restarted_in(self, log: &Log, sealed: Time) -> Read<Option<Time>> {
         let until = sealed.min(self.reach);
-        let since = self.kept.map(|kept| kept.minus_ms(KEPT_SLACK_MS));
+        let since = self.kept.map(|kept| kept.minus_ms(Self::KEPT_SLACK_MS));
         let Some(since) = since.filter(|&since| since < until) else { return Ok(None) };
         let first = log.block_by_time(since)?;
         Ok((first.incarnation != log.block_by_time(until)?.incarnation).then_some(first.opened))
@@ -67,7 +68,7 @@ impl LostSeal {
             Some(&(after, _)) => Some(after).filter(|&after| after <= self.time),
             None => Some(closed).filter(|&closed| closed <= self.proven && closed < seal.horizon),
         };
-        sealed.filter(|&sealed| sealed.ms_since(kept) > KEPT_SLACK_MS)
+        sealed.filter(|&sealed| sealed.ms_since(kept) > Self::KEPT_SLACK_MS)
     }
 }
 

@@ -49,7 +49,7 @@ impl Hearsay {
             let backs = |shown: &&Rollbacks| shown.all().iter().any(|it| it.implies(claim));
             self.0.values().filter(backs).count() > liars
         };
-        self.open(known).find(is_backed).cloned()
+        self.open(known).filter(is_backed).max_by_key(|claim| claim.lost.header.time).cloned()
     }
 
     /// The time of the latest lost seal in a proof that too few have shown.

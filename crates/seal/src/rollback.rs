@@ -57,13 +57,28 @@ impl Rollback {
             && is_vouched(&self.later, rosters)
     }
 
-    /// Whether `other` has the same lost seal, and shows the notaries to have gone no further back.
+    /// Whether `other` has the same lost seal or an earlier one, and shows the notaries to have gone no further back.
     pub(crate) fn implies(&self, other: &Self) -> bool {
         let [own, others] = [self, other].map(|it| {
             let head = it.later.row.as_ref().map(|row| &row.head);
             head.map_or((Time(0), 0), |head| (head.body.closed, head.roster_version))
         });
-        self.lost.header == other.lost.header && own.0 <= others.0 && own.1 <= others.1
+        let is_lost = self.lost.header == other.lost.header || self.spans(other);
+        is_lost && own.0 <= others.0 && own.1 <= others.1
+    }
+
+    /// Whether the seal of `other` lies between the backup and this one's, and both proofs show about
+    /// the same backup. That seal may be made up, so nothing in it may reach further than this one.
+    fn spans(&self, other: &Self) -> bool {
+        let (Some(own_row), Some(others_row)) = (&self.later.row, &other.later.row) else {
+            return false;
+        };
+        let (own, others) = (&self.lost.header, &other.lost.header);
+        let kept = others_row.head.body.closed;
+        kept <= own_row.head.body.closed.plus_ms(LostSeal::KEPT_SLACK_MS)
+            && (kept < others.time && others.time < own.time)
+            && others.horizon <= own.horizon
+            && others.next_roster_version <= own.next_roster_version
     }
 
     /// Whether `other` is about the same rollback, and shows no later seal to be lost.

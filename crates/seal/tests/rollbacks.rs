@@ -3,9 +3,10 @@
 
 mod fleet;
 
-use fleet::{Fleet, Lie, seeds};
-use inquest_roster::NodeId;
-use inquest_seal::{Message, Saved};
+use fleet::{Fleet, Lie, changes, key, seeds};
+use inquest_check::seal::{Certificate, Excerpt, Header, Phase, Vote};
+use inquest_roster::{Incarnation, NodeId, Signer};
+use inquest_seal::{Hearsay, Message, Rollbacks, Saved};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -36,6 +37,48 @@ fn restored_or_emptied_notaries_go_on_above_the_last_seal_that_a_node_saw() {
         fleet.start_all();
         assert_eq!(lost_heights(&fleet), vec![vec![lost]; fleet.machines.len()], "seed {seed}");
     }
+}
+
+/// One notary shows a true proof, and a liar one whose lost seal it has signed with the former keys.
+#[test]
+fn a_proof_backs_no_made_up_seal_that_reaches_beyond_it() {
+    let mut fleet = Fleet::healthy(20, 0);
+    let notaries = fleet.notaries();
+    let backup = back_up(&mut fleet, &notaries);
+    fleet.run(20_000);
+    crash_after_a_seal(&mut fleet, &notaries);
+    let height = fleet.promises.height();
+    restore(&mut fleet, &notaries, backup);
+    fleet.promises.rows_may_go_back = true;
+    fleet.start_all();
+    fleet.run_until(15_000, |fleet| fleet.promises.height() > height + 2 && fleet.is_healthy());
+    fleet.run(5_000);
+    let proof = fleet.machine(notaries[0]).rollbacks()[0].clone();
+    for &notary in &notaries {
+        changes::rotate(&mut fleet, notary);
+    }
+    let (rosters, lost) = (&fleet.rosters, &proof.lost.header);
+    let believes = |header: Header| {
+        let (height, roster_version) = (header.height, header.roster_version);
+        let vote = Vote { height, round: 0, phase: Phase::Precommit, header: header.hash() };
+        let votes = proof.lost.certificate.signers().map(|node| {
+            let signer = Signer::new(key(node), rosters, node, Incarnation::default());
+            Signer { roster_version, ..signer }.sign(vote)
+        });
+        let certificate = Certificate::of(0, votes);
+        let made_up = Excerpt { header, certificate, ..(*proof.lost).clone() };
+        let (mut hearsay, mut known) = (Hearsay::default(), Rollbacks::default());
+        for (seat, lost) in [(*proof.lost).clone(), made_up].into_iter().enumerate() {
+            hearsay.learn(notaries[seat], [lost, (*proof.later).clone()], &mut known, rosters);
+        }
+        !known.all().is_empty()
+    };
+    let earlier = Header { time: lost.time.minus_ms(1), ..lost.clone() };
+    let kept = proof.later.row.as_ref().unwrap().head.body.closed;
+    assert!(believes(earlier.clone()));
+    assert!(!believes(Header { time: kept, ..earlier.clone() }));
+    assert!(!believes(Header { horizon: lost.horizon.plus_ms(1), ..earlier.clone() }));
+    assert!(!believes(Header { next_roster_version: lost.next_roster_version + 1, ..earlier }));
 }
 
 #[test]

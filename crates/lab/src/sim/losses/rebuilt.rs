@@ -54,10 +54,10 @@ fn known_issue_lost_writes_are_a_gap_if_only_one_node_has_kept_its_disk() {
     trial.assert_losses_are_gaps(false);
 }
 
-/// Each has a proof with another lost seal.
+/// Three nodes have kept their disks, and show the rollback.
 #[test]
 #[should_panic(expected = "lost a write")]
-fn known_issue_lost_writes_are_a_gap_if_the_nodes_with_newer_disks_stopped_in_turn() {
+fn known_issue_a_restored_node_without_a_seat_admits_its_loss() {
     let mut trial = Trial::of_plain_node(43);
     let (notaries, witnesses) = (trial.notaries(), trial.witnesses());
     let is_restored = |node: &NodeId| {
@@ -70,7 +70,6 @@ fn known_issue_lost_writes_are_a_gap_if_the_nodes_with_newer_disks_stopped_in_tu
     trial.run(5_000);
     for &node in &provers {
         trial.world.act(Action::Stop(node, Stop::Kill));
-        trial.run(1_500);
     }
     for node in trial.world.nodes().filter(|node| !provers.contains(node)) {
         trial.world.act(Action::Stop(node, Stop::Restore));
@@ -81,6 +80,26 @@ fn known_issue_lost_writes_are_a_gap_if_the_nodes_with_newer_disks_stopped_in_tu
     trial.run(40_000);
     assert!(trial.world.is_recording(trial.owner));
     trial.assert_losses_are_gaps(false);
+}
+
+/// Each of the other nodes has a proof with another lost seal.
+#[test]
+fn they_get_their_writes_back_from_witnesses_that_stopped_in_turn() {
+    let mut trial = Trial::choosing(41, |world| world.cluster.rosters().duties().notaries()[0]);
+    let notaries = trial.notaries();
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(5_000);
+    for node in trial.world.nodes().filter(|node| !notaries.contains(node)) {
+        trial.world.act(Action::Stop(node, Stop::Kill));
+        trial.run(2_500);
+    }
+    trial.stop_notaries(Stop::Restore);
+    rotate(&mut trial, &notaries);
+    trial.world.heal();
+    trial.run(40_000);
+    assert!(trial.world.is_recording(trial.owner), "it waits for an operator");
+    trial.assert_nothing_is_lost();
 }
 
 /// The owner is the first of those that get new keys. Also gives one of its witnesses, which runs on.
