@@ -36,7 +36,7 @@ impl Statement for Damaged {
 }
 
 /// "From `from` to `until`, my log lacks writes that I had taken."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LostSpan {
     /// The log is whole up to and with this time.
     pub from: Time,

@@ -1,11 +1,13 @@
 //! A span of a log that its node has admitted to losing. No query may read it as quiet.
 
+use std::fmt;
+
 use inquest_log::{PageRef, Read, Unread};
 use inquest_roster::{Position, Time};
 
 use crate::View;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Loss {
     /// Of the record that admits it. The state starts empty there.
     pub position: Position,
@@ -49,12 +51,13 @@ impl Loss {
     pub fn is_over_by(&self, time: Time) -> bool {
         self.until < time
     }
+}
 
-    /// The reason for a gap.
-    pub fn describe(&self) -> String {
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.after {
-            Some(after) => format!("it lost its log from {after} to {}", self.until),
-            None => format!("it lost all of its log up to {}", self.until),
+            Some(after) => write!(f, "it lost its log from {after} to {}", self.until),
+            None => write!(f, "it lost all of its log up to {}", self.until),
         }
     }
 }

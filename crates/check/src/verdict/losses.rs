@@ -9,15 +9,12 @@ use inquest_log::Head;
 use inquest_roster::{NodeId, Position, Time};
 use itertools::Itertools;
 
+use super::gaps::GapReason;
 use super::graph::{Body, Graph, Trust};
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
 use crate::{FaultKind, Kept, KnownLie, LogQuery, LostSeal, LostSpan, Scope, Subject, Task};
 
-/// The reason of the gap at a node whose admissions the asker could not learn.
-pub const LOSSES_UNKNOWN: &str = "too few notaries and witnesses said whether it has lost writes";
 const ALL_TIME: LostSpan = LostSpan { from: Time(0), until: Time(u64::MAX) };
-const TOO_MANY: &str = "it has admitted more losses under one key than can be kept, so any time under \
-                        that key may lack writes; `roster rotate` gives it a new one";
 
 impl<'w> Graph<'w> {
     /// Lists the losses in the window, at the nodes that the question or the answer is about.
@@ -51,9 +48,9 @@ impl<'w> Graph<'w> {
         let asked = self.question.subject.about().0;
         for &node in &self.verifier.unknown_losses {
             let matters = asked.is_none_or(|asked| asked == node) || self.read.contains(&node);
-            let is_gap = self.gaps.iter().any(|gap| gap.node == node && gap.retry);
+            let is_gap = self.gaps.iter().any(|gap| gap.node == node && gap.retry());
             if matters && !is_gap && self.seal.row(node).is_some() {
-                self.gap(node, None, LOSSES_UNKNOWN, true);
+                self.gap(node, None, GapReason::LossesUnknown);
             }
         }
     }
@@ -66,7 +63,7 @@ impl<'w> Graph<'w> {
             self.note_losses_in(node, Scope { from, ..self.question.scope });
         }
         if let Some(loss) = self.kept_inputs(finding).and_then(|holding| holding.loss) {
-            self.gap(node, None, &loss.describe(), false);
+            self.gap(node, None, GapReason::LoggedLoss(loss));
         }
     }
 
@@ -132,14 +129,14 @@ impl<'w> Graph<'w> {
                 let spans = spans_by_key.entry(loss.key()).or_default();
                 *spans += 1;
                 if *spans == LostSpan::MOST_KEPT && self.admit_lost_span(loss, ALL_TIME, &scope) {
-                    self.gap(node, None, TOO_MANY, false);
+                    self.gap(node, None, GapReason::TooManyLosses);
                 }
             }
         }
     }
 
-    fn note_lost_span(&mut self, node: NodeId, LostSpan { from, until }: LostSpan) {
-        self.gap(node, None, &format!("it lacked writes from {from} to {until}"), false);
+    fn note_lost_span(&mut self, node: NodeId, span: LostSpan) {
+        self.gap(node, None, GapReason::LostWrites(span));
     }
 
     pub fn lost_seals_of(&self, node: NodeId) -> impl Iterator<Item = LostSeal> + use<'w> {
@@ -224,9 +221,7 @@ impl<'w> Graph<'w> {
                 .seal
                 .row(node)
                 .is_none_or(|row| row.head.body.blocks < blocks && row.head.body.closed < closed);
-            let reason =
-                "its sealed log lacks blocks that it had signed before the notaries were restored";
-            self.gap(node, None, reason, may_return);
+            self.gap(node, None, GapReason::LostBlocks { retry: may_return });
         }
     }
 

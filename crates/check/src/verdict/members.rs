@@ -9,6 +9,7 @@ use inquest_log::Unread;
 use inquest_roster::{Format, NodeId, Roster, Time};
 use itertools::Itertools;
 
+use super::gaps::GapReason;
 use super::graph::Graph;
 use crate::queries::Finding;
 use crate::{LogQuery, Task};
@@ -82,8 +83,7 @@ impl<'w> Graph<'w> {
         let end = rosters.end_before_return(node, version);
         let sealed = end.or_else(|| rosters.once_sealed(node)).unwrap_or_default();
         if closed < sealed.min(until) && since <= sealed {
-            let reason = format!("the notaries have lost the seal of its log up to {sealed}");
-            self.gap(node, None, &reason, true);
+            self.gap(node, None, GapReason::LostSeal(sealed));
         }
         self.doubt_end(node, version, since);
         end.unwrap_or(closed).min(closed)
@@ -152,9 +152,7 @@ impl<'w> Graph<'w> {
             |&version: &u32| rosters.return_without_end(node, version).is_some_and(|it| it.1 < to);
         let last_out = (0..rosters.latest().version).rfind(lacks_end)?;
         self.excluded_by(node, last_out).filter(lacks_end)?;
-        let reason =
-            "the roster excludes it at that time, and its readmission notes no end of its log";
-        self.gap(node, under, reason, false);
+        self.gap(node, under, GapReason::ExcludedWithoutEnd);
         Some(())
     }
 
@@ -169,8 +167,7 @@ impl<'w> Graph<'w> {
         let is_in_doubt = after < until
             && (after < since
                 || matches!(self.query(node, query, None)?, Finding::Position(Some(_))));
-        let reason = "its readmission does not note how much of its log was sealed before";
-        is_in_doubt.then(|| self.gap(node, None, reason, false))
+        is_in_doubt.then(|| self.gap(node, None, GapReason::ReadmittedWithoutEnd))
     }
 
     /// The version that has let the node back in and the end that it notes, if a seal was lost between

@@ -4,6 +4,7 @@ use inquest_log::{Message, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use smallvec::SmallVec;
 
+use super::gaps::GapReason;
 use super::graph::{Body, Graph, Id, Trust};
 use super::retry::Retry;
 use crate::queries::{Finding, Source, Step};
@@ -179,7 +180,7 @@ impl<'w> Graph<'w> {
             let step = Task::Query(LogQuery::step(sent_at));
             let found = [&source, &step].map(|task| self.peek(peer, task));
             match found.into_iter().flatten().find(|found| matches!(found, Finding::Lost(_))) {
-                Some(Finding::Lost(loss)) => self.gap(peer, under, &loss.describe(), false),
+                Some(Finding::Lost(loss)) => self.gap(peer, under, GapReason::LoggedLoss(*loss)),
                 _ => self.unread(peer, step, error, under),
             }
         }

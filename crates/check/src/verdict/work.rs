@@ -6,6 +6,7 @@
 
 use inquest_roster::NodeId;
 
+use super::gaps::{Gap, GapReason};
 use super::graph::{Graph, Trust};
 use crate::{Cut, Task};
 
@@ -13,12 +14,6 @@ use crate::{Cut, Task};
 pub(crate) const MAX_COMPARED: usize = 32_000_000;
 /// How many cells and rows all trials of one answer may read.
 pub(crate) const MAX_TRIED: usize = 1 << 25;
-
-const OUT_OF_TIME: &str =
-    "the question ran out of time here, since it is too large or the asker is too busy";
-const TOO_LARGE_TO_FOLLOW: &str = "its part is too large to follow; narrow the question";
-const TOO_LARGE_TO_COMPARE: &str =
-    "its part is too large to compare with its peers' logs; narrow the question";
 
 impl Graph<'_> {
     /// Counts one pass over so many of a node's messages. Past the limit, lists a gap instead.
@@ -33,13 +28,12 @@ impl Graph<'_> {
             self.spend(node, 1 + messages);
             return Ok(());
         }
-        if self.gaps.last().is_none_or(|it| {
-            (it.node, it.under, &*it.reason) != (node, under, TOO_LARGE_TO_COMPARE)
-        }) {
+        let is_such = |gap: &Gap| matches!(gap.reason, GapReason::TooLargeToCompare { .. });
+        if self.gaps.last().is_none_or(|it| (it.node, it.under) != (node, under) || !is_such(it)) {
             // A log that could not be read puts more in doubt, and so may have caused the work.
             let mut earlier = self.gaps.iter().rev();
-            let last = earlier.find(|it| it.retry || it.reason == TOO_LARGE_TO_COMPARE);
-            self.gap(node, under, TOO_LARGE_TO_COMPARE, last.is_some_and(|it| it.retry));
+            let retry = earlier.find(|it| it.retry() || is_such(it)).is_some_and(Gap::retry);
+            self.gap(node, under, GapReason::TooLargeToCompare { retry });
         }
         Err(Trust::listed("what it rests on is too much to compare"))
     }
@@ -54,10 +48,8 @@ impl Graph<'_> {
 
     /// Lists a task that a limit has ended.
     pub fn too_large(&mut self, node: NodeId, task: &Task, under: Option<usize>) {
-        match self.cut_before(node, task) {
-            Some(Cut::OutOfTime) => self.gap(node, under, OUT_OF_TIME, true),
-            _ => self.gap(node, under, TOO_LARGE_TO_FOLLOW, false),
-        }
+        let cut = self.cut_before(node, task).unwrap_or(Cut::TooLarge);
+        self.gap(node, under, GapReason::Cut(cut));
     }
 
     pub fn cut_before(&self, node: NodeId, task: &Task) -> Option<Cut> {

@@ -9,6 +9,7 @@ use super::cures::{Goal, Leaf};
 use super::replica::Replica;
 use crate::WhyNotQuery;
 use crate::queries::{Left, Outset, WhyNotFinding};
+use crate::verdict::gaps::GapReason;
 use crate::verdict::graph::{Graph, Id};
 
 impl Graph<'_> {
@@ -61,7 +62,7 @@ impl Graph<'_> {
                 return None;
             }
             Left::Lost(loss) => {
-                self.gap(node, Some(at), &loss.describe(), false);
+                self.gap(node, Some(at), GapReason::LoggedLoss(loss));
                 return None;
             }
         };

@@ -13,6 +13,7 @@ use super::cures::{Goal, Toll, Way};
 use crate::WhyNotQuery;
 use crate::answer::Outcome;
 use crate::queries::{Absence, Dropped, Fate, WhyNotFinding, is_exclusion};
+use crate::verdict::gaps::GapReason;
 use crate::verdict::graph::{Graph, Id, Trust};
 
 /// A message that has been on its way for longer than this has not reopened a link that was reset.
@@ -203,7 +204,7 @@ impl<'w> Graph<'w> {
                 // A receiver that backdates that message makes the sender look so, too.
                 let is_false = matches!(self.vertices[at].trust, Trust::Faulty(_));
                 if !is_false && self.gaps.iter().all(|gap| gap.node != sender) {
-                    self.gap(sender, Some(at), "its log lacks a message that its peer has", false);
+                    self.gap(sender, Some(at), GapReason::LostMessage);
                 }
                 [None, None]
             }

@@ -107,7 +107,7 @@ impl Graph<'_> {
         }
         // Nor can it be said that nothing was taken back, if a drop may have been lost.
         if reasons.clone().any(|(_, outcome, _)| *outcome == Outcome::NeverRetracted)
-            && self.gaps.iter().any(|gap| !gap.retry && gap.under.is_none())
+            && self.gaps.iter().any(|gap| !gap.retry() && gap.under.is_none())
         {
             return Vec::new();
         }

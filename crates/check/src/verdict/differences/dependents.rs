@@ -93,7 +93,7 @@ impl Graph<'_> {
         });
         let Found { dependents, passing } = found.map_err(|_| self.could_not_rerun()).ok()??;
         // An unread sender's messages stayed as they came, which can make up a difference.
-        let is_settled = !self.gaps.iter().any(|gap| gap.retry);
+        let is_settled = !self.gaps.iter().any(|gap| gap.retry());
         for (place, above) in dependents {
             let known = self.vertices.len();
             let above = self.index_of(&Id::Record(above.0, above.1)).unwrap_or(root);

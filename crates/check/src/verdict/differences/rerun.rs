@@ -22,6 +22,7 @@ use self::links::Links;
 use self::loops::{Loops, Start};
 use super::search::Place;
 use crate::queries::{Course, Finding, Loss, Period, TrailFinding};
+use crate::verdict::gaps::GapReason;
 use crate::verdict::graph::Graph;
 use crate::{Scope, Task, TrailQuery};
 
@@ -150,7 +151,7 @@ impl<'w> Graph<'w> {
             match lack {
                 Some(Lack::Unread(_, Unread::Unsealed)) => self.unsealed(node, Some(under)),
                 Some(Lack::Unread(task, error)) => self.unread(node, task, error, Some(under)),
-                Some(Lack::Lost(loss)) => self.gap(node, Some(under), &loss.describe(), false),
+                Some(Lack::Lost(loss)) => self.gap(node, Some(under), GapReason::LoggedLoss(loss)),
                 None => {}
             }
         }

@@ -6,6 +6,7 @@ use inquest_roster::NodeId;
 use super::{DoubtKind, Graph, Id, Trust};
 use crate::queries::Finding;
 use crate::verdict::NO_EVIDENCE;
+use crate::verdict::gaps::GapReason;
 use crate::{Claim, Evidence, Fault, FaultKind, Task};
 
 /// Once a liar is named, further claims that hold against it only mark their vertices.
@@ -72,7 +73,7 @@ impl<'w> Graph<'w> {
         }
         for (found, _) in &tried {
             if let Ok(Finding::Lost(loss)) = *found {
-                self.gap(node, under, &loss.describe(), false);
+                self.gap(node, under, GapReason::LoggedLoss(*loss));
             }
         }
         if let Some((error, task)) =

@@ -1,0 +1,138 @@
+//! Why a part of an answer is missing, and whether asking again may fill it in.
+
+use std::fmt;
+
+use inquest_roster::{NodeId, Time};
+
+use super::graph::Graph;
+use crate::queries::Loss;
+use crate::{Cut, LostSpan};
+
+/// The reason of the gap at a node whose admissions the asker could not learn.
+pub const LOSSES_UNKNOWN: &str = "too few notaries and witnesses said whether it has lost writes";
+
+#[derive(PartialEq, Eq, Hash)]
+pub(super) struct Gap {
+    pub node: NodeId,
+    pub under: Option<usize>,
+    pub reason: GapReason,
+}
+
+/// Where a reason has a field `retry`, that says whether another log, or a later seal, may settle it.
+#[derive(PartialEq, Eq, Hash)]
+pub(super) enum GapReason {
+    /// Nobody served a page. The asker may have said why.
+    Unserved(Option<String>),
+    Cut(Cut),
+    /// A search has met a fixed limit, which the sentence names.
+    Limit(&'static str),
+    TooLargeToCompare {
+        retry: bool,
+    },
+    /// The sentence names the link.
+    TooManyDisputes(String),
+    /// The log is sealed only up to `end`, or not at all.
+    Unsealed {
+        end: Option<Time>,
+        is_excluded: bool,
+        retry: bool,
+    },
+    Malformed(&'static str),
+    /// A loss that the log itself records.
+    LoggedLoss(Loss),
+    /// Writes that the log lacks, although it shows no loss.
+    LostWrites(LostSpan),
+    LostSends {
+        retry: bool,
+    },
+    LostMessage,
+    LostBlocks {
+        retry: bool,
+    },
+    /// The roster notes that the log was once sealed up to this time.
+    LostSeal(Time),
+    TooManyLosses,
+    LossesUnknown,
+    /// The node was out at that time, and the roster does not say where its log ended.
+    ExcludedWithoutEnd,
+    ReadmittedWithoutEnd,
+    /// A doubt about the question itself, which has no vertex to mark.
+    Doubt {
+        reason: String,
+        retry: bool,
+    },
+}
+
+impl Gap {
+    /// Whether asking again may fill it.
+    pub fn retry(&self) -> bool {
+        use GapReason::*;
+        match self.reason {
+            Unserved(_) | LostSeal(_) | LossesUnknown => true,
+            Cut(cut) => cut == crate::Cut::OutOfTime,
+            TooLargeToCompare { retry }
+            | Unsealed { retry, .. }
+            | LostSends { retry }
+            | LostBlocks { retry }
+            | Doubt { retry, .. } => retry,
+            Limit(_) | TooManyDisputes(_) | Malformed(_) | LoggedLoss(_) | LostWrites(_)
+            | LostMessage | TooManyLosses | ExcludedWithoutEnd | ReadmittedWithoutEnd => false,
+        }
+    }
+}
+
+impl Graph<'_> {
+    pub fn gap(&mut self, node: NodeId, under: Option<usize>, reason: GapReason) {
+        self.gaps.push(Gap { node, under, reason });
+    }
+}
+
+impl fmt::Display for GapReason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Unserved(None) => "its log could not be fetched",
+            Self::Unserved(Some(reason))
+            | Self::TooManyDisputes(reason)
+            | Self::Doubt { reason, .. } => reason,
+            Self::Cut(Cut::OutOfTime) => {
+                "the question ran out of time here, since it is too large or the asker is too busy"
+            }
+            Self::Cut(Cut::TooLarge) => "its part is too large to follow; narrow the question",
+            Self::Limit(reason) => reason,
+            Self::TooLargeToCompare { .. } => {
+                "its part is too large to compare with its peers' logs; narrow the question"
+            }
+            Self::Unsealed { end: None, .. } => "it has sealed nothing",
+            Self::Unsealed { end: Some(end), is_excluded: false, .. } => {
+                return write!(f, "it has sealed its log only up to {end}");
+            }
+            Self::Unsealed { end: Some(end), .. } => {
+                return write!(f, "the roster excludes it, and its log ends at {end}");
+            }
+            Self::Malformed(flaw) => return write!(f, "its sealed log is malformed: {flaw}"),
+            Self::LoggedLoss(loss) => return loss.fmt(f),
+            Self::LostWrites(LostSpan { from, until }) => {
+                return write!(f, "it lacked writes from {from} to {until}");
+            }
+            Self::LostSends { .. } => "it has lost sends that it had signed",
+            Self::LostMessage => "its log lacks a message that its peer has",
+            Self::LostBlocks { .. } => {
+                "its sealed log lacks blocks that it had signed before the notaries were restored"
+            }
+            Self::LostSeal(end) => {
+                return write!(f, "the notaries have lost the seal of its log up to {end}");
+            }
+            Self::TooManyLosses => {
+                "it has admitted more losses under one key than can be kept, so any time under \
+                 that key may lack writes; `roster rotate` gives it a new one"
+            }
+            Self::LossesUnknown => LOSSES_UNKNOWN,
+            Self::ExcludedWithoutEnd => {
+                "the roster excludes it at that time, and its readmission notes no end of its log"
+            }
+            Self::ReadmittedWithoutEnd => {
+                "its readmission does not note how much of its log was sealed before"
+            }
+        })
+    }
+}
