@@ -1,19 +1,22 @@
 //! Who may ask.
 //!
 //! With a token, whoever shows it. There are no cookies, so a browser never shows it unasked.
-//! Without one, the gateway is on loopback, and the danger is a web page in the operator's own
+//! Without one, the gateway is on loopback, and answers its own user and root, who can read its key
+//! anyway. The danger left is a web page in the operator's own
 //! browser: it can send requests here, and can read the replies by pointing its own name here.
 
 use std::net::IpAddr;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use inquest_roster::Hash;
+use tokio::net::TcpStream;
 
-use crate::{Cause, Problem};
+use crate::{Cause, Problem, local_user};
 
 const MIN_TOKEN_CHARS: usize = 16;
 
@@ -46,14 +49,41 @@ impl Token {
     }
 }
 
+/// The other end of a connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Client {
+    /// None unless it is on this machine.
+    user: Option<u32>,
+}
+
+impl Client {
+    pub fn of(stream: &TcpStream) -> Self {
+        let user = || local_user::of_connection(stream.peer_addr()?, stream.local_addr()?);
+        Self { user: user().ok() }
+    }
+
+    fn admit_without_token(self) -> Result<(), Problem> {
+        if self.user.is_some_and(|user| [0, rustix::process::geteuid().as_raw()].contains(&user)) {
+            return Ok(());
+        }
+        let error = "a gateway without a token answers only its own user and root";
+        Err(Problem::new(Cause::Foreign, error, "ask as that user, or start it with a token"))
+    }
+}
+
 pub(crate) async fn guard(
     State(token): State<Option<Token>>,
+    Extension(client): Extension<Client>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     // Load balancers hold no token, and readiness tells nothing about any log.
     if request.uri().path() != "/ready" {
         admit(token.as_ref(), request.headers())?;
+        // Nor do metrics, and a scraper usually has a user of its own.
+        if token.is_none() && request.uri().path() != "/metrics" {
+            client.admit_without_token()?;
+        }
     }
     Ok(next.run(request).await)
 }
@@ -118,6 +148,13 @@ mod tests {
         assert_eq!(from(("origin", "http://localhost:3000")), Some(Cause::Foreign));
         assert_eq!(from(("origin", "null")), Some(Cause::Foreign));
         assert_eq!(from(("sec-fetch-site", "same-site")), Some(Cause::Foreign));
+    }
+
+    #[test]
+    fn without_a_token_only_the_own_user_and_root_pass() {
+        let me = rustix::process::geteuid().as_raw();
+        let passes = |user| Client { user }.admit_without_token().is_ok();
+        assert_eq!([Some(me), Some(0), Some(me + 1), None].map(passes), [true, true, false, false]);
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod deadline;
 mod format;
 mod gateway;
 mod guard;
+mod local_user;
 mod page;
 mod problem;
 mod remote;

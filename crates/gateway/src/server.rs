@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::middleware::{from_fn_with_state, map_response, map_response_with_state};
 use axum::response::IntoResponse;
 use axum::serve::Listener;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -119,7 +119,10 @@ async fn accept(mut listener: TcpListener, routes: Router, places: usize) {
             (places.clone().try_acquire_owned(), routes.clone(), refusal.clone());
         tokio::spawn(async move {
             match place {
-                Ok(_held) => converse(stream, routes).await,
+                Ok(_held) => {
+                    let client = Extension(guard::Client::of(&stream));
+                    converse(stream, Router::new().fallback_service(routes).layer(client)).await;
+                }
                 Err(_) => drop(timeout(MAX_REFUSAL_TIME, converse(stream, refusal)).await),
             }
             drop(open);

@@ -28,9 +28,8 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct TokenSource {
     /// A file with the gateway's token [default: the value of INQUEST_TOKEN]
-    // A token keeps out whoever lacks it. There is none by default, so a gateway then listens only
-    // on loopback. Give one for any other address, or on a shared machine. The gain was not
-    // measured, and it has no journal entry.
+    // A token lets other users and machines ask. There is none by default, so a gateway then
+    // answers only its own user and root, on loopback (journal/who-may-read.md).
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
 }

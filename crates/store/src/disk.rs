@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -46,7 +46,7 @@ pub struct RealDisk;
 
 impl Disk for RealDisk {
     fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(File::options().read(true).write(true).create(create).open(path)?))
+        Ok(Arc::new(File::options().read(true).write(true).create(create).mode(0o600).open(path)?))
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
@@ -63,7 +63,7 @@ impl Disk for RealDisk {
     }
 
     fn make_directory(&self, directory: &Path) -> io::Result<()> {
-        fs::create_dir_all(directory)
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {

@@ -62,11 +62,26 @@ pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 /// Logs are for operators, so other users of the machine may not read them. The group may still
 /// reach a socket in the data folder.
 pub(super) fn make_private(config: &Config) {
-    let has_socket = config.socket.as_ref().is_some_and(|path| path.starts_with(&config.data));
-    let mode = Permissions::from_mode(if has_socket { 0o710 } else { 0o700 });
-    if let Err(error) = std::fs::set_permissions(&config.data, mode) {
+    if let Err(error) = shut_out_others(&config.data, config.socket.as_deref()) {
         tracing::warn!("cannot keep other users out of {}: {error}", config.data.display());
     }
+}
+
+fn shut_out_others(data: &Path, socket: Option<&Path>) -> io::Result<()> {
+    let set_mode = |path: &Path, mode| std::fs::set_permissions(path, Permissions::from_mode(mode));
+    let Some(socket) = socket.filter(|socket| socket.starts_with(data)) else {
+        return set_mode(data, 0o700);
+    };
+    set_mode(data, 0o710)?;
+    // The group can open any name that it guesses. The store makes its new files private itself.
+    for entry in std::fs::read_dir(data)? {
+        let path = entry?.path();
+        let found = std::fs::metadata(&path)?;
+        if !socket.starts_with(&path) && found.permissions().mode() & 0o077 != 0 {
+            set_mode(&path, found.permissions().mode() & 0o700)?;
+        }
+    }
+    Ok(())
 }
 
 /// The memory of the machine, or less if a container or a service manager has set a limit.
@@ -138,6 +153,21 @@ mod tests {
             niceness()
         });
         assert_eq!((after.join().unwrap(), niceness()), ((before + 10).min(19), before));
+    }
+
+    #[test]
+    fn the_group_reaches_only_the_socket_in_a_data_folder() {
+        let data = tempfile::tempdir().unwrap();
+        let path = |name| data.path().join(name);
+        ["logs", "run"].into_iter().for_each(|name| std::fs::create_dir(path(name)).unwrap());
+        std::fs::write(path("journal"), "").unwrap();
+        let names = ["", "logs", "journal", "run"];
+        for name in names {
+            std::fs::set_permissions(path(name), Permissions::from_mode(0o755)).unwrap();
+        }
+        shut_out_others(data.path(), Some(&path("run/app.sock"))).unwrap();
+        let mode = |name| std::fs::metadata(path(name)).unwrap().permissions().mode() & 0o777;
+        assert_eq!(names.map(mode), [0o710, 0o700, 0o700, 0o755]);
     }
 
     #[test]
