@@ -157,7 +157,7 @@ async fn ask_nodes(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let (began, asker) = (Instant::now(), Asker::open(dir)?);
-    let typed = Typed::read(&asker, verb, query, &Zoned::now()).await??;
+    let typed = Typed::read(&asker, verb, query, &local_now()).await??;
 
     let style = ProgressStyle::with_template("{spinner} {human_pos} checks done")?;
     let bar = ProgressBar::new_spinner().with_style(style);
@@ -195,7 +195,7 @@ async fn ask_gateway(
 ) -> anyhow::Result<ExitCode> {
     let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
     let (began, known) = (Instant::now(), remote.cluster());
-    let typed = Typed::read(remote, verb, query, &Zoned::now()).await??;
+    let typed = Typed::read(remote, verb, query, &local_now()).await??;
     let bar = ProgressBar::hidden();
     let asked = showing_cause(remote, &typed, remote.ask(&typed.question), &bar);
     let (answer, proof) = unless_starved(began, asked).await??;
@@ -290,4 +290,11 @@ impl From<Window> for Query {
 fn change_kind() -> impl TypedValueParser<Value = ChangeKind> {
     let names = PossibleValuesParser::new(["appear", "flip", "disappear"]);
     names.try_map(|name| serde_json::from_value(name.into()))
+}
+
+/// A machine with no zone set is in UTC. A `TZ` that names none leaves the zone unknown.
+pub fn local_now() -> Zoned {
+    let now = Zoned::now();
+    let is_unset = now.time_zone().is_unknown() && std::env::var_os("TZ").is_none();
+    if is_unset { now.with_time_zone(TimeZone::UTC) } else { now }
 }

@@ -12,7 +12,6 @@ use inquest_query::{
     Asker, Audit, Query, default_start, read_in_cluster_time, resolve, unless_starved,
 };
 use inquest_rules::find_node;
-use jiff::Zoned;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -41,7 +40,7 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let node =
         resolve(&asker, &[&args.node], |cluster| Ok(find_node(cluster.roster(), &args.node)?))
             .await?;
-    let (now, about) = (Zoned::now(), |&scope: &_| Some((Some(node), scope)));
+    let (now, about) = (crate::ask::local_now(), |&scope: &_| Some((Some(node), scope)));
     let dated = read_in_cluster_time(&asker, &mut query, &now, Query::scope, about).await??;
     let (mut scope, notes) = dated.covering_both(|scope| scope);
     notes.iter().for_each(|note| exit::complain(&format!("note: {note}")));

@@ -4,7 +4,6 @@ use std::process::ExitCode;
 
 use inquest_net::Dir;
 use inquest_query::{Asker, Query, ask_changes, unless_starved};
-use jiff::Zoned;
 use jiff::tz::TimeZone;
 use tokio::time::Instant;
 
@@ -27,7 +26,7 @@ pub struct Args {
 
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let query = Query { node: args.node, tuple: Some(args.tuple), ..args.window.into() };
-    let (began, now) = (Instant::now(), Zoned::now());
+    let (began, now) = (Instant::now(), crate::ask::local_now());
     let changes = match args.via.gateway(dir)? {
         None => unless_starved(began, ask_changes(&Asker::open(dir)?, query, &now)).await???,
         Some(remote) => unless_starved(began, ask_changes(&remote, query, &now)).await???,

@@ -56,6 +56,10 @@ impl When {
         let instant =
             |time, is_relative| Self { first: time, last: time, note: None, clock, is_relative };
         let relative = relative(typed, now).map(|time| instant(time, true));
+        if relative.is_some() && may_be_months(typed) {
+            let fix = "M can mean months; write m for minutes, or a number of days such as 30d";
+            return Err(BadTime { text: text.to_owned(), reason: Reason::Ambiguous(fix.into()) });
+        }
         match relative.or_else(|| Some(instant(unix(typed)?, false))) {
             Some(when) => Ok(when),
             None => Stamp::read(typed)
@@ -87,9 +91,14 @@ fn split_off_clock(text: &str) -> (String, Option<Clock>) {
 
 /// A length of time such as `90s` or `7d`.
 pub fn parse_span_ms(text: &str) -> Option<u64> {
-    let span: Span = text.trim().parse().ok()?;
+    let span: Span = text.trim().parse().ok().filter(|_| !may_be_months(text))?;
     let duration = span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?;
     u64::try_from(duration.as_millis()).ok()
+}
+
+/// `1M` is a month in Grafana, and a minute in other tools.
+fn may_be_months(text: &str) -> bool {
+    !text.contains("PT") && text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M")
 }
 
 fn relative(typed: &str, now: &Zoned) -> Option<Time> {
@@ -207,6 +216,8 @@ mod tests {
             ("0312", "not a time"),
             ("25:00", "not a time"),
             ("5m", "not a time"),
+            ("now-1M", "months"),
+            ("2M ago", "months"),
             ("03:12 r-7", "not a time"),
             ("01/02/2027 03:12", "year first"),
             ("03:12 IST", "+05:30"),
@@ -283,6 +294,17 @@ mod tests {
     fn an_unknown_word_beside_an_offset_is_never_ignored_silently() {
         assert!(read("03:12 +0100 rael", WINTER).unwrap().note.unwrap().contains("RAEL"));
         assert_eq!(read("03:12 +0100 CET", WINTER).unwrap().note, None);
+    }
+
+    #[test]
+    fn in_an_unknown_zone_a_time_must_name_its_own() {
+        let now = WINTER.parse::<Zoned>().unwrap().with_time_zone(jiff::tz::TimeZone::unknown());
+        for text in ["03:12", "2027-01-03", "yesterday 03:12"] {
+            assert!(When::parse(text, &now).unwrap_err().to_string().contains("TZ"), "{text}");
+        }
+        for text in ["03:12Z", "03:12 CET", "03:12 Asia/Tokyo", "-5m", "1799032327"] {
+            assert!(When::parse(text, &now).is_ok(), "{text}");
+        }
     }
 
     #[test]

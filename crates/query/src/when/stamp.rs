@@ -40,6 +40,7 @@ impl Stamp {
     }
 
     pub fn when(&self, now: &Zoned) -> Result<When, Reason> {
+        self.zone.check_known(now)?;
         let today = self.zone.today(now);
         let date = self.date(today)?;
         let Some(clock) = self.clock else {

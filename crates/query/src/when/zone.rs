@@ -60,6 +60,16 @@ impl Zone {
         }
     }
 
+    /// A stamp that names no zone is in the reader's own.
+    pub fn check_known(&self, now: &Zoned) -> Result<(), Reason> {
+        let is_given = self.offset.is_some() || self.named.is_some() || self.abbreviation.is_some();
+        if is_given || !now.time_zone().is_unknown() {
+            return Ok(());
+        }
+        let fix = "TZ names no zone that this machine knows; correct TZ, or add a zone such as UTC";
+        Err(Reason::Ambiguous(fix.to_owned()))
+    }
+
     /// The same zone may be given in up to three ways. `Z` beside a name is no contradiction.
     pub fn check_agreement(&self, at: DateTime) -> Result<(), Reason> {
         let number = self.offset.filter(|_| self.has_number);
