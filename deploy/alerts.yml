@@ -15,7 +15,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: One more notary down stops sealing. Restart or retire those that are down.
+          summary: Sealing has stopped, or one more notary down stops it. Restart or retire those that are down.
 
       - alert: InquestMissingCopies
         expr: inquest_missing_copies > 0 or inquest_unconfirmed_blocks > 30

@@ -20,7 +20,8 @@ use crate::board::Board;
 use crate::gauges::Gauges;
 use crate::monitor::{self, Monitored, Page};
 
-/// A notary whose log is sealed less far than this behind the seal is taken to be down.
+/// A notary whose log has not been sealed for this long is taken to be down. So the margin is
+/// negative once sealing has stopped.
 const NOTARY_SILENCE_MS: u64 = 10_000;
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 64 << 10;
@@ -88,15 +89,15 @@ fn cluster(gauges: &Gauges, page: &mut Page) {
     let (cluster, status) = (gauges.board.cluster(), gauges.board.status.borrow().clone());
     page.add("roster_version", "The latest roster version here", cluster.roster().version);
     page.add("seal_height", "The latest seal that the node has heard of", status.seal_height);
+    let now = Time(Time::now().0.saturating_add_signed(status.clock_offset_ms));
     if status.horizon > Time(0) {
-        let now = Time::now().0.saturating_add_signed(status.clock_offset_ms);
-        let lag = Time(now).ms_since(status.horizon) as f64 / 1e3;
+        let lag = now.ms_since(status.horizon) as f64 / 1e3;
         page.add("horizon_lag_seconds", "How far that seal's horizon is behind now", lag);
     }
     let duties = cluster.rosters().duties();
     let seal = gauges.board.seal.borrow().clone().filter(|_| duties.is_notary(gauges.board.me));
     if let Some(seal) = seal {
-        let since = seal.time().minus_ms(NOTARY_SILENCE_MS);
+        let since = seal.time().max(now).minus_ms(NOTARY_SILENCE_MS);
         let rows = duties.notaries().iter().filter_map(|&notary| seal.row(notary));
         let up = rows.filter(|row| row.head.body.closed >= since).count();
         let margin = up as i64 - duties.quorum() as i64;

@@ -66,6 +66,9 @@ fn every_sample_alert_has_its_metric_and_outages_move_them() {
     site.kill("r-3");
     eventually("no margin", || metric(&site, "inquest_quorum_margin") == Some(0.0));
     eventually("a missing copy", || metric(&site, "inquest_missing_copies") == Some(1.0));
+
+    site.kill("r-2");
+    eventually("no quorum", || metric(&site, "inquest_quorum_margin").is_some_and(|it| it < 0.0));
 }
 
 #[test]
