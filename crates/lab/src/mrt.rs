@@ -4,12 +4,12 @@
 //! peers announces it with that origin.
 
 use std::collections::BTreeMap;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::net::IpAddr;
 use std::path::Path;
 
 use anstream::eprintln;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bgpkit_parser::models::MrtMessage::Bgp4Mp;
 use bgpkit_parser::models::{Bgp4MpEnum, BgpState, ElemType, MrtRecord};
 use bgpkit_parser::{BgpElem, Elementor, ParserError, chunk_mrt_record};
@@ -32,23 +32,28 @@ pub fn read(path: &Path, nodes: usize) -> Result<Vec<Origination>> {
 }
 
 fn parse(bytes: &[u8], nodes: usize) -> Result<Vec<Origination>> {
-    let mut reader: Box<dyn Read> = match bytes {
+    let reader: Box<dyn Read> = match bytes {
         [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(bytes)),
         [b'B', b'Z', b'h', ..] => Box::new(bzip2::read::MultiBzDecoder::new(bytes)),
         _ => Box::new(bytes),
     };
     let (mut elementor, mut table) = (Elementor::new(), Table { nodes, ..Table::default() });
-    let mut unread = Vec::new();
+    let (mut reader, mut unread) = (BufReader::new(reader), Vec::new());
     for number in 1.. {
+        let cut_short = |error: &dyn std::fmt::Display| {
+            anyhow!("record {number}: {error}; was the download cut short?")
+        };
+        if reader.fill_buf().map_err(|error| cut_short(&error))?.is_empty() {
+            break;
+        }
         let record = match chunk_mrt_record(&mut reader).map_err(|failure| failure.error) {
             Ok(framed) => framed.parse(),
-            Err(ParserError::EofExpected) => break,
             Err(error) if number == 1 => {
                 bail!("{error}; give binary MRT, as RIPE RIS and RouteViews publish it")
             }
             // A kind of record that the parser lacks.
             Err(error @ (ParserError::Unsupported(_) | ParserError::ParseError(_))) => Err(error),
-            Err(error) => bail!("record {number}: {error}; was the download cut short?"),
+            Err(error) => return Err(cut_short(&error)),
         };
         match record {
             Ok(MrtRecord { common_header, message: Bgp4Mp(Bgp4MpEnum::StateChange(change)) }) => {
@@ -189,6 +194,17 @@ mod tests {
     fn public_data_a_routers_own_dump_loads() {
         let path = crate::public_data("mrt/quagga_bgp");
         assert!(read(&path, 4).unwrap().iter().any(|change| change.present));
+    }
+
+    #[test]
+    fn a_compressed_file_that_is_cut_anywhere_is_refused() {
+        let (plain, mut whole) = ([update(1, Some(3)), update(1, None)].concat(), Vec::new());
+        let mut packer = flate2::read::GzEncoder::new(&plain[..], flate2::Compression::none());
+        packer.read_to_end(&mut whole).unwrap();
+        assert_eq!(parse(&whole, 10).unwrap().len(), 2);
+        for length in 0..whole.len() {
+            assert!(parse(&whole[..length], 10).is_err(), "{length} of {} bytes", whole.len());
+        }
     }
 
     #[test]

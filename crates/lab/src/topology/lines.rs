@@ -17,12 +17,17 @@ const SUMMARIES: [&str; 7] =
 
 pub(super) fn parse(text: &str) -> Result<Draft> {
     let text = text.replace("\r\n", "\n").to_lowercase();
-    let rows = (1..).zip(text.split(['\n', '\r'])).map(|(line, row)| (line, cells(row)));
+    let rows = rows(&text)?.into_iter().map(|(line, row)| (line, cells(&row)));
     let mut rows: Vec<_> = rows.filter(|(_, cells)| !is_summary(cells)).collect();
     let header = take_header(&mut rows);
     let (mut draft, mut seen, mut alone) = (Draft::default(), HashSet::new(), Vec::new());
+    let mut empty_cost = None;
     for (line, cells) in rows.into_iter().filter(|(_, cells)| *cells != header) {
+        let columns = named_columns(&header).map_or(cells.len(), |columns| columns.len());
         let fields = fields(&header, cells).with_context(|| format!("line {line}"))?;
+        if fields.len() == 2 && columns > 2 {
+            empty_cost.get_or_insert(line);
+        }
         for id in fields.iter().take(2) {
             if seen.insert(id.clone()) {
                 draft.nodes.push(DraftNode { line, id: id.clone(), label: None });
@@ -37,6 +42,9 @@ pub(super) fn parse(text: &str) -> Result<Draft> {
             }),
             _ => alone.extend(fields.into_iter().map(|name| (line, name))),
         }
+    }
+    if let Some(line) = empty_cost.filter(|_| draft.edges.iter().any(|edge| edge.cost.is_some())) {
+        bail!("line {line}: the cost is empty, and other links have one; fill it in");
     }
     let linked: HashSet<_> = draft.edges.iter().flat_map(|e| [&e.source, &e.target]).collect();
     let is_prose = |name: &String| {
@@ -59,6 +67,54 @@ pub(super) fn parse(text: &str) -> Result<Draft> {
         );
     }
     Ok(draft)
+}
+
+/// Each row with the number of its first line. A quoted cell may have line breaks.
+fn rows(text: &str) -> Result<Vec<(usize, String)>> {
+    let (mut rows, mut is_open) = (Vec::<(usize, String)>::new(), false);
+    let has_odd_quotes = |text: &str| !text.matches('"').count().is_multiple_of(2);
+    for (line, text) in (1..).zip(text.split(['\n', '\r'])) {
+        match rows.last_mut().filter(|_| is_open) {
+            Some((_, row)) => {
+                row.extend([" ", text]);
+                is_open = !has_odd_quotes(text);
+            }
+            None => {
+                rows.push((line, text.to_owned()));
+                is_open = has_odd_quotes(without_comment(text));
+            }
+        }
+    }
+    match rows.last() {
+        Some((line, _)) if is_open => bail!("line {line}: a quote is never closed"),
+        _ => Ok(rows),
+    }
+}
+
+/// A `#` starts a comment, unless it is in quotes, in a name such as `Core #1`, or in a
+/// spreadsheet's error value such as `#N/A`.
+fn without_comment(row: &str) -> &str {
+    let starts_comment = |before: &str, after: &str| {
+        let cell = before.rsplit(SEPARATORS).next().unwrap_or_default();
+        let is_value = |word: &str| node_number(word).is_some() || word.parse::<f64>().is_ok();
+        let is_numbered = after.trim_start().starts_with(|c: char| c.is_ascii_digit());
+        let is_mid_row = after.contains(SEPARATORS) && (is_numbered || !after.starts_with(' '));
+        match cell.split_whitespace().collect::<Vec<_>>()[..] {
+            [] if before.trim().is_empty() => true,
+            [] => !(is_mid_row || cell.is_empty() && after.starts_with(char::is_alphabetic)),
+            [word, ..] | [_, _, .., word] if is_value(word) => true,
+            _ if !cell.ends_with(' ') => false,
+            _ => {
+                !(is_mid_row || before.contains(SEPARATORS) && after.trim().parse::<u32>().is_ok())
+            }
+        }
+    };
+    let mut is_quoted = false;
+    let comment = row.char_indices().find(|&(at, c)| {
+        is_quoted ^= c == '"';
+        c == '#' && !is_quoted && starts_comment(&row[..at], &row[at + 1..])
+    });
+    &row[..comment.map_or(row.len(), |(at, _)| at)]
 }
 
 /// Removes the header, and any title above it. Empty if there is none.
@@ -129,12 +185,8 @@ fn is_summary(cells: &[String]) -> bool {
 
 /// The cells of a row: between its separators if it has any, or else between spaces.
 fn cells(row: &str) -> Vec<String> {
+    let row = without_comment(row);
     let is_bare = |at: usize| row[..at].matches('"').count().is_multiple_of(2);
-    // A `#` right after a separator is a spreadsheet's error value, such as `#N/A`.
-    let is_error =
-        |at| row[..at].ends_with(SEPARATORS) && row[at + 1..].starts_with(char::is_alphabetic);
-    let comment = row.match_indices('#').map(|(at, _)| at).find(|&at| is_bare(at) && !is_error(at));
-    let row = &row[..comment.unwrap_or(row.len())];
     let has =
         |c: &char| row.trim().contains(*c) && row.match_indices(*c).any(|(at, _)| is_bare(at));
     let separator = SEPARATORS.into_iter().find(has);

@@ -142,10 +142,9 @@ fn parse_cost(text: &str, line: usize) -> Result<u32> {
         Ok(cost) if cost.fract() == 0.0 && (1.0..=MAX_COST.into()).contains(&cost) => {
             Ok(cost as u32)
         }
-        _ => bail!(
-            "line {line}: `{text}` is not a cost; write a whole number from 1 to {MAX_COST}, \
-             or leave it out for 1"
-        ),
+        _ => {
+            bail!("line {line}: `{text}` is not a cost; write a whole number from 1 to {MAX_COST}")
+        }
     }
 }
 
@@ -173,8 +172,8 @@ mod tests {
         let gml = "Creator \"yEd\"\n# a note\ngraph\n[ node [ id 7 label \"a [b]\" ]
             node [ id 3 label \"a [b]\" graphics [ x -1.5 ] ] node [id 9]
             edge [ source 7 target 3 cost 5 ] edge [ source 3 target 9 ] ]";
-        let spreadsheet = "Source;Target;Cost\r\n\"r-0\";\"r-1\";5\r\n;;\r\nR-1; r-2;\r\n";
-        let reordered = "note,cost,to,from\nold link,5,r-1,r-0\n,,r-2,r-1";
+        let spreadsheet = "Source;Target;Cost\r\n\"r-0\";\"r-1\";5\r\n;;\r\nR-1; r-2;1\r\n";
+        let reordered = "note,cost,to,from\nold link,5,r-1,r-0\n,1,r-2,r-1";
         for text in
             [graphml, gml, spreadsheet, reordered, "# links\nr-0 r-1 5 # slow\n\nr-2\tr-1\n"]
         {
@@ -188,6 +187,11 @@ mod tests {
             "New York,Boston,10\nBoston,Salt Lake City,3",
             "\"New York\",Boston,10\nBoston,\"Washington, DC\",3\nTotal,,13",
             "\"New York\" Boston 10\nBoston \"Site #2\" 3",
+            "source,target,cost\nCore #1,B,10\nB,Core #2,3",
+            "Core #A;B;10 #slow, old\nB;Core # 2;3 # 19\" rack",
+            "cost,from,to\n10,Core #1,B\n3,B,Core #2",
+            "core#1 b 10 # 10G, old\nb core#2 3#new",
+            "source,target,cost\n\"A\nold site\",B,10\nB,\"C\r\n#2\",3",
             "Backbone links;;\n;;\nFrom;To;Cost\nNew York;Boston;10\nBoston;Washington, DC;3\n;Sum;13",
         ] {
             assert_eq!(Topology::parse(text).unwrap().names.len(), 3, "{text}");
@@ -230,6 +234,9 @@ mod tests {
         assert!(error("r-0 r-1\nr-1 r-2 fast").starts_with("line 2: `fast` is not a cost"));
         assert!(error("r-0 r-1 2.5").starts_with("line 1: `2.5` is not a cost"));
         assert!(error("r-0 r-1\nr-1 r2").starts_with("line 2: `r2` is not named like"));
+        assert!(error("from,to,cost\na,b\nb,c,4").starts_with("line 2: the cost is empty"));
+        assert!(error("a,b,4\nb,c,").starts_with("line 2: the cost is empty"));
+        assert!(error("a,b,4\n\"b,c,1\nc,d,2").starts_with("line 2: a quote is never closed"));
         assert!(error("r-0 r-1 2.000").contains("thousands point"));
         assert!(error("r-0,r-1,#N/A").starts_with("line 1: `#n/a` is not a cost"));
         assert!(error("from,to,cost\nr-0,r-1,1,200").starts_with("line 2: there are 4 columns"));
