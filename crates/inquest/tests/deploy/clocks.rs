@@ -15,6 +15,7 @@ const NODES: [&str; 4] = ["r-0", "r-1", "r-2", "r-3"];
 const HOUR_S: f64 = 3_600.0;
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn a_step_of_every_clock_seals_no_future() {
     let site = running_with_clocks([0.0; 4]);
     set_clocks(&site, HOUR_S);
@@ -27,6 +28,7 @@ fn a_step_of_every_clock_seals_no_future() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn notaries_that_restart_under_stepped_clocks_seal_no_future() {
     let mut site = running_with_clocks([0.0; 4]);
     site.sealed_now();
@@ -40,6 +42,7 @@ fn notaries_that_restart_under_stepped_clocks_seal_no_future() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn notaries_that_boot_with_clocks_ahead_seal_no_future_while_other_nodes_run() {
     let mut site = Site::running(11);
     site.sealed_now();
@@ -63,6 +66,7 @@ fn notaries_that_boot_with_clocks_ahead_seal_no_future_while_other_nodes_run() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn a_fleet_that_was_off_for_days_resumes_and_a_slow_asker_misses_nothing() {
     let mut site = running_with_clocks([0.0; 4]);
     reboot(&mut site, 72.0 * HOUR_S);
@@ -82,6 +86,7 @@ fn a_fleet_that_was_off_for_days_resumes_and_a_slow_asker_misses_nothing() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
     let mut site = running_with_clocks([0.0; 4]);
     site.put("r-0", "originate(10.1.0.0/16)");
@@ -118,6 +123,7 @@ fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn a_small_lead_denies_no_write_at_its_real_time() {
     const LEAD_MS: u64 = 28_000;
     // A write that comes after the span that the cluster leapt over is the next test's case.
@@ -137,6 +143,7 @@ fn a_small_lead_denies_no_write_at_its_real_time() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn a_time_that_was_shown_twice_is_refused_until_it_names_its_clock() {
     const TUPLE: &str = "originate(10.2.0.0/16)";
     let mut site = running_with_clocks([0.0; 4]);
@@ -170,6 +177,7 @@ fn a_time_that_was_shown_twice_is_refused_until_it_names_its_clock() {
 
 /// To the asker, the fleet might as well have booted with fast clocks.
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn an_asker_with_a_slow_clock_has_no_time_moved_but_a_relative_one() {
     let mut site = running_with_clocks([0.0; 4]);
     site.put("r-0", "originate(10.1.0.0/16)");
@@ -195,6 +203,7 @@ fn an_asker_with_a_slow_clock_has_no_time_moved_but_a_relative_one() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn the_commands_that_an_answer_suggests_work_after_fast_clocks() {
     const TUPLE: &str = "originate(10.1.0.0/16)";
     let mut site = running_with_clocks([0.0; 4]);
@@ -226,6 +235,7 @@ fn the_commands_that_an_answer_suggests_work_after_fast_clocks() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn a_fast_clock_hides_no_write_and_delays_no_peer() {
     let site = running_with_clocks([2.8, 0.0, 0.0, 0.0]);
     site.link("r-0", "r-1");
@@ -241,6 +251,7 @@ fn a_fast_clock_hides_no_write_and_delays_no_peer() {
 }
 
 #[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
 fn status_calls_the_seal_on_an_old_disk_stale() {
     let mut site = Site::running(4);
     let copied = site.sealed_now();

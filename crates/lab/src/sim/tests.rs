@@ -1,3 +1,5 @@
+use rayon::prelude::*;
+
 use super::{Case, run, search, simulate};
 use crate::lies::{Kind, Placement};
 
@@ -18,10 +20,10 @@ fn every_promise_holds_on_the_first_seeds() {
 
 #[test]
 fn every_promise_holds_under_each_lie() {
-    for (seed, kind) in (100..).zip(Kind::ALL) {
+    (100..).zip(Kind::ALL).par_bridge().for_each(|(seed, kind)| {
         let report = run(seed, Some(kind));
         assert_eq!(report.violations, [], "seed {seed}, lie {kind}");
-    }
+    });
 }
 
 /// A change to the plan or the lies moves these seeds off their cases. Sweeps then find new ones.
@@ -81,9 +83,9 @@ fn every_promise_holds_where_one_once_broke() {
         (54_001_554, Random, "an acknowledgement was dated before the send"),
         (54_002_593, Random, "the judge let a link run out whose sender resumed it"),
     ];
-    for (seed, kind, case) in cases {
+    cases.into_iter().par_bridge().for_each(|(seed, kind, case)| {
         assert_eq!(run(seed, Some(kind)).violations, [], "{case}");
-    }
+    });
 }
 
 #[test]
@@ -131,9 +133,9 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (91_003_158, "a message whose withdrawal its sender had lost was shown on its way"),
         (91_001_057, "a lead's trail went through a send that its receiver disproves"),
     ];
-    for (seed, case) in cases {
+    cases.into_iter().par_bridge().for_each(|(seed, case)| {
         assert_eq!(run(seed, None).violations, [], "{case}");
-    }
+    });
 }
 
 #[test]
