@@ -18,5 +18,7 @@ The next version moved the log on at once, and logged a dead neighbour's reset a
 
 **What stays.** In the first roster format nobody renews under an earlier version, so idle links can still be reset there. `roster hold` moves an upgraded fleet to the second.
 
-An independent tester of the fixes lowered the hold time from 60 s to 6 s while a node was in a planned stop, and its neighbours reset its links. Its renewals were signed 40 s apart, and no longer join up:
-`known_issue_a_shorter_hold_time_resets_no_link_from_a_node_in_a_planned_stop`. No fix was tried. A stopping node could sign its first renewals 2 s apart, which suits the shortest hold time.
+An independent tester of the fixes lowered the hold time from 60 s to 6 s while a node was in a planned stop, and its neighbours reset its links. Its renewals were signed 40 s apart, and no longer joined up.
+Renewals around a planned stop now begin at the stop, 2 s apart, and each later step is half the time so far. So they last for two hold times under any hold time from 3 s up. That is 6 signatures a link in place of 3, and 17 at the longest hold time.
+Even steps of 2 s would have needed 600. From 60 s to 3 s the link was still reset, as `Reopened`: the restarted node read back only two of the new hold times of its log, and its peer's last heartbeat was older.
+Test: `a_shorter_hold_time_resets_no_link_of_a_node_in_a_planned_stop`.

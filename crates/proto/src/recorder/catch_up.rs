@@ -16,7 +16,7 @@ use inquest_log::ResetReason;
 use inquest_roster::{Format, NodeId, Roster, Time, Timing};
 
 use super::{Moment, NEVER, Recorder};
-use crate::link::{LinkMessage, MAX_RENEWALS, heartbeat_ms, renewal_step_ms};
+use crate::link::{Fit, LinkMessage, MAX_RENEWALS, heartbeat_ms, renewal_step_ms};
 use crate::{Message, Output};
 
 /// How often a node that is catching up looks at what has come, and how often it asks again.
@@ -123,7 +123,12 @@ impl Recorder {
         // A move to another roster version closes a block, and is dated a millisecond after it.
         let is_due_to_move = self.scribe.version < self.scribe.cluster.roster().version;
         let resumed_at = now.clock.max(self.scribe.time).plus_ms(is_due_to_move.into());
-        if self.first_expiry() > resumed_at || self.catch_up.patience_ms == 0 {
+        let fresh = now.clock.minus_ms(hold_ms - 1)..=now.clock;
+        let is_settled = |(peer, expiry)| {
+            expiry > resumed_at
+                || self.links[&peer].receiver.has_parked(Fit::Replaces, fresh.clone())
+        };
+        if self.expiries().all(is_settled) || self.catch_up.patience_ms == 0 {
             // Their senders sign them again.
             for receiver in self.links.values_mut().map(|link| &mut link.receiver) {
                 receiver.drop_parked_before(receiver.renewed(hold_ms).unwrap_or_default());

@@ -91,7 +91,8 @@ impl Recorder {
                 if self.scribe.is_overrun {
                     break;
                 }
-                match self.links.get_mut(&peer).and_then(|link| link.receiver.renew(expiry)) {
+                let date = expiry.max(self.scribe.time);
+                match self.links.get_mut(&peer).and_then(|link| link.receiver.renew(date)) {
                     Some(renewal) => {
                         expiries.insert((renewal.body.time.plus_ms(hold_ms), peer));
                         self.scribe.date(expiry);

@@ -9,7 +9,7 @@ use std::io;
 use inquest_log::Commitment;
 use inquest_roster::{NodeId, Signed};
 
-use super::{Moment, Recorder, Storage};
+use super::{Moment, Recorder, Spacing, Storage};
 use crate::link::LinkMessage;
 use crate::{Message, Output};
 
@@ -34,7 +34,7 @@ impl Recorder {
             }
             self.timeline.note(self.scribe.position(), self.scribe.time);
         }
-        self.announce_absence(now, out);
+        self.announce_absence(now, Spacing::Widening, out);
         for (to, _) in self.expiries() {
             if let Some(held) = self.links[&to].receiver.cursor() {
                 let message = Message::Link(LinkMessage::RenewAhead { held });

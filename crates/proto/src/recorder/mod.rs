@@ -45,7 +45,7 @@ use catch_up::CatchUp;
 use full_disk::FullDisk;
 pub use packing::Aside;
 use rate_limit::TickLimit;
-use renewals::Timeline;
+use renewals::{Spacing, Timeline};
 pub(crate) use restore::Past;
 use scribe::Scribe;
 use shedding::Halt;
@@ -262,7 +262,7 @@ impl Recorder {
         if self.breath_until.take().is_none() && self.scribe.owed() > self.limits.heavy_work {
             self.breath_until = Some(now.steady.plus_ms(BREATH_MS));
             self.pulse(now, out);
-            self.announce_absence(now, out);
+            self.announce_absence(now, Spacing::Even, out);
             return Ok(());
         }
         self.unpark(now, out);

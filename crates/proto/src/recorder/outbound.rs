@@ -7,7 +7,7 @@ use inquest_roster::{NodeId, Position, Time};
 
 use super::rate_limit::link_pace_ms;
 use super::scribe::Scribe;
-use super::{Link, Moment, NEVER, Recorder};
+use super::{Link, Moment, NEVER, Recorder, Spacing};
 use crate::link::{Cut, Envelope, LinkMessage, heartbeat_ms};
 use crate::{Counters, Output, Step};
 
@@ -89,7 +89,7 @@ impl Recorder {
         self.want_parked(now, parked);
         for (peer, before) in sent_before.into_iter().flatten() {
             if self.links[&peer].sender.sent() != before {
-                self.renew_ahead(now, peer, out);
+                self.renew_ahead(now, peer, Spacing::Even, out);
             }
         }
     }

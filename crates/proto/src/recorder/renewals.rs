@@ -18,6 +18,17 @@ use crate::link::{LinkMessage, MAX_RENEWALS, MAX_STALL_HOLDS, renewal_step_ms};
 const MAX_TIMELINE_POINTS: usize = 4_096;
 /// An answer can take many signatures, so a peer gets one in this time.
 const ANSWER_MS: u64 = 100;
+/// Renewals this far apart join up under the shortest hold time that an operator can set.
+const SHORTEST_STEP_MS: u64 = 2_000;
+
+/// How renewals are spread over a span of time.
+#[derive(Clone, Copy)]
+pub(super) enum Spacing {
+    /// As few as the present hold time needs.
+    Even,
+    /// Close at first, so that they last for two hold times even if that is lowered meanwhile.
+    Widening,
+}
 
 /// Recent ends of the log, each with a log time at which it had been reached.
 #[derive(Debug, Default)]
@@ -44,19 +55,30 @@ impl Timeline {
 
 impl Recorder {
     /// Lets peers keep what stands for a while without hearing from this node.
-    pub(super) fn announce_absence(&mut self, now: Moment, out: &mut Vec<Output>) {
+    pub(super) fn announce_absence(
+        &mut self,
+        now: Moment,
+        spacing: Spacing,
+        out: &mut Vec<Output>,
+    ) {
         if self.is_stalled() {
             return;
         }
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
-            self.renew_ahead(now, peer, out);
+            self.renew_ahead(now, peer, spacing, out);
         }
     }
 
-    pub(super) fn renew_ahead(&mut self, now: Moment, peer: NodeId, out: &mut Vec<Output>) {
+    pub(super) fn renew_ahead(
+        &mut self,
+        now: Moment,
+        peer: NodeId,
+        spacing: Spacing,
+        out: &mut Vec<Output>,
+    ) {
         let sent = self.links.get(&peer).and_then(|link| link.sender.sent());
         if let Some(cursor) = sent.filter(|_| self.scribe.engine.has_sends(peer)) {
-            self.renew_ahead_at(now, peer, cursor, out);
+            self.renew_ahead_at(now, peer, cursor, spacing, out);
         }
     }
 
@@ -73,14 +95,21 @@ impl Recorder {
             link.filter(|it| it.renew_ahead_at <= now.steady && it.sender.covers(held))
         {
             link.renew_ahead_at = now.steady.plus_ms(ANSWER_MS);
-            self.renew_ahead_at(now, peer, held, out);
+            self.renew_ahead_at(now, peer, held, Spacing::Widening, out);
         }
     }
 
-    fn renew_ahead_at(&mut self, now: Moment, peer: NodeId, cursor: Cursor, out: &mut Vec<Output>) {
+    fn renew_ahead_at(
+        &mut self,
+        now: Moment,
+        peer: NodeId,
+        cursor: Cursor,
+        spacing: Spacing,
+        out: &mut Vec<Output>,
+    ) {
         let time = self.next_send_date(now);
         let until = time.plus_ms(self.stall_ms()).min(self.last_date(now, peer, cursor.until));
-        self.renew(peer, cursor, (time, until), self.scribe.signer.roster_version, out);
+        self.renew(peer, cursor, (time, until), spacing, self.scribe.signer.roster_version, out);
     }
 
     /// Answers a peer that holds `held`, and has no commitment dated later than `after`. It gets
@@ -104,7 +133,7 @@ impl Recorder {
         link.renew_at = now.steady.plus_ms(ANSWER_MS);
         self.keep_time(now);
         let last = self.last_date(now, peer, held.until);
-        self.renew(peer, held, (after, now.clock.min(last)), roster_version, out);
+        self.renew(peer, held, (after, now.clock.min(last)), Spacing::Even, roster_version, out);
         let sender = &mut self.links.entry(peer).or_default().sender;
         let is_in_time = now.clock <= last.plus_ms(timing.hold_ms / 2);
         if is_in_time && sender.first_send_from(held.until).is_some() {
@@ -115,12 +144,25 @@ impl Recorder {
     }
 
     /// Dates for spans from `cursor` on that leave no gap of a hold time from `after` to `until`.
-    fn dates(&self, cursor: Cursor, (after, until): (Time, Time), timing: &Timing) -> Vec<Time> {
+    fn dates(
+        &self,
+        cursor: Cursor,
+        (after, until): (Time, Time),
+        spacing: Spacing,
+        timing: &Timing,
+    ) -> Vec<Time> {
         let reached = self.timeline.reached(cursor.until);
         let step_ms = renewal_step_ms(timing).min(renewal_step_ms(&self.timing()));
-        let next = |&last: &Time| (last < until).then(|| last.plus_ms(step_ms).min(until));
-        let dates = std::iter::successors(Some(after), next).skip(1).take(MAX_RENEWALS);
-        dates.filter(|&date| date >= reached).collect()
+        let (skipped, least_ms) = match spacing {
+            Spacing::Even => (1, step_ms),
+            Spacing::Widening => (0, step_ms.min(SHORTEST_STEP_MS)),
+        };
+        let next = |&last: &Time| {
+            let step_ms = (last.ms_since(after) / 2).clamp(least_ms, step_ms);
+            (last < until).then(|| last.plus_ms(step_ms).min(until))
+        };
+        let dates = std::iter::successors(Some(after), next).skip(skipped).take(MAX_RENEWALS);
+        dates.filter(|date| (reached..=until).contains(date)).collect()
     }
 
     /// The latest date for a span to `peer` that ends at `end`.
@@ -139,6 +181,7 @@ impl Recorder {
         to: NodeId,
         cursor: Cursor,
         span: (Time, Time),
+        spacing: Spacing,
         roster_version: u32,
         out: &mut Vec<Output>,
     ) {
@@ -148,7 +191,7 @@ impl Recorder {
         let roster =
             roster.filter(|it| key_in(it) == key_in(cluster.roster())).unwrap_or(cluster.roster());
         let signer = Signer { roster_version: roster.version, ..self.scribe.signer.clone() };
-        let dates = self.dates(cursor, span, &roster.timing);
+        let dates = self.dates(cursor, span, spacing, &roster.timing);
         let sign = |time: Time| {
             let (Cursor { session, until }, hash) = (cursor, Message::hash_all(&[]));
             let sent = Some(Span { session, from: until, until, count: 0, hash });

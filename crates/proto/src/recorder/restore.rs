@@ -116,7 +116,9 @@ impl Recorder {
         let timing = identity.cluster.roster().timing;
         let recent = match &past {
             Past::Kept { log, journal } => {
-                RecentPast::read(log, journal, now.clock, timing.hold_ms)
+                // Peers got their last heartbeats at the pace of the log's own version.
+                let own_ms = identity.cluster.rules(version).map_or(0, |(_, own)| own.hold_ms);
+                RecentPast::read(log, journal, now.clock, timing.hold_ms.max(own_ms))
             }
             _ => None,
         };

@@ -384,21 +384,25 @@ fn a_long_hold_time_makes_a_restarted_node_wait_no_longer_for_a_dead_peer() {
     wire.audit();
 }
 
-/// The renewals that it signed as it stopped are further apart than the new hold time.
+/// The node is back just within two of the new hold times.
 #[test]
-#[should_panic(expected = "a link was reset")]
-fn known_issue_a_shorter_hold_time_resets_no_link_from_a_node_in_a_planned_stop() {
-    let mut wire = converged(2, 0);
-    wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = 60_000);
-    wire.run(7_000);
-    wire.stop(1);
-    wire.run(500);
-    wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = 6_000);
-    wire.run(8_000);
-    wire.restart(1);
-    wire.run(3_000);
-    wire.audit();
-    assert_eq!(wire.resets(0), [], "a link was reset");
+fn a_shorter_hold_time_resets_no_link_of_a_node_in_a_planned_stop() {
+    let holds = [(60_000, 6_000), (60_000, 3_000), (6_000, 3_000), (600_000, 20_000)];
+    for (long_ms, short_ms) in holds {
+        for lowered_after_ms in [500, short_ms] {
+            let mut wire = converged(2, 0);
+            wire.amend_in(Format::LATEST, |roster| roster.timing.hold_ms = long_ms);
+            wire.run(7_000);
+            wire.stop(1);
+            wire.run(lowered_after_ms);
+            wire.amend(|roster| roster.timing.hold_ms = short_ms);
+            wire.run(2 * short_ms - lowered_after_ms - 100);
+            wire.restart(1);
+            wire.run(short_ms + 3_000);
+            assert_eq!(resets(&wire), [0; 2], "{long_ms} to {short_ms} ms, at {lowered_after_ms}");
+            wire.audit();
+        }
+    }
 }
 
 /// It sleeps until its first block is sealed.
