@@ -94,10 +94,12 @@ pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
     // By space and by whether the version is live. A link's key is live for all but a reset.
     let mut wanted = [[false; 2]; 256];
     keys.patterns.iter().for_each(|pattern| wanted[usize::from(pattern.prefix()[0])] = [true; 2]);
-    wanted[usize::from(LinkKey::Incoming.prefix()[0])] = [keys.resets, false];
+    let links = LinkKey::Incoming.prefix()[0];
+    wanted[usize::from(links)] = [keys.resets, false];
     let counts = |space, live| wanted[usize::from(space)][usize::from(live)];
+    let skips = |space, position| space == links && retracts_nothing(&log, position);
     let prefix = keys.common_prefix();
-    let mut all = in_parts(start..end, |part| log.count_changes(&prefix, part, counts))?;
+    let mut all = in_parts(start..end, |part| log.count_changes(&prefix, part, counts, skips))?;
     all.retain(|key, _| keys.has(key));
 
     let changes = all.values().map(|count| count.changes).sum();
@@ -114,6 +116,11 @@ pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
         whole_log => whole_log,
     };
     Ok(Counts { busiest: busiest.collect::<Read<_>>()?, changes, keys, lost_until })
+}
+
+/// An idle session runs out and reopens with nothing amiss, so such a reset is no change.
+fn retracts_nothing(log: &Log, reset: Position) -> bool {
+    reset + 1 == log.head().end || log.record(reset + 1).is_ok_and(|next| next.step != reset)
 }
 
 /// When the log went on after an accepted loss of its end, if the time lost overlaps the window.

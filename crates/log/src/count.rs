@@ -1,4 +1,4 @@
-//! How often each key changed in a span, from the index. Only the record after a reset is read.
+//! How often each key changed in a span, from the index alone. No record is read.
 //!
 //! This is for a node that counts in a log that it stores. It is no proof.
 
@@ -12,7 +12,7 @@ use crate::filing::{Stretch, space, unfiled};
 use crate::header::Part;
 use crate::page::{Kind, WRONG_KIND};
 use crate::wire::Input;
-use crate::{Key, LinkKey, Log, Read, Unread, run};
+use crate::{Key, Log, Read, Unread, run};
 
 /// The most keys that one count keeps in memory.
 const MAX_KEYS: usize = 1 << 21;
@@ -32,17 +32,16 @@ impl Count {
 
 impl Log<'_> {
     /// Counts the versions of the keys with this prefix that `counts` accepts. It is given the
-    /// key's space, and whether the version is live. A reset counts only if it retracted a belief,
-    /// since idle sessions run out and reopen with nothing amiss.
+    /// key's space, and whether the version is live. Then `skips` is given the space and the position.
     pub fn count_changes(
         &self,
         prefix: &[u8],
         positions: Range<Position>,
         counts: impl Fn(u8, bool) -> bool,
+        skips: impl Fn(u8, Position) -> bool,
     ) -> Read<Vec<(Key, Count)>> {
         let (keys, mut found) = (Stretch::of_prefix(prefix), HashMap::<Short, Count>::default());
         let (mut next, mut scratch, mut counted) = (positions.start, Vec::new(), Vec::new());
-        let links = LinkKey::Incoming.prefix()[0];
         while next < positions.end {
             let block = self.locate(next)?;
             next = block.info.positions.end;
@@ -59,9 +58,9 @@ impl Log<'_> {
                         });
                         counted.extend(own_space.map(|_| (Short::from(key), Count::default())));
                     }
-                    if own_space.is_some_and(|space| counts(space, live))
-                        && positions.contains(&position)
-                        && (own_space != Some(links) || !self.is_idle_reset(position))
+                    if positions.contains(&position)
+                        && own_space
+                            .is_some_and(|space| counts(space, live) && !skips(space, position))
                     {
                         counted.last_mut()?.1.add(Count { changes: 1, last: position });
                     }
@@ -77,11 +76,5 @@ impl Log<'_> {
             })?;
         }
         Ok(found.into_iter().map(|(key, count)| (unfiled(&key), count)).collect())
-    }
-
-    /// Whether the reset at `position` is known to be the only record of its step.
-    fn is_idle_reset(&self, position: Position) -> bool {
-        position + 1 == self.head().end
-            || self.record(position + 1).is_ok_and(|next| next.step != position)
     }
 }

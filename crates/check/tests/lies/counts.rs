@@ -56,3 +56,19 @@ fn a_log_whose_holders_have_all_retired_is_sought_at_those_who_took_it_over() {
     let keepers = keepers(&stage.cluster, id(0), &holders);
     assert!(line(&stage).iter().all(|new| !holders.contains(new) && keepers.contains(new)));
 }
+
+#[test]
+fn a_reset_counts_only_if_it_retracts_a_message() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let from = stage.now;
+    // The route goes from r-0 to r-1, and nothing stands in the other direction.
+    stage.reset(0, 1);
+    stage.reset(1, 0);
+    stage.close(1_000);
+    let resets = |node: usize| {
+        let (keys, to) = (Counted { patterns: Vec::new(), resets: true }, stage.now.minus_ms(1));
+        let request = CountRequest { head: stage.head(node), keys, from, to };
+        count(&stage.nodes[node].pages, &request).unwrap().changes
+    };
+    assert_eq!([0, 1].map(resets), [0, 1]);
+}
