@@ -29,6 +29,8 @@ pub enum Format {
     /// A node's signature covers the version's fingerprint and not just its number, and a log's
     /// witnesses are on distinct hosts.
     Second = 2,
+    /// No release up to 0.3.0 reads it, so it switches on the rules that those do not follow.
+    Third = 3,
 }
 
 #[derive(Debug)]
@@ -66,13 +68,13 @@ pub enum RosterError {
 }
 
 impl Format {
-    pub const LATEST: Self = Self::Second;
+    pub const LATEST: Self = Self::Third;
 }
 
 impl Rosters {
-    /// Starts a cluster with `first` as version 0, in the format that every release reads.
+    /// Starts a cluster with `first` as version 0, in the latest format.
     pub fn found(root: &SecretKey, first: Roster) -> Result<Self, RosterError> {
-        Self::found_in(Format::First, root, first)
+        Self::found_in(Format::LATEST, root, first)
     }
 
     pub fn found_in(format: Format, root: &SecretKey, first: Roster) -> Result<Self, RosterError> {
@@ -166,6 +168,11 @@ impl Rosters {
 
     pub fn format_at(&self, version: u32) -> Option<Format> {
         self.versions.get(version as usize).map(|version| version.format)
+    }
+
+    /// Whether there is such a version, and it is in `format` or a later one.
+    pub fn has_format(&self, version: u32, format: Format) -> bool {
+        self.format_at(version) >= Some(format)
     }
 
     /// The cluster's identity: the fingerprint of version 0.
@@ -311,7 +318,7 @@ impl Rosters {
     ) -> Result<(), RosterError> {
         let (version, last) = (roster.version, self.versions.last());
         let changes = last.map(|last| Changes::between(&last.roster, &roster));
-        let (format, fingerprint) = [Format::Second, Format::First]
+        let (format, fingerprint) = [Format::Third, Format::Second, Format::First]
             .into_iter()
             .filter(|&format| last.is_none_or(|last| last.format <= format))
             .map(|format| {

@@ -1,10 +1,10 @@
-//! Long chains, forked chains, and the two formats.
+//! Long chains, forked chains, and the formats.
 
 use std::collections::BTreeSet;
 
 use inquest_roster::{
     COPIES, Format, Hash, Incarnation, Member, NodeId, PublicKey, Roster, Rosters, SecretKey,
-    Signer, Standing, Statement, Timing,
+    Signer, Standing, Statement, Time, Timing,
 };
 
 #[derive(serde::Serialize)]
@@ -45,6 +45,8 @@ fn witnesses(rosters: &Rosters, node: NodeId) -> Vec<NodeId> {
 fn what_is_signed_under_one_version_never_passes_under_another_of_that_number() {
     assert_keeps_forks_apart(Format::First, Format::Second);
     assert_keeps_forks_apart(Format::Second, Format::Second);
+    assert_keeps_forks_apart(Format::Second, Format::Third);
+    assert_keeps_forks_apart(Format::Third, Format::Third);
 }
 
 /// Release 0.2.0 must be able to verify what is signed under the first format.
@@ -113,6 +115,22 @@ fn a_chain_moves_to_the_second_format_and_never_back() {
     let read = Rosters::from_json(&new.to_json()).unwrap();
     assert!(read.format() == Format::Second && read.supersedes(&old));
     assert!(new.extended_in(Format::First, &root(), next(&new, |_| {})).is_err());
+}
+
+#[test]
+fn each_version_keeps_its_format_in_a_file_and_on_the_wire() {
+    let (first, ends) = (founded(Format::Second, 0..4), vec![(NodeId(1), Time(7), None)]);
+    let noting = |rosters: Rosters, format| {
+        rosters.extended_noting(format, &root(), next(&rosters, |_| {}), ends.clone())
+    };
+    let new = [Format::Second, Format::Third].into_iter().try_fold(first.clone(), noting).unwrap();
+    let new = changed(&new, |_| {});
+    for copy in [first.amended(&new.page_after(0)), Rosters::from_json(&new.to_json())] {
+        let copy = copy.unwrap();
+        let is_third = [0, 1, 2, 3, 4].map(|version| copy.has_format(version, Format::Third));
+        assert_eq!(is_third, [false, false, true, true, false]);
+    }
+    assert!(noting(new, Format::Second).is_err());
 }
 
 #[test]
@@ -199,7 +217,7 @@ fn only_the_start_of_a_huge_name_is_compared_with_each_node() {
 fn log_ends_are_signed_and_travel_with_their_version() {
     let first = founded(Format::First, 0..5);
     let out = next(&first, |roster| roster.nodes[1].standing = Standing::Quarantined);
-    let ends = vec![(NodeId(1), inquest_roster::Time(987_654), None)];
+    let ends = vec![(NodeId(1), Time(987_654), None)];
     let [old, new] = [Format::First, Format::Second]
         .map(|format| first.extended_noting(format, &root(), out.clone(), ends.clone()).unwrap());
     assert_eq!(old.once_sealed(NodeId(1)), None);

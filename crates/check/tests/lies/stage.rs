@@ -162,9 +162,8 @@ impl Stage {
         let (rosters, mut roster) = (self.cluster.rosters(), self.cluster.roster().clone());
         roster.version += 1;
         change(&mut roster);
-        let format = node.map_or(rosters.format(), |_| inquest_roster::Format::LATEST);
         let ends = Vec::from_iter(node.map(|node| (id(node), self.head(node).body.closed, None)));
-        let rosters = rosters.extended_noting(format, &key(200), roster, ends).unwrap();
+        let rosters = rosters.extended_noting(rosters.format(), &key(200), roster, ends).unwrap();
         self.cluster = Arc::new(Cluster::new(rosters).unwrap());
     }
 

@@ -111,7 +111,7 @@ impl Edit {
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
         let old = survey.on_old_release(&draft.roster);
-        let format = if old.is_empty() { Format::LATEST } else { base.format() };
+        let format = if old.is_empty() { base.format().max(Format::Second) } else { base.format() };
         let log_ends = survey.log_ends(&draft.roster).await;
         let next = base.extended_noting(format, &root, draft.roster, log_ends)?;
         // Nothing here can tell whether another machine is signing this number at the same moment.

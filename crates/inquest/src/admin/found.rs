@@ -5,9 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_net::{Dir, read_key, write_key, write_rosters};
-use inquest_roster::{
-    Format, Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing, Timing,
-};
+use inquest_roster::{Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing, Timing};
 use serde_json::json;
 
 use super::Outcome;
@@ -63,7 +61,7 @@ impl Init {
         let timing = Timing { retention_ms, ..Timing::default() };
         let roster = Roster { version: 0, nodes, operators, program, timing };
         let root_key = SecretKey::generate();
-        let rosters = Rosters::found_in(Format::LATEST, &root_key, roster)?;
+        let rosters = Rosters::found(&root_key, roster)?;
         write_key(&root, &root_key)?;
         write_rosters(&path, &rosters)?;
 

@@ -210,7 +210,7 @@ fn assert_fork_accuses_nobody(mut site: Site) {
     fs::rename(site.dir.roster_path(), site.path("r-3.json")).unwrap();
     fs::write(site.dir.roster_path(), first).unwrap();
     sign_offline(&mut site, &[], "hold", &["7".into()]);
-    assert_eq!(site.dir.rosters().unwrap().format(), Format::LATEST);
+    assert!(site.dir.rosters().unwrap().format() > Format::First);
     for name in &all[..3] {
         fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use inquest_check::{Cluster, Fault};
 use inquest_net::{CallError, Change, Client, Dir, Request, Response, Status};
-use inquest_roster::{NodeId, Rosters, SecretKey, Time};
+use inquest_roster::{Format, NodeId, Rosters, SecretKey, Time};
 use inquest_rules::Program;
 use serde_json::{Value, json};
 
@@ -57,7 +57,9 @@ impl Site {
     pub fn founded_in_the_first_format(nodes: usize) -> Self {
         let site = Self::new(nodes);
         let root = inquest_net::read_key(&site.dir.root_key_path()).unwrap();
-        let first = Rosters::found(&root, site.dir.rosters().unwrap().latest().clone()).unwrap();
+        let first =
+            Rosters::found_in(Format::First, &root, site.dir.rosters().unwrap().latest().clone())
+                .unwrap();
         fs::write(site.dir.roster_path(), first.to_json()).unwrap();
         site.started(nodes)
     }

@@ -69,7 +69,7 @@ fn beside_an_old_node_no_version_is_signed_that_could_be_taken_for_another() {
 
     drop(old);
     assert_eq!(site.run(&["roster", "hold", "7"])["adopted"], 3);
-    assert_eq!(site.dir.rosters().unwrap().format(), Format::LATEST);
+    assert_eq!(site.dir.rosters().unwrap().format(), Format::Second);
 }
 
 #[test]

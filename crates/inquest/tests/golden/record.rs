@@ -10,7 +10,7 @@ use std::path::Path;
 use inquest_lab::cluster::{Lab, node_id};
 use inquest_lab::sim::Past;
 use inquest_net::{Dir, write_rosters};
-use inquest_roster::{Format, Rosters, SecretKey, Time};
+use inquest_roster::{Rosters, SecretKey, Time};
 
 use crate::common::{Cluster, eventually};
 use crate::{ROOT_SEED, copy, entries, furnish, sets};
@@ -40,8 +40,7 @@ fn record_a_new_set() {
     let dir = Dir::new(cluster.dir());
     let mut roster = furnish(&cluster);
     roster.timing.retention_ms = RETENTION_MS;
-    let rosters =
-        Rosters::found_in(Format::LATEST, &SecretKey::from_seed(ROOT_SEED), roster).unwrap();
+    let rosters = Rosters::found(&SecretKey::from_seed(ROOT_SEED), roster).unwrap();
     write_rosters(&dir.roster_path(), &rosters).unwrap();
     let [from, to] = write_past(&dir).map(|time| time.to_string());
     copy(&cluster.dir().join("nodes"), &set.join("nodes"));

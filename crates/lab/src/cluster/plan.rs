@@ -6,9 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_net::{Dir, write_key, write_rosters};
-use inquest_roster::{
-    Format, Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing,
-};
+use inquest_roster::{Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -160,7 +158,7 @@ impl Blueprint {
             program: self.program.clone(),
             timing: self.timing,
         };
-        let rosters = Rosters::found_in(Format::LATEST, &root, roster)?;
+        let rosters = Rosters::found(&root, roster)?;
 
         let mut plan = self.plan.clone();
         plan.liars.extend(self.plan.draw_liars(&rosters, self.liar_percent, self.placement));

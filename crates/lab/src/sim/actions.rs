@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_net::Change;
 use inquest_proto::{Input, Role};
-use inquest_roster::{Format, LogEnds, NodeId, Roster};
+use inquest_roster::{LogEnds, NodeId, Roster};
 use inquest_store::MemoryDisk;
 use rand::Rng;
 
@@ -149,9 +149,9 @@ impl World {
         next.version += 1;
         change(&mut next);
         let last = self.cluster.rosters();
-        let format = if ends.is_empty() { last.format() } else { Format::LATEST };
-        let rosters =
-            last.extended_noting(format, &root_key(), next, ends).expect("the roster is valid");
+        let rosters = last
+            .extended_noting(last.format(), &root_key(), next, ends)
+            .expect("the roster is valid");
         self.cluster = Arc::new(Cluster::new(rosters).expect("the new rule parses"));
         for node in self.nodes() {
             let delay_ms = self.rng.random_range(0..ROSTER_SPREAD_MS);

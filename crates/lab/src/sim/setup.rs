@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use inquest_check::Cluster;
 use inquest_roster::{
-    COPIES, Format, Member, NodeId, PublicKey, Roster, Rosters, SecretKey, Standing, Time, Timing,
+    COPIES, Member, NodeId, PublicKey, Roster, Rosters, SecretKey, Standing, Time, Timing,
 };
 use inquest_rules::STANDARD;
 use rand::Rng;
@@ -23,8 +23,6 @@ use crate::seeded;
 pub(super) const START: Time = Time(1_798_761_600_000);
 /// The share of runs in which nobody lies.
 const HONEST_SHARE: f64 = 0.15;
-/// Lower seeds run a cluster that an earlier release has founded, in the first roster format.
-const FIRST_CURRENT_SEED: u64 = 1_000_000_000;
 const SNAPSHOT_FLOOR: u64 = 16;
 
 pub(super) fn root_key() -> SecretKey {
@@ -33,7 +31,6 @@ pub(super) fn root_key() -> SecretKey {
 
 /// These nodes, with the standard rules and some more.
 pub(super) fn cluster(
-    format: Format,
     nodes: impl Iterator<Item = (String, PublicKey)>,
     rules: &str,
 ) -> Arc<Cluster> {
@@ -50,7 +47,7 @@ pub(super) fn cluster(
         program: format!("{STANDARD}{rules}"),
         timing: Timing::default(),
     };
-    let rosters = Rosters::found_in(format, &root_key(), roster).expect("the roster is valid");
+    let rosters = Rosters::found(&root_key(), roster).expect("the roster is valid");
     Arc::new(Cluster::new(rosters).expect("the program parses"))
 }
 
@@ -58,12 +55,8 @@ pub(super) fn world(seed: u64, plan: &Plan) -> World {
     let mut rng = seeded(seed, "world", 0);
     let keys: Vec<_> =
         plan.topology.names.iter().map(|_| SecretKey::from_seed(rng.random())).collect();
-    let format = if seed < FIRST_CURRENT_SEED { Format::First } else { Format::LATEST };
-    let cluster = cluster(
-        format,
-        plan.topology.names.iter().cloned().zip(keys.iter().map(SecretKey::public)),
-        "",
-    );
+    let cluster =
+        cluster(plan.topology.names.iter().cloned().zip(keys.iter().map(SecretKey::public)), "");
     // At the default, a run would end long before its first snapshot.
     let snapshot_floor = (!seed.is_multiple_of(3)).then_some(SNAPSHOT_FLOOR);
     let host = |(index, key)| {
@@ -113,12 +106,11 @@ pub(super) fn compromise(
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use crate::sim::simulate;
 
     #[test]
-    fn every_promise_holds_in_the_current_roster_format() {
-        let summary = simulate(FIRST_CURRENT_SEED, 24, None, |_| {});
+    fn every_promise_holds_from_seed_one_billion() {
+        let summary = simulate(1_000_000_000, 24, None, |_| {});
         assert!(summary.broken.is_empty(), "{summary}");
         assert!(summary.total.complete > 200 && summary.total.confirmed_writes > 500, "{summary}");
     }

@@ -61,7 +61,7 @@ fn chain(format: Format, lengths: impl IntoIterator<Item = usize>) -> Rosters {
 
 #[tokio::test(start_paused = true)]
 async fn versions_of_any_length_and_format_pass_on_one_connection() {
-    for format in [Format::First, Format::Second] {
+    for format in [Format::First, Format::Second, Format::Third] {
         let near_the_limit = SHORT_OFFER_BYTES - 150..SHORT_OFFER_BYTES;
         let rosters = chain(format, [0; 300].into_iter().chain(near_the_limit).chain([LONG_BYTES]));
         let (taker, (giving, taking)) = (Taker::behind(&rosters), duplex(1 << 16));

@@ -13,7 +13,7 @@ use inquest_proto::copies::{
 };
 use inquest_proto::{Input, Machine, Now};
 use inquest_roster::{
-    Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
+    Format, Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
 };
 use inquest_store::{LogStore, MemoryDisk, Shelf, SignedBlock};
 use rand::{Rng, SeedableRng};
@@ -106,6 +106,10 @@ impl Fleet {
     }
 
     pub fn with_timing(nodes: u8, seed: u64, timing: Timing) -> Self {
+        Self::founded_in(Format::LATEST, nodes, seed, timing)
+    }
+
+    pub fn founded_in(format: Format, nodes: u8, seed: u64, timing: Timing) -> Self {
         let member = |index: u8| Member {
             name: format!("r-{index}"),
             key: key(index).public(),
@@ -129,7 +133,9 @@ impl Fleet {
         };
         let mut fleet = Self {
             now: START,
-            cluster: Arc::new(Cluster::new(Rosters::found(&key(255), roster).unwrap()).unwrap()),
+            cluster: Arc::new(
+                Cluster::new(Rosters::found_in(format, &key(255), roster).unwrap()).unwrap(),
+            ),
             nodes: (0..nodes).map(&mut node).collect(),
             rows: BTreeMap::new(),
             evidence: Vec::new(),

@@ -382,7 +382,8 @@ fn recover_beside_former_key(
     is_quarantined: bool,
     meanwhile: impl Fn(&mut Recovery, inquest_roster::Time, u64),
 ) -> (inquest_log::Head, bool, Option<inquest_proto::copies::Resume>) {
-    let mut fleet = running(8, 0);
+    let mut fleet = Fleet::founded_in(format, 8, 0, Default::default());
+    fleet.run(20_200);
     let (mut stolen, own) = (fleet.signer(0), fleet.tail(0, 0));
     let mut rosters = fleet.cluster.rosters().clone();
     let standing = if is_quarantined { Standing::Quarantined } else { Standing::Active };

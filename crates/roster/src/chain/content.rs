@@ -8,6 +8,8 @@ const WHOLE: &str = "roster";
 const FOUNDING: &str = "first roster";
 const CHANGES: &str = "roster changes";
 const CHANGES_AND_ENDS: &str = "roster changes and log ends";
+const THIRD_FOUNDING: &str = "first roster, format 3";
+const THIRD_CHANGES: &str = "roster changes, format 3";
 
 impl Rosters {
     pub fn is_signed(&self, fingerprint: &Hash, signature: &Signature) -> bool {
@@ -32,6 +34,8 @@ impl Rosters {
         } else if let Some(bytes) = of_kind(CHANGES) {
             let (previous, changes) = decode(bytes).ok()?;
             (previous, changes, LogEnds::new())
+        } else if let Some(bytes) = of_kind(THIRD_CHANGES) {
+            decode(bytes).ok()?
         } else {
             let (previous, changes, log_ends): (_, Option<Changes>, _) =
                 decode(of_kind(CHANGES_AND_ENDS)?).ok()?;
@@ -49,6 +53,10 @@ impl Rosters {
         log_ends: &LogEnds,
     ) -> (&'static str, Vec<u8>) {
         match (format, changes) {
+            (Format::Third, None) => (THIRD_FOUNDING, encode(&(self.root, next))),
+            (Format::Third, Some(changes)) => {
+                (THIRD_CHANGES, encode(&(previous, changes, log_ends)))
+            }
             _ if !log_ends.is_empty() => (CHANGES_AND_ENDS, encode(&(previous, changes, log_ends))),
             (Format::First, _) => (WHOLE, encode(&(self.root, previous, next))),
             (Format::Second, None) => (FOUNDING, encode(&(self.root, next))),

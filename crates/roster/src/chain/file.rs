@@ -1,6 +1,6 @@
 //! `roster.json`.
 //!
-//! In the first format it has every version whole. In the second it has the first and the latest
+//! In the first format it has every version whole. In later ones it has the first and the latest
 //! whole, and each of the others as its changes.
 
 use serde::{Deserialize, Serialize};

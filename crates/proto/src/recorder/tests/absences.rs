@@ -1,7 +1,7 @@
 //! Pauses and restarts that need not reset a link, and ones that must.
 
 use inquest_log::{Commitment, Cursor, Entry, Record, ResetReason};
-use inquest_roster::{Format, NodeId, Roster, Standing, Time};
+use inquest_roster::{NodeId, Roster, Standing, Time};
 use inquest_rules::{Cause, Event};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -318,13 +318,13 @@ fn a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats() 
     for (hold_ms, seconds) in (1..20).flat_map(|seconds| [(6_000, seconds), (3_000, seconds)]) {
         for (is_cut, has_unsent) in [(false, false), (false, true), (true, false), (true, true)] {
             let mut wire = converged(3, 0);
-            wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = 60_000);
+            wire.amend(|roster| roster.timing.hold_ms = 60_000);
             wire.run(seconds * 1_000);
             wire.cuts.extend(is_cut.then_some((0, 1)));
             if has_unsent {
                 wire.write(1, originations(11..12), true);
             }
-            wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = hold_ms);
+            wire.amend(|roster| roster.timing.hold_ms = hold_ms);
             wire.write(1, originations(10..11), true);
             wire.run(8_000);
             assert_eq!(wire.holds(1, &route(0)), !is_cut, "{hold_ms} ms after {seconds} s");
@@ -353,12 +353,12 @@ fn a_far_shorter_hold_time_resets_no_idle_link() {
     for (long_ms, seconds) in [(600_000, 40), (600_000, 70), (600_000, 110), (3_600_000, 500)] {
         for has_unsent in [false, true] {
             let mut wire = converged(3, 0);
-            wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = long_ms);
+            wire.amend(|roster| roster.timing.hold_ms = long_ms);
             wire.run(seconds * 1_000);
             if has_unsent {
                 wire.write(1, originations(11..12), true);
             }
-            wire.amend_in(Format::Second, |roster| roster.timing.hold_ms = 3_000);
+            wire.amend(|roster| roster.timing.hold_ms = 3_000);
             wire.run(8_000);
             assert_eq!(resets(&wire), [0; 3], "{long_ms} ms, {seconds} s, {has_unsent}");
             wire.audit();
@@ -391,7 +391,7 @@ fn a_shorter_hold_time_resets_no_link_of_a_node_in_a_planned_stop() {
     for (long_ms, short_ms) in holds {
         for lowered_after_ms in [500, short_ms] {
             let mut wire = converged(2, 0);
-            wire.amend_in(Format::LATEST, |roster| roster.timing.hold_ms = long_ms);
+            wire.amend(|roster| roster.timing.hold_ms = long_ms);
             wire.run(7_000);
             wire.stop(1);
             wire.run(lowered_after_ms);
@@ -421,17 +421,13 @@ fn a_long_hold_time_leaves_a_slowly_starting_node_its_wait_for_a_live_peer() {
 }
 
 /// Node 1 is paused or down for 14 s, and the roster changes shortly before it is back.
-fn change_roster_in_an_absence(
-    seed: u64,
-    format: Format,
-    change: impl FnOnce(&mut Roster),
-) -> (Wire, Time) {
+fn change_roster_in_an_absence(seed: u64, change: impl FnOnce(&mut Roster)) -> (Wire, Time) {
     let mut wire = converged(4, seed);
     wire.ends[1].paused_until = wire.now.plus_ms(14_000);
     wire.run(10_000);
     wire.write(0, originations(10..11), true);
     wire.run(1_000);
-    wire.amend_in(format, change);
+    wire.amend(change);
     wire.run(2_999);
     let back = wire.now;
     if seed % 2 == 1 {
@@ -449,7 +445,7 @@ fn change_roster_in_an_absence(
 #[test]
 fn new_rules_are_not_dated_into_an_absence() {
     for (seed, hold_ms) in (0..).zip([6_000, 6_000, 3_000, 5_500, 60_000, 60_000]) {
-        let (wire, back) = change_roster_in_an_absence(seed, Format::Second, |roster| {
+        let (wire, back) = change_roster_in_an_absence(seed, |roster| {
             roster.program +=
                 "derived known(it: prefix).\nrule know: known(P) :- route(P, _, _, _).\n";
             roster.timing.hold_ms = hold_ms;
@@ -464,7 +460,7 @@ fn new_rules_are_not_dated_into_an_absence() {
 #[test]
 fn nor_is_an_exclusion() {
     for (seed, excluded) in (0..).zip([2, 2, 3, 3]) {
-        let (wire, back) = change_roster_in_an_absence(seed, Format::Second, |roster| {
+        let (wire, back) = change_roster_in_an_absence(seed, |roster| {
             roster.nodes[excluded].standing = Standing::Quarantined;
         });
         let resets = wire.resets(1);
@@ -479,19 +475,17 @@ fn nor_is_an_exclusion() {
 /// The node is back within 12 s of a planned stop.
 #[test]
 fn a_stopped_node_keeps_a_neighbours_routes_until_that_is_excluded() {
-    for format in [Format::First, Format::Second] {
-        let mut wire = converged(4, 0);
-        wire.stop(1);
-        wire.run(8_000);
-        let excluded = wire.now;
-        wire.amend_in(format, |roster| roster.nodes[2].standing = Standing::Quarantined);
-        wire.run(3_000);
-        wire.restart(1);
-        wire.run(8_000);
-        assert!(wire.resets(1)[0].1 >= excluded, "the link was reset before the exclusion");
-        assert!(matches!(wire.resets(1)[..], [(ResetReason::Excluded, _)]));
-        wire.audit();
-    }
+    let mut wire = converged(4, 0);
+    wire.stop(1);
+    wire.run(8_000);
+    let excluded = wire.now;
+    wire.amend(|roster| roster.nodes[2].standing = Standing::Quarantined);
+    wire.run(3_000);
+    wire.restart(1);
+    wire.run(8_000);
+    assert!(wire.resets(1)[0].1 >= excluded, "the link was reset before the exclusion");
+    assert!(matches!(wire.resets(1)[..], [(ResetReason::Excluded, _)]));
+    wire.audit();
 }
 
 /// It has asked for no renewals ahead.
@@ -502,17 +496,10 @@ fn known_issue_so_does_a_paused_node() {
     wire.ends[1].paused_until = wire.now.plus_ms(11_000);
     wire.run(8_000);
     let excluded = wire.now;
-    wire.amend_in(Format::Second, |roster| roster.nodes[2].standing = Standing::Quarantined);
+    wire.amend(|roster| roster.nodes[2].standing = Standing::Quarantined);
     wire.run(11_000);
     wire.audit();
     assert!(wire.resets(1)[0].1 >= excluded, "the link was reset before the exclusion");
-}
-
-/// Its peers may run release 0.2.0, which renews only under its latest version.
-#[test]
-#[should_panic(expected = "ms early")]
-fn known_issue_nor_is_an_exclusion_in_the_first_format() {
-    change_roster_in_an_absence(0, Format::First, |it| it.nodes[3].standing = Standing::Retired);
 }
 
 /// The peer claims an absence again and again, and acknowledges nothing.
