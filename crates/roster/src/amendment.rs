@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Member, NodeId, Operator, Roster, Signature, Signed, Time, Timing};
+use crate::era::Recovery;
+use crate::{Era, Format, Hash, Member, NodeId, Operator, Roster, Signature, Signed, Time, Timing};
 
 /// How far the logs were sealed of nodes that a version takes out, or lets back in. For one that it
 /// takes out, also the head that was sealed then.
@@ -23,7 +24,7 @@ impl NotedHead {
 #[serde(from = "Wire", into = "Wire")]
 pub struct Amendment {
     pub(crate) changes: Changes,
-    pub(crate) log_ends: LogEnds,
+    pub(crate) notes: Notes,
     /// The root's, on the whole version.
     pub(crate) signature: Signature,
 }
@@ -38,7 +39,14 @@ pub(crate) struct Changes {
     timing: Timing,
 }
 
-/// Without log ends, it is encoded as in release 0.2.0.
+/// What a version says about logs and seals.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    pub log_ends: LogEnds,
+    pub recovery: Option<Recovery>,
+}
+
+/// Without notes, it is encoded as in release 0.2.0.
 #[derive(Serialize, Deserialize)]
 struct Wire(Vec<(NodeId, Member)>, Option<Vec<Operator>>, Rest, Timing, Signature);
 
@@ -47,6 +55,26 @@ enum Rest {
     None,
     Program(String),
     LogEnds(Option<String>, LogEnds),
+    Notes(Option<String>, Notes),
+}
+
+impl Notes {
+    pub fn of(log_ends: LogEnds) -> Self {
+        Self { log_ends, recovery: None }
+    }
+
+    pub fn era(&self) -> Option<&Era> {
+        self.recovery.as_ref()?.era.as_ref()
+    }
+
+    /// The earliest format that has a place for them.
+    pub fn format(&self) -> Format {
+        match self {
+            Self { recovery: Some(_), .. } => Format::Third,
+            Self { log_ends, .. } if !log_ends.is_empty() => Format::Second,
+            _ => Format::First,
+        }
+    }
 }
 
 impl Changes {
@@ -79,10 +107,11 @@ impl Changes {
 }
 
 impl From<Amendment> for Wire {
-    fn from(Amendment { changes, log_ends, signature }: Amendment) -> Self {
-        let rest = match log_ends.is_empty() {
-            true => changes.program.map_or(Rest::None, Rest::Program),
-            false => Rest::LogEnds(changes.program, log_ends),
+    fn from(Amendment { changes, notes, signature }: Amendment) -> Self {
+        let rest = match notes.format() {
+            Format::First => changes.program.map_or(Rest::None, Rest::Program),
+            Format::Second => Rest::LogEnds(changes.program, notes.log_ends),
+            Format::Third => Rest::Notes(changes.program, notes),
         };
         Self(changes.nodes, changes.operators, rest, changes.timing, signature)
     }
@@ -90,11 +119,12 @@ impl From<Amendment> for Wire {
 
 impl From<Wire> for Amendment {
     fn from(Wire(nodes, operators, rest, timing, signature): Wire) -> Self {
-        let (program, log_ends) = match rest {
-            Rest::None => (None, Vec::new()),
-            Rest::Program(program) => (Some(program), Vec::new()),
-            Rest::LogEnds(program, log_ends) => (program, log_ends),
+        let (program, notes) = match rest {
+            Rest::None => (None, Notes::default()),
+            Rest::Program(program) => (Some(program), Notes::default()),
+            Rest::LogEnds(program, log_ends) => (program, Notes::of(log_ends)),
+            Rest::Notes(program, notes) => (program, notes),
         };
-        Self { changes: Changes { nodes, operators, program, timing }, log_ends, signature }
+        Self { changes: Changes { nodes, operators, program, timing }, notes, signature }
     }
 }

@@ -1,6 +1,7 @@
 //! Every version of the roster, chained from one root key.
 
 mod content;
+mod eras;
 mod file;
 mod log_ends;
 mod stranded;
@@ -8,7 +9,7 @@ mod stranded;
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
-use crate::amendment::Changes;
+use crate::amendment::{Changes, Notes};
 use crate::{
     Amendment, Duties, Hash, LogEnds, NodeId, PublicKey, Roster, SecretKey, Signature, Standing,
     Timing,
@@ -38,8 +39,9 @@ struct Version {
     roster: Roster,
     /// None for version 0.
     changes: Option<Changes>,
-    /// Empty in the first format.
-    log_ends: LogEnds,
+    notes: Notes,
+    /// See [`Rosters::era_of`].
+    era: u32,
     format: Format,
     signature: Signature,
     /// Covers the root key and every version up to this one.
@@ -104,10 +106,20 @@ impl Rosters {
         mut log_ends: LogEnds,
     ) -> Result<Self, RosterError> {
         log_ends.retain(|_| format > Format::First);
+        self.extended_with(format, root, next, Notes::of(log_ends))
+    }
+
+    fn extended_with(
+        &self,
+        format: Format,
+        root: &SecretKey,
+        next: Roster,
+        notes: Notes,
+    ) -> Result<Self, RosterError> {
         let changes = self.versions.last().map(|last| Changes::between(&last.roster, &next));
-        let fingerprint = self.fingerprint_with(format, &next, changes.as_ref(), &log_ends);
+        let fingerprint = self.fingerprint_with(format, &next, changes.as_ref(), &notes);
         let mut chain = self.clone();
-        chain.push(next, log_ends, root.sign(&fingerprint.0))?;
+        chain.push(next, notes, root.sign(&fingerprint.0))?;
         Ok(chain)
     }
 
@@ -119,8 +131,8 @@ impl Rosters {
     /// The versions after `known`.
     pub fn amendments_after(&self, known: u32) -> impl Iterator<Item = Amendment> {
         self.versions.iter().skip(known as usize).skip(1).filter_map(|version| {
-            let (changes, log_ends) = (version.changes.clone()?, version.log_ends.clone());
-            Some(Amendment { changes, log_ends, signature: version.signature })
+            let (changes, notes) = (version.changes.clone()?, version.notes.clone());
+            Some(Amendment { changes, notes, signature: version.signature })
         })
     }
 
@@ -155,8 +167,8 @@ impl Rosters {
             return Err(RosterError::Forked(known + same as u32 + 1));
         }
         let mut chain = self.clone();
-        for Amendment { changes, log_ends, signature } in amendments.iter().skip(shared as usize) {
-            chain.push(changes.applied_to(chain.latest()), log_ends.clone(), *signature)?;
+        for Amendment { changes, notes, signature } in amendments.iter().skip(shared as usize) {
+            chain.push(changes.applied_to(chain.latest()), notes.clone(), *signature)?;
         }
         Ok(chain)
     }
@@ -303,30 +315,31 @@ impl Rosters {
         format: Format,
         next: &Roster,
         changes: Option<&Changes>,
-        log_ends: &LogEnds,
+        notes: &Notes,
     ) -> Hash {
         let previous = self.versions.last().map(|version| version.fingerprint);
-        let (kind, bytes) = self.content(previous, format, next, changes, log_ends);
+        let (kind, bytes) = self.content(previous, format, next, changes, notes);
         Hash::of(kind, &bytes)
     }
 
     fn push(
         &mut self,
         roster: Roster,
-        log_ends: LogEnds,
+        notes: Notes,
         signature: Signature,
     ) -> Result<(), RosterError> {
         let (version, last) = (roster.version, self.versions.last());
         let changes = last.map(|last| Changes::between(&last.roster, &roster));
         let (format, fingerprint) = [Format::Third, Format::Second, Format::First]
             .into_iter()
+            .filter(|&format| notes.format() <= format)
             .filter(|&format| last.is_none_or(|last| last.format <= format))
             .map(|format| {
-                (format, self.fingerprint_with(format, &roster, changes.as_ref(), &log_ends))
+                (format, self.fingerprint_with(format, &roster, changes.as_ref(), &notes))
             })
             .find(|(_, hash)| self.is_signed(hash, &signature))
             .ok_or(RosterError::Unsigned(version))?;
-        if last.is_none() && !log_ends.is_empty() {
+        if last.is_none() && notes != Notes::default() {
             return Err(RosterError::Unsigned(version));
         }
         self.admits(&roster, changes.as_ref())
@@ -334,7 +347,9 @@ impl Rosters {
         // A version that was read whole would share no members with the one before.
         let shared = changes.as_ref().zip(last).map(|(it, last)| it.applied_to(&last.roster));
         let (roster, duties) = (shared.unwrap_or(roster), OnceLock::new());
-        let version = Version { roster, changes, log_ends, format, signature, fingerprint, duties };
+        let era = if notes.era().is_some() { version } else { last.map_or(0, |last| last.era) };
+        let version =
+            Version { roster, changes, notes, era, format, signature, fingerprint, duties };
         Arc::make_mut(&mut self.versions).push(Arc::new(version));
         Ok(())
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use inquest_roster::{
-    COPIES, Format, Hash, Incarnation, Member, NodeId, PublicKey, Roster, Rosters, SecretKey,
-    Signer, Standing, Statement, Time, Timing,
+    COPIES, Doubt, Era, Format, Hash, Incarnation, Member, NodeId, PublicKey, Roster, Rosters,
+    SecretKey, Signer, Standing, Statement, Time, Timing,
 };
 
 #[derive(serde::Serialize)]
@@ -229,4 +229,40 @@ fn log_ends_are_signed_and_travel_with_their_version() {
     }
     let edited = new.to_json().replace("987654", "987655");
     assert!(Rosters::from_json(&edited).is_err());
+}
+
+#[test]
+fn eras_and_doubts_are_signed_and_travel_with_their_version() {
+    let era = Era { height: 9, time: Time(900), horizon: Time(800), table: Hash([7; 32]) };
+    let doubt = |until| vec![Doubt { node: NodeId(1), from: Time(5), until: Time(until) }];
+    let first = founded(Format::Second, 0..5);
+    let begun = first.extended_recovering(&root(), Some(era), doubt(987_654)).unwrap();
+    let narrowed = begun.extended_recovering(&root(), None, doubt(6)).unwrap();
+    let last = changed(&narrowed, |it| it.timing.hold_ms += 1);
+    assert_eq!((first.era(), first.doubts()), (None, &[][..]));
+
+    let sent = inquest_roster::encode(&last.page_after(0));
+    let received: Vec<_> = inquest_roster::decode(&sent).unwrap();
+    for copy in [first.amended(&received), Rosters::from_json(&last.to_json())] {
+        let copy = copy.unwrap();
+        assert_eq!((copy.era(), copy.doubts()), (Some((1, &era)), &doubt(6)[..]));
+        assert_eq!([0, 1, 3, 99].map(|version| copy.era_of(version)), [0, 1, 1, 1]);
+    }
+    let long = first.next_from(&last.signed_bytes(1).unwrap(), *last.signature(1).unwrap());
+    assert_eq!(long.as_ref(), received.first());
+    assert!(Rosters::from_json(&last.to_json().replace("987654", "987655")).is_err());
+}
+
+#[test]
+fn no_doubts_can_be_added_to_a_version_that_was_signed_without_any() {
+    for format in [Format::First, Format::Second, Format::Third] {
+        let first = founded(format, 0..4);
+        let text = first.extended_in(format, &root(), next(&first, |_| {})).unwrap().to_json();
+        for (at, _) in text.match_indices("\"signature\"") {
+            let (before, after) = text.split_at(at);
+            let edited = format!(r#"{before}"recovery": {{"era": null, "doubts": []}}, {after}"#);
+            let refusal = Rosters::from_json(&edited).unwrap_err().to_string();
+            assert!(refusal.contains("not signed"), "{refusal}");
+        }
+    }
 }

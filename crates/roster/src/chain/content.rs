@@ -1,8 +1,8 @@
 //! The bytes whose hash is a version's fingerprint, which the root key signs.
 
 use super::{Format, Rosters};
-use crate::amendment::Changes;
-use crate::{Amendment, Hash, LogEnds, PublicKey, Roster, Signature, decode, encode};
+use crate::amendment::{Changes, Notes};
+use crate::{Amendment, Hash, PublicKey, Roster, Signature, decode, encode};
 
 const WHOLE: &str = "roster";
 const FOUNDING: &str = "first roster";
@@ -21,27 +21,27 @@ impl Rosters {
         let previous = self.fingerprint_at(version.checked_sub(1)?);
         let it = self.versions.get(version as usize)?;
         let (kind, bytes) =
-            self.content(previous, it.format, &it.roster, it.changes.as_ref(), &it.log_ends);
+            self.content(previous, it.format, &it.roster, it.changes.as_ref(), &it.notes);
         Some([kind.as_bytes(), &[0], &bytes].concat())
     }
 
     /// The amendment with these [signed bytes](Self::signed_bytes), if it follows the latest version.
     pub fn next_from(&self, signed: &[u8], signature: Signature) -> Option<Amendment> {
         let of_kind = |kind: &str| signed.strip_prefix(kind.as_bytes())?.strip_prefix(&[0]);
-        let (previous, changes, log_ends) = if let Some(bytes) = of_kind(WHOLE) {
+        let (previous, changes, notes) = if let Some(bytes) = of_kind(WHOLE) {
             let (_, previous, next): (PublicKey, Option<Hash>, Roster) = decode(bytes).ok()?;
-            (previous, Changes::between(self.latest(), &next), LogEnds::new())
+            (previous, Changes::between(self.latest(), &next), Notes::default())
         } else if let Some(bytes) = of_kind(CHANGES) {
             let (previous, changes) = decode(bytes).ok()?;
-            (previous, changes, LogEnds::new())
+            (previous, changes, Notes::default())
         } else if let Some(bytes) = of_kind(THIRD_CHANGES) {
             decode(bytes).ok()?
         } else {
             let (previous, changes, log_ends): (_, Option<Changes>, _) =
                 decode(of_kind(CHANGES_AND_ENDS)?).ok()?;
-            (previous, changes?, log_ends)
+            (previous, changes?, Notes::of(log_ends))
         };
-        (previous == Some(self.fingerprint())).then_some(Amendment { changes, log_ends, signature })
+        (previous == Some(self.fingerprint())).then_some(Amendment { changes, notes, signature })
     }
 
     pub(super) fn content(
@@ -50,13 +50,12 @@ impl Rosters {
         format: Format,
         next: &Roster,
         changes: Option<&Changes>,
-        log_ends: &LogEnds,
+        notes: &Notes,
     ) -> (&'static str, Vec<u8>) {
+        let log_ends = &notes.log_ends;
         match (format, changes) {
             (Format::Third, None) => (THIRD_FOUNDING, encode(&(self.root, next))),
-            (Format::Third, Some(changes)) => {
-                (THIRD_CHANGES, encode(&(previous, changes, log_ends)))
-            }
+            (Format::Third, Some(changes)) => (THIRD_CHANGES, encode(&(previous, changes, notes))),
             _ if !log_ends.is_empty() => (CHANGES_AND_ENDS, encode(&(previous, changes, log_ends))),
             (Format::First, _) => (WHOLE, encode(&(self.root, previous, next))),
             (Format::Second, None) => (FOUNDING, encode(&(self.root, next))),

@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Format, RosterError, Rosters};
-use crate::amendment::Changes;
+use crate::amendment::{Changes, Notes};
+use crate::era::Recovery;
 use crate::{LogEnds, PublicKey, Roster, Signature};
 
 #[derive(Deserialize)]
@@ -31,6 +32,8 @@ struct Entry {
     changes: Option<Changes>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     log_ends: LogEnds,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recovery: Option<Recovery>,
     #[serde(with = "hex")]
     signature: Vec<u8>,
 }
@@ -44,13 +47,15 @@ impl Rosters {
         }
         let file: File = serde_json::from_str(text)?;
         let mut chain = Self::empty(file.root);
-        for (number, Entry { roster, changes, log_ends, signature }) in (0..).zip(file.versions) {
+        for (number, entry) in (0..).zip(file.versions) {
+            let Entry { roster, changes, log_ends, recovery, signature } = entry;
             let roster = match (roster, changes, chain.versions.last()) {
                 (Some(roster), None, _) => roster,
                 (None, Some(changes), Some(last)) => changes.applied_to(&last.roster),
                 _ => return Err(RosterError::Unsigned(number)),
             };
-            chain.push(roster, log_ends, Signature::from_bytes(&signature).unwrap_or_default())?;
+            let signature = Signature::from_bytes(&signature).unwrap_or_default();
+            chain.push(roster, Notes { log_ends, recovery }, signature)?;
         }
         if chain.versions.is_empty() {
             return Err(RosterError::Unsigned(0));
@@ -66,7 +71,8 @@ impl Rosters {
             Entry {
                 roster: changes.is_none().then(|| version.roster.clone()),
                 changes,
-                log_ends: version.log_ends.clone(),
+                log_ends: version.notes.log_ends.clone(),
+                recovery: version.notes.recovery.clone(),
                 signature: version.signature.as_bytes().to_vec(),
             }
         });

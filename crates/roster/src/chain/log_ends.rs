@@ -17,13 +17,19 @@ impl Rosters {
     pub fn noted_head(&self, node: NodeId, version: u32) -> Option<(NotedHead, Time)> {
         self.excludes(node, version).then_some(())?;
         let until = self.versions.get(..=version as usize)?.iter().rev();
-        let mut notes = until.flat_map(|it| &it.log_ends);
+        let mut notes = until.flat_map(|it| &it.notes.log_ends);
         notes.find_map(|&(it, end, head)| Some((head.filter(|_| it == node)?, end)))
     }
 
     /// The latest such head, even if the node has been let back in since.
     pub fn last_noted_head(&self, node: NodeId) -> Option<(NotedHead, Time)> {
         (0..=self.latest().version).rev().find_map(|version| self.noted_head(node, version))
+    }
+
+    /// Every head of the node's log that a version has noted, and when it closed. The earliest comes first.
+    pub fn noted_heads(&self, node: NodeId) -> impl DoubleEndedIterator<Item = (NotedHead, Time)> {
+        let notes = self.versions.iter().flat_map(|it| &it.notes.log_ends);
+        notes.filter_map(move |&(it, end, head)| Some((head.filter(|_| it == node)?, end)))
     }
 
     /// How far the node's log was sealed as `version` was signed, if that version says so.
@@ -70,6 +76,6 @@ impl Rosters {
 
 impl Version {
     fn log_end(&self, node: NodeId) -> Option<Time> {
-        self.log_ends.iter().find(|(it, ..)| *it == node).map(|&(_, end, _)| end)
+        self.notes.log_ends.iter().find(|(it, ..)| *it == node).map(|&(_, end, _)| end)
     }
 }

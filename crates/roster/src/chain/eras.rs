@@ -1,0 +1,38 @@
+//! The eras of a chain, and the doubts in force.
+
+use super::{Format, RosterError, Rosters};
+use crate::amendment::Notes;
+use crate::era::Recovery;
+use crate::{Doubt, Era, Roster, SecretKey};
+
+impl Rosters {
+    /// This chain with one more version of the same members, in the latest format. `doubts` replace
+    /// those in force.
+    pub fn extended_recovering(
+        &self,
+        root: &SecretKey,
+        era: Option<Era>,
+        doubts: Vec<Doubt>,
+    ) -> Result<Self, RosterError> {
+        let next = Roster { version: self.latest().version + 1, ..self.latest().clone() };
+        let notes = Notes { recovery: Some(Recovery { era, doubts }), ..Notes::default() };
+        self.extended_with(Format::LATEST, root, next, notes)
+    }
+
+    /// The latest era, and the version that began it.
+    pub fn era(&self) -> Option<(u32, &Era)> {
+        let began = self.last().era;
+        Some((began, self.versions[began as usize].notes.era()?))
+    }
+
+    /// The latest version up to `version` that began an era, or else 0.
+    pub fn era_of(&self, version: u32) -> u32 {
+        self.versions.get(version as usize).map_or(self.last().era, |it| it.era)
+    }
+
+    /// Those in force under the latest version.
+    pub fn doubts(&self) -> &[Doubt] {
+        let latest = self.versions.iter().rev().find_map(|it| it.notes.recovery.as_ref());
+        latest.map_or(&[], |it| &it.doubts)
+    }
+}

@@ -1,0 +1,38 @@
+//! What the root key signs after a rollback of the notaries.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, NodeId, Time};
+
+/// The table that sealing starts again from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Era {
+    pub height: u64,
+    pub time: Time,
+    /// The latest one that was found to have been sealed.
+    pub horizon: Time,
+    #[serde(with = "HexHash")]
+    pub table: Hash,
+}
+
+/// A span in which a node's log may lack confirmed writes. It is whole up to and with `from`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Doubt {
+    pub node: NodeId,
+    pub from: Time,
+    pub until: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Recovery {
+    pub era: Option<Era>,
+    /// They replace those of earlier versions.
+    pub doubts: Vec<Doubt>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Hash")]
+struct HexHash(#[serde(with = "hex")] [u8; 32]);
