@@ -82,7 +82,7 @@ fn files_check_under_an_earlier_roster_but_not_under_a_fork() {
     let first = stage.cluster.clone();
     stage.amend(|roster| roster.nodes[1].key = key(50).public());
     stage.nodes[1].signer.key = key(50);
-    stage.nodes.iter_mut().for_each(|node| node.signer.roster_version = 1);
+    stage.nodes.iter_mut().for_each(|node| node.signer.follow(stage.cluster.rosters()));
     let mut files = Files::on(stage);
     files.stage.cluster = first;
     for text in [&files.answer, &files.evidence] {

@@ -27,7 +27,7 @@ fn inflated(rows: usize) -> Stage {
         roster.program +=
             "derived pair(a: text, b: text). rule pairs: pair(A, B) :- job(A), task(B, _).";
     });
-    stage.nodes[0].signer.roster_version = 1;
+    stage.nodes[0].signer.follow(stage.cluster.rosters());
     for index in 0..rows {
         stage.put(0, &format!("job(j{index})"));
         stage.put(0, &format!("task(t{index}, t)"));

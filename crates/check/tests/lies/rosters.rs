@@ -113,7 +113,7 @@ pub fn rotate(stage: &mut Stage) -> Signer {
     let stolen = stage.nodes[0].signer.clone();
     stage.amend(|roster| roster.nodes[0].key = key(50).public());
     stage.nodes[0].signer.key = key(50);
-    stage.nodes.iter_mut().for_each(|node| node.signer.roster_version = 1);
+    stage.nodes.iter_mut().for_each(|node| node.signer.follow(stage.cluster.rosters()));
     stage.wait(1);
     stolen
 }
@@ -300,7 +300,7 @@ fn what_a_key_signed_before_it_was_replaced_stands_for_the_hold_time() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     stage.amend(|roster| roster.nodes[0].key = key(50).public());
     stage.nodes[0].signer.key = key(50);
-    stage.nodes.iter_mut().for_each(|node| node.signer.roster_version = 1);
+    stage.nodes.iter_mut().for_each(|node| node.signer.follow(stage.cluster.rosters()));
     stage.retract(0, &format!("originate({PREFIX})"));
     stage.flush(0);
     stage.close(1_000);

@@ -3,7 +3,7 @@
 use super::{Format, RosterError, Rosters};
 use crate::amendment::Notes;
 use crate::era::Recovery;
-use crate::{Doubt, Era, Roster, SecretKey};
+use crate::{Doubt, Era, LogEnds, Roster, SecretKey};
 
 impl Rosters {
     /// This chain with one more version of the same members, in the latest format. `doubts` replace
@@ -13,9 +13,10 @@ impl Rosters {
         root: &SecretKey,
         era: Option<Era>,
         doubts: Vec<Doubt>,
+        log_ends: LogEnds,
     ) -> Result<Self, RosterError> {
         let next = Roster { version: self.latest().version + 1, ..self.latest().clone() };
-        let notes = Notes { recovery: Some(Recovery { era, doubts }), ..Notes::default() };
+        let notes = Notes { recovery: Some(Recovery { era, doubts }), log_ends };
         self.extended_with(Format::LATEST, root, next, notes)
     }
 

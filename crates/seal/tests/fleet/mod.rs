@@ -59,7 +59,7 @@ impl Fleet {
             program: String::new(),
             timing: Timing::default(),
         };
-        let rosters = Rosters::found(&root(), roster).unwrap();
+        let rosters = Rosters::found_in(Format::First, &root(), roster).unwrap();
         let log = machine::log_of(blocks);
         Self {
             network: Network { delay_ms: 2..=20, loss: 0.0, metered: false },
