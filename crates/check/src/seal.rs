@@ -3,6 +3,8 @@
 //! Notaries only accept a head that extends the last, so any later seal gives the same past.
 
 mod certificate;
+mod loss;
+mod row;
 mod table;
 
 use std::sync::Arc;
@@ -14,7 +16,9 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub use certificate::{Certificate, Phase, Vote};
-pub use table::{Row, Table, Tree};
+pub use loss::{LossKind, SealedLoss};
+pub use row::Row;
+pub use table::{Table, Tree};
 
 /// How many signatures one thread checks at a time.
 const BATCH: usize = 128;
@@ -93,6 +97,16 @@ pub enum Uncertified {
 impl Header {
     pub fn hash(&self) -> Hash {
         Hash::of_value("seal", self)
+    }
+
+    /// The later of two seals has the higher rank. An era overrules every seal before it.
+    pub fn rank(&self, rosters: &Rosters) -> (u32, Time, u64) {
+        (rosters.era_of(self.roster_version), self.time, self.height)
+    }
+
+    /// Whether it is of an earlier era than the roster's latest.
+    pub fn is_superseded(&self, rosters: &Rosters) -> bool {
+        rosters.era().is_some_and(|(version, _)| self.roster_version < version)
     }
 }
 
@@ -215,8 +229,18 @@ impl Excerpt {
         lost.node == self.node && lost.header.time < self.header.time && goes_back
     }
 
+    /// See [`Certificate::has_correct_signer`].
+    pub fn has_correct_signer(&self, rosters: &Rosters) -> bool {
+        self.certificate.has_correct_signer(&self.header, rosters)
+    }
+
+    /// Whether the header's table has this row.
+    pub fn is_in_table(&self) -> bool {
+        Tree::root_from(self.node, self.row.as_ref(), &self.path) == Some(self.header.table)
+    }
+
     pub fn verify(&self, rosters: &Rosters) -> Result<(), Uncertified> {
-        if Tree::root_from(self.node, self.row.as_ref(), &self.path) != Some(self.header.table) {
+        if !self.is_in_table() {
             return Err(Uncertified::Table);
         }
         self.certificate.verify(&self.header, Phase::Precommit, rosters)

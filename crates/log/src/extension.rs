@@ -121,6 +121,11 @@ impl Extension {
         self.base.blocks
     }
 
+    /// The extension that ends at this one's base, and that head without its count of events.
+    pub fn start(&self) -> Option<(Self, Head)> {
+        self.base.is_valid().then(|| (Self::at(self.base.clone()), self.base.head(0)))
+    }
+
     /// Merges the step at `index`, which ends at `blocks`, with its left siblings.
     fn merge_back(&mut self, mut index: usize, blocks: u64) {
         let since_loss = blocks.saturating_sub(self.base.blocks - self.base.since_loss());

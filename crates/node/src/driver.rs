@@ -211,6 +211,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
                 *node.board.rollbacks.lock() = proofs;
                 *node.board.rollbacks_at.lock() = are_new.then(Instant::now);
             }
+            Output::Sealing(sealing) => node.board.rollbacks.lock().clone_from(&sealing.rollbacks),
             Output::Local(input) => node.inboxes.tell(&input),
             Output::Interrupted => node.subscribers.interrupt(),
         }

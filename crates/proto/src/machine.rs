@@ -145,6 +145,8 @@ pub enum Output {
         /// False if askers have waited out all of them, in this run or an earlier one.
         are_new: bool,
     },
+    /// What the node knows of the seals, at a start and whenever that changes.
+    Sealing(Arc<inquest_seal::Sealing>),
     /// Proof of a fault, to be kept and passed on.
     Evidence(Box<Evidence>),
     /// For the driver to hand to [another machine](Input::roles) of this node.

@@ -1,21 +1,25 @@
 //! How one seal follows from the last: a pure function of the leader's changes and time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use inquest_check::seal::{Certificate, Excerpt, Header, Row, Seal, Table, Tree};
+use inquest_check::seal::{Certificate, Excerpt, Header, Row, Seal, SealedLoss, Table, Tree};
 use inquest_log::{Abridged, Extension, Head};
-use inquest_roster::{Hash, NodeId, NotedHead, Roster, Rosters, Signed, Standing, Time};
+use inquest_roster::{
+    Era, Format, Hash, NodeId, Roster, Rosters, Signed, Standing, Time, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::intervals::Intervals;
-use crate::{Holding, Report, Rollback, has_lapsed};
+use crate::{Admission, Holding, Report};
 
 /// A row lists this many holders at most, present and earlier ones together.
 pub(crate) const MAX_HOLDERS: usize = 9;
 const MAX_LATE_SPANS: usize = 8;
 const LOT_PROOF_BYTES: usize = 80;
+/// How far a loss may end after the last seal. A thief of the key must not spoil the node's future.
+const MAX_LOSS_AHEAD_MS: u64 = 60_000;
 
 /// A seal, with what it takes to check the next one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,27 +32,21 @@ pub struct Ledger {
 /// and hardly change, so notaries keep them. They need no signature: the head is their hash.
 type Peaks = BTreeMap<NodeId, Arc<Extension>>;
 
-/// The latest ledger that a notary knows. Before the first, one of height 0 that nobody signed.
+/// The latest ledger that a notary knows. Before the first of a cluster or an era, one that no notary signed.
 pub(crate) struct Tip {
     pub ledger: Arc<Ledger>,
     pub tree: Tree,
     /// Has the version whose notaries sign the next seal.
     pub rosters: Rosters,
-    /// Those that the notary knows. They bear on its votes, and not on how a seal follows.
-    pub rollbacks: Vec<Arc<Rollback>>,
-    /// Likewise: the rows with which the logs of excluded nodes ended in a lost seal.
-    pub last_rows: BTreeMap<NodeId, Arc<Excerpt>>,
-    /// The nodes whose heads it neither proposes nor asks for, although it would vote for them.
-    pub disputed: BTreeSet<NodeId>,
 }
 
-/// What a leader adds to the table. Both lists are by ascending signer.
-#[derive(Default, Serialize, Deserialize)]
+/// What a leader adds to the table. Each list is by ascending signer.
 pub(crate) struct Changes {
     pub heads: Vec<(Signed<Head>, Abridged)>,
     pub holdings: Vec<Signed<Holding>>,
     /// Empty while the leader and the roster stay the same.
     pub lot_proof: Vec<u8>,
+    pub admissions: Vec<Signed<Admission>>,
 }
 
 /// The table with a leader's changes in it.
@@ -61,43 +59,48 @@ pub(crate) struct Draft {
     pub has_former_key: bool,
 }
 
+impl Ledger {
+    /// What the notaries of roster `version` start from. The root key vouches for it, so it has no certificate.
+    pub(crate) fn of_era(version: u32, era: &Era, table: Table, peaks: Peaks) -> Self {
+        let (header, certificate) = (era_header(version, era), Certificate::default());
+        Self { seal: Arc::new(Seal { header, certificate, table }), peaks }
+    }
+
+    /// Whether the roster names this header as the start of an era.
+    pub(crate) fn begins_era(&self, rosters: &Rosters) -> bool {
+        let Seal { header, certificate, .. } = &*self.seal;
+        let is_named =
+            |then: Rosters| then.era().is_some_and(|(at, era)| era_header(at, era) == *header);
+        *certificate == Certificate::default()
+            && rosters.up_to(header.roster_version).is_some_and(is_named)
+    }
+}
+
 impl Tip {
     pub fn genesis(rosters: &Rosters) -> Self {
-        let header = Header {
-            height: 0,
-            time: Time(0),
-            horizon: Time(0),
-            roster_version: 0,
-            next_roster_version: 0,
-            table: Hash::default(),
-            changes: rosters.cluster(),
-            round: 0,
-            leader: NodeId(0),
-            lot: rosters.cluster(),
-            passed_over: Vec::new(),
-        };
+        let era = Era { height: 0, time: Time(0), horizon: Time(0), table: Hash::default() };
+        let header =
+            Header { changes: rosters.cluster(), lot: rosters.cluster(), ..era_header(0, &era) };
         let table = Table::default();
         let draft = Draft { tree: table.tree(), table, peaks: Peaks::new(), has_former_key: false };
         Self::drafted(header, Certificate::default(), draft, rosters)
     }
 
-    /// None unless the seal is certified and the peaks are those of its rows.
+    /// None unless the seal is certified or begins an era, and the peaks are those of its rows.
     pub fn checked(ledger: Arc<Ledger>, rosters: &Rosters) -> Option<Self> {
         let Ledger { seal, peaks } = &*ledger;
-        Seal::clone(seal).certify(rosters).ok()?;
+        if !ledger.begins_era(rosters) {
+            Seal::clone(seal).certify(rosters).ok()?;
+        }
         let fits = |row: &Row| {
             let kept = peaks.get(&row.head.signer);
             kept.is_some_and(|kept| kept.ending_at(&row.head.body).as_ref() == Some(kept))
         };
-        let whole = peaks.len() == seal.table.rows().count() && seal.table.rows().all(fits);
-        whole.then(|| Self {
-            tree: seal.table.tree(),
-            ledger: ledger.clone(),
-            rosters: rosters.clone(),
-            rollbacks: Vec::new(),
-            last_rows: BTreeMap::new(),
-            disputed: BTreeSet::new(),
-        })
+        let tree = seal.table.tree();
+        let whole = tree.root() == seal.header.table
+            && peaks.len() == seal.table.rows().count()
+            && seal.table.rows().all(fits);
+        whole.then(|| Self { tree, ledger, rosters: rosters.clone() })
     }
 
     pub fn drafted(
@@ -107,14 +110,22 @@ impl Tip {
         rosters: &Rosters,
     ) -> Self {
         let seal = Arc::new(Seal { header, certificate, table: draft.table });
-        Self {
-            ledger: Arc::new(Ledger { seal, peaks: draft.peaks }),
-            tree: draft.tree,
-            rosters: rosters.clone(),
-            rollbacks: Vec::new(),
-            last_rows: BTreeMap::new(),
-            disputed: BTreeSet::new(),
-        }
+        let ledger = Arc::new(Ledger { seal, peaks: draft.peaks });
+        Self { ledger, tree: draft.tree, rosters: rosters.clone() }
+    }
+
+    /// Whether notaries have signed it.
+    pub fn is_sealed(&self) -> bool {
+        !self.seal().certificate.signatures.is_empty()
+    }
+
+    /// Whether liars cannot have made it up.
+    pub fn is_vouched(&self, rosters: &Rosters) -> bool {
+        self.seal().has_correct_signer(rosters) || !self.is_sealed() && self.header().height > 0
+    }
+
+    pub fn excerpt(&self, node: NodeId) -> Arc<Excerpt> {
+        Arc::new(self.seal().excerpt_from(&self.tree, node))
     }
 
     pub fn seal(&self) -> &Arc<Seal> {
@@ -131,7 +142,7 @@ impl Tip {
 
     /// Whether the next seal may have this head. Its signature is not checked.
     pub fn admits(&self, head: &Signed<Head>, extension: &Extension) -> bool {
-        self.wants_head(head) && self.peaks_after(head, extension).is_some()
+        self.lists(head) && self.peaks_after(head, extension).is_some()
     }
 
     /// The least that proves an admitted head to a notary with this tip.
@@ -154,7 +165,7 @@ impl Tip {
         // A report that only names holders is kept whole too, so its extension must be a real one.
         let only_holders =
             || lacks_holding(self.table(), report) && extension.ending_at(&head.body).is_some();
-        self.wants_head(head) && holding_fits && (self.admits(head, extension) || only_holders())
+        self.lists(head) && holding_fits && (self.admits(head, extension) || only_holders())
     }
 
     /// Whether the next seal may have this statement. Its signature is not checked.
@@ -163,13 +174,25 @@ impl Tip {
             && holding.body.holders.len() <= MAX_HOLDERS
     }
 
+    /// Whether the next seal may have this admission, and would show more by it. Its signature is not checked.
+    pub fn lacks_admission(&self, admission: &Signed<Admission>) -> bool {
+        let (losses, row) = (&admission.body.0, self.table().row(admission.signer));
+        losses.len() <= SealedLoss::MAX_IN_ROW
+            && losses.iter().all(|loss| takes_loss(self.header(), loss, &self.rosters))
+            && admission.roster_version <= self.header().next_roster_version
+            && self.lists(admission)
+            && row.is_some_and(|row| !losses.iter().all(|loss| row.shows(loss)))
+    }
+
     /// The table of a seal at `time`, if every change is admitted. Signatures are not checked.
     pub fn draft(&self, changes: &Changes, time: Time) -> Option<Draft> {
-        let Changes { heads, holdings, lot_proof } = changes;
+        let Changes { heads, holdings, lot_proof, admissions } = changes;
         let sound = lot_proof.len() <= LOT_PROOF_BYTES
             && heads.is_sorted_by(|(a, _), (b, _)| a.signer < b.signer)
             && holdings.is_sorted_by(|a, b| a.signer < b.signer)
-            && holdings.iter().all(|holding| self.admits_holding(holding));
+            && holdings.iter().all(|holding| self.admits_holding(holding))
+            && admissions.is_sorted_by(|a, b| a.signer < b.signer)
+            && admissions.iter().all(|admission| self.lacks_admission(admission));
         let (mut table, mut peaks) =
             sound.then(|| (self.table().clone(), self.ledger.peaks.clone()))?;
         // Time that the horizon has not passed is nobody's delay: no quorum was there to seal it.
@@ -188,7 +211,12 @@ impl Tip {
                 table.insert(reheld(old, &holding.body));
             }
         }
-        let all_listed = heads.iter().all(|(head, _)| self.lists_head(head))
+        for admission in admissions {
+            let mut row = table.row(admission.signer)?.clone();
+            admission.body.0.iter().for_each(|&loss| row.admit(loss));
+            table.insert(row);
+        }
+        let all_listed = heads.iter().all(|(head, _)| self.lists(head))
             && holdings.iter().all(|holding| self.lists(holding));
         Some(Draft { tree: table.tree(), table, peaks, has_former_key: !all_listed })
     }
@@ -197,7 +225,8 @@ impl Tip {
     pub fn horizon(&self, table: &Table, time: Time, roster: &Roster) -> Time {
         let last = self.header();
         // The first seal after an outage passes nobody by: most heads are still on their way.
-        let resumes = last.height > 0 && time.ms_since(last.time) > Row::LATE_MS;
+        let resumes =
+            last.height > 0 && (time.ms_since(last.time) > Row::LATE_MS || !self.is_sealed());
         let overdue =
             if resumes { last.horizon } else { time.minus_ms(Intervals::of(roster).grace_ms()) };
         let active = table.rows().filter(|row| roster.is_active(row.head.signer));
@@ -205,52 +234,8 @@ impl Tip {
         least.unwrap_or(overdue).min(time).max(last.horizon)
     }
 
-    /// The rollbacks in which `node` may have lost a later row than it has now.
-    pub fn rollbacks_since_row(&self, node: NodeId) -> impl Iterator<Item = &Arc<Rollback>> {
-        let closed = self.table().row(node).map_or(Time(0), |row| row.head.body.closed);
-        self.rollbacks.iter().filter(move |it| it.may_have_cut(node, closed, &self.rosters))
-    }
-
-    /// The head with which a lost seal is known to have ended the log of a node that is still out.
-    fn last_head(&self, node: NodeId) -> Option<&Signed<Head>> {
-        let excerpt = self.last_rows.get(&node)?;
-        let version = excerpt.header.next_roster_version.min(self.header().next_roster_version);
-        let row = excerpt.row.as_ref().filter(|_| self.rosters.is_excluded_since(node, version));
-        row.map(|row| &row.head)
-    }
-
-    /// The head of a node that is out, from a lost seal. Unlike the [last](Self::last_head), it may be
-    /// from before a readmission or a new key, and then bars no later head.
-    pub fn proven_head(&self, node: NodeId) -> Option<&Signed<Head>> {
-        let row = self.last_rows.get(&node)?.row.as_ref()?;
-        self.rosters.is_excluded_since(node, self.header().next_roster_version).then_some(&row.head)
-    }
-
-    fn wants_head(&self, head: &Signed<Head>) -> bool {
-        self.lists_head(head) && !self.disputed.contains(&head.signer)
-    }
-
-    fn lists_head(&self, head: &Signed<Head>) -> bool {
-        let noted = self.rosters.noted_head(head.signer, self.header().next_roster_version);
-        let is_noted = noted.is_some_and(|(noted, _)| noted == NotedHead::of(head));
-        let was_sealed = is_noted || self.proven_head(head.signer) == Some(head);
-        self.last_head(head.signer)
-            .map_or_else(|| was_sealed || self.lists(head), |last| last == head)
-    }
-
-    /// Whether the sealed roster has the signer as active, under the key that it claims to use. A
-    /// node that was retired, and never quarantined with that key, may get back a row that was lost.
     fn lists<T>(&self, statement: &Signed<T>) -> bool {
-        let (node, sealed) = (statement.signer, self.header().next_roster_version);
-        let member = |version| self.rosters.version(version)?.member(node);
-        let may_be_rescued = || {
-            let mut since = (statement.roster_version..=sealed).filter_map(member);
-            self.rollbacks_since_row(node).next().is_some()
-                && since.all(|it| it.standing != Standing::Quarantined)
-        };
-        member(sealed).zip(member(statement.roster_version)).is_some_and(|(now, then)| {
-            now.key == then.key && (now.standing == Standing::Active || may_be_rescued())
-        })
+        is_listed(statement, self.header().next_roster_version, &self.rosters)
     }
 
     fn peaks_of(&self, node: NodeId) -> Option<&Extension> {
@@ -258,11 +243,7 @@ impl Tip {
     }
 
     fn peaks_after(&self, head: &Signed<Head>, extension: &Extension) -> Option<Extension> {
-        let Header { time, next_roster_version: version, .. } = *self.header();
-        let is_binding = |old: &&Signed<Head>| {
-            old.body.blocks >= head.body.blocks || !has_lapsed(old, time, &self.rosters, version)
-        };
-        let old = self.table().row(head.signer).map(|row| &row.head).filter(is_binding);
+        let old = self.table().row(head.signer).map(|row| &row.head);
         let extends = self.versions_for(head.signer).contains(&head.roster_version)
             && extension.proves(old.map(|old| &old.body), &head.body);
         extends.then(|| extension.ending_at(&head.body))?
@@ -276,10 +257,36 @@ impl Tip {
 }
 
 impl Changes {
+    /// Admissions come last, and only if there are any.
+    pub fn encode(&self) -> Vec<u8> {
+        let rest = (&self.heads, &self.holdings, &self.lot_proof);
+        if self.admissions.is_empty() { encode(&rest) } else { encode(&(rest, &self.admissions)) }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let parts = decode(bytes).map(|rest| (rest, Vec::new())).or_else(|_| decode(bytes));
+        let ((heads, holdings, lot_proof), admissions) = parts.ok()?;
+        Some(Self { heads, holdings, lot_proof, admissions })
+    }
+
     pub fn are_signed(&self, rosters: &Rosters) -> bool {
         Signed::verify_all(self.heads.iter().map(|(head, _)| head), rosters).is_ok()
             && Signed::verify_all(&self.holdings, rosters).is_ok()
+            && Signed::verify_all(&self.admissions, rosters).is_ok()
     }
+}
+
+/// Whether roster `version` has the signer as active, under the key that it claims to use.
+pub(crate) fn is_listed<T>(statement: &Signed<T>, version: u32, rosters: &Rosters) -> bool {
+    let member = |version| rosters.version(version)?.member(statement.signer);
+    let both = member(version).zip(member(statement.roster_version));
+    both.is_some_and(|(now, then)| now.key == then.key && now.standing == Standing::Active)
+}
+
+/// Whether the seal after `last` may show this loss.
+pub(crate) fn takes_loss(last: &Header, loss: &SealedLoss, rosters: &Rosters) -> bool {
+    rosters.format_at(last.next_roster_version) >= Some(Format::Third)
+        && loss.until <= last.time.plus_ms(MAX_LOSS_AHEAD_MS)
 }
 
 /// Whether the report names holders that its node's row could take.
@@ -298,12 +305,28 @@ pub(crate) fn hash_changes(encoded: &[u8]) -> Hash {
     Hash::of("seal changes", encoded)
 }
 
+fn era_header(version: u32, era: &Era) -> Header {
+    Header {
+        height: era.height,
+        time: era.time,
+        horizon: era.horizon,
+        roster_version: version,
+        next_roster_version: version,
+        table: era.table,
+        changes: Hash::default(),
+        round: 0,
+        leader: NodeId(0),
+        lot: era.table,
+        passed_over: Vec::new(),
+    }
+}
+
 /// An old statement must not displace a newer one.
 fn takes(row: &Row, holding: &Holding) -> bool {
     row.holders_since < holding.blocks && holding.blocks <= row.head.body.blocks
 }
 
-fn advanced(old: &Row, head: &Signed<Head>, late_until: Time) -> Row {
+pub(crate) fn advanced(old: &Row, head: &Signed<Head>, late_until: Time) -> Row {
     let mut row = Row { head: head.clone(), ..old.clone() };
     let (after, until) = (old.head.body.closed, head.body.closed.min(late_until));
     if after < until {
@@ -316,7 +339,7 @@ fn advanced(old: &Row, head: &Signed<Head>, late_until: Time) -> Row {
     row
 }
 
-fn reheld(old: &Row, holding: &Holding) -> Row {
+pub(crate) fn reheld(old: &Row, holding: &Holding) -> Row {
     let mut holders = Vec::new();
     for holder in holding.holders.iter().chain(&old.holders) {
         if !holders.contains(holder) && holders.len() < MAX_HOLDERS {

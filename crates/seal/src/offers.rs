@@ -6,7 +6,7 @@ use std::sync::Arc;
 use inquest_roster::{NodeId, Rosters, Signed};
 
 use crate::ledger::{Changes, Tip, sealed_blocks};
-use crate::{Holding, Report};
+use crate::{Admission, Holding, Report};
 
 #[derive(Default)]
 pub(crate) struct Offers {
@@ -32,11 +32,6 @@ impl Offers {
             self.waiting += 1;
         }
         new
-    }
-
-    /// Of the heads that it would propose.
-    pub fn signers(&self) -> impl Iterator<Item = NodeId> {
-        self.heads.keys().copied()
     }
 
     pub fn is_full(&self) -> bool {
@@ -68,12 +63,17 @@ impl Offers {
         forgers
     }
 
-    pub fn changes(&self, tip: &Tip, lot_proof: Vec<u8>) -> Changes {
+    pub fn changes(
+        &self,
+        tip: &Tip,
+        lot_proof: Vec<u8>,
+        admissions: Vec<Signed<Admission>>,
+    ) -> Changes {
         let heads = self.heads.values().map(|report| &**report);
         let heads = heads
             .map(|Report { head, extension, .. }| (head.clone(), tip.abridge(head, extension)));
         let holdings = self.holdings.values().cloned().collect();
-        Changes { heads: heads.collect(), holdings, lot_proof }
+        Changes { heads: heads.collect(), holdings, lot_proof, admissions }
     }
 
     /// Forgets what the new `tip` has settled or ruled out.

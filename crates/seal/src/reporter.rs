@@ -3,15 +3,15 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal};
+use inquest_check::seal::{Certified, Excerpt, Header, LossKind, Row, Seal, SealedLoss};
 use inquest_log::{Extension, Head};
 use inquest_roster::{NodeId, Rosters, Signed, Signer, Time};
 
 use crate::intervals::Intervals;
-use crate::ledger::MAX_HOLDERS;
+use crate::ledger::{MAX_HOLDERS, takes_loss};
 use crate::lots::Lots;
 use crate::rollback::is_vouched;
-use crate::{Holding, Message, Report};
+use crate::{Admission, Holding, Message, Report};
 
 /// Reports to two notaries drawn by lot. If seals go by without its head, it reports to many for a
 /// while, so that one of them is correct, and then settles on a pair of them that has answered.
@@ -26,10 +26,8 @@ pub struct Reporter {
     heard: BTreeSet<NodeId>,
     /// The notaries that are asked for excerpts.
     informants: Vec<NodeId>,
-    /// The height and time of the latest certified excerpt, and this node's row there.
-    height: u64,
-    time: Time,
-    row: Option<Row>,
+    /// This node's row in the latest seal of this era.
+    latest: Option<Arc<Excerpt>>,
     /// The time of the latest seal that an earlier run saw.
     floor: Time,
     /// When to give up on the notaries that were asked for the next excerpt.
@@ -43,6 +41,10 @@ pub struct Reporter {
     unsealed: VecDeque<(Time, u64)>,
     /// When to ask another notary for a whole seal.
     fetch_at: Option<Time>,
+    /// All that the node has admitted. An era can take them out of its row again.
+    losses: Vec<SealedLoss>,
+    /// When to tell the notaries again of those that the row lacks.
+    admit_at: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -77,9 +79,7 @@ impl Reporter {
             settle_at: Time(0),
             heard: BTreeSet::new(),
             informants: Vec::new(),
-            height: 0,
-            time: Time(0),
-            row: None,
+            latest: None,
             floor: Time(0),
             ask_by: Time(0),
             anxious: true,
@@ -88,6 +88,8 @@ impl Reporter {
             sent_at: Time(0),
             unsealed: VecDeque::new(),
             fetch_at: None,
+            losses: Vec::new(),
+            admit_at: None,
         }
     }
 
@@ -103,7 +105,7 @@ impl Reporter {
     ) {
         holders.truncate(MAX_HOLDERS);
         holders.sort_unstable();
-        let named = self.row.as_ref().is_some_and(|row| row.holders.starts_with(&holders));
+        let named = self.row().is_some_and(|row| row.holders.starts_with(&holders));
         let holding = (!named).then(|| {
             let signer = Signer { roster_version: head.roster_version, ..self.signer.clone() };
             signer.sign(Holding { blocks: head.body.blocks, holders })
@@ -117,6 +119,16 @@ impl Reporter {
         self.newest = Some(Arc::new(Report { head, extension, holding }));
         self.send_at = Some(self.sent_at.plus_ms(self.intervals().batch_ms()));
         self.tick(now, out);
+    }
+
+    /// Has the node's row show a loss, once the sealed roster has a place for that. Until it does, no head
+    /// is offered, or a leader could seal the time after the loss without it. Expiry holds up no head.
+    pub fn admit(&mut self, now: Time, loss: SealedLoss, out: &mut Vec<ReporterOutput>) {
+        if !self.losses.iter().any(|known| known.covers(&loss)) {
+            self.losses.retain(|known| !loss.covers(known));
+            self.losses.push(loss);
+            self.tick(now, out);
+        }
     }
 
     /// Asks notaries, until one gives it, for a whole seal at least as new as the last `Sealed`.
@@ -150,30 +162,75 @@ impl Reporter {
             self.informants = self.draw(INFORMANTS);
             // But notaries that are restored from a backup seal lower heights again.
             let ask = Message::AskRow { node: self.signer.node, after: 0 };
-            let notary = self.informants.first().filter(|_| self.height > 0);
+            let notary = self.informants.first().filter(|_| self.latest.is_some());
             out.extend(notary.map(|&notary| ReporterOutput::Send(notary, ask)));
             self.ask(now, out);
             self.ask_by = now.plus_ms(self.intervals().repeat_ms());
         }
+        self.send_admission(now, out);
         if self.send_at.is_some_and(|at| at <= now) {
             self.send(now, out);
         }
         if self.fetch_at.is_some_and(|at| at <= now) {
             self.fetch_at = Some(now.plus_ms(self.intervals().repeat_ms()));
-            let ask = Message::AskSeal { after: self.height.saturating_sub(1) };
+            let ask = Message::AskSeal { after: self.height().saturating_sub(1) };
             let notary = self.lots.pick(self.rosters.duties().notaries());
             out.extend(notary.map(|notary| ReporterOutput::Send(notary, ask)));
         }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        [Some(self.ask_by), self.send_at, self.fetch_at].into_iter().flatten().min()
+        [Some(self.ask_by), self.send_at, self.fetch_at, self.admit_at].into_iter().flatten().min()
     }
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
         self.carriers.retain(|&notary| rosters.duties().is_notary(notary));
         self.signer.follow(&rosters);
+        if rosters.era() != self.rosters.era() {
+            (self.latest, self.floor, self.anxious) = (None, Time(0), true);
+        }
         self.rosters = rosters;
+    }
+
+    fn height(&self) -> u64 {
+        self.latest.as_ref().map_or(0, |latest| latest.header.height)
+    }
+
+    fn time(&self) -> Time {
+        self.latest.as_ref().map_or(Time(0), |latest| latest.header.time)
+    }
+
+    fn row(&self) -> Option<&Row> {
+        self.latest.as_ref()?.row.as_ref()
+    }
+
+    /// Those that the row lacks, and the next seal can take.
+    fn unsealed_losses(&self) -> impl Iterator<Item = SealedLoss> {
+        self.losses.iter().copied().filter(|loss| {
+            self.row().is_some_and(|row| !row.shows(loss))
+                && self.latest.iter().any(|it| takes_loss(&it.header, loss, &self.rosters))
+        })
+    }
+
+    /// Tells a few notaries at first. After that it tells all, so that they replace the leader.
+    fn send_admission(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        let losses: Vec<_> = self.unsealed_losses().take(SealedLoss::MAX_IN_ROW).collect();
+        let Some(latest) = self.latest.as_ref().filter(|_| !losses.is_empty()) else {
+            return self.admit_at = None;
+        };
+        let roster_version = latest.header.next_roster_version;
+        let is_rotated =
+            self.rosters.is_rotated(latest.node, roster_version, self.signer.roster_version);
+        let notaries = match self.admit_at {
+            _ if is_rotated => return self.admit_at = None,
+            None => self.draw(MANY),
+            Some(at) if at <= now => self.rosters.duties().notaries().to_vec(),
+            Some(_) => return,
+        };
+        self.admit_at = Some(now.plus_ms(self.intervals().grace_ms()));
+        let admission = Signer { roster_version, ..self.signer.clone() }.sign(Admission(losses));
+        let send = |notary| ReporterOutput::Send(notary, Message::Admit(admission.clone()));
+        out.extend(notaries.into_iter().map(send));
     }
 
     fn intervals(&self) -> Intervals {
@@ -187,7 +244,7 @@ impl Reporter {
     fn ask(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
         let skipped =
             u64::from(!self.anxious && self.rosters.duties().quorum() > MAX_SIGNATURES_EACH_SEAL);
-        let ask = Message::AskRow { node: self.signer.node, after: self.height + skipped };
+        let ask = Message::AskRow { node: self.signer.node, after: self.height() + skipped };
         out.extend(self.informants.iter().map(|&notary| ReporterOutput::Send(notary, ask.clone())));
         let intervals = self.intervals();
         self.ask_by = now.plus_ms((skipped + 1) * intervals.seal_ms + intervals.propose_ms(0));
@@ -202,6 +259,9 @@ impl Reporter {
             self.carriers.truncate(PAIR);
         }
         let Some(report) = &self.newest else { return };
+        if self.unsealed_losses().any(|loss| loss.kind != LossKind::Expired) {
+            return self.send_at = Some(now.plus_ms(self.intervals().hedge_ms()));
+        }
         let message = Message::Report(report.clone());
         out.extend(self.carriers.iter().map(|&to| ReporterOutput::Send(to, message.clone())));
         if self.unsealed.len() < MAX_UNSEALED {
@@ -220,24 +280,27 @@ impl Reporter {
         out: &mut Vec<ReporterOutput>,
     ) {
         let Header { height, time, .. } = excerpt.header;
-        if self.height == 0 && self.floor.ms_since(time) > self.intervals().grace_ms() {
+        if excerpt.header.is_superseded(&self.rosters) {
+            return;
+        }
+        if self.latest.is_none() && self.floor.ms_since(time) > self.intervals().grace_ms() {
             // It may have been restored with its clock behind. A notary that is asked for a row beyond
             // its next seal asks to see this node's last one.
             let ask = Message::AskRow { node: self.signer.node, after: height.saturating_add(3) };
             return out.push(ReporterOutput::Send(from, ask));
         }
-        let is_news = (time, height) > (self.time, self.height) && time >= self.floor;
+        let is_news = (time, height) > (self.time(), self.height()) && time >= self.floor;
         if excerpt.node != self.signer.node || !is_news || !is_vouched(&excerpt, &self.rosters) {
             return;
         }
         out.push(ReporterOutput::Send(self.signer.node, Message::Seen(Some(excerpt.clone()))));
-        (self.height, self.time, self.row) = (height, time, excerpt.row.clone());
+        self.latest = Some(excerpt.clone());
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),
-            row: self.row.clone(),
+            row: excerpt.row.clone(),
         });
 
-        let sealed = self.row.as_ref().map(|row| &row.head);
+        let sealed = excerpt.row.as_ref().map(|row| &row.head);
         let blocks = sealed.map_or(0, |head| head.body.blocks);
         self.unsealed.retain(|&(_, sent)| sent > blocks);
         let newest = self.newest.as_ref().map(|report| &report.head);
@@ -264,7 +327,8 @@ impl Reporter {
 
     fn seal(&mut self, seal: Arc<Seal>, out: &mut Vec<ReporterOutput>) {
         if self.fetch_at.is_some()
-            && seal.header.time >= self.time
+            && seal.header.time >= self.time()
+            && !seal.header.is_superseded(&self.rosters)
             && seal.has_correct_signer(&self.rosters)
             && let Ok(certified) = Arc::unwrap_or_clone(seal).certify(&self.rosters)
         {

@@ -4,7 +4,7 @@
 //! it, they show it to every notary. Each passes it on too, and then refuses a proposal that lacks
 //! it, which ends that leader's term. So do complaints from a third of the notaries.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::seal::Table;
@@ -13,7 +13,6 @@ use inquest_roster::{NodeId, Rosters, Time};
 use crate::Report;
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, Tip, lacks_holding, sealed_blocks};
-use crate::rescues::Rescues;
 
 /// Every map has one entry for a node at most.
 #[derive(Default)]
@@ -26,7 +25,6 @@ pub(crate) struct Reports {
     watched: BTreeMap<NodeId, (Arc<Report>, Time)>,
     /// When each notary last complained about the present leader.
     complained: BTreeMap<NodeId, Time>,
-    pub rescues: Rescues,
 }
 
 struct Direct {
@@ -89,11 +87,6 @@ impl Reports {
 
     pub fn watched(&self) -> impl Iterator<Item = Arc<Report>> {
         self.watched.values().map(|(report, _)| report.clone())
-    }
-
-    /// Of the reports that it waits to see sealed.
-    pub fn signers(&self) -> BTreeSet<NodeId> {
-        self.watched().map(|report| report.head.signer).chain(self.direct.keys().copied()).collect()
     }
 
     /// Takes one complaint at a time from each notary. Returns whether the leader must be told.

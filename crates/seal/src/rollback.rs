@@ -117,6 +117,5 @@ pub fn ends_a_key(excerpt: &Excerpt, rosters: &Rosters) -> bool {
 
 /// Whether it is certified, and not by liars alone.
 pub(crate) fn is_vouched(excerpt: &Excerpt, rosters: &Rosters) -> bool {
-    excerpt.certificate.has_correct_signer(&excerpt.header, rosters)
-        && excerpt.verify(rosters).is_ok()
+    excerpt.has_correct_signer(rosters) && excerpt.verify(rosters).is_ok()
 }

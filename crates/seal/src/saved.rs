@@ -11,9 +11,8 @@ use inquest_check::seal::Excerpt;
 use inquest_roster::{Rosters, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Ledger, Tip, hash_changes};
-use crate::skip::{Proposed, Skip};
-use crate::{Quorum, Rollback};
+use crate::ledger::{Changes, Ledger, Tip, hash_changes};
+use crate::{Conflict, Quorum, Rollback};
 
 /// What a notary has saved: the last [`Save::Base`], and each [`Save::Append`] since.
 #[derive(Clone, Debug, Default)]
@@ -36,17 +35,20 @@ pub(crate) enum Entry {
     Changes(Bytes),
     Locked(Arc<Quorum>),
     Decided(Arc<Quorum>),
-    /// Only in a base, whose other entries belong to the height after this seal.
+    /// From release 0.3.0: a seal whose table was lost.
     Skipped(Arc<Excerpt>),
-    /// These three hold at every height.
+    /// This and those below hold at every height.
     Seen(Arc<Excerpt>),
+    /// These two come from release 0.3.0.
     Rollback(Arc<Rollback>),
     LastRow(Arc<Excerpt>),
+    Conflict(Arc<Conflict>),
+    /// An era, and a seal that its survey has missed.
+    Late(u32, Arc<Excerpt>),
 }
 
 pub(crate) struct Loaded {
     pub tip: Tip,
-    pub skip: Option<Skip>,
     /// Those of the height after the tip.
     pub entries: Vec<Entry>,
     /// Those that hold at every height.
@@ -69,11 +71,12 @@ impl Saved {
     pub(crate) fn load(&self, rosters: &Rosters) -> Loaded {
         let base = self.base.as_ref().and_then(|base| decode::<(_, Vec<Entry>)>(base).ok());
         let (ledger, in_base) = base.unzip();
-        let tip = ledger.and_then(|ledger| Tip::checked_or_genesis(ledger, rosters));
-        let is_sound = tip.is_some();
-        let (tip, (skip, entries, remembered)) =
-            (tip.unwrap_or_else(|| Tip::genesis(rosters)), Default::default());
-        let mut loaded = Loaded { tip, skip, entries, remembered };
+        let genesis = Tip::genesis(rosters);
+        let is_genesis = ledger.as_ref() == Some(&genesis.ledger);
+        let tip = ledger.and_then(|ledger| Tip::checked(ledger, rosters));
+        let is_sound = is_genesis || tip.is_some();
+        let (entries, remembered) = Default::default();
+        let mut loaded = Loaded { tip: tip.unwrap_or(genesis), entries, remembered };
         for entry in in_base.unwrap_or_default() {
             loaded.take(entry, is_sound, rosters);
         }
@@ -89,18 +92,14 @@ impl Saved {
 impl Loaded {
     fn take(&mut self, entry: Entry, follows_tip: bool, rosters: &Rosters) {
         match entry {
-            Entry::Seen(_) | Entry::Rollback(_) => self.remembered.push(entry),
-            Entry::LastRow(excerpt) => _ = self.tip.last_rows.insert(excerpt.node, excerpt),
-            _ if !follows_tip => {}
-            Entry::Skipped(to) if rosters.version(to.header.next_roster_version).is_some() => {
-                let base = self.tip.ledger.clone();
-                (self.tip, self.skip) =
-                    (self.tip.skipped_to(&to, rosters), Some(Skip { base, to }));
+            Entry::Seen(_) | Entry::Rollback(_) | Entry::Conflict(_) | Entry::Late(..) => {
+                self.remembered.push(entry)
             }
+            Entry::Skipped(_) | Entry::LastRow(_) => {}
+            _ if !follows_tip => {}
             Entry::Decided(decided) => {
-                if let Some(mut next) = self.replay(&decided, rosters) {
-                    next.last_rows = std::mem::take(&mut self.tip.last_rows);
-                    (self.tip, self.skip, self.entries) = (next, None, Vec::new());
+                if let Some(next) = self.replay(&decided, rosters) {
+                    (self.tip, self.entries) = (next, Vec::new());
                 }
             }
             entry => self.entries.push(entry),
@@ -109,11 +108,11 @@ impl Loaded {
 
     fn replay(&self, Quorum { header, votes }: &Quorum, rosters: &Rosters) -> Option<Tip> {
         rosters.version(header.next_roster_version)?;
-        let proposed = self.entries.iter().find_map(|entry| match entry {
-            Entry::Changes(it) if hash_changes(it) == header.changes => Proposed::decode(it),
+        let changes = self.entries.iter().find_map(|entry| match entry {
+            Entry::Changes(it) if hash_changes(it) == header.changes => Changes::decode(it),
             _ => None,
         })?;
-        let draft = proposed.draft((&self.tip, self.skip.as_ref()), header.time, rosters)?;
+        let draft = self.tip.draft(&changes, header.time)?;
         (draft.tree.root() == header.table)
             .then(|| Tip::drafted(header.clone(), votes.clone(), draft, rosters))
     }

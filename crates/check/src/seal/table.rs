@@ -3,21 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use inquest_log::Head;
-use inquest_roster::{Hash, NodeId, Signed, Time};
+use inquest_roster::{Hash, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// What is sealed of one node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Row {
-    pub head: Signed<Head>,
-    /// Who keeps a copy of the log, on the owner's word: its witnesses, then recent earlier ones.
-    pub holders: Vec<NodeId>,
-    /// How many blocks the log had when the owner last named its holders.
-    pub holders_since: u64,
-    /// The latest spans `(after, until)` that the node sealed more than 10 s late, oldest first.
-    pub late: Vec<(Time, Time)>,
-}
+use super::Row;
 
 /// One row for each node that has had a head sealed. Clones share their rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,20 +21,6 @@ pub struct Tree {
 }
 
 const DEPTH: usize = u16::BITS as usize;
-
-impl Row {
-    /// Time that is sealed more than this after it has passed is marked as late.
-    pub const LATE_MS: u64 = 10_000;
-
-    pub fn new(head: Signed<Head>, holders: Vec<NodeId>) -> Self {
-        Self { head, holders, holders_since: 0, late: Vec::new() }
-    }
-
-    /// Whether any of the time from `from` to `to` was sealed late.
-    pub fn was_late(&self, from: Time, to: Time) -> bool {
-        self.late.iter().any(|&(after, until)| after < to && from <= until)
-    }
-}
 
 impl Table {
     pub fn row(&self, node: NodeId) -> Option<&Row> {

@@ -256,7 +256,7 @@ impl World {
             Output::Standing { tuples, .. } => host.application.restore(now, tuples),
             Output::Changed(changes) => host.application.observe(now, changes),
             Output::Rollbacks { proofs, .. } => _ = self.history.rollbacks.insert(node, proofs),
-            Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) => {}
+            Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) | Output::Sealing(_) => {}
             Output::Interrupted => {
                 let greeting = host.application.greeting();
                 self.tell(node, greeting);

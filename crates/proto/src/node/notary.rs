@@ -4,15 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
-use inquest_check::{Evidence, Kept, Seal};
+use inquest_check::{Evidence, Seal};
 use inquest_roster::{Hash, Time};
-use inquest_seal::{Notary, NotaryOutput, Rollback, Save, Saved};
+use inquest_seal::{Notary, NotaryOutput, Save, Saved, Sealing};
 use inquest_store::{Folder, Journal};
 
 use super::abandoned::Abandoned;
 use super::boot::{Anchor, Boot};
-use super::rollbacks::Losses;
-use super::settled::Settled;
 use super::{Credentials, RETRY_MS};
 use crate::copies::{AuditMessage, CopyMessage, DRAW_EVERY};
 use crate::{Aside, Input, Machine, Message, Now, Output};
@@ -43,14 +41,8 @@ pub(super) struct NotaryMachine {
     seen: Time,
     /// Whether the witness has been given the seal that was seen last before the retirement was known.
     has_told_own_row: bool,
-    losses: Losses,
-    /// As in the last [`Output::Rollbacks`].
-    rollbacks: Vec<Arc<Rollback>>,
-    settled: Settled,
-    /// The time of the latest lost seal that the witness has been told of.
-    lost_seal: Option<Time>,
-    /// As in the last [`Input::DoubtedSeal`].
-    doubted_seal: Option<Time>,
+    /// As in the last [`Output::Sealing`].
+    sealing: Option<Arc<Sealing>>,
     /// When to say next for whom a notary without a seal waits.
     complain_at: Option<Time>,
 }
@@ -78,7 +70,7 @@ impl NotaryMachine {
     pub fn new(
         credentials: Credentials,
         folder: Folder,
-        losses: Losses,
+        _: super::rollbacks::Losses,
         abandoned: Abandoned,
         aside: Aside,
         boot: Boot,
@@ -88,7 +80,6 @@ impl NotaryMachine {
             abandoned,
             seen: Time(0),
             credentials,
-            settled: Settled::new(folder.clone()),
             folder,
             aside,
             boot,
@@ -99,10 +90,7 @@ impl NotaryMachine {
             announced: Time(0),
             failing: false,
             has_told_own_row: false,
-            losses,
-            rollbacks: Vec::new(),
-            lost_seal: None,
-            doubted_seal: None,
+            sealing: None,
             complain_at: None,
         }
     }
@@ -131,24 +119,9 @@ impl NotaryMachine {
         let mut said = NotaryOutput::default();
         match input {
             Input::Message { from, message: Message::Seal(message) } => {
-                if let inquest_seal::Message::Seen(Some(own)) = &message
-                    && from == self.credentials.me
-                {
-                    self.losses.see(own);
-                }
                 running.notary.receive(now, from, message, &mut said)
             }
             Input::Cluster(cluster) => running.notary.set_rosters(cluster.rosters().clone()),
-            Input::Kept(heads) => {
-                let latest = running.notary.rollbacks().iter().max_by_key(|it| it.lost.header.time);
-                if let Some(rollback) = latest.map(|it| [it.lost.clone(), it.later.clone()]) {
-                    let kept =
-                        Kept { rollback, heads: self.credentials.fresh_signer().sign(heads) };
-                    if kept.is_from_a_witness(self.credentials.cluster.rosters()) {
-                        out.push(Output::Evidence(Box::new(Evidence::Kept(Box::new(kept)))));
-                    }
-                }
-            }
             Input::Timer => {
                 running.notary.tick(now, &mut said);
                 while running.advance_write(now, self.aside, self.boot, &mut said)? {}
@@ -161,33 +134,19 @@ impl NotaryMachine {
         out.extend(said.double_votes.into_iter().map(accuse));
         let cluster = self.credentials.cluster.clone();
         spans.extend(self.abandoned.see(running.notary.seen()));
-        spans.extend(self.losses.take(now.steady, running.notary.rollbacks(), cluster.rosters()));
-        if let Some(seen) = running.notary.seen().filter(|it| it.header.time > self.seen) {
+        if let Some(seen) = running.notary.seen().filter(|it| it.header.time != self.seen) {
             self.seen = seen.header.time;
             spans.extend(self.abandoned.see_end(seen, &cluster));
             out.push(Output::Seen(seen.clone()));
         }
-        for span in spans {
-            let admission = Evidence::LostSpan(self.credentials.fresh_signer().sign(span));
-            out.push(Output::Evidence(Box::new(admission)));
-            out.push(Output::Local(Input::RolledBack(span)));
-        }
-        if self.rollbacks != running.notary.rollbacks() {
-            self.rollbacks = running.notary.rollbacks().to_vec();
-            let are_new = self.settled.are_new(now.steady, &self.rollbacks);
-            out.push(Output::Rollbacks { proofs: self.rollbacks.clone(), are_new });
-        }
-        self.settled.save_if_due(now.steady, &self.rollbacks);
-        let lost = running.notary.rollbacks().iter().map(|it| &it.lost.header);
-        if let Some(lost) =
-            lost.max_by_key(|it| it.time).filter(|it| Some(it.time) > self.lost_seal)
-        {
-            self.lost_seal = Some(lost.time);
-            out.push(Output::Local(Input::LostSeal(lost.time, lost.next_roster_version)));
-        }
-        if self.doubted_seal < running.notary.doubted_seal() {
-            self.doubted_seal = running.notary.doubted_seal();
-            out.extend(self.doubted_seal.map(|time| Output::Local(Input::DoubtedSeal(time))));
+        out.extend(spans.into_iter().map(|span| Output::Local(Input::RolledBack(span))));
+        let sealing = running.notary.sealing();
+        if self.sealing.as_deref() != Some(&sealing) {
+            let was_halted = self.sealing.as_ref().is_some_and(|last| last.halt.is_some());
+            if let Some(halt) = sealing.halt.as_ref().filter(|_| !was_halted) {
+                tracing::warn!("this notary does not vote: {halt}");
+            }
+            out.push(Output::Sealing(self.sealing.insert(Arc::new(sealing)).clone()));
         }
         if *self.complain_at.get_or_insert(now.steady.plus_ms(COMPLAIN_MS[0])) <= now.steady {
             self.complain_at = Some(now.steady.plus_ms(COMPLAIN_MS[1]));
@@ -201,7 +160,7 @@ impl NotaryMachine {
                 );
             }
         }
-        if let Some(seal) = running.notary.latest().filter(|it| it.header.time > self.announced) {
+        if let Some(seal) = running.notary.latest().filter(|it| it.header.time != self.announced) {
             (self.announced, self.failing) = (seal.header.time, false);
             if seal.header.height.is_multiple_of(DRAW_EVERY) {
                 let message = Message::Copy(CopyMessage::Audit(AuditMessage::Draw(seal.clone())));
@@ -215,7 +174,6 @@ impl NotaryMachine {
     }
 
     fn start(&mut self, now: Now) -> io::Result<Running> {
-        self.settled.load()?;
         let base = self.folder.load(BASE_FILE)?;
         let mut journal = Journal::open(&self.folder, JOURNAL_FILE)?;
         let appended = journal.replay(journal_base(base.as_deref().unwrap_or_default()))?;

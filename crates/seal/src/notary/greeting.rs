@@ -92,8 +92,6 @@ impl Notary {
                 if self.timekeeping.doubts_start() { Message::Unsure } else { Message::Standing };
             self.send(from, reply(Box::new(standing)));
         }
-        // One that is behind may have lost its disk.
-        self.tell_rollbacks(from, theirs.0.saturating_add(1) < self.height.number);
         if self.is_seated() && self.waking.as_ref().is_some_and(|waking| !waking.has_heard(from)) {
             self.hello(from);
         }
@@ -140,7 +138,7 @@ impl Notary {
     }
 
     pub(super) fn note_height_found(&mut self) {
-        let known = self.shown().map_or(self.tip.header(), |excerpt| &excerpt.header).height;
+        let known = self.latest_known().height;
         if self.holds_back() {
             self.waking.iter_mut().for_each(|waking| waking.found = known.saturating_add(1));
         }

@@ -20,9 +20,6 @@ pub(super) struct Height {
     pub roster_version: u32,
     pub committee: Committee,
     pub intervals: Intervals,
-    pub began: Time,
-    /// How many seals in a row this notary has seen decided, each soon after the last.
-    pub streak: u32,
     pub round: Round,
     /// Never less than the round's number.
     pub wished: u32,
@@ -83,8 +80,6 @@ impl Height {
             round: Round::new(&committee, intervals, 0, now),
             committee,
             intervals,
-            began: now,
-            streak: 0,
             wished: 0,
             lock: None,
             decision: None,

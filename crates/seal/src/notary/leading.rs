@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use inquest_check::seal::{Header, Vote};
 use inquest_roster::{Hash, NodeId, Signed, Time};
 
 use super::Notary;
 use crate::ledger::{Changes, Draft, hash_changes};
-use crate::skip::Proposed;
 use crate::tally::{Tallied, Tally};
 use crate::{Message, Proposal, Quorum, Report, vrf};
 
@@ -122,7 +122,7 @@ impl Notary {
     fn known_lot(&self, leader: NodeId) -> Option<Hash> {
         let last = self.tip.header();
         let same = (last.leader, last.roster_version) == (leader, self.height.roster_version);
-        (same && last.height > 0).then_some(last.lot)
+        (same && self.tip.is_sealed()).then_some(last.lot)
     }
 
     /// Returns who forwarded forgeries.
@@ -140,14 +140,8 @@ impl Notary {
             Some(_) => Vec::new(),
             None => vrf::prove(&self.signer.key, &self.rosters, self.height.roster_version)?,
         };
-        let changes = match self.skip {
-            None => self.offers.changes(&self.tip, lot_proof),
-            Some(_) => Changes { lot_proof, ..Changes::default() },
-        };
-        for proof in self.last_rows_of(changes.heads.iter().map(|(head, _)| head.signer)) {
-            self.broadcast(&proof);
-        }
-        let encoded = Proposed::encode(&changes, self.skip.as_ref());
+        let changes = self.offers.changes(&self.tip, lot_proof, self.admissions.all());
+        let encoded = Bytes::from(changes.encode());
         let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time)?);
         let header = self.header_for(&draft, (hash, &changes), time, version, round)?;
         self.height.round.changes = Some((hash, encoded));

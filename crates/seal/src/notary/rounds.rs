@@ -12,9 +12,8 @@ use inquest_roster::{NodeId, Time};
 
 use super::Notary;
 use super::height::{Height, Round};
-use crate::ledger::Tip;
+use crate::ledger::{Changes, Tip};
 use crate::saved::Entry;
-use crate::skip::{Proposed, Skip};
 use crate::{Item, Message};
 
 impl Notary {
@@ -95,7 +94,6 @@ impl Notary {
         if let Some(lock) = self.height.lock.clone() {
             self.send(leader, Message::Quorum(Phase::Prevote, lock));
         }
-        self.count_disputes();
         self.forward_to_new_leader();
         self.begin_round();
     }
@@ -109,7 +107,7 @@ impl Notary {
         };
         let draft = match self.height.checked.take() {
             Some((checked, draft)) if checked == header.hash() => Some(draft),
-            _ => Proposed::decode(&changes).and_then(|it| self.draft(&it, header.time)),
+            _ => Changes::decode(&changes).and_then(|it| self.tip.draft(&it, header.time)),
         };
         let Some(draft) = draft.filter(|draft| draft.tree.root() == header.table) else {
             // Only a damaged table of our own leads here. Another notary's seal replaces it.
@@ -119,35 +117,28 @@ impl Notary {
         self.keep(header.changes, changes.clone());
         self.save(&Entry::Decided(Arc::clone(&decision)));
         let tip = Tip::drafted(header.clone(), decision.votes.clone(), draft, &self.rosters);
-        self.note_skipped(&tip);
-        self.take_tip(tip, Some(changes), None);
+        self.take_tip(tip, Some(changes));
     }
 
-    pub(super) fn take_tip(&mut self, tip: Tip, changes: Option<Bytes>, skip: Option<Skip>) {
+    pub(super) fn take_tip(&mut self, tip: Tip, changes: Option<Bytes>) {
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
         let followed = changes.is_some();
-        if followed && self.now.steady.ms_since(last.began) <= last.intervals.grace_ms() {
-            self.height.streak = last.streak.saturating_add(1);
-        }
-        let mut before = std::mem::replace(&mut self.tip, tip);
-        self.tip.last_rows = std::mem::take(&mut before.last_rows);
-        self.tip.rollbacks = self.rollbacks().to_vec();
-        self.review_disputes();
-        (self.tip_changes, self.skip, self.current) = (changes, skip, true);
+        let before = std::mem::replace(&mut self.tip, tip);
+        (self.tip_changes, self.current) = (changes, true);
         self.forget_shown();
         self.clocks.observe_seal(self.tip.header().time, self.now);
         self.ahead.clear();
         let next = self.height.number.saturating_add(1);
         self.wishes.retain(|_, &mut (height, _)| height <= next);
         self.offers.sealed(&self.tip);
+        self.admissions.sealed(before.table(), &self.tip, self.now.steady);
         if !self.takes_part() {
             return;
         }
         self.review_slow_disks();
         self.sealed(last.round.leader);
         self.tell_guests();
-        self.retell_last_row();
         if followed {
             self.time_leader(before.header());
         }

@@ -2,33 +2,32 @@
 
 use std::sync::Arc;
 
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Signed};
 
 use super::Notary;
-use crate::{Message, Report};
+use crate::{Admission, Message, Report};
 
 const MAX_REPORTS_PER_MESSAGE: usize = 64;
 
 impl Notary {
     pub(super) fn on_report(&mut self, from: NodeId, report: Arc<Report>) {
-        match self.is_seated() {
-            true if from == report.head.signer => self.accept(report),
-            true => self.on_rescue(report),
-            false => {}
-        }
-    }
-
-    pub(super) fn on_rescue(&mut self, report: Arc<Report>) {
-        let (tip, rosters, now) = (&self.tip, &self.rosters, self.now.steady);
-        if let Some(report) = self.reports.rescues.take(report, tip, rosters, now) {
-            self.accept(report);
-        }
-    }
-
-    fn accept(&mut self, report: Arc<Report>) {
-        if self.reports.accept(report, &self.tip, &self.rosters, self.now.steady) {
+        if self.is_seated()
+            && from == report.head.signer
+            && self.reports.accept(report, &self.tip, &self.rosters, self.now.steady)
+        {
             self.forward_soon();
         }
+    }
+
+    pub(super) fn on_admit(&mut self, from: NodeId, admission: Signed<Admission>) {
+        if !self.takes_part() || !self.admissions.wants(&admission, &self.tip) {
+            return;
+        }
+        if admission.verify(&self.rosters).is_err() {
+            return self.shun(from);
+        }
+        self.admissions.add(admission.clone(), self.now.steady);
+        self.send(self.height.round.leader, Message::Admit(admission));
     }
 
     pub(super) fn on_overlooked(&mut self, from: NodeId, report: &Arc<Report>) {
@@ -43,15 +42,14 @@ impl Notary {
     }
 
     pub(super) fn on_ask_row(&mut self, from: NodeId, node: NodeId, after: u64) {
-        self.tell_rollbacks(from, after == 0);
-        if after > self.height.number && self.is_seated() && self.shown().is_none() {
+        if after > self.height.number && self.is_seated() && self.shown.is_none() {
             self.ask_seen(from);
         }
         self.serve_row(from, node, after);
     }
 
     fn serve_row(&mut self, from: NodeId, node: NodeId, after: u64) {
-        let is_sound = self.current && self.skip.is_none() && !self.holds_back();
+        let is_sound = self.current && self.tip.is_sealed() && !self.holds_back();
         if is_sound && self.is_seated() && self.tip.header().height > after {
             self.row_asks.remove(&from);
             self.send(from, Message::Row(self.tip.excerpt(node)));
@@ -61,10 +59,6 @@ impl Notary {
     }
 
     pub(super) fn on_ask_seal(&mut self, from: NodeId, after: u64) {
-        // A retired node cannot ask for its row, and may hold what a rollback has lost.
-        if self.rosters.latest().is_retired(from) {
-            self.tell_rollbacks(from, true);
-        }
         if let Some(seal) = self.latest().filter(|seal| seal.header.height > after) {
             self.send(from, Message::Seal(seal.clone()));
         }
@@ -84,6 +78,8 @@ impl Notary {
     pub(super) fn forward_to_new_leader(&mut self) {
         let reports = self.reports.for_new_leader(self.now.steady);
         self.pass_on(reports);
+        self.admissions.restart_watch(self.now.steady);
+        self.pass_on_admissions();
     }
 
     /// The tip has moved. Reports have been going to `leader`.
@@ -102,6 +98,7 @@ impl Notary {
             self.broadcast(&Message::Overlooked(report));
         }
         self.pass_on(self.reports.watched().collect());
+        self.pass_on_admissions();
         self.forward_soon();
     }
 
@@ -109,10 +106,13 @@ impl Notary {
         self.forward_at = Some(self.forwarded_at.plus_ms(self.height.intervals.batch_ms()));
     }
 
-    fn pass_on(&mut self, reports: Vec<Arc<Report>>) {
-        for proof in self.last_rows_of(reports.iter().map(|report| report.head.signer)) {
-            self.send(self.height.round.leader, proof);
+    fn pass_on_admissions(&mut self) {
+        for admission in self.admissions.all() {
+            self.send(self.height.round.leader, Message::Admit(admission));
         }
+    }
+
+    fn pass_on(&mut self, reports: Vec<Arc<Report>>) {
         for batch in reports.chunks(MAX_REPORTS_PER_MESSAGE) {
             self.send(self.height.round.leader, Message::Forward(batch.to_vec()));
         }

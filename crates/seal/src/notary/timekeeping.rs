@@ -120,7 +120,7 @@ impl Notary {
 
     pub(super) fn ask_the_time(&mut self) {
         let (now, is_canvassing) = (self.now.steady, self.canvass.is_some());
-        let has_seal = self.tip.header().height > 0 || self.shown().is_some();
+        let has_seal = self.tip.header().height > 0 || self.shown.is_some();
         let has_step = self.is_seated() && self.clocks.is_wall_ahead(self.now);
         let keeping = &mut self.timekeeping;
         let has_all = keeping.replies.values().all(Option::is_some);

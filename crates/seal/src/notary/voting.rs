@@ -8,9 +8,8 @@ use inquest_roster::{Hash, NodeId, Signer, Time};
 
 use super::Notary;
 use super::height::{Height, Verdict};
-use crate::ledger::Draft;
+use crate::ledger::{Changes, Draft};
 use crate::saved::Entry;
-use crate::skip::Proposed;
 use crate::tendermint::{Cast, Tendermint};
 use crate::{Item, Message, Proposal, Quorum};
 
@@ -140,8 +139,7 @@ impl Notary {
             return;
         }
         self.height.round.verdict = Verdict::Closed;
-        let Some(proposed) = Proposed::decode(&changes) else { return self.give_up() };
-        proposed.base.iter().for_each(|base| self.rebase(base));
+        let Some(proposed) = Changes::decode(&changes) else { return self.give_up() };
         if !self.is_valid(&proposal, &proposed) {
             return self.give_up();
         }
@@ -150,9 +148,7 @@ impl Notary {
             return;
         }
         // A header that has won a quorum of prevotes may be decided, so it stands as it is.
-        let objects = proposal.prevotes.is_none()
-            && (self.objects_to_base(&proposed) || self.objects_to(header, came, cluster_time));
-        self.correct_the_leader();
+        let objects = proposal.prevotes.is_none() && self.objects_to(header, came, cluster_time);
         let (committee, lock) = (&self.height.committee, self.height.lock.as_deref());
         let mut tendermint = Tendermint::enter(committee, self.me(), proposal.round, lock);
         let casts = tendermint.proposal(&proposal, objects);
@@ -173,37 +169,21 @@ impl Notary {
     }
 
     /// The same for every notary that has the roster version.
-    fn is_valid(&mut self, proposal: &Proposal, proposed: &Proposed) -> bool {
-        let (header, changes) = (&proposal.header, &proposed.changes);
+    fn is_valid(&mut self, proposal: &Proposal, changes: &Changes) -> bool {
+        let header = &proposal.header;
         let hash = header.hash();
         if self.height.checked.as_ref().is_some_and(|(checked, _)| *checked == hash) {
             return true;
         }
         let &Header { time, next_roster_version: version, round, .. } = header;
         let forward = time > self.tip.header().time && version >= self.height.roster_version;
-        let Some(draft) = self.draft(proposed, time).filter(|_| forward) else { return false };
-        // Guests are drawn from the table, so a quorum on another base may have had other leaders.
-        let valid = if proposed.base.is_some() && proposal.prevotes.is_some() {
-            draft.tree.root() == header.table
-        } else {
-            self.header_for(&draft, (header.changes, changes), time, version, round).as_ref()
-                == Some(header)
-                && changes.are_signed(&self.rosters)
-        };
+        let Some(draft) = self.tip.draft(changes, time).filter(|_| forward) else { return false };
+        let expected = self.header_for(&draft, (header.changes, changes), time, version, round);
+        let valid = expected.as_ref() == Some(header) && changes.are_signed(&self.rosters);
         if valid {
             self.height.checked = Some((hash, draft));
         }
         valid
-    }
-
-    pub(super) fn draft(&self, proposed: &Proposed, time: Time) -> Option<Draft> {
-        proposed.draft((&self.tip, self.skip.as_ref()), time, &self.rosters)
-    }
-
-    /// Whether this notary has a later table than the one that the leader has gone back to.
-    fn objects_to_base(&self, proposed: &Proposed) -> bool {
-        let own = self.skip.as_ref().map(|skip| &skip.base.seal.header);
-        proposed.base.as_ref().is_some_and(|base| Some(&base.seal.header) != own)
     }
 
     /// This notary's own view: the time is off, or the leader has left something out or let it in.
@@ -217,10 +197,12 @@ impl Notary {
             return true;
         }
         let told_by = came.minus_ms(intervals.propose_ms(0));
+        // An admission goes to the leader again with each seal, in case it came a seal too soon.
+        let told_twice_by = told_by.minus_ms(2 * intervals.seal_ms);
         let is_amiss = |(_, draft): &(_, Draft)| {
-            let takes_heads = self.skip.is_none();
             draft.has_former_key
-                || takes_heads && self.reports.left_out_of(&draft.table, &self.tip, told_by)
+                || self.reports.left_out_of(&draft.table, &self.tip, told_by)
+                || self.admissions.left_out_of(&draft.table, &self.tip, told_twice_by)
         };
         self.height.checked.as_ref().is_some_and(is_amiss) || self.objects_to_handover(header)
     }

@@ -1,0 +1,94 @@
+//! What is sealed of one node.
+//!
+//! A row without losses is encoded as its first four fields. Any other has [`HAS_LOSSES`] as its last
+//! late span, and then the losses. So rows from before there were losses keep their hashes.
+
+use std::fmt;
+
+use inquest_log::Head;
+use inquest_roster::{NodeId, Signed, Time};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::SealedLoss;
+
+/// No late span is empty.
+const HAS_LOSSES: (Time, Time) = (Time(0), Time(0));
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub head: Signed<Head>,
+    /// Who keeps a copy of the log, on the owner's word: its witnesses, then recent earlier ones.
+    pub holders: Vec<NodeId>,
+    /// How many blocks the log had when the owner last named its holders.
+    pub holders_since: u64,
+    /// The latest spans `(after, until)` that the node sealed more than 10 s late, oldest first.
+    pub late: Vec<(Time, Time)>,
+    /// By kind, and then by time. It only grows.
+    pub lost: Vec<SealedLoss>,
+}
+
+impl Row {
+    /// Time that is sealed more than this after it has passed is marked as late.
+    pub const LATE_MS: u64 = 10_000;
+
+    pub fn new(head: Signed<Head>, holders: Vec<NodeId>) -> Self {
+        Self { head, holders, holders_since: 0, late: Vec::new(), lost: Vec::new() }
+    }
+
+    /// Whether any of the time from `from` to `to` was sealed late.
+    pub fn was_late(&self, from: Time, to: Time) -> bool {
+        self.late.iter().any(|&(after, until)| after < to && from <= until)
+    }
+
+    pub fn shows(&self, loss: &SealedLoss) -> bool {
+        self.lost.iter().any(|it| it.covers(loss))
+    }
+
+    pub fn admit(&mut self, loss: SealedLoss) {
+        loss.merge_into(&mut self.lost);
+    }
+}
+
+impl Serialize for Row {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { head, holders, holders_since, late, lost } = self;
+        if lost.is_empty() {
+            return (head, holders, holders_since, late).serialize(serializer);
+        }
+        let late = [late, &[HAS_LOSSES][..]].concat();
+        (head, holders, holders_since, late, lost).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Row {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(5, Fields)
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Row;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a row of a seal")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Row, A::Error> {
+        let mut row = Row::new(next(&mut fields)?, next(&mut fields)?);
+        (row.holders_since, row.late) = (next(&mut fields)?, next(&mut fields)?);
+        if row.late.pop_if(|last| *last == HAS_LOSSES).is_some() {
+            row.lost = next(&mut fields)?;
+            if row.lost.is_empty() {
+                return Err(A::Error::custom("a row announces losses and has none"));
+            }
+        }
+        Ok(row)
+    }
+}
+
+fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("a row is cut short"))
+}

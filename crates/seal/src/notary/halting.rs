@@ -1,0 +1,96 @@
+//! Notaries stop voting once seals have been lost. Only an [era](crate::recovery) ends that.
+//!
+//! | a notary is shown | it stops because |
+//! |---|---|
+//! | two vouched seals of this era that conflict | Liars cannot have made either. |
+//! | conflicts that are not vouched, by more nodes than may lie | One of them is correct, and shows only what it saw itself. |
+//!
+//! A node with a conflict saves it and keeps telling the notaries, so a halt outlasts their restarts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use inquest_roster::{NodeId, Time};
+
+use super::Notary;
+use crate::saved::Entry;
+use crate::{Conflict, Halt, Message};
+
+/// A node with a conflict tells this many notaries, this often.
+const TOLD_AT_ONCE: usize = 8;
+const TELL_EVERY_MS: u64 = 2_000;
+
+#[derive(Default)]
+pub(super) struct Halting {
+    /// The nodes that have shown a conflict that is not vouched.
+    pub went_back: BTreeSet<NodeId>,
+    tell_at: Time,
+}
+
+impl Notary {
+    pub fn halt(&self) -> Option<Halt> {
+        if self.awaits_era() && self.has_seat_ahead() {
+            return Some(Halt::AwaitsEra);
+        }
+        self.rollback().or_else(|| self.missing_table())
+    }
+
+    pub(super) fn rollback(&self) -> Option<Halt> {
+        let nodes = &self.halting.went_back;
+        let are_many = !nodes.is_empty() && nodes.len() > self.rosters.duties().max_liars();
+        let proven = self.proven_conflict().cloned().map(Halt::Conflict);
+        proven.or_else(|| are_many.then(|| Halt::WentBack(nodes.iter().copied().collect())))
+    }
+
+    pub(super) fn on_conflict(&mut self, from: NodeId, conflict: Arc<Conflict>) {
+        let is_vouched = conflict.is_vouched(&self.rosters);
+        let counts =
+            self.rosters.latest().is_active(from) && !self.halting.went_back.contains(&from);
+        let is_news = self.proven_conflict().is_none() && (is_vouched || counts);
+        if !is_news || !conflict.is_certified(&self.rosters) {
+            return;
+        }
+        match is_vouched {
+            true => self.keep_conflict(conflict),
+            false => _ = self.halting.went_back.insert(from),
+        }
+    }
+
+    /// Takes one between the tip and a seal from elsewhere. True if it is proven.
+    pub(super) fn halts_on(&mut self, conflict: Option<Conflict>) -> bool {
+        let proven = conflict.filter(|it| it.is_proven(&self.rosters));
+        proven.map(|it| self.keep_conflict(Arc::new(it))).is_some()
+    }
+
+    /// Takes one that is proven, or that this node has seen itself.
+    pub(super) fn keep_conflict(&mut self, conflict: Arc<Conflict>) {
+        let is_better = self.proven_conflict().is_none() && conflict.is_vouched(&self.rosters);
+        if is_better || self.memory.conflict.is_none() {
+            self.save(&Entry::Conflict(conflict.clone()));
+            (self.memory.conflict, self.halting.tell_at) = (Some(conflict), self.now.steady);
+        }
+    }
+
+    pub(super) fn halting_deadline(&self) -> Option<Time> {
+        self.memory.conflict.as_ref().map(|_| self.halting.tell_at)
+    }
+
+    pub(super) fn tell_conflict(&mut self) {
+        if self.halting_deadline().is_some_and(|at| at <= self.now.steady) {
+            self.halting.tell_at = self.now.steady.plus_ms(TELL_EVERY_MS);
+            for notary in self.lots.some(self.rosters.duties().notaries(), TOLD_AT_ONCE) {
+                self.show_conflict(notary);
+            }
+        }
+    }
+
+    pub(super) fn show_conflict(&mut self, to: NodeId) {
+        if let Some(conflict) = self.memory.conflict.clone() {
+            self.send(to, Message::Conflict(conflict));
+        }
+    }
+
+    fn proven_conflict(&self) -> Option<&Arc<Conflict>> {
+        self.memory.conflict.as_ref().filter(|it| it.is_vouched(&self.rosters))
+    }
+}

@@ -1,0 +1,112 @@
+//! Where sealing goes on once the notaries have lost seals, and what may be missing for good.
+//!
+//! No node can tell a restore from a power cut, or a lost seal from one that thieves of former keys
+//! made up. So an operator takes a [`Survey`] of the fleet, says which disks were restored, and signs
+//! the [`plan`] into the roster as an [`Era`]. The plan is a pure function of those three.
+
+mod branch;
+mod doubts;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use inquest_check::seal::Table;
+use inquest_log::Head;
+use inquest_roster::{Doubt, Era, LogEnds, NodeId, NotedHead, Signed, Time};
+
+use crate::ledger::Ledger;
+use branch::Branch;
+use doubts::History;
+pub use doubts::inherited_doubts;
+pub use survey::{Inventory, Link, LogCopy, Survey};
+
+/// An era leaves out this many heights, for seals that are made until the notaries hear of it.
+const SPARE_HEIGHTS: u64 = 1_000;
+
+/// What only the operator knows.
+#[derive(Clone, Debug, Default)]
+pub struct Orders {
+    /// The nodes on old or empty disks.
+    pub restored: BTreeSet<NodeId>,
+    /// The nodes whose replaced or excluded keys no thief has used.
+    pub trusted_tails: BTreeSet<NodeId>,
+    /// When the backup was taken, and by when the nodes had started on it. Without them, any restart
+    /// in a restored log may be that start.
+    pub backup: Option<Time>,
+    pub restarted: Option<Time>,
+    /// When sealing ended, if that is after the last seal that anybody saw.
+    pub stopped: Option<Time>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// These three are for the next roster version.
+    pub era: Era,
+    pub doubts: Vec<Doubt>,
+    /// The ends of abandoned branches under former keys, whose writes their nodes may take back.
+    pub notes: LogEnds,
+    /// For the notaries, once they have that version.
+    pub ledger: Arc<Ledger>,
+    /// The time of the last seal that anybody saw.
+    pub last_seal: Option<Time>,
+    /// By node.
+    pub logs: Vec<LogPlan>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LogPlan {
+    pub node: NodeId,
+    pub head: Option<Head>,
+    /// Those that have shown a copy with that head.
+    pub keepers: Vec<NodeId>,
+    /// Those that the roster does not have yet.
+    pub doubts: Vec<Doubt>,
+    /// A keeper, and a tail under a former key that is left out unless it is [trusted](Orders::trusted_tails).
+    pub untrusted: Option<(NodeId, Signed<Head>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    #[error(
+        "{answered} notaries have answered, and sealing takes {quorum}; start the others, or retire them"
+    )]
+    NoQuorum { answered: usize, quorum: usize },
+}
+
+pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
+    let (rosters, duties) = (&survey.rosters, survey.rosters.duties());
+    let answered = duties.notaries().iter().filter(|it| survey.replies.contains_key(it)).count();
+    if answered < duties.quorum() {
+        return Err(PlanError::NoQuorum { answered, quorum: duties.quorum() });
+    }
+    let history = History::of(survey, orders);
+    let (mut table, mut peaks) = (Table::default(), BTreeMap::new());
+    let (mut doubts, mut notes, mut logs) = (Vec::new(), LogEnds::new(), Vec::new());
+    for log in &survey.logs {
+        let branch = Branch::choose(survey, log, orders, history.now);
+        if let Some((row, end)) = branch.row(history.horizon) {
+            table.insert(row);
+            peaks.insert(log.node, Arc::new(end));
+        }
+        let (earlier, new) = history.doubts(&branch);
+        doubts.extend(earlier.into_iter().chain(new.iter().copied()));
+        let note = |head: &Signed<Head>| (log.node, head.body.closed, Some(NotedHead::of(head)));
+        notes.extend(branch.to_note().map(note));
+        logs.push(LogPlan {
+            node: log.node,
+            head: Some(branch.head()).filter(|head| head.blocks > 0),
+            keepers: branch.keepers(),
+            doubts: new,
+            untrusted: branch.untrusted().map(|copy| (copy.keeper, copy.tail.clone())),
+        });
+    }
+    let era = Era {
+        height: history.height.saturating_add(SPARE_HEIGHTS),
+        time: history.now,
+        horizon: history.horizon,
+        table: table.tree().root(),
+    };
+    let ledger = Arc::new(Ledger::of_era(rosters.latest().version + 1, &era, table, peaks));
+    Ok(Plan { era, doubts, notes, ledger, last_seal: history.last_seal, logs })
+}

@@ -1,0 +1,248 @@
+//! Chooses the head with which one log enters an era.
+//!
+//! | a head counts if | since |
+//! |---|---|
+//! | a vouched seal has it, or the roster has noted it | It was sealed. |
+//! | more nodes than may lie show it, or later ones of its branch, in seals | One of them is correct. |
+//! | its active owner shows it in a seal | A liar can spoil only its own log. |
+//! | another node has it as its tail, under the key that its active owner has now | The owner would take it too. |
+//! | it is a tail that the operator trusts | Only the operator knows that no thief had the key. |
+//!
+//! Of two branches, the one that the owner is writing wins. Then the one that was sealed later does, and
+//! then the one that ends later.
+
+use std::collections::BTreeSet;
+
+use inquest_check::seal::Row;
+use inquest_log::{Extension, Head};
+use inquest_roster::{COPIES, NodeId, Signed, Time};
+
+use super::Orders;
+use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
+use crate::ledger::{advanced, is_listed, reheld};
+use crate::{Holding, expiry_ms};
+
+pub(super) struct Branch<'a> {
+    survey: &'a Survey,
+    pub log: &'a KnownLog,
+    orders: &'a Orders,
+    now: Time,
+    /// The heads that are known to have been sealed, on any branch.
+    pub sealed: Vec<&'a Signed<Head>>,
+    end: Option<End<'a>>,
+}
+
+struct End<'a> {
+    head: &'a Signed<Head>,
+    peaks: &'a Extension,
+}
+
+impl<'a> Branch<'a> {
+    pub fn choose(survey: &'a Survey, log: &'a KnownLog, orders: &'a Orders, now: Time) -> Self {
+        let mut branch = Self { survey, log, orders, now, sealed: Vec::new(), end: None };
+        branch.sealed = branch.sealed_heads();
+        branch.end = branch.best_of_copies();
+        branch.end = branch.better_in_a_table().or(branch.end);
+        branch
+    }
+
+    pub fn head(&self) -> Head {
+        self.end.as_ref().map_or(Head::EMPTY, |end| end.head.body)
+    }
+
+    /// The roster version that the head is signed under.
+    pub fn version(&self) -> u32 {
+        self.end.as_ref().map_or(0, |end| end.head.roster_version)
+    }
+
+    /// Those that have the head.
+    pub fn copies(&self) -> impl Iterator<Item = &'a KnownCopy> + Clone + use<'a> {
+        let head = self.head();
+        self.log.copies.iter().filter(move |copy| copy.has(&head) == Some(true))
+    }
+
+    pub fn keepers(&self) -> Vec<NodeId> {
+        self.copies().map(|copy| copy.keeper).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Whether the log up to the head has `other`. None if nobody has shown that either way.
+    pub fn has(&self, other: &Head) -> Option<bool> {
+        if other.blocks == 0 || other.blocks >= self.head().blocks {
+            return Some(other.blocks == 0 || other.root == self.head().root);
+        }
+        self.copies().find_map(|copy| copy.has(other))
+    }
+
+    /// When the last block closed that a copy on another branch may share with this one.
+    pub fn fork_with(&self, other: &KnownCopy) -> Option<Time> {
+        let parted = self.copies().filter_map(|own| own.parts_from(other)).min()?;
+        let before =
+            self.copies().flat_map(|own| own.starts.range(..parted)).flat_map(|(_, it)| it);
+        let fork = before.map(|(_, head)| head.closed).max().unwrap_or_default();
+        (parted <= self.head().blocks).then_some(fork)
+    }
+
+    /// The latest head of a copy that is known to be its owner's, although the key may be a thief's now.
+    pub fn vouched_in(&self, copy: &'a KnownCopy) -> Option<&'a Signed<Head>> {
+        let tail = self.orders.trusted_tails.contains(&self.log.node).then_some(&copy.tail);
+        tail.or_else(|| self.sealed_in(copy).max_by_key(|head| head.body.blocks))
+    }
+
+    /// The latest such head on another branch, if its owner would not take it on its signature.
+    pub fn to_note(&self) -> Option<&'a Signed<Head>> {
+        let heads = self.log.copies.iter().filter_map(|copy| self.vouched_in(copy));
+        let left = heads.filter(|it| self.has(&it.body) == Some(false) && !self.is_listed(it));
+        left.filter(|head| !self.log.noted.contains(head)).max_by_key(|head| rank(&head.body))
+    }
+
+    /// The latest copy under a former key that has more than the era gets, or notes.
+    pub fn untrusted(&self) -> Option<&'a KnownCopy> {
+        let is_left_out = |copy: &&'a KnownCopy| {
+            !self.is_listed(&copy.tail)
+                && self.has(&copy.tail.body) == Some(false)
+                && self.vouched_in(copy) != Some(&copy.tail)
+        };
+        self.log.copies.iter().filter(is_left_out).max_by_key(|copy| rank(&copy.tail.body))
+    }
+
+    /// The head in each known seal.
+    pub fn rows(
+        &self,
+    ) -> impl Iterator<Item = (&'a KnownSeal, Option<&'a Signed<Head>>)> + Clone + use<'a> {
+        let seals = &self.survey.seals;
+        self.log.rows.iter().map(|(seal, row)| (&seals[seal], row.as_ref().map(|row| &row.head)))
+    }
+
+    /// The head in the last seal that the owner has seen.
+    pub fn seen_by_owner(&self) -> Option<&'a Signed<Head>> {
+        let seal = self.survey.replies.get(&self.log.node)?.seen?;
+        Some(&self.log.rows.get(&seal)?.as_ref()?.head)
+    }
+
+    /// Whether the blocks after `head` may have expired, so that nobody can link a later one to it.
+    pub fn has_expired(&self, head: &Head) -> bool {
+        self.now.ms_since(head.closed) >= expiry_ms(&self.survey.rosters.latest().timing)
+    }
+
+    /// The witnesses that the last sealed row names, or else the roster.
+    pub fn witnesses(&self) -> Vec<NodeId> {
+        let named = self.true_rows().max_by_key(|row| rank(&row.head.body));
+        match named.filter(|row| !row.holders.is_empty()) {
+            Some(row) => row.holders.iter().copied().take(COPIES).collect(),
+            None => self.survey.rosters.duties().witness_line(self.log.node).take(COPIES).collect(),
+        }
+    }
+
+    /// With its peaks. It keeps every loss that the node has admitted.
+    pub fn row(&self, horizon: Time) -> Option<(Row, Extension)> {
+        let &End { head, peaks } = self.end.as_ref()?;
+        let earlier = self.true_rows().filter(|row| self.has(&row.head.body) != Some(false));
+        let mut row = match earlier.max_by_key(|row| (row.head.body.blocks, row.holders_since)) {
+            Some(earlier) => {
+                // What a seal is known to have passed by is late.
+                let passed =
+                    self.rows().filter(|(it, head)| it.is_vouched && *head == Some(&earlier.head));
+                let late_until =
+                    passed.map(|(seal, _)| seal.header.time.minus_ms(Row::LATE_MS)).max();
+                advanced(earlier, head, late_until.unwrap_or_default().min(horizon))
+            }
+            None => Row::new(head.clone(), Vec::new()),
+        };
+        self.true_rows().flat_map(|row| &row.lost).for_each(|&loss| row.admit(loss));
+        let mut holders = self.keepers();
+        holders.retain(|&it| it != self.log.node && self.survey.rosters.latest().is_active(it));
+        Some((reheld(&row, &Holding { blocks: head.body.blocks, holders }), peaks.clone()))
+    }
+
+    fn true_rows(&self) -> impl Iterator<Item = &'a Row> {
+        let rows = self.log.rows.iter().filter(|(seal, _)| {
+            let KnownSeal { is_vouched, shown_by, .. } = &self.survey.seals[seal];
+            *is_vouched
+                || shown_by.contains(&self.log.node)
+                || shown_by.len() > self.survey.rosters.duties().max_liars()
+        });
+        rows.flat_map(|(_, row)| row)
+    }
+
+    fn sealed_heads(&self) -> Vec<&'a Signed<Head>> {
+        let rows = self.rows().filter_map(|(seal, head)| Some((seal, head?)));
+        let leads_to = |head: &Head, later: &Head| {
+            let has_both =
+                |it: &KnownCopy| [head, later].iter().all(|one| it.has(one) == Some(true));
+            head == later || head.blocks < later.blocks && self.log.copies.iter().any(has_both)
+        };
+        let was_sealed = |(seal, head): &(&KnownSeal, &Signed<Head>)| {
+            let later = rows.clone().filter(|(_, later)| leads_to(&head.body, &later.body));
+            let backers = || later.flat_map(|(seal, _)| &seal.shown_by).collect::<BTreeSet<_>>();
+            let is_backed = || {
+                seal.shown_by.contains(&self.log.node)
+                    || backers().len() > self.survey.rosters.duties().max_liars()
+            };
+            seal.is_vouched || is_backed() && head.verify(&self.survey.rosters).is_ok()
+        };
+        rows.clone().filter(was_sealed).map(|(_, head)| head).chain(&self.log.noted).collect()
+    }
+
+    fn sealed_in(&self, copy: &KnownCopy) -> impl Iterator<Item = &'a Signed<Head>> {
+        self.sealed.iter().copied().filter(|head| copy.has(&head.body) == Some(true))
+    }
+
+    fn best_of_copies(&self) -> Option<End<'a>> {
+        let (rosters, node) = (&self.survey.rosters, self.log.node);
+        let era = rosters.era_of(rosters.latest().version);
+        let written = self.seen_by_owner().filter(|_| rosters.latest().is_active(node));
+        let offers = self.log.copies.iter().filter_map(|copy| {
+            let tail = self.may_take_tail(copy).then_some(&copy.tail);
+            let head = tail.or_else(|| self.sealed_in(copy).max_by_key(|it| it.body.blocks))?;
+            let (peaks, _) = copy.starts.get(&head.body.blocks)?.as_ref()?;
+            let follows = |it: &&Signed<Head>| {
+                copy.has(&it.body).unwrap_or_else(|| self.has_expired(&it.body))
+            };
+            // An earlier era may have sealed an abandoned branch, for want of the later one.
+            let sealed = self.sealed.iter().copied().filter(|it| it.roster_version >= era);
+            let sealed = sealed.filter(follows).map(|it| rank(&it.body)).max();
+            Some(((written.iter().all(follows), sealed, rank(&head.body)), End { head, peaks }))
+        });
+        let offers = offers.filter(|(_, end)| end.peaks.ending_at(&end.head.body).is_some());
+        offers.max_by_key(|(rank, _)| *rank).map(|(_, end)| end)
+    }
+
+    /// A copy that lacks its start may have nothing that its owner could go on from.
+    fn may_take_tail(&self, copy: &KnownCopy) -> bool {
+        let whole = self.log.copies.iter().filter(|it| it.whole_from == 0).map(|it| &it.tail);
+        let mut known = whole.chain(self.sealed.iter().copied()).map(|head| &head.body);
+        let is_trusted = self.orders.trusted_tails.contains(&self.log.node)
+            || self.is_listed(&copy.tail) && copy.keeper != self.log.node;
+        is_trusted && known.any(|it| it.blocks >= copy.whole_from && copy.has(it) == Some(true))
+    }
+
+    /// A row whose keepers are only away stays, unless its owner would have to wait for them.
+    fn better_in_a_table(&self) -> Option<End<'a>> {
+        let (node, roster, restored) =
+            (self.log.node, self.survey.rosters.latest(), &self.orders.restored);
+        let keepers = || self.witnesses().into_iter().chain([node]);
+        let is_away = |it| {
+            roster.is_active(it)
+                && !restored.contains(&it)
+                && !self.survey.replies.contains_key(&it)
+        };
+        let is_gone = restored.contains(&node) && roster.is_active(node)
+            || keepers().any(|it| restored.contains(&it)) && !keepers().any(is_away);
+        let ends = self.rows().filter_map(|(seal, head)| {
+            let head = head.filter(|head| self.sealed.contains(head))?;
+            let end = End { head, peaks: seal.ledger.as_ref()?.peaks.get(&node)? };
+            Some(((self.survey.rosters.era_of(seal.header.roster_version), rank(&head.body)), end))
+        });
+        let (_, latest) = ends.max_by_key(|(rank, _)| *rank)?;
+        (!is_gone && rank(&latest.head.body) > rank(&self.head())).then_some(latest)
+    }
+
+    fn is_listed(&self, head: &Signed<Head>) -> bool {
+        is_listed(head, self.survey.rosters.latest().version, &self.survey.rosters)
+    }
+}
+
+/// Of two logs that have parted, the one that ends later has displaced the other, however long that is.
+fn rank(head: &Head) -> (Time, u64) {
+    (head.closed, head.blocks)
+}

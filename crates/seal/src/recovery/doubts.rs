@@ -1,0 +1,326 @@
+//! The spans in which a log may lack confirmed writes.
+//!
+//! | span | when |
+//! |---|---|
+//! | From the head to the era | The head is not [known to be the last](History::is_last) that was sealed. |
+//! | A restart of a restored node | The restored nodes may have sealed a second history from there. |
+//! | From a fork to the end of the other branch | That branch was sealed, or may have been. |
+
+use std::collections::BTreeSet;
+
+use inquest_check::LostSpan;
+use inquest_check::seal::Header;
+use inquest_log::Head;
+use inquest_roster::{COPIES, Doubt, NodeId, Time};
+
+use super::Orders;
+use super::branch::Branch;
+use super::survey::{KnownCopy, KnownSeal, Survey};
+use crate::conflict::headers_conflict;
+use crate::expiry_ms;
+use crate::intervals::Intervals;
+
+/// What the survey shows of the seals as a whole. Liars can raise none of it.
+pub(super) struct History<'a> {
+    survey: &'a Survey,
+    orders: &'a Orders,
+    grace_ms: u64,
+    pub now: Time,
+    pub height: u64,
+    pub horizon: Time,
+    pub last_seal: Option<Time>,
+    /// The nodes that were not restored, and saw the last seals.
+    current: BTreeSet<NodeId>,
+    /// Whether one of those is correct.
+    knows_end: bool,
+    /// Whether restored nodes may have sealed a second history.
+    has_forked: bool,
+    /// Those of the first history that conflict with it.
+    lost: Vec<&'a KnownSeal>,
+}
+
+/// What the rollbacks that release 0.3.0 dealt with may have cost.
+pub fn inherited_doubts(survey: &Survey) -> Vec<Doubt> {
+    let (rosters, mut doubts) = (&survey.rosters, Vec::new());
+    let shown_by: BTreeSet<_> = survey.rollbacks.iter().flat_map(|(_, nodes)| nodes).collect();
+    let are_many = survey.backed(shown_by.into_iter().map(|&node| (node, ()))).is_some();
+    let rollbacks = survey.rollbacks.iter().map(|(it, _)| it);
+    let rollbacks: Vec<_> = rollbacks.filter(|it| are_many || it.is_genuine(rosters)).collect();
+    for log in &survey.logs {
+        let (restarts, mut spans) = (restarts_in(log.copies.iter()), Vec::new());
+        let end = log.rows.values().flatten().map(|row| row.head.body.closed).max();
+        for rollback in rollbacks.iter().filter(|it| it.may_concern(log.node, rosters)) {
+            let lost = rollback.lost_seal();
+            spans.extend(restarts.iter().filter(|it| it.from < lost.reach && lost.time < it.until));
+            let from = Some(end.unwrap_or_default()).filter(|&end| end < lost.reach);
+            let from = from.filter(|_| rosters.latest().is_active(log.node));
+            spans.extend(from.map(|from| LostSpan { from, until: lost.proven }));
+        }
+        doubts.extend(as_doubts(log.node, spans));
+    }
+    doubts
+}
+
+impl<'a> History<'a> {
+    pub fn of(survey: &'a Survey, orders: &'a Orders) -> Self {
+        let (rosters, nodes) = (&survey.rosters, survey.replies.keys().copied());
+        let (era, grace_ms) =
+            (rosters.era().map(|(_, era)| era), Intervals::of(rosters.latest()).grace_ms());
+        let last_seal = latest(survey, |it| it.time);
+        let recent = last_seal.max(orders.stopped).unwrap_or_default().minus_ms(grace_ms);
+        let saw_end = |header: &Header| header.time >= recent && !header.is_superseded(rosters);
+        let current = nodes.filter(|it| !orders.restored.contains(it));
+        let current: BTreeSet<_> =
+            current.filter(|&it| survey.seen_by(it).is_some_and(saw_end)).collect();
+        let knows_end = survey.backed(current.iter().map(|&node| (node, ()))).is_some()
+            || rosters.latest().active().all(|node| current.contains(&node));
+        let mut restored = orders.restored.iter().filter_map(|node| survey.replies.get(node));
+        Self {
+            survey,
+            orders,
+            grace_ms,
+            now: clock(survey)
+                .max(last_seal.max(era.map(|it| it.time)).unwrap_or_default().plus_ms(1)),
+            height: latest(survey, |it| it.height).max(era.map(|it| it.height)).unwrap_or(0),
+            horizon: latest(survey, |it| it.horizon)
+                .max(era.map(|it| it.horizon))
+                .unwrap_or_default(),
+            last_seal,
+            current,
+            knows_end,
+            has_forked: !survey.conflicts.is_empty()
+                || !knows_end && restored.any(|it| it.has_advanced),
+            lost: lost_seals(survey, orders),
+        }
+    }
+
+    /// The roster's doubts about this log that still hold, and the new ones.
+    pub fn doubts(&self, branch: &Branch) -> (Vec<Doubt>, Vec<Doubt>) {
+        let tail = LostSpan { from: branch.head().closed, until: self.now };
+        let mut spans = Vec::from_iter((!self.is_last(branch)).then_some(tail));
+        spans.extend(self.restores(branch));
+        spans.extend(self.missed_by_last_era(branch));
+        spans.extend(branch.log.copies.iter().filter_map(|copy| self.other_branch(branch, copy)));
+        spans.extend(self.unheld_branches(branch));
+        spans.iter_mut().for_each(|span| span.until = span.until.min(self.now));
+        let (earlier, mut new) = (self.carried(branch), as_doubts(branch.log.node, spans));
+        new.retain(|it| !earlier.iter().any(|old| old.from <= it.from && it.until <= old.until));
+        (earlier, new)
+    }
+
+    /// Whether no seal can have had more of this log.
+    fn is_last(&self, branch: &Branch) -> bool {
+        let (rosters, node, head) = (&self.survey.rosters, branch.log.node, branch.head());
+        let mut sealed =
+            branch.sealed.iter().map(|it| it.body.closed).chain(rosters.once_sealed(node));
+        if sealed.any(|closed| closed > head.closed) {
+            return false;
+        }
+        let has = |head: &Head| branch.has(head) == Some(true);
+        let horizon =
+            self.horizon.max(self.orders.stopped.unwrap_or_default().minus_ms(self.grace_ms));
+        // The seals of a second history have the row of a node that is away as the backup had it.
+        let may_be_cut = self.has_forked && head.closed < horizon;
+        let mut rows = branch.rows().filter(|(_, row)| row.is_none_or(|it| has(&it.body)));
+        let is_in_last_seal = rows.any(|(seal, _)| {
+            let is_final = rosters.is_excluded_since(node, seal.header.next_roster_version)
+                && !(self.has_forked && self.may_be_second(seal, branch));
+            let is_latest = self.knows_end && Some(seal.header.time) >= self.last_seal;
+            self.is_true(seal) && (is_final || is_latest && !may_be_cut)
+        });
+        let owner_agrees =
+            self.current.contains(&node) && branch.seen_by_owner().is_none_or(|it| has(&it.body));
+        let sound = branch.log.copies.iter().filter(|copy| {
+            copy.keeper != node
+                && !self.orders.restored.contains(&copy.keeper)
+                && copy.tail.body == head
+        });
+        let sound: BTreeSet<_> = sound.map(|copy| copy.keeper).collect();
+        let witnesses = branch.witnesses().into_iter();
+        let witnesses = witnesses.filter(|it| sound.contains(it) && self.current.contains(it));
+        is_in_last_seal
+            || owner_agrees
+            || self.knows_end && !sound.is_empty() && head.closed >= horizon
+            || witnesses.count() > rosters.duties().max_liars().min(COPIES - 1)
+    }
+
+    /// Whether the seal may be of the second history, and the node excluded only after the backup.
+    fn may_be_second(&self, seal: &KnownSeal, branch: &Branch) -> bool {
+        let is_lost = self.lost.iter().any(|it| it.header == seal.header);
+        let is_noted = branch.log.noted.iter().any(|it| branch.has(&it.body) == Some(true));
+        !is_lost && (branch.untrusted().is_some() || !is_noted)
+    }
+
+    /// Where a restored node has gone on from its backup.
+    fn restores(&self, branch: &Branch) -> Vec<LostSpan> {
+        if !self.has_forked || !self.orders.restored.contains(&branch.log.node) {
+            return Vec::new();
+        }
+        let is_placed = self.lost.iter().any(|seal| self.is_true(seal));
+        let mut spans = if is_placed { Vec::new() } else { self.restarts(branch) };
+        for header in self.lost.iter().filter(|seal| self.is_true(seal)).map(|it| &it.header) {
+            spans.extend(self.around(branch, header.time));
+        }
+        spans
+    }
+
+    /// Where a log has left a history that reached `lost`. With right clocks, that is the restart which
+    /// spans it. With clocks behind, it can be any earlier one.
+    fn around(&self, branch: &Branch, lost: Time) -> Vec<LostSpan> {
+        let restarts = self.restarts(branch);
+        let next = restarts.iter().find(|it| it.until > lost).copied();
+        let earliest =
+            restarts.first().map(|it| it.from).or(self.orders.backup).unwrap_or_default();
+        let is_spanned = next.is_some_and(|it| it.from <= lost);
+        // A log without a restart has begun anew, unless it ends before that.
+        let has_gone_on = !restarts.is_empty() || branch.head().closed > lost;
+        let until = if next.is_some() { lost.plus_ms(self.grace_ms) } else { self.now };
+        let earlier = (!is_spanned && has_gone_on && earliest < lost)
+            .then_some(LostSpan { from: earliest, until });
+        next.into_iter().chain(earlier).collect()
+    }
+
+    /// Those that may be from the backup.
+    fn restarts(&self, branch: &Branch) -> Vec<LostSpan> {
+        let Orders { backup, restarted, .. } = *self.orders;
+        let mut restarts = restarts_in(branch.copies());
+        restarts
+            .retain(|it| Some(it.until) > backup && restarted.is_none_or(|time| it.from < time));
+        restarts
+    }
+
+    /// A late disk shows that sealing went on for longer than the last era's survey found.
+    fn missed_by_last_era(&self, branch: &Branch) -> Vec<LostSpan> {
+        let Some((version, era)) = self.survey.rosters.era() else { return Vec::new() };
+        let earlier = self.survey.seals.values().filter(|it| it.header.roster_version < version);
+        let late =
+            earlier.filter(|it| self.is_true(it)).map(|it| it.header.horizon.min(era.time)).max();
+        let Some(late) = late.filter(|it| it.ms_since(era.horizon) > self.grace_ms) else {
+            return Vec::new();
+        };
+        let mut absences = restarts_in(branch.copies());
+        absences.push(LostSpan { from: branch.head().closed, until: era.time });
+        absences.retain(|it| it.from < late && late <= it.until);
+        absences
+    }
+
+    fn other_branch<'b>(&self, branch: &Branch<'b>, copy: &'b KnownCopy) -> Option<LostSpan> {
+        let fork = branch.fork_with(copy)?;
+        let vouched = branch.vouched_in(copy).filter(|it| branch.has(&it.body) == Some(false));
+        let is_of_lost_time = !self.orders.restored.contains(&copy.keeper)
+            && self
+                .lost
+                .iter()
+                .any(|it| fork < it.header.time && copy.tail.body.closed >= it.header.horizon);
+        let end = is_of_lost_time.then_some(&copy.tail).or(vouched)?;
+        Some(LostSpan { from: fork, until: end.body.closed })
+    }
+
+    /// Sealed heads that are not in this branch, and that no copy has to show where it parted.
+    fn unheld_branches(&self, branch: &Branch) -> Vec<LostSpan> {
+        let (sealed, end) = (branch.sealed.iter().map(|it| it.body), branch.head());
+        let kept = sealed.clone().filter(|it| branch.has(it) == Some(true));
+        let is_left = |head: &Head| match branch.has(head) {
+            Some(has) => !has && (head.blocks <= end.blocks || head.closed <= end.closed),
+            None => !branch.has_expired(head) && !kept.clone().any(|it| it.blocks > head.blocks),
+        };
+        let is_held = |head: &Head| {
+            let mut holders = branch.log.copies.iter().filter(|it| it.has(head) == Some(true));
+            holders.any(|copy| branch.fork_with(copy).is_some())
+        };
+        let is_doubted = |head: &Head| {
+            let mut own =
+                self.survey.rosters.doubts().iter().filter(|it| it.node == branch.log.node);
+            own.any(|it| it.from < head.closed && head.closed <= it.until)
+        };
+        let left = sealed.clone().filter(|it| is_left(it) && !is_held(it) && !is_doubted(it));
+        let spans = left.flat_map(|head| {
+            let spans = self.around(branch, head.closed.minus_ms(1));
+            let is_placed = self.orders.restored.contains(&branch.log.node)
+                && spans.iter().any(|it| it.from < head.closed);
+            if is_placed { spans } else { vec![LostSpan { from: Time(0), until: head.closed }] }
+        });
+        spans.collect()
+    }
+
+    /// A doubt goes once it is past retention. It shrinks if its log has stood still since, and a late
+    /// disk has more of it.
+    fn carried(&self, branch: &Branch) -> Vec<Doubt> {
+        let rosters = &self.survey.rosters;
+        let has_stood_still = rosters.era().is_some_and(|(version, _)| branch.version() < version);
+        let rows =
+            branch.rows().filter(|(it, _)| it.is_vouched && !it.header.is_superseded(rosters));
+        let ends = rows.map(|(_, head)| head.map_or(Head::EMPTY, |it| it.body));
+        let ends: Vec<_> =
+            ends.filter(|it| has_stood_still && branch.has(it) == Some(true)).collect();
+        let shrunk = |doubt: &Doubt| match ends.iter().any(|end| end.closed == doubt.from) {
+            true => Doubt { from: branch.head().closed, ..*doubt },
+            false => *doubt,
+        };
+        let oldest = self.now.minus_ms(expiry_ms(&rosters.latest().timing));
+        let own = rosters.doubts().iter().filter(|it| it.node == branch.log.node);
+        own.map(shrunk).filter(|it| it.from < it.until && it.until >= oldest).collect()
+    }
+
+    fn is_true(&self, seal: &KnownSeal) -> bool {
+        seal.is_vouched || seal.shown_by.len() > self.survey.rosters.duties().max_liars()
+    }
+}
+
+/// The most that a true seal has reached.
+fn latest<T: Ord>(survey: &Survey, value: impl Fn(&Header) -> T) -> Option<T> {
+    let seen = survey.replies.keys().filter_map(|&it| Some((it, value(survey.seen_by(it)?))));
+    let vouched = survey.seals.values().filter(|it| it.is_vouched).map(|it| value(&it.header));
+    vouched.max().max(survey.backed(seen))
+}
+
+/// The median clock, unless a correct node has logged a later time.
+fn clock(survey: &Survey) -> Time {
+    let mut clocks: Vec<_> = survey.replies.values().map(|reply| reply.clock).collect();
+    clocks.sort_unstable();
+    let logged = survey.logs.iter().filter_map(|log| {
+        let own = log.copies.iter().find(|copy| copy.keeper == log.node)?;
+        Some((log.node, own.tail.body.closed))
+    });
+    clocks[(clocks.len() - 1) / 2].max(survey.backed(logged).unwrap_or_default())
+}
+
+/// Of each conflict the earlier seal, unless the restored nodes cannot have come by way of the later.
+fn lost_seals<'a>(survey: &'a Survey, orders: &Orders) -> Vec<&'a KnownSeal> {
+    let restored = orders.restored.iter().filter_map(|&node| survey.seen_by(node));
+    let lost = survey.conflicts.iter().map(|pair| {
+        let mut pair = *pair;
+        pair.sort_by_key(|hash| survey.seals[hash].header.time);
+        let later = &survey.seals[&pair[1]].header;
+        let follows = |seen: &Header| {
+            later.height <= seen.height.saturating_add(2) && !headers_conflict(later, seen)
+        };
+        pair[usize::from(restored.clone().next().is_some() && !restored.clone().any(follows))]
+    });
+    lost.collect::<BTreeSet<_>>().iter().map(|hash| &survey.seals[hash]).collect()
+}
+
+/// On the owner's word if it has a copy, so that a lying keeper cannot spoil a correct node's log.
+fn restarts_in<'a>(copies: impl Iterator<Item = &'a KnownCopy>) -> Vec<LostSpan> {
+    let (own, others): (Vec<_>, _) =
+        copies.partition(|it| it.keeper == it.tail.signer && it.whole_from == 0);
+    let copies = if own.is_empty() { others } else { own };
+    joined(copies.iter().flat_map(|copy| &copy.restarts).copied().collect())
+}
+
+fn as_doubts(node: NodeId, spans: Vec<LostSpan>) -> Vec<Doubt> {
+    joined(spans).into_iter().map(|LostSpan { from, until }| Doubt { node, from, until }).collect()
+}
+
+fn joined(mut spans: Vec<LostSpan>) -> Vec<LostSpan> {
+    spans.retain(|span| span.from < span.until);
+    spans.sort_unstable();
+    spans.dedup_by(|next, one| {
+        let touches = next.from <= one.until;
+        if touches {
+            one.until = one.until.max(next.until);
+        }
+        touches
+    });
+    spans
+}

@@ -1,0 +1,303 @@
+//! What the fleet has of seals and logs. Anything that does not check is left out.
+//!
+//! First each node gives an [`Inventory`]. Then keepers are asked for [`Link`]s, which show which heads
+//! are on one branch, and where two branches part.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use inquest_check::LostSpan;
+use inquest_check::seal::{Excerpt, Header, Row};
+use inquest_log::{Extension, Head};
+use inquest_roster::{Hash, NodeId, NotedHead, Rosters, Signed, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Ledger, Tip};
+use crate::{Conflict, Rollback, Sealing};
+
+const MAX_COPIES: usize = 4_096;
+/// How many branches of one log are taken from a keeper, and how many rows and noted heads with each.
+const MAX_OF_A_LOG: usize = 4;
+/// Each round of links narrows the search for a fork by this factor.
+const PROBES: u64 = 16;
+
+/// One node's answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The cluster's time if the node knows that, or else its wall clock.
+    pub clock: Time,
+    pub sealing: Sealing,
+    pub copies: Vec<LogCopy>,
+}
+
+/// One branch of a log on a node's disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogCopy {
+    pub tail: Signed<Head>,
+    /// It has every block from this one on. Zero if it lacks only blocks that have expired.
+    pub whole_from: u64,
+    /// The owner's row in seals that the keeper has saved or seen.
+    pub rows: Vec<Arc<Excerpt>>,
+    /// Its heads that the roster has noted.
+    pub noted: Vec<Signed<Head>>,
+    /// The latest ones, from the end of an incarnation's last block to that of the next one's first.
+    pub restarts: Vec<LostSpan>,
+}
+
+/// Asks for the [`Extension`] from the first `from` blocks of a log to `head`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub owner: NodeId,
+    pub head: Head,
+    pub from: u64,
+}
+
+/// [Add](Self::add) every inventory first. Then get the [links](Self::links) until no more are wanted.
+pub struct Survey {
+    pub(super) rosters: Rosters,
+    pub(super) replies: BTreeMap<NodeId, Reply>,
+    /// Each is certified, or begins an era.
+    pub(super) seals: BTreeMap<Hash, KnownSeal>,
+    /// By node.
+    pub(super) logs: Vec<KnownLog>,
+    /// Of the present era. Each is certified, but may not be vouched.
+    pub(super) conflicts: BTreeSet<[Hash; 2]>,
+    /// With those that have shown each.
+    pub(super) rollbacks: Vec<(Arc<Rollback>, BTreeSet<NodeId>)>,
+}
+
+pub(super) struct Reply {
+    pub clock: Time,
+    pub has_advanced: bool,
+    /// The latest seal that it has seen.
+    pub seen: Option<Hash>,
+}
+
+pub(super) struct KnownSeal {
+    pub header: Header,
+    pub is_vouched: bool,
+    /// The active nodes that have it as their own.
+    pub shown_by: BTreeSet<NodeId>,
+    pub ledger: Option<Arc<Ledger>>,
+}
+
+pub(super) struct KnownLog {
+    pub node: NodeId,
+    /// By seal.
+    pub rows: BTreeMap<Hash, Option<Row>>,
+    pub noted: Vec<Signed<Head>>,
+    pub copies: Vec<KnownCopy>,
+}
+
+pub(super) struct KnownCopy {
+    pub keeper: NodeId,
+    pub tail: Signed<Head>,
+    pub whole_from: u64,
+    pub restarts: Vec<LostSpan>,
+    /// For each length that was asked about: the peaks and the head there, if the keeper proved them.
+    pub starts: BTreeMap<u64, Option<(Extension, Head)>>,
+}
+
+impl LogCopy {
+    pub const MAX_RESTARTS: usize = 16;
+}
+
+impl Survey {
+    pub fn new(rosters: &Rosters) -> Self {
+        let log = |(node, _)| KnownLog {
+            node,
+            rows: BTreeMap::new(),
+            noted: Vec::new(),
+            copies: Vec::new(),
+        };
+        let logs = rosters.latest().members().map(log).collect();
+        let (replies, seals, conflicts, rollbacks) = Default::default();
+        Self { rosters: rosters.clone(), replies, seals, logs, conflicts, rollbacks }
+    }
+
+    pub fn add(&mut self, node: NodeId, Inventory { clock, sealing, copies }: Inventory) {
+        let Sealing { halt: _, ledger, seen, shown, conflict, late, has_advanced, rollbacks } =
+            sealing;
+        if let Some(ledger) = ledger {
+            self.add_ledger(node, ledger);
+        }
+        let seen = seen.filter(|seen| seen.node == node).and_then(|it| self.add_excerpt(node, &it));
+        self.replies.insert(node, Reply { clock, has_advanced, seen });
+        for excerpt in shown.iter().chain(&late) {
+            self.add_excerpt(node, excerpt);
+        }
+        if let Some(conflict) = conflict.filter(|it| !it.is_superseded(&self.rosters))
+            && Conflict::between(&conflict.0[0], &conflict.0[1]).is_some()
+            && let [Some(one), Some(other)] =
+                conflict.0.each_ref().map(|it| self.add_excerpt(node, it))
+        {
+            self.conflicts.insert([one, other]);
+        }
+        rollbacks.into_iter().take(Rollback::MAX_KEPT).for_each(|it| self.add_rollback(node, it));
+        copies.into_iter().take(MAX_COPIES).for_each(|copy| self.add_copy(node, copy));
+    }
+
+    /// What to ask each keeper next.
+    pub fn links(&self) -> BTreeMap<NodeId, Vec<Link>> {
+        let mut links = BTreeMap::<_, Vec<_>>::new();
+        for log in &self.logs {
+            let lengths: BTreeSet<_> = log.heads().map(|head| head.body.blocks).collect();
+            for copy in &log.copies {
+                let mut wanted: BTreeSet<_> =
+                    log.copies.iter().flat_map(|it| copy.probes(it)).collect();
+                wanted.extend(lengths.range(..=copy.tail.body.blocks));
+                for from in wanted.into_iter().filter(|it| !copy.starts.contains_key(it)) {
+                    let link = Link { owner: log.node, head: copy.tail.body, from };
+                    links.entry(copy.keeper).or_default().push(link);
+                }
+            }
+        }
+        links
+    }
+
+    /// `replies` may be short, or empty if the keeper has failed.
+    pub fn add_links(&mut self, keeper: NodeId, links: &[Link], replies: Vec<Option<Extension>>) {
+        let mut replies = replies.into_iter();
+        for &Link { owner, head, from } in links {
+            let is_true = |it: &Extension| it.base() == from && it.ending_at(&head).is_some();
+            let start = replies.next().flatten().filter(is_true).and_then(|it| it.start());
+            let mut copies =
+                self.logs.get_mut(owner.index()).into_iter().flat_map(|it| &mut it.copies);
+            if let Some(copy) = copies.find(|it| (it.keeper, it.tail.body) == (keeper, head)) {
+                copy.starts.insert(from, start);
+            }
+        }
+    }
+
+    /// The latest value that a correct node has reached, of one value from each of some nodes.
+    pub(super) fn backed<T: Ord>(
+        &self,
+        values: impl IntoIterator<Item = (NodeId, T)>,
+    ) -> Option<T> {
+        let active = values.into_iter().filter(|&(node, _)| self.rosters.latest().is_active(node));
+        let mut values: Vec<_> = active.map(|(_, value)| value).collect();
+        values.sort_unstable();
+        values.into_iter().nth_back(self.rosters.duties().max_liars())
+    }
+
+    pub(super) fn seen_by(&self, node: NodeId) -> Option<&Header> {
+        Some(&self.seals[&self.replies.get(&node)?.seen?].header)
+    }
+
+    fn add_ledger(&mut self, from: NodeId, ledger: Arc<Ledger>) {
+        let (seal, hash) = (ledger.seal.clone(), ledger.seal.header.hash());
+        let is_vouched = seal.has_correct_signer(&self.rosters) || ledger.begins_era(&self.rosters);
+        let is_known = |it: &KnownSeal| it.ledger.is_some() && (it.is_vouched || !is_vouched);
+        if self.seals.get(&hash).is_some_and(is_known) {
+            self.add_seal(from, &seal.header, false);
+        } else if Tip::checked(ledger.clone(), &self.rosters).is_some() {
+            self.add_seal(from, &seal.header, is_vouched).ledger = Some(ledger);
+            for log in &mut self.logs {
+                log.rows.insert(hash, seal.table.row(log.node).cloned());
+            }
+        }
+    }
+
+    fn add_excerpt(&mut self, from: NodeId, excerpt: &Excerpt) -> Option<Hash> {
+        let (hash, is_vouched) = (excerpt.header.hash(), excerpt.has_correct_signer(&self.rosters));
+        let is_true = match self.seals.get(&hash) {
+            Some(known) if known.is_vouched || !is_vouched => excerpt.is_in_table(),
+            _ => excerpt.verify(&self.rosters).is_ok(),
+        };
+        let is_own = excerpt.row.iter().all(|row| row.head.signer == excerpt.node);
+        let log = self.logs.get_mut(excerpt.node.index()).filter(|_| is_true && is_own)?;
+        log.rows.insert(hash, excerpt.row.clone());
+        self.add_seal(from, &excerpt.header, is_vouched);
+        Some(hash)
+    }
+
+    fn add_seal(&mut self, from: NodeId, header: &Header, is_vouched: bool) -> &mut KnownSeal {
+        let seal = match self.seals.entry(header.hash()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(KnownSeal {
+                header: header.clone(),
+                is_vouched,
+                shown_by: BTreeSet::new(),
+                ledger: None,
+            }),
+        };
+        seal.is_vouched |= is_vouched;
+        seal.shown_by.extend(self.rosters.latest().is_active(from).then_some(from));
+        seal
+    }
+
+    fn add_rollback(&mut self, from: NodeId, rollback: Arc<Rollback>) {
+        if let Some((_, shown_by)) = self.rollbacks.iter_mut().find(|(it, _)| *it == rollback) {
+            shown_by.insert(from);
+        } else if rollback.is_certified(&self.rosters) {
+            self.rollbacks.push((rollback, [from].into()));
+        }
+    }
+
+    fn add_copy(&mut self, keeper: NodeId, copy: LogCopy) {
+        let LogCopy { tail, whole_from, rows, noted, mut restarts } = copy;
+        let owner = tail.signer;
+        if tail.body.blocks == 0 || tail.verify(&self.rosters).is_err() {
+            return;
+        }
+        let mut shown = self.logs[owner.index()].copies.iter().filter(|it| it.keeper == keeper);
+        if shown.clone().count() >= MAX_OF_A_LOG || shown.any(|it| it.tail.body == tail.body) {
+            return;
+        }
+        for row in rows.iter().take(MAX_OF_A_LOG).filter(|row| row.node == owner) {
+            self.add_excerpt(keeper, row);
+        }
+        let log = &mut self.logs[owner.index()];
+        for head in noted.into_iter().take(MAX_OF_A_LOG) {
+            let is_noted =
+                self.rosters.noted_heads(owner).any(|(it, _)| it == NotedHead::of(&head));
+            if is_noted && !log.noted.contains(&head) {
+                log.noted.push(head);
+            }
+        }
+        restarts.truncate(LogCopy::MAX_RESTARTS);
+        log.copies.push(KnownCopy { keeper, tail, whole_from, restarts, starts: BTreeMap::new() });
+    }
+}
+
+impl KnownLog {
+    /// Some more than once.
+    pub fn heads(&self) -> impl Iterator<Item = &Signed<Head>> {
+        let sealed = self.rows.values().flatten().map(|row| &row.head);
+        sealed.chain(&self.noted).chain(self.copies.iter().map(|copy| &copy.tail))
+    }
+}
+
+impl KnownCopy {
+    /// Whether this branch has the head. None if the keeper has not shown that either way.
+    pub fn has(&self, head: &Head) -> Option<bool> {
+        if head.blocks > self.tail.body.blocks {
+            return Some(false);
+        }
+        Some(self.head_at(head.blocks)? == Head { events: 0, ..*head })
+    }
+
+    pub fn head_at(&self, blocks: u64) -> Option<Head> {
+        self.starts.get(&blocks)?.as_ref().map(|&(_, head)| head)
+    }
+
+    /// The least length at which the two are known to differ.
+    pub fn parts_from(&self, other: &Self) -> Option<u64> {
+        self.compared(other).find_map(|(blocks, agrees)| (!agrees).then_some(blocks))
+    }
+
+    fn compared(&self, other: &Self) -> impl DoubleEndedIterator<Item = (u64, bool)> {
+        self.starts
+            .keys()
+            .filter_map(move |&it| Some((it, self.head_at(it)? == other.head_at(it)?)))
+    }
+
+    /// Lengths between the last at which the two agree and the first at which they differ.
+    fn probes(&self, other: &Self) -> Vec<u64> {
+        let Some(high) = self.parts_from(other) else { return Vec::new() };
+        let low = self.compared(other).rfind(|&(blocks, _)| blocks < high).map_or(0, |it| it.0);
+        let step = (high - low).div_ceil(PROBES).max(1);
+        (low..high).step_by(step as usize).skip(1).collect()
+    }
+}

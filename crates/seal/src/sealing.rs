@@ -1,0 +1,63 @@
+//! What a node can tell of the seals: to operators, to askers, and to a [survey](crate::recovery).
+
+use std::fmt;
+use std::sync::Arc;
+
+use inquest_check::seal::Excerpt;
+use inquest_roster::{NodeId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{Conflict, Ledger, Rollback};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealing {
+    pub halt: Option<Halt>,
+    /// The latest table that the node has, from its time as a notary or guest.
+    pub ledger: Option<Arc<Ledger>>,
+    /// Its own row in the latest seal that it has seen.
+    pub seen: Option<Arc<Excerpt>>,
+    /// A later seal, whose table it waits for.
+    pub shown: Option<Arc<Excerpt>>,
+    /// One that it has seen itself, or that is proven.
+    pub conflict: Option<Arc<Conflict>>,
+    /// A seal of an earlier era, later than any that the survey for this era found.
+    pub late: Option<Arc<Excerpt>>,
+    /// Whether it has seen a new seal in this run.
+    pub has_advanced: bool,
+    /// The proofs that release 0.3.0 has left on its disk, until the roster has them as doubts.
+    pub rollbacks: Vec<Arc<Rollback>>,
+}
+
+/// Why a notary does not vote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halt {
+    /// It has been shown a later seal than its own, which is still a true past.
+    AwaitsTable {
+        height: u64,
+        time: Time,
+    },
+    Conflict(Arc<Conflict>),
+    /// These nodes, more than may lie, have each seen a conflict that is no longer vouched.
+    WentBack(Vec<NodeId>),
+    /// The roster has begun an era, and the notary lacks its table.
+    AwaitsEra,
+}
+
+impl fmt::Display for Halt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AwaitsTable { height, time } => write!(
+                f,
+                "no notary in reach has the table of seal {height}, of {time}; start one that has, or"
+            ),
+            Self::Conflict(_) => write!(f, "the notaries have sealed two histories;"),
+            Self::WentBack(nodes) => {
+                write!(f, "{} nodes have seen the seals go back;", nodes.len())
+            }
+            Self::AwaitsEra => {
+                write!(f, "the table of the last recovery has not come; if it stays away,")
+            }
+        }?;
+        write!(f, " run `inquest recover`")
+    }
+}
