@@ -6,6 +6,7 @@
 
 mod branch;
 mod doubts;
+mod history;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +18,8 @@ use inquest_roster::{Doubt, Era, LogEnds, NodeId, NotedHead, Signed, Time};
 
 use crate::ledger::Ledger;
 use branch::Branch;
-use doubts::History;
 pub use doubts::inherited_doubts;
+use history::History;
 pub use survey::{Inventory, Link, LogCopy, Survey};
 
 /// An era leaves out this many heights, for seals that are made until the notaries hear of it.

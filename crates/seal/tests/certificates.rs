@@ -4,13 +4,15 @@ mod fleet;
 
 use inquest_check::seal::{Excerpt, Row, Seal, Uncertified};
 use inquest_log::Head;
-use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signature, Signer, Time, decode, encode};
+use inquest_roster::{
+    Format, Hash, Incarnation, NodeId, Rosters, Signature, Signer, Time, decode, encode,
+};
 
 type Signatures = Vec<(NodeId, Incarnation, Signature)>;
 
 /// Of 20 nodes, with rows for the even ones.
 fn sealed() -> (Rosters, Vec<Signer>, Seal) {
-    let rosters = fleet::Fleet::new(20, 0).rosters;
+    let rosters = fleet::Fleet::in_format(Format::First, 20, 0, 0).rosters;
     let signer = |node| Signer::new(fleet::key(node), &rosters, node, Incarnation([7; 8]));
     let signers: Vec<_> = (0..20).map(NodeId).map(signer).collect();
     let rows =

@@ -57,7 +57,7 @@ fn a_notary_that_restarts_beside_running_ones_does_not_listen() {
 
 /// The two that were not restored have a seal that is higher, and earlier.
 #[test]
-fn any_quorum_of_notaries_on_two_histories_goes_on_with_the_later() {
+fn any_quorum_of_notaries_on_two_histories_halts_and_is_recovered() {
     for seed in seeds(6) {
         let mut fleet = Fleet::healthy(7, seed);
         let backup = back_up(&fleet);
@@ -70,7 +70,6 @@ fn any_quorum_of_notaries_on_two_histories_goes_on_with_the_later() {
         }
         fleet.run(8_000);
         crash_after_a_seal(&mut fleet);
-        let height = fleet.promises.height();
 
         (5..7).for_each(|node| fleet.machine(NodeId(node)).is_watched = false);
         let down = 1 + seed as u16 % 2;
@@ -81,13 +80,14 @@ fn any_quorum_of_notaries_on_two_histories_goes_on_with_the_later() {
             fleet.run(10_000);
             fleet.machines.iter_mut().for_each(|machine| machine.side = 0);
         }
-        fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
+        fleet.run_until(15_000, Fleet::is_halted);
+        fleet.recover(&[0, 1, 2, 3, 4].map(NodeId));
     }
 }
 
 /// The founders are cut off when they come back, and the others go on sealing without them.
 #[test]
-fn founders_that_have_sealed_alone_join_a_fleet_that_is_sealing() {
+fn founders_that_have_sealed_alone_join_the_fleet_in_an_era_that_keeps_its_rows() {
     for seed in seeds(4).chain([11]) {
         let mut fleet = Fleet::healthy(4, seed);
         let (first, backup) = (fleet.rosters.clone(), back_up(&fleet));
@@ -114,6 +114,8 @@ fn founders_that_have_sealed_alone_join_a_fleet_that_is_sealing() {
             machine.side = 0;
             machine.set_rosters(&fleet.rosters);
         }
+        fleet.run_until(15_000, Fleet::is_halted);
+        fleet.recover(&[0, 1, 2, 3].map(NodeId));
         assert!(fleet.run(15_000) < 5_000, "seed {seed}");
         let height = fleet.promises.height();
         fleet.machines.iter_mut().for_each(|machine| machine.is_watched = true);
@@ -125,10 +127,7 @@ fn back_up(fleet: &Fleet) -> Vec<Saved> {
     fleet.machines.iter().map(|machine| machine.disk.clone()).collect()
 }
 
-/// Between two seals, when the nodes have heard of the last one and no vote is cast on the next.
 fn crash_after_a_seal(fleet: &mut Fleet) {
-    let height = fleet.promises.height();
-    fleet.run_until(2_000, |fleet| fleet.promises.height() > height);
-    fleet.run(400);
-    fleet.machines.iter_mut().for_each(|machine| machine.crash());
+    let all: Vec<_> = fleet.machines.iter().map(|machine| machine.node).collect();
+    fleet.crash_after_a_seal(&all);
 }

@@ -40,7 +40,9 @@ fn no_run_of_mishaps_stops_the_sealing_for_good() {
         fleet.machines.iter_mut().for_each(|machine| machine.side = 0);
         fleet.set_clocks(0);
         start_all(&mut fleet);
-        fleet.run(100_000);
+        fleet.run(80_000);
+        fleet.recover_if_asked(&fleet.rosters.latest().active().collect::<Vec<_>>());
+        fleet.run(20_000);
         fleet.promises = Default::default();
         let roster = fleet.rosters.latest().clone();
         fleet
@@ -79,7 +81,9 @@ fn any_quorum_seals_whatever_histories_its_notaries_are_on() {
             fleet.run(ms);
             backups.push(back_up(&fleet));
         }
-        fleet.run(90_000);
+        fleet.run(20_000);
+        fleet.recover_if_asked(&notaries);
+        fleet.run(70_000);
         fleet.promises = Default::default();
         quorum.iter().for_each(|&node| fleet.machine(node).is_watched = true);
         fleet.run_until(10_000, |fleet| fleet.promises.seals.len() > 3 && fleet.is_healthy());
@@ -109,7 +113,9 @@ fn none_forks_it_while_one_node_knows_better() {
             fleet.promises.rows_may_go_back = true;
             fleet.run(1_000);
             start_all(&mut fleet);
-            fleet.run_until(30_000, |it| it.promises.height() > height + 2 && it.is_healthy());
+            fleet.run(10_000);
+            fleet.recover_if_asked(&some);
+            fleet.run_until(20_000, |it| it.promises.height() > height + 2 && it.is_healthy());
         }
     });
 }

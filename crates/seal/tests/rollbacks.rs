@@ -3,15 +3,18 @@
 
 mod fleet;
 
+use std::sync::Arc;
+
 use fleet::{Fleet, Lie, changes, key, seeds};
-use inquest_check::seal::{Certificate, Excerpt, Header, Phase, Vote};
-use inquest_roster::{Incarnation, NodeId, Signer};
-use inquest_seal::{Hearsay, Message, Rollbacks, Saved};
+use inquest_check::seal::{Excerpt, Seal};
+use inquest_roster::{Incarnation, NodeId, Signer, Standing};
+use inquest_seal::recovery::Orders;
+use inquest_seal::{Conflict, Halt, Message, Saved};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 #[test]
-fn restored_or_emptied_notaries_go_on_above_the_last_seal_that_a_node_saw() {
+fn restored_or_emptied_notaries_wait_for_an_era_and_lose_no_row() {
     for seed in seeds(8) {
         let mut fleet = Fleet::healthy([14, 20, 50, 20][seed as usize % 4], seed);
         let (notaries, others_restart) = (fleet.notaries(), seed % 3 == 1);
@@ -20,65 +23,107 @@ fn restored_or_emptied_notaries_go_on_above_the_last_seal_that_a_node_saw() {
             _ => vec![Saved::default(); notaries.len()],
         };
         fleet.run(20_000);
-        crash_after_a_seal(&mut fleet, &notaries);
+        fleet.crash_after_a_seal(&notaries);
         if others_restart {
             fleet.machines.iter_mut().for_each(|machine| machine.crash());
         }
         let lost = fleet.promises.height();
         restore(&mut fleet, &notaries, backup);
-        fleet.promises.rows_may_go_back = true;
         fleet.start_all();
-        fleet.run_until(15_000, |fleet| fleet.promises.height() > lost + 2 && fleet.is_healthy());
-        fleet.promises.rows_may_go_back = false;
-        fleet.run(5_000);
-        assert_eq!(lost_heights(&fleet), vec![vec![lost]; fleet.machines.len()], "seed {seed}");
+        fleet.run(30_000);
+        assert_eq!(fleet.promises.height(), lost, "seed {seed}");
+        for &notary in &notaries {
+            let halt = fleet.machine(notary).sealing().halt;
+            assert!(
+                matches!(halt, Some(Halt::AwaitsTable { height, .. }) if height == lost),
+                "{halt:?}"
+            );
+        }
+        assert_eq!(fleet.recover(&notaries).doubts, [], "seed {seed}");
 
         fleet.machines.iter_mut().for_each(|machine| machine.crash());
+        let height = fleet.promises.height();
         fleet.start_all();
-        assert_eq!(lost_heights(&fleet), vec![vec![lost]; fleet.machines.len()], "seed {seed}");
+        fleet.run_until(15_000, |fleet| fleet.promises.height() > height + 2 && fleet.is_healthy());
+        assert_all_is_well(&fleet);
     }
 }
 
-/// One notary shows a true proof, and a liar one whose lost seal it has signed with the former keys.
 #[test]
-fn a_proof_backs_no_made_up_seal_that_reaches_beyond_it() {
-    let mut fleet = Fleet::healthy(20, 0);
+fn waiting_notaries_go_on_unaided_once_the_table_turns_up() {
+    let mut fleet = Fleet::healthy(20, 1);
     let notaries = fleet.notaries();
-    let backup = back_up(&mut fleet, &notaries);
+    let backup = back_up(&mut fleet, &notaries[1..]);
     fleet.run(20_000);
-    crash_after_a_seal(&mut fleet, &notaries);
+    fleet.crash_after_a_seal(&notaries);
     let height = fleet.promises.height();
-    restore(&mut fleet, &notaries, backup);
-    fleet.promises.rows_may_go_back = true;
-    fleet.start_all();
+    restore(&mut fleet, &notaries[1..], backup);
+    notaries[1..].iter().for_each(|&notary| fleet.start(notary));
+    fleet.run(60_000);
+    assert!(fleet.is_halted());
+    fleet.start(notaries[0]);
     fleet.run_until(15_000, |fleet| fleet.promises.height() > height + 2 && fleet.is_healthy());
-    fleet.run(5_000);
-    let proof = fleet.machine(notaries[0]).rollbacks()[0].clone();
-    for &notary in &notaries {
-        changes::rotate(&mut fleet, notary);
-    }
-    let (rosters, lost) = (&fleet.rosters, &proof.lost.header);
-    let believes = |header: Header| {
-        let (height, roster_version) = (header.height, header.roster_version);
-        let vote = Vote { height, round: 0, phase: Phase::Precommit, header: header.hash() };
-        let votes = proof.lost.certificate.signers().map(|node| {
-            let signer = Signer::new(key(node), rosters, node, Incarnation::default());
-            Signer { roster_version, ..signer }.sign(vote)
-        });
-        let certificate = Certificate::of(0, votes);
-        let made_up = Excerpt { header, certificate, ..(*proof.lost).clone() };
-        let (mut hearsay, mut known) = (Hearsay::default(), Rollbacks::default());
-        for (seat, lost) in [(*proof.lost).clone(), made_up].into_iter().enumerate() {
-            hearsay.learn(notaries[seat], [lost, (*proof.later).clone()], &mut known, rosters);
+    assert_all_is_well(&fleet);
+}
+
+#[test]
+fn an_era_whose_table_never_came_is_followed_by_another() {
+    let mut fleet = Fleet::healthy(20, 1);
+    fleet.sign_era(&Orders::default());
+    fleet.run(10_000);
+    assert_eq!(fleet.machine(NodeId(0)).sealing().halt, Some(Halt::AwaitsEra));
+    assert_eq!(fleet.recover(&[]).doubts, []);
+    assert_all_is_well(&fleet);
+}
+
+/// It has the former keys of all the notaries, and the help of a retired node.
+#[test]
+fn a_liar_cannot_halt_the_sealing_with_seals_that_it_has_made_up() {
+    let mut fleet = Fleet::healthy(20, 0);
+    let [low, high] = made_up_seals(&mut fleet);
+    let (liar, retired) = (NodeId(0), NodeId(19));
+    changes::set_standing(&mut fleet, retired, Standing::Retired);
+    changes::assert_settles(&mut fleet);
+    let (notaries, earlier) = (fleet.notaries(), Arc::new(fleet.promises.latest().excerpt(liar)));
+    for _ in 0..10 {
+        let true_one = Arc::new(fleet.promises.latest().excerpt(liar));
+        let mut altered = true_one.clone();
+        Arc::make_mut(&mut altered).header.height += 9;
+        let pairs =
+            [[&low, &high], [&low, &true_one], [&earlier, &true_one], [&altered, &true_one]];
+        for from in [liar, retired] {
+            for pair in pairs {
+                fleet.send(
+                    from,
+                    &notaries,
+                    &Message::Conflict(Arc::new(Conflict(pair.map(Arc::clone)))),
+                );
+            }
+            for seal in [&low, &high, &altered] {
+                fleet.send(from, &notaries[1..], &Message::Seen(Some(seal.clone())));
+            }
         }
-        !known.all().is_empty()
-    };
-    let earlier = Header { time: lost.time.minus_ms(1), ..lost.clone() };
-    let kept = proof.later.row.as_ref().unwrap().head.body.closed;
-    assert!(believes(earlier.clone()));
-    assert!(!believes(Header { time: kept, ..earlier.clone() }));
-    assert!(!believes(Header { horizon: lost.horizon.plus_ms(1), ..earlier.clone() }));
-    assert!(!believes(Header { next_roster_version: lost.next_roster_version + 1, ..earlier }));
+        assert!(fleet.run(2_000) < 5_000);
+    }
+    assert_all_is_well(&fleet);
+}
+
+#[test]
+fn more_nodes_than_may_lie_halt_the_sealing_with_seals_that_are_no_longer_vouched() {
+    for is_conflict in [false, true] {
+        let mut fleet = Fleet::healthy(20, 0);
+        let [low, high] = made_up_seals(&mut fleet);
+        let shown = match is_conflict {
+            true => Message::Conflict(Arc::new(Conflict([low, high]))),
+            false => Message::Seen(Some(high)),
+        };
+        let notaries = fleet.notaries();
+        [1, 3].into_iter().for_each(|from| fleet.send(NodeId(from), &notaries, &shown));
+        assert_halts(&mut fleet);
+        fleet.recover(&[]);
+        [1, 3].into_iter().for_each(|from| fleet.send(NodeId(from), &notaries, &shown));
+        assert!(fleet.run(10_000) < 5_000);
+    }
 }
 
 #[test]
@@ -88,7 +133,7 @@ fn one_notary_that_kept_its_disk_saves_every_row() {
         let notaries = fleet.notaries();
         let backup = back_up(&mut fleet, &notaries[1..]);
         fleet.run(20_000);
-        crash_after_a_seal(&mut fleet, &notaries);
+        fleet.crash_after_a_seal(&notaries);
         let height = fleet.promises.height();
         restore(&mut fleet, &notaries[1..], backup);
         notaries[1..].iter().for_each(|&notary| fleet.start(notary));
@@ -96,7 +141,7 @@ fn one_notary_that_kept_its_disk_saves_every_row() {
         fleet.run(late_ms);
         fleet.start(notaries[0]);
         fleet.run_until(15_000, |fleet| fleet.promises.height() > height + 2 && fleet.is_healthy());
-        assert!(lost_heights(&fleet).iter().all(Vec::is_empty), "seed {seed}");
+        assert_all_is_well(&fleet);
     }
 }
 
@@ -145,13 +190,14 @@ fn a_quorum_of_empty_disks_does_not_vote_again_in_the_round_of_the_crash() {
     }
 }
 
-/// What is left is just what would be left if they had crashed before that round.
+/// A limit: what is left is just what would be left if they had crashed before that round. The second
+/// vote is under another incarnation, so it is no lie.
 #[test]
-#[should_panic(expected = "voted twice")]
-fn known_issue_a_quorum_of_empty_disks_votes_again_in_a_round_that_no_other_notary_saw() {
+fn a_quorum_of_empty_disks_votes_again_in_a_round_that_no_other_notary_saw() {
     let mut fleet = Fleet::healthy(4, 1);
     let (leader, mut wiped) = (fleet.leader(), fleet.notaries());
     wiped.retain(|&notary| notary != leader);
+    fleet.promises.votes_may_repeat = true;
     fleet.machine(leader).crash();
     fleet.run(100);
     fleet.promises.proposers.clear();
@@ -163,20 +209,21 @@ fn known_issue_a_quorum_of_empty_disks_votes_again_in_a_round_that_no_other_nota
     }
     fleet.start_all();
     fleet.run(15_000);
+    assert!(fleet.promises.has_repeated_vote && fleet.is_healthy());
+    assert!(fleet.machines.iter().all(|machine| machine.double_voters.is_empty()));
 }
 
 /// The only node that saw the later seals is down when the notaries come back.
 #[test]
-fn a_late_node_proves_to_all_that_there_are_two_histories() {
+fn a_late_node_halts_a_second_history_until_an_era() {
     for seed in seeds(4) {
         let mut fleet = Fleet::healthy(20, seed);
         let late = NodeId(fleet.rng.random_range(0..20));
         let restored: Vec<_> = (0..20).map(NodeId).filter(|&node| node != late).collect();
         let backup = back_up(&mut fleet, &restored);
         fleet.run(8_000);
-        crash_after_a_seal(&mut fleet, &restored);
+        fleet.crash_after_a_seal(&restored);
         fleet.machine(late).crash();
-        let lost = fleet.promises.height();
         restore(&mut fleet, &restored, backup);
         fleet.promises = Default::default();
         restored.iter().for_each(|&node| fleet.start(node));
@@ -185,13 +232,17 @@ fn a_late_node_proves_to_all_that_there_are_two_histories() {
         // A late notary shows its own history until it hears of the other.
         fleet.machine(late).is_watched = false;
         fleet.start(late);
-        fleet.run(10_000);
-        assert!(fleet.is_healthy(), "seed {seed}");
-        assert_eq!(lost_heights(&fleet), vec![vec![lost]; 20], "seed {seed}");
+        assert_halts(&mut fleet);
+        fleet.machines.iter_mut().for_each(|machine| machine.crash());
+        restored.iter().for_each(|&node| fleet.start(node));
+        assert_halts(&mut fleet);
+        fleet.start(late);
+        fleet.recover(&restored);
+        assert_all_is_well(&fleet);
     }
 }
 
-/// Disks of several ages, a liar, a lossy network, and crashes while the notaries skip.
+/// Disks of several ages, a liar, a lossy network, and crashes while the notaries wait.
 #[test]
 fn notaries_on_disks_of_any_age_agree_on_where_to_go_on() {
     for seed in seeds(12) {
@@ -202,14 +253,13 @@ fn notaries_on_disks_of_any_age_agree_on_where_to_go_on() {
             backups.push(back_up(&mut fleet, &notaries));
             fleet.run(4_000);
         }
-        crash_after_a_seal(&mut fleet, &notaries);
+        fleet.crash_after_a_seal(&notaries);
         let lost = fleet.promises.height();
         for (index, &notary) in notaries.iter().enumerate() {
             fleet.machine(notary).disk = backups.choose(&mut fleet.rng).unwrap()[index].clone();
         }
         let liar = *notaries.choose(&mut fleet.rng).unwrap();
         fleet.machine(liar).lie = Lie::FILTERS[1..].choose(&mut fleet.rng).copied();
-        fleet.promises.rows_may_go_back = true;
         (fleet.network.delay_ms, fleet.network.loss) = (2..=150, 0.03);
         for _ in 0..30 {
             let notary = *notaries.choose(&mut fleet.rng).unwrap();
@@ -219,18 +269,10 @@ fn notaries_on_disks_of_any_age_agree_on_where_to_go_on() {
         }
         fleet.network.loss = 0.0;
         fleet.start_all();
-        fleet.run_until(30_000, |fleet| fleet.promises.height() > lost && fleet.is_healthy());
-    }
-}
-
-#[test]
-fn notaries_that_are_upgraded_in_turn_keep_sealing() {
-    let mut fleet = Fleet::healthy(20, 1);
-    fleet.machines.iter_mut().for_each(|machine| machine.lie = Some(Lie::KeepsNoSeal));
-    for notary in fleet.notaries() {
-        fleet.machine(notary).lie = None;
-        fleet.start(notary);
-        assert!(fleet.run(6_000) < 10_000, "{notary:?}");
+        // In the largest fleet, a guest has the last table.
+        let is_over = |fleet: &Fleet| fleet.promises.height() > lost && fleet.is_healthy();
+        fleet.run_until(30_000, |it| is_over(it) || it.machines.len() < 70 && it.is_halted());
+        assert!(is_over(&fleet) || fleet.recover(&notaries).doubts.is_empty(), "seed {seed}");
     }
 }
 
@@ -240,29 +282,48 @@ fn a_dead_node_gets_its_row_back_when_every_notary_starts_empty() {
     let notaries = fleet.notaries();
     let dead = (0..20).map(NodeId).find(|node| !notaries.contains(node)).unwrap();
     fleet.machine(dead).crash();
-    let head = fleet.machine(dead).last_report();
-    let offer = |fleet: &mut Fleet| {
-        for _ in 0..10 {
-            let now_us = fleet.now().0 * 1_000;
-            for &notary in &notaries {
-                fleet.machine(notary).deliver(now_us, NodeId(19), Message::Report(head.clone()));
-            }
-            fleet.run(1_000);
-        }
-        fleet.promises.latest().table.row(dead).map(|row| row.head.clone())
-    };
-    assert_ne!(
-        offer(&mut fleet),
-        Some(head.head.clone()),
-        "it was never sealed, and nothing is lost"
-    );
-    crash_after_a_seal(&mut fleet, &notaries);
-    let lost = fleet.promises.height();
+    let report = fleet.machine(dead).last_report();
+    let is_sealed = |it: &Fleet| it.promises.latest().table.row(dead).unwrap().head == report.head;
+    fleet.send(NodeId(19), &notaries, &Message::Report(report.clone()));
+    fleet.run(10_000);
+    assert!(!is_sealed(&fleet), "it was never sealed, and nothing is lost");
+    fleet.crash_after_a_seal(&notaries);
     restore(&mut fleet, &notaries, vec![Saved::default(); notaries.len()]);
-    fleet.promises.rows_may_go_back = true;
     notaries.iter().for_each(|&notary| fleet.start(notary));
-    fleet.run_until(15_000, |fleet| fleet.promises.height() > lost + 2);
-    assert_eq!(offer(&mut fleet), Some(head.head.clone()));
+    assert_halts(&mut fleet);
+    fleet.recover(&notaries);
+    assert!(is_sealed(&fleet));
+}
+
+/// Gives every notary a new key. With the old ones, signs two seals that conflict: a low one, and a high one.
+fn made_up_seals(fleet: &mut Fleet) -> [Arc<Excerpt>; 2] {
+    let (founded, notaries) = (fleet.rosters.clone(), fleet.notaries());
+    notaries.iter().for_each(|&notary| changes::rotate(fleet, notary));
+    changes::spread(fleet, 1.0);
+    fleet.start_all();
+    changes::assert_settles(fleet);
+    let signer = |&node| Signer::new(key(node), &founded, node, Incarnation::default());
+    let signers: Vec<_> = notaries.iter().map(signer).collect();
+    [(1, 700_000), (500, 600_000)].map(|(height, ms)| {
+        let seal = Seal::signed_by(&signers, &founded, height, fleet.now().plus_ms(ms), []);
+        Arc::new(seal.excerpt(NodeId(0)))
+    })
+}
+
+#[track_caller]
+fn assert_halts(fleet: &mut Fleet) {
+    fleet.run_until(10_000, Fleet::is_halted);
+    fleet.run(500);
+    let height = fleet.promises.height();
+    fleet.run(10_000);
+    assert_eq!(fleet.promises.height(), height);
+}
+
+#[track_caller]
+fn assert_all_is_well(fleet: &Fleet) {
+    for sealing in fleet.machines.iter().map(|machine| machine.sealing()) {
+        assert_eq!((sealing.halt, sealing.conflict, sealing.late), (None, None, None));
+    }
 }
 
 fn back_up(fleet: &mut Fleet, nodes: &[NodeId]) -> Vec<Saved> {
@@ -271,20 +332,4 @@ fn back_up(fleet: &mut Fleet, nodes: &[NodeId]) -> Vec<Saved> {
 
 fn restore(fleet: &mut Fleet, nodes: &[NodeId], backup: Vec<Saved>) {
     nodes.iter().zip(backup).for_each(|(&node, disk)| fleet.machine(node).disk = disk);
-}
-
-/// Between two seals, when the nodes have heard of the last one and no vote is cast on the next.
-fn crash_after_a_seal(fleet: &mut Fleet, nodes: &[NodeId]) {
-    let height = fleet.promises.height();
-    fleet.run_until(2_000, |fleet| fleet.promises.height() > height);
-    fleet.run(400);
-    nodes.iter().for_each(|&node| fleet.machine(node).crash());
-}
-
-/// For each machine, the heights of the lost seals that it has proof of.
-fn lost_heights(fleet: &Fleet) -> Vec<Vec<u64>> {
-    let heights = |machine: &fleet::Machine| {
-        machine.rollbacks().iter().map(|rollback| rollback.lost.header.height).collect()
-    };
-    fleet.machines.iter().map(heights).collect()
 }

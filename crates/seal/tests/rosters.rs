@@ -34,44 +34,57 @@ fn every_key_can_be_replaced_while_the_fleet_is_down() {
 }
 
 /// Three founders are retired. Then this many notaries get new keys, and all of them start on empty
-/// disks or on a backup from before. Says whether the sealing goes on.
-fn seals_after_a_rebuild(new_keys: usize, has_backup: bool) -> bool {
+/// disks or on a backup from before. They wait for an era, and no row goes back.
+fn assert_seals_after_a_rebuild(new_keys: usize, has_backup: bool) {
     let mut fleet = Fleet::healthy(16, 1);
     let disks = fleet.machines.iter().map(|it| has_backup.then(|| it.disk.clone()));
     let disks: Vec<Saved> = disks.map(Option::unwrap_or_default).collect();
     for founder in fleet.notaries().into_iter().step_by(3) {
         set_standing(&mut fleet, founder, Standing::Retired);
         assert_settles(&mut fleet);
+        fleet.machine(founder).last_row = Some(fleet.promises.latest().excerpt(founder).into());
     }
     let notaries = fleet.notaries();
     notaries.iter().for_each(|&node| fleet.machine(node).crash());
     fleet.run(2_000);
     notaries.iter().take(new_keys).for_each(|&node| rotate(&mut fleet, node));
     spread(&mut fleet, 1.0);
-    (fleet.promises.rows_may_go_back, fleet.promises.votes_may_repeat) = (true, true);
-    let height = fleet.promises.height();
-    for node in notaries {
+    for &node in &notaries {
         fleet.machine(node).disk = disks[node.index()].clone();
         fleet.start(node);
     }
-    fleet.run(60_000);
-    fleet.promises.height() > height + 10
+    fleet.run_until(10_000, Fleet::is_halted);
+    assert_eq!(fleet.recover(&notaries).doubts, []);
+    assert!(fleet.run(15_000) < 5_000, "the sealing has stopped");
 }
 
 #[test]
 fn sealing_goes_on_when_every_notary_is_rebuilt_and_enough_keep_their_keys() {
-    assert!(seals_after_a_rebuild(0, false) && seals_after_a_rebuild(2, false));
+    [0, 2].into_iter().for_each(|new_keys| assert_seals_after_a_rebuild(new_keys, false));
 }
 
 #[test]
-fn and_when_every_notary_is_rebuilt_with_a_new_key() {
-    assert!(seals_after_a_rebuild(7, false), "the sealing has stopped");
+fn sealing_goes_on_when_every_notary_is_rebuilt_with_a_new_key() {
+    assert_seals_after_a_rebuild(7, false);
 }
 
 #[test]
-#[should_panic(expected = "the sealing has stopped")]
-fn known_issue_and_when_they_start_on_a_backup_from_before_the_retirements() {
-    assert!(seals_after_a_rebuild(7, true), "the sealing has stopped");
+fn sealing_goes_on_when_notaries_with_new_keys_start_on_a_backup_from_before_retirements() {
+    assert_seals_after_a_rebuild(7, true);
+}
+
+#[test]
+fn a_row_binds_its_node_however_old_it_is_and_whatever_the_retention_was() {
+    let (mut fleet, node) = (Fleet::healthy(7, 1), NodeId(6));
+    fleet.change_roster(|it| (it.timing.retention_ms, it.timing.lookback_ms) = (1_000, 1_000));
+    fleet.machine(node).crash();
+    fleet.change_roster(|it| it.timing = Default::default());
+    fleet.run(70_000);
+    let closed = fleet.promises.closed(node);
+    *fleet.machine(node) = fleet::Machine::new(node, &fleet.rosters, &fleet::log_of(500));
+    fleet.start(node);
+    assert!(fleet.run(10_000) < 5_000);
+    assert_eq!(fleet.promises.closed(node), closed, "another log has replaced the row");
 }
 
 #[test]

@@ -156,10 +156,8 @@ impl<'a> Branch<'a> {
 
     fn true_rows(&self) -> impl Iterator<Item = &'a Row> {
         let rows = self.log.rows.iter().filter(|(seal, _)| {
-            let KnownSeal { is_vouched, shown_by, .. } = &self.survey.seals[seal];
-            *is_vouched
-                || shown_by.contains(&self.log.node)
-                || shown_by.len() > self.survey.rosters.duties().max_liars()
+            let seal = &self.survey.seals[seal];
+            self.survey.is_true(seal) || seal.shown_by.contains(&self.log.node)
         });
         rows.flat_map(|(_, row)| row)
     }

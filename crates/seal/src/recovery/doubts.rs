@@ -9,35 +9,14 @@
 use std::collections::BTreeSet;
 
 use inquest_check::LostSpan;
-use inquest_check::seal::Header;
 use inquest_log::Head;
 use inquest_roster::{COPIES, Doubt, NodeId, Time};
 
 use super::Orders;
 use super::branch::Branch;
+use super::history::History;
 use super::survey::{KnownCopy, KnownSeal, Survey};
-use crate::conflict::headers_conflict;
 use crate::expiry_ms;
-use crate::intervals::Intervals;
-
-/// What the survey shows of the seals as a whole. Liars can raise none of it.
-pub(super) struct History<'a> {
-    survey: &'a Survey,
-    orders: &'a Orders,
-    grace_ms: u64,
-    pub now: Time,
-    pub height: u64,
-    pub horizon: Time,
-    pub last_seal: Option<Time>,
-    /// The nodes that were not restored, and saw the last seals.
-    current: BTreeSet<NodeId>,
-    /// Whether one of those is correct.
-    knows_end: bool,
-    /// Whether restored nodes may have sealed a second history.
-    has_forked: bool,
-    /// Those of the first history that conflict with it.
-    lost: Vec<&'a KnownSeal>,
-}
 
 /// What the rollbacks that release 0.3.0 dealt with may have cost.
 pub fn inherited_doubts(survey: &Survey) -> Vec<Doubt> {
@@ -61,39 +40,7 @@ pub fn inherited_doubts(survey: &Survey) -> Vec<Doubt> {
     doubts
 }
 
-impl<'a> History<'a> {
-    pub fn of(survey: &'a Survey, orders: &'a Orders) -> Self {
-        let (rosters, nodes) = (&survey.rosters, survey.replies.keys().copied());
-        let (era, grace_ms) =
-            (rosters.era().map(|(_, era)| era), Intervals::of(rosters.latest()).grace_ms());
-        let last_seal = latest(survey, |it| it.time);
-        let recent = last_seal.max(orders.stopped).unwrap_or_default().minus_ms(grace_ms);
-        let saw_end = |header: &Header| header.time >= recent && !header.is_superseded(rosters);
-        let current = nodes.filter(|it| !orders.restored.contains(it));
-        let current: BTreeSet<_> =
-            current.filter(|&it| survey.seen_by(it).is_some_and(saw_end)).collect();
-        let knows_end = survey.backed(current.iter().map(|&node| (node, ()))).is_some()
-            || rosters.latest().active().all(|node| current.contains(&node));
-        let mut restored = orders.restored.iter().filter_map(|node| survey.replies.get(node));
-        Self {
-            survey,
-            orders,
-            grace_ms,
-            now: clock(survey)
-                .max(last_seal.max(era.map(|it| it.time)).unwrap_or_default().plus_ms(1)),
-            height: latest(survey, |it| it.height).max(era.map(|it| it.height)).unwrap_or(0),
-            horizon: latest(survey, |it| it.horizon)
-                .max(era.map(|it| it.horizon))
-                .unwrap_or_default(),
-            last_seal,
-            current,
-            knows_end,
-            has_forked: !survey.conflicts.is_empty()
-                || !knows_end && restored.any(|it| it.has_advanced),
-            lost: lost_seals(survey, orders),
-        }
-    }
-
+impl History<'_> {
     /// The roster's doubts about this log that still hold, and the new ones.
     pub fn doubts(&self, branch: &Branch) -> (Vec<Doubt>, Vec<Doubt>) {
         let tail = LostSpan { from: branch.head().closed, until: self.now };
@@ -126,7 +73,7 @@ impl<'a> History<'a> {
             let is_final = rosters.is_excluded_since(node, seal.header.next_roster_version)
                 && !(self.has_forked && self.may_be_second(seal, branch));
             let is_latest = self.knows_end && Some(seal.header.time) >= self.last_seal;
-            self.is_true(seal) && (is_final || is_latest && !may_be_cut)
+            self.survey.is_true(seal) && (is_final || is_latest && !may_be_cut)
         });
         let owner_agrees =
             self.current.contains(&node) && branch.seen_by_owner().is_none_or(|it| has(&it.body));
@@ -138,7 +85,8 @@ impl<'a> History<'a> {
         let sound: BTreeSet<_> = sound.map(|copy| copy.keeper).collect();
         let witnesses = branch.witnesses().into_iter();
         let witnesses = witnesses.filter(|it| sound.contains(it) && self.current.contains(it));
-        is_in_last_seal
+        self.is_intact
+            || is_in_last_seal
             || owner_agrees
             || self.knows_end && !sound.is_empty() && head.closed >= horizon
             || witnesses.count() > rosters.duties().max_liars().min(COPIES - 1)
@@ -156,9 +104,10 @@ impl<'a> History<'a> {
         if !self.has_forked || !self.orders.restored.contains(&branch.log.node) {
             return Vec::new();
         }
-        let is_placed = self.lost.iter().any(|seal| self.is_true(seal));
+        let is_placed = self.lost.iter().any(|seal| self.survey.is_true(seal));
         let mut spans = if is_placed { Vec::new() } else { self.restarts(branch) };
-        for header in self.lost.iter().filter(|seal| self.is_true(seal)).map(|it| &it.header) {
+        for header in self.lost.iter().filter(|seal| self.survey.is_true(seal)).map(|it| &it.header)
+        {
             spans.extend(self.around(branch, header.time));
         }
         spans
@@ -193,8 +142,10 @@ impl<'a> History<'a> {
     fn missed_by_last_era(&self, branch: &Branch) -> Vec<LostSpan> {
         let Some((version, era)) = self.survey.rosters.era() else { return Vec::new() };
         let earlier = self.survey.seals.values().filter(|it| it.header.roster_version < version);
-        let late =
-            earlier.filter(|it| self.is_true(it)).map(|it| it.header.horizon.min(era.time)).max();
+        let late = earlier
+            .filter(|it| self.survey.is_true(it))
+            .map(|it| it.header.horizon.min(era.time))
+            .max();
         let Some(late) = late.filter(|it| it.ms_since(era.horizon) > self.grace_ms) else {
             return Vec::new();
         };
@@ -261,43 +212,6 @@ impl<'a> History<'a> {
         let own = rosters.doubts().iter().filter(|it| it.node == branch.log.node);
         own.map(shrunk).filter(|it| it.from < it.until && it.until >= oldest).collect()
     }
-
-    fn is_true(&self, seal: &KnownSeal) -> bool {
-        seal.is_vouched || seal.shown_by.len() > self.survey.rosters.duties().max_liars()
-    }
-}
-
-/// The most that a true seal has reached.
-fn latest<T: Ord>(survey: &Survey, value: impl Fn(&Header) -> T) -> Option<T> {
-    let seen = survey.replies.keys().filter_map(|&it| Some((it, value(survey.seen_by(it)?))));
-    let vouched = survey.seals.values().filter(|it| it.is_vouched).map(|it| value(&it.header));
-    vouched.max().max(survey.backed(seen))
-}
-
-/// The median clock, unless a correct node has logged a later time.
-fn clock(survey: &Survey) -> Time {
-    let mut clocks: Vec<_> = survey.replies.values().map(|reply| reply.clock).collect();
-    clocks.sort_unstable();
-    let logged = survey.logs.iter().filter_map(|log| {
-        let own = log.copies.iter().find(|copy| copy.keeper == log.node)?;
-        Some((log.node, own.tail.body.closed))
-    });
-    clocks[(clocks.len() - 1) / 2].max(survey.backed(logged).unwrap_or_default())
-}
-
-/// Of each conflict the earlier seal, unless the restored nodes cannot have come by way of the later.
-fn lost_seals<'a>(survey: &'a Survey, orders: &Orders) -> Vec<&'a KnownSeal> {
-    let restored = orders.restored.iter().filter_map(|&node| survey.seen_by(node));
-    let lost = survey.conflicts.iter().map(|pair| {
-        let mut pair = *pair;
-        pair.sort_by_key(|hash| survey.seals[hash].header.time);
-        let later = &survey.seals[&pair[1]].header;
-        let follows = |seen: &Header| {
-            later.height <= seen.height.saturating_add(2) && !headers_conflict(later, seen)
-        };
-        pair[usize::from(restored.clone().next().is_some() && !restored.clone().any(follows))]
-    });
-    lost.collect::<BTreeSet<_>>().iter().map(|hash| &survey.seals[hash]).collect()
 }
 
 /// On the owner's word if it has a copy, so that a lying keeper cannot spoil a correct node's log.

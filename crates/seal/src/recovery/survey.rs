@@ -181,6 +181,11 @@ impl Survey {
         values.into_iter().nth_back(self.rosters.duties().max_liars())
     }
 
+    /// Whether liars cannot have made it up.
+    pub(super) fn is_true(&self, seal: &KnownSeal) -> bool {
+        seal.is_vouched || seal.shown_by.len() > self.rosters.duties().max_liars()
+    }
+
     pub(super) fn seen_by(&self, node: NodeId) -> Option<&Header> {
         Some(&self.seals[&self.replies.get(&node)?.seen?].header)
     }

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use inquest_check::seal::{Row, Seal};
+use inquest_check::seal::{Excerpt, Row, Seal, SealedLoss};
 use inquest_log::{Extension, Head, Log, Packer, PageSet};
 use inquest_roster::{Incarnation, NodeId, Rosters, SecretKey, Signed, Signer, Time, encode};
+use inquest_seal::recovery::{Link, LogCopy};
 use inquest_seal::{
-    Message, Notary, NotaryOutput, Now, Report, Reporter, ReporterOutput, Rollback, Save, Saved,
+    Message, Notary, NotaryOutput, Now, Report, Reporter, ReporterOutput, Save, Saved, Sealing,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -44,6 +45,9 @@ pub struct Machine {
     pub rosters: Rosters,
     /// The version in office, by the latest seal that it has been shown.
     pub sealed_version: u32,
+    /// What its witnesses have saved, if it is excluded.
+    pub last_row: Option<Arc<Excerpt>>,
+    tail: Option<Signed<Head>>,
     log: Packer,
     pages: PageSet,
     extension: Extension,
@@ -102,6 +106,8 @@ impl Machine {
             fetched: None,
             rosters: rosters.clone(),
             sealed_version: 0,
+            last_row: None,
+            tail: None,
             log: log.clone(),
             pages: PageSet::new(),
             extension: log.extension(),
@@ -117,8 +123,22 @@ impl Machine {
         self.process.as_ref()?.notary.latest()
     }
 
-    pub fn rollbacks(&self) -> &[Arc<Rollback>] {
-        self.process.as_ref().map_or(&[], |process| process.notary.rollbacks())
+    pub fn sealing(&self) -> Sealing {
+        self.process.as_ref().map(|process| process.notary.sealing()).unwrap_or_default()
+    }
+
+    pub fn copy(&self) -> Option<LogCopy> {
+        let (tail, rows) = (self.tail.clone()?, Vec::from_iter(self.last_row.clone()));
+        Some(LogCopy { tail, whole_from: 0, rows, noted: Vec::new(), restarts: Vec::new() })
+    }
+
+    pub fn link(&self, link: &Link) -> Option<Extension> {
+        Log::new(&link.head, &self.pages).extension(link.from).ok()
+    }
+
+    pub fn admit(&mut self, now: Time, loss: SealedLoss) {
+        // The first messages are lost.
+        self.process.as_mut().unwrap().reporter.admit(now, loss, &mut Vec::new());
     }
 
     pub fn start(&mut self, now_us: u64, random: u64) {
@@ -165,6 +185,8 @@ impl Machine {
         let block = self.log.close(self.log.head().closed.plus_ms(1), signer.incarnation, 0);
         self.extension.push(&block);
         let (head, extension) = (signer.sign(block.head), self.extension.clone());
+        self.pages.extend(block.pages);
+        self.tail = Some(head.clone());
         Arc::new(Report { head, extension, holding: None })
     }
 
@@ -310,7 +332,7 @@ impl Machine {
             );
             self.extension.push(&block);
             self.pages.extend(block.pages);
-            process.signer.sign(block.head)
+            self.tail.insert(process.signer.sign(block.head)).clone()
         })
     }
 

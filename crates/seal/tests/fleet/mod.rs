@@ -6,6 +6,7 @@ pub mod changes;
 mod lie;
 mod machine;
 mod promises;
+mod recovery;
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 pub use lie::Lie;
-pub use machine::{Machine, Usage};
+pub use machine::{Machine, Usage, log_of};
 pub use promises::Promises;
 
 /// 2027-01-01, in microseconds.
@@ -52,6 +53,10 @@ impl Fleet {
 
     /// Every log starts with this many blocks, which sets the size of an extension.
     pub fn with_history(nodes: u16, seed: u64, blocks: u64) -> Self {
+        Self::in_format(Format::LATEST, nodes, seed, blocks)
+    }
+
+    pub fn in_format(format: Format, nodes: u16, seed: u64, blocks: u64) -> Self {
         let roster = Roster {
             version: 0,
             nodes: (0..nodes).map(|node| member(NodeId(node))).collect(),
@@ -59,7 +64,7 @@ impl Fleet {
             program: String::new(),
             timing: Timing::default(),
         };
-        let rosters = Rosters::found_in(Format::First, &root(), roster).unwrap();
+        let rosters = Rosters::found_in(format, &root(), roster).unwrap();
         let log = machine::log_of(blocks);
         Self {
             network: Network { delay_ms: 2..=20, loss: 0.0, metered: false },
@@ -109,6 +114,19 @@ impl Fleet {
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_up()) {
             machine.start(self.now_us, self.rng.random());
         }
+    }
+
+    /// Between two seals, when the nodes have heard of the last one and no vote is cast on the next.
+    pub fn crash_after_a_seal(&mut self, nodes: &[NodeId]) {
+        let height = self.promises.height();
+        self.run_until(2_000, |fleet| fleet.promises.height() > height);
+        self.run(400);
+        nodes.iter().for_each(|&node| self.machine(node).crash());
+    }
+
+    pub fn send(&mut self, from: NodeId, to: &[NodeId], message: &Message) {
+        to.iter()
+            .for_each(|to| self.machines[to.index()].deliver(self.now_us, from, message.clone()));
     }
 
     pub fn set_clocks(&mut self, error_ms: i64) {
@@ -233,6 +251,6 @@ pub fn member(node: NodeId) -> Member {
     Member { name, key: key(node).public(), address, standing: Standing::Active }
 }
 
-fn root() -> SecretKey {
+pub fn root() -> SecretKey {
     SecretKey::from_seed([0; 32])
 }

@@ -20,6 +20,7 @@ pub struct Promises {
     pub rows_may_go_back: bool,
     /// Whether a test lets notaries seal a second history, where they vote at the same heights again.
     pub votes_may_repeat: bool,
+    pub has_repeated_vote: bool,
     votes: BTreeMap<(NodeId, u64, u32, Phase), Hash>,
 }
 
@@ -48,8 +49,7 @@ impl Promises {
                 sends.first().map(|(at_us, ..)| Time(at_us / 1_000)),
             );
         }
-        let is_checked = !self.votes_may_repeat;
-        for (.., message) in sends.iter().filter(|_| machine.lie.is_none() && is_checked) {
+        for (.., message) in sends.iter().filter(|_| machine.lie.is_none()) {
             match message {
                 Message::Vote(vote) => self.no_second_vote(vote.signer, vote.body),
                 Message::Propose(_) if self.proposers.last() != Some(&machine.node) => {
@@ -70,7 +70,11 @@ impl Promises {
 
     fn no_second_vote(&mut self, notary: NodeId, vote: Vote) {
         let first = self.votes.entry((notary, vote.height, vote.round, vote.phase));
-        assert_eq!(*first.or_insert(vote.header), vote.header, "{notary:?} voted twice: {vote:?}");
+        self.has_repeated_vote |= *first.or_insert(vote.header) != vote.header;
+        assert!(
+            self.votes_may_repeat || !self.has_repeated_vote,
+            "{notary:?} voted twice: {vote:?}"
+        );
     }
 
     fn one_seal_for_each_height(&mut self, seal: &Arc<Seal>, at: Option<Time>) {
@@ -99,5 +103,6 @@ fn no_row_goes_back(earlier: &Seal, later: &Seal) {
     for old in earlier.table.rows() {
         let new = later.table.row(old.head.signer).expect("a row stays");
         assert!(new.head == old.head || new.head.body.blocks > old.head.body.blocks);
+        assert!(old.lost.iter().all(|loss| new.shows(loss)));
     }
 }

@@ -1,0 +1,137 @@
+//! What a survey shows of the seals as a whole. Liars can raise neither its times nor its height.
+
+use std::collections::BTreeSet;
+
+use inquest_check::seal::Header;
+use inquest_roster::{NodeId, Time};
+
+use super::Orders;
+use super::survey::{KnownLog, KnownSeal, Survey};
+use crate::conflict::headers_conflict;
+use crate::intervals::Intervals;
+
+/// A node that keeps up may be this many seals behind.
+const LAG_SEALS: u64 = 2;
+
+pub(super) struct History<'a> {
+    pub survey: &'a Survey,
+    pub orders: &'a Orders,
+    pub grace_ms: u64,
+    pub now: Time,
+    pub height: u64,
+    pub horizon: Time,
+    pub last_seal: Option<Time>,
+    /// The nodes that were not restored, and saw the last seals.
+    pub current: BTreeSet<NodeId>,
+    /// Whether one of those is correct.
+    pub knows_end: bool,
+    /// Whether nobody was restored, and the last table is there.
+    pub is_intact: bool,
+    /// Whether restored nodes may have sealed a second history.
+    pub has_forked: bool,
+    /// If so, seals of the first.
+    pub lost: Vec<&'a KnownSeal>,
+}
+
+impl<'a> History<'a> {
+    pub fn of(survey: &'a Survey, orders: &'a Orders) -> Self {
+        let rosters = &survey.rosters;
+        let era = rosters.era().map(|(_, era)| era);
+        let grace_ms = Intervals::of(rosters.latest()).grace_ms();
+        let last_seal = latest(survey, |it| it.time);
+        let recent = last_seal.max(orders.stopped).unwrap_or_default().minus_ms(grace_ms);
+        let saw_end = |header: &Header| header.time >= recent && !header.is_superseded(rosters);
+        let mut current: BTreeSet<_> = survey.replies.keys().copied().collect();
+        current
+            .retain(|it| !orders.restored.contains(it) && survey.seen_by(*it).is_some_and(saw_end));
+        let knows_end = survey.backed(current.iter().map(|&node| (node, ()))).is_some()
+            || rosters.latest().active().all(|node| current.contains(&node));
+
+        let mut seals: Vec<_> = survey.seals.values().filter(|it| survey.is_true(it)).collect();
+        seals.sort_by_key(|seal| seal.header.rank(rosters));
+        let (last, conflicts) = (seals.last().copied(), conflicts(survey, &seals));
+        let unreached = last.filter(|last| !is_reached(last, survey, orders));
+        // Sealing also goes on if the last table has turned up. The other nodes then follow it.
+        let mut restored = orders.restored.iter().filter_map(|node| survey.replies.get(node));
+        let has_forked = !conflicts.is_empty()
+            || restored.any(|it| it.has_advanced) && (!knows_end || unreached.is_some())
+            || survey.logs.iter().any(|log| has_later_branch(log, survey, orders));
+        let lost =
+            conflicts.iter().map(|&[earlier, later]| match is_reached(later, survey, orders) {
+                true => earlier,
+                false => later,
+            });
+        let sealed_until = last_seal.max(era.map(|it| it.time)).unwrap_or_default();
+        Self {
+            survey,
+            orders,
+            grace_ms,
+            now: clock(survey).max(sealed_until.plus_ms(1)),
+            height: latest(survey, |it| it.height).max(era.map(|it| it.height)).unwrap_or(0),
+            horizon: latest(survey, |it| it.horizon)
+                .max(era.map(|it| it.horizon))
+                .unwrap_or_default(),
+            last_seal,
+            current,
+            knows_end,
+            is_intact: orders.restored.is_empty()
+                && !has_forked
+                && last.is_some_and(|it| it.ledger.is_some()),
+            has_forked,
+            lost: lost.chain(unreached.filter(|_| has_forked)).collect(),
+        }
+    }
+}
+
+/// The most that a true seal has reached.
+fn latest<T: Ord>(survey: &Survey, value: impl Fn(&Header) -> T) -> Option<T> {
+    let seen = survey.replies.keys().filter_map(|&it| Some((it, value(survey.seen_by(it)?))));
+    let vouched = survey.seals.values().filter(|it| it.is_vouched).map(|it| value(&it.header));
+    vouched.max().max(survey.backed(seen))
+}
+
+/// The median clock, unless a correct node has logged a later time.
+fn clock(survey: &Survey) -> Time {
+    let mut clocks: Vec<_> = survey.replies.values().map(|reply| reply.clock).collect();
+    clocks.sort_unstable();
+    let logged = survey.logs.iter().filter_map(|log| {
+        let own = log.copies.iter().find(|copy| copy.keeper == log.node)?;
+        Some((log.node, own.tail.body.closed))
+    });
+    clocks[(clocks.len() - 1) / 2].max(survey.backed(logged).unwrap_or_default())
+}
+
+/// Those that nodes have seen, and those among `seals`, which are in order. The earlier seal is first.
+fn conflicts<'a>(survey: &'a Survey, seals: &[&'a KnownSeal]) -> Vec<[&'a KnownSeal; 2]> {
+    let found = seals.windows(2).map(|pair| [pair[0], pair[1]]).filter(|[one, next]| {
+        !one.header.is_superseded(&survey.rosters) && headers_conflict(&one.header, &next.header)
+    });
+    let seen = survey.conflicts.iter().map(|hashes| {
+        let mut pair = hashes.map(|hash| &survey.seals[&hash]);
+        pair.sort_by_key(|seal| seal.header.time);
+        pair
+    });
+    found.chain(seen).collect()
+}
+
+/// Whether the restored nodes can have come by way of this seal.
+fn is_reached(seal: &KnownSeal, survey: &Survey, orders: &Orders) -> bool {
+    let mut seen = orders.restored.iter().filter_map(|&node| survey.seen_by(node)).peekable();
+    seen.peek().is_none()
+        || seen.any(|seen| {
+            seal.header.height <= seen.height.saturating_add(LAG_SEALS)
+                && !headers_conflict(&seal.header, seen)
+        })
+}
+
+/// Whether a restored log was sealed on one branch, and a disk that was not restored has one that ends later.
+/// That is all that shows of a second history whose clocks are still behind the first.
+fn has_later_branch(log: &KnownLog, survey: &Survey, orders: &Orders) -> bool {
+    let rows = log.rows.iter().filter(|(seal, _)| survey.is_true(&survey.seals[seal]));
+    let mut heads = rows.flat_map(|(_, row)| row).map(|row| &row.head.body);
+    let kept = log.copies.iter().filter(|copy| !orders.restored.contains(&copy.keeper));
+    orders.restored.contains(&log.node)
+        && heads.any(|head| {
+            kept.clone().any(|it| it.tail.body.closed > head.closed && it.has(head) == Some(false))
+        })
+}

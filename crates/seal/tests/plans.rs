@@ -1,0 +1,352 @@
+//! What the plan makes of one log. Times are in seconds.
+//!
+//! The owner has closed a block each second from 101 on. The backup is from 110, the last seal from 130,
+//! and the survey from 200. Of the eight nodes, all are restored unless a case says otherwise.
+
+mod fleet;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use fleet::{Fleet, changes, key, root};
+use inquest_check::LostSpan;
+use inquest_check::seal::{Row, Seal};
+use inquest_log::{Head, Log, Packer, PageSet};
+use inquest_roster::{
+    Format, Incarnation, NodeId, NotedHead, Roster, Rosters, Signed, Signer, Standing, Time,
+};
+use inquest_seal::recovery::{
+    Inventory, Link, LogCopy, Orders, Plan, PlanError, Survey, inherited_doubts, plan,
+};
+use inquest_seal::{Conflict, Ledger, Rollback, Sealing};
+
+const OWNER: NodeId = NodeId(0);
+const WITNESS: usize = 1;
+/// They keep no copy of the log.
+const OTHERS: [usize; 2] = [5, 6];
+const DAY: u64 = 86_400;
+
+/// A name, what differs from the usual scene, when the era's head closed, and the doubts.
+type Case = (&'static str, fn(&mut Scene), u64, &'static [(u64, u64)]);
+
+#[test]
+#[rustfmt::skip]
+fn a_log_is_whole_only_if_its_end_is_known() {
+    check(&[
+        ("every disk is restored", |_| {}, 110, &[(110, 200)]),
+        ("a witness and another node kept theirs", |it| it.keep(&[WITNESS, 5], 130), 130, &[]),
+        ("a lone witness may hide later seals", |it| it.keep(&[WITNESS], 130), 130, &[(130, 200)]),
+        ("no keeper kept its disk", |it| it.keep(&OTHERS, 130), 110, &[(110, 200)]),
+        ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
+        ("the owner stopped early", |it| { it.keep(&[0], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
+        ("the witness stopped early", |it| { it.keep(&[WITNESS], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
+        ("the backup has the last seal", |it| it.keep(&OTHERS, 110), 110, &[]),
+        ("the operator knows of later seals", |it| { it.keep(&[WITNESS, 5], 120); it.orders.stopped = Some(at(130)) }, 120, &[(120, 200)]),
+        ("a table has a row that no keeper has", |it| it.keep_table(5, 130), 110, &[(110, 200)]),
+        ("the keepers of a table's row are away", |it| { it.keep_table(5, 130); it.away(0); it.away(WITNESS) }, 130, &[(130, 200)]),
+        ("a copy lacks its start", |it| { it.keep(&[WITNESS, 5], 130); it.copy(WITNESS).whole_from = 20 }, 110, &[(110, 200)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_former_key_vouches_for_nothing() {
+    fn kept(scene: &mut Scene) -> &mut Scene {
+        scene.keep(&[WITNESS, 5], 130);
+        changes::rotate(&mut scene.fleet, OWNER);
+        scene
+    }
+    check(&[
+        ("a tail alone", |it| _ = kept(it), 110, &[(110, 200)]),
+        ("a trusted tail", |it| _ = kept(it).orders.trusted_tails.insert(OWNER), 130, &[]),
+        ("a saved row", |it| kept(it).save_row(WITNESS, 125), 125, &[(125, 200)]),
+        ("a noted head", |it| kept(it).note(WITNESS, 124), 124, &[(124, 200)]),
+        ("a quarantined key", |it| { it.keep(&[WITNESS, 5], 130); changes::set_standing(&mut it.fleet, OWNER, Standing::Quarantined) }, 110, &[(110, 200)]),
+        ("one row from former notaries", |it| { kept(it).save_row(WITNESS, 125); it.rotate_all() }, 110, &[(110, 200)]),
+        ("two such rows", |it| { kept(it).save_row(WITNESS, 125); it.keep(&[2], 123); it.save_row(2, 122); it.rotate_all() }, 122, &[(122, 200)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_second_history_stays_and_the_first_is_a_doubt() {
+    check(&[
+        ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[(110, 150), (190, 200)]),
+        ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[(110, 150), (160, 170), (190, 200)]),
+        ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.restarted = Some(at(155)) }, 190, &[(110, 150), (190, 200)]),
+        ("a lost seal shows which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.come_late(&OTHERS) }, 190, &[(110, 150)]),
+        ("a witness has the first", |it| { it.go_on(110, &[150..=190]); it.come_late(&[WITNESS, 5]) }, 190, &[(110, 150)]),
+        ("clocks were behind", |it| { it.go_on(110, &[113..=190]); it.come_late(&OTHERS) }, 190, &[(110, 200)]),
+        ("the first even ends later", |it| { it.go_on(110, &[113..=120]); it.keep(&[WITNESS, 5], 130) }, 120, &[(110, 200)]),
+        ("a liar hides its fork", |it| { it.go_on(104, &[105..=190]); it.come_late(&[WITNESS, 5]); it.copy(0).restarts = vec![span(129, 131)] }, 190, &[(104, 131)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn an_unlinked_row_is_a_doubt_unless_it_is_past_the_present_retention() {
+    /// The keepers have only recent blocks, and one notary a table from 40 days ago.
+    fn unlinked(scene: &mut Scene) -> &mut Scene {
+        scene.go_on(130, &[40 * DAY..=40 * DAY + 9]);
+        scene.now = at(40 * DAY + 10);
+        scene.orders.restored = [NodeId(6)].into();
+        scene.nodes.iter_mut().flatten().for_each(|it| (it.sealing, it.expired) = (Sealing::default(), 31));
+        scene.nodes[6] = Some(scene.node(6, &scene.first.clone(), 110, true));
+        scene
+    }
+    const END: u64 = 40 * DAY + 9;
+    check(&[
+        ("the blocks after it have expired", |it| _ = unlinked(it), END, &[(END, END + 1)]),
+        ("the retention was raised", |it| unlinked(it).fleet.sign_roster(|it| it.timing.retention_ms *= 10), END, &[(0, 110), (END, END + 1)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
+    check(&[
+        ("nothing has turned up", |it| it.recover(), 110, &[(110, 200)]),
+        ("a witness has", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
+    ]);
+}
+
+#[test]
+fn a_liar_moves_neither_the_time_nor_the_height_of_an_era() {
+    let mut scene = Scene::new();
+    scene.rotate_all();
+    let honest = scene.plan().unwrap().era;
+    let seen = scene.seal(&scene.first, 9_000_000, 9_000_000).excerpt(NodeId(5));
+    scene.nodes[5].as_mut().unwrap().sealing.seen = Some(Arc::new(seen));
+    assert_eq!(scene.plan().unwrap().era, honest);
+}
+
+#[test]
+fn an_era_needs_a_quorum_of_its_notaries() {
+    let mut scene = Scene::new();
+    (0..3).for_each(|node| scene.away(node));
+    assert_eq!(scene.plan().unwrap_err(), PlanError::NoQuorum { answered: 4, quorum: 5 });
+}
+
+#[test]
+fn the_proof_of_an_earlier_rollback_becomes_a_doubt() {
+    let mut scene = Scene::new();
+    scene.go_on(110, &[150..=190]);
+    scene.come_late(&[5]);
+    let sealing = &mut scene.nodes[5].as_mut().unwrap().sealing;
+    let [lost, later] = sealing.conflict.take().unwrap().0.clone();
+    sealing.rollbacks.push(Arc::new(Rollback { lost, later }));
+    let doubts = inherited_doubts(&scene.survey());
+    assert_eq!((doubts[0].node, doubts[0].from, doubts[0].until), (OWNER, at(110), at(150)));
+}
+
+fn check(cases: &[Case]) {
+    let wrong = cases.iter().filter_map(|&(name, change, head, doubts)| {
+        let mut scene = Scene::new();
+        change(&mut scene);
+        let plan = scene.plan().unwrap();
+        let own = plan.doubts.iter().filter(|it| it.node == OWNER);
+        let own: Vec<_> = own.map(|it| (it.from.0 / 1_000, it.until.0 / 1_000)).collect();
+        let closed = plan.ledger.seal.table.row(OWNER).map(|row| row.head.body.closed.0 / 1_000);
+        (closed != Some(head) || own != doubts).then(|| format!("{name}: {closed:?}, {own:?}"))
+    });
+    assert_eq!(wrong.collect::<Vec<_>>(), [""; 0]);
+}
+
+struct Scene {
+    /// Only for its rosters.
+    fleet: Fleet,
+    founded: Rosters,
+    first: Branch,
+    /// The latest branch that the owner has written.
+    latest: Branch,
+    nodes: Vec<Option<Node>>,
+    orders: Orders,
+    now: Time,
+}
+
+#[derive(Clone)]
+struct Branch {
+    pages: PageSet,
+    /// After each block.
+    heads: Vec<(Signed<Head>, Packer)>,
+    restarts: Vec<LostSpan>,
+}
+
+struct Node {
+    sealing: Sealing,
+    copy: Option<LogCopy>,
+    pages: PageSet,
+    /// How many blocks it has deleted.
+    expired: u64,
+}
+
+impl Branch {
+    /// Goes on from `fork`, with a new incarnation for each run.
+    fn grown(&self, rosters: &Rosters, fork: u64, runs: &[RangeInclusive<u64>]) -> Self {
+        let mut branch = self.clone();
+        branch.heads.retain(|(head, _)| head.body.closed <= at(fork));
+        for run in runs {
+            let signer =
+                Signer::new(key(OWNER), rosters, OWNER, Incarnation(run.start().to_le_bytes()));
+            let last = branch.heads.last();
+            let mut packer = last.map_or_else(Packer::new, |(_, packer)| packer.clone());
+            branch.restarts.extend(
+                last.map(|(it, _)| LostSpan { from: it.body.closed, until: at(*run.start()) }),
+            );
+            for second in run.clone() {
+                let block = packer.close(at(second), signer.incarnation, 0);
+                branch.heads.push((signer.sign(block.head), packer.clone()));
+                branch.pages.extend(block.pages);
+            }
+        }
+        branch
+    }
+
+    fn head_by(&self, second: u64) -> &Signed<Head> {
+        &self.heads.iter().rfind(|(head, _)| head.body.closed <= at(second)).unwrap().0
+    }
+}
+
+impl Scene {
+    fn new() -> Self {
+        let fleet = Fleet::new(8, 0);
+        let founded = fleet.rosters.clone();
+        let empty = Branch { pages: PageSet::new(), heads: Vec::new(), restarts: Vec::new() };
+        let first = empty.grown(&founded, 0, &[101..=130]);
+        let orders = Orders { restored: founded.latest().active().collect(), ..Orders::default() };
+        let mut scene = Self {
+            fleet,
+            founded,
+            latest: first.clone(),
+            first,
+            nodes: Vec::new(),
+            orders,
+            now: at(200),
+        };
+        scene.nodes = (0..8).map(|node| Some(scene.node(node, &scene.first, 110, true))).collect();
+        scene
+    }
+
+    /// As it was at that second of a history with one seal for each block.
+    fn node(&self, node: usize, branch: &Branch, second: u64, has_table: bool) -> Node {
+        let (tail, restarts) = (branch.head_by(second).clone(), branch.restarts.clone());
+        let seal = Arc::new(self.seal(branch, tail.body.blocks, second));
+        let peaks = Log::new(&tail.body, &branch.pages).extension(tail.body.blocks).unwrap();
+        let sealing = Sealing {
+            seen: Some(Arc::new(seal.excerpt(NodeId(node as u16)))),
+            ledger: has_table
+                .then(|| Arc::new(Ledger { seal, peaks: [(OWNER, peaks.into())].into() })),
+            ..Sealing::default()
+        };
+        let copy = LogCopy { tail, whole_from: 0, rows: Vec::new(), noted: Vec::new(), restarts };
+        Node { sealing, copy: (node < 4).then_some(copy), pages: branch.pages.clone(), expired: 0 }
+    }
+
+    fn seal(&self, branch: &Branch, height: u64, second: u64) -> Seal {
+        let signer = |node| Signer::new(key(node), &self.founded, node, Incarnation::default());
+        let signers: Vec<_> = self.founded.latest().active().map(signer).collect();
+        let row = Row::new(branch.head_by(second).clone(), Vec::new());
+        Seal::signed_by(&signers, &self.founded, height, at(second), [row])
+    }
+
+    /// These nodes were not restored, and stopped at that second.
+    fn keep(&mut self, nodes: &[usize], second: u64) {
+        for &node in nodes {
+            self.away(node);
+            self.nodes[node] = Some(self.node(node, &self.first, second, false));
+        }
+    }
+
+    fn keep_table(&mut self, node: usize, second: u64) {
+        self.away(node);
+        self.nodes[node] = Some(self.node(node, &self.first, second, true));
+    }
+
+    fn away(&mut self, node: usize) {
+        self.orders.restored.remove(&NodeId(node as u16));
+        self.nodes[node] = None;
+    }
+
+    /// The whole fleet seals a second history.
+    fn go_on(&mut self, fork: u64, runs: &[RangeInclusive<u64>]) {
+        self.latest = self.first.grown(&self.founded, fork, runs);
+        for index in 0..8 {
+            let mut node = self.node(index, &self.latest, *runs[runs.len() - 1].end(), true);
+            node.sealing.has_advanced = true;
+            self.nodes[index] = Some(node);
+        }
+    }
+
+    /// These nodes saw the end of the first history, and have now seen the second.
+    fn come_late(&mut self, nodes: &[usize]) {
+        let early = self.seal(&self.latest, 20, 155);
+        for &node in nodes {
+            let seen = self.nodes[node].as_mut().unwrap().sealing.seen.take();
+            self.keep(&[node], 130);
+            let sealing = &mut self.nodes[node].as_mut().unwrap().sealing;
+            let lost = std::mem::replace(&mut sealing.seen, seen).unwrap();
+            let later = Arc::new(early.excerpt(lost.node));
+            sealing.conflict = Some(Arc::new(Conflict([lost, later])));
+        }
+    }
+
+    fn copy(&mut self, keeper: usize) -> &mut LogCopy {
+        self.nodes[keeper].as_mut().unwrap().copy.as_mut().unwrap()
+    }
+
+    fn save_row(&mut self, keeper: usize, second: u64) {
+        let row = self.seal(&self.first, second - 100, second).excerpt(OWNER);
+        self.copy(keeper).rows.push(Arc::new(row));
+    }
+
+    fn note(&mut self, keeper: usize, second: u64) {
+        let (head, rosters) = (self.first.head_by(second).clone(), &mut self.fleet.rosters);
+        let next = Roster { version: rosters.latest().version + 1, ..rosters.latest().clone() };
+        let ends = vec![(OWNER, at(second), Some(NotedHead::of(&head)))];
+        *rosters = rosters.extended_noting(Format::LATEST, &root(), next, ends).unwrap();
+        self.copy(keeper).noted.push(head);
+    }
+
+    fn rotate_all(&mut self) {
+        (0..8).for_each(|node| changes::rotate(&mut self.fleet, NodeId(node)));
+    }
+
+    /// Begins an era that seals nothing. The next survey is at 300.
+    fn recover(&mut self) {
+        let (Plan { era, doubts, notes, ledger, .. }, rosters) =
+            (self.plan().unwrap(), &mut self.fleet.rosters);
+        *rosters = rosters.extended_recovering(&root(), Some(era), doubts).unwrap();
+        self.nodes.iter_mut().flatten().for_each(|it| it.sealing.ledger = Some(ledger.clone()));
+        (self.orders, self.now) = (Orders::default(), at(300));
+    }
+
+    fn plan(&self) -> Result<Plan, PlanError> {
+        plan(&self.survey(), &self.orders)
+    }
+
+    fn survey(&self) -> Survey {
+        let mut survey = Survey::new(&self.fleet.rosters);
+        for (id, node) in
+            (0..).zip(&self.nodes).filter_map(|(id, it)| Some((NodeId(id), it.as_ref()?)))
+        {
+            let (sealing, copies) = (node.sealing.clone(), Vec::from_iter(node.copy.clone()));
+            survey.add(id, Inventory { clock: self.now, sealing, copies });
+        }
+        while let Some((keeper, links)) = survey.links().pop_first() {
+            let Node { pages, expired, .. } = self.nodes[keeper.index()].as_ref().unwrap();
+            let link = |it: &Link| {
+                Log::new(&it.head, pages).extension(it.from).ok().filter(|_| it.from >= *expired)
+            };
+            survey.add_links(keeper, &links, links.iter().map(link).collect());
+        }
+        survey
+    }
+}
+
+fn at(second: u64) -> Time {
+    Time(second * 1_000)
+}
+
+fn span(from: u64, until: u64) -> LostSpan {
+    LostSpan { from: at(from), until: at(until) }
+}
