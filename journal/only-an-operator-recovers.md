@@ -1,0 +1,41 @@
+# Only an operator recovers from a rollback
+
+## The problem
+
+In 0.3.0, notaries that had lost their last table went on from an older one by themselves. Each notary, witness, owner and asker then
+guessed what was missing, from timestamps and from keys that might be stolen. That took 28 files, and nine of the 35 known issues came
+from it: lost writes, an unconfirmed tail that was sealed, complete answers over lost time, and a rebuild that stopped sealing for good.
+Each earlier fix had added one more kind of hearsay (`notaries-on-old-disks.md`, `disputed-heads.md`, `new-keys-erased-a-rollback.md`).
+The cause is that the cases look alike to a node. Only the operator knows which disks were restored.
+
+## The design
+
+Notaries wait for a table or halt on a conflict. `inquest recover` surveys the fleet, and one pure function (`seal/src/recovery`) makes
+an era of it. `docs/design.md` has the rules. etcd, CCF and CometBFT also leave this step to an operator.
+
+| choice | rejected | why |
+|---|---|---|
+| The roster has the table's hash, and one notary is given the table | The table in the roster | By estimate 3 MB for 2,400 nodes, in every saved answer for good. If the table is lost on the way, a second `recover` mends that. |
+| The survey asks for links in rounds | One survey | One round cannot tell a prefix from an abandoned branch. Further rounds find a fork to the block, so a liar cannot hide a replaced past behind a made-up restart. |
+| The branch that the owner is writing wins | The one that ends latest | With clocks behind, that is the lost one, and every running node would have to give up its log. |
+| The owner's own unsealed tail is never taken | Any tail under the present key | It may have no copy, or be too large to copy. A running owner gets it sealed itself. |
+| A row that only a table has is dropped if its owner was restored | Always extend the best table | The owner would wait for blocks that nobody has, and `accept-loss` would cost it its whole past. |
+| Without `--backup`, each restart of a restored log is a doubt | Ask the operator for the times | The default must be safe. A lost seal narrows it to one restart. |
+| A row that went back between two vouched seals is a conflict | Only headers conflict | Otherwise a second history that has grown past the first hides from a lone late node. |
+| Losses are a statement of their own | A field of `Holding` | A holding is tied to a new head, and the owner offers none until the loss is sealed. |
+
+## Wrong guesses
+
+- I took "more than f unrestored nodes saw the last seal, and none has a conflict" to mean that no second history was sealed. The plan's
+  table of cases showed otherwise at once: with clocks behind, the second history is lower and earlier, so nothing conflicts. It
+  now also counts restored nodes that sealed without reaching the last seal, and a kept branch that ends after a sealed one.
+- The first plan gave every log a doubt when `recover` was run twice with nobody restored, since no seal of the unused era had been seen.
+- I expected notaries on old disks always to wait. From 60 nodes on, guests have the last table, and sealing resumes unaided.
+
+## What it costs
+
+- Founders that sealed alone used to join a sealing fleet quietly. Their seals are a true conflict, so the fleet now halts until `recover`.
+- If every unrestored node missed the last seals, the plan takes the last one that they saw for the end. `--stopped` is the operator's word against that.
+- A lying witness that alone has a tail can show it to the survey and then withhold it. Its restored owner then waits for `accept-loss`.
+- An owner that holds back its heads still copies them to its witnesses. A lying witness and a lying leader together can seal one
+  without the loss, until the notaries replace that leader a few seconds later.
