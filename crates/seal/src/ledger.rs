@@ -285,7 +285,7 @@ pub(crate) fn is_listed<T>(statement: &Signed<T>, version: u32, rosters: &Roster
 
 /// Whether the seal after `last` may show this loss.
 pub(crate) fn takes_loss(last: &Header, loss: &SealedLoss, rosters: &Rosters) -> bool {
-    rosters.format_at(last.next_roster_version) >= Some(Format::Third)
+    rosters.has_format(last.next_roster_version, Format::Third)
         && loss.until <= last.time.plus_ms(MAX_LOSS_AHEAD_MS)
 }
 

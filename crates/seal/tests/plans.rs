@@ -315,7 +315,7 @@ impl Scene {
     fn recover(&mut self) {
         let (Plan { era, doubts, notes, ledger, .. }, rosters) =
             (self.plan().unwrap(), &mut self.fleet.rosters);
-        *rosters = rosters.extended_recovering(&root(), Some(era), doubts).unwrap();
+        *rosters = rosters.extended_recovering(&root(), Some(era), doubts, notes).unwrap();
         self.nodes.iter_mut().flatten().for_each(|it| it.sealing.ledger = Some(ledger.clone()));
         (self.orders, self.now) = (Orders::default(), at(300));
     }

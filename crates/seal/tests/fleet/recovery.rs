@@ -37,7 +37,8 @@ impl Fleet {
     pub fn sign_era(&mut self, orders: &Orders) -> Plan {
         let plan = plan(&self.survey(), orders).unwrap();
         let Plan { era, doubts, notes, .. } = plan.clone();
-        self.rosters = self.rosters.extended_recovering(&super::root(), Some(era), doubts).unwrap();
+        self.rosters =
+            self.rosters.extended_recovering(&super::root(), Some(era), doubts, notes).unwrap();
         super::changes::spread(self, 1.0);
         plan
     }
