@@ -162,7 +162,7 @@ impl Job {
         match self {
             Self::Input(input) => Some(input),
             Self::OfRetired { from, framed } => Self::Message { from, framed }.into_input(role).filter(
-                |input| matches!(input, Input::Message { message, .. } if message.hands_over_a_log(from)),
+                |input| matches!(input, Input::Message { message, .. } if message.hands_over_a_log()),
             ),
             Self::Message { from, framed } => {
                 let message: Message = crate::bounded::decode(framed.get(1..)?)?;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use anyhow::{Context, bail};
 use inquest_check::Cluster;
 use inquest_net::Mesh;
-use inquest_proto::{Input, KEY_REPLACED, Phase};
+use inquest_proto::Input;
 use inquest_roster::{Amendment, Hash, NodeId, PublicKey, Rosters, decode, encode};
 use inquest_store::Folder;
 use parking_lot::Mutex;
@@ -138,9 +138,6 @@ impl Adopter {
             if roster.member(self.board.me).map(|member| member.key) != Some(self.key) {
                 // Signing under the new version with the old key would only make forgeries.
                 let (version, saved) = (roster.version, self.write_chain(&mut progress));
-                if self.board.status.borrow().phase == Phase::Recording {
-                    let _ = self.folder.save(KEY_REPLACED, &encode(&version));
-                }
                 self.stopper.stop(Err(format!(
                     "roster version {version} gives this node another key; install it and start again"
                 )));

@@ -14,6 +14,7 @@ mod message;
 mod node;
 mod recorder;
 mod salvage;
+pub mod survey;
 
 pub use app::{Author, Change, Counters, MAX_WRITE_TUPLES, Outcome, Phase, Refusal, Status, Write};
 pub use auditor::Auditor;
@@ -22,5 +23,5 @@ pub use inquest_seal::{Hearsay, Now, Rollback, Rollbacks};
 pub use link::{Envelope, LinkMessage};
 pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;
-pub use node::{Boot, Config, KEY_REPLACED, Node, SETTLING_MS};
+pub use node::{Boot, Config, Node, SETTLING_MS};
 pub use recorder::{Aside, Tuning};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::{Certified, Cluster, Evidence, KeptHeads, LostSpan};
+use inquest_check::{Certified, Cluster, Evidence, LostSpan};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
 
@@ -87,17 +87,10 @@ pub enum Input {
     Seal(Certified),
     /// From the owner machine, for the witness: a seal has this incarnation, so the node records.
     Announced(inquest_roster::Incarnation),
-    /// From the notary, for the owner: seals are proven lost, and the node's log has nothing of their time.
+    /// From the notary, for the owner: the log has left a branch of this time that the node saw sealed.
     RolledBack(LostSpan),
-    /// From the notary, for the owner and the witness: the time of the latest seal that is proven lost,
-    /// and the roster version that it names for the next.
-    LostSeal(Time, u32),
-    /// From the notary, for the owner: the same time by a proof that former notaries could have made up.
-    DoubtedSeal(Time),
     /// From the notary of a retired node, for the witness: the node's row in a seal that it has seen.
     OwnRow(Arc<inquest_check::seal::Excerpt>),
-    /// From the witness, for the notary: heads of the lost time that the sealed log may lack.
-    Kept(KeptHeads),
     /// From the witness, for the auditor.
     Grown(Grown),
 }
@@ -108,10 +101,8 @@ impl Input {
         match self {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
-            Self::AcceptLoss(_) | Self::RolledBack(_) | Self::DoubtedSeal(_) => &[Role::Owner],
+            Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
             Self::Seal(_) | Self::Announced(_) | Self::OwnRow(_) => &[Role::Witness],
-            Self::LostSeal(..) => &[Role::Owner, Role::Witness],
-            Self::Kept(_) => &[Role::Notary],
             Self::Grown(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),
         }

@@ -1,6 +1,5 @@
 //! All traffic between nodes.
 
-use inquest_roster::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::copies::CopyMessage;
@@ -28,21 +27,12 @@ impl Message {
 
     /// Whether a retired node needs it to give up a log that no active node may have. It gets nothing
     /// but a seal by these, and the blocks that it gives are checked against one, or against their owner's key.
-    pub fn hands_over_a_log(&self, sender: NodeId) -> bool {
-        // Whoever has its machine could sign any past for its own log.
-        if let Self::Seal(inquest_seal::Message::Report(report)) = self {
-            return report.head.signer != sender;
-        }
+    pub fn hands_over_a_log(&self) -> bool {
         matches!(
             self,
             Self::Seal(inquest_seal::Message::AskSeal { .. })
-                | Self::Seal(inquest_seal::Message::OwnRow(..))
-                | Self::Seal(
-                    inquest_seal::Message::Rollback(_) | inquest_seal::Message::LastRow(_)
-                )
                 | Self::Copy(CopyMessage::Adopt(_) | CopyMessage::Fetched(..))
                 | Self::Copy(CopyMessage::Tail(Some(_)) | CopyMessage::Stray(_))
-                | Self::Copy(CopyMessage::AskEnd(_) | CopyMessage::AskStart(_))
         )
     }
 

@@ -21,7 +21,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_log::Head;
-use inquest_roster::{NodeId, Signed, Time, decode, encode};
+use inquest_roster::{NodeId, Signed};
 use parking_lot::Mutex;
 
 use crate::segment::Segment;
@@ -60,8 +60,6 @@ struct State {
 }
 
 const CLAIM_FILE: &str = "claim";
-const DISOWNED_FILE: &str = "disowned";
-const RESEALED_FILE: &str = "resealed";
 const LAST_ROW_FILE: &str = "last-row";
 
 impl LogStore {
@@ -165,26 +163,6 @@ impl LogStore {
     /// Saves the proof of where the seal has ended this log.
     pub fn keep_last_row(&self, proof: &[u8]) -> io::Result<()> {
         self.0.folder.save(LAST_ROW_FILE, proof)
-    }
-
-    /// Whether the owner's log is known to have gone on without the block that ends in `head`.
-    pub fn is_disowned(&self, head: &Head) -> io::Result<bool> {
-        Ok(self.0.folder.load(DISOWNED_FILE)?.is_some_and(|root| root == head.root.0))
-    }
-
-    /// Saves that, in place of any earlier such head.
-    pub fn disown(&self, head: &Head) -> io::Result<()> {
-        self.0.folder.save(DISOWNED_FILE, &head.root.0)
-    }
-
-    /// What was last passed to [`LogStore::note_resealed`].
-    pub fn resealed(&self) -> io::Result<Option<Time>> {
-        Ok(self.0.folder.load(RESEALED_FILE)?.and_then(|bytes| decode(&bytes).ok()))
-    }
-
-    /// Saves that the log up to the `lost` seal's time has been sealed again.
-    pub fn note_resealed(&self, lost: Time) -> io::Result<()> {
-        self.0.folder.save(RESEALED_FILE, &encode(&lost))
     }
 
     /// The file for a block, if there is one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_net::Change;
 use inquest_proto::{Input, Role};
-use inquest_roster::{LogEnds, NodeId, Roster};
+use inquest_roster::{LogEnds, NodeId, Roster, Rosters};
 use inquest_store::MemoryDisk;
 use rand::Rng;
 
@@ -107,6 +107,7 @@ impl World {
                 host.disk = host.backup.take().filter(|_| stop == Stop::Restore).unwrap_or(fresh);
                 host.disk.lose_power();
                 host.disk.set_full(false);
+                self.history.restored.insert(node);
                 self.history.damaged.insert(node);
             }
         }
@@ -152,10 +153,16 @@ impl World {
         let rosters = last
             .extended_noting(last.format(), &root_key(), next, ends)
             .expect("the roster is valid");
+        self.spread(rosters);
+    }
+
+    /// Gives the time that the roster takes to each node.
+    pub fn spread(&mut self, rosters: Rosters) -> Vec<(NodeId, u64)> {
         self.cluster = Arc::new(Cluster::new(rosters).expect("the new rule parses"));
-        for node in self.nodes() {
-            let delay_ms = self.rng.random_range(0..ROSTER_SPREAD_MS);
-            self.hand_roster(node, delay_ms);
-        }
+        let nodes = self.nodes();
+        let delays: Vec<_> =
+            nodes.map(|it| (it, self.rng.random_range(0..ROSTER_SPREAD_MS))).collect();
+        delays.iter().for_each(|&(node, delay_ms)| self.hand_roster(node, delay_ms));
+        delays
     }
 }

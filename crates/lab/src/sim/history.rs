@@ -19,14 +19,16 @@ pub(super) struct History {
     pub wire: Wire,
     /// Evidence that nodes published unasked: when, and who.
     pub published: Vec<(Time, NodeId, Evidence)>,
-    /// The proofs that each node last had.
-    pub rollbacks: BTreeMap<NodeId, Vec<std::sync::Arc<inquest_proto::Rollback>>>,
-    /// Each seal by height, and when it first appeared.
+    /// The roster version that began the latest era with a seal.
+    era: u32,
+    /// Each seal of that era by height, and when it first appeared.
     pub seals: BTreeMap<u64, (Time, Certified)>,
     /// The heights at which two different seals appeared.
     pub forks: BTreeSet<u64>,
     /// Nodes whose disk was wiped, rolled back or damaged.
     pub damaged: BTreeSet<NodeId>,
+    /// Those of them that have got an old or empty disk since the last recovery.
+    pub restored: BTreeSet<NodeId>,
     /// Progress that should have been made, and was not.
     pub stalls: Vec<String>,
     /// If they are wanted: the latest message of each kind, encoded after its sender and receiver.
@@ -46,7 +48,13 @@ impl History {
         }
     }
 
-    pub fn saw_seal(&mut self, now: Time, seal: Certified) {
+    pub fn saw_seal(&mut self, now: Time, era: u32, seal: Certified) {
+        if era < self.era {
+            return;
+        }
+        if std::mem::replace(&mut self.era, era) < era {
+            self.seals.clear();
+        }
         let (_, known) = self.seals.entry(seal.height()).or_insert_with(|| (now, seal.clone()));
         if known.seal().header != seal.seal().header {
             self.forks.insert(seal.height());

@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use inquest_check::Cluster;
+use inquest_check::{Certified, Cluster};
 use inquest_proto::{
     Boot, Conduct, Config, Honest, Machine, NEVER, Node, Now, Role, Status, Tuning,
 };
 use inquest_roster::{Hash, NodeId, SecretKey, Time};
+use inquest_seal::Sealing;
 use inquest_store::MemoryDisk;
 
 use super::application::Application;
@@ -49,6 +50,9 @@ pub(super) struct Compromise {
 pub(super) struct Process {
     pub node: Node,
     pub status: Status,
+    pub sealing: Arc<Sealing>,
+    /// The last whole seal that it has had.
+    pub seal: Option<Certified>,
     /// The steady clock's error, which is the wall clock's when the process started.
     steady_skew_ms: i64,
     /// When each machine's timer is set for, in true time.
@@ -119,6 +123,8 @@ impl Host {
         self.process = Some(Process {
             node,
             status,
+            sealing: Arc::default(),
+            seal: None,
             steady_skew_ms,
             timers: [NEVER; Role::ALL.len()],
             spins: [0; Role::ALL.len()],

@@ -9,6 +9,7 @@ mod choices;
 mod histories;
 mod mixes;
 mod notaries;
+mod operator;
 mod readmission;
 mod rebuilt;
 mod remnants;
@@ -16,11 +17,13 @@ mod replaced;
 mod restored;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use inquest_check::{FaultKind, LostSpan};
 use inquest_log::{Log, Packer};
 use inquest_net::Change;
 use inquest_roster::{COPIES, NodeId, Signer, Standing, Time};
+use inquest_seal::expiry_ms;
 use inquest_store::{Label, SEGMENT_BLOCKS, Shelf, SignedBlock};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -46,14 +49,20 @@ struct Trial {
     expired: usize,
     /// Drops of confirmed writes, which a restored write must not undo.
     dropped: Vec<String>,
+    /// Whether the operator runs `recover` after a restore, without being told to by `status`.
+    declares_restores: bool,
+    /// The nodes whose former keys the operator knows that no thief had.
+    trusted_tails: BTreeSet<NodeId>,
 }
 
-/// `INQUEST_LOSSES=100..200` runs other seeds than the usual few.
 #[test]
 fn no_confirmed_write_is_lost_while_it_has_one_sound_copy() {
-    let seeds = std::env::var("INQUEST_LOSSES").unwrap_or("0..2".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| Trial::new(seed).suffer_all());
+    seeds("INQUEST_LOSSES", 0..2).for_each(|seed| Trial::new(seed).suffer_all());
+}
+
+#[test]
+fn no_confirmed_write_is_lost_if_the_operator_recovers_only_when_status_says_so() {
+    seeds("INQUEST_LOSSES", 0..2).for_each(|seed| Trial::new(seed).undeclared().suffer_all());
 }
 
 #[test]
@@ -90,7 +99,7 @@ fn notaries_on_old_or_empty_disks_seal_no_height_twice_and_lose_nothing() {
         let history = &trial.world.history;
         let horizons = history.seals.values().map(|(_, seal)| seal.horizon());
         assert!(history.forks.is_empty() && horizons.is_sorted());
-        assert!(history.published.iter().all(|(.., evidence)| evidence.lost_span().is_none()));
+        trial.assert_no_gaps();
     }
 }
 
@@ -121,6 +130,13 @@ fn a_spare_keeps_and_gives_back_a_history_that_is_too_long_to_set_aside() {
     assert!(copy.has(&first.body) && copy.has(&packer.head()));
 }
 
+/// `VARIABLE=100..200` runs other seeds than the `usual` few.
+fn seeds(variable: &str, usual: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var(variable) else { return usual };
+    let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 impl Trial {
     fn new(seed: u64) -> Self {
         Self::choosing(seed, |_| node_id(seeded(seed, "owner", 0).random_range(0..NODES)))
@@ -134,9 +150,20 @@ impl Trial {
             setup::world(seed, &Plan { topology, skews: Vec::new(), timeline: Vec::new() });
         let owner = owner(&world);
         world.host(owner).snapshot_floor = Some(64);
-        let mut trial = Self { world, owner, expired: 0, dropped: Vec::new() };
+        let mut trial = Self {
+            world,
+            owner,
+            expired: 0,
+            dropped: Vec::new(),
+            declares_restores: true,
+            trusted_tails: BTreeSet::new(),
+        };
         trial.recover();
         trial
+    }
+
+    fn undeclared(self) -> Self {
+        Self { declares_restores: false, ..self }
     }
 
     fn suffer_all(&mut self) {
@@ -258,7 +285,7 @@ impl Trial {
         self.world.history.seals.clear();
         others().for_each(|node| self.world.start(node));
         let absence_ms = self.world.rng.random_range(8_000..25_000);
-        self.run(absence_ms);
+        self.attend(absence_ms);
     }
 
     /// With its witnesses, which copy the writes.
@@ -312,16 +339,14 @@ impl Trial {
         self.wait(|world| world.history.confirmed.len() >= wanted);
     }
 
-    /// Ends every fault, and lets the owner get back to its usual witnesses.
-    fn recover(&mut self) {
-        self.world.heal();
-        self.wait(|world| world.cluster.roster().active().all(|node| world.is_recording(node)));
-        self.run(25_000);
-    }
-
     #[track_caller]
     fn wait(&mut self, done: impl Fn(&World) -> bool) {
         let is_done = self.world.run_while_waiting(RECOVERY_MS, done);
+        self.assert_done(is_done);
+    }
+
+    #[track_caller]
+    fn assert_done(&self, is_done: bool) {
         let processes =
             self.world.hosts.iter().filter_map(|it| Some((it.me, it.process.as_ref()?)));
         let waits: Vec<_> = processes
@@ -342,9 +367,20 @@ impl Trial {
         self.world.history.latest_seal().unwrap().row(self.owner).unwrap().holders.clone()
     }
 
+    /// By the roster and the latest seal.
     fn admitted_spans(&self, node: NodeId) -> BTreeSet<LostSpan> {
-        let admitted = self.world.history.published.iter().filter(|(_, by, _)| *by == node);
-        admitted.filter_map(|(.., evidence)| evidence.lost_span()).collect()
+        let doubts = self.world.cluster.rosters().doubts().iter().filter(|it| it.node == node);
+        let row = self.world.history.latest_seal().and_then(|seal| seal.row(node));
+        let lost = row.into_iter().flat_map(|row| &row.lost).map(|it| (it.from, it.until));
+        let spans = doubts.map(|it| (it.from, it.until)).chain(lost);
+        spans.map(|(from, until)| LostSpan { from, until }).collect()
+    }
+
+    #[track_caller]
+    fn assert_no_gaps(&self) {
+        for node in self.world.nodes() {
+            assert_eq!(self.admitted_spans(node), [].into(), "a false loss at {node:?}");
+        }
     }
 
     #[track_caller]
@@ -362,8 +398,15 @@ impl Trial {
             let mut events = records.iter().flatten().filter_map(|record| record.entry.event());
             events.rfind(|it| it.tuple.key() == change.tuple.key()).is_some_and(|it| it.present)
         };
+        // No question reaches back that far, so a later recovery leaves such a doubt out.
+        let rosters = self.world.cluster.rosters();
+        let oldest = self.world.now.minus_ms(expiry_ms(&rosters.latest().timing));
+        let doubts =
+            rosters.versions().flat_map(|it| rosters.up_to(it.version).unwrap().doubts().to_vec());
+        let expired: Vec<_> = doubts.filter(|it| it.until < oldest).collect();
         let is_gap = |node, time: Time| {
             self.admitted_spans(node).iter().any(|span| span.from < time && time <= span.until)
+                || expired.iter().any(|it| it.node == node && it.from < time && time <= it.until)
         };
         let dropped: Vec<_> =
             self.dropped.iter().map(|text| self.change(text, false).tuple).collect();

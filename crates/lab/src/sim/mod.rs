@@ -16,6 +16,8 @@ mod network;
 mod past;
 mod plan;
 mod promises;
+#[cfg(test)]
+mod recovery;
 mod run;
 mod search;
 #[cfg(test)]

@@ -151,7 +151,11 @@ impl World {
     }
 
     pub fn tell(&mut self, node: NodeId, input: Input) {
-        self.schedule(self.now, node, Happening::Input(input));
+        self.tell_after(0, node, input);
+    }
+
+    pub fn tell_after(&mut self, delay_ms: u64, node: NodeId, input: Input) {
+        self.schedule(self.now.plus_ms(delay_ms), node, Happening::Input(input));
     }
 
     pub fn wake_application(&mut self, node: NodeId) {
@@ -255,8 +259,11 @@ impl World {
             }
             Output::Standing { tuples, .. } => host.application.restore(now, tuples),
             Output::Changed(changes) => host.application.observe(now, changes),
-            Output::Rollbacks { proofs, .. } => _ = self.history.rollbacks.insert(node, proofs),
-            Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) | Output::Sealing(_) => {}
+            Output::Sealing(sealing) => {
+                host.process.iter_mut().for_each(|process| process.sealing = sealing.clone())
+            }
+            Output::Rollbacks { .. } => {}
+            Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) => {}
             Output::Interrupted => {
                 let greeting = host.application.greeting();
                 self.tell(node, greeting);
@@ -264,7 +271,11 @@ impl World {
             Output::Status(status) => {
                 host.process.iter_mut().for_each(|process| process.status = (*status).clone())
             }
-            Output::Seal(seal) => self.history.saw_seal(now, seal),
+            Output::Seal(seal) => {
+                host.process.iter_mut().for_each(|process| process.seal = Some(seal.clone()));
+                let era = self.cluster.rosters().era_of(seal.seal().header.roster_version);
+                self.history.saw_seal(now, era, seal);
+            }
             Output::Evidence(evidence) => self.history.published.push((now, node, *evidence)),
             Output::Local(input) => self.tell(node, input),
         }
@@ -295,7 +306,7 @@ impl World {
             .collect::<Vec<_>>()
         {
             let input = Input::Message { from, message: message.clone() };
-            self.schedule(self.now.plus_ms(delay_ms), to, Happening::Input(input));
+            self.tell_after(delay_ms, to, input);
         }
     }
 }

@@ -3,24 +3,11 @@
 use inquest_log::{Extension, Head, Log, Pages, Read};
 use inquest_store::LogStore;
 
-/// Proves `head` against a row of `sealed` blocks. Any head replaces a row that is missing or
-/// [has lapsed](inquest_seal::has_lapsed), and the blocks that follow such a row may have expired.
-pub(crate) fn extension(
-    store: &LogStore,
-    head: &Head,
-    sealed: u64,
-    has_lapsed: bool,
-) -> Read<Extension> {
-    let pages = store.in_passing();
-    let log = Log::new(head, &pages);
-    let unlinked = || log.extension(head.blocks - 1);
-    match sealed {
-        0 => unlinked(),
-        // Notaries of release 0.2.0 take only the first.
-        _ => log
-            .extension(sealed)
-            .or_else(|unread| if has_lapsed { unlinked() } else { Err(unread) }),
-    }
+/// Proves `head` against a row of `sealed` blocks. Any head replaces a row that is missing, and the
+/// first blocks may have expired.
+pub(crate) fn extension(store: &LogStore, head: &Head, sealed: u64) -> Read<Extension> {
+    let base = if sealed == 0 { head.blocks - 1 } else { sealed };
+    Log::new(head, &store.in_passing()).extension(base)
 }
 
 /// Whether the `pages` show that the log of `later` begins with that of `earlier`.

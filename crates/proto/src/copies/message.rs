@@ -1,11 +1,11 @@
 //! What owners and witnesses say to each other.
 
-use inquest_log::{Extension, Head, MAX_CONTENT_BYTES, Packed, PageId};
+use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId};
 use inquest_roster::{NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
 
-use super::{AuditMessage, OnceSealed};
+use super::AuditMessage;
 
 /// The largest block that can be copied. With the small ones before it in a reply, it has to fit
 /// the transport's 256 MiB.
@@ -57,21 +57,9 @@ pub enum CopyMessage {
     Vouched(Span),
     /// For the node's [`Audits`](super::Audits).
     Audit(AuditMessage),
-    /// "I keep a block that ends in this head, and your log may lack it." Answered only if it does.
+    /// "I keep a block that ends in this head, and your log may lack it."
     Stray(Signed<Head>),
-    /// "My log has gone on without that block."
-    Disowned(Head),
-    /// "You are overdue, but if you run: where does your copy of this node's log end?"
-    AskEnd(NodeId),
-    End(NodeId, Option<Head>),
-    /// "From which head does this span of a sealed log go on?" Answered only if the sender has it.
-    AskStart(Span),
-    /// With the proof that the span's head extends it.
-    Start(NodeId, Head, Box<Extension>),
-    /// "Your copy ends under a key that was quarantined. How much of it had been sealed?"
-    AskOnceSealed,
-    /// It also goes with a `Stray` under such a key.
-    OnceSealed(Box<OnceSealed>),
+    // Release 0.3.0 sends seven more, which are dropped. Do not reuse their numbers.
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,7 +114,7 @@ impl CopyMessage {
     pub fn is_for_owner(&self) -> bool {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
-            Self::Claimed(..) | Self::Stray(_) | Self::OnceSealed(..) => true,
+            Self::Claimed(..) | Self::Stray(_) => true,
             Self::Fetched(fetch, _) => fetch.recovering,
             _ => false,
         }

@@ -6,10 +6,10 @@
 //! [`Audits`] replays what the witness has stored, and the spans of other logs that it is drawn for.
 
 mod audits;
+pub(crate) mod branches;
 mod extension;
 mod fetch;
 mod message;
-mod once_sealed;
 mod recovery;
 mod replicator;
 mod wholeness;
@@ -19,9 +19,9 @@ pub use audits::{AuditMessage, AuditOutput, Audits, DRAW_EVERY, Grown, LIVE_REPL
 pub(crate) use extension::{extension, leads_to};
 pub(crate) use message::is_oversize;
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
-pub use once_sealed::OnceSealed;
-pub(crate) use recovery::was_quarantined;
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
 pub use wholeness::Wholeness;
-pub use witness::{UNSEALED_PATIENCE_MS, Witness, WitnessOutput};
+pub(crate) use wholeness::lost_blocks;
+pub(crate) use witness::LastRow;
+pub use witness::{Witness, WitnessOutput};

@@ -7,13 +7,10 @@ mod budget;
 mod disposal;
 mod intake;
 mod last_row;
-mod lost_time;
 mod orphan;
-mod parting;
 mod refill;
 mod repair;
 mod replica;
-mod rescue;
 mod sources;
 mod spare_logs;
 mod strays;
@@ -24,14 +21,14 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
-use inquest_check::{Certified, Cluster, Evidence, KeptHeads};
+use inquest_check::{Certified, Cluster, Evidence};
 use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
 use absences::Absences;
 use budget::{Backfill, Budget};
-pub use lost_time::UNSEALED_PATIENCE_MS;
+pub(crate) use last_row::LastRow;
 use refill::Refill;
 use replica::Replica;
 use unreadable::Unreadable;
@@ -50,10 +47,6 @@ pub struct Witness {
     /// The node's own log is among them, to be repaired and expired like the rest.
     replicas: BTreeMap<NodeId, Replica>,
     seal: Option<(Certified, Time)>,
-    /// The time of the latest seal that is proven lost.
-    lost_seal: Option<Time>,
-    /// The roster version that it names for the next seal.
-    lost_version: u32,
     next_seal_request: Time,
     next_upkeep: Time,
     /// What each node may still fetch from this one.
@@ -69,11 +62,7 @@ pub struct Witness {
 #[derive(Debug)]
 pub enum WitnessOutput {
     Send(NodeId, CopyMessage),
-    /// For a notary: the head of an owner that is gone, or the proof that it was sealed.
-    Report(NodeId, inquest_seal::Message),
     Evidence(Box<Evidence>),
-    /// To be signed and published, with the proof of the rollback.
-    Kept(KeptHeads),
     /// For the node's [`Audits`](super::Audits).
     Grown(Grown),
     /// Asks for a call of [`Witness::seal`]. Rare while all is well.
@@ -90,8 +79,6 @@ struct Context<'a> {
     /// This node's own log.
     own: Option<LogStore>,
     seal: Option<&'a (Certified, Time)>,
-    lost_seal: Option<Time>,
-    lost_version: u32,
     absences: &'a Absences,
     wants_seal: bool,
     backfill: &'a mut Backfill,
@@ -109,8 +96,6 @@ impl Witness {
             replicas: replicas.collect(),
             shelf,
             seal: None,
-            lost_seal: None,
-            lost_version: 0,
             next_seal_request: now,
             next_upkeep: now.plus_ms(UPKEEP_MS),
             readers: BTreeMap::new(),
@@ -138,10 +123,6 @@ impl Witness {
         }
         let reply = match message {
             CopyMessage::AskTail => Some(CopyMessage::Tail(own.and_then(|log| log.head()))),
-            CopyMessage::AskOnceSealed if self.reader(from, now).has_credit(now) => {
-                self.reader(from, now).spend(0);
-                own.map(|log| rescue::once_sealed(&log, self.cluster.rosters()))
-            }
             CopyMessage::Claim(blocks) => self.claim(now, from, blocks),
             CopyMessage::Challenge(page) => {
                 let sample = own
@@ -159,23 +140,6 @@ impl Witness {
             CopyMessage::Offer(_) => Some(CopyMessage::Decline),
             CopyMessage::Release => {
                 return self.with_replica(from, now, out, Replica::released);
-            }
-            CopyMessage::Disowned(head) => {
-                return self.with_replica(from, now, out, |replica, _| replica.disowned(&head));
-            }
-            CopyMessage::AskEnd(owner) => {
-                let tail = self.shelf.pages(owner).and_then(|log| log.head());
-                Some(CopyMessage::End(owner, tail.map(|tail| tail.body)))
-            }
-            CopyMessage::End(owner, tail) => {
-                return self.with_replica(owner, now, out, |replica, _| replica.ends(from, tail));
-            }
-            CopyMessage::AskStart(span) if self.reader(from, now).has_credit(now) => {
-                self.reader(from, now).spend(0);
-                self.shelf.pages(span.owner).and_then(|log| parting::start_of(&span, &log))
-            }
-            CopyMessage::Start(owner, start, proof) => {
-                return self.with_replica(owner, now, out, |it, _| it.starts(&start, &proof));
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 return self.with_replica(fetch.owner, now, out, |replica, context| {
@@ -215,7 +179,8 @@ impl Witness {
     }
 
     pub fn seal(&mut self, now: Time, seal: Certified, out: &mut Vec<WitnessOutput>) {
-        if self.seal.as_ref().is_none_or(|(known, _)| known.time() <= seal.time()) {
+        let rank = |seal: &Certified| seal.seal().header.rank(self.cluster.rosters());
+        if self.seal.as_ref().is_none_or(|(known, _)| rank(known) <= rank(&seal)) {
             self.absences.note(&seal, now);
             self.seal = Some((seal, now));
             self.with_replicas(now, out, Replica::take_seal);
@@ -228,7 +193,10 @@ impl Witness {
             self.next_upkeep = now.plus_ms(UPKEEP_MS);
             self.with_replicas(now, out, Replica::upkeep);
             self.review_refill(now, out);
-            let is_recent = self.seal.as_ref().is_some_and(|it| now.ms_since(it.1) <= IDLE_SEAL_MS);
+            let is_recent = self.seal.as_ref().is_some_and(|(seal, at)| {
+                now.ms_since(*at) <= IDLE_SEAL_MS
+                    && !seal.seal().header.is_superseded(self.cluster.rosters())
+            });
             if !is_recent || self.has_yet_to_see_retirement() {
                 self.request_seal(now, out);
             }
@@ -251,13 +219,6 @@ impl Witness {
 
     pub(crate) fn note_announced(&mut self, incarnation: Incarnation) {
         self.refill.announced(incarnation);
-        self.next_upkeep = Time(0);
-    }
-
-    pub(crate) fn note_lost_seal(&mut self, time: Time, version: u32) {
-        if Some(time) > self.lost_seal {
-            (self.lost_seal, self.lost_version) = (Some(time), version);
-        }
         self.next_upkeep = Time(0);
     }
 
@@ -402,8 +363,6 @@ impl Witness {
         work: impl FnOnce(&mut BTreeMap<NodeId, Replica>, &mut Refill, &mut Context),
     ) {
         let (me, cluster, seal) = (self.me, &*self.cluster, self.seal.as_ref());
-        let (backfill, lost_seal, lost_version) =
-            (&mut self.backfill, self.lost_seal, self.lost_version);
         let own = self.shelf.pages(me);
         let mut context = Context {
             now,
@@ -411,11 +370,9 @@ impl Witness {
             cluster,
             own,
             seal,
-            lost_seal,
-            lost_version,
             absences: &self.absences,
             wants_seal: false,
-            backfill,
+            backfill: &mut self.backfill,
             out,
         };
         work(&mut self.replicas, &mut self.refill, &mut context);

@@ -1,19 +1,16 @@
 //! Notices that a seal which this node once saw had a head that its log has since left behind.
 //!
-//! Founders that sealed by themselves leave such a head when they rejoin. Their seals prove nothing
-//! to the others, but the node confirmed writes on them. So it admits that span, and takes the
-//! writes back from the blocks that it has set aside. If it has been retired meanwhile, it can only print them.
+//! If a longer branch takes its place, the two seals show no conflict, and only the node can tell. It
+//! confirmed writes on the first. So it admits that span, and takes them back from the blocks that it has set aside.
 
 use std::io;
 use std::sync::Arc;
 
+use inquest_check::LostSpan;
 use inquest_check::seal::Excerpt;
-use inquest_check::{Cluster, LostSpan};
 use inquest_log::Head;
 use inquest_roster::{Signed, Time, decode, encode};
 use inquest_store::{Folder, LogStore};
-
-use crate::salvage::Remnants;
 
 const FILE: &str = "earlier-rows";
 const MAX_KEPT: usize = 8;
@@ -26,13 +23,12 @@ pub(super) struct Abandoned {
     /// The last sealed heads of earlier incarnations that are not known to be in the log, each with
     /// its span if it is known not to be. None until they are loaded.
     earlier: Option<Vec<(Head, Option<LostSpan>)>>,
-    has_admitted_end: bool,
 }
 
 impl Abandoned {
     /// `store` is the node's own log.
     pub fn new(store: LogStore, folder: Folder) -> Self {
-        Self { store, folder, sealed: None, earlier: None, has_admitted_end: false }
+        Self { store, folder, sealed: None, earlier: None }
     }
 
     /// Takes the node's row in the latest seal. Gives the spans to admit, each once in a run.
@@ -41,30 +37,6 @@ impl Abandoned {
         let news = sealed.filter(|&head| Some(head) != self.sealed.as_ref());
         // A failure changes nothing, so the next call tries again.
         news.and_then(|head| self.try_see(head).ok()).unwrap_or_default()
-    }
-
-    /// The span to admit, once in a run, if the `seen` seal has closed the log of this retired node and its disk
-    /// has a later branch that was sealed elsewhere.
-    pub fn see_end(&mut self, seen: &Excerpt, cluster: &Cluster) -> Option<LostSpan> {
-        let me = self.store.owner();
-        let roster = cluster.rosters().version(seen.header.roster_version)?;
-        (roster.is_retired(me) && !self.has_admitted_end).then_some(())?;
-        let end = seen.row.as_ref()?.head.body;
-        let heads = self.earlier.iter().flatten().map(|(head, _)| head);
-        let last = heads.max_by_key(|head| head.closed).filter(|it| it.closed > end.closed)?;
-        (self.is_in_log(&end, last) == Some(false)).then_some(())?;
-        let inputs = Remnants::read(&self.store).ok()?.standing();
-        tracing::error!(
-            "this node was retired, and the cluster lacks the writes that it confirmed up to {}; \
-             only this folder has them",
-            last.closed
-        );
-        let program = cluster.program(self.store.head()?.roster_version)?;
-        for tuple in inputs {
-            tracing::warn!("it last held {}", program.show(&tuple, cluster.roster()));
-        }
-        self.has_admitted_end = true;
-        Some(LostSpan { from: end.closed, until: last.closed })
     }
 
     fn try_see(&mut self, sealed: &Signed<Head>) -> io::Result<Vec<LostSpan>> {

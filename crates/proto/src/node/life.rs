@@ -3,14 +3,14 @@
 use std::io;
 use std::mem::replace;
 
-use inquest_check::{Claim, Cluster, Evidence, LostSpan, Row};
+use inquest_check::{Claim, Cluster, Evidence, Row};
 use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
 use inquest_roster::{NodeId, Signed, Signer, Time, decode, encode};
 use inquest_rules::Tuple;
 use inquest_store::{Folder, Journal, LogStore};
 
-use super::lost_spans::LostSpans;
-use crate::copies::{Copied, CopyMessage, Outbox, Replicator, Resume, extension};
+use super::losses::{Losses, lost_writes};
+use crate::copies::{Copied, CopyMessage, Outbox, Replicator, Resume, extension, lost_blocks};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
 use crate::salvage::{Salvage, carry_past_oversize};
 use crate::{Author, NEVER, Output, Phase, Status};
@@ -26,7 +26,7 @@ pub(super) struct Life {
     pub recorder: Recorder,
     pub keeper: Keeper,
     pub salvage: Salvage,
-    lost_spans: LostSpans,
+    pub losses: Losses,
     store: LogStore,
     /// How many blocks must be sealed before the node may record. Zero once they are.
     unannounced: u64,
@@ -87,8 +87,8 @@ impl Life {
             Recorder::restore(identity, past, now).map_err(io::Error::other)?;
         let saved = data.load(RENEWALS_FILE)?.and_then(|bytes| decode(&bytes).ok());
         recorder.recall_renewals(now, saved.unwrap_or_default());
-        let mut lost_spans = LostSpans::load(data)?;
-        unlogged.into_iter().try_for_each(|span| lost_spans.add(span))?;
+        let mut losses = Losses::load(data)?;
+        unlogged.into_iter().try_for_each(|span| losses.add(lost_writes(span)))?;
         carry_past_oversize(&store, &resume.head, &mut recorder);
         recorder.close(now, &mut keeper)?;
         let unannounced = recorder.head().blocks;
@@ -96,7 +96,7 @@ impl Life {
             recorder,
             keeper,
             salvage,
-            lost_spans,
+            losses,
             store: store.clone(),
             unannounced,
             reported: (0, 0),
@@ -122,9 +122,9 @@ impl Life {
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage) {
         let Keeper { replicator, signer, outbox, .. } = &mut self.keeper;
         match message {
-            CopyMessage::Stray(_) | CopyMessage::OnceSealed(_) if self.unannounced > 0 => {}
-            CopyMessage::Stray(_) | CopyMessage::OnceSealed(_) | CopyMessage::Fetched(..) => {
-                self.salvage.receive(now, from, message, signer, outbox)
+            CopyMessage::Stray(_) if self.unannounced > 0 => {}
+            CopyMessage::Stray(_) | CopyMessage::Fetched(..) => {
+                self.salvage.receive(now, from, message, signer)
             }
             _ => replicator.receive(now, from, message, outbox),
         }
@@ -132,7 +132,9 @@ impl Life {
 
     pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) -> io::Result<()> {
         self.keeper.now = now.steady;
-        self.salvage.tick(now, &mut self.recorder, &mut self.keeper.outbox);
+        if let Some(span) = self.salvage.tick(now, &mut self.recorder, &mut self.keeper.outbox) {
+            self.losses.add(lost_writes(span))?;
+        }
         if self.unannounced == 0 && self.recorder.next_deadline() <= now.steady {
             self.recorder.give_owed_choices(now, &self.store);
             self.recorder.tick(now, &mut self.keeper, out)?;
@@ -144,6 +146,7 @@ impl Life {
     /// Takes the node's row in the seal of `time`. False if this log does not extend it.
     pub fn sealed(&mut self, now: Time, time: Time, row: &Row) -> bool {
         let head = &row.head.body;
+        self.losses.see(row);
         let extends = self.keeper.replicator.sealed(now, time, head, &row.holders);
         if extends && head.blocks >= self.unannounced {
             self.unannounced = 0;
@@ -151,12 +154,19 @@ impl Life {
         extends
     }
 
+    /// Whether `head` is of this log, and enough witnesses hold it.
+    pub fn has_copied(&self, head: &Head) -> bool {
+        let copied = self.keeper.replicator.copied().map_or(0, |it| it.head.body.blocks);
+        head.blocks == 0 || head.blocks <= copied && self.store.has(head)
+    }
+
     /// Confirms the writes that are now saved. Gives the head to offer for sealing, with
     /// its proof against the `sealed` blocks, if either has moved. The next seal takes heads up to
-    /// the roster version `admitted`, and needs no such proof if the row `has_lapsed`.
+    /// the roster version `admitted`.
     pub fn confirm(
         &mut self,
-        (sealed, has_lapsed, admitted): (u64, bool, u32),
+        sealed: u64,
+        admitted: u32,
         out: &mut Vec<Output>,
     ) -> io::Result<Option<(Copied, Extension)>> {
         if let Some(number) = self.keeper.replicator.broken_at() {
@@ -166,8 +176,6 @@ impl Life {
             && replace(&mut self.confirmed, saved.blocks) != saved.blocks
         {
             self.recorder.confirm(&saved, out);
-            self.salvage.admissions(&saved).try_for_each(|span| self.lost_spans.add(span))?;
-            self.lost_spans.publish(&self.keeper.signer, out);
         }
         let Some(copied) = self.keeper.replicator.copied() else { return Ok(None) };
         let earlier = self.last_head_under(admitted, sealed, &copied.head);
@@ -179,8 +187,7 @@ impl Life {
         if head.blocks <= sealed {
             return Ok(None);
         }
-        let extension =
-            extension(&self.store, head, sealed, has_lapsed).map_err(io::Error::other)?;
+        let extension = extension(&self.store, head, sealed).map_err(io::Error::other)?;
         Ok(Some((Copied { head: signed.clone(), holders: copied.holders.clone() }, extension)))
     }
 
@@ -209,21 +216,18 @@ impl Life {
     }
 
     /// Admits that the blocks that nobody has are lost. Only an operator can tell that no old disk has them.
-    pub fn accept_hole(&mut self, operator: &Author, out: &mut Vec<Output>) -> io::Result<()> {
+    pub fn accept_hole(&mut self, operator: &Author) -> io::Result<()> {
         let Some(until) = self.hole_until().filter(|_| self.unannounced == 0) else {
             return Ok(());
         };
-        let whole = self.store.reach_from(self.store.floor())?.map(|head| head.body.closed);
-        let from = whole.filter(|&time| time < until).unwrap_or(Time(0));
+        let loss = lost_blocks(&self.store, &self.recorder.head(), until)?;
         let Author { who, why } = operator;
-        tracing::warn!(who, why, %from, %until, "an operator has accepted the loss of old blocks");
-        self.lost_spans.add(LostSpan { from, until })?;
-        self.lost_spans.publish(&self.keeper.signer, out);
-        Ok(())
+        tracing::warn!(who, why, from = %loss.from, %until, "an operator has accepted the loss of old blocks");
+        self.losses.add(loss)
     }
 
     fn hole_until(&self) -> Option<Time> {
-        self.keeper.replicator.hole_until().filter(|&until| !self.lost_spans.has_end(until))
+        self.keeper.replicator.hole_until().filter(|&until| !self.losses.has_block(until))
     }
 
     pub fn describe(&self, status: &mut Status) {

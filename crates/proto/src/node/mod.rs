@@ -11,11 +11,9 @@
 mod abandoned;
 mod boot;
 mod life;
-mod lost_spans;
+mod losses;
 mod notary;
 mod owner;
-mod rollbacks;
-mod settled;
 mod witness;
 
 use std::io;
@@ -32,8 +30,9 @@ use crate::{Conduct, Input, Machine, Now, Output, Role, Tuning};
 pub use boot::Boot;
 use notary::NotaryMachine;
 use owner::Owner;
-use rollbacks::Losses;
-pub use settled::SETTLING_MS;
+
+/// How long askers wait for the witnesses of release 0.3.0 to publish their heads after a rollback.
+pub const SETTLING_MS: u64 = 12_000;
 
 /// How long a machine waits after its disk has failed, before it starts over.
 const RETRY_MS: u64 = 1_000;
@@ -77,7 +76,6 @@ impl Node {
         let notary = NotaryMachine::new(
             credentials(),
             data.subfolder("notary")?,
-            Losses::load(shelf.log(me)?, data.clone())?,
             abandoned::Abandoned::new(shelf.log(me)?, data.subfolder("notary")?),
             tuning.aside,
             boot,
@@ -92,9 +90,6 @@ impl Node {
         })
     }
 }
-
-/// A file in the data folder: the roster version that replaced the node's key while it recorded.
-pub const KEY_REPLACED: &str = "key-replaced";
 
 struct Credentials {
     me: NodeId,

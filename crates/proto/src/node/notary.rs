@@ -70,7 +70,6 @@ impl NotaryMachine {
     pub fn new(
         credentials: Credentials,
         folder: Folder,
-        _: super::rollbacks::Losses,
         abandoned: Abandoned,
         aside: Aside,
         boot: Boot,
@@ -136,7 +135,6 @@ impl NotaryMachine {
         spans.extend(self.abandoned.see(running.notary.seen()));
         if let Some(seen) = running.notary.seen().filter(|it| it.header.time != self.seen) {
             self.seen = seen.header.time;
-            spans.extend(self.abandoned.see_end(seen, &cluster));
             out.push(Output::Seen(seen.clone()));
         }
         out.extend(spans.into_iter().map(|span| Output::Local(Input::RolledBack(span))));

@@ -12,10 +12,11 @@ use inquest_check::seal::{Header, Row};
 use inquest_log::Head;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{TableId, Tuple};
-use inquest_seal::{Reporter, ReporterOutput, has_lapsed};
+use inquest_seal::{Reporter, ReporterOutput};
 use inquest_store::{Folder, LogStore};
 
 use super::life::Life;
+use super::losses::lost_writes;
 use super::{Credentials, RETRY_MS};
 use crate::clock::Clock;
 use crate::copies::{Copied, CopyMessage, Loss, Outbox, Recovery, Resume};
@@ -32,8 +33,10 @@ const STAND_BY_MS: u64 = 10_000;
 /// seconds. A second may succeed, since the node has lost its links by then.
 const UNFIT_RULES_MS: u64 = 600_000;
 const RIVAL: &str = "another process with this key to stop";
-/// What the node knew to be sealed no longer is, so it starts over as after a restart.
-const ROLLBACK: &str = "the notaries, which have gone back to an earlier seal";
+/// The node records meanwhile, since after a start it could not until the notaries seal again.
+const ROLLBACK: &str =
+    "an operator: the notaries have gone back to an earlier seal; run `inquest recover`";
+const ERA: &str = "the log that `inquest recover` has chosen";
 
 pub(super) struct Owner {
     credentials: Credentials,
@@ -48,10 +51,6 @@ pub(super) struct Owner {
     seal: Option<(Header, Option<Row>)>,
     /// See [`Input::RolledBack`].
     rolled_back: Vec<LostSpan>,
-    /// See [`Input::LostSeal`].
-    lost_seal: Option<Time>,
-    /// See [`Input::DoubtedSeal`].
-    doubted_seal: Option<Time>,
     /// Watches that wait for recording to start.
     watches: Vec<(u64, Vec<TableId>)>,
     /// Why the last incarnation ended, until the next one records.
@@ -178,8 +177,6 @@ impl Owner {
             reporter,
             stage: Stage::Resting { until: Time(0) },
             seal: None,
-            lost_seal: None,
-            doubted_seal: None,
             rolled_back: Vec::new(),
             watches: Vec::new(),
             trouble: None,
@@ -217,12 +214,7 @@ impl Owner {
                 }
             }
             Input::AcceptLoss(operator) => self.accept_loss(now, operator, out)?,
-            Input::RolledBack(span) => {
-                self.rolled_back.push(span);
-                if let Stage::Writing(life) = &mut self.stage {
-                    life.salvage.allow(span);
-                }
-            }
+            Input::RolledBack(span) => self.rolled_back.push(span),
             Input::Watch { id, tables } => self.watches.push((id, tables)),
             Input::Cluster(cluster) => {
                 self.reporter.set_rosters(cluster.rosters().clone());
@@ -240,20 +232,7 @@ impl Owner {
                 self.credentials.cluster = cluster;
             }
             Input::WantSeal => self.reporter.fetch_seal(now.steady, &mut self.reporter_outputs),
-            Input::LostSeal(time, _) => {
-                self.lost_seal = Some(time);
-                if let Stage::CatchingUp(recovery) = &mut self.stage {
-                    recovery.lost_seal(time);
-                }
-            }
-            Input::DoubtedSeal(time) => {
-                self.doubted_seal = Some(time);
-                if let Stage::CatchingUp(recovery) = &mut self.stage {
-                    recovery.doubted_seal(time);
-                }
-            }
-            Input::Seal(_) | Input::Announced(_) | Input::OwnRow(_) => {}
-            Input::Kept(_) | Input::Grown(_) => {}
+            Input::Seal(_) | Input::Announced(_) | Input::OwnRow(_) | Input::Grown(_) => {}
         }
         Ok(())
     }
@@ -266,12 +245,6 @@ impl Owner {
             Stage::Resting { .. } => {
                 let mut recovery =
                     Recovery::new(self.credentials.cluster.rosters().clone(), self.store.clone());
-                let replaced = self.data.load(super::KEY_REPLACED)?;
-                recovery.lost_key_at(
-                    replaced.and_then(|it| inquest_roster::decode(&it).ok()).unwrap_or(0),
-                );
-                self.lost_seal.into_iter().for_each(|time| recovery.lost_seal(time));
-                self.doubted_seal.into_iter().for_each(|time| recovery.doubted_seal(time));
                 if let Some((header, row)) = &self.seal {
                     recovery.sealed_under(header.next_roster_version);
                     recovery.sealed(now.steady, header.time, row.as_ref(), &mut self.outbox);
@@ -279,13 +252,7 @@ impl Owner {
                 self.stage = Stage::CatchingUp(Box::new(recovery));
                 self.gathering = Gathering::new(self.store.clone());
             }
-            Stage::CatchingUp(recovery) => {
-                recovery.tick(now.steady, &mut self.outbox);
-                // Any node answers this with its proofs of rollbacks.
-                let ask = inquest_seal::Message::AskRow { node: self.credentials.me, after: 0 };
-                let send = |to| Output::Send { to, message: Message::Seal(ask.clone()) };
-                out.extend(recovery.keepers_in_doubt().map(send));
-            }
+            Stage::CatchingUp(recovery) => recovery.tick(now.steady, &mut self.outbox),
             Stage::Writing(life) => {
                 life.tick(now, out)?;
                 if life.keeper.replicator.wants_whole_seal() {
@@ -310,7 +277,7 @@ impl Owner {
             self.fresh_start = Some(operator);
             self.end_incarnation(now, "a start from its inputs".into(), out);
         } else if let Stage::Writing(life) = &mut self.stage {
-            life.accept_hole(&operator, out)?;
+            life.accept_hole(&operator)?;
         }
         Ok(())
     }
@@ -337,7 +304,7 @@ impl Owner {
             let identity = Identity { cluster, signer, conduct, tuning };
             let (store, operator) = (self.store.clone(), self.acceptance.take());
             let operator = operator.filter(|_| resume.lost).or(self.fresh_start.take());
-            let mut life = Life::begin(
+            let life = Life::begin(
                 identity,
                 &self.data,
                 store,
@@ -347,20 +314,17 @@ impl Owner {
                 self.moment(now),
             )?;
             self.is_stuck = false;
-            self.rolled_back.iter().for_each(|&span| life.salvage.allow(span));
             self.stage = Stage::Writing(Box::new(life));
             if let Some((header, row)) = self.seal.clone() {
                 self.sealed(now, header.time, row.as_ref(), out);
             }
         }
         let admitted = self.seal.as_ref().map_or(0, |(header, _)| header.next_roster_version);
-        let has_lapsed = self.seal.as_ref().is_some_and(|(header, row)| {
-            let rosters = self.credentials.cluster.rosters();
-            row.iter().any(|row| has_lapsed(&row.head, header.time, rosters, admitted))
-        });
-        let sealed = (self.sealed_head().blocks, has_lapsed, admitted);
+        let sealed = self.sealed_head().blocks;
+        self.admit_losses(now, out)?;
         if let Stage::Writing(life) = &mut self.stage
-            && let Some((Copied { head, holders }, extension)) = life.confirm(sealed, out)?
+            && let Some((Copied { head, holders }, extension)) =
+                life.confirm(sealed, admitted, out)?
         {
             self.reporter.report(now.steady, head, extension, holders, &mut self.reporter_outputs);
         }
@@ -368,6 +332,20 @@ impl Owner {
         if let Some(recorder) = self.stage.recorder() {
             self.watches.drain(..).for_each(|(id, tables)| recorder.watch(id, tables));
             self.trouble = None;
+        }
+        Ok(())
+    }
+
+    /// Comes before any head is reported, which the reporter then holds back until the row shows them.
+    fn admit_losses(&mut self, now: Now, out: &mut Vec<Output>) -> io::Result<()> {
+        let Stage::Writing(life) = &mut self.stage else { return Ok(()) };
+        for &span in &self.rolled_back {
+            life.losses.add(lost_writes(span))?;
+            life.salvage.allow(span);
+        }
+        for (loss, evidence) in life.losses.unreported(&life.keeper.signer) {
+            self.reporter.admit(now.steady, loss, &mut self.reporter_outputs);
+            out.push(Output::Evidence(Box::new(evidence)));
         }
         Ok(())
     }
@@ -418,8 +396,8 @@ impl Owner {
                     if !self.clock.is_set() {
                         continue;
                     }
-                    if self.is_rollback(&header, row.as_ref()) {
-                        self.end_incarnation(now, ROLLBACK.into(), out);
+                    if self.is_displaced_by_era(&header, row.as_ref()) {
+                        self.end_incarnation(now, ERA.into(), out);
                     }
                     if let Stage::CatchingUp(recovery) = &mut self.stage {
                         recovery.sealed_under(header.next_roster_version);
@@ -431,10 +409,13 @@ impl Owner {
         }
     }
 
-    /// Whether a later seal than the last cannot be of the same history.
-    fn is_rollback(&self, header: &Header, row: Option<&Row>) -> bool {
-        self.seal.as_ref().is_some_and(|(last, _)| header.height <= last.height)
-            || row.is_some_and(|row| row.head.body.blocks < self.sealed_head().blocks)
+    /// Whether this is the first seal of an era whose row is not of this incarnation's making.
+    fn is_displaced_by_era(&self, header: &Header, row: Option<&Row>) -> bool {
+        let (Stage::Writing(life), Some((last, _))) = (&self.stage, &self.seal) else {
+            return false;
+        };
+        let era = |it: &Header| self.credentials.cluster.rosters().era_of(it.roster_version);
+        era(last) < era(header) && row.is_some_and(|row| !life.has_copied(&row.head.body))
     }
 
     /// Takes the node's row in the seal of `time`.
@@ -526,7 +507,13 @@ impl Owner {
                 status.waiting_for.take_if(|_| status.awaits_lost_data);
                 status.waiting_for.get_or_insert_with(|| self.awaited(recovery));
             }
-            Stage::Writing(life) => life.describe(&mut status),
+            Stage::Writing(life) => {
+                life.describe(&mut status);
+                if life.keeper.replicator.saved().is_some_and(|it| it.blocks > status.sealed_blocks)
+                {
+                    status.waiting_for = Some(ROLLBACK.into());
+                }
+            }
         }
         status.awaits_lost_data |= self.is_stuck || status.phase == Phase::Halted;
         out.push(Output::Status(Box::new(status)));

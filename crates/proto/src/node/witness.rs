@@ -15,7 +15,6 @@ impl Machine for Witness {
             }
             Input::Seal(seal) => self.seal(now.steady, seal, &mut outputs),
             Input::Announced(incarnation) => self.note_announced(incarnation),
-            Input::LostSeal(time, version) => self.note_lost_seal(time, version),
             Input::OwnRow(excerpt) => self.note_own_row(excerpt),
             Input::Cluster(cluster) => self.set_cluster(cluster),
             _ => {}
@@ -24,11 +23,7 @@ impl Machine for Witness {
             WitnessOutput::Send(to, message) => {
                 Output::Send { to, message: Message::Copy(message) }
             }
-            WitnessOutput::Report(to, message) => {
-                Output::Send { to, message: Message::Seal(message) }
-            }
             WitnessOutput::Evidence(evidence) => Output::Evidence(evidence),
-            WitnessOutput::Kept(heads) => Output::Local(Input::Kept(heads)),
             WitnessOutput::Grown(grown) => Output::Local(Input::Grown(grown)),
             WitnessOutput::Refilling(logs) => Output::Refilling(logs),
             WitnessOutput::FetchSeal => Output::Local(Input::WantSeal),

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::LostSpan;
 use inquest_log::{Entry, Head, Log, Records, UnchangedReader};
-use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signed, Time};
+use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signed, Standing, Time};
 use inquest_rules::Cause;
 use inquest_store::{LogStore, SignedBlock};
 
 use super::Stranded;
 use super::verdict::LastWrites;
+use crate::copies::branches::is_noted;
 use crate::copies::{CopyMessage, Fetch, Outbox};
 
 /// A question is repeated after this long, and then after twice as long each time.
@@ -61,12 +62,19 @@ pub(super) fn is_within(spans: &[LostSpan], head: &Head) -> bool {
     spans.iter().any(|span| span.from < head.closed && head.closed <= span.until)
 }
 
-/// Whoever holds a replaced key can sign any branch with it.
-pub(super) fn is_under_present_key(rosters: &Rosters, me: NodeId, head: &Signed<Head>) -> bool {
-    let key_in = |version| Some(rosters.version(version)?.member(me)?.key);
-    head.signer == me
-        && key_in(head.roster_version) == key_in(rosters.latest().version)
-        && head.verify(rosters).is_ok()
+/// Whether the node has signed `head`. Whoever holds a replaced key can sign any branch with it, so then
+/// the roster must say so.
+pub(super) fn is_genuine(rosters: &Rosters, me: NodeId, head: &Signed<Head>) -> bool {
+    let is_former = rosters.is_rotated(me, head.roster_version, rosters.latest().version);
+    head.signer == me && (!is_former || is_noted(rosters, head)) && head.verify(rosters).is_ok()
+}
+
+/// Whether the node was ever quarantined with the key that signed `head`.
+pub(super) fn was_quarantined(rosters: &Rosters, head: &Signed<Head>) -> bool {
+    let member = |version| rosters.version(version)?.member(head.signer);
+    let key = member(head.roster_version).map(|it| it.key);
+    let listings = (head.roster_version..).map_while(member);
+    listings.take_while(|it| Some(it.key) == key).any(|it| it.standing == Standing::Quarantined)
 }
 
 impl Branch {
@@ -132,7 +140,7 @@ impl Branch {
         }
         (self.next_ask, self.timeouts) = (now, 0);
         for (block, writes) in fetch.verified(own.rosters, blocks, writes_in) {
-            if !self.is_linked && !is_under_present_key(own.rosters, owner, &block.label.head) {
+            if !self.is_linked && !is_genuine(own.rosters, owner, &block.label.head) {
                 break;
             }
             self.is_linked = block.outline().is_some();

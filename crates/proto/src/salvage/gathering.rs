@@ -1,6 +1,6 @@
 //! Collects what the keepers have left of a log, before its node goes on without the whole.
 //!
-//! Each run of blocks must lead to the sealed head, or to one that the node signed with the key that it has now.
+//! Each run of blocks must lead to the sealed head, or to another that is [genuine](branch::is_genuine).
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,7 +10,7 @@ use inquest_roster::{NodeId, Rosters, Signed, Time};
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
-use super::branch::is_under_present_key;
+use super::branch;
 use super::remnants::Remnants;
 use crate::NEVER;
 use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
@@ -83,7 +83,7 @@ impl Gathering {
         rosters: &Rosters,
     ) {
         let owner = self.store.owner();
-        let is_genuine = |head: &Signed<Head>| is_under_present_key(rosters, owner, head);
+        let is_genuine = |head: &Signed<Head>| branch::is_genuine(rosters, owner, head);
         match (message, &mut self.remnants) {
             (CopyMessage::Tail(Some(tail)), None) if is_genuine(tail) => {
                 self.keepers.insert(from, Keeper::at(tail.body));

@@ -7,12 +7,11 @@
 //!
 //! | a keeper might | why it cannot |
 //! |---|---|
-//! | make up a write | Each block must lead by hash to a head that the node signed with the key that it has now, that it has set aside itself, or that was [once sealed](crate::copies::OnceSealed). |
+//! | make up a write | Each block must lead by hash to a head that the node signed with the key that it has now, that it has set aside itself, or that the roster notes. |
 //! | bring back an overwritten one | Any later write of the key wins, even one that [changed nothing](unchanged). |
 //! | show the same blocks twice | A restored write keeps its first time, and is no later than itself. |
-//! | bring in one that was never confirmed | Only blocks from the time of a [proven rollback](Salvage::allow) are taken. |
+//! | bring in one that was never confirmed | Blocks are taken only from a time that the roster has in doubt, or in which the node [saw them sealed](Salvage::allow). |
 
-mod admissions;
 mod branch;
 mod gathering;
 mod remnants;
@@ -26,12 +25,11 @@ use inquest_log::Head;
 use inquest_roster::{Hash, NodeId, Position, Rosters, Signed, Signer, Time};
 use inquest_store::LogStore;
 
-use crate::copies::{CopyMessage, Outbox, was_quarantined};
+use crate::copies::{CopyMessage, Outbox};
 use crate::recorder::{Moment, Recorder};
-use admissions::Admissions;
-use branch::Branch;
+use branch::{Branch, was_quarantined};
 pub(crate) use gathering::Gathering;
-pub(crate) use remnants::{Remnants, carry_past_oversize};
+pub(crate) use remnants::carry_past_oversize;
 pub(crate) use unchanged::RELOG_MS;
 use unchanged::UnchangedWrites;
 use verdict::Since;
@@ -56,7 +54,6 @@ pub(crate) struct Salvage {
     settled: BTreeMap<Hash, Head>,
     /// The heads that each keeper has shown, and could not give back to the log.
     broken: BTreeMap<NodeId, Vec<Hash>>,
-    unadmitted: Admissions,
     next_poll: Time,
 }
 
@@ -75,53 +72,40 @@ struct Restoring {
 impl Salvage {
     pub fn new(rosters: Rosters, store: LogStore) -> Self {
         Self {
+            spans: doubts(&rosters, store.owner()).collect(),
             rosters,
             store,
-            spans: Vec::new(),
             branches: BTreeMap::new(),
             restoring: None,
             settled: BTreeMap::new(),
             broken: BTreeMap::new(),
-            unadmitted: Admissions::default(),
             next_poll: Time(0),
         }
     }
 
     /// The notaries have lost seals of this time, and the log has no block of it.
     pub fn allow(&mut self, span: LostSpan) {
-        self.spans.push(span);
+        if !self.spans.contains(&span) {
+            self.spans.push(span);
+            // The writes of that time were passed over.
+            self.branches.clear();
+            self.settled.clear();
+            self.broken.clear();
+            self.restoring.iter_mut().for_each(|work| work.branch.roots.clear());
+        }
     }
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
+        doubts(&rosters, self.store.owner()).for_each(|span| self.allow(span));
         self.rosters = rosters;
     }
 
-    pub fn receive(
-        &mut self,
-        now: Time,
-        from: NodeId,
-        message: CopyMessage,
-        signer: &Signer,
-        out: &mut Outbox,
-    ) {
-        if let CopyMessage::Stray(head) = &message
-            && head.incarnation != signer.incarnation
-            && branch::is_abandoned(&self.store, &head.body) == Some(true)
-        {
-            out.push((from, CopyMessage::Disowned(head.body)));
-        }
+    pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, signer: &Signer) {
         match message {
             CopyMessage::Stray(head)
                 if self.is_news(from, &head, signer) && self.is_genuine(from, &head) =>
             {
                 self.branches.insert(from, Branch::new(head.body, self.was_own(from, &head), now));
-            }
-            CopyMessage::OnceSealed(proof) if !self.spans.is_empty() => {
-                let proof = proof.checked(self.store.owner(), &self.rosters);
-                let latest = proof.heads().max_by_key(|head| head.body.closed);
-                if let Some(head) = latest.filter(|head| self.is_news(from, head, signer)) {
-                    self.branches.insert(from, Branch::new(head.body, true, now));
-                }
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 let Self { rosters, store, spans, settled, .. } = self;
@@ -139,29 +123,38 @@ impl Salvage {
         (self.restoring.is_some() || !self.branches.is_empty()).then_some(self.next_poll)
     }
 
-    pub fn tick(&mut self, now: Moment, recorder: &mut Recorder, out: &mut Outbox) {
-        if self.next_deadline().is_none_or(|due| now.steady < due) {
-            return;
-        }
+    /// Gives the span in which the node has lacked writes, with the first and the last that it restores
+    /// of a branch. The caller saves that before the writes are durable.
+    #[must_use]
+    pub fn tick(
+        &mut self,
+        now: Moment,
+        recorder: &mut Recorder,
+        out: &mut Outbox,
+    ) -> Option<LostSpan> {
+        self.next_deadline().filter(|&due| due <= now.steady)?;
         self.next_poll = now.steady.plus_ms(POLL_MS);
         let owner = self.store.owner();
         self.branches.retain(|&keeper, branch| branch.ask(now.steady, (keeper, owner), out));
         if self.restoring.is_none() {
             self.begin_restoring(recorder);
         }
-        let Some(mut work) = self.restoring.take() else { return };
-        match self.restore_some(now, &mut work, recorder) {
-            Ok(()) if !work.writes.is_empty() => return self.restoring = Some(work),
+        let mut work = self.restoring.take()?;
+        let had_begun = work.restored > 0;
+        let outcome = self.restore_some(now, &mut work, recorder);
+        let (from, until) = (work.branch.start().closed, now.clock.max(work.branch.end.closed));
+        let span = (work.restored > 0).then_some(LostSpan { from, until });
+        match outcome {
+            Ok(()) if !work.writes.is_empty() => {
+                self.restoring = Some(work);
+                return span.filter(|_| !had_begun);
+            }
             Ok(()) => self.finish(now, work),
             // The keeper shows it again, and by then the log may have been repaired.
             Err(error) => tracing::warn!("cannot yet restore abandoned writes: {error}"),
         }
         recorder.trace_writes(false);
-    }
-
-    /// The spans to admit, now that the log is saved up to `saved`.
-    pub fn admissions(&mut self, saved: &Head) -> impl Iterator<Item = LostSpan> {
-        self.unadmitted.take_due(saved.closed).into_iter()
+        span
     }
 
     fn is_news(&self, keeper: NodeId, head: &Signed<Head>, signer: &Signer) -> bool {
@@ -177,8 +170,7 @@ impl Salvage {
     }
 
     fn is_genuine(&self, keeper: NodeId, head: &Signed<Head>) -> bool {
-        self.was_own(keeper, head)
-            || branch::is_under_present_key(&self.rosters, self.store.owner(), head)
+        self.was_own(keeper, head) || branch::is_genuine(&self.rosters, self.store.owner(), head)
     }
 
     /// Whether the node itself has set the branch aside. No thief of a former key can put one there.
@@ -230,8 +222,6 @@ impl Salvage {
         let (from, name) = (branch.start().closed, self.rosters.latest().name(keeper));
         if restored > 0 {
             tracing::warn!("restored {restored} writes from after {from}, which {name} had kept");
-            let until = now.clock.max(branch.end.closed);
-            self.unadmitted.add(now.clock, LostSpan { from, until });
         }
         match (branch.fork, branch.rest(now.steady)) {
             (Some(fork), _) => self.settled.extend(branch.roots.iter().map(|&root| (root, fork))),
@@ -239,4 +229,9 @@ impl Salvage {
             (None, None) => self.broken.entry(keeper).or_default().push(branch.end.root),
         }
     }
+}
+
+fn doubts(rosters: &Rosters, node: NodeId) -> impl Iterator<Item = LostSpan> {
+    let own = rosters.doubts().iter().filter(move |doubt| doubt.node == node);
+    own.map(|doubt| LostSpan { from: doubt.from, until: doubt.until })
 }

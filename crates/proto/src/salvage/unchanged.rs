@@ -6,6 +6,7 @@ use inquest_log::{Key, Log, Read, Unchanged, UnchangedReader};
 use inquest_roster::{Incarnation, Position, Time};
 
 use super::Branch;
+use super::verdict::between_losses;
 
 /// A client's write that changes nothing is not logged if its incarnation has logged such a write of
 /// the same key, less than this long before.
@@ -28,7 +29,11 @@ impl UnchangedWrites {
         let start =
             branch.fork.map_or_else(|| log.position_after(earliest), |fork| Ok(fork.end))?;
         let (mut last, mut reader) = (BTreeMap::new(), UnchangedReader::default());
-        for piece in log.changes(&Unchanged::index_key(), start..log.head().end, usize::MAX)? {
+        let mut pieces = Vec::new();
+        for stretch in between_losses(log, start)?.into_iter().rev() {
+            pieces.extend(log.changes(&Unchanged::index_key(), stretch, usize::MAX)?);
+        }
+        for piece in pieces {
             let record = log.record(piece.position)?;
             let Some((write, incarnation)) = reader.read(&record.entry) else { continue };
             let (position, time, first_given) = (record.position, record.time, write.first_given);

@@ -1,6 +1,7 @@
 //! Whether a write in an abandoned branch is still the last of its key.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use inquest_log::{Entry, Key, Log, Note, Read, Unchanged};
 use inquest_roster::{Incarnation, Position, Time};
@@ -31,7 +32,8 @@ pub(super) struct LastWrites(BTreeMap<Key, Stranded>);
 pub(super) struct Since<'a> {
     log: Log<'a>,
     branch: &'a Branch,
-    start: Position,
+    /// See [`between_losses`].
+    stretches: Vec<Range<Position>>,
     /// Every record from here on was made after the branch had been left. The block before may
     /// have the branch's first records too, from the journal.
     left_at: Position,
@@ -91,15 +93,18 @@ impl LastWrites {
 }
 
 impl<'a> Since<'a> {
-    /// None if an operator has accepted a loss since, which covers the branch too.
+    /// None if the whole log has been lost since, so that nothing tells which keys were written again.
     pub fn read(log: Log<'a>, branch: &'a Branch) -> Read<Option<Self>> {
         let head = *log.head();
+        if log.loss_before(head.closed)? >= Some(branch.start().closed) {
+            return Ok(None);
+        }
         let (start, left_at) = match branch.fork {
             Some(fork) => (fork.end, log.block(fork.blocks)?.positions.end),
             None => (log.position_after(branch.start().closed.min(head.closed))?, Position::MAX),
         };
-        let origin = log.block(head.blocks - 1)?.origin;
-        Ok((origin == 0 || origin < start).then_some(Self { log, branch, start, left_at }))
+        let stretches = between_losses(&log, start)?;
+        Ok(Some(Self { log, branch, stretches, left_at }))
     }
 
     pub fn supersedes(&self, write: &Stranded, unchanged: &UnchangedWrites) -> Read<bool> {
@@ -116,7 +121,8 @@ impl<'a> Since<'a> {
                 return Ok(true);
             }
         }
-        let last = self.log.last_change(key, self.log.head().end, self.start)?;
+        let last_in = |it: &Range<_>| self.log.last_change(key, it.end, it.start).transpose();
+        let last = self.stretches.iter().find_map(last_in).transpose()?;
         let Some(record) = last.map(|it| self.log.record(it.position)).transpose()? else {
             return Ok(false);
         };
@@ -130,6 +136,19 @@ impl<'a> Since<'a> {
         let logged = write.time.max(self.branch.start().closed.plus_ms(1));
         Ok(self.log.block_by_time(logged.min(self.log.head().closed))?.incarnation)
     }
+}
+
+/// The log from `start` on, the latest stretch first. It leaves out the block of each accepted loss,
+/// which logs the inputs again although no client has written them. No lookup goes past such a block.
+pub(super) fn between_losses(log: &Log, start: Position) -> Read<Vec<Range<Position>>> {
+    let (mut stretches, mut end) = (Vec::new(), log.head().end);
+    while start < end {
+        let origin = log.block_at(end - 1)?.origin;
+        let is_loss = origin > 0 && origin >= start;
+        stretches.push(if is_loss { log.block_at(origin)?.positions.end } else { start }..end);
+        end = origin;
+    }
+    Ok(stretches)
 }
 
 /// A client's reason, which must not date its write, even if it was copied from a restored one.

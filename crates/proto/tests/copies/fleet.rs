@@ -551,9 +551,6 @@ impl Fleet {
                 WitnessOutput::Refilling(logs) => self.nodes[node.index()].refilling = Some(logs),
                 WitnessOutput::Grown(_) if !self.replays_copies => {}
                 WitnessOutput::Grown(grown) => self.audit(node, |it, now, _| it.grown(now, grown)),
-                WitnessOutput::Report(..) | WitnessOutput::Kept(_) => {
-                    unreachable!("no witness is told of a rollback")
-                }
                 WitnessOutput::FetchSeal => {
                     let seal = self.old_seal.clone().unwrap_or_else(|| self.certified());
                     self.give_seal(node, seal);

@@ -308,22 +308,21 @@ fn a_witness_that_invents_a_claim_delays_no_promise() {
 
 #[test]
 fn a_tail_under_a_former_key_is_not_taken_up() {
-    for format in [Format::First, Format::Second] {
-        assert_ignores_former_key(format, true, 0);
-        assert_ignores_former_key(format, false, 2);
+    for format in [Format::Second, Format::Third] {
+        for is_quarantined in [false, true] {
+            let (own, fetches, resume) =
+                recover_beside_former_key(format, is_quarantined, |it| it.sealed_under(2));
+            assert!(!fetches, "it fetches the forged blocks");
+            assert_eq!(resume.map(|it| (it.head, it.lost)), Some((own, false)));
+        }
     }
-}
-
-#[test]
-fn nor_by_a_node_that_was_down_for_its_rotation() {
-    assert_ignores_former_key(Format::Second, false, 0);
 }
 
 /// Release 0.2.0 confirmed a write once the witnesses had it. Such a tail looks just like a thief's.
 #[test]
 fn in_the_first_format_only_an_operator_gives_it_up() {
     for is_accepted in [false, true] {
-        let (own, fetches, resume) = recover_beside_former_key(Format::First, false, |it, _, _| {
+        let (own, fetches, resume) = recover_beside_former_key(Format::First, false, |it| {
             it.sealed_under(2);
             if is_accepted {
                 it.accept_loss();
@@ -334,45 +333,13 @@ fn in_the_first_format_only_an_operator_gives_it_up() {
     }
 }
 
-/// This release wrote the whole log, and signs in the first format until the roster changes.
-#[test]
-#[should_panic(expected = "it waits for an operator")]
-fn known_issue_an_unconfirmed_tail_of_this_release_in_the_first_format_is_no_loss() {
-    let (own, _, resume) =
-        recover_beside_former_key(Format::First, false, |it, _, _| it.sealed_under(2));
-    let resume = resume.expect("it waits for an operator");
-    assert_eq!((resume.head, resume.lost), (own, false));
-}
-
-#[test]
-fn it_is_taken_up_if_the_notaries_are_proven_to_have_lost_a_seal() {
-    for format in [Format::First, Format::Second] {
-        let (_, fetches, resume) = recover_beside_former_key(format, false, |recovery, now, ms| {
-            if ms == 3_000 {
-                recovery.lost_seal(now);
-            }
-        });
-        assert!(fetches && resume.is_none());
-    }
-}
-
 #[test]
 fn a_seal_from_before_the_rotation_cuts_no_tail_under_the_old_key() {
     for format in [Format::First, Format::Second] {
         let (_, fetches, resume) =
-            recover_beside_former_key(format, false, |it, _, _| it.sealed_under(1));
+            recover_beside_former_key(format, false, |it| it.sealed_under(1));
         assert!(!fetches && resume.is_none());
     }
-}
-
-fn assert_ignores_former_key(format: Format, is_quarantined: bool, lost_key_at: u32) {
-    let (own, fetches, resume) =
-        recover_beside_former_key(format, is_quarantined, |recovery, _, _| {
-            recovery.lost_key_at(lost_key_at);
-            recovery.sealed_under(2);
-        });
-    assert!(!fetches, "it fetches the forged blocks");
-    assert_eq!(resume.map(|it| (it.head, it.lost)), Some((own, false)));
 }
 
 /// A witness has the key that node 0 had, and shows it blocks that it has signed with that. Gives the
@@ -380,7 +347,7 @@ fn assert_ignores_former_key(format: Format, is_quarantined: bool, lost_key_at: 
 fn recover_beside_former_key(
     format: Format,
     is_quarantined: bool,
-    meanwhile: impl Fn(&mut Recovery, inquest_roster::Time, u64),
+    meanwhile: impl Fn(&mut Recovery),
 ) -> (inquest_log::Head, bool, Option<inquest_proto::copies::Resume>) {
     let mut fleet = Fleet::founded_in(format, 8, 0, Default::default());
     fleet.run(20_200);
@@ -402,7 +369,7 @@ fn recover_beside_former_key(
     let mut recovery = Recovery::new(rosters, fleet.store(0, 0).unwrap());
     recovery.sealed(now, now, Some(row), &mut sends);
     for ms in (0..5_000).step_by(250) {
-        meanwhile(&mut recovery, now.plus_ms(ms), ms);
+        meanwhile(&mut recovery);
         for witness in (1..=3).map(NodeId) {
             let (tail, now) = (Some(forged.clone()), now.plus_ms(ms));
             recovery.receive(now, witness, CopyMessage::Tail(tail.clone()), &mut sends);

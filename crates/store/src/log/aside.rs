@@ -12,7 +12,7 @@ use inquest_log::{Head, Packed, PageId};
 use inquest_roster::Signed;
 
 use super::LogStore;
-use crate::{Folder, SignedBlock};
+use crate::{Folder, Label, SignedBlock};
 
 const FILE: &str = "aside";
 /// About 18 hours of blocks.
@@ -71,15 +71,37 @@ impl LogStore {
         self.0.state.lock().aside.len()
     }
 
-    /// The heads of the blocks aside that no other one extends, the longest first.
+    /// The heads of the blocks aside, the longest first.
+    pub fn heads_aside(&self) -> impl Iterator<Item = Signed<Head>> {
+        self.labels_aside().map(|label| label.head)
+    }
+
+    /// Those of them that no other one extends.
     pub fn ends_aside(&self) -> Vec<Signed<Head>> {
-        let (aside, mut extended) = (self.0.state.lock().aside.clone(), BTreeSet::new());
-        let label = |&(number, frame)| self.read(number, |it| it.label_at(frame, number));
-        let ends = aside.iter().rev().filter_map(label).filter(|label| {
+        let mut extended = BTreeSet::new();
+        let ends = self.labels_aside().filter(|label| {
             extended.insert(label.previous.root);
             !extended.remove(&label.head.body.root)
         });
         ends.map(|label| label.head).collect()
+    }
+
+    /// Every block of the log of `end` is stored or aside, from this one on.
+    pub fn branch_start(&self, end: &Head) -> u64 {
+        let step =
+            |head: Head, label: Label| if label.head.body == head { label.previous } else { head };
+        let fork = self.labels_aside().fold(*end, step);
+        if !self.has(&fork) {
+            return fork.blocks;
+        }
+        let lower = |&start: &u64| Some(self.run_start(start)).filter(|&lower| lower < start);
+        std::iter::successors(Some(fork.blocks), lower).last().unwrap_or(fork.blocks)
+    }
+
+    fn labels_aside(&self) -> impl Iterator<Item = Label> {
+        let aside = self.0.state.lock().aside.clone();
+        let label = |(number, frame)| self.read(number, |it| it.label_at(frame, number));
+        aside.into_iter().rev().filter_map(label)
     }
 
     /// How many more blocks can be set aside.

@@ -1,12 +1,9 @@
-//! What askers make of a proven rollback without the owner's word, as when that is down.
+//! What askers make of a recovery without the owner's word, as when that is down.
 
-use inquest_check::{Answer, Question, Scope, Subject};
-use inquest_find::Walk;
-use inquest_proto::Message;
+use inquest_check::Answer;
 use inquest_roster::{COPIES, NodeId, Standing, Time};
 
-use super::Trial;
-use crate::sim::asking::reply;
+use super::{Fault, Trial};
 use crate::sim::plan::{Action, Stop};
 
 /// Its log has other blocks with the lost times, and no witness has the old ones.
@@ -25,23 +22,20 @@ fn a_node_without_a_seat_shows_its_later_seal_to_notaries_with_clocks_behind() {
 
 /// Its row then looks like that of a node that has restarted since the backup, and lost nothing.
 #[test]
-#[should_panic(expected = "confirmed writes are denied")]
-fn known_issue_they_stay_a_gap_if_it_returns_and_has_yet_to_hear_of_the_rollback() {
+fn writes_that_were_lost_while_clocks_were_behind_stay_a_gap_as_their_node_returns() {
     let (mut trial, written) = restore_with_clocks_behind(31, 0, true);
-    let owner = trial.owner;
-    trial.world.meddler = Box::new(move |_, to, message| {
-        let is_proof = matches!(message, Message::Seal(inquest_seal::Message::Rollback(_)));
-        Some(message).filter(|_| to != owner || !is_proof)
-    });
-    trial.recover();
-    assert!(trial.admitted_spans(owner).is_empty());
-    assert!(!trial.answer_knowing_rollbacks(written).complete, "confirmed writes are denied");
+    trial.world.heal();
+    for _ in 0..30 {
+        trial.run(1_000);
+        assert!(!trial.held_at(written).complete, "confirmed writes are denied");
+    }
+    assert!(trial.world.is_recording(trial.owner));
 }
 
 /// The node that keeps its disk `is_notary` or not, and starts once the owner has stopped. Also gives a
 /// time at which the lost writes stood.
 fn restore_with_clocks_behind(seed: u64, ahead_ms: u64, is_notary: bool) -> (Trial, Time) {
-    let mut trial = Trial::of_plain_node(seed);
+    let mut trial = Trial::of_plain_node(seed).undeclared();
     let (owner, prover) = (trial.owner, trial.unconcerned_node(is_notary));
     trial.run(10_000);
     let earlier = trial.world.now.minus_ms(8_000);
@@ -56,20 +50,24 @@ fn restore_with_clocks_behind(seed: u64, ahead_ms: u64, is_notary: bool) -> (Tri
     assert!(trial.sealed_until() > written);
     trial.world.act(Action::Stop(owner, Stop::Kill));
     trial.world.start(prover);
-    trial.run(20_000);
-    assert!(!trial.world.history.rollbacks.is_empty(), "seed {seed}: nobody has a proof");
+    trial.attend(20_000);
+    assert!(trial.world.cluster.rosters().era().is_some(), "seed {seed}: nobody has noticed");
 
-    let answer = trial.answer_knowing_rollbacks(written);
+    let answer = trial.held_at(written);
     assert!(!answer.complete, "seed {seed}: no gap");
-    assert!(answer.missing[0].reason.contains("it lacked writes"), "{:?}", answer.missing);
-    assert!(trial.answer_knowing_rollbacks(earlier).is_clean());
+    assert!(trial.is_lasting_gap(&answer), "{:?}", answer.missing);
+    assert!(trial.held_at(earlier).is_clean());
     (trial, written)
 }
 
 /// A node that has just died holds the horizon back, while rows and confirmations go on.
 #[test]
-fn so_are_writes_between_the_horizon_and_the_time_of_the_lost_seal() {
-    let mut trial = Trial::of_plain_node(37);
+fn writes_between_the_horizon_and_the_time_of_the_lost_seal_are_a_gap() {
+    lose_a_write_beyond_the_horizon(Trial::of_plain_node(37));
+    lose_a_write_beyond_the_horizon(Trial::of_plain_node(37).undeclared());
+}
+
+fn lose_a_write_beyond_the_horizon(mut trial: Trial) {
     let (owner, prover) = (trial.owner, trial.unconcerned_node(false));
     let dead = trial.unconcerned_node(true);
     trial.world.act(Action::Stop(dead, Stop::Kill));
@@ -80,19 +78,18 @@ fn so_are_writes_between_the_horizon_and_the_time_of_the_lost_seal() {
     trial.await_confirmation();
     let written = trial.world.history.confirmed.last().unwrap().1;
     trial.world.run_until(backed_up.plus_ms(2_000));
+    let sealing = trial.world.host(prover).process.as_ref().unwrap().sealing.clone();
     trial.restore_all_but(prover);
     trial.recover();
-    let lost = &trial.world.history.rollbacks[&prover][0].lost.header;
+    let lost = &sealing.seen.as_ref().unwrap().header;
     assert!(lost.horizon < backed_up && written <= lost.time, "{lost:?} {backed_up} {written}");
 
-    assert!(!trial.answer_knowing_rollbacks(written).complete, "a confirmed write is denied");
+    assert!(!trial.held_at(written).complete, "a confirmed write is denied");
     assert!(trial.admitted_spans(owner).iter().any(|it| it.from < written && written <= it.until));
 }
 
-/// Its log is like that of a node whose last confirmed block was lost with all its witnesses.
 #[test]
-#[should_panic(expected = "a false loss")]
-fn known_issue_notaries_on_a_backup_of_the_last_seconds_admit_no_loss() {
+fn notaries_on_a_backup_of_the_last_seconds_admit_no_loss() {
     let mut trial = Trial::of_plain_node(38);
     trial.run(10_000);
     trial.back_up_all();
@@ -100,8 +97,7 @@ fn known_issue_notaries_on_a_backup_of_the_last_seconds_admit_no_loss() {
     trial.stop_notaries(Stop::Restore);
     trial.recover();
     trial.run(10_000);
-    let admits = |&notary: &NodeId| !trial.admitted_spans(notary).is_empty();
-    assert!(!trial.notaries().iter().any(admits), "a false loss");
+    trial.assert_no_gaps();
 }
 
 /// It has restarted since the backup, and comes back once its witnesses have given its row back.
@@ -149,31 +145,32 @@ fn a_log_that_is_whole_has_no_such_gap() {
         trial.notaries().into_iter().for_each(|notary| trial.world.start(notary));
         trial.run(8_000);
         trial.start_all_but_the_owner();
-        let answer = trial.answer_knowing_rollbacks(written);
+        let answer = trial.held_at(written);
         assert!(answer.is_clean() && !answer.tuples.is_empty(), "{seed}: {:?}", answer.missing);
     }
 }
 
 #[test]
 fn the_row_of_a_node_that_was_rotated_while_down_returns() {
-    let (trial, written) = rotate_restore_and_retire(8_000);
+    let (trial, written) = rotate_restore_and_retire(8_000, Trial::rotate_key_offline);
     trial.assert_nothing_is_lost();
     let answers = trial.answers(written, &trial.published_by_others());
     assert!(answers.iter().all(|it| !it.complete || !it.tuples.is_empty()));
 }
 
-/// A thief of the former key and a lying witness could show the same blocks.
 #[test]
-fn it_is_a_gap_if_no_keeper_saw_the_new_key_sealed() {
-    let (trial, written) = rotate_restore_and_retire(0);
-    let answers = trial.answers(written, &trial.published_by_others());
-    assert!(answers.iter().all(|it| !it.complete || !it.tuples.is_empty()));
+fn the_head_that_a_rotation_has_noted_returns_if_no_keeper_saw_the_new_key_sealed() {
+    rotate_restore_and_retire(0, Trial::rotate_key).0.assert_nothing_is_lost();
 }
 
+/// A thief of the former key and a lying witness could show the same blocks.
 #[test]
-#[should_panic(expected = "lost a write")]
-fn known_issue_it_returns_if_no_keeper_saw_the_new_key_sealed() {
-    rotate_restore_and_retire(0).0.assert_nothing_is_lost();
+fn a_tail_from_before_an_offline_rotation_is_a_gap_until_the_operator_trusts_it() {
+    let (mut trial, written) = rotate_restore_and_retire(0, Trial::rotate_key_offline);
+    let answers = trial.answers(written, &trial.published_by_others());
+    assert!(answers.iter().all(|it| !it.complete || !it.tuples.is_empty()));
+    trial.trust_the_tail();
+    trial.assert_nothing_is_lost();
 }
 
 #[test]
@@ -182,7 +179,7 @@ fn the_row_at_a_rotation_does_not_end_a_log_that_went_on() {
         let mut trial = Trial::of_plain_node(36);
         let owner = trial.owner;
         trial.back_up_all();
-        trial.rotate_while_down(8_000);
+        trial.rotate_while_down(8_000, Trial::rotate_key);
         trial.recover();
         trial.confirm_writes();
         trial.run(4_000);
@@ -196,22 +193,22 @@ fn the_row_at_a_rotation_does_not_end_a_log_that_went_on() {
 }
 
 /// The notaries are restored `sealing_ms` after the rotation.
-fn rotate_restore_and_retire(sealing_ms: u64) -> (Trial, Time) {
+fn rotate_restore_and_retire(sealing_ms: u64, rotate: Fault) -> (Trial, Time) {
     let mut trial = Trial::of_plain_node(35);
     trial.back_up_all();
-    let written = trial.rotate_while_down(sealing_ms);
+    let written = trial.rotate_while_down(sealing_ms, rotate);
     trial.restore_and_retire();
     (trial, written)
 }
 
 impl Trial {
     /// Gives a time at which the owner had the writes that it confirms first.
-    fn rotate_while_down(&mut self, sealing_ms: u64) -> Time {
+    fn rotate_while_down(&mut self, sealing_ms: u64, rotate: Fault) -> Time {
         self.confirm_writes();
         self.run(4_000);
         let written = self.world.now.minus_ms(3_000);
         self.world.act(Action::Stop(self.owner, Stop::Wipe));
-        self.rotate_key();
+        rotate(self);
         self.run(sealing_ms);
         written
     }
@@ -221,7 +218,7 @@ impl Trial {
         self.stop_notaries(Stop::Restore);
         self.start_all_but_the_owner();
         self.world.amend(|it| it.nodes[owner.index()].standing = Standing::Retired);
-        self.run(50_000);
+        self.attend(50_000);
     }
 
     /// No keeper of the owner's log.
@@ -231,18 +228,9 @@ impl Trial {
         others.find(|&it| duties.is_notary(it) == is_notary).unwrap()
     }
 
-    /// What the owner held at a time, for an asker that has a notary's proofs and no admission.
-    fn answer_knowing_rollbacks(&self, time: Time) -> Answer {
-        let (world, cluster) = (&self.world, &self.world.cluster);
-        let pattern = cluster.latest_program().parse_pattern("evict", cluster.roster()).unwrap();
-        let subject = Subject::Get { node: self.owner, pattern };
-        let question = Question { subject, scope: Scope { from: time, to: time, lookback_ms: 0 } };
-        let seal = world.history.latest_seal().unwrap().clone();
-        let mut walk = Walk::new(cluster.clone(), seal, question).unwrap();
-        let proofs = &world.history.rollbacks[&self.notaries()[0]];
-        proofs.iter().for_each(|it| _ = walk.know_lost_seal(self.owner, it.lost_seal()));
-        let answer = walk.run(|source, request| reply(world, source, request)).answer;
-        assert_eq!(walk.proof().check(cluster).unwrap().answer.missing, answer.missing);
-        answer
+    /// What the owner held at a time, for an asker that has only the roster and a seal.
+    fn held_at(&self, time: Time) -> Answer {
+        let [get, _] = self.answers(time, &[]);
+        get
     }
 }

@@ -95,7 +95,7 @@ fn accept_a_loss_while_the_peer_is_away(meanwhile: Fault) {
 }
 
 impl Trial {
-    fn restart_owner(&mut self, stop: Stop) {
+    pub(super) fn restart_owner(&mut self, stop: Stop) {
         let owner = self.owner;
         self.world.act(Action::Stop(owner, stop));
         self.world.start(owner);

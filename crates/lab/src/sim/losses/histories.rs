@@ -48,6 +48,7 @@ fn so_does_one_that_confirmed_no_write_without_its_first_notary() {
 
 impl Trial {
     fn restore_behind(&mut self, late: NodeId, outage_ms: u64, ahead_ms: u64) {
+        self.declares_restores = false;
         self.back_up_all();
         if outage_ms > 0 {
             self.stop_all();

@@ -1,7 +1,7 @@
 //! Old and empty disks anywhere in the fleet, together with whatever else can happen to the owner.
 
 use inquest_proto::{Author, Input};
-use inquest_roster::{COPIES, NodeId, SecretKey, Standing};
+use inquest_roster::{COPIES, LogEnds, NodeId, NotedHead, SecretKey, Standing};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -23,7 +23,6 @@ enum Fate {
     ReturnsLate,
 }
 
-/// `INQUEST_MIXES=100..200` runs other seeds than the usual few.
 #[test]
 fn one_sound_copy_outlasts_any_mix_of_old_and_empty_disks() {
     seeds().for_each(|seed| suffer_a_mix(seed, false));
@@ -56,9 +55,7 @@ fn a_late_keeper_gives_back_writes_from_before_a_rotation() {
 }
 
 fn seeds() -> std::ops::Range<u64> {
-    let seeds = std::env::var("INQUEST_MIXES").unwrap_or("0..7".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    first.parse().unwrap()..end.parse().unwrap()
+    super::seeds("INQUEST_MIXES", 0..7)
 }
 
 fn suffer_a_mix(seed: u64, retires_keeper: bool) {
@@ -107,19 +104,17 @@ fn suffer_a_mix(seed: u64, retires_keeper: bool) {
     if retires_keeper {
         trial.take_out(keeper, true);
     }
-    trial.run(if fate == Dies { 20_000 } else { 0 });
+    trial.attend(if fate == Dies { 20_000 } else { 0 });
     // Notaries that are all empty wait for the last of them, until it is retired.
     if fate == RetiresLater || fate == Dies && trial.world.history.seals.is_empty() {
+        trial.trusted_tails.insert(owner);
         trial.retire_owner();
     }
     if retires_keeper {
-        trial.run(20_000);
+        trial.attend(20_000);
         trial.world.start(keeper);
-        // A former notary announces its last seal, which may be higher than the fleet's.
-        trial.run(1_000);
-        trial.world.history.seals.clear();
     }
-    trial.run(50_000);
+    trial.attend(50_000);
     trial.accept_the_losses_of_others();
     if !is_gone {
         trial.recover();
@@ -156,10 +151,20 @@ impl Trial {
         self.confirm_writes();
     }
 
+    /// The version notes the sealed head, as the command does.
     pub(super) fn rotate_key(&mut self) {
+        let head = self.sealed_head();
+        self.rotate_key_noting(vec![(self.owner, head.body.closed, Some(NotedHead::of(&head)))]);
+    }
+
+    pub(super) fn rotate_key_offline(&mut self) {
+        self.rotate_key_noting(LogEnds::new());
+    }
+
+    fn rotate_key_noting(&mut self, ends: LogEnds) {
         let owner = self.owner;
         let key = SecretKey::from_seed(self.world.rng.random());
-        self.world.amend(|roster| {
+        self.world.amend_noting(ends, |roster| {
             let member = &mut roster.nodes[owner.index()];
             (member.key, member.standing) = (key.public(), Standing::Active);
         });

@@ -1,6 +1,5 @@
 //! Rows that a restore of the notaries has taken back, while the logs that they named are whole.
 
-use inquest_check::answer::Gap;
 use inquest_log::Head;
 use inquest_roster::{COPIES, NodeId, NotedHead, Signed, Standing};
 use inquest_store::{MemoryDisk, Shelf};
@@ -87,9 +86,7 @@ fn an_excluded_node_gets_back_the_very_row_that_was_sealed_last() {
                 trial.start_all_but_the_owner();
                 trial.assert_nothing_is_lost();
                 assert_eq!(trial.sealed_until(), sealed, "{standing:?}");
-                assert!(trial.published_by_others().iter().all(|it| it.kept().is_none_or(|it| {
-                    it.span().until <= sealed || it.heads.body.owner != trial.owner
-                })));
+                assert_eq!(trial.admitted_spans(trial.owner), [].into());
                 trial.kill_all();
             }
         }
@@ -122,10 +119,12 @@ fn what_it_confirmed_after_the_head_that_the_roster_noted_is_a_gap() {
     trial.quarantine_unseen(noted.clone());
     assert_eq!(trial.sealed_head(), noted);
     let known = trial.published_by_others();
-    let is_lacked = |gap: &Gap| gap.reason.contains("lacks blocks that it had signed");
-    assert!(trial.answers(later, &known).iter().all(|it| it.missing.iter().any(is_lacked)));
+    assert!(trial.has_gap(later, &known));
     let [earlier, _] = trial.answers(first, &known);
     assert!(earlier.is_clean() && !earlier.tuples.is_empty(), "{:?}", earlier.missing);
+
+    trial.trust_the_tail();
+    trial.assert_nothing_is_lost();
 }
 
 /// Its witnesses hold writes that were never confirmed.
@@ -173,7 +172,7 @@ fn nor_if_the_witnesses_of_the_dead_owner_come_back_late() {
     for node in trial.notaries().into_iter().filter(|node| !witnesses.contains(node)) {
         trial.world.start(node);
     }
-    trial.run(40_000);
+    trial.attend(40_000);
     trial.start_all_but_the_owner();
     trial.assert_nothing_is_lost();
 }
@@ -195,8 +194,7 @@ fn a_node_that_only_restarted_after_the_backup_admits_no_loss() {
         trial.stop_notaries(stop);
         trial.recover();
         restart(&mut trial);
-        let published = &trial.world.history.published;
-        assert!(published.iter().all(|(.., evidence)| evidence.lost_span().is_none()));
+        trial.assert_no_gaps();
     }
 }
 
@@ -293,6 +291,6 @@ impl Trial {
     pub(super) fn start_all_but_the_owner(&mut self) {
         let owner = self.owner;
         self.world.nodes().filter(|&node| node != owner).for_each(|node| self.world.start(node));
-        self.run(50_000);
+        self.attend(50_000);
     }
 }

@@ -29,7 +29,7 @@ fn it_gets_back_the_noted_head_and_leaves_the_rest_to_an_operator() {
     let mut trial = readmit(Proof::Note);
     trial.run(40_000);
     assert!(!trial.world.is_recording(trial.owner));
-    trial.accept_loss();
+    trial.recover();
     trial.assert_nothing_is_lost();
 }
 
@@ -38,13 +38,15 @@ fn without_either_it_gives_up_nothing_by_itself() {
     let mut trial = readmit(Proof::Nothing);
     trial.run(40_000);
     assert!(!trial.world.is_recording(trial.owner));
-    trial.accept_loss();
+    trial.recover();
     trial.assert_losses_are_gaps(false);
+    trial.trust_the_tail();
+    trial.assert_nothing_is_lost();
 }
 
 #[test]
 fn it_waits_for_the_noted_head_even_if_no_keeper_shows_it() {
-    let mut trial = readmit_beside(Proof::Note, Stop::Restore);
+    let mut trial = readmit_beside(Proof::Note, Stop::Restore).undeclared();
     trial.run(40_000);
     assert!(!trial.world.is_recording(trial.owner));
     trial.accept_loss();
@@ -58,14 +60,11 @@ fn a_late_keeper_gives_back_its_writes_after_it_has_gone_on() {
 
 /// A thief of that key and a lying keeper could show the same blocks.
 #[test]
-fn its_writes_are_a_gap_if_that_keeper_missed_the_quarantine() {
-    go_on_before_a_keeper(false).assert_losses_are_gaps(false);
-}
-
-#[test]
-#[should_panic(expected = "lost a write")]
-fn known_issue_a_late_keeper_that_missed_the_quarantine_gives_back_its_writes() {
-    go_on_before_a_keeper(false).assert_nothing_is_lost();
+fn a_late_keeper_that_missed_the_quarantine_gives_back_its_writes_once_the_operator_trusts_them() {
+    let mut trial = go_on_before_a_keeper(false);
+    trial.assert_losses_are_gaps(false);
+    trial.trust_the_tail();
+    trial.assert_nothing_is_lost();
 }
 
 fn go_on_before_a_keeper(has_last_row: bool) -> Trial {
@@ -79,7 +78,7 @@ fn go_on_before_a_keeper(has_last_row: bool) -> Trial {
     }
     trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Quarantined);
     trial.run(12_000);
-    trial.rotate_key();
+    trial.rotate_key_offline();
     trial.world.act(Action::Stop(owner, Stop::Kill));
     trial.restore_all_but(late);
     trial.wait(|world| world.is_recording(owner));
@@ -105,7 +104,7 @@ fn give_up(proof: Proof, standing: Standing) {
     trial.world.nodes().filter(|&node| node != owner).for_each(|node| trial.world.start(node));
     trial.run(15_000);
     trial.world.amend(|it| it.nodes[owner.index()].standing = standing);
-    trial.run(40_000);
+    trial.attend(40_000);
     trial.assert_nothing_is_lost();
 }
 
@@ -133,7 +132,7 @@ fn restore_after_readmission(proof: Proof, its_stop: Stop) -> Trial {
     trial.world.amend_noting(ends, |it| it.nodes[owner.index()].standing = Standing::Quarantined);
     trial.run(12_000);
     trial.world.act(Action::Stop(owner, Stop::Wipe));
-    trial.rotate_key();
+    trial.rotate_key_offline();
     trial.run(5_000);
     for node in trial.world.nodes().filter(|&node| node != owner) {
         let stop = if node == witness { its_stop } else { Stop::Restore };

@@ -21,7 +21,7 @@ fn they_get_their_writes_back_from_running_witnesses() {
 fn if_only_one_witness_shows_the_rollback_an_operator_decides() {
     let (mut trial, witness) = rebuild(42, 7);
     trial.world.meddler = Box::new(move |from, _, message| {
-        let is_proof = matches!(message, Message::Seal(inquest_seal::Message::Rollback(_)));
+        let is_proof = matches!(message, Message::Seal(inquest_seal::Message::Conflict(_)));
         Some(message).filter(|_| from == witness || !is_proof)
     });
     let owner = trial.owner;
@@ -36,9 +36,12 @@ fn if_only_one_witness_shows_the_rollback_an_operator_decides() {
 
 /// Thieves of the former keys could have made the proof that this node has.
 #[test]
-#[should_panic(expected = "lost a write")]
-fn known_issue_lost_writes_are_a_gap_if_only_one_node_has_kept_its_disk() {
-    let mut trial = Trial::of_plain_node(43);
+fn lost_writes_are_a_gap_if_only_one_node_has_kept_its_disk() {
+    rebuild_beside_one_newer_disk(Trial::of_plain_node(43));
+    rebuild_beside_one_newer_disk(Trial::of_plain_node(43).undeclared());
+}
+
+fn rebuild_beside_one_newer_disk(mut trial: Trial) {
     let (prover, notaries) = (trial.unconcerned_node(false), trial.notaries());
     trial.back_up_all();
     trial.confirm_writes();
@@ -49,16 +52,25 @@ fn known_issue_lost_writes_are_a_gap_if_only_one_node_has_kept_its_disk() {
     trial.world.history.seals.clear();
     rotate(&mut trial, &notaries);
     trial.world.heal();
-    trial.run(40_000);
+    trial.attend(40_000);
     assert!(trial.world.is_recording(trial.owner));
     trial.assert_losses_are_gaps(false);
 }
 
 /// Three nodes have kept their disks, and show the rollback.
 #[test]
-#[should_panic(expected = "lost a write")]
-fn known_issue_a_restored_node_without_a_seat_admits_its_loss() {
-    let mut trial = Trial::of_plain_node(43);
+fn the_lost_writes_of_a_restored_node_without_a_seat_are_a_gap() {
+    rebuild_beside_three_newer_disks(0);
+}
+
+/// Each has seen another lost seal.
+#[test]
+fn lost_writes_are_a_gap_if_the_nodes_with_newer_disks_stopped_in_turn() {
+    rebuild_beside_three_newer_disks(1_500);
+}
+
+fn rebuild_beside_three_newer_disks(stagger_ms: u64) {
+    let mut trial = Trial::of_plain_node(43).undeclared();
     let (notaries, witnesses) = (trial.notaries(), trial.witnesses());
     let is_restored = |node: &NodeId| {
         *node == trial.owner || notaries.contains(node) || witnesses[..COPIES].contains(node)
@@ -70,6 +82,7 @@ fn known_issue_a_restored_node_without_a_seat_admits_its_loss() {
     trial.run(5_000);
     for &node in &provers {
         trial.world.act(Action::Stop(node, Stop::Kill));
+        trial.run(stagger_ms);
     }
     for node in trial.world.nodes().filter(|node| !provers.contains(node)) {
         trial.world.act(Action::Stop(node, Stop::Restore));
@@ -77,7 +90,7 @@ fn known_issue_a_restored_node_without_a_seat_admits_its_loss() {
     trial.world.history.seals.clear();
     rotate(&mut trial, &notaries);
     trial.world.heal();
-    trial.run(40_000);
+    trial.attend(40_000);
     assert!(trial.world.is_recording(trial.owner));
     trial.assert_losses_are_gaps(false);
 }
@@ -97,7 +110,7 @@ fn they_get_their_writes_back_from_witnesses_that_stopped_in_turn() {
     trial.stop_notaries(Stop::Restore);
     rotate(&mut trial, &notaries);
     trial.world.heal();
-    trial.run(40_000);
+    trial.attend(40_000);
     assert!(trial.world.is_recording(trial.owner), "it waits for an operator");
     trial.assert_nothing_is_lost();
 }
@@ -115,13 +128,15 @@ fn rebuild(seed: u64, rotated: usize) -> (Trial, NodeId) {
     (trial, witness.unwrap())
 }
 
+/// No seal is to be had, so the roster notes no heads.
 fn rotate(trial: &mut Trial, nodes: &[NodeId]) {
     let owner = trial.owner;
     for &node in nodes {
         trial.owner = node;
-        trial.rotate_key();
+        trial.rotate_key_offline();
     }
     trial.owner = owner;
+    trial.trusted_tails.extend(nodes);
     for notary in trial.notaries() {
         trial.world.host(notary).cluster = trial.world.cluster.clone();
     }

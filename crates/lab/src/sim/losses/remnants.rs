@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::{Log, Packer};
 use inquest_proto::copies::CopyMessage;
 use inquest_proto::{Author, Input, Message, Role};
 use inquest_roster::{COPIES, NodeId, Signer, Standing};
+use inquest_seal::recovery::Inventory;
 use inquest_store::{Label, MemoryDisk, Shelf, SignedBlock};
 
 use super::mixes::has_row;
@@ -68,6 +70,32 @@ fn old_blocks_that_nobody_has_are_reported_until_an_operator_accepts_their_loss(
     await_report(&mut trial, (false, COPIES));
     let [span] = Vec::from_iter(trial.admitted_spans(owner))[..] else { panic!("not one span") };
     assert!(span.from <= before.closed && span.until == lost.closed, "{span:?}");
+}
+
+/// Block 23 has the only way to blocks 16 to 22.
+#[test]
+fn the_accepted_loss_of_a_block_takes_in_those_that_it_hides_and_outlasts_the_disk() {
+    let mut trial = Trial::of_plain_node(32);
+    let owner = trial.owner;
+    trial.churn(200);
+    trial.run(10_000);
+    let store = trial.world.host(owner).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
+    let [from, hidden, until] = [15, 18, 23].map(|it| store.label(it).unwrap().head.body.closed);
+    drop(store);
+    trial.witnesses().into_iter().chain([owner]).for_each(|it| trial.lose_block_at(it, 23));
+    trial.world.heal();
+    trial.accept_loss();
+    let lost = &trial.world.history.latest_seal().unwrap().row(owner).unwrap().lost;
+    assert_eq!(*lost, [SealedLoss { kind: LossKind::Blocks, from, until, blocks: (16, 24) }]);
+    assert!(trial.has_gap(hidden, &[]));
+    let present = trial.answers(trial.world.now.minus_ms(4_000), &[]);
+    assert!(present.iter().all(|it| it.complete), "{:?}", present[0].missing);
+
+    trial.restart_owner(Stop::Wipe);
+    let asks_again = trial.world.run_while_waiting(40_000, |world| {
+        world.hosts[owner.index()].process.iter().any(|it| it.status.awaits_lost_data)
+    });
+    assert!(!asks_again);
 }
 
 #[test]
@@ -170,15 +198,15 @@ fn and_the_row_of_a_node_that_is_gone() {
             .filter(|&node| node != keeper && node != owner)
             .for_each(|node| trial.world.start(node));
         trial.take_out(keeper, true);
-        trial.run(60_000);
+        trial.attend(60_000);
         trial.world.start(keeper);
-        trial.run(50_000);
+        trial.attend(50_000);
         trial.assert_nothing_is_lost();
     }
 }
 
 #[test]
-fn a_branch_that_its_node_has_disowned_waits_for_a_retired_witness() {
+fn an_abandoned_branch_gives_way_to_the_copy_of_a_late_retired_witness() {
     for (seed, is_retired) in [(38, false), (39, true)] {
         let mut trial = Trial::of_plain_node(seed);
         trial.abandon_a_long_branch();
@@ -187,49 +215,39 @@ fn a_branch_that_its_node_has_disowned_waits_for_a_retired_witness() {
     }
 }
 
+/// The spare is down from the first restore until after the second.
 #[test]
-fn so_does_one_whose_keeper_was_never_told_so() {
+fn an_abandoned_branch_gives_way_if_its_keeper_saw_nothing_of_the_later_one() {
     let mut trial = Trial::of_plain_node(38);
-    trial.hide_disowning();
-    trial.abandon_a_long_branch();
+    trial.abandon_a_branch(400);
+    trial.run(25_000);
     trial.restore_without_the_owner_and_a_witness(false);
     trial.assert_nothing_is_lost();
 }
 
 /// The spare returns only when the log is longer than its copy.
 #[test]
-fn so_does_one_that_looks_like_a_prefix_of_the_sealed_log() {
+fn an_abandoned_branch_gives_way_if_it_looks_like_a_prefix_of_the_sealed_log() {
     let mut trial = Trial::of_plain_node(38);
-    trial.hide_disowning();
     let spare = trial.abandon_a_branch(0);
     trial.run(30_000);
     trial.recover();
-    assert!(trial.is_shorter_and_disowned(spare));
+    assert!(trial.has_a_shorter_copy(spare));
     trial.restore_without_the_owner_and_a_witness(false);
     trial.assert_nothing_is_lost();
 }
 
-/// The holders lie that the sealed log has another block where the spare's copy ends.
 #[test]
 fn a_true_prefix_is_not_taken_for_an_abandoned_branch() {
-    for lies in [false, true] {
-        let mut trial = Trial::of_plain_node(38);
-        let (spare, answers) = (trial.back_up_before_a_spare(), Arc::new(AtomicU32::new(0)));
-        let count = answers.clone();
-        trial.world.meddler = Box::new(move |_, to, mut message| {
-            if let Message::Copy(CopyMessage::Start(_, start, _)) = &mut message {
-                count.fetch_add(u32::from(to == spare), Ordering::Relaxed);
-                start.root.0[0] ^= u8::from(lies);
-            }
-            Some(message)
-        });
-        trial.world.act(Action::Stop(spare, Stop::Kill));
-        trial.world.act(Action::Stop(trial.owner, Stop::Kill));
-        trial.world.nodes().filter(|&it| it != spare).for_each(|it| trial.world.start(it));
-        trial.run(46_000);
-        trial.recover();
-        assert!(answers.load(Ordering::Relaxed) > 0 && !trial.is_shorter_and_disowned(spare));
-    }
+    let mut trial = Trial::of_plain_node(38);
+    let spare = trial.back_up_before_a_spare();
+    trial.world.act(Action::Stop(spare, Stop::Kill));
+    trial.world.act(Action::Stop(trial.owner, Stop::Kill));
+    trial.world.nodes().filter(|&it| it != spare).for_each(|it| trial.world.start(it));
+    trial.run(46_000);
+    trial.stop_notaries(Stop::Restore);
+    trial.recover();
+    assert_eq!(trial.admitted_spans(trial.owner), [].into());
 }
 
 /// It is retired before the restore or after it, and restarts once it has seen the restored seals.
@@ -254,7 +272,7 @@ fn a_retired_node_gets_its_sealed_row_back_from_its_own_disk() {
         for run_ms in [3_000, 60_000] {
             trial.world.act(Action::Stop(owner, Stop::Kill));
             trial.world.start(owner);
-            trial.run(run_ms);
+            trial.attend(run_ms);
         }
         trial.world.act(Action::Stop(owner, Stop::Wipe));
         trial.world.history.confirmed.retain(|&(writer, ..)| writer == owner);
@@ -269,24 +287,28 @@ fn a_retired_node_gets_its_sealed_row_back_from_its_own_disk() {
 }
 
 #[test]
-fn but_no_row_that_it_has_made_up() {
+fn a_retired_node_gets_no_row_back_that_it_has_made_up() {
     let mut trial = Trial::of_plain_node(43);
     let owner = trial.owner;
     trial.back_up_all();
     trial.confirm_writes();
     trial.restore_all_but(owner);
     trial.take_out(owner, true);
-    let row = |trial: &Trial| trial.world.history.latest_seal().unwrap().row(owner).cloned();
-    let restored = row(&trial);
-    trial.world.meddler = Box::new(move |from, to, mut message| {
-        if let Message::Seal(inquest_seal::Message::OwnRow(excerpt, _)) = &mut message {
-            Arc::make_mut(excerpt).certificate = Default::default();
-        }
-        (from != owner || to == owner || message.hands_over_a_log(from)).then_some(message)
-    });
+    let restored = trial.sealed_head();
     trial.world.start(owner);
-    trial.run(60_000);
-    assert_eq!(row(&trial), restored);
+    trial.run(6_000);
+    let orders = trial.orders();
+    let plan = trial.world.recover_hearing(&orders, |node, Inventory { sealing, copies, .. }| {
+        let rows = copies.iter_mut().flat_map(|copy| &mut copy.rows);
+        for excerpt in rows.chain(&mut sealing.seen).chain(&mut sealing.late) {
+            if node == owner {
+                Arc::make_mut(excerpt).certificate = Default::default();
+            }
+        }
+    });
+    let era = plan.unwrap().era;
+    trial.wait(|world| world.history.latest_seal().is_some_and(|it| it.height() > era.height));
+    assert_eq!(trial.sealed_head(), restored);
 }
 
 /// It steps from one true head to the next, each just in time, and gives no block.
@@ -308,24 +330,18 @@ fn a_retired_keeper_cannot_draw_out_an_accepted_loss() {
             let is_due = replies.fetch_add(1, Ordering::Relaxed) % 3 == 2;
             is_due.then_some(Message::Copy(CopyMessage::Fetched(fetch, shown)))
         }
-        _ => (from != keeper || to == keeper || message.hands_over_a_log(from)).then_some(message),
+        _ => (from != keeper || to == keeper || message.hands_over_a_log()).then_some(message),
     });
     trial.accept_loss();
 }
 
 impl Trial {
-    fn hide_disowning(&mut self) {
-        self.world.meddler = Box::new(|_, _, message| {
-            (!matches!(message, Message::Copy(CopyMessage::Disowned(_)))).then_some(message)
-        });
-    }
-
-    fn is_shorter_and_disowned(&self, keeper: NodeId) -> bool {
+    fn has_a_shorter_copy(&self, keeper: NodeId) -> bool {
         let process = self.world.hosts[keeper.index()].process.as_ref().unwrap();
         let copy = process.node.shelf.pages(self.owner).unwrap();
         let row = self.world.history.latest_seal().unwrap().row(self.owner).unwrap();
         let tail = copy.head().unwrap().body;
-        tail.blocks < row.head.body.blocks && copy.is_disowned(&tail).unwrap()
+        tail.blocks < row.head.body.blocks
     }
 
     /// The witness has the only newer copy. It is retired, and started long afterwards.
@@ -344,9 +360,9 @@ impl Trial {
         if retires_owner {
             self.retire_owner();
         }
-        self.run(60_000);
+        self.attend(60_000);
         self.world.start(keeper);
-        self.run(50_000);
+        self.attend(50_000);
     }
 
     /// It has [`FIRST`] before the gap, and [`GONE`] after it.
@@ -397,8 +413,8 @@ impl Trial {
                 .versions()
                 .any(|it| rosters.duties_at(it.version).unwrap().is_notary(keeper));
             self.world.meddler = Box::new(move |from, to, message| {
-                let is_heard = message.hands_over_a_log(from)
-                    || was_notary && message.roles() == [Role::Notary];
+                let is_heard =
+                    message.hands_over_a_log() || was_notary && message.roles() == [Role::Notary];
                 (from != keeper || to == keeper || is_heard).then_some(message)
             });
         }

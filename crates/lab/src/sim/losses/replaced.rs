@@ -1,15 +1,16 @@
 //! An owner that gets another branch sealed after a rollback, and does not admit it.
+//!
+//! Release 0.3.0 had witnesses publish [`Kept`] heads against that, and saved answers still carry them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{
-    Answer, Cluster, Evidence, Kept, KeptHeads, KnownLie, Question, Scope, Subject,
+    Answer, Cluster, Evidence, Kept, KeptHeads, KnownLie, Question, Scope, Seal, Subject,
 };
 use inquest_log::Head;
 use inquest_proto::Message;
-use inquest_proto::copies::{CopyMessage, UNSEALED_PATIENCE_MS};
+use inquest_proto::copies::CopyMessage;
 use inquest_roster::{
     COPIES, Hash, Incarnation, NodeId, Roster, SecretKey, Signed, Signer, Standing, Time,
 };
@@ -26,62 +27,51 @@ fn a_past_that_was_replaced_after_a_rollback_is_a_gap() {
     for (seed, is_hidden, is_proof_late) in
         [(27, false, false), (28, true, false), (30, false, true)]
     {
-        replace_the_past(seed, is_hidden, is_proof_late, 12_000);
+        replace_the_past(seed, is_hidden, is_proof_late);
     }
 }
 
+/// The witness runs throughout, and the owner hears nothing of its copy.
 #[test]
-fn so_it_is_as_soon_as_the_witness_has_seen_a_seal() {
-    replace_the_past(28, true, false, 2_000);
-}
-
-/// The witness runs throughout, and the owner hears nothing of its copy. The owner goes on at once, or
-/// when askers have long stopped waiting.
-#[test]
-fn a_running_witness_has_published_by_the_time_that_askers_go_on() {
-    for delay_ms in [0, 90_000] {
-        let mut trial = Trial::of_plain_node(28);
-        let (owner, witness) = (trial.owner, trial.plain_witness());
-        trial.back_up_all();
-        let written = trial.confirm_and_settle();
-        let is_stalling = Arc::new(AtomicBool::new(true));
-        let stalls = is_stalling.clone();
-        trial.world.meddler = Box::new(move |from, to, mut message| {
-            match &mut message {
-                Message::Copy(CopyMessage::Claim(_)) if from == owner && stalls.load(Relaxed) => {
-                    return None;
-                }
-                Message::Copy(CopyMessage::Tail(tail) | CopyMessage::Claimed(_, tail))
-                    if (from, to) == (witness, owner) =>
-                {
-                    *tail = None;
-                }
-                _ => {}
-            }
-            Some(message)
-        });
-        for node in trial.world.nodes().filter(|&node| node != witness) {
-            trial.world.act(Action::Stop(node, Stop::Restore));
+fn no_other_past_is_sealed_beside_a_running_witness() {
+    let mut trial = Trial::of_plain_node(28);
+    let (owner, witness) = (trial.owner, trial.plain_witness());
+    trial.back_up_all();
+    let written = trial.confirm_and_settle();
+    let last = trial.world.history.latest_seal().unwrap().time();
+    trial.world.meddler = Box::new(move |from, to, mut message| {
+        if let Message::Copy(CopyMessage::Tail(tail) | CopyMessage::Claimed(_, tail)) = &mut message
+        {
+            tail.take_if(|_| (from, to) == (witness, owner));
         }
-        trial.world.history.seals.clear();
-        trial.world.heal();
-        trial.wait(|world| !world.history.seals.is_empty());
-        let askers_go_on = trial.world.now.plus_ms(UNSEALED_PATIENCE_MS + 2_000);
-        trial.run(delay_ms);
-        is_stalling.store(false, Relaxed);
-        trial.wait(|world| world.is_recording(owner) && world.now >= askers_go_on);
-        assert!(trial.has_gap(written, &trial.published_by_others()), "the past has changed");
+        Some(message)
+    });
+    for node in trial.world.nodes().filter(|&node| node != witness) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
     }
+    trial.world.history.seals.clear();
+    trial.world.heal();
+    let stops = trial.world.run_while_waiting(90_000, |world| !world.is_recording(witness));
+    assert!(!stops, "a running node has stopped recording");
+    assert!(trial.world.history.latest_seal().unwrap().time() < last);
+    trial.world.meddler = Box::new(|_, _, message| Some(message));
+    trial.recover();
+    let answers = trial.answers(written, &[]);
+    let is_same = |it: &Answer| trial.is_lasting_gap(it) || !it.tuples.is_empty();
+    assert!(answers.iter().all(is_same), "the past has changed");
+    trial.assert_nothing_is_lost();
 }
 
 /// Its copy is behind the seal whenever it starts.
 #[test]
-fn a_witness_that_has_seen_the_log_sealed_again_publishes_nothing_after_a_restart() {
+fn a_witness_that_restarts_after_a_recovery_calls_for_no_other() {
     let mut trial = Lie::after_a_rollback(29, |_| {}).trial;
+    let version = trial.world.cluster.roster().version;
     trial.world.act(Action::Stop(trial.plain_witness(), Stop::Kill));
     trial.run(20_000);
     trial.recover();
-    assert!(trial.published_by_others().iter().all(|it| it.kept().is_none()));
+    assert_eq!(trial.world.cluster.roster().version, version);
+    trial.assert_no_gaps();
 }
 
 /// Its witnesses have blocks beyond its last row, and it comes back without them. One of them may be
@@ -109,13 +99,11 @@ fn what_a_quarantined_node_never_sealed_is_no_gap_once_it_is_back() {
         }
         trial.stop_notaries(Stop::Restore);
         notaries.iter().for_each(|&it| trial.world.start(it));
-        trial.run(30_000);
+        trial.attend(30_000);
         trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Active);
         trial.recover();
-        let known = trial.published_by_others();
-        let kept = known.iter().filter_map(Evidence::kept);
-        let mut heads = kept.filter(|it| it.heads.body.owner == owner).map(Kept::span);
-        assert!(heads.all(|span| span.until < unsealed), "seed {seed}");
+        let spans = trial.admitted_spans(owner);
+        assert!(spans.iter().all(|span| span.until < unsealed), "seed {seed}: {spans:?}");
     }
 }
 
@@ -133,9 +121,8 @@ fn a_lying_witness_makes_a_gap_only_around_the_blocks_that_were_abandoned() {
     }
 }
 
-/// Asks once the witness has been back for `wait_ms`.
-fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool, wait_ms: u64) {
-    let mut trial = Trial::of_plain_node(seed);
+fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool) {
+    let mut trial = Trial::of_plain_node(seed).undeclared();
     let (owner, witness, before) = (trial.owner, trial.plain_witness(), trial.world.now);
     trial.run(50_000);
     trial.back_up_all();
@@ -167,13 +154,15 @@ fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool, wait_ms: u6
         trial.world.act(Action::Stop(owner, Stop::Kill));
     }
     trial.world.start(witness);
-    trial.run(wait_ms);
     if is_proof_late {
+        trial.run(12_000);
         trial.world.host(prover).backup = Some(proof);
         trial.world.act(Action::Stop(prover, Stop::Restore));
         trial.world.start(prover);
-        trial.run(12_000);
     }
+    trial.run(2_000);
+    assert!(trial.world.needs_recovery() || trial.has_gap(written, &[]), "askers are not told");
+    trial.attend(30_000);
 
     let known = trial.published_by_others();
     assert!(trial.has_gap(written, &known), "the past has changed");
@@ -194,8 +183,7 @@ fn a_witness_cannot_make_a_gap_in_a_log_that_is_whole() {
     trial.recover();
     assert!(trial.world.history.published.iter().all(|(.., it)| it.accused() != owner));
 
-    let mut seals = trial.world.history.seals.values().map(|(_, seal)| seal.seal().excerpt(owner));
-    let later = Arc::new(seals.find(|it| it.rules_out(&lost)).unwrap());
+    let later = Arc::new(trial.ruling_out(&lost));
     let (blocks, lost) = (lost.row.as_ref().unwrap().head.body.blocks, Arc::new(lost));
     let copy = trial.world.host(witness).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
     let heads: Vec<_> =
@@ -290,8 +278,7 @@ impl Lie {
         let lost = trial.world.history.latest_seal().unwrap().seal().excerpt(owner);
         trial.stop_notaries(Stop::Restore);
         trial.recover();
-        let mut seals = trial.world.history.seals.values().map(|(_, it)| it.seal().excerpt(owner));
-        let later = seals.find(|it| it.rules_out(&lost)).unwrap();
+        let later = trial.ruling_out(&lost);
         Self { trial, signer, written, rollback: [lost, later].map(Arc::new) }
     }
 
@@ -328,6 +315,14 @@ impl Trial {
         Signer::new(key, self.world.cluster.rosters(), node, Incarnation::default())
     }
 
+    /// What restored notaries would sign if they went on by themselves.
+    fn ruling_out(&mut self, lost: &Excerpt) -> Excerpt {
+        let signers: Vec<_> = self.notaries().into_iter().map(|it| self.signer(it)).collect();
+        let rosters = self.world.cluster.rosters().up_to(lost.header.roster_version).unwrap();
+        let (height, time) = (lost.header.height, lost.header.time.plus_ms(5_000));
+        Seal::signed_by(&signers, &rosters, height, time, []).excerpt(lost.node)
+    }
+
     pub(super) fn plain_witness(&self) -> NodeId {
         let mut witnesses = self.witnesses().into_iter().take(COPIES);
         witnesses.find(|node| !self.notaries().contains(node)).unwrap()
@@ -345,11 +340,11 @@ impl Trial {
         published.map(|(.., evidence)| evidence.clone()).collect()
     }
 
-    fn has_gap(&self, time: Time, known: &[Evidence]) -> bool {
+    pub(super) fn has_gap(&self, time: Time, known: &[Evidence]) -> bool {
         self.answers(time, known).iter().all(|answer| self.is_lasting_gap(answer))
     }
 
-    fn is_lasting_gap(&self, answer: &Answer) -> bool {
+    pub(super) fn is_lasting_gap(&self, answer: &Answer) -> bool {
         let name = self.world.cluster.roster().name(self.owner);
         answer.missing.iter().any(|gap| gap.node == name && !gap.retry)
     }

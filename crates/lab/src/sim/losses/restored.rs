@@ -53,6 +53,40 @@ fn restored_writes_are_marked_and_the_time_without_them_is_a_gap() {
     }
 }
 
+#[test]
+fn a_spare_gives_back_writes_under_a_key_that_was_rotated_after_the_restore() {
+    let mut trial = Trial::of_plain_node(7);
+    let spare = trial.back_up_before_a_spare();
+    trial.confirm_writes();
+    trial.restore_all_but(spare);
+    trial.rotate_key();
+    trial.restart_owner(Stop::Kill);
+    trial.recover();
+    trial.assert_losses_are_gaps(false);
+    trial.trust_the_tail();
+    trial.assert_nothing_is_lost();
+}
+
+/// The loss logs every input again, which must not count as a later write.
+#[test]
+fn a_spare_gives_back_writes_after_another_loss_was_accepted() {
+    let mut trial = Trial::of_plain_node(7);
+    let [old, restored, overwritten, kept] =
+        ["link(r-5, 7)", "link(r-5, 9)", "link(r-6, 7)", "link(r-6, 9)"];
+    trial.confirm(old);
+    let spare = trial.back_up_before_a_spare();
+    trial.confirm(restored);
+    trial.confirm(overwritten);
+    trial.restore_all_but(spare);
+    trial.confirm(kept);
+    for node in [trial.plain_witness(), trial.owner] {
+        trial.world.act(Action::Stop(node, Stop::Kill));
+    }
+    trial.world.start(trial.owner);
+    trial.accept_loss();
+    assert_eq!([overwritten, restored].map(|it| trial.reasons_for(it).len()), [0, 1]);
+}
+
 /// The spare hides where the two logs parted. The later write repeats a value, so it changes nothing.
 #[test]
 fn a_branch_without_its_start_overturns_no_later_write() {

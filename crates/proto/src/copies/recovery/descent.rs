@@ -2,9 +2,6 @@
 //!
 //! Nothing is written until all of it is in hand, so a stale tail from a lying witness cannot
 //! displace what the node's own disk has.
-//!
-//! The blocks that lead back to a [lapsed](inquest_seal::has_lapsed) head may have expired. A later log
-//! is then whole from its last snapshot, unless what is left of those blocks leads elsewhere.
 
 use std::collections::VecDeque;
 use std::io;
@@ -26,10 +23,6 @@ const MAX_TIMEOUTS: u32 = 3;
 pub(super) struct Descent {
     head: Head,
     sealed: Head,
-    /// Whether the log may extend `sealed` although no block shows that.
-    may_be_unlinked: bool,
-    /// If so, the block that it can be rebuilt from. Earlier ones are only looked at.
-    base: Option<u64>,
     /// The head of the next block to get.
     wanted: Head,
     /// The blocks that the store lacks, newest first.
@@ -71,15 +64,13 @@ impl Descent {
     /// Each of the `sources` comes with whether it is active.
     pub fn new(
         head: Head,
-        (sealed, has_lapsed): (Head, bool),
+        sealed: Head,
         named: Vec<NodeId>,
         sources: impl Iterator<Item = (NodeId, bool)>,
     ) -> Self {
         Self {
             head,
             sealed,
-            may_be_unlinked: has_lapsed && head.closed > sealed.closed,
-            base: None,
             wanted: head,
             fetched: Vec::new(),
             sources: sources
@@ -98,8 +89,7 @@ impl Descent {
 
     /// Where the log would go on from, once it is whole.
     pub fn resume(&self) -> Resume {
-        let base = self.base.unwrap_or(self.wanted.blocks);
-        Resume { head: self.head, lost: false, sealed: self.sealed, base }
+        Resume { head: self.head, lost: false, sealed: self.sealed, base: self.wanted.blocks }
     }
 
     /// Those that have shown a copy, and have yet to give the wanted block or say that they lack it.
@@ -137,7 +127,6 @@ impl Descent {
         Ok(match (self.verdict, self.sources.front()) {
             (Some(Verdict::Whole), _) => Progress::Whole,
             (Some(Verdict::Abandoned), _) => Progress::Abandoned,
-            (None, None) if self.base.is_some() => read.map(|()| Progress::Whole)?,
             (None, None) => read.map(|()| Progress::Lacks(self.wanted.blocks - 1))?,
             (None, Some(source)) => {
                 let (owner, head) = (store.owner(), self.wanted);
@@ -185,9 +174,8 @@ impl Descent {
             return;
         };
         for (block, info) in fetch.verified(rosters, blocks, SignedBlock::outline) {
-            let is_needed = self.base.is_none();
             self.take(&block.label, &info);
-            self.fetched.extend(is_needed.then_some(block));
+            self.fetched.push(block);
             if self.verdict.is_some() {
                 break;
             }
@@ -231,12 +219,8 @@ impl Descent {
         self.wanted = label.previous;
         if number == sealed.blocks && label.previous.root != sealed.root {
             self.verdict = Some(Verdict::Abandoned);
-        } else if info.is_self_contained() && is_linked
-            || self.base.is_some() && number == sealed.blocks
-        {
+        } else if info.is_self_contained() && is_linked {
             self.verdict = Some(Verdict::Whole);
-        } else if info.is_self_contained() && self.may_be_unlinked {
-            self.base.get_or_insert(number);
         }
     }
 

@@ -49,6 +49,16 @@ pub(super) fn candidates(row: &Row, rosters: &Rosters) -> impl Iterator<Item = N
     active.chain(line.filter(|node| !holders.contains(node)))
 }
 
+/// A recovery may have sealed blocks that only their retired owner has, and nobody would ask it for them.
+pub(super) fn give_up_own_log(store: &LogStore, context: &mut Context) {
+    let (owner, rosters) = (store.owner(), context.cluster.rosters());
+    let row = context.last_seal().and_then(|seal| seal.row(owner));
+    if let Some(row) = row.filter(|row| rosters.era().is_some() && store.has(&row.head.body)) {
+        let keepers = candidates(row, rosters).take(COPIES);
+        keepers.for_each(|keeper| context.send(keeper, CopyMessage::Adopt(owner)));
+    }
+}
+
 impl Orphan {
     pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
         let (owner, rosters) = (store.owner(), context.cluster.rosters());

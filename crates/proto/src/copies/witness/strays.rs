@@ -3,20 +3,16 @@
 //! Only the owner can tell what is abandoned, and it may be down or be rolled back again. So it is
 //! shown them ever more seldom, for as long as they are kept.
 
-use std::iter::successors;
-
 use inquest_log::Head;
 use inquest_roster::{Signed, Time};
 use inquest_store::LogStore;
 
 use super::Context;
-use super::rescue::once_sealed;
-use crate::copies::{CopyMessage, was_quarantined};
+use crate::copies::CopyMessage;
+use crate::copies::branches::{ends_below_gaps, noted_heads};
 
 const FIRST_PAUSE_MS: u64 = 1_000;
 const MAX_PAUSE_MS: u64 = 16_000;
-/// How many runs of blocks below a gap are looked at.
-const MAX_RUNS: usize = 8;
 /// The newest this many are shown.
 const MAX_SHOWN: usize = 32;
 
@@ -24,6 +20,8 @@ const MAX_SHOWN: usize = 32;
 pub(super) struct Strays {
     /// How many blocks were aside at the last look, and the heads that they end in.
     aside: (usize, Vec<Signed<Head>>),
+    /// The roster version at the last look, and the heads here that the roster notes.
+    noted: (u32, Vec<Signed<Head>>),
     shown: Vec<Signed<Head>>,
     pause_ms: u64,
     next_showing: Time,
@@ -35,13 +33,18 @@ impl Strays {
         if self.aside.0 != store.count_aside() {
             self.aside = (store.count_aside(), store.ends_aside());
         }
-        let tail = store.head();
-        let is_earlier = |head: &Signed<Head>| {
-            tail.as_ref().is_some_and(|tail| tail.incarnation != head.incarnation)
-        };
-        let mut heads: Vec<_> = ends_below_gaps(store).filter(is_earlier).collect();
-        heads.extend(tail.filter(|_| !is_extending));
+        let mut heads: Vec<_> = ends_below_gaps(store).collect();
+        heads.extend(store.head().filter(|_| !is_extending));
         heads.extend(self.aside.1.iter().take(MAX_SHOWN).cloned());
+        // Under a former key, the owner takes no other head.
+        let rosters = context.cluster.rosters();
+        let version = rosters.latest().version;
+        if heads.iter().any(|head| rosters.is_rotated(head.signer, head.roster_version, version)) {
+            if self.noted.0 != version {
+                self.noted = (version, noted_heads(store, rosters));
+            }
+            heads.extend(self.noted.1.iter().rev().take(MAX_SHOWN).cloned());
+        }
         if heads != self.shown {
             (self.shown, self.pause_ms) = (heads, FIRST_PAUSE_MS);
         } else if context.now >= self.next_showing {
@@ -53,16 +56,5 @@ impl Strays {
         for head in &self.shown {
             context.send(store.owner(), CopyMessage::Stray(head.clone()));
         }
-        let (owner, rosters) = (store.owner(), context.cluster.rosters());
-        let has_returned = rosters.latest().is_active(owner);
-        if has_returned && self.shown.iter().any(|head| was_quarantined(rosters, head)) {
-            context.send(owner, once_sealed(store, rosters));
-        }
     }
-}
-
-fn ends_below_gaps(store: &LogStore) -> impl Iterator<Item = Signed<Head>> {
-    let first = store.last_before(store.whole_from()).filter(|&last| last >= store.floor());
-    let lasts = successors(first, |&last| store.last_before(store.run_start(last + 1)));
-    lasts.take(MAX_RUNS).filter_map(|last| Some(store.label(last)?.head))
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::Evidence;
-use inquest_log::{Extension, Head};
+use inquest_log::Head;
 use inquest_roster::{COPIES, NodeId, Signed};
 use inquest_store::SignedBlock;
 
@@ -37,21 +37,6 @@ impl Replica {
 
     pub fn owner_spoke(&mut self) {
         self.unanswered = 0;
-        self.rescue.owner_spoke();
-    }
-
-    pub fn disowned(&mut self, head: &Head) {
-        self.rescue.parting.disown(head, &self.store);
-    }
-
-    /// Takes an answer to [`CopyMessage::AskStart`].
-    pub fn starts(&mut self, start: &Head, proof: &Extension) {
-        self.rescue.parting.shown(start, proof, &self.store);
-    }
-
-    /// Takes an answer to [`CopyMessage::AskEnd`].
-    pub fn ends(&mut self, witness: NodeId, tail: Option<Head>) {
-        self.rescue.witness_spoke(witness, tail);
     }
 
     /// Asks an owner that makes no offers whether it is still there. One that is only slow, or has
@@ -83,8 +68,6 @@ impl Replica {
     }
 
     pub fn adopted_by(&mut self, keeper: NodeId, tail: Option<Head>, context: &mut Context) {
-        // The keeper would take a disowned branch for the owner's last.
-        let tail = tail.filter(|_| !self.rescue.parting.is_disowned(&self.store));
         if let Duty::Orphan(orphan) = &mut self.duty {
             orphan.answered(keeper, tail, &self.store, context);
         }
@@ -138,7 +121,6 @@ impl Replica {
     pub fn take_seal(&mut self, context: &mut Context) {
         let Some(seal) = context.last_seal() else { return };
         let owner = self.store.owner();
-        self.review_lost_time(context);
         if self.is_appointed(context) {
             (self.appointed, self.probation_bytes) = (true, 0);
         }

@@ -1,0 +1,81 @@
+//! The operator of a trial, who does what the manual and `inquest status` say.
+
+use inquest_seal::recovery::{LogPlan, Orders};
+
+use super::{RECOVERY_MS, Trial};
+use crate::sim::world::World;
+
+/// How often the operator looks.
+const STATUS_MS: u64 = 6_000;
+/// Once for a restore, and once for a late disk.
+const MAX_RECOVERIES: usize = 2;
+
+impl Trial {
+    /// Ends every fault, and lets the owner get back to its usual witnesses.
+    #[track_caller]
+    pub(super) fn recover(&mut self) {
+        self.world.heal();
+        let all_record =
+            |world: &World| world.cluster.roster().active().all(|node| world.is_recording(node));
+        let is_done = self.attend_until(RECOVERY_MS, all_record);
+        self.assert_done(is_done);
+        self.attend(25_000);
+    }
+
+    /// Runs for that long after the last recovery.
+    #[track_caller]
+    pub(super) fn attend(&mut self, ms: u64) {
+        self.attend_until(ms, |_| false);
+    }
+
+    /// Runs `recover --trust-tail` for the owner.
+    pub(super) fn trust_the_tail(&mut self) {
+        self.trusted_tails.insert(self.owner);
+        assert!(self.run_recover());
+        self.attend(40_000);
+    }
+
+    pub(super) fn orders(&self) -> Orders {
+        Orders {
+            restored: self.world.history.restored.clone(),
+            trusted_tails: self.trusted_tails.clone(),
+            ..Orders::default()
+        }
+    }
+
+    #[track_caller]
+    fn attend_until(&mut self, limit_ms: u64, done: impl Fn(&World) -> bool) -> bool {
+        let (mut end, mut recoveries) = (self.world.now.plus_ms(limit_ms), 0);
+        while end.ms_since(self.world.now) > STATUS_MS {
+            if self.world.run_while_waiting(STATUS_MS, &done) {
+                return true;
+            }
+            let is_due = self.knows_of_a_restore() || self.world.needs_recovery();
+            if is_due && self.run_recover() {
+                (end, recoveries) = (self.world.now.plus_ms(limit_ms), recoveries + 1);
+                assert!(recoveries <= MAX_RECOVERIES, "status keeps asking for a recovery");
+            }
+        }
+        self.world.run_while_waiting(end.ms_since(self.world.now), done)
+    }
+
+    fn run_recover(&mut self) -> bool {
+        let orders = self.orders();
+        let Ok(plan) = self.world.recover(&orders) else { return false };
+        let LogPlan { head, keepers, doubts, untrusted, .. } = &plan.logs[self.owner.index()];
+        println!(
+            "recovered {} nodes at {}: {:?} with {keepers:?}, {doubts:?}, untrusted {:?}",
+            orders.restored.len(),
+            plan.era.time,
+            head.map(|it| (it.blocks, it.closed)),
+            untrusted.as_ref().map(|(keeper, tail)| (keeper, tail.body.blocks)),
+        );
+        true
+    }
+
+    fn knows_of_a_restore(&self) -> bool {
+        let duties = self.world.cluster.rosters().duties();
+        let restored = self.world.history.restored.iter().filter(|&&it| duties.is_notary(it));
+        self.declares_restores && restored.count() >= duties.quorum()
+    }
+}

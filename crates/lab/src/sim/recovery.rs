@@ -1,0 +1,75 @@
+//! What an operator does after a restore, on the production survey and plan.
+
+use inquest_proto::{Input, Message, survey};
+use inquest_roster::NodeId;
+use inquest_seal::recovery::{Inventory, Orders, Plan, PlanError, Survey, plan};
+
+use super::host::{Host, Process};
+use super::setup::root_key;
+use super::world::World;
+
+impl World {
+    /// Whether `inquest status` would say to run `inquest recover`, or many nodes would in their logs.
+    pub fn needs_recovery(&self) -> bool {
+        let processes = || self.nodes().filter_map(|node| Some(self.answering(node)?.1));
+        let stuck = processes().filter(|it| it.status.awaits_lost_data).count();
+        stuck > self.hosts.len() / 2
+            || processes().any(|Process { sealing, .. }| {
+                sealing.halt.is_some() || sealing.conflict.is_some() || sealing.late.is_some()
+            })
+    }
+
+    /// Does what `inquest recover` does, while the world stands still.
+    pub fn recover(&mut self, orders: &Orders) -> Result<Plan, PlanError> {
+        self.recover_hearing(orders, |_, _| {})
+    }
+
+    /// The same, with each node's answer as `told` leaves it.
+    pub fn recover_hearing(
+        &mut self,
+        orders: &Orders,
+        told: impl Fn(NodeId, &mut Inventory),
+    ) -> Result<Plan, PlanError> {
+        let plan = plan(&self.survey(told), orders)?;
+        let Plan { era, doubts, notes, .. } = plan.clone();
+        let rosters =
+            self.cluster.rosters().extended_recovering(&root_key(), Some(era), doubts, notes);
+        for (node, delay_ms) in self.spread(rosters.expect("the plan is valid")) {
+            if self.cluster.rosters().duties().is_notary(node) {
+                let message = Message::Seal(inquest_seal::Message::Latest(plan.ledger.clone()));
+                self.tell_after(delay_ms, node, Input::Message { from: node, message });
+            }
+        }
+        self.history.restored.clear();
+        Ok(plan)
+    }
+
+    fn survey(&self, told: impl Fn(NodeId, &mut Inventory)) -> Survey {
+        let mut survey = Survey::new(self.cluster.rosters());
+        for (host, process) in self.nodes().filter_map(|node| self.answering(node)) {
+            let (shelf, sealing) = (&process.node.shelf, (*process.sealing).clone());
+            let latest = process.seal.as_ref().map(|it| &**it.seal());
+            let clock = process.status.time;
+            let mut inventory =
+                survey::inventory(shelf, host.cluster.rosters(), sealing, latest, clock);
+            told(host.me, &mut inventory);
+            survey.add(host.me, inventory);
+        }
+        while let wanted = survey.links()
+            && !wanted.is_empty()
+        {
+            for (node, links) in wanted {
+                let proofs =
+                    self.answering(node).map(|(_, it)| survey::links(&it.node.shelf, &links));
+                survey.add_links(node, &links, proofs.unwrap_or_default());
+            }
+        }
+        survey
+    }
+
+    fn answering(&self, node: NodeId) -> Option<(&Host, &Process)> {
+        let (host, roster) = (&self.hosts[node.index()], self.cluster.roster());
+        let is_asked = roster.is_active(node) || roster.is_retired(node);
+        Some((host, host.process.as_ref().filter(|_| is_asked && host.paused_until <= self.now)?))
+    }
+}

@@ -1,0 +1,77 @@
+//! A node's answers to the survey of `inquest recover`. They only read, and run on any thread.
+
+use std::cmp::Reverse;
+use std::iter::successors;
+use std::sync::Arc;
+
+use inquest_check::{LostSpan, Seal};
+use inquest_log::{Extension, Log};
+use inquest_roster::{Rosters, Time};
+use inquest_seal::Sealing;
+use inquest_seal::recovery::{Inventory, Link, LogCopy};
+use inquest_store::{Label, LogStore, Shelf};
+
+use crate::copies::LastRow;
+use crate::copies::branches::{ends_below_gaps, noted_heads, partition_point};
+
+const MAX_NOTED: usize = 4;
+const MAX_RESTARTS: usize = 16;
+/// How many abandoned branches of each log are listed.
+const MAX_BRANCHES: usize = 2;
+
+/// What the node has of each log. `latest` is its latest whole seal.
+pub fn inventory(
+    shelf: &Shelf,
+    rosters: &Rosters,
+    sealing: Sealing,
+    latest: Option<&Seal>,
+    clock: Time,
+) -> Inventory {
+    let latest = latest.map(|seal| (seal, seal.table.tree()));
+    let mut copies = Vec::new();
+    for store in shelf.logs() {
+        let Some(tail) = store.tail() else { continue };
+        while store.survey() {}
+        let row = latest.as_ref().map(|(seal, tree)| seal.excerpt_from(tree, store.owner()));
+        let rows = LastRow::load(&store).excerpt.into_iter().chain(row.map(Arc::new)).collect();
+        let mut noted = noted_heads(&store, rosters);
+        noted.drain(..noted.len().saturating_sub(MAX_NOTED));
+        let unexpired = |first| if first <= store.floor() { 0 } else { first };
+        let (whole_from, restarts) = (unexpired(store.whole_from()), restarts(&store, &tail));
+        copies.push(LogCopy { tail: tail.head, whole_from, rows, noted, restarts });
+
+        let mut ends: Vec<_> = ends_below_gaps(&store).chain(store.ends_aside()).collect();
+        ends.sort_by_key(|end| Reverse(end.body.closed));
+        copies.extend(ends.into_iter().take(MAX_BRANCHES).map(|tail| {
+            let whole_from = unexpired(store.branch_start(&tail.body));
+            LogCopy { tail, whole_from, rows: Vec::new(), noted: Vec::new(), restarts: Vec::new() }
+        }));
+    }
+    Inventory { clock, sealing, copies }
+}
+
+/// The proof of each link that the node can give.
+pub fn links(shelf: &Shelf, links: &[Link]) -> Vec<Option<Extension>> {
+    let prove = |link: &Link| {
+        Log::new(&link.head, &shelf.pages(link.owner)?.in_passing()).extension(link.from).ok()
+    };
+    links.iter().map(prove).collect()
+}
+
+/// The times between one incarnation and the next, oldest first.
+fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
+    let start_of = |last: Label| {
+        let oldest = store.whole_from();
+        let first = partition_point(oldest..last.number(), |number| {
+            store.label(number).is_some_and(|it| it.head.incarnation != last.head.incarnation)
+        });
+        store.label(first).filter(|_| first > oldest)
+    };
+    let starts =
+        successors(start_of(tail.clone()), |start| start_of(store.label(start.number() - 1)?));
+    let span =
+        |start: Label| LostSpan { from: start.previous.closed, until: start.head.body.closed };
+    let mut spans: Vec<_> = starts.take(MAX_RESTARTS).map(span).collect();
+    spans.reverse();
+    spans
+}
