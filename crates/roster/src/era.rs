@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Hash, NodeId, Time};
 
 /// The table that sealing starts again from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Era {
     pub height: u64,
@@ -14,6 +14,8 @@ pub struct Era {
     pub horizon: Time,
     #[serde(with = "HexHash")]
     pub table: Hash,
+    /// The nodes that did not answer the survey. Their disks may fill doubts.
+    pub unheard: Vec<NodeId>,
 }
 
 /// A span in which a node's log may lack confirmed writes. It is whole up to and with `from`.

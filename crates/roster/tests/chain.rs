@@ -233,10 +233,17 @@ fn log_ends_are_signed_and_travel_with_their_version() {
 
 #[test]
 fn eras_and_doubts_are_signed_and_travel_with_their_version() {
-    let era = Era { height: 9, time: Time(900), horizon: Time(800), table: Hash([7; 32]) };
+    let era = Era {
+        height: 9,
+        time: Time(900),
+        horizon: Time(800),
+        table: Hash([7; 32]),
+        unheard: vec![NodeId(2)],
+    };
     let doubt = |until| vec![Doubt { node: NodeId(1), from: Time(5), until: Time(until) }];
     let first = founded(Format::Second, 0..5);
-    let begun = first.extended_recovering(&root(), Some(era), doubt(987_654), vec![]).unwrap();
+    let begun =
+        first.extended_recovering(&root(), Some(era.clone()), doubt(987_654), vec![]).unwrap();
     let narrowed = begun.extended_recovering(&root(), None, doubt(6), vec![]).unwrap();
     let last = changed(&narrowed, |it| it.timing.hold_ms += 1);
     assert_eq!((first.era(), first.doubts()), (None, &[][..]));

@@ -78,7 +78,8 @@ impl Ledger {
 
 impl Tip {
     pub fn genesis(rosters: &Rosters) -> Self {
-        let era = Era { height: 0, time: Time(0), horizon: Time(0), table: Hash::default() };
+        let (time, table) = (Time(0), Hash::default());
+        let era = Era { height: 0, time, horizon: time, table, unheard: Vec::new() };
         let header =
             Header { changes: rosters.cluster(), lot: rosters.cluster(), ..era_header(0, &era) };
         let table = Table::default();

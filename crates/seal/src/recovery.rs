@@ -70,7 +70,7 @@ pub struct LogPlan {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PlanError {
     #[error(
-        "{answered} notaries have answered, and sealing takes {quorum}; start the others, or retire them"
+        "{answered} notaries have answered, and sealing takes {quorum}; start the others, on empty disks if need be"
     )]
     NoQuorum { answered: usize, quorum: usize },
 }
@@ -107,6 +107,12 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         time: history.now,
         horizon: history.horizon,
         table: table.tree().root(),
+        unheard: survey
+            .logs
+            .iter()
+            .map(|it| it.node)
+            .filter(|it| !survey.replies.contains_key(it))
+            .collect(),
     };
     let ledger = Arc::new(Ledger::of_era(rosters.latest().version + 1, &era, table, peaks));
     Ok(Plan { era, doubts, notes, ledger, last_seal: history.last_seal, logs })

@@ -109,12 +109,6 @@ impl Rollbacks {
     }
 }
 
-/// Whether its row is under a key that its seal has replaced, so that no more is sealed under that key.
-pub fn ends_a_key(excerpt: &Excerpt, rosters: &Rosters) -> bool {
-    let version = excerpt.header.next_roster_version;
-    excerpt.row.iter().any(|row| rosters.is_rotated(excerpt.node, row.head.roster_version, version))
-}
-
 /// Whether it is certified, and not by liars alone.
 pub(crate) fn is_vouched(excerpt: &Excerpt, rosters: &Rosters) -> bool {
     excerpt.has_correct_signer(rosters) && excerpt.verify(rosters).is_ok()

@@ -20,7 +20,7 @@ pub struct Sealing {
     pub shown: Option<Arc<Excerpt>>,
     /// One that it has seen itself, or that is proven.
     pub conflict: Option<Arc<Conflict>>,
-    /// A seal of an earlier era, later than any that the survey for this era found.
+    /// Its last seal before this era, if the era's survey has missed it and may have had use for its disk.
     pub late: Option<Arc<Excerpt>>,
     /// Whether it has seen a new seal in this run.
     pub has_advanced: bool,
@@ -37,7 +37,7 @@ pub enum Halt {
         time: Time,
     },
     Conflict(Arc<Conflict>),
-    /// These nodes, more than may lie, have each seen a conflict that is no longer vouched.
+    /// These nodes have seen the seals go back, and cannot prove it: more than may lie, or the notary itself.
     WentBack(Vec<NodeId>),
     /// The roster has begun an era, and the notary lacks its table.
     AwaitsEra,
@@ -50,9 +50,8 @@ impl fmt::Display for Halt {
                 f,
                 "no notary in reach has the table of seal {height}, of {time}; start one that has, or"
             ),
-            Self::Conflict(_) => write!(f, "the notaries have sealed two histories;"),
-            Self::WentBack(nodes) => {
-                write!(f, "{} nodes have seen the seals go back;", nodes.len())
+            Self::Conflict(_) | Self::WentBack(_) => {
+                write!(f, "the notaries have sealed two histories;")
             }
             Self::AwaitsEra => {
                 write!(f, "the table of the last recovery has not come; if it stays away,")

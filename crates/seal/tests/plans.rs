@@ -106,6 +106,7 @@ fn an_unlinked_row_is_a_doubt_unless_it_is_past_the_present_retention() {
 fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
     check(&[
         ("nothing has turned up", |it| it.recover(), 110, &[(110, 200)]),
+        ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep(&[7], 130) }, 110, &[(110, 200)]),
         ("a witness has", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
     ]);
 }

@@ -242,6 +242,45 @@ fn a_late_node_halts_a_second_history_until_an_era() {
     }
 }
 
+/// The first history is the higher and the later one, so no two seals show the conflict.
+#[test]
+fn notaries_that_seal_with_clocks_behind_take_no_table_from_before_their_restore() {
+    let mut fleet = Fleet::healthy(7, 1);
+    let notaries = fleet.notaries();
+    let (late, restored) = (notaries[0], &notaries[1..]);
+    let backup = back_up(&mut fleet, restored);
+    fleet.run(60_000);
+    fleet.crash_after_a_seal(&notaries);
+    restore(&mut fleet, restored, backup);
+    fleet.set_clocks(-3_600_000);
+    fleet.promises = Default::default();
+    restored.iter().for_each(|&node| fleet.start(node));
+    fleet.run_until(15_000, |fleet| fleet.promises.seals.len() > 5);
+    fleet.machines.iter_mut().for_each(|machine| machine.is_watched = false);
+    fleet.start(late);
+    fleet.run_until(10_000, Fleet::is_halted);
+}
+
+#[test]
+fn a_disk_that_the_survey_missed_asks_for_another_until_it_is_heard() {
+    let mut fleet = Fleet::healthy(7, 1);
+    let notaries = fleet.notaries();
+    let (late, restored) = (notaries[0], &notaries[1..]);
+    let backup = back_up(&mut fleet, restored);
+    fleet.run(20_000);
+    fleet.crash_after_a_seal(&notaries);
+    restore(&mut fleet, restored, backup);
+    restored.iter().for_each(|&node| fleet.start(node));
+    fleet.recover(restored);
+    for _ in 0..2 {
+        fleet.start(late);
+        fleet.run(5_000);
+        assert!(fleet.is_healthy() && fleet.machine(late).sealing().late.is_some());
+    }
+    fleet.recover(&[]);
+    assert_all_is_well(&fleet);
+}
+
 /// Disks of several ages, a liar, a lossy network, and crashes while the notaries wait.
 #[test]
 fn notaries_on_disks_of_any_age_agree_on_where_to_go_on() {

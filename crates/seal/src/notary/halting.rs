@@ -4,12 +4,14 @@
 //! |---|---|
 //! | two vouched seals of this era that conflict | Liars cannot have made either. |
 //! | conflicts that are not vouched, by more nodes than may lie | One of them is correct, and shows only what it saw itself. |
+//! | a vouched seal above its votes of this run, with its vote from another | That run came first, so this one is on an old disk. |
 //!
 //! A node with a conflict saves it and keeps telling the notaries, so a halt outlasts their restarts.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use inquest_check::seal::{Certificate, Header, Phase};
 use inquest_roster::{NodeId, Time};
 
 use super::Notary;
@@ -24,6 +26,8 @@ const TELL_EVERY_MS: u64 = 2_000;
 pub(super) struct Halting {
     /// The nodes that have shown a conflict that is not vouched.
     pub went_back: BTreeSet<NodeId>,
+    /// The first height at which this run has voted.
+    pub first_vote: Option<u64>,
     tell_at: Time,
 }
 
@@ -37,9 +41,9 @@ impl Notary {
 
     pub(super) fn rollback(&self) -> Option<Halt> {
         let nodes = &self.halting.went_back;
-        let are_many = !nodes.is_empty() && nodes.len() > self.rosters.duties().max_liars();
+        let is_true = nodes.contains(&self.me()) || nodes.len() > self.rosters.duties().max_liars();
         let proven = self.proven_conflict().cloned().map(Halt::Conflict);
-        proven.or_else(|| are_many.then(|| Halt::WentBack(nodes.iter().copied().collect())))
+        proven.or_else(|| is_true.then(|| Halt::WentBack(nodes.iter().copied().collect())))
     }
 
     pub(super) fn on_conflict(&mut self, from: NodeId, conflict: Arc<Conflict>) {
@@ -60,6 +64,19 @@ impl Notary {
     pub(super) fn halts_on(&mut self, conflict: Option<Conflict>) -> bool {
         let proven = conflict.filter(|it| it.is_proven(&self.rosters));
         proven.map(|it| self.keep_conflict(Arc::new(it))).is_some()
+    }
+
+    /// Takes a seal from elsewhere. True if an earlier run of this notary had come further than this one.
+    pub(super) fn halts_on_own_vote(&mut self, header: &Header, votes: &Certificate) -> bool {
+        let (me, rosters) = (self.me(), &self.rosters);
+        let went_back =
+            self.halting.first_vote.is_some_and(|first| first.saturating_add(1) < header.height)
+                && votes.signatures.iter().any(|it| it.0 == me && it.1 != self.signer.incarnation)
+                && rosters.later_keys(me, header.roster_version).is_empty()
+                && votes.has_correct_signer(header, rosters)
+                && votes.verify(header, Phase::Precommit, rosters).is_ok();
+        self.halting.went_back.extend(went_back.then_some(me));
+        went_back
     }
 
     /// Takes one that is proven, or that this node has seen itself.

@@ -214,6 +214,7 @@ impl Notary {
                 continue;
             };
             let (height, round) = (&self.height, &self.height.round);
+            self.halting.first_vote.get_or_insert(height.number);
             let signer = Signer { roster_version: height.roster_version, ..self.signer.clone() };
             let vote = Vote { height: height.number, round: round.number, phase, header };
             self.send(round.leader, Message::Vote(signer.sign(vote)));

@@ -12,10 +12,10 @@ use inquest_check::LostSpan;
 use inquest_log::Head;
 use inquest_roster::{COPIES, Doubt, NodeId, Time};
 
-use super::Orders;
 use super::branch::Branch;
 use super::history::History;
 use super::survey::{KnownCopy, KnownSeal, Survey};
+use super::{Orders, SPARE_HEIGHTS};
 use crate::expiry_ms;
 
 /// What the rollbacks that release 0.3.0 dealt with may have cost.
@@ -140,19 +140,25 @@ impl History<'_> {
 
     /// A late disk shows that sealing went on for longer than the last era's survey found.
     fn missed_by_last_era(&self, branch: &Branch) -> Vec<LostSpan> {
-        let Some((version, era)) = self.survey.rosters.era() else { return Vec::new() };
-        let earlier = self.survey.seals.values().filter(|it| it.header.roster_version < version);
-        let late = earlier
-            .filter(|it| self.survey.is_true(it))
-            .map(|it| it.header.horizon.min(era.time))
-            .max();
-        let Some(late) = late.filter(|it| it.ms_since(era.horizon) > self.grace_ms) else {
-            return Vec::new();
-        };
-        let mut absences = restarts_in(branch.copies());
-        absences.push(LostSpan { from: branch.head().closed, until: era.time });
-        absences.retain(|it| it.from < late && late <= it.until);
-        absences
+        let rosters = &self.survey.rosters;
+        let Some(((version, era), late)) = rosters.era().zip(self.late) else { return Vec::new() };
+        let mut spans = restarts_in(branch.copies());
+        spans.push(LostSpan { from: branch.head().closed, until: era.time });
+        let is_beyond = late.horizon.ms_since(era.horizon) > self.grace_ms;
+        let reached = late.horizon.min(era.time);
+        spans.retain(|it| is_beyond && it.from < reached && reached <= it.until);
+
+        // With clocks behind, the era's doubts end before the lost history does.
+        let older = rosters.up_to(version - 1).map(|it| it.doubts().to_vec()).unwrap_or_default();
+        let own =
+            rosters.doubts().iter().filter(|it| it.node == branch.log.node && !older.contains(it));
+        let last = own.filter(|it| it.from < late.time).max_by_key(|it| it.until);
+        if late.height.saturating_add(SPARE_HEIGHTS) > era.height {
+            spans.extend(last.map(|&Doubt { from, until, .. }| LostSpan { from, until }));
+        }
+        let short = spans.iter_mut().filter(|span| span.until < late.time);
+        short.for_each(|span| span.until = late.time.plus_ms(self.grace_ms));
+        spans
     }
 
     fn other_branch<'b>(&self, branch: &Branch<'b>, copy: &'b KnownCopy) -> Option<LostSpan> {
@@ -171,8 +177,9 @@ impl History<'_> {
     fn unheld_branches(&self, branch: &Branch) -> Vec<LostSpan> {
         let (sealed, end) = (branch.sealed.iter().map(|it| it.body), branch.head());
         let kept = sealed.clone().filter(|it| branch.has(it) == Some(true));
+        let may_follow = |head: &Head| head.blocks > end.blocks && head.closed > end.closed;
         let is_left = |head: &Head| match branch.has(head) {
-            Some(has) => !has && (head.blocks <= end.blocks || head.closed <= end.closed),
+            Some(has) => !has && (self.has_parted || !may_follow(head)),
             None => !branch.has_expired(head) && !kept.clone().any(|it| it.blocks > head.blocks),
         };
         let is_held = |head: &Head| {
@@ -189,7 +196,11 @@ impl History<'_> {
             let spans = self.around(branch, head.closed.minus_ms(1));
             let is_placed = self.orders.restored.contains(&branch.log.node)
                 && spans.iter().any(|it| it.from < head.closed);
-            if is_placed { spans } else { vec![LostSpan { from: Time(0), until: head.closed }] }
+            if is_placed || may_follow(&head) {
+                spans
+            } else {
+                vec![LostSpan { from: Time(0), until: head.closed }]
+            }
         });
         spans.collect()
     }

@@ -29,8 +29,12 @@ pub(super) struct History<'a> {
     pub is_intact: bool,
     /// Whether restored nodes may have sealed a second history.
     pub has_forked: bool,
-    /// If so, seals of the first.
+    /// Whether seals or logs show that they have.
+    pub has_parted: bool,
+    /// Seals of the first history.
     pub lost: Vec<&'a KnownSeal>,
+    /// The last seal before the present era on a disk that its survey missed.
+    pub late: Option<&'a Header>,
 }
 
 impl<'a> History<'a> {
@@ -51,11 +55,16 @@ impl<'a> History<'a> {
         seals.sort_by_key(|seal| seal.header.rank(rosters));
         let (last, conflicts) = (seals.last().copied(), conflicts(survey, &seals));
         let unreached = last.filter(|last| !is_reached(last, survey, orders));
+        let has_parted =
+            !conflicts.is_empty() || survey.logs.iter().any(|it| has_two_branches(it, orders));
         // Sealing also goes on if the last table has turned up. The other nodes then follow it.
         let mut restored = orders.restored.iter().filter_map(|node| survey.replies.get(node));
-        let has_forked = !conflicts.is_empty()
-            || restored.any(|it| it.has_advanced) && (!knows_end || unreached.is_some())
-            || survey.logs.iter().any(|log| has_later_branch(log, survey, orders));
+        let has_forked =
+            has_parted || restored.any(|it| it.has_advanced) && (!knows_end || unreached.is_some());
+        let late = seals.iter().rfind(|seal| {
+            let mut unheard = era.iter().flat_map(|era| &era.unheard);
+            seal.header.is_superseded(rosters) && unheard.any(|node| seal.shown_by.contains(node))
+        });
         let lost =
             conflicts.iter().map(|&[earlier, later]| match is_reached(later, survey, orders) {
                 true => earlier,
@@ -78,6 +87,8 @@ impl<'a> History<'a> {
                 && !has_forked
                 && last.is_some_and(|it| it.ledger.is_some()),
             has_forked,
+            has_parted,
+            late: late.map(|seal| &seal.header),
             lost: lost.chain(unreached.filter(|_| has_forked)).collect(),
         }
     }
@@ -124,14 +135,14 @@ fn is_reached(seal: &KnownSeal, survey: &Survey, orders: &Orders) -> bool {
         })
 }
 
-/// Whether a restored log was sealed on one branch, and a disk that was not restored has one that ends later.
+/// Whether a restored node has a branch of its log that parts from all that some other disk has kept.
 /// That is all that shows of a second history whose clocks are still behind the first.
-fn has_later_branch(log: &KnownLog, survey: &Survey, orders: &Orders) -> bool {
-    let rows = log.rows.iter().filter(|(seal, _)| survey.is_true(&survey.seals[seal]));
-    let mut heads = rows.flat_map(|(_, row)| row).map(|row| &row.head.body);
+fn has_two_branches(log: &KnownLog, orders: &Orders) -> bool {
+    let mut own = log.copies.iter().filter(|copy| copy.keeper == log.node);
     let kept = log.copies.iter().filter(|copy| !orders.restored.contains(&copy.keeper));
     orders.restored.contains(&log.node)
-        && heads.any(|head| {
-            kept.clone().any(|it| it.tail.body.closed > head.closed && it.has(head) == Some(false))
+        && own.any(|own| {
+            let of = |keeper| kept.clone().filter(move |it| it.keeper == keeper);
+            kept.clone().any(|one| of(one.keeper).all(|it| it.parts_from(own).is_some()))
         })
 }
