@@ -1,0 +1,204 @@
+//! The case of a seed.
+
+mod rules;
+
+use std::collections::BTreeMap;
+
+use inquest_roster::Time;
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::case::{Case, Question, Step, Verb};
+use crate::facts::{Edit, Key, Pattern};
+use crate::past::{Past, QUIET_MS};
+use crate::syntax::{Program, Row, Value};
+
+const ROUTING: &str = include_str!("../../../../programs/routing.rules");
+const ELECTION: &str = include_str!("../../../../programs/election.rules");
+/// An episode is shorter than a burst's quiet time, so that it has at most one burst of each key.
+const MAX_EPISODE_MS: u64 = QUIET_MS - 1_000;
+const CALM: Step = Step::Wait(QUIET_MS + 2_000);
+pub const MAX_QUESTIONS: usize = 16;
+
+pub fn case(seed: u64) -> Case {
+    let mut random = StdRng::seed_from_u64(seed);
+    let program = Program::parse(&match random.random_range(0..20) {
+        0 => ROUTING.to_owned(),
+        1 => ELECTION.to_owned(),
+        _ => rules::draw(&mut random),
+    });
+    let case =
+        Case { program, nodes: random.random_range(2..=4), story: vec![], questions: vec![] };
+    let mut author = Author { past: Past::new(&case), case, random };
+    author.set_up();
+    let (start, episodes) = (author.past.end(), author.random.random_range(1..=3));
+    let first_in_window = author.random.random_range(0..episodes);
+    for episode in 0..episodes {
+        author.case.story.push(CALM);
+        author.case.story.extend((episode == first_in_window).then_some(Step::From));
+        author.episode(start);
+    }
+    author.ask(start);
+    author.case
+}
+
+struct Author {
+    case: Case,
+    past: Past,
+    random: StdRng,
+}
+
+impl Author {
+    /// Of a few sets of inputs, gives the one under which the most tables have tuples.
+    fn set_up(&mut self) {
+        let drawn = (0..4).map(|_| self.first_inputs()).collect_vec();
+        let tables =
+            |edits: &Vec<Edit>| self.results(edits).keys().unique_by(|it| &it.table).count();
+        let inputs = drawn.into_iter().max_by_key(tables).unwrap();
+        inputs.into_iter().for_each(|edit| self.write(edit));
+        for _ in 0..2 * self.case.nodes {
+            self.choice().into_iter().for_each(|edit| self.write(edit));
+        }
+    }
+
+    fn first_inputs(&mut self) -> Vec<Edit> {
+        let (mut chances, mut edits) = (BTreeMap::new(), Vec::new());
+        for key in self.inputs() {
+            let least = if key.table.starts_with("link") { 0.6 } else { 0.1 };
+            let chance = self.random.random_range(least..1.0);
+            if self.random.random_bool(*chances.entry(key.table.clone()).or_insert(chance)) {
+                let row = self.past.universe.0[&key].choose(&mut self.random).cloned();
+                edits.push((key, row));
+            }
+        }
+        edits.shuffle(&mut self.random);
+        edits
+    }
+
+    fn episode(&mut self, start: usize) {
+        let mut left_ms = MAX_EPISODE_MS;
+        for _ in 0..self.random.random_range(1..=5) {
+            let choice = self.choice().filter(|_| self.random.random_bool(0.4));
+            let edit = choice.unwrap_or_else(|| self.input(start));
+            self.write(edit.clone());
+            if let (key, Some(_)) = edit
+                && key.table.starts_with("part")
+                && self.random.random_bool(0.2)
+            {
+                self.flood(&key);
+            }
+            let node = self.random.random_range(0..self.case.nodes);
+            let ms = *[300, 1_000, 2_000].choose(&mut self.random).unwrap();
+            let step = match self.random.random_range(0..10) {
+                0 | 1 => continue,
+                // A log does not show a pause that is shorter than a block.
+                3 | 4 if (2_000..=left_ms).contains(&ms) => Step::Pause(node, ms),
+                4.. if ms <= left_ms => Step::Wait(ms),
+                _ => Step::Tick(node),
+            };
+            left_ms -= if step == Step::Tick(node) { 0 } else { ms };
+            self.case.story.push(step);
+        }
+    }
+
+    /// Mostly a change that has an effect, and often of a key that has changed since `start`.
+    fn input(&mut self, start: usize) -> Edit {
+        let (inputs, before) = (self.inputs(), self.results(&[]));
+        loop {
+            let again = self.past.changes[start..].choose(&mut self.random);
+            let again = again.filter(|change| !self.past.is_choice(&change.key));
+            let edit = match (again, self.random.random_range(0..10)) {
+                (Some(change), 0) => change.undone(),
+                (again, kind) => {
+                    let again = again.filter(|_| kind == 1).map(|change| &change.key);
+                    let key = again.or(inputs.choose(&mut self.random)).unwrap();
+                    let rows =
+                        self.past.universe.0.get(key).filter(|_| self.random.random_bool(0.6));
+                    (key.clone(), rows.and_then(|rows| rows.choose(&mut self.random).cloned()))
+                }
+            };
+            let has_effect = self.results(std::slice::from_ref(&edit)) != before;
+            if has_effect || self.random.random_bool(0.1) {
+                return edit;
+            }
+        }
+    }
+
+    /// What an application might do next. It mostly sees first to a choice that has lost its grounds.
+    fn choice(&mut self) -> Option<Edit> {
+        let (past, random) = (&self.past, &mut self.random);
+        let (fleet, held) = (past.at(past.end()), |key| past.as_at(past.end(), key));
+        let keys = past.universe.0.keys().filter(|key| past.is_choice(key));
+        let stale = keys.clone().filter(|key| !past.allows(&fleet, &held(key))).choose(random);
+        let stale = stale.filter(|_| random.random_bool(0.7));
+        let keys = keys.filter(|&key| stale.is_none_or(|stale| stale == key));
+        let edits = keys.flat_map(|key| {
+            past.universe.edits(key).into_iter().filter(move |it| *it != held(key))
+        });
+        edits.filter(|edit| past.allows(&fleet, edit)).choose(random)
+    }
+
+    /// Many more parts of an item at once.
+    fn flood(&mut self, key: &Key) {
+        for part in 3..self.random.random_range(6..13) {
+            let columns = Row::from([key.columns[0].clone(), Value::Int(part)]);
+            self.write((Key { columns: columns.clone(), ..key.clone() }, Some(columns)));
+        }
+    }
+
+    fn ask(&mut self, start: usize) {
+        let past = &self.past;
+        let states = (start..=past.end()).map(|it| past.model.results(&past.at(it))).collect_vec();
+        let (now, stood) =
+            (&states[states.len() - 1], states.iter().flatten().unique().collect_vec());
+        let has_changed = |key: &&Key| !states.iter().map(|state| state.get(key)).all_equal();
+        let changed =
+            stood.iter().map(|it| it.0).filter(has_changed).map(Key::pattern).collect_vec();
+        let written = past.keys(&(start..past.end())).map(Key::pattern).collect_vec();
+        let upheavals = (0..4).map(|_| past.universe.upheaval(&mut self.random)).collect_vec();
+        let possible = upheavals.iter().map(|edits| self.results(edits)).collect_vec();
+
+        let fleet = past.at(past.end());
+        let patterns = |(key, row): (&Key, &Row)| [key.pattern(), key.pattern(), key.with(row)];
+        let is_absent = |pattern: &Pattern| fleet.select(pattern).is_empty();
+        let lost = stood.into_iter().flat_map(patterns).filter(is_absent).collect_vec();
+        let never = possible.iter().flatten().flat_map(patterns).filter(is_absent).collect_vec();
+        let standing = now.iter().flat_map(patterns).collect_vec();
+        let lookup = if self.random.random() { Verb::Get } else { Verb::History };
+        for (verb, patterns, count, window_chance) in [
+            (Verb::Why, &changed, 2, 0.0),
+            (Verb::Why, &changed, 2, 1.0),
+            (Verb::WhyNot, &lost, 2, 0.2),
+            (Verb::WhyNot, &never, 2, 0.2),
+            (Verb::Gone, &standing, 2, 0.2),
+            (Verb::Gone, &changed, 1, 0.3),
+            (Verb::WhyLate, &changed, 2, 0.5),
+            (Verb::Effects, &written, 2, 0.5),
+            (lookup, &changed, 1, 1.0),
+        ] {
+            for pattern in patterns.choose_multiple(&mut self.random, count).unique().cloned() {
+                let has_window = self.random.random_bool(window_chance);
+                self.case.questions.push(Question { verb, pattern, has_window });
+            }
+        }
+    }
+
+    /// No node is its own peer.
+    fn inputs(&self) -> Vec<Key> {
+        let keys = self.past.universe.0.keys().filter(|key| !self.past.is_choice(key));
+        keys.filter(|key| !key.columns.contains(&Value::Node(key.node))).cloned().collect()
+    }
+
+    fn results(&self, edits: &[Edit]) -> BTreeMap<Key, Row> {
+        self.past.model.results(&self.past.with(self.past.end(), edits))
+    }
+
+    fn write(&mut self, edit: Edit) {
+        if self.past.as_at(self.past.end(), &edit.0) != edit {
+            self.past.add(String::new(), Time(0), &edit);
+            self.case.story.push(Step::Write(edit));
+        }
+    }
+}

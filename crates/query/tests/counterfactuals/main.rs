@@ -1,0 +1,94 @@
+//! Holds the answers under random rules and stories to what would have happened otherwise.
+//! docs/lab.md says how to run a sweep.
+
+mod case;
+mod cures;
+mod draw;
+mod facts;
+mod model;
+mod past;
+mod play;
+mod reach;
+mod shrink;
+#[allow(dead_code, reason = "the checker's tests use the rest")]
+#[path = "../../../check/tests/lies/stage.rs"]
+mod stage;
+mod sweep;
+mod syntax;
+mod universe;
+mod verbs;
+
+use std::path::PathBuf;
+use std::{env, fs};
+
+use itertools::Itertools;
+
+use crate::case::{Case, Verb};
+use crate::sweep::{Sweep, finds, on_all_cores};
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_why_names_the_true_causes_under_any_rules() {
+    judge_fixed_seeds(&[Verb::Why]);
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_why_not_names_the_true_obstacles_under_any_rules() {
+    judge_fixed_seeds(&[Verb::WhyNot]);
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_gone_names_what_holds_a_tuple_up_under_any_rules() {
+    judge_fixed_seeds(&[Verb::Gone]);
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_why_late_has_the_true_waits_under_any_rules() {
+    judge_fixed_seeds(&[Verb::WhyLate]);
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_effects_has_the_true_effects_under_any_rules() {
+    judge_fixed_seeds(&[Verb::Effects]);
+}
+
+#[test]
+fn get_and_history_have_the_true_values_under_any_rules() {
+    judge_fixed_seeds(&[Verb::Get, Verb::History]);
+}
+
+#[test]
+fn the_examples_are_answered_rightly() {
+    let folder = env::var("INQUEST_EXAMPLES");
+    let folder = folder.as_deref().unwrap_or("tests/counterfactuals/examples");
+    let files: Vec<PathBuf> =
+        fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).sorted().collect();
+    let reports = on_all_cores(&files, |file| {
+        let case = Case::parse(&fs::read_to_string(file).unwrap());
+        let finds = finds(&case, |_| true).expect("the rules allow the story's choices");
+        finds.iter().map(|find| format!("\n{}\n{}", file.display(), find.comments)).join("")
+    });
+    assert!(reports.concat().is_empty(), "wrong answers:{}", reports.concat());
+}
+
+#[test]
+#[ignore = "takes minutes, and draws fresh seeds"]
+fn sweep() {
+    let number = |name| env::var(name).ok().map(|it| it.parse::<usize>().expect(name));
+    let seed = number("INQUEST_SEED").map_or(rand::random::<u32>().into(), |seed| seed as u64);
+    let verbs = env::var("INQUEST_VERBS").unwrap_or_default();
+    let verbs = verbs.split_terminator(',').map(Verb::parse).collect_vec();
+    let sweep = Sweep::run(seed, number("INQUEST_QUESTIONS").unwrap_or(20_000), &verbs);
+    print!("{}", sweep.counts());
+    print!("{}", sweep.examples(number("INQUEST_SHRINK").unwrap_or(1)));
+    assert!(sweep.finds.is_empty(), "there are wrong answers");
+}
+
+fn judge_fixed_seeds(verbs: &[Verb]) {
+    let sweep = Sweep::run(0, 400, verbs);
+    assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+}

@@ -1,0 +1,132 @@
+//! Plays a story on the product, and asks it questions.
+
+use inquest_check::{Answer, Scope, Subject};
+use inquest_roster::Time;
+
+use crate::case::{Case, Question, Step, Verb};
+use crate::facts::{Edit, Pattern};
+use crate::past::Past;
+use crate::stage::{Conduct, Stage, id};
+use crate::syntax::Row;
+
+const TICK_MS: u64 = 10;
+const BLOCK_MS: u64 = 1_000;
+
+pub struct Played {
+    pub past: Past,
+    stage: Stage,
+    from: Time,
+}
+
+impl Played {
+    /// None if the story makes a choice that the rules do not allow.
+    pub fn new(case: &Case) -> Option<Self> {
+        let stage = Stage::of(case.nodes, &case.program.to_string(), &[]);
+        let mut played = Self { past: Past::new(case), from: stage.now, stage };
+        for step in case.story.iter().chain([&Step::Wait(2 * BLOCK_MS)]) {
+            match *step {
+                Step::Write(ref edit) => played.write(edit)?,
+                Step::Tick(node) => played.tick(node),
+                Step::Pause(node, ms) => {
+                    played.stage.nodes[node].conduct =
+                        Conduct::Paused(played.stage.now.plus_ms(ms));
+                    played.pass(ms);
+                    played.settle();
+                    // A node that wakes ends its overdue block at once.
+                    played.stage.close(0);
+                }
+                Step::Wait(ms) => {
+                    played.settle();
+                    played.pass(ms);
+                }
+                Step::From => played.from = played.stage.now.minus_ms(1),
+            }
+        }
+        Some(played)
+    }
+
+    pub fn scope(&self, question: &Question) -> Scope {
+        let now = self.stage.question(Subject::Members).scope;
+        Scope { from: if question.has_window { self.from } else { now.from }, ..now }
+    }
+
+    pub fn ask(&self, question: &Question) -> Answer {
+        self.stage.walk(self.question(question)).1.answer
+    }
+
+    /// Asks while nobody serves one node's log.
+    pub fn ask_without(&self, question: &Question, node: usize) -> Answer {
+        let verdict = self.stage.start(self.question(question)).run(|source, request| {
+            self.stage.reply(source, request).filter(|_| request.head.signer != id(node))
+        });
+        verdict.answer
+    }
+
+    /// The values that a node logged for the keys of a pattern. Unlike the model, the log has those
+    /// that passed while messages were on their way.
+    pub fn logged(&self, pattern: &Pattern) -> Vec<(Time, Option<Row>)> {
+        let (cluster, node) = (&self.stage.cluster, format!("r-{}", pattern.node));
+        let keys = self.past.model.program.table(&pattern.table).keys;
+        let values = self.stage.nodes[pattern.node].records.iter().filter_map(|record| {
+            let event = record.entry.event().filter(|event| !event.tuple.is_outgoing())?;
+            let text = cluster.latest_program().show(&event.tuple, cluster.roster());
+            let row = Pattern::parse(&node, &text).filter(|it| it.table == pattern.table)?.row();
+            pattern.matches(&row[..keys]).then(|| (record.time, event.present.then_some(row)))
+        });
+        values.collect()
+    }
+
+    fn question(&self, question: &Question) -> inquest_check::Question {
+        let node = id(question.pattern.node);
+        let pattern = self.stage.pattern(&question.pattern.to_string());
+        let subject = match question.verb {
+            Verb::Why => Subject::Burst { node, pattern },
+            Verb::WhyNot => Subject::WhyNot { node, pattern },
+            Verb::Gone => Subject::WhyStill { node, pattern },
+            Verb::WhyLate => Subject::WhyLate { node, pattern },
+            Verb::Effects => Subject::Effects { node, pattern: Some(pattern) },
+            Verb::Get => Subject::Get { node, pattern },
+            Verb::History => Subject::History { node, pattern },
+        };
+        inquest_check::Question { subject, scope: self.scope(question) }
+    }
+
+    fn write(&mut self, edit @ (key, row): &Edit) -> Option<()> {
+        let before = self.past.now().get(key).cloned();
+        if before == *row {
+            return Some(());
+        }
+        if self.past.is_choice(key) {
+            self.settle();
+            self.past.allows(&self.past.model.settle(self.past.now()), edit).then_some(())?;
+        }
+        let write = if row.is_some() { Stage::put } else { Stage::retract };
+        let tuple = key.with(row.as_ref().or(before.as_ref())?).to_string();
+        let position = write(&mut self.stage, key.node, &tuple);
+        self.past.add(format!("r-{}@{position}", key.node), self.stage.now, edit);
+        Some(())
+    }
+
+    fn tick(&mut self, node: usize) {
+        self.stage.now = self.stage.now.plus_ms(TICK_MS);
+        let peers = self.stage.nodes[node].engine.pending_peers();
+        if self.stage.has_sends_due(node) {
+            self.stage.flush(node);
+            peers.into_iter().for_each(|peer| self.stage.deliver(node, peer.index()));
+        }
+    }
+
+    fn settle(&mut self) {
+        let paused = self.stage.nodes.iter().position(|node| node.conduct != Conduct::Correct);
+        self.past.pauses.extend(paused.map(|node| (node, self.stage.now)));
+        self.stage.settle();
+        self.past.rest();
+    }
+
+    fn pass(&mut self, ms: u64) {
+        self.stage.wait(ms / BLOCK_MS);
+        if !ms.is_multiple_of(BLOCK_MS) {
+            self.stage.close(ms % BLOCK_MS);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Judges many cases on all cores, and reports the finds by kind.
+
+use std::cmp::Reverse;
+use std::fmt::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::thread;
+
+use itertools::Itertools;
+
+use crate::case::{Case, Question, Step, Verb};
+use crate::draw;
+use crate::past::QUIET_MS;
+use crate::play::Played;
+use crate::shrink::shrink;
+use crate::verbs::{Mistake, judge, screen};
+
+pub struct Sweep {
+    first_seed: u64,
+    seeds: usize,
+    questions: usize,
+    /// Each with its seed.
+    pub finds: Vec<(u64, Find)>,
+}
+
+pub struct Find {
+    /// Its place among the case's questions.
+    question: usize,
+    kind: String,
+    /// The mistake and the answer's screen, as comments.
+    pub comments: String,
+}
+
+impl Sweep {
+    /// Takes seeds in order until it has so many questions with these verbs, or with any if none is given.
+    pub fn run(first_seed: u64, questions: usize, verbs: &[Verb]) -> Self {
+        let is_wanted = |it: &Question| verbs.is_empty() || verbs.contains(&it.verb);
+        let mut sweep = Self { first_seed, seeds: 0, questions: 0, finds: Vec::new() };
+        while sweep.questions < questions {
+            let count = (questions - sweep.questions).div_ceil(draw::MAX_QUESTIONS);
+            let seeds = (first_seed..).skip(sweep.seeds).take(count).collect_vec();
+            let results = on_all_cores(&seeds, |&seed| {
+                let case = draw::case(seed);
+                (case.questions.iter().filter(|it| is_wanted(it)).count(), finds(&case, is_wanted))
+            });
+            for (&seed, (asked, finds)) in seeds.iter().zip(results) {
+                sweep.questions += asked;
+                sweep.finds.extend(
+                    finds.expect("a drawn story can be played").into_iter().map(|it| (seed, it)),
+                );
+            }
+            sweep.seeds += count;
+        }
+        sweep
+    }
+
+    /// How many finds there are of each kind.
+    pub fn counts(&self) -> String {
+        let Self { first_seed, seeds, questions, finds } = self;
+        let mut text = format!(
+            "{} finds in {questions} questions, on {seeds} seeds from {first_seed}\n",
+            finds.len()
+        );
+        for finds in self.by_kind() {
+            let seeds = finds.iter().map(|it| it.0).dedup().take(3).join(" ");
+            writeln!(text, "{:6}  {} (seeds {seeds})", finds.len(), finds[0].1.kind).unwrap();
+        }
+        text
+    }
+
+    /// So many finds of each kind, shrunk, in the form of the files in `examples`.
+    pub fn examples(&self, each: usize) -> String {
+        let kinds = self.by_kind().into_iter();
+        let chosen = kinds.flat_map(|finds| finds.into_iter().unique_by(|it| it.0).take(each));
+        let examples = on_all_cores(&chosen.collect_vec(), |(seed, find)| {
+            let again =
+                |case: &Case| finds(case, |_| true)?.pop().filter(|it| it.kind == find.kind);
+            let mut case = draw::case(*seed);
+            case.questions = vec![case.questions.swap_remove(find.question)];
+            let case = shrink(case, |case| keeps_episodes_apart(case) && again(case).is_some());
+            format!("\n# Seed {seed}\n{}{case}", again(&case).as_ref().unwrap_or(find).comments)
+        });
+        examples.concat()
+    }
+
+    /// The commonest first.
+    fn by_kind(&self) -> Vec<Vec<&(u64, Find)>> {
+        let kinds = self.finds.iter().into_group_map_by(|(_, find)| &find.kind).into_values();
+        kinds.sorted_by_key(|finds| (Reverse(finds.len()), &finds[0].1.kind)).collect()
+    }
+}
+
+/// None if the story cannot be played.
+pub fn finds(case: &Case, is_wanted: impl Fn(&Question) -> bool) -> Option<Vec<Find>> {
+    let played = Played::new(case)?;
+    let questions = case.questions.iter().enumerate().filter(|(_, it)| is_wanted(it));
+    let finds = questions.filter_map(|(index, question)| {
+        let hear = || {
+            let answer = played.ask(question);
+            judge(&played, question, &answer).err().map(|mistake| (mistake, screen(&answer)))
+        };
+        let panicked = |_| Some((Mistake { kind: "panics", detail: String::new() }, String::new()));
+        let (Mistake { kind, detail }, screen) =
+            catch_unwind(AssertUnwindSafe(hear)).unwrap_or_else(panicked)?;
+        let window = if question.verb == Verb::Why && question.has_window { " --from" } else { "" };
+        let kind = format!("{}{window} {kind}", question.verb);
+        let comments =
+            format!("{kind}: {detail}\n{screen}").lines().map(|it| format!("# {it}\n")).join("");
+        Some(Find { question: index, kind, comments })
+    });
+    Some(finds.collect())
+}
+
+/// Whether the story is like those that are drawn: each episode is shorter than a burst's quiet
+/// time, and the window begins between two.
+fn keeps_episodes_apart(case: &Case) -> bool {
+    let mut episode_ms = None;
+    case.story.iter().all(|step| {
+        match *step {
+            Step::Wait(ms) if ms > QUIET_MS => episode_ms = None,
+            Step::Wait(ms) | Step::Pause(_, ms) => episode_ms = episode_ms.map(|it| it + ms),
+            Step::Write(_) => return *episode_ms.get_or_insert(0) < QUIET_MS,
+            Step::From => return episode_ms.is_none(),
+            Step::Tick(_) => {}
+        }
+        true
+    })
+}
+
+/// The checker uses rayon's pool itself, and a job that waited there would take up other cases meanwhile.
+pub fn on_all_cores<T: Sync, U: Send>(items: &[T], work: impl Fn(&T) -> U + Sync) -> Vec<U> {
+    let queue = Mutex::new(items.iter().enumerate());
+    let next = || queue.lock().unwrap().next();
+    let worker = || std::iter::from_fn(next).map(|(index, item)| (index, work(item))).collect_vec();
+    thread::scope(|scope| {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let workers = (0..cores).map(|_| scope.spawn(worker)).collect_vec();
+        let done = workers.into_iter().flat_map(|worker| worker.join().unwrap());
+        done.sorted_by_key(|it| it.0).map(|it| it.1).collect()
+    })
+}

@@ -1,0 +1,173 @@
+//! `why-not` names what keeps a tuple away, `--gone` what holds it up, and neither names anything else.
+
+use inquest_check::answer::{Kind, Outcome};
+use itertools::Itertools;
+
+use super::{Cause, Hearing, Ruling, forbid, require};
+use crate::cures::Cures;
+use crate::facts::{Edit, Pattern, show};
+
+impl Hearing<'_> {
+    pub fn why_not(&self) -> Ruling {
+        let past = self.past;
+        if self.presence().contains(&true) {
+            return self.has_outcome(Outcome::Happened);
+        }
+        let cures = Cures::new(past, &self.question.pattern, |fleet| self.value(fleet).is_some());
+        self.causes_stand()?;
+        self.outcome_fits_first_cause()?;
+        let mut last_changes =
+            past.keys(&(0..past.end())).filter_map(|key| past.last_of(key)).collect_vec();
+        last_changes.retain(|&it| !self.names(&past.changes[it].undone()));
+        let omitted =
+            last_changes.into_iter().find(|&it| cures.is_cure([&past.changes[it].undone()]));
+        forbid("omits a change that alone keeps it away", omitted.map(|it| past.show(it)))?;
+
+        if self.answer.outcome == Some(Outcome::Unreachable) {
+            let removals =
+                self.named().map(|it| (past.changes[it].key.clone(), None)).collect_vec();
+            let kind = "calls unreachable what would not help";
+            return require(!cures.survive(&removals), kind, self.causes[0].show());
+        }
+        let stood =
+            past.rests(&(0..past.end())).into_iter().rfind(|&it| self.value_at(it).is_some());
+        let known = match stood {
+            Some(rest) => {
+                Some(("names no cure for what once stood", format!("until {}", past.show(rest))))
+            }
+            None => {
+                cures.of_one_edit().map(|it| ("names no cure, though one edit would do", show(&it)))
+            }
+        };
+        if let Some((kind, detail)) = known {
+            require(cures.is_among(&self.all_remedies()), kind, detail)?;
+        }
+        forbid("names a bystander", self.bystanders(&cures).next().map(Cause::show))
+    }
+
+    pub fn gone(&self) -> Ruling {
+        let (past, presence) = (self.past, self.presence());
+        if presence.iter().tuple_windows().any(|(&earlier, &later)| earlier && !later) {
+            return self.has_outcome(Outcome::Happened);
+        } else if !presence.contains(&true) {
+            return self.has_outcome(Outcome::NeverHeld);
+        }
+        self.has_outcome(Outcome::NeverRetracted)?;
+        self.causes_stand()?;
+        let cures = Cures::new(past, &self.question.pattern, |fleet| self.value(fleet).is_none());
+        let removals = past.now().keys().map(|key| (key.clone(), None));
+        let (vital, others): (Vec<_>, Vec<_>) = removals.partition(|it| cures.is_cure([it]));
+        let omitted = vital.iter().find(|it| !self.names(it));
+        forbid("omits an input that it cannot do without", omitted.map(show))?;
+        require(cures.is_among(&self.all_remedies()), "names too little to end it", "")?;
+        // Through a loop, an answer has one way from each source, and not every detour.
+        if !self.rests_on_a_loop() {
+            let mut pairs = others.iter().filter(|it| !self.names(it)).cartesian_product(&others);
+            let pair = pairs.find(|&(one, other)| cures.is_cure([one, other]));
+            let pair = pair.map(|(one, other)| format!("{}, with {}", show(one), show(other)));
+            forbid("omits one of two inputs that each hold it up", pair)?;
+        }
+        // A choice is held up by what still allows it, too.
+        let choices = self.named().map(|it| past.changes[it].done());
+        let choices = choices.filter(|it| past.is_choice(&it.0) && it.1.is_some()).collect_vec();
+        let allows_a_choice = |cause: &Cause| {
+            choices.iter().filter(|choice| past.allows(&past.at(past.end()), choice)).any(
+                |choice| {
+                    let cures =
+                        Cures::new(past, &choice.0.pattern(), |fleet| !past.allows(fleet, choice));
+                    !cures.do_without(&self.remedies(cause), &self.all_remedies())
+                },
+            )
+        };
+        let idle = self.bystanders(&cures).find(|cause| !allows_a_choice(cause));
+        forbid("names a bystander", idle.map(Cause::show))
+    }
+
+    /// Whether there was a match as the window began, and after each change in it.
+    fn presence(&self) -> Vec<bool> {
+        let pattern = &self.question.pattern;
+        let logged = self.played.logged(pattern).into_iter().filter(|it| it.0 >= self.from);
+        let logged = logged.map(|(_, row)| row.is_some_and(|row| pattern.matches(&row)));
+        [self.value_at(self.window.start).is_some()].into_iter().chain(logged).collect()
+    }
+
+    fn has_outcome(&self, right: Outcome) -> Ruling {
+        require(
+            self.answer.outcome == Some(right),
+            "has a wrong outcome",
+            format!("it is {right:?}"),
+        )
+    }
+
+    fn outcome_fits_first_cause(&self) -> Ruling {
+        let (past, first) = (self.past, &self.causes[0]);
+        let change = first.change.map(|it| &past.changes[it]);
+        let is_open =
+            |edit: &Edit| past.is_choice(&edit.0) && past.allows(&past.at(past.end()), edit);
+        let fits = match self.answer.outcome {
+            Some(Outcome::Filtered | Outcome::LostSelection) => true,
+            Some(Outcome::Withdrawn) => change.is_some_and(|change| {
+                past.changes.iter().any(|it| it.key == change.key && it.before.is_some())
+            }),
+            Some(Outcome::Unreachable) => change.is_some_and(|it| it.after.is_some()),
+            Some(Outcome::NeverOriginated) => change.is_none(),
+            Some(Outcome::NotChosen) => self.remedies(first).iter().any(is_open),
+            _ => false,
+        };
+        require(fits, "has an outcome that does not fit its first cause", first.show())
+    }
+
+    /// There are causes, each is so at the end of the window, and none is the question itself.
+    fn causes_stand(&self) -> Ruling {
+        let (past, asked) = (self.past, &self.question.pattern);
+        require(!self.causes.is_empty(), "has no cause", "")?;
+        for cause in &self.causes {
+            let stands = match (cause.change.map(|it| &past.changes[it]), self.lacking(cause)) {
+                (Some(change), _) => past.as_at(past.end(), &change.key) == change.done(),
+                (_, Some(pattern)) => past.at(past.end()).select(&pattern).is_empty(),
+                _ => cause.vertex.kind == Kind::Absent,
+            };
+            require(stands, "names what no longer stands", cause.show())?;
+            let is_root = self.answer.root.as_ref() == Some(&cause.vertex.id);
+            let is_given = past.model.program.table(&asked.table).is_given();
+            require(!is_root || is_given, "is its own cause", cause.show())?;
+        }
+        Ok(())
+    }
+
+    /// The inputs and choices among the causes that have no part in any minimal cure.
+    fn bystanders(&self, cures: &Cures) -> impl Iterator<Item = &Cause<'_>> {
+        let likely = self.all_remedies();
+        self.causes.iter().filter(move |cause| cures.do_without(&self.remedies(cause), &likely))
+    }
+
+    fn names(&self, (key, _): &Edit) -> bool {
+        self.named().any(|it| self.past.changes[it].key == *key)
+    }
+
+    /// What a user might do about a cause.
+    fn remedies(&self, cause: &Cause) -> Vec<Edit> {
+        let universe = &self.past.universe;
+        let Some(change) = cause.change.map(|it| &self.past.changes[it]) else {
+            return self.lacking(cause).map(|it| universe.matching(&it)).unwrap_or_default();
+        };
+        universe.edits(&change.key).into_iter().filter(|edit| *edit != change.done()).collect()
+    }
+
+    fn all_remedies(&self) -> Vec<Edit> {
+        self.causes.iter().flat_map(|cause| self.remedies(cause)).collect()
+    }
+
+    /// The input or choice whose absence a cause is.
+    fn lacking(&self, Cause { vertex, .. }: &Cause) -> Option<Pattern> {
+        let pattern = Pattern::parse(&vertex.node, &vertex.tuple)?;
+        let is_given = self.past.model.program.find(&pattern.table)?.is_given();
+        (is_given && vertex.kind == Kind::Absent).then_some(pattern)
+    }
+
+    fn rests_on_a_loop(&self) -> bool {
+        let program = &self.past.model.program;
+        let tables = program.beneath(&self.question.pattern.table);
+        tables.iter().any(|table| program.rests_on_itself(table))
+    }
+}

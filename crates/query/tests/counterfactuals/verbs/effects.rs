@@ -1,0 +1,121 @@
+//! `effects` lists each key that a change moved and none that it could not, and shows the losses.
+
+use inquest_check::answer::{Kind, Vertex};
+use itertools::Itertools;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::{Hearing, Ruling, forbid, is_removal, is_renewal, require, row, screen};
+use crate::facts::{Key, Pattern, edited};
+use crate::model::Fleet;
+use crate::past::combinations;
+
+/// In how many drawn states a change must make no difference to a key, to have nothing to do with it.
+const UPHEAVALS: usize = 2_000;
+
+impl Hearing<'_> {
+    pub fn effects(&self) -> Ruling {
+        let (past, asked) = (self.past, &self.question.pattern);
+        let Some(at) = self.searched().rfind(|&it| asked.covers(&past.changes[it].key)) else {
+            return require(self.answer.vertices.is_empty(), "follows a change that never was", "");
+        };
+        let listed = self.answer.vertices.iter().filter_map(|it| Some((self.key_of(it)?, it)));
+        let (listed, now) = (listed.collect_vec(), past.model.results(&past.at(past.end())));
+        let show = |key: &Key| format!("r-{} {}", key.node, key.pattern());
+        let omitted =
+            |keys: &[Key]| keys.iter().find(|&key| listed.iter().all(|it| it.0 != *key)).map(show);
+        let moved = self.moved_by(at);
+        forbid("omits an effect", omitted(&moved))?;
+        forbid("omits a later change that depends on it", omitted(&self.dependents(at)))?;
+
+        let is_listed =
+            |&it: &usize| self.answer.vertices.iter().any(|v| v.id == past.changes[it].id);
+        let choices = (at..past.end()).filter(|&it| past.is_choice(&past.changes[it].key));
+        let sources = choices.filter(is_listed).chain([at]).collect_vec();
+        for (key, vertex) in &listed {
+            let has_ended = !is_removal(vertex) && now.get(key) != Some(&row(&vertex.tuple));
+            require(
+                !has_ended || vertex.live != Some(true),
+                "calls live what has ended",
+                show(key),
+            )?;
+            // A message is only a step on the way to an effect.
+            let is_effect = is_renewal(vertex)
+                || vertex.kind == Kind::Receive
+                || moved.contains(key)
+                || sources.iter().any(|&it| self.can_move(it, key));
+            require(is_effect, "names a bystander", show(key))?;
+        }
+
+        let later = past.rests(&(at + 1..past.end()));
+        let is_lost =
+            |key: &&Key| later.iter().all(|&it| past.at(it).select(&key.pattern()).is_empty());
+        let is_derived =
+            |key: &&Key| past.model.program.table(&key.table).kind == crate::syntax::Kind::Derived;
+        let (lost, screen) =
+            (moved.iter().filter(is_derived).filter(is_lost).collect_vec(), screen(self.answer));
+        let is_shown = |key: &&Key| {
+            screen
+                .lines()
+                .any(|it| it.contains(&format!("r-{}", key.node)) && it.contains(&*key.table))
+        };
+        let hidden = lost.first().filter(|_| !lost.iter().any(is_shown));
+        forbid("keeps every loss off the screen", hidden.map(|key| show(key)))
+    }
+
+    /// The keys that a change moved, whichever of the changes that raced it came first.
+    fn moved_by(&self, at: usize) -> Vec<Key> {
+        let (past, change, round) = (self.past, &self.past.changes[at], self.past.round(at));
+        let mut keys = self.differing(&past.at(round.start), &past.at(round.end));
+        let rivals = past.keys(&round).filter(|&key| *key != change.key);
+        let values = |key| past.values(&round, key);
+        for rivals in combinations(rivals.map(values).collect()) {
+            let moved = self.differing(&past.with(at, &rivals), &past.with(at + 1, &rivals));
+            keys.retain(|key| moved.contains(key));
+            if keys.is_empty() {
+                break;
+            }
+        }
+        keys
+    }
+
+    /// The keys that changed later in the episode, and would have another value without a change.
+    fn dependents(&self, at: usize) -> Vec<Key> {
+        let (past, end) = (self.past, self.past.episode(at).end);
+        let changed = self.differing(&past.at(past.round(at).end), &past.at(end));
+        let mut keys = self.differing(&past.with(end, [&past.changes[at].undone()]), &past.at(end));
+        keys.retain(|key| changed.contains(key));
+        keys
+    }
+
+    /// A tuple that rests on a change is its effect, even if it has other grounds as well.
+    fn can_move(&self, at: usize, key: &Key) -> bool {
+        let (past, change, pattern) = (self.past, &self.past.changes[at], key.pattern());
+        let (random, reach) = (&mut StdRng::seed_from_u64(0), past.reach([pattern.clone()]));
+        let universe = past.universe.within(&reach);
+        let matters_at = |moment: usize| {
+            let given = edited(&reach.part_of(&past.given[moment]), &universe.upheaval(random));
+            let own = [change.done(), change.undone(), (change.key.clone(), None)];
+            !own.iter()
+                .unique()
+                .map(|own| past.model.settle(&edited(&given, [own])).select(&pattern))
+                .all_equal()
+        };
+        past.bears_on(at, &(past.episode(at).start..past.end()), &pattern)
+            || reach.has(&change.key) && (at..=past.end()).cycle().take(UPHEAVALS).any(matters_at)
+    }
+
+    fn differing(&self, one: &Fleet, other: &Fleet) -> Vec<Key> {
+        let [one, other] = [one, other].map(|fleet| self.past.model.results(fleet));
+        let keys = one.keys().chain(other.keys()).unique().filter(|key| !self.past.is_choice(key));
+        keys.filter(|key| one.get(key) != other.get(key)).cloned().collect()
+    }
+
+    /// The key of a derived or received tuple.
+    fn key_of(&self, vertex: &Vertex) -> Option<Key> {
+        let kinds = [Kind::Appear, Kind::Replace, Kind::Disappear, Kind::Receive];
+        let tuple =
+            Pattern::parse(&vertex.node, &vertex.tuple).filter(|_| kinds.contains(&vertex.kind))?;
+        Some(Key::of(&self.past.model.program, tuple.node, &tuple.table, &tuple.row()))
+    }
+}
