@@ -5,6 +5,13 @@ use std::fmt;
 use crate::facts::{Edit, Key, Pattern, show};
 use crate::syntax::{Program, node_number};
 
+/// In a case, the line `program NAME` stands for these rules.
+const PROGRAMS: [(&str, &str); 3] = [
+    ("routing", include_str!("../../../../programs/routing.rules")),
+    ("jobs", include_str!("../../../../programs/jobs.rules")),
+    ("election", include_str!("../../../../programs/election.rules")),
+];
+
 #[derive(Clone)]
 pub struct Case {
     pub program: Program,
@@ -64,6 +71,9 @@ impl Verb {
 
 impl Case {
     pub fn parse(text: &str) -> Self {
+        let text = PROGRAMS.iter().fold(text.to_owned(), |text, (name, rules)| {
+            text.replace(&format!("\nprogram {name}\n"), &format!("\n{rules}\n"))
+        });
         let (rules, rest) = text.split_once("\nnodes ").expect("a case says how many nodes it has");
         let mut lines = rest.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
         let (program, nodes) = (Program::parse(rules), lines.next().unwrap().parse().unwrap());

@@ -58,8 +58,8 @@ impl<'a> Cures<'a> {
         }
     }
 
-    pub fn of_one_edit(&self) -> Option<Edit> {
-        self.all_edits().find(|edit| self.is_cure([edit]))
+    pub fn of_one_edit(&self) -> Vec<Edit> {
+        self.all_edits().filter(|edit| self.is_cure([edit])).collect()
     }
 
     /// Whether some of these edits are a cure, if applications make the choices that they have yet to.

@@ -13,10 +13,8 @@ use rand::{Rng, SeedableRng};
 use crate::case::{Case, Question, Step, Verb};
 use crate::facts::{Edit, Key, Pattern};
 use crate::past::{Past, QUIET_MS};
-use crate::syntax::{Program, Row, Value};
+use crate::syntax::{Row, Value};
 
-const ROUTING: &str = include_str!("../../../../programs/routing.rules");
-const ELECTION: &str = include_str!("../../../../programs/election.rules");
 /// An episode is shorter than a burst's quiet time, so that it has at most one burst of each key.
 const MAX_EPISODE_MS: u64 = QUIET_MS - 1_000;
 const CALM: Step = Step::Wait(QUIET_MS + 2_000);
@@ -24,13 +22,12 @@ pub const MAX_QUESTIONS: usize = 16;
 
 pub fn case(seed: u64) -> Case {
     let mut random = StdRng::seed_from_u64(seed);
-    let program = Program::parse(&match random.random_range(0..20) {
-        0 => ROUTING.to_owned(),
-        1 => ELECTION.to_owned(),
+    let rules = match random.random_range(0..20) {
+        0 => "program routing".to_owned(),
+        1 => "program election".to_owned(),
         _ => rules::draw(&mut random),
-    });
-    let case =
-        Case { program, nodes: random.random_range(2..=4), story: vec![], questions: vec![] };
+    };
+    let case = Case::parse(&format!("\n{rules}\nnodes {}", random.random_range(2..=4_usize)));
     let mut author = Author { past: Past::new(&case), case, random };
     author.set_up();
     let (start, episodes) = (author.past.end(), author.random.random_range(1..=3));

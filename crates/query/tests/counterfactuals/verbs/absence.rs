@@ -16,31 +16,32 @@ impl Hearing<'_> {
         let cures = Cures::new(past, &self.question.pattern, |fleet| self.value(fleet).is_some());
         self.causes_stand()?;
         self.outcome_fits_first_cause()?;
-        let mut last_changes =
+        let mut alone =
             past.keys(&(0..past.end())).filter_map(|key| past.last_of(key)).collect_vec();
-        last_changes.retain(|&it| !self.names(&past.changes[it].undone()));
-        let omitted =
-            last_changes.into_iter().find(|&it| cures.is_cure([&past.changes[it].undone()]));
-        forbid("omits a change that alone keeps it away", omitted.map(|it| past.show(it)))?;
+        alone.retain(|&it| cures.is_cure([&past.changes[it].undone()]));
+        let omitted = alone.iter().find(|&&it| !self.names(&past.changes[it].undone()));
+        forbid("omits a change that alone keeps it away", omitted.map(|&it| past.show(it)))?;
 
-        if self.answer.outcome == Some(Outcome::Unreachable) {
+        let stood =
+            past.rests(&(0..past.end())).into_iter().rfind(|&it| self.value_at(it).is_some());
+        if let Some(stood) = stood {
+            let values = |it: usize| past.values(&(stood..past.end()), &past.changes[it].key);
+            let is_named = cures.is_among(&self.named().flat_map(values).collect_vec());
+            require(is_named, "names too few of the changes since it stood", past.show(stood))?;
+        } else if self.answer.outcome == Some(Outcome::Unreachable) {
             let removals =
                 self.named().map(|it| (past.changes[it].key.clone(), None)).collect_vec();
             let kind = "calls unreachable what would not help";
             return require(!cures.survive(&removals), kind, self.causes[0].show());
-        }
-        let stood =
-            past.rests(&(0..past.end())).into_iter().rfind(|&it| self.value_at(it).is_some());
-        let known = match stood {
-            Some(rest) => {
-                Some(("names no cure for what once stood", format!("until {}", past.show(rest))))
+        } else if let edits @ [edit, ..] = &cures.of_one_edit()[..] {
+            let is_named = cures.is_among(&self.all_remedies());
+            require(is_named, "names no cure, though one edit would do", show(edit))?;
+            // With no change to blame and no choice awaited, the values that stand are the obstacle.
+            if alone.is_empty() && !edits.iter().any(|it| past.is_choice(&it.0)) {
+                let omitted =
+                    edits.iter().find(|it| past.now().contains_key(&it.0) && !self.names(it));
+                forbid("omits an input whose value is in the way", omitted.map(show))?;
             }
-            None => {
-                cures.of_one_edit().map(|it| ("names no cure, though one edit would do", show(&it)))
-            }
-        };
-        if let Some((kind, detail)) = known {
-            require(cures.is_among(&self.all_remedies()), kind, detail)?;
         }
         forbid("names a bystander", self.bystanders(&cures).next().map(Cause::show))
     }

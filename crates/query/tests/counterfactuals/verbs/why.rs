@@ -6,6 +6,7 @@ use super::{Hearing, Ruling, forbid, require, row, time};
 use crate::model::Fleet;
 use crate::past::{Change, Span};
 use crate::reach::readers;
+use crate::syntax::Kind;
 
 impl Hearing<'_> {
     pub fn why(&self) -> Ruling {
@@ -51,22 +52,60 @@ impl Hearing<'_> {
         })
     }
 
-    /// A choice that ends one which had lost its grounds leads on to what ended those.
+    /// A choice that ends another leads on to what ended the old one's grounds, or else its results.
     pub(super) fn follows_choices(&self) -> Ruling {
         let past = self.past;
-        let unexplained = self.named().find(|&choice| {
+        let is_decisive = |&at: &usize| {
+            let undone = [past.changes[at].undone()];
+            let stands = past.last_of(&undone[0].0) == Some(at);
+            self.value_at(at) != self.value_at(at + 1)
+                || stands
+                    && self.value(&past.with(past.end(), &undone)) != self.value_at(past.end())
+        };
+        for choice in
+            self.named().filter(|&it| past.is_choice(&past.changes[it].key)).filter(is_decisive)
+        {
             let old = past.changes[choice].undone();
-            let has_grounds = |fleet: &Fleet| past.allows(fleet, &old);
-            let reach = past.reach([old.0.pattern()]);
-            let ended_them = |it| {
-                it < choice
-                    && past.can_alter(it, &(past.episode(it).start..choice), &reach, has_grounds)
-            };
-            !has_grounds(&past.at(choice))
-                && self.value_at(choice) != self.value_at(choice + 1)
-                && !self.named().any(ended_them)
-        });
-        forbid("omits what ended a choice's grounds", unexplained.map(|it| past.show(it)))
+            let (has_grounds, reach) =
+                (|fleet: &Fleet| past.allows(fleet, &old), past.reach([old.0.pattern()]));
+            let mut earlier =
+                self.named().filter(|&it| it < choice && past.changes[it].key != old.0);
+            if !has_grounds(&past.at(choice)) {
+                let ended_them = |it| {
+                    it < choice
+                        && past.can_alter(
+                            it,
+                            &(past.episode(it).start..choice),
+                            &reach,
+                            has_grounds,
+                        )
+                };
+                require(
+                    self.named().any(ended_them),
+                    "omits what ended a choice's grounds",
+                    past.show(choice),
+                )?;
+            } else if self.is_retry(choice) {
+                let is_named = earlier.any(|it| self.is_ground(it, choice));
+                require(is_named, "omits what ended an attempt", past.show(choice))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a choice replaces one from which its node had derived something, but no longer did.
+    fn is_retry(&self, choice: usize) -> bool {
+        let (past, Change { key, before, after, .. }) = (self.past, &self.past.changes[choice]);
+        let mut readers = readers(&past.model.program, key);
+        readers.retain(|it| past.model.program.table(&it.table).kind == Kind::Derived);
+        let works = |moment| {
+            let (with, without) = (past.at(moment), past.with(moment, [&(key.clone(), None)]));
+            readers.iter().any(|it| with.select(it).len() > without.select(it).len())
+        };
+        let is_idle = readers.iter().all(|it| past.at(choice).select(it).is_empty());
+        let made = past.changes[..choice].iter().rposition(|it| it.key == *key);
+        let made = made.filter(|_| is_idle && before.is_some() && after.is_some());
+        made.is_some_and(|made| past.rests(&(made + 1..choice)).into_iter().any(works))
     }
 
     /// Each root cause matters itself, or bears on the grounds of a choice that does.
@@ -101,7 +140,7 @@ impl Hearing<'_> {
     }
 
     fn explains_difference(&self, span: &Span) -> Ruling {
-        let (past, old, new) = (self.past, self.value_at(span.start), self.value_at(span.end));
+        let (past, new) = (self.past, self.value_at(span.end));
         let named = self.named().filter(|it| span.contains(it)).map(|it| &past.changes[it]);
         let gives_new = |edit| self.value(&past.with(span.end, [&edit])) == new;
         let is_named = |key| named.clone().any(|it| it.key == key && gives_new(it.done()));
@@ -111,8 +150,12 @@ impl Hearing<'_> {
         forbid("omits a change that the new value needs", omitted)?;
 
         let edits = named.map(|change| past.as_at(span.end, &change.key)).collect_vec();
-        let would_end = self.value(&past.with(span.start, &edits)) != old;
-        require(would_end, "names too little to end the old value", format!("it was {old:?}"))
+        let given = self.value(&past.with(span.start, &edits));
+        require(
+            given == new,
+            "names too little to give the new value",
+            format!("they give {given:?}"),
+        )
     }
 
     /// If a key left its value and came back to it, both have a cause.
