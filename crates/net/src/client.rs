@@ -197,16 +197,8 @@ impl Client {
     /// `chain`, with as many later versions as `node` gives in one reply.
     async fn versions_after(&self, node: NodeId, chain: &Rosters) -> Result<Rosters, CallError> {
         let known = chain.latest().version;
-        let reply = match self.call(node, &Request::Amendments { known }).await {
-            Err(CallError::Refused(refusal)) if refusal == Refusal::unreadable() => {
-                self.call(node, &Request::Roster { known }).await
-            }
-            reply => reply,
-        };
-        match reply? {
+        match self.call(node, &Request::Amendments { known }).await? {
             Response::Amendments(amendments) => chain.amended_after(known, &amendments).ok(),
-            Response::Roster(Some(text)) => Rosters::from_json(&text).ok(),
-            Response::Roster(None) => Some(chain.clone()),
             _ => None,
         }
         .ok_or(CallError::Garbled)

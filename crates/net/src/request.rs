@@ -4,40 +4,50 @@ use bytes::Bytes;
 use inquest_check::seal::Excerpt;
 use inquest_check::{Evidence, Seal};
 use inquest_log::{Head, Packed};
-use inquest_roster::{Amendment, Hash, NodeId, Time};
+use inquest_roster::{Amendment, Hash, Never, NodeId, Time};
 use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Keeps the place of the first release's request for pages, which no node reads any more.
-    Retired,
+    Reserved0(Never),
     /// The latest seal that the node can get, if it is higher than `after`. Notaries have it at
     /// hand. Gives [`Response::Seal`].
-    Seal { after: Option<u64> },
+    Seal {
+        after: Option<u64>,
+    },
     /// Gives [`Response::Status`].
     Status,
     /// Inputs and choices, for writers only. Gives [`Response::Written`] once witnesses hold them.
-    Write { changes: Vec<Change>, why: String },
+    Write {
+        changes: Vec<Change>,
+        why: String,
+    },
     /// The evidence that the node keeps, from its `skip`th piece on. Notaries keep all of it.
     /// Gives [`Response::Faults`].
-    Faults { skip: u64 },
+    Faults {
+        skip: u64,
+    },
     /// Evidence for the node to check, keep and pass to the notaries. Gives [`Response::Done`].
     Accuse(Box<Evidence>),
     /// Every page of the blocks `from..until` of `owner`'s log, or of as many as fit one reply.
     /// Gives [`Response::Blocks`].
-    Blocks { owner: NodeId, from: u64, until: u64 },
-    /// The node's `roster.json`, if it has a version after `known`. Gives [`Response::Roster`].
-    Roster { known: u32 },
-    /// A longer `roster.json`. The root's signature is its authority. Gives [`Response::Done`].
-    Adopt(String),
+    Blocks {
+        owner: NodeId,
+        from: u64,
+        until: u64,
+    },
+    Reserved7(Never),
+    Reserved8(Never),
     /// For a program that embeds a node, from writers only. `inquest node` refuses it.
     Custom(Bytes),
     /// Gives [`Response::LogTime`], while the node is recording.
     LogTime,
     /// Lets a starting node go on without the data that it waits for, from writers only. Gives
     /// [`Response::LossAccepted`].
-    AcceptLoss { why: String },
+    AcceptLoss {
+        why: String,
+    },
     /// The busiest keys of a log that the node owns or witnesses. Gives [`Response::Counts`].
     Count(Box<inquest_find::CountRequest>),
     /// Pages of a log that the node owns or witnesses. Gives [`Response::Read`].
@@ -47,24 +57,36 @@ pub enum Request {
     /// Its evidence that one node lied. Gives [`Response::Faults`].
     LiesOf(NodeId),
     /// As many roster versions after `known` as fit one reply. Gives [`Response::Amendments`].
-    Amendments { known: u32 },
+    Amendments {
+        known: u32,
+    },
     /// The roster versions after `known`. The root's signature is their authority. Gives
     /// [`Response::Holdings`].
-    Amend { known: u32, amendments: Vec<Amendment> },
+    Amend {
+        known: u32,
+        amendments: Vec<Amendment>,
+    },
     /// Gives [`Response::Holdings`].
     Holdings,
     /// Whether the node has all of `owner`'s log up to `head` that has not expired, and is not lost
     /// everywhere. Gives [`Response::Done`] if so, or [`Response::HoleUntil`].
-    HasWhole { owner: NodeId, head: Head },
+    HasWhole {
+        owner: NodeId,
+        head: Head,
+    },
     /// Gives [`Response::Shifts`].
     Shifts,
     /// The node's row in the latest seal that it has seen, if that is later than `after`. Gives
     /// [`Response::Seen`].
-    Seen { after: Time },
+    Seen {
+        after: Time,
+    },
     /// The proofs that seals were lost. Gives [`Response::Rollbacks`].
     Rollbacks,
     /// Gives [`Response::RollbackAge`].
     RollbackAge,
+    /// Gives [`Response::NewestFormat`].
+    NewestFormat,
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -81,7 +103,7 @@ pub enum Response {
     },
     /// The pages of each block in turn, up to the first that the node lacks.
     Blocks(Vec<Vec<Packed>>),
-    Roster(Option<String>),
+    Reserved6(Never),
     Custom(Bytes),
     Done,
     /// [`Client::call`](crate::Client::call) turns this into an error.
@@ -106,6 +128,8 @@ pub enum Response {
     RollbackAge(Option<u64>),
     /// The copy has all that is to be had, but no node has the block that closed at this time.
     HoleUntil(Time),
+    /// The number of the newest roster format that the node reads.
+    NewestFormat(u32),
 }
 
 /// A node's own word on what is on its disk.

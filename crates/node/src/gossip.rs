@@ -14,10 +14,10 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inquest_check::Evidence;
 use inquest_net::{Lane, Mesh};
-use inquest_roster::{Amendment, Format, NodeId, decode, encode};
+use inquest_roster::{Amendment, Never, NodeId, decode, encode};
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -59,10 +59,9 @@ enum Gossip {
     Offer(Vec<FaultId>),
     Want(Vec<FaultId>),
     Evidence(FaultId, Box<Evidence>),
-    /// This and the next two are for peers up to release 0.2.0, which send whole chains.
-    Version(u32),
-    WantRosters,
-    Rosters(String),
+    Reserved3(Never),
+    Reserved4(Never),
+    Reserved5(Never),
     Latest(u32),
     WantAfter(u32),
     Amendments(u32, Vec<Amendment>),
@@ -76,15 +75,12 @@ struct Gossiper<'a> {
     offered: HashMap<NodeId, usize>,
     /// When each peer will be back within its share.
     owing: HashMap<NodeId, Instant>,
-    /// The peers that are known to send amendments.
-    amending: HashSet<NodeId>,
 }
 
 /// Returns when the node stops.
 pub(crate) fn gossip(node: &Handles) {
-    let ((offered, owing, amending), now) = (Default::default(), Instant::now());
-    let mut gossiper =
-        Gossiper { node, eager_rounds: 0, next_round: now, offered, owing, amending };
+    let ((offered, owing), now) = (Default::default(), Instant::now());
+    let mut gossiper = Gossiper { node, eager_rounds: 0, next_round: now, offered, owing };
     let (inbox, mut next_review) = (&node.inboxes.gossip, now + REVIEW_PERIOD);
     while inbox.wait(Some(match node.faults.count() {
         0 => next_review,
@@ -202,7 +198,6 @@ impl Gossiper<'_> {
                 keep(node, &evidence)?;
             }
             Gossip::Latest(version) => {
-                self.amending.insert(from);
                 if version <= own {
                     node.rosters.board.waking.lock().note_compared();
                 }
@@ -222,18 +217,7 @@ impl Gossiper<'_> {
                     self.send(from, &Gossip::WantAfter(reached));
                 }
             }
-            Gossip::Version(version) if version > own && !self.amending.contains(&from) => {
-                self.send(from, &Gossip::WantRosters);
-            }
-            Gossip::WantRosters if rosters.format() == Format::First => {
-                self.send(from, &Gossip::Rosters(rosters.to_json()));
-            }
-            Gossip::Rosters(text) => node.rosters.adopt(&text)?,
-            Gossip::Want(_)
-            | Gossip::Evidence(..)
-            | Gossip::Version(_)
-            | Gossip::WantRosters
-            | Gossip::WantAfter(_) => {}
+            Gossip::Want(_) | Gossip::Evidence(..) | Gossip::WantAfter(_) => {}
         }
         Ok(())
     }
@@ -295,12 +279,7 @@ impl Gossiper<'_> {
     }
 
     fn tell_version(&self, peer: NodeId) {
-        let rosters = self.node.rosters.known();
-        let version = rosters.latest().version;
-        self.send(peer, &Gossip::Latest(version));
-        if version > 0 && rosters.format() == Format::First {
-            self.send(peer, &Gossip::Version(version));
-        }
+        self.send(peer, &Gossip::Latest(self.node.rosters.known().latest().version));
     }
 
     fn send(&self, to: NodeId, gossip: &Gossip) {

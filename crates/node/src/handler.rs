@@ -12,7 +12,7 @@ use inquest_net::{
 };
 use inquest_proto::copies::Wholeness;
 use inquest_proto::{Author, Input};
-use inquest_roster::{NodeId, Operator, SecretKey, Signer};
+use inquest_roster::{Format, NodeId, Operator, SecretKey, Signer};
 use inquest_store::{LogStore, Shelf};
 use itertools::Itertools;
 use tokio::runtime::Handle;
@@ -117,13 +117,7 @@ impl RequestHandler {
             }
             Request::Accuse(evidence) => done(gossip::keep(&self.gossip, evidence)),
             Request::Blocks { owner, from, until } => self.blocks(*owner, *from, *until),
-            Request::Roster { known } => {
-                let cluster = self.cluster();
-                let newer = cluster.roster().version > *known;
-                Response::Roster(newer.then(|| cluster.rosters().to_json()))
-            }
             Request::Count(request) => self.count(request),
-            Request::Adopt(text) => done(self.gossip.rosters.adopt_from_old_command(text)),
             Request::Amendments { known } => {
                 Response::Amendments(self.gossip.rosters.known().page_after(*known))
             }
@@ -161,7 +155,10 @@ impl RequestHandler {
                 };
                 invalid(reason.to_string())
             }
-            Request::Retired => Response::Refused(Refusal::unreadable()),
+            Request::NewestFormat => Response::NewestFormat(Format::LATEST as u32),
+            Request::Reserved0(never) | Request::Reserved7(never) | Request::Reserved8(never) => {
+                match *never {}
+            }
             Request::Custom(_) => invalid("this node takes no custom requests".into()),
         })
     }

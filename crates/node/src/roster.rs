@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use inquest_check::Cluster;
 use inquest_net::Mesh;
 use inquest_proto::{Input, KEY_REPLACED, Phase};
-use inquest_roster::{Amendment, Hash, NodeId, PublicKey, Rosters, decode, encode};
+use inquest_roster::{Amendment, Format, Hash, NodeId, PublicKey, Rosters, decode, encode};
 use inquest_store::Folder;
 use parking_lot::Mutex;
 
@@ -99,22 +99,7 @@ impl Adopter {
         progress.known.rosters().up_to(progress.saved_version).expect("it is part of the chain")
     }
 
-    /// Takes the chain in `text` if the cluster's root has signed it and it is longer than the node's.
-    pub fn adopt(&self, text: &str) -> Result<(), String> {
-        self.take(Rosters::from_json(text).map_err(|error| error.to_string())?)
-    }
-
-    /// The same from the command of a release up to 0.2.0, which may sign one number twice.
-    pub fn adopt_from_old_command(&self, text: &str) -> Result<(), String> {
-        let (offered, known) =
-            (Rosters::from_json(text).map_err(|it| it.to_string())?, self.known());
-        if offered.supersedes(&known) && offered.is_confusable_after(known.latest().version) {
-            return Err("upgrade the command to change rules, the hold time or nodes' keys".into());
-        }
-        self.take(offered)
-    }
-
-    /// The same for the versions that follow version `known`.
+    /// Takes the versions that follow version `known`, if the cluster's root has signed them.
     pub fn amend(&self, known: u32, amendments: &[Amendment]) -> Result<(), String> {
         self.take(self.known().amended_after(known, amendments).map_err(|error| error.to_string())?)
     }
@@ -147,6 +132,11 @@ impl Adopter {
                 return saved.map_err(|error| error.to_string());
             }
             self.admit(&progress);
+            if progress.known.rosters().format() == Format::First {
+                return Err(
+                    "a roster in format 1 is read-only; run `inquest roster upgrade`".into()
+                );
+            }
         } else if !progress.known.rosters().extends(&offered) {
             return Err(format!(
                 "that roster does not continue this node's, which is at version {}",
@@ -170,7 +160,10 @@ impl Adopter {
 
     fn save_chain(&self, progress: &mut Progress) -> io::Result<()> {
         let (cluster, version) = (progress.known.clone(), progress.known.roster().version);
-        if progress.saved_version < version && self.stopper.outcome().is_none() {
+        // Versions of the first format only lead up to later ones, which may come in the next page.
+        let is_usable = cluster.rosters().format() > Format::First
+            || version == self.cluster().roster().version;
+        if is_usable && progress.saved_version < version && self.stopper.outcome().is_none() {
             self.write_chain(progress)?;
             if self.cluster().roster().version < version {
                 tracing::info!("adopted roster version {version}");

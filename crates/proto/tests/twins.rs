@@ -10,7 +10,9 @@ use inquest_proto::{
     Boot, Config, Honest, Input, LinkMessage, Machine, Message, Node, Now, Outcome, Output, Phase,
     Role, Status, Tuning, Write,
 };
-use inquest_roster::{Hash, Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing};
+use inquest_roster::{
+    Format, Hash, Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing,
+};
 use inquest_rules::Tuple;
 use inquest_store::MemoryDisk;
 use rand::{Rng, SeedableRng};
@@ -209,6 +211,23 @@ fn a_node_rests_while_the_rules_do_not_fit_and_never_looks_healthy() {
     site.change_rules("");
     site.run(5_000);
     assert!(!site.processes[&0].1.has_old_rules(site.cluster.rosters()));
+    site.assert_one_goes_on_with_all_that_was_confirmed();
+}
+
+/// Or an unconfirmed tail of this release would look like one that release 0.2.0 had confirmed.
+#[test]
+fn no_block_is_signed_under_a_roster_in_the_first_format() {
+    let mut site = Site::new(0);
+    let first = Rosters::found_in(Format::First, &key(99), site.cluster.roster().clone());
+    site.cluster = Arc::new(Cluster::new(first.unwrap()).unwrap());
+    (0..NODES).for_each(|index| site.start(index, &MemoryDisk::new(0)));
+    site.run(10_000);
+    for (node, status) in site.processes.values() {
+        assert!(node.shelf.logs().iter().all(|log| log.head().is_none()));
+        assert!(status.waiting_for.as_ref().unwrap().contains("inquest roster upgrade"));
+    }
+    site.change_rules("");
+    site.run(8_000);
     site.assert_one_goes_on_with_all_that_was_confirmed();
 }
 

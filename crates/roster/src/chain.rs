@@ -83,9 +83,9 @@ impl Rosters {
         Self::empty(root.public()).extended_in(format, root, first)
     }
 
-    /// This chain with one more version, in the format of the last.
+    /// This chain with one more version, in the [next format](Self::next_format).
     pub fn extended(&self, root: &SecretKey, next: Roster) -> Result<Self, RosterError> {
-        self.extended_in(self.format(), root, next)
+        self.extended_in(self.next_format(), root, next)
     }
 
     pub fn extended_in(
@@ -176,6 +176,11 @@ impl Rosters {
     /// The format of the latest version.
     pub fn format(&self) -> Format {
         self.last().format
+    }
+
+    /// That of an ordinary change, which no running node may be unable to read. The first is read-only.
+    pub fn next_format(&self) -> Format {
+        self.format().max(Format::Second)
     }
 
     pub fn format_at(&self, version: u32) -> Option<Format> {

@@ -49,11 +49,12 @@ fn what_is_signed_under_one_version_never_passes_under_another_of_that_number() 
     assert_keeps_forks_apart(Format::Third, Format::Third);
 }
 
-/// Release 0.2.0 must be able to verify what is signed under the first format.
+/// Signatures name a version of the first format by its number alone.
 #[test]
-#[should_panic(expected = "it passes under the other")]
-fn known_issue_two_versions_of_the_first_format_with_one_number_can_be_confused() {
-    assert_keeps_forks_apart(Format::First, Format::First);
+fn no_change_is_signed_in_the_first_format_or_moves_a_chain_to_the_third() {
+    let formats = [Format::First, Format::Second, Format::Third];
+    let after = formats.map(|format| changed(&founded(format, 0..4), |_| {}).format());
+    assert_eq!(after, [Format::Second, Format::Second, Format::Third]);
 }
 
 #[test]
@@ -109,7 +110,9 @@ fn thousands_of_versions_of_a_large_roster_stay_small() {
 #[test]
 fn a_chain_moves_to_the_second_format_and_never_back() {
     let old = founded(Format::First, 0..4);
-    let old = old.extended(&root(), next(&old, |roster| roster.timing.hold_ms += 1)).unwrap();
+    let old = old
+        .extended_in(Format::First, &root(), next(&old, |roster| roster.timing.hold_ms += 1))
+        .unwrap();
     assert!(old.to_json().contains("\"format\": 1") && !old.to_json().contains("changes"));
     let new = old.extended_in(Format::Second, &root(), next(&old, |_| {})).unwrap();
     let read = Rosters::from_json(&new.to_json()).unwrap();

@@ -3,14 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use inquest_net::{Dir, read_key, write_key};
-use inquest_roster::{Format, Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing};
+use inquest_net::{Dir, write_key};
+use inquest_roster::{Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing};
 use inquest_rules::Program;
-use serde_json::json;
 
 use super::spread;
 use super::survey::Survey;
-use super::{Outcome, address, name, names, public_key};
+use super::{Outcome, Root, address, name, public_key};
 
 #[derive(clap::Subcommand)]
 pub enum Edit {
@@ -94,11 +93,7 @@ struct Draft {
 impl Edit {
     /// Pulls first, so that the new version continues the cluster's chain and not a stale copy.
     pub async fn run(self, dir: &Dir) -> Result<Outcome> {
-        dir.rosters()?;
-        let root = read_key(&dir.root_key_path()).context("a change takes the root key")?;
-        // Commands that are started together take turns, or they would sign one number twice.
-        let turn = std::fs::File::open(dir.root_key_path())?;
-        turn.lock()?;
+        let root = Root::take(dir)?;
         let survey = Survey::take(dir).await?;
         let base = &survey.rosters;
 
@@ -110,17 +105,8 @@ impl Edit {
         );
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
-        let old = survey.on_old_release(&draft.roster);
-        let format = if old.is_empty() { base.format().max(Format::Second) } else { base.format() };
         let log_ends = survey.log_ends(&draft.roster).await;
-        let next = base.extended_noting(format, &root, draft.roster, log_ends)?;
-        // Nothing here can tell whether another machine is signing this number at the same moment.
-        ensure!(
-            !next.is_confusable_after(base.latest().version),
-            "rules, the hold time and nodes' keys cannot change safely while a node runs an earlier \
-             release; upgrade or stop {} first, or quarantine one that is out of your control",
-            names(base.latest(), &old)
-        );
+        let next = base.extended_noting(base.next_format(), &root.key, draft.roster, log_ends)?;
 
         let mut notes = String::new();
         let lacks_end = |&node: &_| {
@@ -134,23 +120,14 @@ impl Edit {
                 next.latest().name(node)
             );
         }
-        let mut keep = || {
+        let keep = || {
             if let Some((name, key)) = &draft.made {
                 notes +=
                     &format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
             }
             Ok(dir.keep_rosters(&next)?)
         };
-        let version = next.latest().version;
-        let (text, value) = if survey.running.is_empty() {
-            keep()?;
-            let text = format!(
-                "signed version {version}, but no node answered; run `inquest roster push`"
-            );
-            (text, json!({"version": version, "adopted": 0}))
-        } else {
-            spread::push(survey, &next, keep).await?.outcome
-        };
+        let (text, value) = spread::publish(survey, &next, keep).await?;
         Ok((text + &notes, value))
     }
 

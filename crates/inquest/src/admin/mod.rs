@@ -5,6 +5,7 @@ mod found;
 mod spread;
 mod step;
 mod survey;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -15,6 +16,7 @@ use inquest_roster::{NodeId, PublicKey, Roster, Rosters, SecretKey, Standing};
 use serde_json::{Value, json};
 
 use self::survey::Survey;
+pub use self::upgrade::{Presence, upgrade};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -54,10 +56,28 @@ pub enum RosterCommand {
     Push,
     /// Fetch newer versions from the running cluster
     Pull,
+    /// Move the roster to the newest format that the running nodes read
+    Upgrade,
 }
 
 /// What a command has to say, to a person and to a script.
 type Outcome = (String, Value);
+
+/// The root key. Commands that are started together take turns with it, or they would sign one number twice.
+struct Root {
+    key: SecretKey,
+    _turn: std::fs::File,
+}
+
+impl Root {
+    fn take(dir: &Dir) -> Result<Self> {
+        dir.rosters()?;
+        let key = read_key(&dir.root_key_path()).context("a change takes the root key")?;
+        let turn = std::fs::File::open(dir.root_key_path())?;
+        turn.lock()?;
+        Ok(Self { key, _turn: turn })
+    }
+}
 
 /// Call outside any tokio runtime.
 pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
@@ -110,6 +130,7 @@ async fn roster(command: RosterCommand, dir: &Dir) -> Result<Outcome> {
         RosterCommand::Init(init) => init.run(dir),
         RosterCommand::Show => Ok(show(&dir.rosters()?)),
         RosterCommand::Edit(edit) => edit.run(dir).await,
+        RosterCommand::Upgrade => upgrade(dir, Presence::Quorum).await,
         RosterCommand::Push => {
             let survey = Survey::take(dir).await?;
             let rosters = survey.rosters.clone();
@@ -132,10 +153,14 @@ async fn roster(command: RosterCommand, dir: &Dir) -> Result<Outcome> {
 }
 
 fn show(rosters: &Rosters) -> Outcome {
-    let (roster, duties) = (rosters.latest(), rosters.duties());
+    let (roster, duties, format) = (rosters.latest(), rosters.duties(), rosters.format() as u32);
     let mut lines = vec![
         format!("cluster {}", rosters.cluster()),
-        format!("version {}, fingerprint {}", roster.version, rosters.fingerprint()),
+        format!(
+            "version {}, fingerprint {}, format {format}",
+            roster.version,
+            rosters.fingerprint()
+        ),
         format!("a seal takes {} of {} notaries", duties.quorum(), duties.notaries().len()),
     ];
     let mut nodes = json!(roster.nodes);
@@ -159,6 +184,7 @@ fn show(rosters: &Rosters) -> Outcome {
         "cluster": rosters.cluster().to_string(),
         "fingerprint": rosters.fingerprint().to_string(),
         "version": roster.version,
+        "format": format,
         "quorum": duties.quorum(),
         "nodes": nodes,
         "operators": roster.operators,

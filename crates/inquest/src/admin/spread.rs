@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use inquest_net::{CallError, Client, Request};
-use inquest_roster::{NodeId, Rosters};
+use inquest_roster::{Format, NodeId, Rosters};
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::step::{Copies, Obstacle, Step};
-use super::survey::{Survey, call};
+use super::survey::{Running, Survey, call};
 use super::{Outcome, names};
 
 /// How long a node that must stop for a new key gets to tell its peers, before they drop it.
@@ -28,6 +28,21 @@ pub struct Pushed {
     pub is_finished: bool,
 }
 
+/// As [`push`], but if no node runs, it only keeps the version.
+pub async fn publish(
+    survey: Survey,
+    rosters: &Rosters,
+    keep: impl FnOnce() -> Result<()>,
+) -> Result<Outcome> {
+    if !survey.running.is_empty() {
+        return Ok(push(survey, rosters, keep).await?.outcome);
+    }
+    keep()?;
+    let version = rosters.latest().version;
+    let text = format!("signed version {version}, but no node answered; run `inquest roster push`");
+    Ok((text, json!({"version": version, "adopted": 0})))
+}
+
 /// Brings the cluster to the latest of `rosters`, which has the survey's chain. `keep` is called
 /// before that version is sent anywhere, and not at all if it is refused.
 pub async fn push(
@@ -36,7 +51,11 @@ pub async fn push(
     keep: impl FnOnce() -> Result<()>,
 ) -> Result<Pushed> {
     let (latest, mut since) = (rosters.latest().version, Instant::now());
-    let known = survey.running.values().map(|it| it.version).max().unwrap_or(0);
+    ensure!(
+        rosters.format() > Format::First,
+        "a roster in format 1 is read-only; run `inquest roster upgrade`"
+    );
+    let known = survey.running.values().map(Running::version).max().unwrap_or(0);
     ensure!(
         !rosters.is_confusable_after(known),
         "an earlier release has signed a change of rules, the hold time or nodes' keys that no running \
@@ -100,8 +119,7 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     let any_stops = survey.running.keys().any(|&node| step.stops(node));
     let calls = survey.running.iter().map(|(&node, running)| {
         let is_first = step.stops(node) || !any_stops;
-        let (client, rosters) = (running.client.clone(), rosters.clone());
-        let known = running.holdings.as_ref().map(|holdings| holdings.roster_version);
+        let (client, known, rosters) = (running.client.clone(), running.version(), rosters.clone());
         async move {
             sleep(if is_first { Duration::ZERO } else { HEAD_START }).await;
             (node, give(&client, node, known, &rosters).await)
@@ -129,9 +147,9 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     let may_write = |key| roster.operators.iter().any(|it| it.key == key && it.may_write);
     let mut operators = pending().flat_map(|it| &it.operators);
     let ends_writes = !missed.is_empty() && operators.any(|it| it.may_write && !may_write(it.key));
-    let must_seal = !leaving.is_empty()
-        || ends_writes
-        || survey.has_old_release(roster) && in_office.nodes != roster.nodes;
+    let is_upgrade = rosters.format() == Format::LATEST
+        && !rosters.has_format(in_office.version, Format::LATEST);
+    let must_seal = !leaving.is_empty() || ends_writes || is_upgrade;
     let (awaited, needs_outgoing) = (step.awaited(), step.needs_outgoing());
     if must_seal && awaited.is_empty() && !is_sealed_soon(survey, rosters).await {
         bail!(
@@ -144,8 +162,12 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     let mut text =
         format!("{} of {} nodes have version {version}", adopted.len(), roster.active().count());
     let still_needed = if needs_outgoing && !awaited.is_empty() { leaving } else { Vec::new() };
+    let on_return = match is_upgrade {
+        true => "each needs this release, and gets the version when it connects",
+        false => "a listed node gets it when it connects",
+    };
     for (what, nodes, advice) in [
-        ("not reached", &missed, "a listed node gets it when it connects"),
+        ("not reached", &missed, on_return),
         ("on another chain", &survey.forked, "give each this roster.json and an empty data folder"),
         ("sealing waits for", &awaited, "start them with their listed keys"),
         ("still needed", &still_needed, "keep them running until sealing goes on"),
@@ -164,17 +186,13 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     Ok(Pushed { outcome: (text, value), is_finished: still_needed.is_empty() })
 }
 
-/// Succeeds only if the node has then saved these very versions. It has those up to `known`, or else
-/// runs a release that takes only whole chains.
+/// Succeeds only if the node has then saved these very versions. It has those up to `known`.
 async fn give(
     client: &Client,
     node: NodeId,
-    known: Option<u32>,
+    mut known: u32,
     rosters: &Rosters,
 ) -> Result<(), CallError> {
-    let Some(mut known) = known else {
-        return call(client, node, &Request::Adopt(rosters.to_json())).await.map(drop);
-    };
     // The last version is sent even to a node that has its number, which refuses it if it differs.
     known = known.min(rosters.latest().version.saturating_sub(1));
     loop {

@@ -35,16 +35,8 @@ pub enum Obstacle {
     Minority(usize, usize, String),
     #[error("{0} of the present notaries must seal this change, and too few can; start {1}")]
     Outgoing(usize, String),
-    #[error(
-        "a node that runs an earlier release would keep this change from being sealed; upgrade \
-         every node first"
-    )]
-    OldRelease,
-    #[error(
-        "while nodes run an earlier release, {0} notaries must answer, or the others may have \
-         another version of this number; start {1}, or upgrade the nodes that run"
-    )]
-    FirstFormat(usize, String),
+    #[error("the previous release cannot read this version; install this one on {0} first")]
+    OldRelease(String),
     #[error("this change would leave too few running notaries to seal; start or retire {0} first")]
     Incoming(String),
     #[error(
@@ -68,7 +60,7 @@ impl<'a> Step<'a> {
         };
         let duties = [survey.in_office(), version]
             .map(|it| rosters.duties_at(it).unwrap_or(rosters.duties()));
-        let format = rosters.up_to(version).map_or(rosters.format(), |it| it.format());
+        let format = rosters.format_at(version).unwrap_or(rosters.format());
         Self {
             survey,
             old,
@@ -100,39 +92,15 @@ impl<'a> Step<'a> {
         if !self.leaving.is_empty() && !has_quorum {
             return Err(Obstacle::Outgoing(office.quorum(), down()));
         }
-        // A node of an earlier release cannot vote for a version that it cannot read.
-        let old_voters = survey.on_old_release(survey.roster(survey.in_office())).into_iter();
-        let old_voters = old_voters.filter(|&it| office.is_notary(it)).count();
-        let lacks_readers =
-            self.format > Format::First && seats - absent.len() - old_voters < office.quorum();
-        if !self.leaving.is_empty() && lacks_readers {
-            return Err(match absent.is_empty() {
-                true => Obstacle::OldRelease,
-                false => Obstacle::Outgoing(office.quorum(), down()),
-            });
-        }
         if !is_urgent && 2 * absent.len() >= seats {
             return Err(Obstacle::Minority(seats - absent.len(), seats, down()));
         }
-        if survey.has_old_release(new) && self.format > Format::First {
-            return Err(Obstacle::OldRelease);
-        }
-        // Any two quorums share a correct notary, which takes only one version of each number.
-        if survey.has_old_release(new) && new.version > old.version && !has_quorum {
-            return Err(Obstacle::FirstFormat(office.quorum(), down()));
+        let outdated = survey.on_old_release(new);
+        if self.format == Format::LATEST && !outdated.is_empty() {
+            return Err(Obstacle::OldRelease(names(new, &outdated)));
         }
         if old.nodes == new.nodes {
             return Ok(());
-        }
-        let key_in = |roster: &Roster, node| roster.member(node).map(|member| member.key);
-        let in_office = survey.roster(survey.in_office());
-        let is_unchanged = |&&node: &&NodeId| {
-            self.runs(node) && new.is_active(node) && key_in(new, node) == key_in(in_office, node)
-        };
-        if survey.has_old_release(new)
-            && office.notaries().iter().filter(is_unchanged).count() < office.quorum()
-        {
-            return Err(Obstacle::OldRelease);
         }
         let absent = self.absent(next);
         let unstarted: Vec<_> =
@@ -201,8 +169,8 @@ impl<'a> Step<'a> {
     /// Whether the node stops for a new key when it is given the version.
     pub fn stops(&self, node: NodeId) -> bool {
         let key_in = |roster: &Roster| roster.member(node).map(|member| member.key);
-        let own = self.survey.running.get(&node).filter(|it| it.version < self.new.version);
-        own.is_some_and(|own| key_in(self.survey.roster(own.version)) != key_in(self.new))
+        let own = self.survey.running.get(&node).filter(|it| it.version() < self.new.version);
+        own.is_some_and(|own| key_in(self.survey.roster(own.version())) != key_in(self.new))
     }
 
     fn runs(&self, node: NodeId) -> bool {
@@ -235,19 +203,16 @@ impl Copies {
             let (owner, head) = (row.head.signer, row.head.body);
             let is_named =
                 |node| node == owner || row.holders.iter().take(COPIES).any(|&it| it == node);
-            let holdings = |node| survey.running.get(&node).and_then(|it| it.holdings.as_ref());
+            let holdings = |node| survey.running.get(&node).map(|it| &it.holdings);
             let may_keep = |&node: &NodeId| {
                 holdings(node).map_or(is_named(node), |it| it.logs.contains(&owner))
             };
             // No row says where the log of a gone owner has moved, so a node that is down may have it.
             let is_gone = !step.runs(owner) || !step.old.is_active(owner);
             if step.leaving.iter().any(|node| may_keep(node) || is_gone && !step.runs(*node)) {
-                // An earlier release cannot be asked, so the owner's word stands for it.
                 let keepers = survey.running.keys().copied().filter(may_keep);
-                let (asked, trusted): (BTreeSet<_>, _) =
-                    keepers.partition(|&it| holdings(it).is_some());
-                calls.extend(asked.into_iter().map(|it| (it, Request::HasWhole { owner, head })));
-                whole.insert(owner, trusted);
+                calls.extend(keepers.map(|it| (it, Request::HasWhole { owner, head })));
+                whole.insert(owner, BTreeSet::new());
             }
         }
         for reply in survey.call_each(calls.into_iter()).await {

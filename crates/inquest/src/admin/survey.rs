@@ -34,9 +34,15 @@ pub struct Survey {
 pub struct Running {
     /// Knows the node by the key and address at which it answered.
     pub client: Client,
-    pub version: u32,
-    /// None if it runs a release up to 0.2.0.
-    pub holdings: Option<Holdings>,
+    pub holdings: Holdings,
+    /// Whether it runs the previous release, which cannot read the latest roster format.
+    is_outdated: bool,
+}
+
+impl Running {
+    pub fn version(&self) -> u32 {
+        self.holdings.roster_version
+    }
 }
 
 impl Survey {
@@ -58,30 +64,25 @@ impl Survey {
     pub fn in_office(&self) -> u32 {
         let sealed = self.seal.as_ref().map(|seal| seal.seal().header.next_roster_version);
         // Notaries show no seal once too many of its signers are out or have new keys.
-        let said = |it: &Running| it.holdings.as_ref().map_or(it.version, |it| it.sealed_version);
+        let said = |it: &Running| it.holdings.sealed_version;
         sealed.unwrap_or_else(|| self.median(self.rosters.latest(), said))
     }
 
     /// The version that the cluster goes by.
     pub fn in_force(&self) -> u32 {
         let in_office = self.in_office();
-        self.median(self.roster(in_office), |it| it.version).max(in_office)
+        self.median(self.roster(in_office), Running::version).max(in_office)
     }
 
     pub fn roster(&self, version: u32) -> &Roster {
         self.rosters.version(version).unwrap_or(self.rosters.latest())
     }
 
-    pub fn has_old_release(&self, roster: &Roster) -> bool {
-        !self.on_old_release(roster).is_empty()
-    }
-
-    /// The nodes that `roster` lists as active, and that run a release up to 0.2.0. None can take
-    /// part once the cluster is past the first format, whatever a liar pretends.
+    /// The nodes that `roster` lists as active, and that run the previous release. None can take
+    /// part once the cluster is in the latest format, whatever a liar pretends.
     pub fn on_old_release(&self, roster: &Roster) -> Vec<NodeId> {
-        let may_take_part =
-            self.rosters.up_to(self.in_force()).is_some_and(|it| it.format() == Format::First);
-        let old = self.running.iter().filter(|(_, it)| may_take_part && it.holdings.is_none());
+        let may_take_part = !self.rosters.has_format(self.in_force(), Format::LATEST);
+        let old = self.running.iter().filter(|(_, it)| may_take_part && it.is_outdated);
         old.map(|(&node, _)| node).filter(|&node| roster.is_active(node)).collect()
     }
 
@@ -178,8 +179,8 @@ impl Survey {
         let found = nodes.map(|node| find(client.clone(), key.clone(), node));
         let found = found.collect::<JoinSet<_>>().join_all().await.into_iter().flatten();
         let (running, forked): (BTreeMap<_, _>, _) = found.partition(|(_, running)| {
-            let both = rosters.fingerprint_at(running.version).zip(running.holdings.as_ref());
-            both.is_none_or(|(own, holdings)| own == holdings.fingerprint)
+            let own = rosters.fingerprint_at(running.version());
+            own.is_none_or(|own| own == running.holdings.fingerprint)
         });
         let active =
             |all: &BTreeMap<_, _>| all.keys().filter(|&&it| rosters.latest().is_active(it)).count();
@@ -192,7 +193,7 @@ impl Survey {
         }
         let forked = forked.into_keys().collect();
         let mut survey = Self { rosters, key, running, forked, seal: None };
-        survey.fetch_seal(survey.median(survey.rosters.latest(), |it| it.version)).await;
+        survey.fetch_seal(survey.median(survey.rosters.latest(), Running::version)).await;
         Ok(survey)
     }
 
@@ -208,7 +209,7 @@ impl Survey {
     async fn longer_chain(&self) -> Option<Rosters> {
         let own = self.rosters.latest().version;
         let ahead: Vec<_> =
-            self.running.iter().filter(|(_, running)| running.version > own).collect();
+            self.running.iter().filter(|(_, running)| running.version() > own).collect();
         let patience =
             if 2 * ahead.len() > self.running.len() { PULL_TIMEOUT } else { CALL_TIMEOUT };
         let pulls = ahead.into_iter().zip(0..).map(|((&node, running), turn)| {
@@ -239,12 +240,12 @@ async fn find(mut client: Client, key: SecretKey, node: NodeId) -> Option<(NodeI
     loop {
         let rosters = client.rosters();
         let member = rosters.latest().member(node)?;
-        if let Some((version, holdings)) = ask_version(&client, node).await {
-            let listed = all.version(version).unwrap_or(all.latest()).member(node);
+        if let Some(running) = ask_version(&client, node).await {
+            let listed = all.version(running.version()).unwrap_or(all.latest()).member(node);
             // Only a thief goes on with a key that it knows to be replaced.
             let counts =
                 [listed, all.latest().member(node)].iter().flatten().any(|it| it.key == member.key);
-            return counts.then_some((node, Running { client, version, holdings }));
+            return counts.then_some((node, running));
         }
         let earlier = rosters.versions().rev().find(|roster| {
             roster
@@ -255,15 +256,15 @@ async fn find(mut client: Client, key: SecretKey, node: NodeId) -> Option<(NodeI
     }
 }
 
-async fn ask_version(client: &Client, node: NodeId) -> Option<(u32, Option<Holdings>)> {
-    match call(client, node, &Request::Holdings).await {
-        Ok(Response::Holdings(holdings)) => Some((holdings.roster_version, Some(holdings))),
-        Err(CallError::Refused(refusal)) if refusal == Refusal::unreadable() => {
-            match call(client, node, &Request::Status).await {
-                Ok(Response::Status(status)) => Some((status.roster_version, None)),
-                _ => None,
-            }
-        }
-        _ => None,
-    }
+async fn ask_version(client: &Client, node: NodeId) -> Option<Running> {
+    let Ok(Response::Holdings(holdings)) = call(client, node, &Request::Holdings).await else {
+        return None;
+    };
+    let is_outdated = !client.rosters().has_format(holdings.roster_version, Format::LATEST)
+        && match call(client, node, &Request::NewestFormat).await {
+            Ok(Response::NewestFormat(format)) => format < Format::LATEST as u32,
+            Err(CallError::Refused(refusal)) if refusal == Refusal::unreadable() => true,
+            _ => return None,
+        };
+    Some(Running { client: client.clone(), holdings, is_outdated })
 }

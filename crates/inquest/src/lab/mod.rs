@@ -14,8 +14,10 @@ use inquest_lab::workflow::Workflow;
 use inquest_lab::{agent, bench, mrt};
 use inquest_net::Dir;
 use inquest_query::BadQuery;
+use inquest_roster::Format;
 use serde_json::{Value, json};
 
+use crate::admin::{Presence, upgrade};
 use crate::exit;
 
 #[derive(clap::Subcommand)]
@@ -201,6 +203,9 @@ async fn start(lab: &Lab, names: &[String], all: bool) -> Result<Outcome> {
     if all {
         nodes.extend(lab.share().into_iter().filter(|&node| !lab.is_running(node)));
     }
+    if lab.rosters.format() == Format::First {
+        upgrade(&lab.dir, Presence::All).await?;
+    }
     lab.start(&nodes).await?;
     // Recording needs a seal, which may in turn need nodes that the caller has yet to start.
     let patience = std::time::Duration::from_secs(8);
@@ -209,5 +214,13 @@ async fn start(lab: &Lab, names: &[String], all: bool) -> Result<Outcome> {
     let names: Vec<_> = nodes.iter().map(|&node| lab.name(node)).collect();
     let who = if let [name] = &names[..] { name.clone() } else { format!("{} nodes", names.len()) };
     let state = if recording { "recording" } else { "serving, and waiting for a seal to record" };
-    Ok((format!("started {who}: {state}"), json!({"started": names, "recording": recording})))
+    let mut text = format!("started {who}: {state}");
+    // Each machine of a lab has the root key, and no two may sign one number.
+    if lab.rosters.format() < Format::LATEST && lab.share().contains(&cluster::node_id(0)) {
+        text += &match upgrade(&lab.dir, Presence::All).await {
+            Ok((upgraded, _)) => format!("\n{upgraded}"),
+            Err(error) => format!("\n`inquest roster upgrade` failed: {error:#}"),
+        };
+    }
+    Ok((text, json!({"started": names, "recording": recording})))
 }

@@ -195,8 +195,8 @@ fn a_node_that_ran_under_another_version_of_one_number_is_not_accused_and_can_re
 }
 
 #[test]
-fn nor_in_a_cluster_that_an_earlier_release_has_founded() {
-    assert_fork_accuses_nobody(Site::founded_in_the_first_format(4));
+fn a_fork_of_the_roster_accuses_nobody_in_the_second_format() {
+    assert_fork_accuses_nobody(Site::running_in_the_second_format(4));
 }
 
 fn assert_fork_accuses_nobody(mut site: Site) {

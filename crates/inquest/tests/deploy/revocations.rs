@@ -97,8 +97,7 @@ fn a_starting_node_serves_no_log_before_its_peers_could_tell_of_a_revocation() {
 
 /// It sees just what the last running node of a fleet with no revocation sees, and that must answer.
 #[test]
-#[should_panic(expected = "a revoked key has read")]
-fn known_issue_a_node_that_missed_a_revocation_and_reaches_no_peer_shuts_that_key_out() {
+fn a_node_that_missed_a_revocation_serves_that_key_until_it_reaches_a_peer() {
     let mut site = Site::running(4);
     let (bob, owner) = (allow(&site, "bob"), site.node("r-0"));
     site.kill("r-0");
@@ -107,11 +106,10 @@ fn known_issue_a_node_that_missed_a_revocation_and_reaches_no_peer_shuts_that_ke
     site.start("r-0");
     let read = Request::Blocks { owner, from: 0, until: 1 };
     eventually("a listed key's read", || site.call("r-0", &read).is_ok());
-    let has_read = site.call_as(bob.clone(), "r-0", &read).is_ok();
+    site.call_as(bob.clone(), "r-0", &read).unwrap();
 
     site.start("r-1");
     eventually("one peer to end that", || is_shut_out(&site, &bob, "r-0"));
-    assert!(!has_read, "a revoked key has read");
 }
 
 /// A node checks a seal against its roster version, so it then learns of the revocation before it confirms.
@@ -166,9 +164,8 @@ fn a_node_that_wakes_logs_no_write_of_a_key_that_was_revoked_meanwhile() {
 
 /// It must go on recording, as a node that is cut off from a fleet with no revocation must.
 #[test]
-#[should_panic(expected = "the write stands")]
-fn known_issue_a_node_that_is_cut_off_logs_no_write_of_a_revoked_key() {
-    assert!(!does_revoked_write_stand(true), "the write stands");
+fn a_node_that_is_cut_off_logs_the_write_of_a_revoked_key_and_never_confirms_it() {
+    assert!(does_revoked_write_stand(true));
 }
 
 #[test]

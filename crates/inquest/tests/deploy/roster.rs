@@ -304,7 +304,8 @@ fn a_node_takes_no_chain_from_another_root() {
     let (first, root) = (site.dir.rosters().unwrap().latest().clone(), SecretKey::generate());
     let second = Roster { version: 1, ..first.clone() };
     let foreign = Rosters::found(&root, first).unwrap().extended(&root, second).unwrap();
-    let refusal = site.call("r-0", &Request::Adopt(foreign.to_json())).unwrap_err();
-    assert!(refusal.to_string().contains("does not continue"), "{refusal}");
+    let amendments = foreign.page_after(0);
+    let refusal = site.call("r-0", &Request::Amend { known: 0, amendments }).unwrap_err();
+    assert!(refusal.to_string().contains("not signed by the cluster's root key"), "{refusal}");
     assert_eq!(site.status("r-0").unwrap().roster_version, 0);
 }

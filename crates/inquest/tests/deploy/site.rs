@@ -53,15 +53,18 @@ impl Site {
         Self::new(nodes).started(nodes)
     }
 
-    /// A running cluster with the roster that release 0.2.0 would have made.
-    pub fn founded_in_the_first_format(nodes: usize) -> Self {
+    /// A running cluster with the roster that release 0.3.0 would have made.
+    pub fn running_in_the_second_format(nodes: usize) -> Self {
+        Self::founded_in(Format::Second, nodes).started(nodes)
+    }
+
+    pub fn founded_in(format: Format, nodes: usize) -> Self {
         let site = Self::new(nodes);
         let root = inquest_net::read_key(&site.dir.root_key_path()).unwrap();
         let first =
-            Rosters::found_in(Format::First, &root, site.dir.rosters().unwrap().latest().clone())
-                .unwrap();
+            Rosters::found_in(format, &root, site.dir.rosters().unwrap().latest().clone()).unwrap();
         fs::write(site.dir.roster_path(), first.to_json()).unwrap();
-        site.started(nodes)
+        site
     }
 
     fn started(mut self, nodes: usize) -> Self {

@@ -1,24 +1,23 @@
-//! Roster changes in a cluster that release 0.2.0 has founded, beside its nodes and its command.
+//! Moving a roster to later formats, beside nodes of the previous release.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_net::{
-    Call, Former, Handler, Lane, Mesh, Refusal, Request, Response, Status, read_key,
-};
-use inquest_roster::{Format, NodeId, Roster, decode};
+use inquest_net::{Call, Former, Handler, Lane, Mesh, Refusal, Request, Response, read_key};
+use inquest_roster::{Format, NodeId, Roster, Rosters, decode};
 use tokio::runtime::Runtime;
 
 use crate::site::{Site, eventually};
 
-/// Answers roster commands as a node of 0.2.0 does, and does nothing else.
-struct OldNode(Status);
+const NAMES: [&str; 4] = ["r-0", "r-1", "r-2", "r-3"];
+
+/// Answers roster commands as a node of 0.3.0 with these holdings does, and does nothing else.
+struct OldNode(Response);
 
 impl Handler for OldNode {
     fn call(&self, call: Call) {
         call.responder.send(&match decode(&call.request) {
-            Ok(Request::Status) => Response::Status(Box::new(self.0.clone())),
-            Ok(Request::Adopt(_)) => Response::Done,
+            Ok(Request::Holdings | Request::Amend { .. }) => self.0.clone(),
             _ => Response::Refused(Refusal::unreadable()),
         });
     }
@@ -38,7 +37,8 @@ impl Handler for OldNode {
 
 /// Puts an [`OldNode`] in the place of `name`, until the runtime is dropped.
 fn downgrade(site: &mut Site, name: &str) -> Runtime {
-    let (old, rosters) = (OldNode(site.status(name).unwrap()), site.dir.rosters().unwrap());
+    let (old, rosters) =
+        (OldNode(site.call(name, &Request::Holdings).unwrap()), site.dir.rosters().unwrap());
     site.kill(name);
     let address = rosters.latest().member(site.node(name)).unwrap().address.clone();
     let (key, runtime) = (read_key(&site.dir.key_path(name)).unwrap(), Runtime::new().unwrap());
@@ -49,81 +49,99 @@ fn downgrade(site: &mut Site, name: &str) -> Runtime {
     runtime
 }
 
-#[test]
-fn beside_an_old_node_no_version_is_signed_that_could_be_taken_for_another() {
-    let mut site = Site::founded_in_the_first_format(4);
-    let (old, address) = (downgrade(&mut site, "r-3"), site.free_address().to_string());
-    let rules = inquest_rules::STANDARD.replace("route(Prefix, me, 0,", "route(Prefix, me, 1,");
-    std::fs::write(site.path("other.rules"), rules).unwrap();
-    for change in [
-        &["roster", "hold", "7"][..],
-        &["roster", "rules", "other.rules"],
-        &["roster", "rotate", "r-3"],
-        &["roster", "add", "r-4", &address],
-    ] {
-        site.refuse(change, "upgrade or stop r-3 first");
-        assert_eq!(site.dir.rosters().unwrap().latest().version, 0);
+/// Four nodes that serve under a roster in the first format.
+fn read_only() -> Site {
+    let mut site = Site::founded_in(Format::First, 4);
+    NAMES.iter().for_each(|name| site.start(name));
+    for name in NAMES {
+        eventually(name, || site.page(name, "/ready").contains("`inquest roster upgrade`"));
     }
-    assert_eq!(site.run(&["roster", "retention", "40"])["adopted"], 4);
-    assert_eq!(site.dir.rosters().unwrap().format(), Format::First);
+    site
+}
 
-    drop(old);
-    assert_eq!(site.run(&["roster", "hold", "7"])["adopted"], 3);
-    assert_eq!(site.dir.rosters().unwrap().format(), Format::Second);
+/// The site's chain, with a change of the hold time that the command of 0.2.0 has signed.
+fn changed_in_the_first_format(site: &Site) -> Rosters {
+    let (first, root) = (site.dir.rosters().unwrap(), read_key(&site.dir.root_key_path()).unwrap());
+    let mut next = Roster { version: 1, ..first.latest().clone() };
+    next.timing.hold_ms = 3_000;
+    first.extended_in(Format::First, &root, next).unwrap()
+}
+
+fn upgrade(site: &Site) -> (Format, u32) {
+    let (said, rosters) = (site.run(&["roster", "upgrade"]), site.dir.rosters().unwrap());
+    assert_eq!(said["format"], rosters.format() as u32);
+    (rosters.format(), rosters.latest().version)
 }
 
 #[test]
-fn a_node_takes_no_such_version_from_the_old_command() {
-    let site = Site::founded_in_the_first_format(4);
-    let (first, root) = (site.dir.rosters().unwrap(), read_key(&site.dir.root_key_path()).unwrap());
-    let push = |name: &str, change: fn(&mut Roster)| {
-        let mut next = Roster { version: 1, ..first.latest().clone() };
-        change(&mut next);
-        site.call(name, &Request::Adopt(first.extended(&root, next).unwrap().to_json()))
-    };
-    let refusal = push("r-0", |next| next.timing.hold_ms = 3_000).unwrap_err();
-    assert!(refusal.to_string().contains("upgrade the command"), "{refusal}");
+fn a_roster_moves_to_the_third_format_only_on_request_and_once_no_old_node_runs() {
+    let mut site = read_only();
+    let old = downgrade(&mut site, "r-3");
+    assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Second, 1); 2]);
+    assert_eq!(site.run(&["roster", "hold", "7"])["adopted"], 4);
+
+    drop(old);
+    site.start("r-3");
+    NAMES.iter().for_each(|name| site.await_ready(name));
+    site.run(&["roster", "hold", "8"]);
+    assert_eq!(site.dir.rosters().unwrap().format(), Format::Second);
+    assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Third, 4); 2]);
+    site.assert_nobody_is_accused();
+}
+
+#[test]
+fn a_roster_moves_no_further_than_the_second_format_while_no_node_answers() {
+    let site = Site::founded_in(Format::First, 4);
+    assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Second, 1); 2]);
+}
+
+#[test]
+fn a_version_in_the_third_format_is_not_pushed_beside_an_old_node() {
+    let mut site = Site::running_in_the_second_format(4);
+    let _old = downgrade(&mut site, "r-3");
+    let root = read_key(&site.dir.root_key_path()).unwrap();
+    let third = site.dir.rosters().unwrap().extended_recovering(&root, None, vec![], vec![]);
+    site.dir.keep_rosters(&third.unwrap()).unwrap();
+    site.refuse(&["roster", "push"], "install this one on r-3 first");
     assert_eq!(site.status("r-0").unwrap().roster_version, 0);
-    push("r-0", |next| next.timing.retention_ms *= 2).unwrap();
-    eventually("version 1", || site.status("r-3").unwrap().roster_version == 1);
+}
+
+#[test]
+fn a_node_goes_by_no_new_version_in_the_first_format_until_a_later_format_follows_it() {
+    let site = read_only();
+    let second = changed_in_the_first_format(&site);
+    let amend = |rosters: &Rosters, known| {
+        site.call("r-0", &Request::Amend { known, amendments: rosters.page_after(known) })
+    };
+    let refusal = amend(&second, 0).unwrap_err();
+    assert!(refusal.to_string().contains("read-only"), "{refusal}");
+    let again = amend(&second, 0);
+    assert!(!matches!(again, Ok(Response::Holdings(it)) if it.roster_version > 0));
+
+    let root = read_key(&site.dir.root_key_path()).unwrap();
+    let third = second.extended(&root, Roster { version: 2, ..second.latest().clone() });
+    amend(&third.unwrap(), 1).unwrap();
+    site.await_ready("r-3");
 }
 
 /// The old command has signed it offline, and perhaps another of that number for nodes that are down.
 #[test]
-fn nor_is_one_pushed_that_no_running_node_has() {
-    let site = Site::founded_in_the_first_format(4);
-    let (first, root) = (site.dir.rosters().unwrap(), read_key(&site.dir.root_key_path()).unwrap());
-    let mut next = Roster { version: 1, ..first.latest().clone() };
-    next.timing.hold_ms = 3_000;
-    let second = first.extended(&root, next).unwrap();
-    std::fs::write(site.dir.roster_path(), second.to_json()).unwrap();
-    for change in [&["roster", "push"][..], &["roster", "retention", "40"]] {
+fn a_version_in_the_first_format_that_no_running_node_has_is_not_pushed() {
+    let site = read_only();
+    site.dir.keep_rosters(&changed_in_the_first_format(&site)).unwrap();
+    site.refuse(&["roster", "push"], "read-only");
+    for change in [&["roster", "upgrade"][..], &["roster", "retention", "40"]] {
         site.refuse(change, "If a node has ever had it, start that node");
         assert_eq!(site.status("r-0").unwrap().roster_version, 0);
     }
-    let amendments = second.amendments().collect();
-    site.call("r-0", &Request::Amend { known: 0, amendments }).unwrap();
-    assert_eq!(site.run(&["roster", "push"])["adopted"], 4);
-}
-
-/// It cannot read that version, and so cannot vote for it.
-#[test]
-fn the_last_old_node_is_not_taken_out_while_that_needs_its_vote() {
-    let mut site = Site::founded_in_the_first_format(5);
-    let _old = downgrade(&mut site, "r-4");
-    site.kill("r-3");
-    for change in ["quarantine", "retire"] {
-        site.refuse(&["roster", change, "r-4"], "too few can; start r-3");
-        assert_eq!(site.dir.rosters().unwrap().latest().version, 0);
-    }
 }
 
 #[test]
-fn a_liar_that_poses_as_an_old_node_holds_up_changes_only_until_its_quarantine() {
-    let mut site = Site::founded_in_the_first_format(4);
+fn a_liar_that_poses_as_an_old_node_holds_up_the_upgrade_only_until_its_quarantine() {
+    let mut site = Site::running_in_the_second_format(4);
     site.sealed_now();
     let _liar = downgrade(&mut site, "r-3");
-    site.refuse(&["roster", "hold", "7"], "quarantine");
+    assert_eq!(upgrade(&site), (Format::Second, 0));
     assert_eq!(site.run(&["roster", "quarantine", "r-3"])["adopted"], 3);
-    assert_eq!(site.run(&["roster", "hold", "7"])["adopted"], 3);
+    assert_eq!(upgrade(&site), (Format::Third, 2));
 }

@@ -11,13 +11,14 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
 
 use common::{Cluster, Ran, eventually, inquest};
 use inquest_check::{Answer, CHECKER};
 use inquest_lab::cluster::Blueprint;
 use inquest_lab::topology::Topology;
 use inquest_net::{Dir, read_rosters, write_key, write_rosters};
-use inquest_roster::{Roster, SecretKey};
+use inquest_roster::{Format, Roster, SecretKey};
 use serde_json::Value;
 
 const LINKS: &str = "r-0 r-1 1\nr-1 r-2 1\nr-0 r-2 5\n";
@@ -94,40 +95,76 @@ fn output_that_cannot_be_written_is_an_error() {
 #[test]
 fn nodes_start_on_old_data_folders_and_give_the_same_answers() {
     for set in entries(&sets()) {
-        let cluster = Cluster::empty();
-        let dir = Dir::new(cluster.dir());
-        let here = furnish(&cluster);
-        let old = read_rosters(&set.join("roster.json")).unwrap();
-        let moved = Roster { version: 1, nodes: here.nodes, ..old.latest().clone() };
-        let rosters = old.extended(&SecretKey::from_seed(ROOT_SEED), moved).unwrap();
-        write_rosters(&dir.roster_path(), &rosters).unwrap();
-        copy(&set.join("nodes"), &cluster.dir().join("nodes"));
+        let cluster = restored(&set);
         cluster.run(&["lab", "start", "--all"]).ok();
+        assert_eq!(Dir::new(cluster.dir()).rosters().unwrap().format(), Format::LATEST);
 
         // The old inputs still stand, and the old logs grow.
         cluster.write("drop", "r-2", "link(r-0)");
         cluster.await_tuples("r-2", "link(_)", &["link(r-1, 1)"]);
         cluster.await_tuples("r-1", "route(_)", &["route(10.1.0.0/16, r-0, 1, [r-1, r-0])"]);
+        assert_same_answers(&cluster, &set);
+    }
+}
 
-        for file in entries(&set.join("answers")) {
-            let mut saved: Answer = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
-            saved
-                .root_causes
-                .extend(file.ends_with(FURTHER_CAUSE.0).then(|| FURTHER_CAUSE.1.into()));
-            let asked = &saved.question;
-            let subject = asked.node.iter().chain(&asked.tuple).map(String::as_str);
-            let window = ["--from", &asked.from, "--to", &asked.to];
-            let last = (asked.verb == "why" && !asked.burst).then_some("--last");
-            let args = [&*asked.verb].into_iter().chain(subject).chain(last).chain(window);
-            let args: Vec<_> = args.collect();
-            let again = eventually(|| match cluster.ask(&args) {
-                ran if ran.code == 0 => Ok(ran.answer()),
-                ran => Err(ran.to_string()),
-            });
-            let name = file.display();
-            assert_eq!(findings(&again), findings(&saved), "{name}");
-            assert_eq!(again.digest != saved.digest, is_listed(OTHER_DIGESTS, &file), "{name}");
-        }
+#[test]
+fn nodes_only_answer_under_a_roster_in_the_first_format_and_record_once_it_is_upgraded() {
+    let set = sets().join("2");
+    let cluster = restored(&set);
+    let _nodes = ["r-0", "r-1", "r-2"].map(|name| {
+        Process(
+            common::command(cluster.dir())
+                .args(["node", name])
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    });
+    assert_same_answers(&cluster, &set);
+    let refusal = cluster.run(&["drop", "r-2", "link(r-0)"]).exits(1);
+    assert!(refusal.stderr.contains("`inquest roster upgrade`"), "{refusal}");
+    assert_eq!(cluster.ask(&["roster", "upgrade"]).ok().json()["format"], Format::LATEST as u32);
+    cluster.write("drop", "r-2", "link(r-0)");
+    cluster.await_tuples("r-2", "link(_)", &["link(r-1, 1)"]);
+    assert_same_answers(&cluster, &set);
+}
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// A lab folder with the set's data, and its roster in the same format, at addresses that are free.
+fn restored(set: &Path) -> Cluster {
+    let cluster = Cluster::empty();
+    let (here, old) = (furnish(&cluster), read_rosters(&set.join("roster.json")).unwrap());
+    let moved = Roster { version: 1, nodes: here.nodes, ..old.latest().clone() };
+    let rosters = old.extended_in(old.format(), &SecretKey::from_seed(ROOT_SEED), moved).unwrap();
+    write_rosters(&Dir::new(cluster.dir()).roster_path(), &rosters).unwrap();
+    copy(&set.join("nodes"), &cluster.dir().join("nodes"));
+    cluster
+}
+
+fn assert_same_answers(cluster: &Cluster, set: &Path) {
+    for file in entries(&set.join("answers")) {
+        let mut saved: Answer = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+        saved.root_causes.extend(file.ends_with(FURTHER_CAUSE.0).then(|| FURTHER_CAUSE.1.into()));
+        let asked = &saved.question;
+        let subject = asked.node.iter().chain(&asked.tuple).map(String::as_str);
+        let window = ["--from", &asked.from, "--to", &asked.to];
+        let last = (asked.verb == "why" && !asked.burst).then_some("--last");
+        let args = [&*asked.verb].into_iter().chain(subject).chain(last).chain(window);
+        let args: Vec<_> = args.collect();
+        let again = eventually(|| match cluster.ask(&args) {
+            ran if ran.code == 0 => Ok(ran.answer()),
+            ran => Err(ran.to_string()),
+        });
+        let name = file.display();
+        assert_eq!(findings(&again), findings(&saved), "{name}");
+        assert_eq!(again.digest != saved.digest, is_listed(OTHER_DIGESTS, &file), "{name}");
     }
 }
 

@@ -20,9 +20,8 @@ const PEER: NodeId = NodeId(1);
 async fn losses_are_offered_again_once_a_peer_can_verify_them() {
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let node = node_with_a_loss(&listeners);
-    let ((offered, owing, amending), next_round) = (Default::default(), Instant::now());
-    let mut gossiper =
-        Gossiper { node: &node, eager_rounds: 0, next_round, offered, owing, amending };
+    let ((offered, owing), next_round) = (Default::default(), Instant::now());
+    let mut gossiper = Gossiper { node: &node, eager_rounds: 0, next_round, offered, owing };
     gossiper.take(GossipJob::Greet(PEER));
     // The peer is sent the evidence before the version that it is signed under, and drops it.
     for said in [Gossip::Latest(0), Gossip::Want(node.faults.ids()), Gossip::WantAfter(0)] {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use inquest_check::LostSpan;
 use inquest_check::seal::{Header, Row};
 use inquest_log::Head;
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{Format, NodeId, Time};
 use inquest_rules::{TableId, Tuple};
 use inquest_seal::{Reporter, ReporterOutput, has_lapsed};
 use inquest_store::{Folder, LogStore};
@@ -31,6 +31,8 @@ const STAND_BY_MS: u64 = 10_000;
 /// How long a node rests once the same rules have not fitted twice. Each try holds it up for many
 /// seconds. A second may succeed, since the node has lost its links by then.
 const UNFIT_RULES_MS: u64 = 600_000;
+/// Signatures of the first format could be judged by another roster version of the same number.
+const UPGRADE: &str = "`inquest roster upgrade`: a roster in format 1 is read-only";
 const RIVAL: &str = "another process with this key to stop";
 /// What the node knew to be sealed no longer is, so it starts over as after a restart.
 const ROLLBACK: &str = "the notaries, which have gone back to an earlier seal";
@@ -263,7 +265,13 @@ impl Owner {
         match &mut self.stage {
             Stage::Resting { until } if now.steady < *until => {}
             Stage::StandingBy { .. } => {}
+            Stage::Resting { until }
+                if self.credentials.cluster.rosters().format() == Format::First =>
+            {
+                (*until, self.trouble) = (now.steady.plus_ms(RETRY_MS), Some(UPGRADE.into()));
+            }
             Stage::Resting { .. } => {
+                self.trouble.take_if(|trouble| trouble == UPGRADE);
                 let mut recovery =
                     Recovery::new(self.credentials.cluster.rosters().clone(), self.store.clone());
                 let replaced = self.data.load(super::KEY_REPLACED)?;

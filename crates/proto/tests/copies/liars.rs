@@ -334,16 +334,6 @@ fn in_the_first_format_only_an_operator_gives_it_up() {
     }
 }
 
-/// This release wrote the whole log, and signs in the first format until the roster changes.
-#[test]
-#[should_panic(expected = "it waits for an operator")]
-fn known_issue_an_unconfirmed_tail_of_this_release_in_the_first_format_is_no_loss() {
-    let (own, _, resume) =
-        recover_beside_former_key(Format::First, false, |it, _, _| it.sealed_under(2));
-    let resume = resume.expect("it waits for an operator");
-    assert_eq!((resume.head, resume.lost), (own, false));
-}
-
 #[test]
 fn it_is_taken_up_if_the_notaries_are_proven_to_have_lost_a_seal() {
     for format in [Format::First, Format::Second] {

@@ -1,0 +1,59 @@
+//! `inquest roster upgrade`: moves the roster to the newest format that the running nodes read.
+
+use anyhow::Result;
+use inquest_net::Dir;
+use inquest_roster::{Format, Roster};
+use serde_json::json;
+
+use super::survey::Survey;
+use super::{Outcome, Root, names, spread};
+
+/// Which nodes must answer for a move to the latest format.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    Quorum,
+    /// Without an operator's word, a node that is down may still have the previous release.
+    #[cfg(feature = "lab")]
+    All,
+}
+
+pub async fn upgrade(dir: &Dir, presence: Presence) -> Result<Outcome> {
+    let root = Root::take(dir)?;
+    let survey = Survey::take(dir).await?;
+    let (base, hindrance) = (survey.rosters.clone(), hindrance(&survey, presence));
+    let format = if hindrance.is_some() { Format::Second } else { Format::LATEST };
+    let next = if format > base.format() {
+        let same = Roster { version: base.latest().version + 1, ..base.latest().clone() };
+        base.extended_in(format, &root.key, same)?
+    } else {
+        base.clone()
+    };
+    let (format, version) = (next.format(), next.latest().version);
+    let is_unsent = !survey.running.is_empty() && !next.has_format(survey.in_force(), format);
+    let mut lines = vec![format!("the roster is in format {}", format as u32)];
+    let mut value = json!({"version": version});
+    if next.supersedes(&base) || is_unsent {
+        let sent = spread::publish(survey, &next, || Ok(dir.keep_rosters(&next)?)).await?;
+        lines.push(sent.0);
+        value = sent.1;
+    }
+    if let Some(hindrance) = hindrance.filter(|_| format < Format::LATEST) {
+        let latest = Format::LATEST as u32;
+        lines.push(format!("for format {latest}, {hindrance}, and run `inquest roster upgrade`"));
+    }
+    value["format"] = json!(format as u32);
+    Ok((lines.join("\n"), value))
+}
+
+/// What has to be done before the latest format can be signed, if anything.
+fn hindrance(survey: &Survey, presence: Presence) -> Option<String> {
+    let (roster, duties) = (survey.rosters.latest(), survey.rosters.duties());
+    let old = survey.on_old_release(roster);
+    if !old.is_empty() {
+        return Some(format!("install this release on {}", names(roster, &old)));
+    }
+    let down: Vec<_> = roster.active().filter(|it| !survey.running.contains_key(it)).collect();
+    let voters = duties.notaries().iter().filter(|it| survey.running.contains_key(it)).count();
+    let is_enough = down.is_empty() || presence == Presence::Quorum && voters >= duties.quorum();
+    (!is_enough).then(|| format!("start {}", names(roster, &down)))
+}
