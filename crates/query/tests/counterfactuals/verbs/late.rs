@@ -85,7 +85,7 @@ impl Hearing<'_> {
                 || past.bears_on(it, &past.round(it), &self.question.pattern)
         };
         // An application that merely thinks again kept nothing waiting.
-        let is_news = |&it: &usize| past.changes[it].key != choice.key;
+        let is_news = |&it: &usize| past.changes[it].key != choice.key && self.is_ground(it, at);
         let Some(prompt) = (0..at).rfind(prompts).filter(is_news) else { return Ok(()) };
         let (start, kind) = (self.settled_after(prompt), "omits the wait for a choice");
         self.accounts_for(kind, start, choice.time, |wait| wait.kind == WaitKind::Choice)

@@ -46,8 +46,12 @@ impl Hearing<'_> {
         })?;
         self.names_only("names a change that was undone", |it| {
             around(it).any(|span| {
-                let is_net = past.differs(span, &past.changes[it].key);
-                is_net || !self.differs_across(span) || self.has_choice(span)
+                let change = &past.changes[it];
+                let is_net = past.differs(span, &change.key);
+                let is_repair = past.as_at(span.end, &change.key) == change.done()
+                    && self.value(&past.with(span.end, [&change.undone()]))
+                        != self.value_at(span.end);
+                is_net || is_repair || !self.differs_across(span) || self.has_choice(span)
             })
         })
     }
