@@ -211,7 +211,13 @@ impl<'a> Branch<'a> {
         let mut known = whole.chain(self.sealed.iter().copied()).map(|head| &head.body);
         let is_trusted = self.orders.trusted_tails.contains(&self.log.node)
             || self.is_listed(&copy.tail) && copy.keeper != self.log.node;
-        is_trusted && known.any(|it| it.blocks >= copy.whole_from && copy.has(it) == Some(true))
+        let mut before =
+            self.sealed.iter().filter(|it| it.body.blocks < copy.whole_from).peekable();
+        let is_start_expired =
+            before.peek().is_some() && before.all(|it| self.has_expired(&it.body));
+        is_trusted
+            && (is_start_expired
+                || known.any(|it| it.blocks >= copy.whole_from && copy.has(it) == Some(true)))
     }
 
     /// A row whose keepers are only away stays, unless its owner would have to wait for them.

@@ -180,18 +180,16 @@ impl History<'_> {
         let may_follow = |head: &Head| head.blocks > end.blocks && head.closed > end.closed;
         let is_left = |head: &Head| match branch.has(head) {
             Some(has) => !has && (self.has_parted || !may_follow(head)),
-            None => !branch.has_expired(head) && !kept.clone().any(|it| it.blocks > head.blocks),
+            None => !kept.clone().any(|it| it.blocks > head.blocks),
         };
         let is_held = |head: &Head| {
             let mut holders = branch.log.copies.iter().filter(|it| it.has(head) == Some(true));
             holders.any(|copy| branch.fork_with(copy).is_some())
         };
-        let is_doubted = |head: &Head| {
-            let mut own =
-                self.survey.rosters.doubts().iter().filter(|it| it.node == branch.log.node);
-            own.any(|it| it.from < head.closed && head.closed <= it.until)
-        };
-        let left = sealed.clone().filter(|it| is_left(it) && !is_held(it) && !is_doubted(it));
+        let is_doubted = |head: &Head| self.survey.is_doubted(branch.log.node, head);
+        let left = sealed
+            .clone()
+            .filter(|it| !branch.has_expired(it) && is_left(it) && !is_held(it) && !is_doubted(it));
         let spans = left.flat_map(|head| {
             let spans = self.around(branch, head.closed.minus_ms(1));
             let is_placed = self.orders.restored.contains(&branch.log.node)

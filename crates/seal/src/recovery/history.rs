@@ -55,8 +55,10 @@ impl<'a> History<'a> {
         seals.sort_by_key(|seal| seal.header.rank(rosters));
         let (last, conflicts) = (seals.last().copied(), conflicts(survey, &seals));
         let unreached = last.filter(|last| !is_reached(last, survey, orders));
-        let has_parted =
-            !conflicts.is_empty() || survey.logs.iter().any(|it| has_two_branches(it, orders));
+        let went_back = survey.replies.iter().map(|(&node, reply)| (node, reply.went_back));
+        let has_parted = survey.backed(went_back) == Some(true)
+            || !conflicts.is_empty()
+            || survey.logs.iter().any(|it| has_two_branches(it, survey, orders));
         // Sealing also goes on if the last table has turned up. The other nodes then follow it.
         let mut restored = orders.restored.iter().filter_map(|node| survey.replies.get(node));
         let has_forked =
@@ -125,21 +127,22 @@ fn conflicts<'a>(survey: &'a Survey, seals: &[&'a KnownSeal]) -> Vec<[&'a KnownS
     found.chain(seen).collect()
 }
 
-/// Whether the restored nodes can have come by way of this seal.
+/// Whether most restored nodes can have come by way of this seal.
 fn is_reached(seal: &KnownSeal, survey: &Survey, orders: &Orders) -> bool {
-    let mut seen = orders.restored.iter().filter_map(|&node| survey.seen_by(node)).peekable();
-    seen.peek().is_none()
-        || seen.any(|seen| {
-            seal.header.height <= seen.height.saturating_add(LAG_SEALS)
-                && !headers_conflict(&seal.header, seen)
-        })
+    let seen = orders.restored.iter().filter_map(|&node| survey.seen_by(node));
+    let beyond = seen.clone().filter(|seen| {
+        seal.header.height <= seen.height.saturating_add(LAG_SEALS)
+            && !headers_conflict(&seal.header, seen)
+    });
+    2 * beyond.count() >= seen.count()
 }
 
 /// Whether a restored node has a branch of its log that parts from all that some other disk has kept.
 /// That is all that shows of a second history whose clocks are still behind the first.
-fn has_two_branches(log: &KnownLog, orders: &Orders) -> bool {
-    let mut own = log.copies.iter().filter(|copy| copy.keeper == log.node);
-    let kept = log.copies.iter().filter(|copy| !orders.restored.contains(&copy.keeper));
+fn has_two_branches(log: &KnownLog, survey: &Survey, orders: &Orders) -> bool {
+    let copies = log.copies.iter().filter(|it| !survey.is_doubted(log.node, &it.tail.body));
+    let mut own = copies.clone().filter(|copy| copy.keeper == log.node);
+    let kept = copies.filter(|copy| !orders.restored.contains(&copy.keeper));
     orders.restored.contains(&log.node)
         && own.any(|own| {
             let of = |keeper| kept.clone().filter(move |it| it.keeper == keeper);

@@ -14,7 +14,7 @@ use inquest_roster::{Hash, NodeId, NotedHead, Rosters, Signed, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Ledger, Tip};
-use crate::{Conflict, Rollback, Sealing};
+use crate::{Conflict, Halt, Rollback, Sealing};
 
 const MAX_COPIES: usize = 4_096;
 /// How many branches of one log are taken from a keeper, and how many rows and noted heads with each.
@@ -70,6 +70,7 @@ pub struct Survey {
 pub(super) struct Reply {
     pub clock: Time,
     pub has_advanced: bool,
+    pub went_back: bool,
     /// The latest seal that it has seen.
     pub seen: Option<Hash>,
 }
@@ -117,13 +118,14 @@ impl Survey {
     }
 
     pub fn add(&mut self, node: NodeId, Inventory { clock, sealing, copies }: Inventory) {
-        let Sealing { halt: _, ledger, seen, shown, conflict, late, has_advanced, rollbacks } =
+        let Sealing { halt, ledger, seen, shown, conflict, late, has_advanced, rollbacks } =
             sealing;
         if let Some(ledger) = ledger {
             self.add_ledger(node, ledger);
         }
         let seen = seen.filter(|seen| seen.node == node).and_then(|it| self.add_excerpt(node, &it));
-        self.replies.insert(node, Reply { clock, has_advanced, seen });
+        let went_back = matches!(halt, Some(Halt::WentBack(_)));
+        self.replies.insert(node, Reply { clock, has_advanced, went_back, seen });
         for excerpt in shown.iter().chain(&late) {
             self.add_excerpt(node, excerpt);
         }
@@ -184,6 +186,12 @@ impl Survey {
     /// Whether liars cannot have made it up.
     pub(super) fn is_true(&self, seal: &KnownSeal) -> bool {
         seal.is_vouched || seal.shown_by.len() > self.rosters.duties().max_liars()
+    }
+
+    /// Whether the roster already has a doubt about the time of this head.
+    pub(super) fn is_doubted(&self, node: NodeId, head: &Head) -> bool {
+        let mut own = self.rosters.doubts().iter().filter(|it| it.node == node);
+        own.any(|it| it.from < head.closed && head.closed <= it.until)
     }
 
     pub(super) fn seen_by(&self, node: NodeId) -> Option<&Header> {
