@@ -57,18 +57,18 @@ fn a_write_is_logged_at_once_and_confirmed_only_once_it_is_sealed() {
 
 #[test]
 fn writes_survive_a_rollback_of_all_but_one_late_witness() {
-    writes_survive_a_rollback(3, |cluster| (0..3).for_each(|node| restore(cluster, node)));
+    writes_survive_a_rollback(3, &[0, 1, 2], |_| {});
 }
 
 /// Its seal is higher than the restored notaries' when it returns.
 #[test]
 fn writes_survive_a_rollback_of_all_but_one_late_notary() {
-    writes_survive_a_rollback(2, |cluster| [0, 1, 3].iter().for_each(|&it| restore(cluster, it)));
+    writes_survive_a_rollback(2, &[0, 1, 3], |_| {});
 }
 
 #[test]
 fn writes_survive_damage_to_all_copies_but_that_of_a_late_witness() {
-    writes_survive_a_rollback(3, |cluster| {
+    writes_survive_a_rollback(3, &[], |cluster| {
         for file in (0..3).map(|keeper| blocks_of_r0(cluster, keeper)) {
             flip(&file, position_of_a_write(&file));
         }
@@ -78,15 +78,15 @@ fn writes_survive_damage_to_all_copies_but_that_of_a_late_witness() {
 /// The key that signed the only copy is replaced while the node waits.
 #[test]
 fn writes_survive_a_new_key_before_the_late_witness_returns() {
-    let cluster = rolled_back(3, |cluster| (0..3).for_each(|node| restore(cluster, node)));
+    let cluster = rolled_back(3, &[0, 1, 2], |_| {});
     cluster.run(&["roster", "rotate", "r-0"]).ok();
     cluster.await_exit("r-0");
     start(&cluster, [3, 0].into_iter());
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
-fn writes_survive_a_rollback(late: usize, mishap: impl Fn(&Cluster)) {
-    let cluster = rolled_back(late, mishap);
+fn writes_survive_a_rollback(late: usize, restored: &[usize], mishap: impl Fn(&Cluster)) {
+    let cluster = rolled_back(late, restored, mishap);
     start(&cluster, late..late + 1);
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
     assert!(!json!(cluster.faults()).to_string().contains("lied"));
@@ -95,16 +95,22 @@ fn writes_survive_a_rollback(late: usize, mishap: impl Fn(&Cluster)) {
     confirm(&cluster, &name(late), SEALED);
 }
 
-/// All of `WRITES` are confirmed, the last two after a backup. The nodes beyond r-3 go back to it, and
-/// the others meet with `mishap`. All run but `late`, and r-0 waits for that one.
-fn rolled_back(late: usize, mishap: impl Fn(&Cluster)) -> Cluster {
+/// All of `WRITES` are confirmed, the last two after a backup. The nodes beyond r-3 go back to it
+/// with the `restored`, and then comes `mishap`. All run but `late`, and r-0 waits for that one.
+fn rolled_back(late: usize, restored: &[usize], mishap: impl Fn(&Cluster)) -> Cluster {
     let cluster = with_a_sealed_write(NODES);
     (0..NODES).rev().for_each(|node| back_up(&cluster, node));
     WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
     (0..NODES).for_each(|node| cluster.kill(&name(node)));
-    (4..NODES).for_each(|node| restore(&cluster, node));
+    let all_restored = || restored.iter().copied().chain(4..NODES);
+    all_restored().for_each(|node| restore(&cluster, node));
     mishap(&cluster);
     start(&cluster, (0..NODES).filter(|&node| node != late));
+    // Otherwise the notary r-0 has the last table.
+    if restored.contains(&0) {
+        let names: Vec<_> = all_restored().map(name).collect();
+        cluster.run(&["recover", "--yes", "--restored", &names.join(",")]).ok();
+    }
     await_waiting(&cluster, "r-0", &format!("its witnesses r-{late}"));
     cluster
 }
@@ -120,7 +126,8 @@ fn a_node_that_runs_through_a_rollback_of_all_others_goes_on_with_its_writes() {
     others().for_each(|node| cluster.kill(&name(node)));
     others().for_each(|node| restore(&cluster, node));
     start(&cluster, others());
-    await_log(&cluster, "r-5", "gone back to an earlier seal");
+    let names: Vec<_> = others().map(name).collect();
+    cluster.run(&["recover", "--yes", "--restored", &names.join(",")]).ok();
     confirm(&cluster, "r-5", WRITES[2]);
     cluster.await_tuples("r-5", "originate(_)", &WRITES[1..]);
     assert!(!json!(cluster.faults()).to_string().contains("lied"));

@@ -1,11 +1,15 @@
 //! What an operator can ask of a node, and what comes back.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use inquest_check::seal::Excerpt;
 use inquest_check::{Evidence, Seal};
-use inquest_log::{Head, Packed};
+use inquest_log::{Extension, Head, Packed};
 use inquest_roster::{Amendment, Hash, Never, NodeId, Time};
 use inquest_rules::Tuple;
+use inquest_seal::recovery::{Inventory, Link};
+use inquest_seal::{Ledger, Sealing};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +91,19 @@ pub enum Request {
     RollbackAge,
     /// Gives [`Response::NewestFormat`].
     NewestFormat,
+    /// Gives [`Response::Sealing`].
+    Sealing,
+    /// What the node has of seals and logs. Gives [`Response::Inventory`].
+    Inventory,
+    /// Gives [`Response::Links`].
+    Links(Vec<Link>),
+    /// The table of the roster's latest era, for a notary. Gives [`Response::Done`].
+    EraTable(Arc<Ledger>),
+    /// The admissions of losses and the kept heads that the node has, from the `skip`th on. Gives
+    /// [`Response::Faults`].
+    Losses {
+        skip: u64,
+    },
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -130,6 +147,11 @@ pub enum Response {
     HoleUntil(Time),
     /// The number of the newest roster format that the node reads.
     NewestFormat(u32),
+    /// Without the ledger.
+    Sealing(Box<Sealing>),
+    Inventory(Box<Inventory>),
+    /// The proof of each link in turn, if the node has it.
+    Links(Vec<Option<Extension>>),
 }
 
 /// A node's own word on what is on its disk.

@@ -7,8 +7,9 @@ use std::time::Instant;
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster};
 use inquest_proto::copies::Replays;
-use inquest_proto::{Phase, Rollback, Status};
+use inquest_proto::{Phase, Status};
 use inquest_roster::NodeId;
+use inquest_seal::Sealing;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -26,9 +27,8 @@ pub(crate) struct Board {
     pub seal: watch::Sender<Option<Certified>>,
     /// The node's row in the latest seal that it has seen, in this run or an earlier one.
     pub seen: Mutex<Option<Arc<Excerpt>>>,
-    pub rollbacks: Mutex<Vec<Arc<Rollback>>>,
-    /// When those last changed. None if they had all been waited out before.
-    pub rollbacks_at: Mutex<Option<Instant>>,
+    /// None until the notary has read its disk.
+    pub sealing: Mutex<Option<Arc<Sealing>>>,
     /// The roster version whose notaries sign the next seal, as far as is known.
     pub sealed_version: AtomicU32,
     pub shifts: Mutex<ShiftLog>,
@@ -37,7 +37,7 @@ pub(crate) struct Board {
 
 impl Board {
     pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32, shifts: ShiftLog) -> Self {
-        let (status, replays, refilling, seal, seen, rollbacks, rollbacks_at) = Default::default();
+        let (status, replays, refilling, seal, seen, sealing) = Default::default();
         let (cluster, sealed_version) = (watch::Sender::new(cluster), sealed_version.into());
         let (shifts, waking) = (shifts.into(), Waking::new(Instant::now()).into());
         Self {
@@ -48,8 +48,7 @@ impl Board {
             refilling,
             seal,
             seen,
-            rollbacks,
-            rollbacks_at,
+            sealing,
             sealed_version,
             shifts,
             waking,
@@ -66,14 +65,25 @@ impl Board {
         let cluster = self.cluster();
         let has_old_rules = self.status.borrow().has_old_rules(cluster.rosters());
         let upgrade = || has_old_rules.then(|| "it has yet to take up the new rules".into());
-        self.obstacle().or_else(upgrade).or_else(|| match self.refilling.lock().as_deref() {
-            None => Some("it is checking its copies".into()),
-            Some([]) => None,
-            Some(logs) => {
-                let names: Vec<_> = logs.iter().map(|&log| cluster.roster().name(log)).collect();
-                Some(format!("it records, but is still copying the logs of {}", names.join(", ")))
+        self.obstacle().or_else(|| self.halt()).or_else(upgrade).or_else(|| {
+            match self.refilling.lock().as_deref() {
+                None => Some("it is checking its copies".into()),
+                Some([]) => None,
+                Some(logs) => {
+                    let names: Vec<_> =
+                        logs.iter().map(|&log| cluster.roster().name(log)).collect();
+                    Some(format!(
+                        "it records, but is still copying the logs of {}",
+                        names.join(", ")
+                    ))
+                }
             }
         })
+    }
+
+    /// Why its notary does not vote, and what to do about that.
+    pub fn halt(&self) -> Option<String> {
+        Some(self.sealing.lock().as_ref()?.halt.as_ref()?.to_string())
     }
 
     /// What keeps the node from recording as a member, if anything does.
@@ -83,7 +93,10 @@ impl Board {
         }
         let status = self.status.borrow();
         let waiting_for = status.waiting_for.as_deref().unwrap_or("its witnesses and a seal");
-        (status.phase != Phase::Recording).then(|| format!("it is waiting for {waiting_for}"))
+        (status.phase != Phase::Recording).then(|| match self.halt() {
+            Some(halt) => format!("it is waiting for {waiting_for}; {halt}"),
+            None => format!("it is waiting for {waiting_for}"),
+        })
     }
 }
 

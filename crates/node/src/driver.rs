@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use inquest_check::Certified;
 use inquest_net::{Lane, Mesh};
 use inquest_proto::{Input, Machine, Message, NEVER, Output, Role};
 use inquest_roster::Time;
@@ -200,18 +201,16 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             Output::Refilling(logs) => *node.board.refilling.lock() = Some(logs),
             Output::Evidence(evidence) => node.inboxes.gossip.push_own(GossipJob::Found(evidence)),
             Output::Seal(seal) => drop(node.board.seal.send_if_modified(|known| {
-                let newer = known.as_ref().is_none_or(|old| old.time() < seal.time());
+                let cluster = node.board.cluster();
+                let rank = |it: &Certified| it.seal().header.rank(cluster.rosters());
+                let newer = known.as_ref().is_none_or(|old| rank(old) < rank(&seal));
                 if newer {
                     *known = Some(seal);
                 }
                 newer
             })),
             Output::Seen(seen) => *node.board.seen.lock() = Some(seen),
-            Output::Rollbacks { proofs, are_new } => {
-                *node.board.rollbacks.lock() = proofs;
-                *node.board.rollbacks_at.lock() = are_new.then(Instant::now);
-            }
-            Output::Sealing(sealing) => node.board.rollbacks.lock().clone_from(&sealing.rollbacks),
+            Output::Sealing(sealing) => *node.board.sealing.lock() = Some(sealing),
             Output::Local(input) => node.inboxes.tell(&input),
             Output::Interrupted => node.subscribers.interrupt(),
         }

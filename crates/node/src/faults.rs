@@ -97,6 +97,10 @@ impl Faults {
         self.ids().into_iter().filter(|id| id.keeper().is_none()).collect()
     }
 
+    pub fn losses(&self) -> Vec<FaultId> {
+        self.ids().into_iter().filter(FaultId::is_loss).collect()
+    }
+
     /// How many active nodes have a fault of this kind under the key that they have now.
     pub fn nodes_with(&self, kind: FaultKind, cluster: &Cluster) -> usize {
         let nodes = self.current(kind, cluster).into_iter().map(|id| id.node);
@@ -117,9 +121,8 @@ impl Faults {
 
     /// The faults that can change an answer: lies, and lost spans under any key. And kept heads, which can too.
     pub fn for_askers(&self, cluster: &Cluster) -> Vec<FaultId> {
-        let losses = self.ids().into_iter().filter(FaultId::is_loss);
         // An asker reads only so many pieces, and the earlier keys are the likelier to be stolen.
-        let losses = losses.sorted_by_key(|id| Reverse(id.key_since));
+        let losses = self.losses().into_iter().sorted_by_key(|id| Reverse(id.key_since));
         self.current(FaultKind::Lied, cluster).into_iter().chain(losses).collect()
     }
 
@@ -190,15 +193,29 @@ impl Faults {
     }
 
     /// The pieces after the first `skip`, until they fill `bytes`; and how many there are in all.
-    pub fn list(&self, skip: u64, mut bytes: usize) -> (Vec<Evidence>, u64) {
+    pub fn list(&self, skip: u64, bytes: usize) -> (Vec<Evidence>, u64) {
+        self.page(Self::proven, skip, bytes)
+    }
+
+    /// The same of the losses.
+    pub fn list_losses(&self, skip: u64, bytes: usize) -> (Vec<Evidence>, u64) {
+        self.page(Self::losses, skip, bytes)
+    }
+
+    fn page(
+        &self,
+        ids: fn(&Self) -> Vec<FaultId>,
+        skip: u64,
+        mut bytes: usize,
+    ) -> (Vec<Evidence>, u64) {
         let mut pieces = Vec::new();
-        for id in self.proven().iter().skip(usize::try_from(skip).unwrap_or(usize::MAX)) {
+        for id in ids(self).iter().skip(usize::try_from(skip).unwrap_or(usize::MAX)) {
             let Some((evidence, length)) = self.load(id) else { continue };
             pieces.push(evidence);
             let Some(left) = bytes.checked_sub(length) else { break };
             bytes = left;
         }
-        (pieces, self.proven().len() as u64)
+        (pieces, ids(self).len() as u64)
     }
 }
 

@@ -255,8 +255,7 @@ impl Gossiper<'_> {
     }
 
     fn losses(&self) -> impl Iterator<Item = (NodeId, Vec<FaultId>)> + use<> {
-        let losses = self.node.faults.ids().into_iter().filter(FaultId::is_loss);
-        losses.into_group_map_by(|id| id.node).into_iter()
+        self.node.faults.losses().into_iter().into_group_map_by(|id| id.node).into_iter()
     }
 
     /// In parts, so that the peer can ask for all of them at once.

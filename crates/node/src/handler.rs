@@ -13,6 +13,7 @@ use inquest_net::{
 use inquest_proto::copies::Wholeness;
 use inquest_proto::{Author, Input};
 use inquest_roster::{Format, NodeId, Operator, SecretKey, Signer};
+use inquest_seal::Sealing;
 use inquest_store::{LogStore, Shelf};
 use itertools::Itertools;
 use tokio::runtime::Handle;
@@ -130,14 +131,24 @@ impl RequestHandler {
                 let seen = board.seen.lock().clone().filter(|seen| seen.header.time > *after);
                 Response::Seen(seen.map(|seen| Box::new(Arc::unwrap_or_clone(seen))))
             }
-            Request::Rollbacks => {
-                let pair =
-                    |it: &Arc<inquest_proto::Rollback>| [(*it.lost).clone(), (*it.later).clone()];
-                Response::Rollbacks(board.rollbacks.lock().iter().map(pair).collect())
+            Request::Rollbacks => self.with_sealing(|sealing| {
+                let pairs =
+                    sealing.rollbacks.iter().map(|it| [(*it.lost).clone(), (*it.later).clone()]);
+                Response::Rollbacks(pairs.collect())
+            }),
+            Request::RollbackAge => Response::RollbackAge(None),
+            Request::Sealing => {
+                self.with_sealing(|it| Response::Sealing(Box::new(Sealing { ledger: None, ..it })))
             }
-            Request::RollbackAge => Response::RollbackAge(
-                board.rollbacks_at.lock().map(|at| at.elapsed().as_millis() as u64),
-            ),
+            Request::Inventory => self.with_sealing(|sealing| self.inventory(sealing)),
+            Request::Links(links) => self.links(links),
+            Request::EraTable(ledger) => {
+                self.with_sealing(|own| self.take_era_table(ledger, own.ledger.as_deref()))
+            }
+            Request::Losses { skip } => {
+                let (evidence, total) = faults.list_losses(*skip, REPLY_BYTES);
+                Response::Faults { evidence, total }
+            }
             Request::Holdings => self.holdings(),
             Request::HasWhole { owner, head } => match self.wholeness(*owner, head) {
                 Wholeness::Whole => Response::Done,
@@ -282,9 +293,11 @@ async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written
     let _withdrawal = Withdrawal::of(&ticket, &app.writes);
     timeout(WRITE_TIMEOUT, ticket.logged()).await.map_err(|_| Refusal::Stalled)??;
     let late = |_| {
-        Refusal::Unconfirmed(match &app.board().status.borrow().waiting_for {
-            Some(awaited) => format!("the node is waiting for {awaited}"),
-            None => format!("it was not sealed within {seconds} s"),
+        let awaited = app.board().status.borrow().waiting_for.clone();
+        Refusal::Unconfirmed(match (app.board().halt(), awaited) {
+            (Some(_), _) => "it was not sealed (`inquest status` says why)".into(),
+            (_, Some(awaited)) => format!("the node is waiting for {awaited}"),
+            _ => format!("it was not sealed within {seconds} s"),
         })
     };
     let applied = timeout(WRITE_TIMEOUT, ticket.confirmed()).await.map_err(late)??;

@@ -27,6 +27,7 @@ mod loss;
 mod metrics;
 pub mod monitor;
 mod queue;
+mod recovery;
 mod roster;
 mod serving;
 mod shifts;

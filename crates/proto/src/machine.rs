@@ -130,12 +130,6 @@ pub enum Output {
     Seal(Certified),
     /// The node's row in the latest seal that it has seen, at a start and with each later one.
     Seen(Arc<inquest_check::seal::Excerpt>),
-    /// The proofs of lost seals that the node keeps, at a start and whenever they change.
-    Rollbacks {
-        proofs: Vec<Arc<inquest_seal::Rollback>>,
-        /// False if askers have waited out all of them, in this run or an earlier one.
-        are_new: bool,
-    },
     /// What the node knows of the seals, at a start and whenever that changes.
     Sealing(Arc<inquest_seal::Sealing>),
     /// Proof of a fault, to be kept and passed on.

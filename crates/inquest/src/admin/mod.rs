@@ -2,6 +2,10 @@
 
 mod edit;
 mod found;
+mod inherited;
+mod inventory;
+mod log_ends;
+mod recover;
 mod spread;
 mod step;
 mod survey;
@@ -42,6 +46,8 @@ pub enum Command {
     /// Make, show and change the roster
     #[command(subcommand)]
     Roster(RosterCommand),
+    /// Seal again after a quorum of notaries has come back on old or empty disks
+    Recover(Box<recover::Recover>),
 }
 
 #[derive(clap::Subcommand)]
@@ -84,13 +90,16 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
     let (text, value) = match command {
         Command::Node { name, config } => return node(dir, name, config),
         Command::Keygen { file, show } => keygen(file, show)?,
-        Command::Roster(command) => {
-            inquest_node::raise_open_file_limit();
-            tokio::runtime::Runtime::new()?.block_on(roster(command, dir))?
-        }
+        Command::Roster(command) => block_on(roster(command, dir))?,
+        Command::Recover(recover) => block_on(recover.run(dir, json))?,
     };
     crate::exit::print(&(if json { value.to_string() } else { text } + "\n"));
     Ok(())
+}
+
+fn block_on(command: impl Future<Output = Result<Outcome>>) -> Result<Outcome> {
+    inquest_node::raise_open_file_limit();
+    tokio::runtime::Runtime::new()?.block_on(command)
 }
 
 fn node(dir: &Dir, name: Option<String>, config: Option<PathBuf>) -> Result<()> {

@@ -1,10 +1,12 @@
 //! Gives roster versions to a running cluster, in steps that it can take without harm.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use inquest_net::{CallError, Client, Request};
-use inquest_roster::{Format, NodeId, Rosters};
+use inquest_roster::{Format, NodeId, Roster, Rosters};
+use inquest_seal::Ledger;
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -51,18 +53,7 @@ pub async fn push(
     keep: impl FnOnce() -> Result<()>,
 ) -> Result<Pushed> {
     let (latest, mut since) = (rosters.latest().version, Instant::now());
-    ensure!(
-        rosters.format() > Format::First,
-        "a roster in format 1 is read-only; run `inquest roster upgrade`"
-    );
-    let known = survey.running.values().map(Running::version).max().unwrap_or(0);
-    ensure!(
-        !rosters.is_confusable_after(known),
-        "an earlier release has signed a change of rules, the hold time or nodes' keys that no running \
-         node has, and another of its number would make correct nodes look like liars. If a node has \
-         ever had it, start that node, or copy this roster.json to the nodes and restart them. Only if \
-         none has, go back to a roster.json of version {known} or earlier, and make the change again"
-    );
+    check_format(&survey, rosters)?;
     let mut reached = 0;
     loop {
         let whole = Step::to(latest, rosters, &survey);
@@ -116,6 +107,91 @@ fn takes_a_node_out(rosters: &Rosters) -> bool {
 async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> Result<Pushed> {
     let (roster, version) = (rosters.latest(), rosters.latest().version);
     let step = Step::to(version, rosters, survey);
+    let missed = deliver(survey, rosters).await?;
+    let adopted = roster.active().count() - missed.len();
+
+    let in_office = survey.roster(survey.in_office());
+    let pending = || rosters.versions().skip(in_office.version as usize);
+    let out = roster.members().map(|(node, _)| node).filter(|&node| !roster.is_active(node));
+    let leaving: Vec<_> = out.filter(|&node| pending().any(|it| it.is_active(node))).collect();
+    // A node that was missed confirms nothing by a seal of this version, until it has that too.
+    let may_write = |key| roster.operators.iter().any(|it| it.key == key && it.may_write);
+    let mut operators = pending().flat_map(|it| &it.operators);
+    let ends_writes = !missed.is_empty() && operators.any(|it| it.may_write && !may_write(it.key));
+    let is_upgrade = rosters.format() == Format::LATEST
+        && !rosters.has_format(in_office.version, Format::LATEST);
+    let must_seal = !leaving.is_empty() || ends_writes || is_upgrade;
+    let (awaited, needs_outgoing) = (step.awaited(), step.needs_outgoing());
+    if must_seal && awaited.is_empty() && !is_sealed_soon(survey, rosters).await {
+        bail!(
+            "{adopted} nodes have version {version}, but it is not sealed yet; keep every node running, \
+             see `inquest status`, and run `inquest roster push`"
+        );
+    }
+
+    let still_needed = if needs_outgoing && !awaited.is_empty() { leaving } else { Vec::new() };
+    let on_return = match is_upgrade {
+        true => "each needs this release, and gets the version when it connects",
+        false => "a listed node gets it when it connects",
+    };
+    let (mut text, value) = summary(roster, &missed, on_return);
+    for (what, nodes, advice) in [
+        ("on another chain", &survey.forked, "give each this roster.json and an empty data folder"),
+        ("sealing waits for", &awaited, "start them with their listed keys"),
+        ("still needed", &still_needed, "keep them running until sealing goes on"),
+        (
+            "no running node has the log of",
+            &copies.lacking(roster),
+            "start one that had it, even a retired one",
+        ),
+    ] {
+        if !nodes.is_empty() {
+            text += &format!("\n{what}: {}; {advice}", names(roster, nodes));
+        }
+    }
+    Ok(Pushed { outcome: (text, value), is_finished: still_needed.is_empty() })
+}
+
+/// Gives this folder's versions to the running nodes that lack them, whether or not they can be sealed.
+pub async fn catch_up(survey: &Survey) {
+    let rosters = &survey.rosters;
+    let is_behind = |it: &Running| it.version() < rosters.latest().version;
+    let is_readable = survey.on_old_release(rosters.latest()).is_empty();
+    if is_readable
+        && check_format(survey, rosters).is_ok()
+        && survey.running.values().any(is_behind)
+    {
+        // A node that refuses them will also refuse the era, which is then reported.
+        let _ = deliver(survey, rosters).await;
+    }
+}
+
+/// Gives the running nodes the latest of `rosters`, and its notaries the table of the era that it begins.
+pub async fn begin_era(
+    mut survey: Survey,
+    rosters: &Rosters,
+    ledger: Arc<Ledger>,
+) -> Result<Outcome> {
+    let (roster, missed) = (rosters.latest(), deliver(&survey, rosters).await?);
+    let notaries = rosters.duties().notaries().iter();
+    survey
+        .call_patiently(notaries.map(|&it| (it, Request::EraTable(ledger.clone()))))
+        .join_all()
+        .await;
+    ensure!(
+        is_sealed_soon(&mut survey, rosters).await,
+        "version {} begins a new era, but nothing is sealed in it yet; `inquest status` says why",
+        roster.version
+    );
+    let (text, value) =
+        summary(roster, &missed, "if one has a newer disk, `inquest status` will say so");
+    Ok((format!("sealing goes on\n{text}"), value))
+}
+
+/// Gives every running node the latest of `rosters`. Returns the active nodes that still lack it.
+async fn deliver(survey: &Survey, rosters: &Rosters) -> Result<Vec<NodeId>> {
+    let (roster, version) = (rosters.latest(), rosters.latest().version);
+    let step = Step::to(version, rosters, survey);
     let any_stops = survey.running.keys().any(|&node| step.stops(node));
     let calls = survey.running.iter().map(|(&node, running)| {
         let is_first = step.stops(node) || !any_stops;
@@ -138,52 +214,36 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
         let took = if adopted.is_empty() { "no node" } else { "too few nodes" };
         bail!("version {version} is saved here, but {took} took it{}", why.unwrap_or_default());
     }
+    Ok(missed)
+}
 
-    let in_office = survey.roster(survey.in_office());
-    let pending = || rosters.versions().skip(in_office.version as usize);
-    let out = roster.members().map(|(node, _)| node).filter(|&node| !roster.is_active(node));
-    let leaving: Vec<_> = out.filter(|&node| pending().any(|it| it.is_active(node))).collect();
-    // A node that was missed confirms nothing by a seal of this version, until it has that too.
-    let may_write = |key| roster.operators.iter().any(|it| it.key == key && it.may_write);
-    let mut operators = pending().flat_map(|it| &it.operators);
-    let ends_writes = !missed.is_empty() && operators.any(|it| it.may_write && !may_write(it.key));
-    let is_upgrade = rosters.format() == Format::LATEST
-        && !rosters.has_format(in_office.version, Format::LATEST);
-    let must_seal = !leaving.is_empty() || ends_writes || is_upgrade;
-    let (awaited, needs_outgoing) = (step.awaited(), step.needs_outgoing());
-    if must_seal && awaited.is_empty() && !is_sealed_soon(survey, rosters).await {
-        bail!(
-            "{} nodes have version {version}, but it is not sealed yet; keep every node running, \
-             and run `inquest roster push`",
-            adopted.len()
-        );
+/// `advice` is about the `missed` nodes.
+fn summary(roster: &Roster, missed: &[NodeId], advice: &str) -> Outcome {
+    let (all, version) = (roster.active().count(), roster.version);
+    let adopted = all - missed.len();
+    let mut text = format!("{adopted} of {all} nodes have version {version}");
+    if !missed.is_empty() {
+        text += &format!("\nnot reached: {}; {advice}", names(roster, missed));
     }
+    let missed: Vec<_> = missed.iter().map(|&node| roster.name(node)).collect();
+    (text, json!({"version": version, "adopted": adopted, "missed": missed}))
+}
 
-    let mut text =
-        format!("{} of {} nodes have version {version}", adopted.len(), roster.active().count());
-    let still_needed = if needs_outgoing && !awaited.is_empty() { leaving } else { Vec::new() };
-    let on_return = match is_upgrade {
-        true => "each needs this release, and gets the version when it connects",
-        false => "a listed node gets it when it connects",
-    };
-    for (what, nodes, advice) in [
-        ("not reached", &missed, on_return),
-        ("on another chain", &survey.forked, "give each this roster.json and an empty data folder"),
-        ("sealing waits for", &awaited, "start them with their listed keys"),
-        ("still needed", &still_needed, "keep them running until sealing goes on"),
-        (
-            "no running node has the log of",
-            &copies.lacking(roster),
-            "start one that had it, even a retired one",
-        ),
-    ] {
-        if !nodes.is_empty() {
-            text += &format!("\n{what}: {}; {advice}", names(roster, nodes));
-        }
-    }
-    let missed: Vec<_> = missed.into_iter().map(|node| roster.name(node)).collect();
-    let value = json!({"version": version, "adopted": adopted.len(), "missed": missed});
-    Ok(Pushed { outcome: (text, value), is_finished: still_needed.is_empty() })
+/// Refuses to spread versions of the first format.
+pub fn check_format(survey: &Survey, rosters: &Rosters) -> Result<()> {
+    ensure!(
+        rosters.format() > Format::First,
+        "a roster in format 1 is read-only; run `inquest roster upgrade`"
+    );
+    let known = survey.running.values().map(Running::version).max().unwrap_or(0);
+    ensure!(
+        !rosters.is_confusable_after(known),
+        "an earlier release has signed a change of rules, the hold time or nodes' keys that no running \
+         node has, and another of its number would make correct nodes look like liars. If a node has \
+         ever had it, start that node, or copy this roster.json to the nodes and restart them. Only if \
+         none has, go back to a roster.json of version {known} or earlier, and make the change again"
+    );
+    Ok(())
 }
 
 /// Succeeds only if the node has then saved these very versions. It has those up to `known`.

@@ -5,21 +5,23 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use inquest_check::Certified;
-use inquest_check::seal::Excerpt;
 use inquest_net::{CallError, Client, Dir, Holdings, Refusal, Request, Response};
-use inquest_roster::{Format, LogEnds, NodeId, NotedHead, Roster, Rosters, SecretKey, Time};
-use inquest_seal::Rollback;
+use inquest_roster::{Format, NodeId, Roster, Rosters, SecretKey};
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For replies that take much reading.
+const BULK_TIMEOUT: Duration = Duration::from_secs(60);
 /// Versions can be long, and come in several replies.
 const PULL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Liars may claim a version and then say nothing, so the next node is asked after this long.
 const PULL_HEDGE: Duration = Duration::from_millis(25);
 /// How many notaries are asked for their seal. Any of them may give an old one.
 const SEAL_SOURCES: usize = 8;
+
+type Reply = (NodeId, Request, Result<Response, CallError>);
 
 pub struct Survey {
     /// The chain that the nodes were compared with.
@@ -86,62 +88,6 @@ impl Survey {
         old.map(|(&node, _)| node).filter(|&node| roster.is_active(node)).collect()
     }
 
-    /// For the `next` version. The row of a node that it lets back in counts only if it is final.
-    pub async fn log_ends(&self, next: &Roster) -> LogEnds {
-        let (Some(seal), last) = (&self.seal, self.rosters.latest()) else { return Vec::new() };
-        let nodes = last.members().map(|(node, _)| node);
-        let moved = nodes.filter(|&node| match next.is_active(node) {
-            true => self.rosters.is_excluded_since(node, self.in_office()),
-            false => last.is_active(node),
-        });
-        let end = |node| seal.row(node).map(|row| row.head.body.closed);
-        let noted = |node| end(node).max(self.rosters.once_sealed(node)).unwrap_or(Time(0));
-        let mut ends = Vec::new();
-        for node in moved {
-            if !next.is_active(node) || self.is_whole(node, end(node).unwrap_or(Time(0))).await {
-                ends.push((node, noted(node), self.head_to_note(node, noted(node))));
-            }
-        }
-        // Or a row that then stands still would lapse by the shorter retention.
-        let now = seal.time().max(Time::now());
-        let needs_note = |&node: &NodeId| match seal.row(node) {
-            Some(row) => {
-                inquest_seal::would_lapse_early(&row.head, now, &self.rosters, &next.timing)
-            }
-            None => next.timing.retention_ms > last.timing.retention_ms,
-        };
-        let staying = last.active().filter(|&node| next.is_active(node));
-        ends.extend(staying.filter(needs_note).map(|node| (node, noted(node), None)));
-        ends
-    }
-
-    /// Whether the nodes know of no restore of the notaries that may have cut a row which is `closed` then.
-    async fn is_whole(&self, node: NodeId, closed: Time) -> bool {
-        let calls = self.running.keys().map(|&it| (it, Request::Rollbacks));
-        let replies = self.call_each(calls).await.into_iter().filter_map(|reply| match reply {
-            (.., Ok(Response::Rollbacks(pairs))) if pairs.len() <= Rollback::MAX_KEPT => {
-                Some(pairs)
-            }
-            _ => None,
-        });
-        let replies: Vec<_> = replies.collect();
-        let has_cut = |[lost, later]: [Excerpt; 2]| {
-            let rollback = Rollback { lost: lost.into(), later: later.into() };
-            rollback.may_have_cut(node, closed, &self.rosters)
-                && rollback.is_certified(&self.rosters)
-        };
-        replies.len() > self.rosters.duties().max_liars()
-            && !replies.into_iter().flatten().any(has_cut)
-    }
-
-    /// For a node that is about to be taken out. Former notaries must not choose it.
-    fn head_to_note(&self, node: NodeId, end: Time) -> Option<NotedHead> {
-        let seal = self.seal.as_ref().filter(|it| it.seal().has_correct_signer(&self.rosters))?;
-        let head = &seal.row(node)?.head;
-        (self.rosters.latest().is_active(node) && head.body.closed == end)
-            .then(|| NotedHead::of(head))
-    }
-
     /// Asks notaries of `version` for a later seal.
     pub async fn fetch_seal(&mut self, version: u32) {
         let duties = self.rosters.duties_at(version).unwrap_or(self.rosters.duties());
@@ -158,18 +104,28 @@ impl Survey {
     }
 
     /// Makes the calls all at once, to those of the nodes that run.
-    pub async fn call_each(
+    pub async fn call_each(&self, calls: impl Iterator<Item = (NodeId, Request)>) -> Vec<Reply> {
+        self.call_within(CALL_TIMEOUT, calls).join_all().await
+    }
+
+    /// The same for large replies, which can be taken as they come.
+    pub fn call_patiently(&self, calls: impl Iterator<Item = (NodeId, Request)>) -> JoinSet<Reply> {
+        self.call_within(BULK_TIMEOUT, calls)
+    }
+
+    fn call_within(
         &self,
+        limit: Duration,
         calls: impl Iterator<Item = (NodeId, Request)>,
-    ) -> Vec<(NodeId, Request, Result<Response, CallError>)> {
+    ) -> JoinSet<Reply> {
         let calls = calls.filter_map(|(node, request)| {
             let client = self.running.get(&node)?.client.clone();
             Some(async move {
-                let reply = call(&client, node, &request).await;
+                let reply = call_within(limit, &client, node, &request).await;
                 (node, request, reply)
             })
         });
-        calls.collect::<JoinSet<_>>().join_all().await
+        calls.collect()
     }
 
     /// Asks nodes that are out too: one that still runs must learn of a revocation.
@@ -230,7 +186,16 @@ impl Survey {
 }
 
 pub async fn call(client: &Client, node: NodeId, request: &Request) -> Result<Response, CallError> {
-    let reply = timeout(CALL_TIMEOUT, client.call(node, request)).await;
+    call_within(CALL_TIMEOUT, client, node, request).await
+}
+
+async fn call_within(
+    limit: Duration,
+    client: &Client,
+    node: NodeId,
+    request: &Request,
+) -> Result<Response, CallError> {
+    let reply = timeout(limit, client.call(node, request)).await;
     reply.unwrap_or_else(|_| Err(CallError::Unreachable("timed out".into())))
 }
 

@@ -5,8 +5,9 @@ use inquest_net::Dir;
 use inquest_roster::{Format, Roster};
 use serde_json::json;
 
+use super::inventory::Inventories;
 use super::survey::Survey;
-use super::{Outcome, Root, names, spread};
+use super::{Outcome, Root, inherited, names, spread};
 
 /// Which nodes must answer for a move to the latest format.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,11 +23,14 @@ pub async fn upgrade(dir: &Dir, presence: Presence) -> Result<Outcome> {
     let survey = Survey::take(dir).await?;
     let (base, hindrance) = (survey.rosters.clone(), hindrance(&survey, presence));
     let format = if hindrance.is_some() { Format::Second } else { Format::LATEST };
-    let next = if format > base.format() {
+    let next = if format <= base.format() {
+        base.clone()
+    } else if format == Format::Second {
         let same = Roster { version: base.latest().version + 1, ..base.latest().clone() };
         base.extended_in(format, &root.key, same)?
     } else {
-        base.clone()
+        let doubts = inherited::doubts(&survey, &Inventories::take(&survey).await).await?;
+        base.extended_recovering(&root.key, None, doubts, Vec::new())?
     };
     let (format, version) = (next.format(), next.latest().version);
     let is_unsent = !survey.running.is_empty() && !next.has_format(survey.in_force(), format);

@@ -116,6 +116,7 @@ fn so_does_one_that_gets_a_new_key_before_it_meets_the_fleet() {
         let mut site = changed_behind_a_lone_founder("rotate", from_backup);
         fs::copy(site.dir.roster_path(), site.path("r-0.json")).unwrap();
         site.start("r-0");
+        recover_founder(&site);
         await_both_writes(&site);
     }
 }
@@ -159,6 +160,12 @@ fn sealed_alone(nodes: usize, from_backup: bool) -> (Site, Vec<String>) {
     (site, names)
 }
 
+/// The founder was a quorum of one, and has sealed a second history.
+fn recover_founder(site: &Site) -> Value {
+    eventually("the founder", || site.status("r-0").is_some());
+    site.recover(&["r-0".into()])
+}
+
 fn await_both_writes(site: &Site) {
     eventually("both writes", || {
         let output = site.command(&["get", "r-0", "originate(_)"]).output().unwrap();
@@ -170,6 +177,7 @@ fn await_both_writes(site: &Site) {
 fn founder_seals_alone(from_backup: bool) {
     let (mut site, names) = sealed_alone(4, from_backup);
     names[1..].iter().for_each(|name| site.start(name));
+    recover_founder(&site);
     await_both_writes(&site);
     let faults = site.faults();
     let founder = (site.node("r-0"), FaultKind::LostData);

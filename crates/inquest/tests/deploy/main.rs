@@ -9,6 +9,7 @@ mod founding;
 mod handovers;
 mod mistakes;
 mod no_notaries;
+mod recovery;
 mod remnants;
 mod replaced;
 mod revocations;

@@ -42,7 +42,7 @@ fn a_retired_witness_gives_back_the_start_of_a_lost_log() {
 }
 
 #[test]
-fn and_the_row_of_a_dead_node_after_a_restore() {
+fn a_retired_witness_gives_back_the_row_of_a_dead_node_after_a_restore() {
     let (mut site, restored) = backed_up();
     site.put("r-7", EARLY);
     let written = site.sealed_now();
@@ -51,7 +51,7 @@ fn and_the_row_of_a_dead_node_after_a_restore() {
     restore_without(&mut site, &restored, "r-7");
     site.run(&["roster", "retire", "r-8"]);
     fs::copy(site.dir.roster_path(), site.path("r-8.json")).unwrap();
-    site.start("r-8");
+    start_and_recover(&mut site, "r-8");
     eventually("the write", || {
         let at = written.to_string();
         let output = site.command(&["get", "r-7", "originate(_)", "--at", &at]).output().unwrap();
@@ -83,7 +83,7 @@ fn status_lists_a_retired_node_as_lost_if_its_copies_were_all_restored() {
     };
     assert!(!has_write(&site));
     fs::copy(site.dir.roster_path(), site.path("r-1.json")).unwrap();
-    site.start("r-1");
+    start_and_recover(&mut site, "r-1");
     eventually("the write from its own disk", || has_write(&site));
 }
 
@@ -142,7 +142,7 @@ fn a_quarantined_node_gets_back_the_head_that_the_roster_noted() {
     site.kill(witness);
     fs::remove_dir_all(site.path(&copy)).unwrap();
     site.copy("copy", &copy);
-    site.start(witness);
+    start_and_recover(&mut site, witness);
     eventually("its write", || has_write(&site));
 }
 
@@ -158,11 +158,18 @@ fn backed_up() -> (Site, Vec<String>) {
 }
 
 fn restore_without(site: &mut Site, names: &[String], dead: &str) {
-    let names = names.iter().filter(|&name| name != dead);
-    names.clone().for_each(|name| site.kill(name));
-    for name in names {
+    let names: Vec<_> = names.iter().filter(|&name| name != dead).cloned().collect();
+    names.iter().for_each(|name| site.kill(name));
+    for name in &names {
         lose_disk(site, name);
         fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
         site.start(name);
     }
+    site.recover(&names);
+}
+
+fn start_and_recover(site: &mut Site, late: &str) {
+    site.start(late);
+    eventually(late, || site.status(late).is_some());
+    site.recover(&[]);
 }

@@ -91,6 +91,17 @@ impl Site {
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
+    /// What an operator runs after a rollback of the notaries, or with no names once a late disk is back.
+    pub fn recover(&self, restored: &[String]) -> Value {
+        let names = restored.iter().map(String::as_str);
+        self.run(&Vec::from_iter(["recover", "--yes", "--restored"].into_iter().chain(names)))
+    }
+
+    /// What a command prints, however it ends.
+    pub fn printed(&self, arguments: &[&str]) -> String {
+        String::from_utf8(self.command(arguments).output().unwrap().stdout).unwrap()
+    }
+
     /// Runs a command that must fail, and say `expected`.
     pub fn refuse(&self, arguments: &[&str], expected: &str) {
         let output = self.command(arguments).output().unwrap();

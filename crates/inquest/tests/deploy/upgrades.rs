@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use inquest_check::{Evidence, LostSpan};
 use inquest_net::{Call, Former, Handler, Lane, Mesh, Refusal, Request, Response, read_key};
-use inquest_roster::{Format, NodeId, Roster, Rosters, decode};
+use inquest_roster::{Format, Incarnation, NodeId, Roster, Rosters, Signer, decode};
 use tokio::runtime::Runtime;
 
 use crate::site::{Site, eventually};
@@ -87,6 +88,26 @@ fn a_roster_moves_to_the_third_format_only_on_request_and_once_no_old_node_runs(
     assert_eq!(site.dir.rosters().unwrap().format(), Format::Second);
     assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Third, 4); 2]);
     site.assert_nobody_is_accused();
+}
+
+#[test]
+fn a_loss_that_was_admitted_in_the_second_format_stays_a_gap_in_the_third() {
+    let site = Site::running_in_the_second_format(4);
+    let (at, rosters) = (site.sealed_now(), site.dir.rosters().unwrap());
+    let admit = |name: &str, until| {
+        let key = read_key(&site.dir.key_path(name)).unwrap();
+        let signer = Signer::new(key, &rosters, site.node(name), Incarnation([7; 8]));
+        let loss = Evidence::LostSpan(signer.sign(LostSpan { from: at.minus_ms(5), until }));
+        site.call("r-3", &Request::Accuse(Box::new(loss))).unwrap();
+    };
+    admit("r-0", at);
+    admit("r-1", at.plus_ms(86_400_000));
+    upgrade(&site);
+    let exit_of = |name, at: &str| {
+        site.command(&["get", name, "originate(_)", "--at", at]).output().unwrap().status.code()
+    };
+    assert_eq!(NAMES.map(|name| exit_of(name, &at.to_string())), [3, 3, 0, 0].map(Some));
+    assert_eq!(exit_of("r-1", "now"), Some(0));
 }
 
 #[test]

@@ -1,0 +1,56 @@
+//! What the running nodes have of seals and logs.
+
+use std::collections::BTreeSet;
+
+use inquest_net::{Request, Response};
+use inquest_roster::{NodeId, Standing};
+use inquest_seal::{Halt, recovery};
+
+use super::survey::Survey;
+
+pub struct Inventories {
+    pub found: recovery::Survey,
+    pub answered: BTreeSet<NodeId>,
+    /// Whether a node says that the notaries have lost a seal of the present era.
+    pub shows_rollback: bool,
+}
+
+impl Inventories {
+    pub async fn take(survey: &Survey) -> Self {
+        let (mut found, mut answered) = (recovery::Survey::new(&survey.rosters), BTreeSet::new());
+        let members = survey.rosters.latest().members();
+        let asked = members.filter(|(_, it)| it.standing != Standing::Quarantined);
+        let mut shows_rollback = false;
+        let mut replies = survey.call_patiently(asked.map(|(node, _)| (node, Request::Inventory)));
+        while let Some(reply) = replies.join_next().await {
+            if let Ok((node, _, Ok(Response::Inventory(inventory)))) = reply {
+                let sealing = &inventory.sealing;
+                shows_rollback |= sealing.conflict.is_some()
+                    || sealing.halt.as_ref().is_some_and(|halt| *halt != Halt::AwaitsEra);
+                answered.insert(node);
+                found.add(node, *inventory);
+            }
+        }
+        Self { found, answered, shows_rollback }
+    }
+
+    /// Finds out which heads are on one branch.
+    pub async fn link(&mut self, survey: &Survey) {
+        let mut failed = BTreeSet::new();
+        while let wanted = self.found.links()
+            && !wanted.is_empty()
+        {
+            let mut calls = Vec::new();
+            for (keeper, links) in wanted {
+                self.found.add_links(keeper, &links, Vec::new());
+                calls.extend(failed.insert(keeper).then_some((keeper, Request::Links(links))));
+            }
+            for reply in survey.call_patiently(calls.into_iter()).join_all().await {
+                if let (keeper, Request::Links(links), Ok(Response::Links(proofs))) = reply {
+                    failed.remove(&keeper);
+                    self.found.add_links(keeper, &links, proofs);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! `inquest recover`: after a rollback of the notaries, signs the table that sealing goes on from.
+
+mod report;
+mod tail;
+
+use std::collections::BTreeSet;
+use std::io::IsTerminal;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use inquest_net::Dir;
+use inquest_query::When;
+use inquest_roster::{NodeId, Roster, Time};
+use inquest_seal::recovery::{Orders, Plan, plan};
+
+use self::report::Report;
+use super::inventory::Inventories;
+use super::survey::Survey;
+use super::{Outcome, Root, inherited, names, spread};
+use crate::exit;
+
+/// How long nodes that have just been started get to answer: any node, and a quorum.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
+const POLL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Recover {
+    /// The nodes that are on old or empty disks since the last recovery, if any
+    #[arg(long, value_name = "NAME", num_args = 0.., value_delimiter = ',')]
+    restored: Option<Vec<String>>,
+    /// Sign without asking
+    #[arg(long)]
+    yes: bool,
+    /// Take the last blocks that a replaced or excluded key of this node has signed
+    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',')]
+    trust_tail: Vec<String>,
+    /// When the oldest backup was taken. Earlier restarts are then not in doubt
+    #[arg(long, value_name = "TIME", value_parser = when, allow_hyphen_values = true)]
+    backup: Option<When>,
+    /// By when all restored nodes had started. Later restarts are then not in doubt
+    #[arg(long, value_name = "TIME", value_parser = when, allow_hyphen_values = true)]
+    restarted: Option<When>,
+    /// When sealing ended, if no node that runs now saw that
+    #[arg(long, value_name = "TIME", value_parser = when, allow_hyphen_values = true)]
+    stopped: Option<When>,
+}
+
+/// A plan, and what it was made from.
+struct Proposal {
+    survey: Survey,
+    plan: Plan,
+    report: Report,
+}
+
+impl Recover {
+    pub async fn run(self, dir: &Dir, json: bool) -> Result<Outcome> {
+        let root = Root::take(dir)?;
+        let mut agreed = None;
+        if !self.yes {
+            let report = self.propose(dir).await?.report;
+            confirm(&report, json)?;
+            agreed = Some(report);
+        }
+        // A node finds the heads that the roster notes only in versions that it has.
+        spread::catch_up(&Survey::take(dir).await?).await;
+        let Proposal { survey, plan, report } = loop {
+            // The cluster may have gone on sealing while the operator was reading.
+            let proposal = self.propose(dir).await?;
+            if agreed.as_ref().is_none_or(|agreed| proposal.report.is_within(agreed)) {
+                break proposal;
+            }
+            confirm(&proposal.report, json)?;
+            agreed = Some(proposal.report);
+        };
+        if self.yes && !json {
+            exit::print(&report.to_string());
+        }
+        let Plan { era, doubts, notes, ledger, .. } = plan;
+        let next = survey.rosters.extended_recovering(&root.key, Some(era), doubts, notes)?;
+        spread::check_format(&survey, &next)?;
+        dir.keep_rosters(&next)?;
+        let (text, mut value) = spread::begin_era(survey, &next, ledger).await?;
+        value["plan"] = serde_json::to_value(report)?;
+        Ok((text, value))
+    }
+
+    async fn propose(&self, dir: &Dir) -> Result<Proposal> {
+        let (survey, mut inventories) = take_stock(dir).await?;
+        let roster = survey.rosters.latest();
+        let old = survey.on_old_release(roster);
+        ensure!(old.is_empty(), "install this release on {} first", names(roster, &old));
+        ensure!(
+            self.restored.is_some()
+                || survey.rosters.era().is_some() && !inventories.shows_rollback,
+            "name the nodes that are on old or empty disks: `inquest recover --restored NAME...`. If \
+             there are none, give `--restored` alone"
+        );
+        let orders = self.orders(roster)?;
+        inventories.link(&survey).await;
+        let mut plan = plan(&inventories.found, &orders)?;
+        plan.doubts.extend(inherited::doubts(&survey, &inventories).await?);
+        let report = Report::of(&plan, &survey, &inventories.answered).await;
+        Ok(Proposal { survey, plan, report })
+    }
+
+    fn orders(&self, roster: &Roster) -> Result<Orders> {
+        let find = |names: &[String]| -> Result<BTreeSet<NodeId>, _> {
+            names.iter().map(|name| roster.find(name)).collect()
+        };
+        let orders = Orders {
+            restored: find(self.restored.as_deref().unwrap_or_default())?,
+            trusted_tails: find(&self.trust_tail)?,
+            backup: self.backup.as_ref().map(|it| it.first),
+            restarted: self.restarted.as_ref().map(|it| it.last),
+            stopped: self.stopped.as_ref().map(|it| it.last),
+        };
+        ensure!(
+            orders.backup <= orders.restarted.or(Some(Time(u64::MAX))),
+            "--backup must be before --restarted"
+        );
+        Ok(orders)
+    }
+}
+
+async fn take_stock(dir: &Dir) -> Result<(Survey, Inventories)> {
+    let began = Instant::now();
+    loop {
+        let survey = Survey::take(dir).await?;
+        let inventories = Inventories::take(&survey).await;
+        let (duties, has_answered) =
+            (survey.rosters.duties(), |it| inventories.answered.contains(&it));
+        let lacks_quorum =
+            duties.notaries().iter().filter(|&&it| has_answered(it)).count() < duties.quorum();
+        if survey.rosters.latest().active().all(has_answered)
+            || began.elapsed() > PATIENCE[usize::from(lacks_quorum)]
+        {
+            return Ok((survey, inventories));
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+fn confirm(report: &Report, json: bool) -> Result<()> {
+    let say = if json { exit::complain } else { exit::print };
+    say(&if json { serde_json::to_string(report)? } else { report.to_string() });
+    ensure!(std::io::stdin().is_terminal(), "nothing was signed; add --yes to sign this plan");
+    say("Sign this plan? [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "nothing was signed");
+    Ok(())
+}
+
+fn when(text: &str) -> Result<When> {
+    Ok(When::parse(text, &crate::ask::local_now())?)
+}

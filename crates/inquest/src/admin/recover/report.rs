@@ -1,0 +1,119 @@
+//! A recovery's plan, as an operator reads it.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use inquest_query::screen::printable;
+use inquest_roster::{Doubt, NodeId};
+use inquest_seal::recovery::Plan;
+use serde::Serialize;
+
+use super::tail::Tail;
+use crate::admin::survey::Survey;
+
+/// How many doubts, and how many inputs of a tail, the text lists.
+const LISTED: usize = 40;
+
+#[derive(Serialize)]
+pub struct Report {
+    /// The active nodes that did not answer.
+    silent: Vec<String>,
+    last_seal: Option<String>,
+    era: String,
+    /// How many logs get no new doubt.
+    whole: usize,
+    /// Those that the roster does not have yet.
+    doubts: Vec<NamedDoubt>,
+    untrusted: Vec<Tail>,
+}
+
+#[derive(Serialize)]
+struct NamedDoubt {
+    node: String,
+    from: String,
+    until: String,
+}
+
+impl Report {
+    pub async fn of(plan: &Plan, survey: &Survey, answered: &BTreeSet<NodeId>) -> Self {
+        let (roster, earlier) = (survey.rosters.latest(), survey.rosters.doubts());
+        let is_new = |it: &&Doubt| {
+            !earlier
+                .iter()
+                .any(|old| old.node == it.node && old.from <= it.from && it.until <= old.until)
+        };
+        let new: BTreeSet<_> = plan.doubts.iter().filter(is_new).collect();
+        let doubted: BTreeSet<_> = new.iter().map(|it| it.node).collect();
+        let named = |it: &Doubt| NamedDoubt {
+            node: roster.name(it.node),
+            from: it.from.to_string(),
+            until: it.until.to_string(),
+        };
+        let mut untrusted = Vec::new();
+        for log in &plan.logs {
+            untrusted.extend(Tail::left_out_of(log, survey).await);
+        }
+        let silent = roster.active().filter(|it| !answered.contains(it));
+        Self {
+            silent: silent.map(|node| roster.name(node)).collect(),
+            last_seal: plan.last_seal.map(|time| time.to_string()),
+            era: plan.era.time.to_string(),
+            whole: plan.logs.len().saturating_sub(doubted.len()),
+            doubts: new.into_iter().map(named).collect(),
+            untrusted,
+        }
+    }
+
+    /// Whether it doubts or cuts no log that `other` does not.
+    pub fn is_within(&self, other: &Self) -> bool {
+        self.doubts.iter().all(|it| other.doubts.iter().any(|known| known.node == it.node))
+            && self
+                .untrusted
+                .iter()
+                .all(|it| other.untrusted.iter().any(|known| known.node == it.node))
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.silent.is_empty() {
+            writeln!(f, "SILENT  {}; start any whose disk has survived", self.silent.join(", "))?;
+        }
+        match &self.last_seal {
+            Some(time) => writeln!(f, "SEALED  until {time}, as far as these nodes have seen")?,
+            None => writeln!(f, "SEALED  nothing that these nodes can show")?,
+        }
+        writeln!(f, "ERA     from {}", self.era)?;
+        writeln!(f, "WHOLE   {} logs get no new gap", self.whole)?;
+        for NamedDoubt { node, from, until } in self.doubts.iter().take(LISTED) {
+            writeln!(f, "DOUBT   {node} may lack writes from {from} to {until}")?;
+        }
+        write_rest(f, self.doubts.len())?;
+        for Tail { node, keeper, until, inputs, is_whole } in &self.untrusted {
+            writeln!(
+                f,
+                "TAIL    {keeper} has blocks of {node} up to {until}, under a key that a thief may have"
+            )?;
+            for input in inputs.iter().take(LISTED) {
+                writeln!(f, "          {}", printable(input))?;
+            }
+            write_rest(f, inputs.len())?;
+            match (is_whole, inputs.is_empty()) {
+                (false, _) => {
+                    writeln!(f, "        Some of them were not read, and may have other inputs.")?
+                }
+                (true, true) => writeln!(f, "        They have no inputs.")?,
+                (true, false) => {}
+            }
+            writeln!(f, "        To keep them, add `--trust-tail {node}`.")?;
+        }
+        Ok(())
+    }
+}
+
+fn write_rest(f: &mut fmt::Formatter<'_>, count: usize) -> fmt::Result {
+    match count.saturating_sub(LISTED) {
+        0 => Ok(()),
+        more => writeln!(f, "        and {more} more, which --json lists"),
+    }
+}

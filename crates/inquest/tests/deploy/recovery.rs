@@ -1,0 +1,114 @@
+//! `inquest recover`, as `docs/failures.md` describes it.
+
+use std::fs;
+
+use inquest_check::FaultKind;
+use serde_json::{Value, json};
+
+use crate::founding::{back_up, lose_disk};
+use crate::site::{Site, eventually};
+
+const WRITE: &str = "originate(10.4.0.0/16)";
+const NODES: usize = 12;
+
+/// A running cluster, and its nodes that have a backup: the notaries, r-0, and the witnesses of r-0.
+fn backed_up() -> (Site, Vec<String>) {
+    let mut site = Site::running(NODES);
+    let rosters = site.dir.rosters().unwrap();
+    let is_restored = |&node: &_| {
+        let duties = rosters.duties();
+        duties.is_notary(node) || duties.keepers(site.node("r-0")).any(|it| it == node)
+    };
+    let nodes = rosters.latest().active().filter(is_restored);
+    let names: Vec<_> = nodes.map(|node| rosters.latest().name(node)).collect();
+    assert!(NODES - names.len() > rosters.duties().max_liars());
+    names.iter().for_each(|name| site.kill(name));
+    names.iter().for_each(|name| back_up(&site, name));
+    names.iter().for_each(|name| site.start(name));
+    names.iter().for_each(|name| site.await_ready(name));
+    (site, names)
+}
+
+fn restore(site: &mut Site, names: &[String]) {
+    names.iter().for_each(|name| site.kill(name));
+    for name in names {
+        lose_disk(site, name);
+        fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
+        site.start(name);
+    }
+}
+
+fn get(site: &Site, node: &str, at: &str) -> Value {
+    serde_json::from_str(&site.printed(&["get", node, WRITE, "--at", at, "--json"])).unwrap()
+}
+
+#[test]
+fn the_manuals_steps_keep_each_write_that_a_disk_has_and_make_the_rest_a_gap() {
+    let (mut site, restored) = backed_up();
+    let all: Vec<_> = (0..NODES).map(|number| format!("r-{number}")).collect();
+    // The second is a witness of the first.
+    let pair = all.windows(2).find(|it| restored.contains(&it[0]) && !restored.contains(&it[1]));
+    let kept = pair.unwrap();
+    kept.iter().chain([&all[0]]).for_each(|name| site.put(name, WRITE));
+    let at = site.sealed_now().to_string();
+    let before: Vec<_> = kept.iter().map(|name| get(&site, name, &at)).collect();
+
+    restore(&mut site, &restored);
+    eventually("status to say so", || site.printed(&["status"]).contains("`inquest recover"));
+    site.refuse(&["recover", "--yes"], "--restored NAME");
+    site.refuse(&["recover", "--yes", "--restored", "r-99"], "no node `r-99`");
+    let unconfirmed = ["recover", "--restored", &restored.join(",")];
+    site.refuse(&unconfirmed, "add --yes");
+    assert!(site.printed(&unconfirmed).contains("DOUBT   r-0 may lack writes"));
+    assert_eq!(site.dir.rosters().unwrap().latest().version, 0);
+
+    assert_eq!(site.recover(&restored)["adopted"], NODES);
+    all.iter().for_each(|name| site.await_ready(name));
+    for (name, before) in kept.iter().zip(before) {
+        let after = get(&site, name, &at);
+        assert_eq!((&after["tuples"], &after["complete"]), (&json!([WRITE]), &json!(true)));
+        assert_eq!(after["digest"], before["digest"]);
+    }
+    site.sealed_now();
+    let lost = get(&site, "r-0", &at);
+    assert!(lost["complete"] == false && lost["missing"][0]["retry"] == false, "{lost}");
+    site.put("r-0", WRITE);
+    assert_eq!(site.run(&["get", "r-0", WRITE])["tuples"], json!([WRITE]));
+    let status = site.printed(&["status"]);
+    assert!(status.contains("LOST    r-0") && !status.contains("inquest recover"), "{status}");
+    assert!(site.faults().iter().all(|fault| fault.kind != FaultKind::Lied));
+}
+
+/// No seal of the write is left, and it is signed with a key that is quarantined.
+#[test]
+fn a_tail_under_an_excluded_key_is_printed_and_taken_only_on_the_operators_word() {
+    let (mut site, names) = (Site::running(5), ["r-1", "r-2", "r-3", "r-4"].map(String::from));
+    names.iter().for_each(|name| site.kill(name));
+    names.iter().for_each(|name| back_up(&site, name));
+    names.iter().for_each(|name| site.start(name));
+    names.iter().for_each(|name| site.await_ready(name));
+    site.put("r-0", WRITE);
+    let at = site.sealed_now().to_string();
+    site.kill("r-0");
+    names.iter().for_each(|name| site.kill(name));
+    site.run(&["roster", "quarantine", "r-0"]);
+    site.copy("nodes/r-1/logs/0", "copy");
+    let _if_it_was_saved = fs::remove_file(site.path("copy/last-row"));
+    names.iter().for_each(|name| lose_disk(&site, name));
+    fs::remove_dir_all(site.path("nodes/r-1/logs/0")).unwrap();
+    site.copy("copy", "nodes/r-1/logs/0");
+    for name in &names {
+        fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
+        site.start(name);
+    }
+
+    let tail = &site.recover(&names)["plan"]["untrusted"][0];
+    assert!(tail["node"] == "r-0" && tail["complete"] == true, "{tail}");
+    let [input] = &tail["inputs"].as_array().unwrap()[..] else { panic!("{tail}") };
+    assert!(input.as_str().unwrap().ends_with(&format!("put {WRITE}, by operator")), "{tail}");
+    let without = get(&site, "r-0", &at);
+    assert!(without["complete"] == false && without["tuples"][0] != WRITE, "{without}");
+
+    site.run(&["recover", "--yes", "--trust-tail", "r-0"]);
+    assert_eq!(get(&site, "r-0", &at)["tuples"], json!([WRITE]));
+}
