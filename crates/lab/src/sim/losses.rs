@@ -415,7 +415,8 @@ impl Trial {
             let is_admitted = || (*node != self.owner || !has_copy) && is_gap(*node, *time);
             assert!(
                 changes.iter().all(is_right) || is_admitted(),
-                "{node:?} lost a write of {time}"
+                "{node:?} lost a write of {time}, with the gaps {:?}",
+                self.admitted_spans(*node)
             );
         }
         let faults =

@@ -34,12 +34,15 @@ fn nor_does_it_cost_a_node_whose_only_sound_copy_is_with_a_late_witness() {
         trial.back_up_all();
         trial.age();
         trial.confirm_writes();
+        let sealed = trial.sealed_until();
         trial.world.host(trial.owner).backup.take_if(|_| is_wiped);
         trial.restore_all_but(late.unwrap());
         trial.recover();
         trial.confirm_writes();
         trial.assert_nothing_is_lost();
-        assert_eq!(trial.admitted_spans(trial.owner).len(), 0);
+        // One node could hide later seals, so the time in which the fleet was down stays in doubt.
+        let spans = trial.admitted_spans(trial.owner);
+        assert!(spans.iter().all(|span| span.from >= sealed), "{spans:?} {sealed:?}");
     }
 }
 

@@ -72,7 +72,7 @@ fn old_blocks_that_nobody_has_are_reported_until_an_operator_accepts_their_loss(
     assert!(span.from <= before.closed && span.until == lost.closed, "{span:?}");
 }
 
-/// Block 23 has the only way to blocks 16 to 22.
+/// Block 39 has the only way to blocks 32 to 38.
 #[test]
 fn the_accepted_loss_of_a_block_takes_in_those_that_it_hides_and_outlasts_the_disk() {
     let mut trial = Trial::of_plain_node(32);
@@ -80,13 +80,13 @@ fn the_accepted_loss_of_a_block_takes_in_those_that_it_hides_and_outlasts_the_di
     trial.churn(200);
     trial.run(10_000);
     let store = trial.world.host(owner).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
-    let [from, hidden, until] = [15, 18, 23].map(|it| store.label(it).unwrap().head.body.closed);
+    let [from, hidden, until] = [31, 34, 39].map(|it| store.label(it).unwrap().head.body.closed);
     drop(store);
-    trial.witnesses().into_iter().chain([owner]).for_each(|it| trial.lose_block_at(it, 23));
+    trial.witnesses().into_iter().chain([owner]).for_each(|it| trial.lose_block_at(it, 39));
     trial.world.heal();
     trial.accept_loss();
     let lost = &trial.world.history.latest_seal().unwrap().row(owner).unwrap().lost;
-    assert_eq!(*lost, [SealedLoss { kind: LossKind::Blocks, from, until, blocks: (16, 24) }]);
+    assert_eq!(*lost, [SealedLoss { kind: LossKind::Blocks, from, until, blocks: (32, 40) }]);
     assert!(trial.has_gap(hidden, &[]));
     let present = trial.answers(trial.world.now.minus_ms(4_000), &[]);
     assert!(present.iter().all(|it| it.complete), "{:?}", present[0].missing);
@@ -222,6 +222,10 @@ fn an_abandoned_branch_gives_way_if_its_keeper_saw_nothing_of_the_later_one() {
     trial.abandon_a_branch(400);
     trial.run(25_000);
     trial.restore_without_the_owner_and_a_witness(false);
+    assert!(trial.sealed_until() >= trial.world.history.confirmed.last().unwrap().1);
+    trial.assert_losses_are_gaps(false);
+    // Only the owner can put the writes of both branches in one log.
+    trial.recover();
     trial.assert_nothing_is_lost();
 }
 
@@ -358,6 +362,7 @@ impl Trial {
         others.for_each(|node| self.world.start(node));
         self.take_out(keeper, true);
         if retires_owner {
+            self.trusted_tails.insert(owner);
             self.retire_owner();
         }
         self.attend(60_000);
