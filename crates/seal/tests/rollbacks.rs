@@ -262,6 +262,27 @@ fn notaries_that_seal_with_clocks_behind_take_no_table_from_before_their_restore
 }
 
 #[test]
+fn the_votes_of_a_second_process_with_its_key_stop_no_notary_for_good() {
+    let mut fleet = Fleet::healthy(4, 1);
+    let (notary, down) = (NodeId(1), NodeId(2));
+    fleet.add_twin(notary);
+    fleet.machines.iter_mut().for_each(|machine| machine.lie = None);
+    fleet.promises.votes_may_repeat = true;
+    fleet.start_all();
+    fleet.machine(notary).side = 1;
+    fleet.run(5_000);
+    fleet.machine(down).crash();
+    fleet.run(10_000);
+    fleet.machine(notary).side = 0;
+    fleet.run_until(5_000, |it| it.machines[notary.index()].sealing().halt.is_some());
+    fleet.machines[4].crash();
+    fleet.start(down);
+    let height = fleet.promises.height();
+    fleet.run_until(15_000, |fleet| fleet.promises.height() > height + 6);
+    assert_all_is_well(&fleet);
+}
+
+#[test]
 fn a_disk_that_the_survey_missed_asks_for_another_until_it_is_heard() {
     let mut fleet = Fleet::healthy(7, 1);
     let notaries = fleet.notaries();

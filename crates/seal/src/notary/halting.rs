@@ -21,6 +21,8 @@ use crate::{Conflict, Halt, Message};
 /// A node with a conflict tells this many notaries, this often.
 const TOLD_AT_ONCE: usize = 8;
 const TELL_EVERY_MS: u64 = 2_000;
+/// If this many seals follow one with the vote of another run, that was a second process with this key.
+const SEALS_AFTER_A_TWIN: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Halting {
@@ -28,6 +30,8 @@ pub(super) struct Halting {
     pub went_back: BTreeSet<NodeId>,
     /// The first height at which this run has voted.
     pub first_vote: Option<u64>,
+    /// The height of a later seal that has the vote of another run.
+    other_vote: Option<u64>,
     tell_at: Time,
 }
 
@@ -40,10 +44,16 @@ impl Notary {
     }
 
     pub(super) fn rollback(&self) -> Option<Halt> {
-        let nodes = &self.halting.went_back;
-        let is_true = nodes.contains(&self.me()) || nodes.len() > self.rosters.duties().max_liars();
-        let proven = self.proven_conflict().cloned().map(Halt::Conflict);
-        proven.or_else(|| is_true.then(|| Halt::WentBack(nodes.iter().copied().collect())))
+        let Halting { went_back, other_vote, .. } = &self.halting;
+        let seen = self.seen().map_or(0, |seen| seen.header.height);
+        if let Some(conflict) = self.proven_conflict() {
+            Some(Halt::Conflict(conflict.clone()))
+        } else if went_back.len() > self.rosters.duties().max_liars() {
+            Some(Halt::WentBack(went_back.iter().copied().collect()))
+        } else {
+            let is_last = |height| seen.saturating_sub(height) < SEALS_AFTER_A_TWIN;
+            other_vote.is_some_and(is_last).then(|| Halt::WentBack(vec![self.me()]))
+        }
     }
 
     pub(super) fn on_conflict(&mut self, from: NodeId, conflict: Arc<Conflict>) {
@@ -71,11 +81,12 @@ impl Notary {
         let (me, rosters) = (self.me(), &self.rosters);
         let went_back =
             self.halting.first_vote.is_some_and(|first| first.saturating_add(1) < header.height)
+                && header.height > self.height.number
                 && votes.signatures.iter().any(|it| it.0 == me && it.1 != self.signer.incarnation)
                 && rosters.later_keys(me, header.roster_version).is_empty()
                 && votes.has_correct_signer(header, rosters)
                 && votes.verify(header, Phase::Precommit, rosters).is_ok();
-        self.halting.went_back.extend(went_back.then_some(me));
+        self.halting.other_vote = self.halting.other_vote.max(went_back.then_some(header.height));
         went_back
     }
 
