@@ -90,8 +90,8 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
             table.insert(row);
             peaks.insert(log.node, Arc::new(end));
         }
-        let (earlier, new) = history.doubts(&branch);
-        doubts.extend(earlier.into_iter().chain(new.iter().copied()));
+        let (all, new) = history.doubts(&branch);
+        doubts.extend(all);
         let note = |head: &Signed<Head>| (log.node, head.body.closed, Some(NotedHead::of(head)));
         notes.extend(branch.to_note().map(note));
         logs.push(LogPlan {

@@ -72,6 +72,7 @@ fn a_former_key_vouches_for_nothing() {
 fn a_second_history_stays_and_the_first_is_a_doubt() {
     check(&[
         ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[(110, 150), (190, 200)]),
+        ("the fleet was founded anew", |it| it.go_on(0, &[150..=190]), 190, &[(0, 150), (190, 200)]),
         ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[(110, 150), (160, 170), (190, 200)]),
         ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.restarted = Some(at(155)) }, 190, &[(110, 150), (190, 200)]),
         ("a lost seal shows which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.come_late(&OTHERS) }, 190, &[(110, 150)]),
@@ -107,6 +108,7 @@ fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
     check(&[
         ("nothing has turned up", |it| it.recover(), 110, &[(110, 200)]),
         ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep(&[7], 130) }, 110, &[(110, 200)]),
+        ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep(&[7], 130) }, 120, &[(110, 133)]),
         ("a witness has", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
     ]);
 }

@@ -41,7 +41,7 @@ pub fn inherited_doubts(survey: &Survey) -> Vec<Doubt> {
 }
 
 impl History<'_> {
-    /// The roster's doubts about this log that still hold, and the new ones.
+    /// All doubts about this log, and those of them that the roster lacks.
     pub fn doubts(&self, branch: &Branch) -> (Vec<Doubt>, Vec<Doubt>) {
         let tail = LostSpan { from: branch.head().closed, until: self.now };
         let mut spans = Vec::from_iter((!self.is_last(branch)).then_some(tail));
@@ -52,7 +52,7 @@ impl History<'_> {
         spans.iter_mut().for_each(|span| span.until = span.until.min(self.now));
         let (earlier, mut new) = (self.carried(branch), as_doubts(branch.log.node, spans));
         new.retain(|it| !earlier.iter().any(|old| old.from <= it.from && it.until <= old.until));
-        (earlier, new)
+        (as_doubts(branch.log.node, earlier.iter().chain(&new).map(span_of).collect()), new)
     }
 
     /// Whether no seal can have had more of this log.
@@ -106,6 +106,10 @@ impl History<'_> {
         }
         let is_placed = self.lost.iter().any(|seal| self.survey.is_true(seal));
         let mut spans = if is_placed { Vec::new() } else { self.restarts(branch) };
+        // A log without a restart has begun on an empty disk.
+        if !is_placed && spans.is_empty() {
+            spans.extend(before_start(branch));
+        }
         for header in self.lost.iter().filter(|seal| self.survey.is_true(seal)).map(|it| &it.header)
         {
             spans.extend(self.around(branch, header.time));
@@ -144,6 +148,7 @@ impl History<'_> {
         let Some(((version, era), late)) = rosters.era().zip(self.late) else { return Vec::new() };
         let mut spans = restarts_in(branch.copies());
         spans.push(LostSpan { from: branch.head().closed, until: era.time });
+        spans.extend(before_start(branch));
         let is_beyond = late.horizon.ms_since(era.horizon) > self.grace_ms;
         let reached = late.horizon.min(era.time);
         spans.retain(|it| is_beyond && it.from < reached && reached <= it.until);
@@ -152,9 +157,11 @@ impl History<'_> {
         let older = rosters.up_to(version - 1).map(|it| it.doubts().to_vec()).unwrap_or_default();
         let own =
             rosters.doubts().iter().filter(|it| it.node == branch.log.node && !older.contains(it));
-        let last = own.filter(|it| it.from < late.time).max_by_key(|it| it.until);
-        if late.height.saturating_add(SPARE_HEIGHTS) > era.height {
-            spans.extend(last.map(|&Doubt { from, until, .. }| LostSpan { from, until }));
+        let own: Vec<_> = own.filter(|it| it.from < late.time).collect();
+        if late.height.saturating_add(SPARE_HEIGHTS) > era.height
+            && own.iter().all(|it| it.until < late.time)
+        {
+            spans.extend(own.iter().map(|it| span_of(it)));
         }
         let short = spans.iter_mut().filter(|span| span.until < late.time);
         short.for_each(|span| span.until = late.time.plus_ms(self.grace_ms));
@@ -211,8 +218,9 @@ impl History<'_> {
         let rows =
             branch.rows().filter(|(it, _)| it.is_vouched && !it.header.is_superseded(rosters));
         let ends = rows.map(|(_, head)| head.map_or(Head::EMPTY, |it| it.body));
-        let ends: Vec<_> =
-            ends.filter(|it| has_stood_still && branch.has(it) == Some(true)).collect();
+        let ends: Vec<_> = ends
+            .filter(|it| has_stood_still && branch.has(it).unwrap_or(branch.has_expired(it)))
+            .collect();
         let shrunk = |doubt: &Doubt| match ends.iter().any(|end| end.closed == doubt.from) {
             true => Doubt { from: branch.head().closed, ..*doubt },
             false => *doubt,
@@ -229,6 +237,14 @@ fn restarts_in<'a>(copies: impl Iterator<Item = &'a KnownCopy>) -> Vec<LostSpan>
         copies.partition(|it| it.keeper == it.tail.signer && it.whole_from == 0);
     let copies = if own.is_empty() { others } else { own };
     joined(copies.iter().flat_map(|copy| &copy.restarts).copied().collect())
+}
+
+fn before_start(branch: &Branch) -> Option<LostSpan> {
+    branch.began().map(|until| LostSpan { from: Time(0), until })
+}
+
+fn span_of(&Doubt { from, until, .. }: &Doubt) -> LostSpan {
+    LostSpan { from, until }
 }
 
 fn as_doubts(node: NodeId, spans: Vec<LostSpan>) -> Vec<Doubt> {

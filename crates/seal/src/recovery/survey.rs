@@ -144,7 +144,8 @@ impl Survey {
     pub fn links(&self) -> BTreeMap<NodeId, Vec<Link>> {
         let mut links = BTreeMap::<_, Vec<_>>::new();
         for log in &self.logs {
-            let lengths: BTreeSet<_> = log.heads().map(|head| head.body.blocks).collect();
+            let lengths: BTreeSet<_> =
+                log.heads().map(|head| head.body.blocks).chain([1]).collect();
             for copy in &log.copies {
                 let mut wanted: BTreeSet<_> =
                     log.copies.iter().flat_map(|it| copy.probes(it)).collect();
