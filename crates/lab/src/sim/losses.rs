@@ -66,7 +66,7 @@ fn no_confirmed_write_is_lost_if_the_operator_recovers_only_when_status_says_so(
 }
 
 #[test]
-fn nor_in_a_log_whose_first_blocks_have_expired() {
+fn no_confirmed_write_is_lost_in_a_log_whose_first_blocks_have_expired() {
     let mut trial = Trial::new(3);
     trial.age();
     // Every node loses its last seal, so the next has no row for the log.

@@ -31,7 +31,7 @@ fn a_fleet_restored_with_clocks_behind_starts_cold_beside_a_newer_notary() {
 }
 
 #[test]
-fn so_does_one_that_confirmed_no_write_without_its_first_notary() {
+fn a_restored_fleet_that_confirmed_no_write_starts_cold_beside_its_first_notary() {
     for (seed, outage_ms, ahead_ms) in SCHEDULES {
         // That notary is a witness of the second owner. Of the first one's writes it may have no copy.
         for mut trial in [Trial::new(seed), Trial::choosing(seed, |_| node_id(NODES - 1))] {
@@ -44,6 +44,34 @@ fn so_does_one_that_confirmed_no_write_without_its_first_notary() {
             trial.assert_losses_are_gaps(has_copy);
         }
     }
+}
+
+/// It is cut off while the others are restored, and seal a second history.
+#[test]
+fn a_running_node_whose_row_goes_back_records_on_and_asks_for_a_recovery() {
+    let mut trial = Trial::of_plain_node(3).undeclared();
+    let owner = trial.owner;
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.world.act(Action::Cut { side: vec![owner], one_way: false });
+    for node in trial.world.nodes().filter(|&node| node != owner) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+    }
+    trial.run(1_000);
+    trial.world.history.seals.clear();
+    trial.start_all_but_the_owner();
+    trial.world.heal();
+    assert!(!trial.world.run_while_waiting(20_000, |world| !world.is_recording(owner)));
+    let status = trial.world.host(owner).process.as_ref().unwrap().status.clone();
+    assert!(status.waiting_for.iter().any(|it| it.contains("inquest recover")), "{status:?}");
+
+    let logged = trial.write();
+    trial.recover();
+    trial.assert_nothing_is_lost();
+    assert_eq!(
+        trial.world.history.confirmed.last().unwrap().2[0].tuple,
+        trial.change(&logged, true).tuple
+    );
 }
 
 impl Trial {

@@ -29,14 +29,14 @@ fn one_sound_copy_outlasts_any_mix_of_old_and_empty_disks() {
 }
 
 #[test]
-fn so_it_does_if_its_keeper_is_retired_for_being_late() {
+fn one_sound_copy_returns_if_its_keeper_is_retired_for_being_late() {
     seeds().for_each(|seed| suffer_a_mix(seed, true));
 }
 
 /// The owner, its first three witnesses and the keeper are all retired. A present witness runs, but
 /// is overdue until an operator accepts the loss of its own log.
 #[test]
-fn so_it_does_after_five_retirements() {
+fn one_sound_copy_returns_after_five_retirements() {
     [852, 899].into_iter().for_each(|seed| suffer_a_mix(seed, true));
 }
 

@@ -27,7 +27,7 @@ fn a_backup_that_is_older_than_retention_costs_a_running_node_nothing() {
 }
 
 #[test]
-fn nor_does_it_cost_a_node_whose_only_sound_copy_is_with_a_late_witness() {
+fn a_backup_that_is_older_than_retention_costs_no_write_that_a_late_witness_has() {
     for (seed, is_wiped) in [(12, false), (13, true)] {
         let mut trial = Trial::of_plain_node(seed);
         let late = trial.witnesses().into_iter().find(|node| !trial.notaries().contains(node));
@@ -62,7 +62,7 @@ fn a_dead_node_gets_its_row_back_from_a_witness() {
 }
 
 #[test]
-fn so_does_a_node_that_was_retired_after_the_backup() {
+fn a_node_that_was_retired_after_the_backup_gets_its_row_back() {
     for (seed, stop) in [(16, Stop::Restore), (17, Stop::Wipe)] {
         let mut trial = Trial::of_plain_node(seed);
         trial.back_up_all();
@@ -97,7 +97,7 @@ fn an_excluded_node_gets_back_the_very_row_that_was_sealed_last() {
 }
 
 #[test]
-fn so_does_a_quarantined_node_if_no_keeper_saved_that_row() {
+fn a_quarantined_node_gets_its_noted_head_back_if_no_keeper_saved_that_row() {
     let mut trial = Trial::of_plain_node(25);
     trial.back_up_all();
     trial.confirm_writes();
@@ -157,7 +157,7 @@ fn a_longer_branch_that_was_abandoned_displaces_no_confirmed_write() {
 
 /// The keepers of that branch have long had no word from the owner, and its witnesses just now.
 #[test]
-fn nor_does_it_if_the_owner_dies_with_the_notaries() {
+fn an_abandoned_branch_displaces_no_write_if_the_owner_dies_with_the_notaries() {
     let mut trial = Trial::with_an_abandoned_branch(23);
     trial.world.act(Action::Stop(trial.owner, Stop::Kill));
     trial.stop_notaries(Stop::Restore);
@@ -166,7 +166,7 @@ fn nor_does_it_if_the_owner_dies_with_the_notaries() {
 }
 
 #[test]
-fn nor_if_the_witnesses_of_the_dead_owner_come_back_late() {
+fn an_abandoned_branch_displaces_no_write_if_the_dead_owners_witnesses_are_late() {
     let mut trial = Trial::with_an_abandoned_branch(23);
     let (owner, witnesses) = (trial.owner, trial.witnesses()[..COPIES].to_vec());
     trial.world.act(Action::Stop(owner, Stop::Kill));

@@ -33,7 +33,7 @@ fn a_loss_is_accepted_with_the_start_of_the_log_that_a_witness_has() {
 }
 
 #[test]
-fn so_it_is_with_the_blocks_on_both_sides_of_a_gap_in_a_copy() {
+fn a_loss_is_accepted_with_the_blocks_on_both_sides_of_a_gap_in_a_copy() {
     let mut trial = Trial::of_plain_node(32);
     let keeper = trial.plain_witness();
     trial.leave_a_gap_at(keeper);
@@ -99,7 +99,7 @@ fn the_accepted_loss_of_a_block_takes_in_those_that_it_hides_and_outlasts_the_di
 }
 
 #[test]
-fn so_it_is_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_head() {
+fn a_loss_is_accepted_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_head() {
     let mut trial = Trial::of_plain_node(35);
     let keeper = trial.plain_witness();
     trial.leave_a_gap_at(keeper);
@@ -111,7 +111,7 @@ fn so_it_is_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_head() {
 
 /// The thief signs another last block for the run before the gap, and has the keeper show it.
 #[test]
-fn but_not_with_a_block_that_a_thief_of_the_old_key_has_put_there() {
+fn an_accepted_loss_takes_no_block_that_a_thief_of_the_old_key_has_put_there() {
     let mut trial = Trial::of_plain_node(35);
     let (keeper, owner) = (trial.plain_witness(), trial.owner);
     let stolen = trial.world.host(owner).key.clone();

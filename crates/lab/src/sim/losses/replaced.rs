@@ -212,7 +212,7 @@ fn a_witness_cannot_make_a_gap_in_a_log_that_is_whole() {
 /// A correct node abandons a block when it loses its disk. Its witness puts that among sealed heads,
 /// where they are far apart.
 #[test]
-fn nor_with_one_abandoned_head_among_later_ones() {
+fn a_witness_makes_no_gap_with_one_abandoned_head_among_later_ones() {
     let mut lie = Lie::after_a_rollback(31, |_| {});
     let mut heads = lie.heads();
     let far = heads.iter().position(|it| it.body.closed < lie.written).unwrap() - 1;
@@ -224,7 +224,7 @@ fn nor_with_one_abandoned_head_among_later_ones() {
 }
 
 #[test]
-fn nor_with_a_key_that_the_owner_gave_up_before_the_rollback() {
+fn a_witness_makes_no_gap_with_a_key_that_the_owner_gave_up_before_the_rollback() {
     let mut lie = Lie::after_a_rollback(32, |trial| {
         trial.rotate_key();
         trial.world.act(Action::Stop(trial.owner, Stop::Kill));
