@@ -9,7 +9,7 @@ use super::{COST_NAMES, Draft, DraftEdge, DraftNode, node_number};
 /// What a header may call the two ends of a link.
 const SOURCES: [&str; 8] = ["source", "src", "from", "node", "node1", "node_a", "router", "start"];
 const TARGETS: [&str; 7] = ["target", "dst", "to", "peer", "node2", "node_b", "end"];
-/// A row's separator is the first of these that it has outside quotes.
+/// A row's separator is the header's, or else the first of these that it has outside quotes.
 const SEPARATORS: [char; 4] = ['\t', ';', '|', ','];
 /// What a spreadsheet calls a row of sums.
 const SUMMARIES: [&str; 7] =
@@ -17,7 +17,10 @@ const SUMMARIES: [&str; 7] =
 
 pub(super) fn parse(text: &str) -> Result<Draft> {
     let text = text.replace("\r\n", "\n").to_lowercase();
-    let rows = rows(&text)?.into_iter().map(|(line, row)| (line, cells(&row)));
+    let rows = rows(&text)?;
+    let header = rows.iter().find(|(_, row)| named_columns(&cells(row, None)).is_some());
+    let usual = header.and_then(|(_, row)| separator(without_comment(row), None));
+    let rows = rows.iter().map(|(line, row)| (*line, cells(row, usual)));
     let mut rows: Vec<_> = rows.filter(|(_, cells)| !is_summary(cells)).collect();
     let header = take_header(&mut rows);
     let (mut draft, mut seen, mut alone) = (Draft::default(), HashSet::new(), Vec::new());
@@ -183,13 +186,15 @@ fn is_summary(cells: &[String]) -> bool {
     })
 }
 
+fn separator(row: &str, usual: Option<char>) -> Option<char> {
+    let has = |c: &char| row.trim().split('"').step_by(2).any(|bare| bare.contains(*c));
+    usual.into_iter().chain(SEPARATORS).find(has)
+}
+
 /// The cells of a row: between its separators if it has any, or else between spaces.
-fn cells(row: &str) -> Vec<String> {
+fn cells(row: &str, usual: Option<char>) -> Vec<String> {
     let row = without_comment(row);
-    let is_bare = |at: usize| row[..at].matches('"').count().is_multiple_of(2);
-    let has =
-        |c: &char| row.trim().contains(*c) && row.match_indices(*c).any(|(at, _)| is_bare(at));
-    let separator = SEPARATORS.into_iter().find(has);
+    let separator = separator(row, usual);
     let row =
         if separator.is_some() { row.to_owned() } else { row.replace(char::is_whitespace, " ") };
     let mut reader = csv::ReaderBuilder::new();

@@ -192,6 +192,7 @@ mod tests {
             "cost,from,to\n10,Core #1,B\n3,B,Core #2",
             "core#1 b 10 # 10G, old\nb core#2 3#new",
             "source,target,cost\n\"A\nold site\",B,10\nB,\"C\r\n#2\",3",
+            "source,target,cost\nA&amp;T\tWest,B,10\nB,C|D,3",
             "Backbone links;;\n;;\nFrom;To;Cost\nNew York;Boston;10\nBoston;Washington, DC;3\n;Sum;13",
         ] {
             assert_eq!(Topology::parse(text).unwrap().names.len(), 3, "{text}");
