@@ -10,10 +10,10 @@ pub use self::ways::Way;
 use crate::evaluate::Reader;
 use crate::expr::{Env, Slots};
 use crate::plan::{Goal, Plan, Probe, Start, Step};
-use crate::rule::{Check, Rule};
+use crate::rule::{Check, Filter, Rule};
 use crate::solve::{Outcome, Scratch, Solver, Source};
 use crate::value::read_int;
-use crate::{Derivation, Facts, Kind, MAX_SUPPORT, Pattern, Program, RuleId, Support};
+use crate::{Derivation, Facts, Kind, MAX_SUPPORT, Pattern, Program, RuleId, Support, Value};
 
 /// What stops one way of deriving a tuple.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -28,8 +28,8 @@ pub enum Obstacle {
     TooFew(Pattern),
     /// The rule needs the record `by` to be absent.
     Blocked { rule: RuleId, by: Position },
-    /// The rule's condition `text` is false of the records `on`.
-    Condition { rule: RuleId, text: String, on: Support },
+    /// The rule's condition `text` is false of the records `on`, which give it these `values`.
+    Condition { rule: RuleId, text: String, on: Support, values: Vec<(String, Value)> },
     /// With the count or the `every` in `text`, the rule would cite too many records.
     TooWide { rule: RuleId, text: String },
     /// The rules give a tuple that matches, but prefer another for its key.
@@ -172,7 +172,8 @@ impl Program {
             Check::Let { .. } | Check::Test { .. } => {}
         }
         if into.is_empty() {
-            into.push(Obstacle::Condition { rule, text: filter.text.clone(), on });
+            let values = values_in(solver, filter, binds);
+            into.push(Obstacle::Condition { rule, text: filter.text.clone(), on, values });
         }
         into
     }
@@ -193,6 +194,22 @@ impl Program {
         let is_held = reader.list(key).iter().any(|(_, held)| pattern.matches(held));
         (!is_held).then_some(Obstacle::Owed(winner))
     }
+}
+
+/// The values on which a filter has failed, by name.
+fn values_in<S: Source>(
+    solver: &mut Solver<S>,
+    filter: &Filter,
+    binds: bool,
+) -> Vec<(String, Value)> {
+    let known = filter.variables.iter().filter(|it| !binds || filter.needs >> it.1 & 1 == 1);
+    let mut values = Vec::from_iter(known.filter_map(|(name, slot, ty)| {
+        Some((name.clone(), Value::decode(*ty, solver.scratch.env.get(*slot))?))
+    }));
+    if let Check::Count { rows, .. } = &filter.check {
+        values.push(("count".to_owned(), Value::Int(solver.count(rows) as u64)));
+    }
+    values
 }
 
 /// Whether a check that has stopped a rule did so for its size, or would once it passed.

@@ -48,6 +48,8 @@ pub(crate) struct Filter {
     pub needs: Slots,
     /// As the rule file has it.
     pub text: String,
+    /// The variables that it needs or gives.
+    pub variables: Vec<(String, Slot, Type)>,
 }
 
 #[derive(Debug, PartialEq)]

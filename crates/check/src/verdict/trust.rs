@@ -59,7 +59,8 @@ impl Graph<'_> {
         let mut path = Vec::new();
         let reasons = self.reasons().into_iter().map(|(_, at)| at);
         for start in reasons.chain(self.root).chain(self.open_absences()) {
-            let chain = std::iter::successors(Some(start), |&at| self.vertices[at].trigger);
+            let trigger = |&at: &usize| self.vertices[at].trigger.filter(|_| !self.ends_reason(at));
+            let chain = std::iter::successors(Some(start), trigger);
             path.extend(chain.take_while(|&at| !std::mem::replace(&mut seen[at], true)));
         }
         path
@@ -93,7 +94,7 @@ impl Graph<'_> {
 }
 
 /// For each vertex, whether it is on a circle of `edges` or can be reached from one.
-fn under_circles<'a>(count: usize, edges: impl Fn(usize) -> &'a [usize]) -> Vec<bool> {
+pub(super) fn under_circles<'a>(count: usize, edges: impl Fn(usize) -> &'a [usize]) -> Vec<bool> {
     let mut incoming = vec![0_usize; count];
     (0..count).flat_map(&edges).for_each(|&to| incoming[to] += 1);
     let mut free: Vec<_> = (0..count).filter(|&at| incoming[at] == 0).collect();

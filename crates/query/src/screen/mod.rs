@@ -4,12 +4,13 @@ mod bursts;
 mod effects;
 mod trail;
 mod waits;
+mod why_not;
 mod words;
 
 use std::fmt::Write;
 
 use foldhash::HashMap;
-use inquest_check::answer::{Accusation, Answer, Asked, Change, Kind, Outcome, Status, Vertex};
+use inquest_check::answer::{Accusation, Answer, Asked, Change, Kind, Status, Vertex};
 use inquest_check::{ChangeKind, FaultKind};
 use inquest_roster::Time;
 use itertools::Itertools;
@@ -154,27 +155,6 @@ impl<'a> Screen<'a> {
         }
     }
 
-    fn why_not(&mut self) {
-        let (question, outcome) = (&self.answer.question, self.answer.outcome);
-        let outcome = outcome.unwrap_or(Outcome::Unknown);
-        let (node, tuple) = (question.node.as_deref(), question.tuple.as_deref());
-        let (node, tuple) = (node.unwrap_or_default(), tuple.unwrap_or_default());
-        match self.root() {
-            Some(root) if outcome == Outcome::Happened => {
-                self.line("DID", format!("it did happen after all, {}", self.window()));
-                self.headline(root);
-            }
-            _ => {
-                let label = if question.gone { "STAYED" } else { "ABSENT" };
-                let outcome = words::outcome(outcome);
-                self.line(label, format!("{tuple} at {node} {}: {outcome}", self.window()));
-            }
-        }
-        self.causes();
-        self.root().into_iter().for_each(|root| self.trail(root));
-        self.answer.nearest.iter().for_each(|change| self.point_to("LATER", change));
-    }
-
     fn history(&mut self) {
         if self.answer.changes.is_empty() {
             return self.no_change();
@@ -215,10 +195,16 @@ impl<'a> Screen<'a> {
         let causes =
             self.answer.root_causes.iter().filter_map(|id| self.by_id.get(id.as_str()).copied());
         let causes: Vec<_> = causes.collect();
-        let is_few = causes.len() <= FEW_CAUSES && self.answer.outcome.is_none();
-        let sort = |vertex: &'a Vertex| {
-            (vertex.kind, vertex.tuple.split('(').next(), is_few.then_some(&vertex.id))
-        };
+        let table = |vertex: &'a Vertex| (vertex.kind, vertex.tuple.split('(').next());
+        let alike = causes.iter().map(|vertex| table(vertex)).counts();
+        let mut room = FEW_CAUSES.saturating_sub(alike.len());
+        // An input that nobody gave is absent alike at every node.
+        let unfolded = causes.iter().map(|vertex| table(vertex)).unique().filter(|it| {
+            let left = room.checked_sub(alike[it] - 1).filter(|_| it.0 != Kind::Absent);
+            left.inspect(|&left| room = left).is_some()
+        });
+        let unfolded = unfolded.collect_vec();
+        let sort = |it: &'a Vertex| (table(it), unfolded.contains(&table(it)).then_some(&it.id));
         let counts = causes.iter().map(|vertex| sort(vertex)).counts();
         for (index, cause) in causes.iter().unique_by(|v| sort(v)).take(FEW_CAUSES).enumerate() {
             let reported = if cause.self_reported { "  (self-reported)" } else { "" };
@@ -226,6 +212,9 @@ impl<'a> Screen<'a> {
             let more = more.map(|more| format!(", and {more} more like it")).unwrap_or_default();
             let text = format!("{} {}{more}{reported}", cause.node, deed(cause));
             self.line(if index == 0 { "CAUSE" } else { "" }, text);
+        }
+        if counts.len() > FEW_CAUSES {
+            self.line("", format!("and others; --json lists all {} causes", causes.len()));
         }
         if causes.is_empty() && !self.answer.is_clean() {
             let ends_at = |node: &str| {

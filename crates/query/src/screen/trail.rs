@@ -110,11 +110,19 @@ impl<'a> Screen<'a> {
         self.rows(rows);
     }
 
-    /// The rows at each end and on each side of a wait. Those between are counted.
+    /// The rows at each end, on each side of a wait, and of absences with a note. The rest are counted.
     pub(super) fn rows(&mut self, rows: Vec<Row>) {
         let middle = ROWS_AT_EACH_END..rows.len().saturating_sub(ROWS_AT_EACH_END);
+        let notes = rows
+            .iter()
+            .map(|row| row.vertex.note.as_ref().filter(|_| row.vertex.kind == Kind::Absent));
+        let noted = notes.enumerate().filter(|it| it.1.is_some()).unique_by(|it| it.1);
+        let noted = noted.map(|(index, _)| index).take(ROWS_AT_EACH_END).collect_vec();
         let is_folded = |&(index, row): &(usize, &Row)| {
-            middle.contains(&index) && row.waited_ms == 0 && rows[index + 1].waited_ms == 0
+            middle.contains(&index)
+                && !noted.contains(&index)
+                && row.waited_ms == 0
+                && rows[index + 1].waited_ms == 0
         };
         for (is_folded, run) in &rows.iter().enumerate().chunk_by(is_folded) {
             let run: Vec<_> = run.map(|(_, row)| row).collect();

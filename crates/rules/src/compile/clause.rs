@@ -173,7 +173,10 @@ impl<'a> Compiler<'a> {
             _ => check.probes().fold(0, |slots, probe| slots | probe.atom.slots()) & !self.locals,
         };
         let text = text.lines().map(str::trim).collect::<Vec<_>>().join(" ");
-        self.filters.push(Filter { check, needs, text });
+        let named = self.scope.variables.iter();
+        let named = named.filter(|it| (needs | check.gives()) >> it.slot & 1 == 1);
+        let variables = named.map(|it| (it.name.text.to_owned(), it.slot, it.ty)).collect();
+        self.filters.push(Filter { check, needs, text, variables });
     }
 
     /// The atoms of a `count` or an `every`. Variables that are new in `rows` end with it.

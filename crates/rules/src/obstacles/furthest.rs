@@ -6,8 +6,8 @@ use inquest_roster::{NodeId, Position};
 use super::{Obstacle, Way};
 use crate::evaluate::Reader;
 use crate::expr::{Env, Slots};
-use crate::rule::{Role, Rule};
-use crate::{Facts, Kind, Pattern, Program, RuleId, Table, TableId, Type};
+use crate::rule::{Check, Role, Rule};
+use crate::{Facts, Kind, Pattern, Program, RuleId, Table, TableId, Type, Value};
 
 impl Program {
     /// Whether the table's tuples can rest on a chain of messages that no choice breaks and that
@@ -37,8 +37,8 @@ impl Program {
 
     /// Whether a why-not about the table runs the rules again with each change undone.
     ///
-    /// Two kinds of table do without, unless they also rest on a negated rule or the like. For one
-    /// that rests on itself, as routes do, it would take the whole fleet each time. For one that rests
+    /// Two kinds of table do without, unless they also rest on a negated rule, a test of values or
+    /// the like. For one that rests on itself, as routes do, it would take the whole fleet each time. For one that rests
     /// on choices which lead to more choices, as jobs do, no rule says what would have been chosen.
     pub fn needs_trials(&self, table: TableId) -> bool {
         let Some(table) = self.table(table).filter(|table| !is_given(table)) else { return false };
@@ -46,10 +46,14 @@ impl Program {
         let reads = |test: &dyn Fn(Role, &Table) -> bool| read.iter().any(|it| test(it.0, it.1));
         let allowing = self.reads_under(self.tables.iter().filter(|it| it.kind == Kind::Choice));
         let leads_to_choice = |table: &Table| allowing.iter().any(|it| it.1.id == table.id);
-        if reads(&|role, it| role == Role::Negated && !is_given(it)) {
+        let written = read.iter().map(|it| it.1).filter(|it| !is_given(it)).chain([table]);
+        let mut rules = written.flat_map(|it| Vec::from_iter(self.writers_of(it.head_space())));
+        if reads(&|role, it| role == Role::Negated && !is_given(it))
+            || rules.clone().any(tests_values)
+        {
             true
         } else if reads(&|_, it| it.id == table.id) {
-            reads(&|role, _| role == Role::Gathered)
+            reads(&|role, _| role == Role::Gathered) || rules.any(joins_on_values)
         } else if reads(&|_, it| it.kind == Kind::Choice && leads_to_choice(it)) {
             !table.preferences.is_empty() || reads(&|_, it| !it.preferences.is_empty())
         } else {
@@ -73,6 +77,12 @@ impl Program {
             }
         }
         read
+    }
+
+    /// The constants in the rules that a column of some type could hold.
+    pub fn constants(&self, ty: Type) -> impl Iterator<Item = Value> {
+        let constants = self.rules.iter().flat_map(|rule| &rule.body.constants);
+        constants.filter(move |it| ty.admits(&it.1)).filter_map(move |it| Value::decode(ty, &it.1))
     }
 
     /// Whether some rule needs a tuple of this table to be absent.
@@ -169,6 +179,22 @@ impl Program {
 
 fn is_given(table: &Table) -> bool {
     matches!(table.kind, Kind::Input | Kind::Choice)
+}
+
+/// Whether a rule has a condition on more than where a tuple has been.
+fn tests_values(rule: &Rule) -> bool {
+    let tests = rule.body.filters.iter().filter(|it| matches!(it.check, Check::Test { .. }));
+    tests.flat_map(|it| &it.variables).any(|(.., ty)| !matches!(ty, Type::Node | Type::Path))
+}
+
+/// Whether a rule wants a certain value of some key.
+fn joins_on_values(rule: &Rule) -> bool {
+    let atoms = || rule.body.reads().map(|(_, atom)| atom);
+    let mut values = atoms().flat_map(|it| &it.terms[it.key_columns..]).filter_map(|it| it.1);
+    values.any(|slot| {
+        let has_it = |slots: &Slots| slots >> slot & 1 == 1;
+        atoms().map(|it| it.slots()).chain([rule.body.known]).filter(has_it).count() > 1
+    })
 }
 
 /// The variables of the head that say what a question is about, and the one that names a message's

@@ -43,6 +43,11 @@ impl Way {
         self.obstacles.iter().any(|it| matches!(it, Obstacle::TooWide { .. }))
     }
 
+    /// Whether a higher count would pass a condition that it fails.
+    pub fn is_short(&self) -> bool {
+        !self.short.is_empty()
+    }
+
     pub fn missing(&self) -> impl Iterator<Item = &Pattern> {
         self.obstacles.iter().filter_map(|obstacle| match obstacle {
             Obstacle::Missing(pattern) | Obstacle::Unmet(pattern) => Some(pattern),

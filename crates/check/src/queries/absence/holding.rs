@@ -26,6 +26,8 @@ pub(crate) struct Holding {
     pub earlier: Option<Tuple>,
     /// What their rules need to be absent.
     pub negated: Vec<Pattern>,
+    /// For one choice, the keys that allow it. None if nothing does any more.
+    pub grounds: Option<Vec<Pattern>>,
     /// The rules no longer give one of them.
     pub is_due_to_go: bool,
     /// For a send that does not stand, its withdrawal.
@@ -70,6 +72,15 @@ impl Holding {
             && input.position >= view.floor
         {
             holding.earlier = superseded(view, input.position, event)?;
+        }
+        if let [choice] = &held[..]
+            && let Some(event) = choice.entry.event()
+            && matches!(event.cause, Cause::Choice { .. })
+            && let Some(choice) = program.pattern_of(&event.tuple)
+        {
+            let ways = program.ways(view.node(), &choice, &mut view.facts(end))?;
+            let allowed = ways.iter().find(|way| way.obstacles.is_empty());
+            holding.grounds = allowed.map(|way| keys_of(view, &way.on, end)).transpose()?;
         }
         holding.supports = holding.supports.into_iter().unique().collect();
         holding.held = held;

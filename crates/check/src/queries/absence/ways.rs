@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 
 use inquest_log::{Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{self as rules, Cause, Derivation, Facts, Kind, Obstacle, Pattern, Tuple};
+use inquest_rules::{
+    self as rules, Cause, Derivation, Facts, Kind, Obstacle, Pattern, Tuple, Value,
+};
 use itertools::Itertools;
 
 use super::history::{History, Row, replaced_by, row_of};
@@ -53,6 +55,7 @@ pub(crate) enum Hindrance {
         text: String,
         /// What it held back, unless that was an input.
         on: Option<Tuple>,
+        values: Vec<(String, Value)>,
     },
     /// The rule would cite too many records for this condition.
     TooWide(String),
@@ -339,8 +342,9 @@ impl<'a, 'i> Ways<'a, 'i> {
                     None
                 }
                 Obstacle::Blocked { by, .. } => self.blocker(*by)?,
-                Obstacle::Condition { text, on, .. } => {
-                    Some(Hindrance::Condition { text: text.clone(), on: self.subject_among(on)? })
+                Obstacle::Condition { text, on, values, .. } => {
+                    let (text, values) = (text.clone(), values.clone());
+                    Some(Hindrance::Condition { text, on: self.subject_among(on)?, values })
                 }
                 Obstacle::TooWide { text, .. } => Some(Hindrance::TooWide(text.clone())),
                 Obstacle::Outranked { candidate, winner } => self

@@ -75,6 +75,16 @@ pub(super) struct Search<'a> {
     needing: HashMap<Goal, Vec<usize>>,
 }
 
+/// How far a search got.
+struct Met<'a> {
+    /// For each way, its cost and how many of its needs have no cure.
+    costs: Vec<Cost>,
+    unmet: Vec<usize>,
+    /// The cheapest way to each goal, and those ways from the cheapest on.
+    best: HashMap<Goal, usize>,
+    met: Vec<&'a Way>,
+}
+
 impl Goal {
     pub fn vertex(self) -> Option<usize> {
         match self {
@@ -132,8 +142,27 @@ impl<'a> Search<'a> {
         search
     }
 
-    /// The cheapest cures that leave the `spent` vertices as they are.
-    pub fn cheapest(&self, root: Goal, spent: &HashSet<usize>) -> Option<Cures<'a>> {
+    /// The goals that have a cure.
+    pub fn curable(&self) -> HashSet<Goal> {
+        self.meet(&HashSet::default()).best.into_keys().collect()
+    }
+
+    /// The goals and leaves that `root` leads to, through goals that pass a test.
+    pub fn under(&self, root: Goal, passes: impl Fn(Goal) -> bool) -> HashSet<usize> {
+        let (mut queue, mut seen) = (vec![root], HashSet::from_iter([root]));
+        let mut found = HashSet::default();
+        while let Some(goal) = queue.pop() {
+            found.extend(goal.vertex());
+            for way in self.to.get(&goal).into_iter().flatten().map(|&way| &self.ways[way]) {
+                found.extend(way.leaves.iter().map(|&(_, at)| at));
+                let needs = way.needs.iter().map(|&(goal, _)| goal);
+                queue.extend(needs.filter(|&goal| seen.insert(goal) && passes(goal)));
+            }
+        }
+        found
+    }
+
+    fn meet(&self, spent: &HashSet<usize>) -> Met<'a> {
         let is_open = |way: &Way| way.leaves.iter().all(|(_, at)| !spent.contains(at));
         let mut costs: Vec<_> = self.ways.iter().map(|way| way.cost).collect();
         let mut unmet: Vec<_> =
@@ -153,6 +182,12 @@ impl<'a> Search<'a> {
                 queue.extend((unmet[above] == 0).then_some(Reverse((costs[above], above))));
             }
         }
+        Met { costs, unmet, best, met }
+    }
+
+    /// The cheapest cures that leave the `spent` vertices as they are.
+    pub fn cheapest(&self, root: Goal, spent: &HashSet<usize>) -> Option<Cures<'a>> {
+        let Met { costs, unmet, best, met } = self.meet(spent);
         let cost = costs[*best.get(&root)?];
         let is_best = |way: usize| best[&self.ways[way].goal] == way;
         let is_as_good =

@@ -34,9 +34,12 @@ impl Graph<'_> {
             let sender =
                 belief.peer().filter(|it| departed.contains_key(it) && !named.contains(&leaf));
             let (Some(sender), sent) = (sender, belief.mirrored(*node)) else { continue };
+            let (node, keys) = (*node, belief.keys_only());
             let sends = Replica::readmitted(self, at, sender, &sent, departed.clone()).trial(&[]);
-            if sends.is_ok_and(|sends| sends.iter().any(|it| sent.matches(it))) {
-                held_up.insert(Goal::Vertex(at));
+            match sends.map(|sends| sends.iter().any(|it| sent.matches(it))) {
+                Ok(true) => _ = held_up.insert(Goal::Vertex(at)),
+                Ok(false) => self.why_not.unmissed.push((node, keys)),
+                Err(_) => {}
             }
         }
         self.unsearched = unsearched;

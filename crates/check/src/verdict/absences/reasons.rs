@@ -15,7 +15,7 @@ use super::rehearsal::Rehearsal;
 use crate::Subject;
 use crate::answer::Outcome;
 use crate::verdict::graph::{Body, Graph, Id, Trust};
-use crate::verdict::trust::is_self_reported;
+use crate::verdict::trust::{is_self_reported, under_circles};
 
 /// A cure of this many changes is shown beside a shorter one. A link is cut at both ends.
 const SHORT_CURE: usize = 2;
@@ -51,6 +51,8 @@ pub(in crate::verdict) enum Reason {
     Holds,
     /// An absence for which a rule's condition was false.
     Condition,
+    /// An absence that waits for itself.
+    Cycle,
     /// An input at a node that nothing leads to.
     Unreachable,
     /// The absence of an input that the question is about, such as an origin.
@@ -63,7 +65,7 @@ impl Reason {
     pub(super) fn outcome(self) -> Outcome {
         match self {
             Self::Happened => Outcome::Happened,
-            Self::Blocked | Self::Excluded | Self::Condition | Self::NeverWired => {
+            Self::Blocked | Self::Excluded | Self::Condition | Self::Cycle | Self::NeverWired => {
                 Outcome::Filtered
             }
             Self::Ended | Self::Replaced | Self::Withdrawn | Self::Expelled => Outcome::Withdrawn,
@@ -147,6 +149,12 @@ impl Graph<'_> {
         }
     }
 
+    /// A choice stands in the way by itself. What once set it off may be long gone.
+    pub(in crate::verdict) fn ends_reason(&self, at: usize) -> bool {
+        self.root.is_some_and(|root| matches!(self.vertices[root].body, Body::Absence))
+            && self.step_at(at).is_some_and(|step| is_self_reported(&step.record.entry))
+    }
+
     /// Picks the causes. Call this once all absences are expanded.
     pub(super) fn find_reasons(&mut self, root: usize) {
         let subject = self.subject();
@@ -155,7 +163,13 @@ impl Graph<'_> {
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
         let lies = take_lies(&mut ways, root);
-        let mut leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
+        let search = Search::new(&ways);
+        self.why_not.needed = search.under(Goal::Vertex(root), |it| !self.is_range(it, root));
+        let (mut leaves, mut cycles) = (self.causes_of_cures(&search, root, &subject), Vec::new());
+        if leaves.is_empty() {
+            cycles = cut_cycles(&mut ways, root, self.vertices.len());
+            leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
+        }
         // An exclusion that is known to hold the thing up counts like any other change.
         let held_up = self.held_up_by_exclusion(&leaves);
         if !held_up.is_empty() {
@@ -164,7 +178,21 @@ impl Graph<'_> {
             }
             leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
         }
-        let leaves = [lies, self.try_causes(root, leaves, &ways)].concat();
+        if self.is_about_staying() {
+            leaves = self.all_holders(root, leaves);
+        }
+        leaves = self.try_causes(root, leaves, &ways);
+        if self.why_not.has_guessed_wrong {
+            self.drop_guesses(&mut ways);
+            leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
+            leaves = self.try_causes(root, leaves, &ways);
+        }
+        leaves = self.behind_dead_ends(leaves, &cycles, &ways);
+        leaves = match self.is_about_staying() {
+            true => self.with_grounds(leaves),
+            false => self.behind_standstills(leaves, &ways),
+        };
+        let leaves = [lies, leaves].concat();
         let has_lost = ways
             .iter()
             .filter(|way| way.goal == Goal::Vertex(root))
@@ -227,7 +255,7 @@ impl Graph<'_> {
     }
 
     /// Adds the cost of a way's leaves to its own.
-    fn weigh(&self, way: &mut Way, subject: &[Value]) {
+    pub(super) fn weigh(&self, way: &mut Way, subject: &[Value]) {
         if way.goal.vertex().is_some_and(|at| self.is_rival_of_root(at)) {
             way.cost.add(Toll::Condition);
         }
@@ -249,7 +277,7 @@ impl Graph<'_> {
                 }
                 Reason::Excluded if self.is_recursive() => &[Toll::Invention, Toll::Invention],
                 Reason::Excluded | Reason::Expelled | Reason::Unheard => &[Toll::Unheard],
-                Reason::Condition => &[Toll::Condition],
+                Reason::Condition | Reason::Cycle => &[Toll::Condition],
                 Reason::Withdrawn if is_source => &[Toll::Change, Toll::Source],
                 Reason::InFlight | Reason::NotChosen => &[Toll::Wait],
                 Reason::KeptBack if self.is_about_staying() => &[Toll::Wait],
@@ -257,6 +285,30 @@ impl Graph<'_> {
             };
             tolls.iter().for_each(|&toll| way.cost.add(toll));
         }
+    }
+
+    /// Whether a leaf is the withdrawal of a key that a rule would only have ranged over.
+    pub(super) fn is_guess(&self, reason: Reason, at: usize) -> bool {
+        reason == Reason::Withdrawn && !self.why_not.needed.contains(&at)
+    }
+
+    /// What is left of such a range is that nobody gave a key which would do.
+    fn drop_guesses(&self, ways: &mut Vec<Way>) {
+        let is_guess = |way: &mut Way| way.leaves.iter().any(|&(it, at)| self.is_guess(it, at));
+        let goals = ways.extract_if(.., is_guess).filter_map(|way| way.goal.vertex()).collect_vec();
+        for at in
+            goals.into_iter().filter(|&at| !self.pattern_of(at).is_some_and(Pattern::is_exact))
+        {
+            let way = Way { leaves: vec![(Reason::NeverGiven, at)], ..Way::to(at) };
+            ways.push(way.at_a_cost(Toll::Invention));
+        }
+    }
+
+    /// Whether a rule wants just any key there, although the question is about one. A condition may
+    /// then turn that key down.
+    fn is_range(&self, goal: Goal, root: usize) -> bool {
+        let is_open = |at: usize| matches!(&self.vertices[at].id, Id::Absent(node, it) if !it.with_peer(*node).is_exact());
+        goal.vertex().is_some_and(is_open) && !is_open(root)
     }
 
     /// A key has one value at a time, so the one that was asked for cannot rest on another.
@@ -281,7 +333,7 @@ impl Graph<'_> {
                 Reason::NeverGiven => 0,
                 Reason::Withdrawn if outcome.is_none() && self.mentions(at, subject) => 1,
                 Reason::Holds if self.is_about_staying() && self.mentions(at, subject) => 1,
-                Reason::NeverWired | Reason::Condition => 3,
+                Reason::NeverWired | Reason::Condition | Reason::Cycle => 3,
                 Reason::InFlight => 4,
                 Reason::NotChosen => 5,
                 _ => 2,
@@ -297,7 +349,7 @@ impl Graph<'_> {
         matches!(self.question.subject, Subject::WhyStill { .. })
     }
 
-    fn is_recursive(&self) -> bool {
+    pub(super) fn is_recursive(&self) -> bool {
         self.why_not.outset.is_none_or(|outset| outset.is_recursive) && !self.is_about_staying()
     }
 
@@ -327,7 +379,7 @@ impl Graph<'_> {
         if things.is_empty() { nodes } else { things }
     }
 
-    fn mentions(&self, at: usize, subject: &[Value]) -> bool {
+    pub(super) fn mentions(&self, at: usize, subject: &[Value]) -> bool {
         let (program, vertex) = (self.cluster.latest_program(), &self.vertices[at]);
         let values = match (&vertex.id, &vertex.body) {
             (Id::Absent(_, pattern), _) => program.pattern_values(pattern),
@@ -338,6 +390,35 @@ impl Graph<'_> {
         };
         values.iter().flatten().any(|value| subject.contains(value))
     }
+}
+
+/// Gives each absence that waits for itself a way that ends there. Returns each of them with one that
+/// it waits for.
+fn cut_cycles(ways: &mut Vec<Way>, root: usize, vertices: usize) -> Vec<(usize, usize)> {
+    let search = Search::new(ways);
+    let curable = search.curable();
+    let stuck = search.under(Goal::Vertex(root), |goal| !curable.contains(&goal));
+    let stuck =
+        |goal: Goal| goal.vertex().filter(|at| stuck.contains(at) && !curable.contains(&goal));
+    let (mut below, mut above) = (vec![Vec::new(); vertices], vec![Vec::new(); vertices]);
+    for way in ways.iter() {
+        for (at, need) in way.needs.iter().filter_map(|it| stuck(way.goal).zip(stuck(it.0))) {
+            below[at].push(need);
+            above[need].push(at);
+        }
+    }
+    let sides = [&below, &above].map(|edges| under_circles(vertices, |at| &edges[at]));
+    let is_on = |at: usize| sides.iter().all(|side| side[at]);
+    let on = ways.iter().filter_map(|way| Some((way.goal.vertex().filter(|&at| is_on(at))?, way)));
+    let cut = on.map(|(at, way)| {
+        let mut way = way.clone().at_a_cost(Toll::Condition);
+        way.needs.retain(|(goal, _)| !goal.vertex().is_some_and(is_on));
+        way.leaves.push((Reason::Cycle, at));
+        way
+    });
+    ways.extend(cut.collect_vec());
+    let edges = (0..vertices).flat_map(|at| below[at].iter().map(move |&need| (at, need)));
+    edges.filter(|&(at, need)| is_on(at) && is_on(need)).collect()
 }
 
 /// The false steps that gave a value which is needed, and the rest of the cheapest cure if that takes

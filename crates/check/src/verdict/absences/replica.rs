@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Derivation, Facts, Kind, Pattern, TableId, Tuple};
+use inquest_rules::{Derivation, Facts, Kind, Pattern, Program, TableId, Tuple, Way};
 use itertools::Itertools;
 
 use crate::WhyNotQuery;
@@ -43,9 +43,10 @@ pub(super) struct Replica<'g, 'w> {
     /// The beliefs whose senders are yet to be read.
     unheard: Vec<usize>,
     rebuilding: Option<Rebuilding>,
-    /// The cells that the last trial changed.
-    changed: HashMap<usize, Rows>,
-    work: usize,
+    /// The cells that the last trial changed, each with how many it had changed before that one.
+    changed: HashMap<usize, (usize, Rows)>,
+    /// The cells and rows that have been read.
+    pub work: usize,
 }
 
 #[derive(Default)]
@@ -91,6 +92,7 @@ pub(super) enum Stop {
 }
 
 /// A tuple that a trial brings about, or ends.
+#[derive(Clone)]
 pub(super) enum Difference {
     Comes(NodeId, Pattern),
     Goes(NodeId, Pattern),
@@ -120,6 +122,11 @@ impl<'g, 'w> Replica<'g, 'w> {
     pub fn rebuilt(graph: &'g mut Graph<'w>, root: usize, keys: &Pattern) -> Self {
         let node = graph.vertices[root].id.node();
         Self::new(graph, root, node, keys, Some(Rebuilding::default()))
+    }
+
+    /// One that is rebuilt if the keys rest on themselves.
+    pub fn of(graph: &'g mut Graph<'w>, root: usize, keys: &Pattern, is_recursive: bool) -> Self {
+        if is_recursive { Self::rebuilt(graph, root, keys) } else { Self::whole(graph, root, keys) }
     }
 
     /// For keys at an excluded node. It is taken to be back, with the others that have `departed`.
@@ -152,7 +159,11 @@ impl<'g, 'w> Replica<'g, 'w> {
 
     /// The candidates for what was asked about, best first: as it is, or after the last trial.
     pub fn candidates(&mut self, is_trial: bool) -> Vec<Candidate> {
-        let Some((candidates, read)) = self.evaluate(0, is_trial) else { return Vec::new() };
+        self.candidates_of(0, is_trial)
+    }
+
+    fn candidates_of(&mut self, at: usize, is_trial: bool) -> Vec<Candidate> {
+        let Some((candidates, read)) = self.evaluate(at, is_trial) else { return Vec::new() };
         let key = |&position: &Position| {
             let (cell, place) = read[position as usize];
             Some((cell, self.rows(cell, is_trial)?[place].key_only()))
@@ -162,6 +173,68 @@ impl<'g, 'w> Replica<'g, 'w> {
             tuple: it.tuple,
         };
         candidates.into_iter().map(candidate).collect()
+    }
+
+    /// What stops a match of what was asked about: as it is, or after the last trial.
+    pub fn ways(&mut self, asked: &Pattern, is_trial: bool) -> Option<Vec<Way>> {
+        let ways = self.read(0, is_trial, |program, node, facts| program.ways(node, asked, facts));
+        self.hear_senders();
+        Some(ways?.0)
+    }
+
+    /// The inputs and choices that some of the asked tuples rest on after the last trial. Each comes as
+    /// the edit that takes it away, with the keys between the two.
+    pub fn holders_of(&mut self, tuples: &[Tuple]) -> Vec<(Edit, Vec<Difference>)> {
+        let mut steps = tuples.iter().map(|it| (0, it.key_only(), None::<usize>)).collect_vec();
+        let (mut seen, mut supports) = (HashSet::default(), HashMap::default());
+        let (mut given, mut next) = (Vec::new(), 0);
+        while let Some((at, key, _)) = steps.get(next).cloned() {
+            let Cell { node, premises, ref sends, .. } = self.cells[at];
+            let below = match premises {
+                Some(Premises::Derived(_)) => {
+                    let winners = supports.entry(at).or_insert_with(|| {
+                        let candidates = self.candidates_of(at, true).into_iter().rev();
+                        HashMap::from_iter(candidates.map(|it| (it.tuple.key_only(), it.support)))
+                    });
+                    winners.remove(&key).unwrap_or_default()
+                }
+                Some(Premises::Believed { .. }) => {
+                    let sends = sends.iter().filter(|&&it| self.cells[it].node == key.peer());
+                    sends.map(|&send| (send, key.mirrored(node))).collect()
+                }
+                _ => {
+                    given.push((Edit { node, key, to: None }, next));
+                    Vec::new()
+                }
+            };
+            let new =
+                below.into_iter().filter(|it| seen.insert((self.cells[it.0].node, it.1.clone())));
+            steps.extend(new.map(|(cell, key)| (cell, key, Some(next))));
+            next += 1;
+        }
+        let names = self.graph.cluster.latest_program();
+        let path_to = |last: usize| {
+            let above = std::iter::successors(steps[last].2, |&step| steps[step].2).collect_vec();
+            let between = above.into_iter().rev().skip(1).map(|step| &steps[step]);
+            Vec::from_iter(between.filter_map(|(at, key, _)| {
+                Some(Difference::Goes(self.cells[*at].node, names.pattern_of_key(key.key())?))
+            }))
+        };
+        given.into_iter().map(|(edit, step)| (edit, path_to(step))).collect()
+    }
+
+    /// The tuples that have been read, as they are, from the question outwards.
+    pub fn tuples(&self) -> impl Iterator<Item = &Tuple> {
+        self.cells.iter().flat_map(|cell| cell.rows.as_deref().unwrap_or_default())
+    }
+
+    /// The keys of inputs and choices that a rule has looked up in vain.
+    pub fn vacancies(&self) -> Vec<(NodeId, Pattern)> {
+        let is_vacant = |cell: &&Cell| {
+            matches!(cell.premises, Some(Premises::Given { rows, .. }) if rows.is_empty())
+                && cell.keys.is_exact()
+        };
+        self.cells.iter().filter(is_vacant).map(|cell| (cell.node, cell.keys.clone())).collect()
     }
 
     /// The nodes that what was asked about rests on, as it is.
@@ -237,7 +310,7 @@ impl<'g, 'w> Replica<'g, 'w> {
     /// What was asked about, once the fleet has settled after some edits.
     pub fn trial(&mut self, edits: &[&Edit]) -> Result<Rows, Stop> {
         self.changed.clear();
-        let mut first = edits.iter().flat_map(|it| self.holders(it)).collect_vec();
+        let mut first = edits.iter().flat_map(|it| self.cells_with(it)).collect_vec();
         if let Some(Rebuilding { open, lagging, keeps_lag, .. }) = &self.rebuilding {
             if open.is_none() {
                 // A belief that catches up is an edit too, and may take a route away.
@@ -279,7 +352,7 @@ impl<'g, 'w> Replica<'g, 'w> {
             let heard = self.hear_senders();
             let mut next = Vec::from_iter((first_new..self.cells.len()).chain(heard));
             if let Some(rows) = rows {
-                self.changed.insert(at, rows);
+                self.change(at, rows);
                 next.extend(&self.cells[at].readers);
             }
             queue.extend(next.into_iter().filter(|&next| queued.insert(next)));
@@ -288,23 +361,33 @@ impl<'g, 'w> Replica<'g, 'w> {
     }
 
     /// How an edit of the last trial reached what was asked about: from just below that, down to the
-    /// edited key.
+    /// edited key. Of the rules that read that key, it goes by the first that gave something else.
     pub fn path_from(&self, edit: &Edit) -> Vec<Difference> {
-        let mut queue = VecDeque::from(self.holders(edit));
-        let mut below: HashMap<_, _> = queue.iter().map(|&at| (at, None)).collect();
+        let readers = self.cells_with(edit).into_iter().flat_map(|at| &self.cells[at].readers);
+        let readers = readers.filter(|&&at| self.differs(at));
+        let mut readers =
+            readers.sorted_by_key(|at| self.changed.get(at).map_or(usize::MAX, |it| it.0));
+        readers.find_map(|&first| self.path_through(first)).unwrap_or_default()
+    }
+
+    /// What was asked about may have got only part of the way.
+    fn differs(&self, at: usize) -> bool {
+        at == 0 || self.rows(at, true) != self.rows(at, false)
+    }
+
+    fn path_through(&self, first: usize) -> Option<Vec<Difference>> {
+        let (mut queue, mut below) = (VecDeque::from([first]), HashMap::from_iter([(first, None)]));
         while let Some(at) = queue.pop_front() {
             for &reader in &self.cells[at].readers {
-                if !below.contains_key(&reader)
-                    && self.rows(reader, true) != self.rows(reader, false)
-                {
+                if !below.contains_key(&reader) && self.differs(reader) {
                     below.insert(reader, Some(at));
                     queue.push_back(reader);
                 }
             }
         }
         let step = |at: &usize| below.get(at).copied().flatten();
-        let between = std::iter::successors(step(&0), step).filter(|at| step(at).is_some());
-        between.filter_map(|at| self.difference(at)).collect()
+        let between = std::iter::successors(*below.get(&0)?, step);
+        Some(between.filter_map(|at| self.difference(at)).collect())
     }
 
     fn difference(&self, at: usize) -> Option<Difference> {
@@ -323,7 +406,7 @@ impl<'g, 'w> Replica<'g, 'w> {
         })
     }
 
-    fn holders(&self, edit: &Edit) -> Vec<usize> {
+    fn cells_with(&self, edit: &Edit) -> Vec<usize> {
         let cells = self.by_table.get(&(edit.node, edit.key.table())).into_iter().flatten();
         cells.copied().filter(|&at| self.cells[at].keys.matches_key(edit.key.key())).collect()
     }
@@ -378,7 +461,7 @@ impl<'g, 'w> Replica<'g, 'w> {
             done += 1;
             let first_new = self.cells.len();
             if !matches!(self.cells[at].premises, Some(Premises::Given { .. })) {
-                self.changed.insert(at, Rows::default());
+                self.change(at, Rows::default());
                 self.open(self.cells[at].node);
             }
             let heard = self.hear_senders();
@@ -418,9 +501,10 @@ impl<'g, 'w> Replica<'g, 'w> {
 
     /// Whether a sender is read. An excluded one sends nothing, unless it is taken to be back.
     fn is_within(&self, sender: NodeId) -> bool {
-        let fleet = self.graph.why_not.outset.map_or(&[][..], |outset| &outset.fleet);
+        let fleet = self.graph.why_not.outset.map(|outset| &outset.fleet);
         let is_within = |it: &Rebuilding| {
-            it.departed.contains_key(&sender) || fleet.binary_search(&sender).is_ok()
+            it.departed.contains_key(&sender)
+                || fleet.is_none_or(|it| it.binary_search(&sender).is_ok())
         };
         self.rebuilding.as_ref().is_none_or(is_within)
     }
@@ -450,7 +534,13 @@ impl<'g, 'w> Replica<'g, 'w> {
     }
 
     fn rows(&self, at: usize, is_trial: bool) -> Option<Rows> {
-        self.changed.get(&at).filter(|_| is_trial).or(self.cells[at].rows.as_ref()).cloned()
+        let changed = self.changed.get(&at).filter(|_| is_trial).map(|(_, rows)| rows);
+        changed.or(self.cells[at].rows.as_ref()).cloned()
+    }
+
+    fn change(&mut self, at: usize, rows: Rows) {
+        let turn = self.changed.get(&at).map_or(self.changed.len(), |&(turn, _)| turn);
+        self.changed.insert(at, (turn, rows));
     }
 
     /// What a cell has, given the other cells as a trial has left them so far.
@@ -503,19 +593,34 @@ impl<'g, 'w> Replica<'g, 'w> {
 
     /// The candidates for a cell, and what their positions stand for.
     fn evaluate(&mut self, at: usize, is_trial: bool) -> Option<(Vec<Derivation>, Vec<Place>)> {
-        let (node, keys) = (self.cells[at].node, self.cells[at].keys.clone());
+        let keys = self.cells[at].keys.clone();
+        self.read(at, is_trial, |program, node, facts| program.evaluate(node, &keys, facts))
+    }
+
+    /// The rules that a cell is under.
+    pub fn program_of(&mut self, at: usize) -> Option<&'w Program> {
+        let node = self.cells[at].node;
         // An excluded node would come back to the rules of the node that misses it.
         let has_left = self.rebuilding.as_ref().is_some_and(|it| it.departed.contains_key(&node));
         let ruled = if has_left { self.graph.vertices[self.root].id.node() } else { node };
-        let program =
-            self.graph.program_at(ruled, self.graph.question.scope.to, Some(self.root))?;
+        self.graph.program_at(ruled, self.graph.question.scope.to, Some(self.root))
+    }
+
+    /// Runs the rules of a cell's node on the other cells.
+    fn read<T>(
+        &mut self,
+        at: usize,
+        is_trial: bool,
+        run: impl FnOnce(&Program, NodeId, &mut Reading) -> Result<T, Infallible>,
+    ) -> Option<(T, Vec<Place>)> {
+        let (node, program) = (self.cells[at].node, self.program_of(at)?);
         let mut reading =
             Reading { replica: self, reader: at, is_trial, is_whole: true, read: Vec::new() };
-        let Ok(candidates) = program.evaluate(node, &keys, &mut reading);
+        let Ok(result) = run(program, node, &mut reading);
         // A try that wants findings is not the last. By going on, a trial wants the next ones too.
         let Reading { is_whole, read, .. } = reading;
         let goes_on = is_trial && self.rebuilding.is_some() && !self.graph.wanted.is_empty();
-        (is_whole || goes_on).then_some((candidates, read))
+        (is_whole || goes_on).then_some((result, read))
     }
 }
 

@@ -1,10 +1,11 @@
 //! Why a tuple never went away: what held it up, down to inputs and to withdrawals in flight.
 
+use foldhash::HashSet;
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Kind, Pattern};
 
 use super::Reason;
-use super::cures::{Goal, Toll, Way};
+use super::cures::{Goal, Leaf, Toll, Way};
 use crate::WhyNotQuery;
 use crate::answer::Outcome;
 use crate::queries::{Holding, WhyNotFinding};
@@ -87,6 +88,41 @@ impl<'w> Graph<'w> {
                 self.held_up_by(at, event.tuple.peer(), &belief.mirrored(node));
             }
         }
+    }
+
+    /// Adds what still allows each choice among the `causes`, since its application goes by that. A
+    /// choice that has outlived its grounds comes first.
+    pub(super) fn with_grounds(&mut self, mut causes: Vec<Leaf>) -> Vec<Leaf> {
+        let (mut done, mut outlived) = (0, HashSet::default());
+        while done < causes.len() {
+            let (first, first_way) = (self.vertices.len(), self.why_not.ways.len());
+            for &(.., at) in &causes[done..] {
+                outlived.extend((self.follow_grounds(at) == Some(false)).then_some(at));
+            }
+            self.expand_from(first);
+            done = causes.len();
+            let is_standing = |at: usize| matches!(self.vertices[at].id, Id::Still(..));
+            let ways = self.why_not.ways[first_way..].iter();
+            let ways = ways.filter(|way| way.goal.vertex().is_some_and(is_standing));
+            causes.extend(ways.flat_map(|it| &it.leaves).map(|&(reason, at)| (reason, None, at)));
+        }
+        causes.sort_by_key(|(.., at)| !outlived.contains(at));
+        causes
+    }
+
+    /// For the record of a standing choice, returns whether the rules still allow it.
+    fn follow_grounds(&mut self, record: usize) -> Option<bool> {
+        let event = self.step_at(record)?.record.entry.event().filter(|it| it.present)?;
+        let key = self.cluster.latest_program().pattern_of_key(event.tuple.key());
+        let key = key.filter(|it| self.kind_of(it) == Some(Kind::Choice))?;
+        let node = self.vertices[record].id.node();
+        let at = self.index_of(&Id::Still(node, Box::new(key.clone())))?;
+        let grounds = &self.holding(node, &key, Some(at))?.grounds;
+        match grounds {
+            Some(grounds) => grounds.iter().for_each(|it| _ = self.still_vertex(at, node, it)),
+            None => self.vertices[at].note = Some("the rules no longer allow it".to_owned()),
+        }
+        Some(grounds.is_some())
     }
 
     pub(super) fn still_vertex(&mut self, at: usize, node: NodeId, keys: &Pattern) -> usize {

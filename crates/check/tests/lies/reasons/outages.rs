@@ -3,6 +3,9 @@
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Subject};
 
+use itertools::iproduct;
+
+use super::standing::play;
 use super::{ORIGIN, causes, chain};
 use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
 
@@ -104,8 +107,7 @@ fn a_send_that_is_due_to_go_does_not_hide_what_fails_its_condition() {
 
 /// Without the filter, `r-1` would offer a route that it keeps only because it is away.
 #[test]
-#[should_panic(expected = "the withdrawal is not named")]
-fn known_issue_a_filter_at_a_node_that_is_away_does_not_hide_the_withdrawal() {
+fn a_filter_at_a_node_that_is_away_does_not_hide_the_withdrawal() {
     let mut stage = Stage::converged(&chain(3));
     let filter = format!("deny(r-2, {PREFIX})");
     stage.put(1, &filter);
@@ -117,6 +119,30 @@ fn known_issue_a_filter_at_a_node_that_is_away_does_not_hide_the_withdrawal() {
     let causes = causes(&ask_later(stage, subject));
     assert!(causes.contains(&format!("r-1 Input {filter}")), "{causes:?}");
     assert!(causes.iter().any(|it| it == DROP), "the withdrawal is not named");
+}
+
+/// Round a ring, the others fall back on the stale offer of the node that is away.
+#[test]
+fn a_filter_or_a_cut_link_at_a_node_that_is_away_hides_no_change_upstream() {
+    let ring = [(0, 1, 1), (1, 2, 1), (1, 3, 1), (3, 4, 1), (4, 0, 5)];
+    let cases: [(&[_], &[_], &[_]); 3] = [
+        (&chain(3), &[(0, "-originate(P)")], &[DROP]),
+        (&ring, &[(0, "-originate(P)")], &[DROP]),
+        (&chain(3), &[(0, "deny(r-1, P)")], &["r-0 Input deny(r-1, 10.0.0.0/8)"]),
+    ];
+    let obstacles = [
+        ("deny(r-2, P)", "r-1 Input deny(r-2, 10.0.0.0/8)"),
+        ("-link(r-2, 1)", "r-1 Retract link(r-2, 1)"),
+    ];
+    for ((links, changes, missed), (obstacle, named)) in iproduct!(cases, obstacles) {
+        let mut stage = Stage::converged(links);
+        play(&mut stage, &[(1, obstacle)]);
+        stage.pause(1, 60_000);
+        play(&mut stage, changes);
+        stage.wait(3);
+        let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) };
+        assert_eq!(causes(&ask_later(stage, subject)), [&[named], missed].concat(), "{links:?}");
+    }
 }
 
 /// Without its own filter, `r-2` would offer the route that it has from `r-4`.

@@ -6,7 +6,7 @@ use inquest_rules::STANDARD;
 
 use super::jobs::{submit, work};
 use super::standing::{DIAMOND, play, since};
-use super::{assert_reason, causes};
+use super::{ORIGIN, assert_reason, causes, chain};
 use crate::stage::{PREFIX, ROUTE, Stage, id};
 
 fn gone(stage: &Stage, node: usize, text: &str) -> Subject {
@@ -76,4 +76,50 @@ fn every_task_of_a_large_job_is_followed() {
     stage.wait(1);
     let answer = stage.ask(gone(&stage, 0, "done(j)"));
     assert!(answer.names_a_liar() && answer.faults.iter().all(|fault| fault.node == "r-1"));
+}
+
+#[test]
+fn each_origin_holds_a_route_up_even_if_nobody_has_offered_it() {
+    for links in [chain(4), vec![(0, 1, 1), (1, 2, 1), (2, 3, 9)]] {
+        let mut stage = Stage::converged(&links);
+        play(&mut stage, &[(3, "originate(P)"), (2, "originate(11.0.0.0/8)")]);
+        let answer = stage.ask(gone(&stage, 1, ROUTE));
+        assert_reason(&answer, Outcome::NeverRetracted, &format!("r-0 Input {ORIGIN}"));
+        let causes = causes(&answer);
+        assert_eq!(causes[1], format!("r-3 Input {ORIGIN}"), "{causes:?}");
+        assert!(causes[2..].iter().all(|it| it.contains("Input link")), "{causes:?}");
+    }
+}
+
+#[test]
+fn each_rule_that_gives_a_tuple_holds_it_up_and_no_idle_input_does() {
+    let rules = "input plan(k: text). input item(k: text, i: int). input ok(k: text, i: int).
+        input waiver(k: text, by: text -> level: int). derived passed(k: text).
+        rule check: passed(K) :- plan(K), every item(K, I) has ok(K, I).
+        rule waive: passed(K) :- waiver(K, _, Level), Level > 2.";
+    let mut stage = Stage::of(1, rules, &[]);
+    let holders = ["ok(x, 1)", "plan(x)", "waiver(x, a, 3)", "waiver(x, b, 4)"];
+    holders.iter().chain(&["item(x, 1)", "waiver(x, c, 1)"]).for_each(|it| _ = stage.put(0, it));
+    stage.wait(1);
+    let mut causes = causes(&stage.ask(gone(&stage, 0, "passed(x)")));
+    causes.sort();
+    assert_eq!(causes, holders.map(|it| format!("r-0 Input {it}")));
+}
+
+#[test]
+fn a_choice_that_outlives_its_grounds_holds_a_tuple_up_and_they_do_not() {
+    let rules = "input owns(k: text). choice offer(peer: node, k: text). choice take(k: text).
+        message ad(peer: node, k: text).
+        allow export: offer(_, K) :- owns(K).
+        allow import: take(K) :- ad(_, K).
+        rule tell: ad(Peer, K) :- offer(Peer, K).";
+    let mut stage = Stage::of(2, rules, &[]);
+    play(&mut stage, &[(0, "owns(x)"), (0, "offer(r-1, x)"), (1, "take(x)")]);
+    let (taken, offered) = ("r-1 Choice take(x)", "r-0 Choice offer(r-1, x)");
+    assert_eq!(
+        causes(&stage.ask(gone(&stage, 1, "take(x)"))),
+        [taken, offered, "r-0 Input owns(x)"]
+    );
+    play(&mut stage, &[(0, "-owns(x)")]);
+    assert_eq!(causes(&stage.ask(gone(&stage, 1, "take(x)"))), [offered, taken]);
 }

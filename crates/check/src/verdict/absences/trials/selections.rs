@@ -28,8 +28,7 @@ impl<'w> Graph<'w> {
         let program = self.program_at(node, self.question.scope.to, Some(root))?;
         let mut replica = Replica::rebuilt(self, root, &asked);
         let winner = replica.candidates(false).into_iter().next();
-        let (standing, suspects, untried) = Default::default();
-        let mut trials = Trials { replica, asked, standing, suspects, untried };
+        let mut trials = Trials::new(replica, asked);
         // Otherwise a message that is on its way is all that is lacking.
         if !trials.replica.graph.wanted.is_empty() || trials.cures(&[]) {
             return None;

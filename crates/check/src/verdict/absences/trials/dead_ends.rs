@@ -1,0 +1,245 @@
+//! What stands in the way where the search ends at no input: at a failed condition, or in a cycle.
+//!
+//! An absence is not its own cause. So the inputs under it are tried one by one, for whether they lift
+//! that obstacle. Other obstacles may remain, and so may choices between there and the question.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use foldhash::HashSet;
+use inquest_rules::{self as rules, Obstacle, Pattern, Value};
+use itertools::Itertools;
+
+use super::super::Reason;
+use super::super::cures::{Goal, Leaf, Search, Way};
+use super::super::replica::{Difference, Edit, Replica, Stop};
+use super::{Suspect, Values};
+use crate::verdict::graph::Graph;
+
+/// How many absences one answer looks behind, and which part of its trials' work that may take.
+const MAX_DEAD_ENDS: usize = 64;
+const WORK_SHARE: usize = 8;
+const UNEXPLAINED: &str = "not every failed condition or cycle could be traced to its inputs";
+
+/// An [`Obstacle`], without what differs from one trial to the next.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Lack {
+    Tuple(Pattern),
+    Condition(String),
+    Other,
+}
+
+/// What stops an absent tuple.
+#[derive(Default)]
+struct Stoppage {
+    ways: BTreeSet<BTreeSet<Lack>>,
+    /// Those on which each condition fails.
+    values: Vec<Vec<(String, Value)>>,
+    /// A count is too low.
+    is_short: bool,
+}
+
+/// What an edit does to a dead end, the most telling first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    Lifts,
+    /// The condition fails on other values.
+    Alters,
+    /// The rule no longer gets that far.
+    Preempts,
+}
+
+/// An absence, and which of its obstacles are to be explained.
+struct DeadEnd<'g, 'w> {
+    replica: Replica<'g, 'w>,
+    absent: Pattern,
+    before: Stoppage,
+    /// What it waits for in a cycle. If there is none, its conditions are meant.
+    awaited: Vec<Pattern>,
+    is_cut_short: bool,
+}
+
+impl<'w> Graph<'w> {
+    /// Puts what stands behind each dead end among the `causes` in its place. `cycles` has each absence
+    /// that waits for itself, with one that it waits for.
+    pub(in super::super) fn behind_dead_ends(
+        &mut self,
+        causes: Vec<Leaf>,
+        cycles: &[(usize, usize)],
+        ways: &[Way],
+    ) -> Vec<Leaf> {
+        let (mut explained, mut tried) = (Vec::new(), 0);
+        let mut work = self.verifier.max_tried - self.verifier.max_tried / WORK_SHARE;
+        let whole_cycle = |&(reason, _, at): &Leaf| (reason != Reason::Cycle).then_some(at);
+        for leaf @ (reason, outcome, at) in causes.into_iter().unique_by(whole_cycle) {
+            let ends = match reason {
+                Reason::Cycle => {
+                    cycles.iter().copied().into_group_map().into_iter().sorted().collect()
+                }
+                Reason::Condition if self.has_standing_obstacle(at) => vec![(at, Vec::new())],
+                _ => Vec::new(),
+            };
+            if reason == Reason::Cycle {
+                self.vertices[at].add_note("it waits for itself, in a cycle".to_owned());
+            }
+            let mut found = Vec::new();
+            for (at, awaited) in ends {
+                tried += 1;
+                if tried > MAX_DEAD_ENDS || work > self.verifier.max_tried {
+                    self.trails.limits.insert(UNEXPLAINED.to_owned());
+                } else if let Some(suspects) = self.obstacles_at(at, &awaited, &mut work) {
+                    found.extend(self.leaves_of(at, &suspects, ways));
+                }
+            }
+            explained.extend(found.is_empty().then_some(leaf));
+            explained.extend(found.into_iter().map(|(it, own, at)| (it, outcome.or(own), at)));
+        }
+        explained
+    }
+
+    /// A route that is kept from going in a loop is as it should be, and no member of a group that is
+    /// too wide is more to blame than the others.
+    fn has_standing_obstacle(&mut self, at: usize) -> bool {
+        let node = self.vertices[at].id.node();
+        let program = self.program_at(node, self.question.scope.to, Some(at));
+        let is_loop = program.zip(self.pattern_of(at)).is_none_or(|(program, absent)| {
+            !self.is_given(absent)
+                && program.is_recursive(absent.table())
+                && !program.needs_trials(absent.table())
+        });
+        !self.why_not.too_wide.contains(&at) && (!is_loop || self.root == Some(at))
+    }
+
+    /// The inputs with the most telling effect on a dead end, after those that a count lacks.
+    fn obstacles_at(
+        &mut self,
+        at: usize,
+        awaited: &[usize],
+        work: &mut usize,
+    ) -> Option<Vec<Suspect<'w>>> {
+        let (node, absent) = (self.vertices[at].id.node(), self.pattern_of(at)?.clone());
+        let awaited = awaited.iter().filter_map(|&it| self.pattern_of(it).cloned()).collect_vec();
+        // Any other absence tells more than an input that cannot lift its obstacle.
+        let weakest = if self.root == Some(at) { Effect::Preempts } else { Effect::Lifts };
+        let program = self.program_at(node, self.question.scope.to, Some(at))?;
+        let mut replica = Replica::of(self, at, &absent, program.is_recursive(absent.table()));
+        let before = Stoppage::of(&replica.ways(&absent, false)?);
+        if !replica.graph.wanted.is_empty() {
+            return None;
+        }
+        replica.work += *work;
+        let values = Values::met_by(&mut replica, &absent);
+        let (vacancies, mut changes) = (replica.vacancies(), replica.last_changes());
+        changes.sort_by_key(|&(node, change)| Reverse((change.time, change.position, node)));
+        let mut end = DeadEnd { replica, absent, before, awaited, is_cut_short: false };
+        let fills = vacancies.iter().filter_map(|(node, key)| values.fill(*node, key));
+        let mut suspects = fills.filter_map(|edit| end.raised_by(edit)).collect_vec();
+        let weakest = if suspects.is_empty() { weakest } else { Effect::Lifts };
+        let tried = changes.into_iter().filter_map(|change| {
+            let mut suspect = Suspect::of(change);
+            suspect.edits.extend(values.instead_of(change.0, change.1));
+            let effects = suspect.edits.iter().filter_map(|edit| end.effect_of(edit));
+            let (effect, path) = effects.min_by_key(|it| it.0).filter(|it| it.0 <= weakest)?;
+            let is_remote = effect == Effect::Preempts && change.0 != node;
+            Some(((effect, is_remote), Suspect { path, ..suspect }))
+        });
+        suspects.extend(tried.min_set_by_key(|it| it.0).into_iter().map(|it| it.1));
+        *work = end.replica.work;
+        let limit = end.is_cut_short.then(|| UNEXPLAINED.to_owned());
+        self.trails.limits.extend(limit);
+        self.wanted.is_empty().then_some(suspects)
+    }
+
+    /// Adds the vertices from a dead end to its obstacles. One that is absent has causes of its own.
+    fn leaves_of(&mut self, at: usize, obstacles: &[Suspect], ways: &[Way]) -> Vec<Leaf> {
+        let (mut leaves, mut standing, mut all_ways) = (Vec::new(), Vec::new(), None);
+        for (obstacle, end) in obstacles.iter().zip(self.follow_paths(at, obstacles)) {
+            let Some(end) = end else { continue };
+            if obstacle.change.is_some() {
+                standing.push((Reason::Blocked, None, end));
+                continue;
+            }
+            let ways: &Vec<_> = all_ways.get_or_insert_with(|| {
+                let (subject, mut new) = (self.subject(), self.why_not.ways.clone());
+                new.iter_mut().for_each(|way| self.weigh(way, &subject));
+                [ways, &new].concat()
+            });
+            let cures = Search::new(ways).cheapest(Goal::Vertex(end), &HashSet::default());
+            leaves.extend(cures.into_iter().flat_map(|it| it.leaves));
+        }
+        // It is not to blame for asking for a choice that has only to be made.
+        if leaves.is_empty() || leaves.iter().any(|it| it.0 != Reason::NotChosen) {
+            leaves.append(&mut standing);
+        }
+        leaves
+    }
+}
+
+impl<'w> DeadEnd<'_, 'w> {
+    /// With the way that it takes.
+    fn effect_of(&mut self, edit: &Edit) -> Option<(Effect, Vec<Difference>)> {
+        let after = self.after(edit)?;
+        let is_meant = |lack: &Lack| match lack {
+            Lack::Tuple(pattern) => self.awaited.contains(pattern),
+            Lack::Condition(_) => self.awaited.is_empty(),
+            Lack::Other => false,
+        };
+        let is_eased = |new: &BTreeSet<Lack>| {
+            self.before
+                .ways
+                .iter()
+                .any(|old| new.is_subset(old) && old.difference(new).any(is_meant))
+        };
+        let effect = if after.ways.difference(&self.before.ways).any(is_eased) {
+            Effect::Lifts
+        } else if !after.ways.iter().flatten().any(is_meant) {
+            Effect::Preempts
+        } else if after.values.len() == self.before.values.len()
+            && after.values != self.before.values
+        {
+            Effect::Alters
+        } else {
+            return None;
+        };
+        Some((effect, self.replica.path_from(edit)))
+    }
+
+    /// A suspect for a new tuple, if it raises a count that is too low.
+    fn raised_by(&mut self, edit: Edit) -> Option<Suspect<'w>> {
+        let after = self.before.is_short.then(|| self.after(&edit))??;
+        self.before.values.iter().find(|it| !after.values.contains(it))?;
+        let path = self.replica.path_from(&edit);
+        let only_adds = path.iter().all(|it| matches!(it, Difference::Comes(..)));
+        only_adds.then(|| Suspect {
+            edits: vec![edit],
+            path,
+            is_vacant: true,
+            ..Suspect::default()
+        })
+    }
+
+    fn after(&mut self, edit: &Edit) -> Option<Stoppage> {
+        let rows = self.replica.trial(&[edit]);
+        self.is_cut_short |= rows.as_ref().is_err_and(|stop| *stop == Stop::TooLong);
+        let has_come = rows.ok()?.iter().any(|row| self.absent.matches(row));
+        let mut after = Stoppage::of(&self.replica.ways(&self.absent, true)?);
+        after.ways.extend(has_come.then(BTreeSet::new));
+        Some(after)
+    }
+}
+
+impl Stoppage {
+    fn of(ways: &[rules::Way]) -> Self {
+        let mut tested = Vec::new();
+        let mut lack = |obstacle: &Obstacle| match obstacle {
+            Obstacle::Missing(it) | Obstacle::Unmet(it) => Lack::Tuple(it.clone()),
+            Obstacle::Condition { text, values, .. } => {
+                tested.push(values.clone());
+                Lack::Condition(text.clone())
+            }
+            _ => Lack::Other,
+        };
+        let lacks = ways.iter().map(|way| way.obstacles.iter().map(&mut lack).collect()).collect();
+        Self { ways: lacks, values: tested, is_short: ways.iter().any(rules::Way::is_short) }
+    }
+}

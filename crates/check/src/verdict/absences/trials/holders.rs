@@ -1,0 +1,171 @@
+//! All that holds a tuple up. The search finds what it rests on now, but something else may take the
+//! place of that, and a rule also cites what it could do without, such as the members of an `every`.
+
+use foldhash::{HashMap, HashSet};
+use inquest_rules::{Pattern, Tuple, Type};
+use itertools::Itertools;
+
+use super::super::Reason;
+use super::super::cures::Leaf;
+use super::super::replica::{Difference, Edit, Replica, Stop};
+use super::{MAX_TOGETHER, Suspect};
+use crate::verdict::graph::{Graph, Id};
+
+/// In a table that has no other trials, such as a job's, only so many holders are tried.
+const MAX_HOLDERS: usize = 64;
+const UNTRIED: &str = "not all that holds it up could be tried, so there may be more";
+
+struct Holders<'g, 'w> {
+    replica: Replica<'g, 'w>,
+    asked: Pattern,
+    /// The keys that match.
+    keys: HashSet<Tuple>,
+    /// Each as the edit that takes it away, with the keys between it and the question.
+    found: Vec<(Edit, Vec<Difference>)>,
+    index: HashMap<Edit, usize>,
+    /// Each set of them that was seen to hold it up.
+    supports: Vec<Vec<usize>>,
+}
+
+impl Graph<'_> {
+    /// The `proposed` causes of a tuple's staying, with the other holders and without the idle ones.
+    pub(in super::super) fn all_holders(
+        &mut self,
+        root: usize,
+        mut proposed: Vec<Leaf>,
+    ) -> Vec<Leaf> {
+        let node = self.vertices[root].id.node();
+        let asked = self.why_not.in_force.or(self.pattern_of(root)).cloned();
+        let program = self.program_at(node, self.question.scope.to, Some(root));
+        let Some((asked, program)) = asked.zip(program) else { return proposed };
+        let is_recursive = program.is_recursive(asked.table());
+        let is_tried = is_recursive || program.needs_trials(asked.table());
+        if self.why_not.settled.is_some() || (!is_tried && proposed.len() > MAX_HOLDERS) {
+            return proposed;
+        }
+        // What stands is read whole, so no search for an earlier change matters here.
+        let (subject, unsearched) = (self.subject(), self.unsearched);
+        let replica = Replica::of(self, root, &asked, is_recursive);
+        let Some(mut holders) = Holders::new(replica, asked) else { return proposed };
+        // Any link of a fleet is on some detour. Only where the thing comes from is worth telling.
+        let is_source = |edit: &Edit| {
+            let values = program.values(&edit.key).into_iter().flatten().collect_vec();
+            values.iter().any(|it| subject.contains(it) && it.ty() != Type::Node)
+                || !(values.is_empty() || values.iter().any(|it| it.ty() == Type::Node))
+        };
+        let idle = match is_recursive {
+            true => holders.exhaust(|_, edit| Ok(is_source(edit))).map(|_| Vec::new()),
+            false => holders.idle(),
+        };
+        let (mut others, mut spared) = (Vec::new(), HashSet::default());
+        let Holders { mut replica, found, .. } = holders;
+        let named: HashSet<_> = proposed.iter().map(|&(.., at)| at).collect();
+        for (place, (edit, path)) in found.into_iter().enumerate() {
+            let key = program.pattern_of_key(edit.key.key());
+            let Some(change) = key.and_then(|key| replica.last_change(edit.node, &key)) else {
+                continue;
+            };
+            let vertex = replica.graph.index_of(&Id::Record(edit.node, change.position));
+            if idle.as_ref().is_ok_and(|idle| idle.contains(&place)) {
+                spared.extend(vertex);
+            } else if !vertex.is_some_and(|at| named.contains(&at)) {
+                others.push(Suspect { path, ..Suspect::of((edit.node, change)) });
+            }
+        }
+        self.unsearched = unsearched;
+        self.trails.limits.extend((idle == Err(Stop::TooLong)).then(|| UNTRIED.to_owned()));
+        if self.wanted.is_empty() {
+            proposed.retain(|(reason, _, at)| *reason != Reason::Holds || !spared.contains(at));
+            let others = self.follow_paths(root, &others).into_iter().flatten();
+            let (sources, rest): (Vec<_>, Vec<_>) = others
+                .map(|at| (Reason::Holds, None, at))
+                .partition(|it| self.mentions(it.2, &subject));
+            let is_wiring = |it: &Leaf| it.0 == Reason::Holds && !self.mentions(it.2, &subject);
+            let place = proposed.iter().position(is_wiring).unwrap_or(proposed.len());
+            proposed.splice(place..place, sources);
+            proposed.extend(rest);
+        }
+        proposed
+    }
+}
+
+impl<'g, 'w> Holders<'g, 'w> {
+    fn new(replica: Replica<'g, 'w>, asked: Pattern) -> Option<Self> {
+        let rows = replica.asked().filter(|_| replica.graph.wanted.is_empty())?;
+        let keys = rows.iter().filter(|it| asked.matches(it)).map(Tuple::key_only).collect();
+        let (found, index, supports) = Default::default();
+        Some(Self { replica, asked, keys, found, index, supports })
+    }
+
+    /// Finds all holders, and returns those that make no difference, whichever others are gone.
+    fn idle(&mut self) -> Result<Vec<usize>, Stop> {
+        let (spare, stands) =
+            self.exhaust(|holders, edit| holders.survives(&[holders.index[edit]]))?;
+        if stands {
+            // Unless something holds it up that is no input, such as a belief that lags.
+            let is_held_by_inputs = spare.len() < self.found.len();
+            return Ok(if is_held_by_inputs { spare } else { Vec::new() });
+        }
+        let mut idle = Vec::new();
+        for &holder in spare.iter().filter(|_| spare.len() <= MAX_TOGETHER) {
+            idle.extend((!self.can_decide(holder, &spare)?).then_some(holder));
+        }
+        Ok(idle)
+    }
+
+    /// Takes away each holder that passes a test, and then each that takes its place. Returns them,
+    /// and whether the tuple still stands.
+    fn exhaust(
+        &mut self,
+        test: impl Fn(&mut Self, &Edit) -> Result<bool, Stop>,
+    ) -> Result<(Vec<usize>, bool), Stop> {
+        let (mut gone, mut next) = (Vec::new(), 0);
+        loop {
+            let stands = self.survives(&gone)?;
+            if next == self.found.len() {
+                return Ok((gone, stands));
+            }
+            while let Some(edit) = self.found.get(next).map(|it| it.0.clone()) {
+                gone.extend(test(self, &edit)?.then_some(next));
+                next += 1;
+            }
+        }
+    }
+
+    /// Whether the tuple goes with a holder, once as many `others` as it can spare are gone.
+    fn can_decide(&mut self, holder: usize, others: &[usize]) -> Result<bool, Stop> {
+        let beside =
+            self.supports.iter().find(|it| it.contains(&holder)).cloned().unwrap_or_default();
+        let mut gone = Vec::new();
+        for &other in
+            others.iter().filter(|&&it| it != holder).sorted_by_key(|it| beside.contains(it))
+        {
+            gone.push(other);
+            if self.left_without(&gone)?.len() < self.keys.len() {
+                gone.pop();
+            } else if self.left_without(&[&gone[..], &[holder]].concat())?.len() < self.keys.len() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether all matches stand without some holders. Notes what holds them up then.
+    fn survives(&mut self, gone: &[usize]) -> Result<bool, Stop> {
+        let (left, mut support) = (self.left_without(gone)?, Vec::new());
+        for (edit, path) in self.replica.holders_of(&left) {
+            support.push(*self.index.entry(edit.clone()).or_insert_with(|| {
+                self.found.push((edit, path));
+                self.found.len() - 1
+            }));
+        }
+        self.supports.push(support);
+        Ok(left.len() == self.keys.len())
+    }
+
+    fn left_without(&mut self, gone: &[usize]) -> Result<Vec<Tuple>, Stop> {
+        let rows = self.replica.trial(&gone.iter().map(|&it| &self.found[it].0).collect_vec())?;
+        let is_left = |it: &&Tuple| self.asked.matches(it) && self.keys.contains(&it.key_only());
+        Ok(rows.iter().filter(is_left).cloned().collect())
+    }
+}

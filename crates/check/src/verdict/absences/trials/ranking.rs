@@ -1,0 +1,108 @@
+//! Which suspects an answer names, and in which order, once the trials have shown the part of each.
+
+use foldhash::HashSet;
+
+use super::super::Reason;
+use super::super::cures::Way;
+use super::super::replica::Difference;
+use super::{Part, Suspect};
+use crate::verdict::graph::{Graph, Id};
+
+impl<'w> Graph<'w> {
+    /// Unless the trials were `whole`, one that was no cure proves nothing against the search.
+    pub(super) fn bystanders<'a>(
+        &'a self,
+        root: usize,
+        suspects: &[Suspect],
+        is_whole: bool,
+        ways: &[Way],
+    ) -> impl Fn(&Suspect) -> bool + use<'a, 'w> {
+        let has_ended = self.why_not.ending.is_some();
+        let is_cured = suspects.iter().any(|it| it.part < Part::NoneFound);
+        let is_short = suspects.iter().any(|it| it.part < Part::InLongCure);
+        let is_blocked = suspects.iter().any(Suspect::is_cure_if_undone);
+        let did_it =
+            |it: &&Suspect| it.has_tipped || (it.is_cure_if_undone() && it.is_upset(has_ended));
+        let changes = Vec::from_iter(suspects.iter().filter(did_it).filter_map(|it| it.change));
+        let (is_undone, is_withdrawn) =
+            (!changes.is_empty(), changes.iter().any(|it| it.1.now.is_none()));
+
+        let leaves = ways.iter().flat_map(|way| &way.leaves);
+        let refused = leaves.filter(|it| it.0 == Reason::Condition).map(|it| it.1).collect();
+        let refusals = suspects.iter().filter_map(|it| self.refusal(root, it, &refused));
+        let refusal = refusals.min().unwrap_or(usize::MAX);
+
+        move |it| match it.leaf {
+            Some((reason @ (Reason::NeverGiven | Reason::NeverWired), behind_blocker, at)) => {
+                let is_wiring = reason == Reason::NeverWired;
+                match () {
+                    // It did without that input before the change.
+                    () if is_undone && behind_blocker.is_some() => true,
+                    () if is_withdrawn && !is_wiring && it.part == Part::Alone => true,
+                    // That would only be a way round what has turned it down.
+                    () if is_wiring && it.part == Part::Alone => self.vertices[at].depth > refusal,
+                    () if it.part < Part::NoneFound || !is_whole => false,
+                    () if is_wiring && !self.pattern_of(at).is_some_and(|it| it.is_exact()) => {
+                        is_cured
+                    }
+                    () if it.edits.is_empty() => is_undone,
+                    () => is_short && !it.is_open,
+                }
+            }
+            None if it.part == Part::WithOtherValue && is_blocked && !it.is_upset(false) => {
+                self.refusal(root, it, &refused).is_none()
+            }
+            _ if it.part < Part::NoneFound => false,
+            Some(_) if !is_whole => false,
+            Some((Reason::Condition | Reason::Cycle, ..)) => is_cured,
+            Some((Reason::Holds, ..)) if self.is_about_staying() => false,
+            Some(_) => is_short && !it.is_open,
+            None => true,
+        }
+    }
+
+    /// If a suspect cures with another value, the depth of the nearest absence that a condition has
+    /// `refused`, and that this would end.
+    fn refusal(&self, root: usize, suspect: &Suspect, refused: &HashSet<usize>) -> Option<usize> {
+        let absences = suspect.path.iter().filter_map(|it| match it {
+            Difference::Comes(node, it) => self.index_of(&Id::Absent(*node, Box::new(it.clone()))),
+            Difference::Goes(..) => None,
+        });
+        let ended = absences.chain([root]).filter(|_| suspect.part == Part::WithOtherValue);
+        ended.filter(|at| refused.contains(at)).map(|at| self.vertices[at].depth).min()
+    }
+
+    /// The search has the better order, except that it may have missed what changed last.
+    pub(super) fn ranking(&self, suspects: &[Suspect]) -> impl Fn(&Suspect) -> (u8, Part) + use<> {
+        let proposed = suspects.iter().filter(|it| it.leaf.is_some() && it.part == Part::Alone);
+        let latest = proposed.filter_map(Suspect::time).max();
+        let (has_ended, is_staying) = (self.why_not.ending.is_some(), self.is_about_staying());
+        let has_sides = self.why_not.has_tried_sides;
+        let first = suspects.first().and_then(|it| it.leaf);
+        let first = first.filter(|it| matches!(it.0, Reason::Blocked | Reason::NeverWired));
+        let depth = first.filter(|_| latest.is_none()).map_or(0, |it| self.vertices[it.2].depth);
+        move |it| {
+            let is_new = it.time() >= latest && it.is_upset(has_ended);
+            let rank = match (it.leaf, it.part) {
+                (Some((Reason::KeptBack, ..)), _) => 0,
+                (None, Part::Alone) if it.change.is_none() => 1,
+                (None, Part::Alone) if is_new => 2,
+                _ if it.has_tipped => return (2, Part::InLongCure),
+                // Of two values that do not fit, the nearer one is what sets this node apart.
+                (None, Part::WithOtherValue) if it.path.len() + 1 < depth => 2,
+                // The search knows which side of a selection changed.
+                (Some(_), _) if has_sides => return (3, Part::Alone),
+                // Of all that holds up a blocker, the newest is the likeliest to be the mistake.
+                (Some((Reason::Holds, ..)), Part::Alone) if it.time() < latest && !is_staying => 4,
+                (Some(_), Part::Alone) if it.change.is_some() => 3,
+                (Some((Reason::NeverGiven | Reason::NeverWired | Reason::NotChosen, ..)), part)
+                    if !has_ended && (part == Part::Alone || it.is_open) =>
+                {
+                    return (3, Part::Alone);
+                }
+                _ => 4,
+            };
+            (rank, it.part)
+        }
+    }
+}
