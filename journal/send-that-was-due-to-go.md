@@ -14,4 +14,4 @@ The note on either says so if the node was paused or down.
 
 **Cost.** A `why-not` that ends at a reset or a message in flight reads the logs upstream of that message, and is partial if one of them cannot be read.
 
-**See also** [a condition that now fails](stale-send-failed-a-condition.md), and [a filter at the node that is away](open-filter-hides-a-withdrawal.md).
+**See also** [a condition that now fails](stale-send-failed-a-condition.md), and [a filter at the node that is away](filter-hid-a-withdrawal.md).

@@ -21,7 +21,7 @@ On `4e29e4e`, one seed [listed an invalid input](../invalid-input-was-listed.md)
 Seed 3284420589 is red on `4e29e4e` too, and was [fixed later](../lead-through-a-lost-route.md).
 
 The judge was not changed for any of those. About one fresh seed in 1,200 was red on `4e29e4e`, and none of the 6,800 in the last three rows.
-The last two rows have a change to `why-not` that was [undone later](../open-filter-hides-a-withdrawal.md). A tester's seed, 1944165345, was red on `cfee006`, and there [the judge was wrong](../two-seeds-that-the-judge-got-wrong.md).
+The last two rows have a change to `why-not` that was [undone later](../filter-hid-a-withdrawal.md). A tester's seed, 1944165345, was red on `cfee006`, and there [the judge was wrong](../two-seeds-that-the-judge-got-wrong.md).
 
 Seed 2370001452 took about a quarter of an hour in a test build, and ended with every promise held. It is slow on `d385626` too. Its walks take very many tries, most of each in the search for a liar's owed news.
 A real asker's deadline ends such a question between tries, with a gap. One budget for all of those searches left the seed at over 100 s, and was not kept. On `e0c776d` the other 999 seeds from 2370001000 held.
