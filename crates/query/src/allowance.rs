@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use inquest_check::Cut;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::cpu::CpuTimes;
@@ -36,8 +37,10 @@ pub(crate) struct Allowance {
     /// Of the question.
     end: Instant,
     is_ended: Arc<AtomicBool>,
-    /// For how long the checks have had the machine, and not waited for anything.
+    /// The time that the question has used itself: on free cores, or at sources that were prompt.
     free_ms: Arc<AtomicU64>,
+    /// When each sample ended, and how much of it went to waits that are not counted so.
+    idle: Arc<Mutex<Vec<(Instant, Duration)>>>,
 }
 
 /// The time of an attempt or a job.
@@ -63,7 +66,8 @@ impl Deadlines {
 
     pub fn attempt(self) -> Allowance {
         let attempt = Arc::new(Term::starting_now(ATTEMPT_TIME, 0));
-        Allowance { attempt, end: self.end, is_ended: Arc::default(), free_ms: Arc::default() }
+        let (is_ended, free_ms, idle) = Default::default();
+        Allowance { attempt, end: self.end, is_ended, free_ms, idle }
     }
 }
 
@@ -83,11 +87,21 @@ impl Allowance {
             let (now, times) = (Instant::now(), cpu());
             if let Some((times, earlier)) = times.zip(last.1) {
                 // A late sample may follow a pause of the whole process.
-                let free = times.free_time(earlier, (now - last.0).min(2 * SAMPLE_EVERY));
-                self.free_ms.fetch_add(free.as_millis() as u64, Relaxed);
+                let span = (now - last.0).min(2 * SAMPLE_EVERY);
+                self.free_ms.fetch_add(times.free_time(earlier, span).as_millis() as u64, Relaxed);
+                self.idle.lock().push((now, times.idle_time(earlier, span)));
             }
             last = (now, times);
         }
+    }
+
+    /// A source has promptly served a request that was sent at `asked`. The wait for it would come
+    /// again, so it is the question's own time.
+    pub fn note_prompt_reply(&self, asked: Instant) {
+        let idle = &mut *self.idle.lock();
+        let first = idle.partition_point(|&(ended, _)| ended + SAMPLE_EVERY < asked);
+        let waited: Duration = idle.drain(first..).map(|(_, waited)| waited).sum();
+        self.free_ms.fetch_add(waited.as_millis() as u64, Relaxed);
     }
 
     /// None until it is spent. Time that went to other work, a pause or slow sources says nothing
@@ -205,6 +219,26 @@ mod tests {
             assert_eq!(allowance.cut(), None);
             sleep(4 * SAMPLE_EVERY).await;
             assert_eq!(allowance.cut(), Some(Cut::TooLarge));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_wait_for_prompt_sources_is_the_questions_own_time() {
+        let [quick, long] = [10, 3_000].map(Duration::from_millis);
+        for (why, serving, stalled, waiting, cut) in [
+            ("a long chain of round trips", quick, Duration::ZERO, 0.0, Cut::TooLarge),
+            ("requests that take much work", long, Duration::ZERO, 0.0, Cut::TooLarge),
+            ("sources that stall in between", long, long, 0.0, Cut::OutOfTime),
+            ("busy cores", quick, Duration::ZERO, 0.6, Cut::OutOfTime),
+        ] {
+            let allowance = timed(Deadlines::starting_now(), 0.3, waiting, true);
+            while allowance.cut().is_none() {
+                let asked = Instant::now();
+                sleep(serving).await;
+                allowance.note_prompt_reply(asked);
+                sleep(stalled).await;
+            }
+            assert_eq!(allowance.cut(), Some(cut), "{why}");
         }
     }
 

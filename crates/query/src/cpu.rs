@@ -29,8 +29,20 @@ impl CpuTimes {
     /// How much of the `span` since `earlier` its work would have taken with nothing to wait for.
     pub fn free_time(self, earlier: Self, span: Duration) -> Duration {
         let running = self.running.saturating_sub(earlier.running);
-        let ready = running + self.waiting.saturating_sub(earlier.waiting);
-        running.mul_f64(span.div_duration_f64(ready).min(1.0))
+        running.mul_f64(span.div_duration_f64(self.ready_time(earlier)).min(1.0))
+    }
+
+    /// How much of the `span` since `earlier` it had nothing to run, as far as the system says.
+    pub fn idle_time(self, earlier: Self, span: Duration) -> Duration {
+        if self.running.is_zero() {
+            Duration::ZERO
+        } else {
+            span.saturating_sub(self.ready_time(earlier))
+        }
+    }
+
+    fn ready_time(self, earlier: Self) -> Duration {
+        self.running.saturating_sub(earlier.running) + self.waiting.saturating_sub(earlier.waiting)
     }
 
     /// Whether it waited for a core for half of the `span` since `earlier`, and for longer than it ran.

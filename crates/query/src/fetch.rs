@@ -21,6 +21,7 @@ use tracing::debug;
 
 use crate::allowance::Allowance;
 use crate::lane::{Lane, Size};
+use crate::latency::prompt;
 use crate::read::{Served, read};
 use crate::sources::{Call, Reply, Sources};
 
@@ -180,7 +181,7 @@ impl<'a> Race<'a> {
         let (sources, log, mut advanced) = (&self.fetcher.sources, job.node(), false);
         while let Some((source, reply)) = self.next_reply(&job).await {
             let index = self.calls.iter().position(|call| call.source == source);
-            let Call { started, due, .. } = self.calls.remove(index.expect("it was called"));
+            let Call { started, tasks, due, .. } = self.calls.remove(index.expect("it was called"));
             let took = started.elapsed();
             self.next_start = Instant::now();
             let (bytes, mut progress) = (reply.as_ref().map_or(0, Served::bytes), None);
@@ -192,6 +193,10 @@ impl<'a> Race<'a> {
                 }
             }
             debug!(log = log.0, source = source.0, ?took, bytes, ?progress, "replied");
+            if matches!(progress, Some(Progress::Full | Progress::Partial)) && took <= prompt(tasks)
+            {
+                self.fetcher.allowance.note_prompt_reply(started);
+            }
             let mut latency = sources.latency(self.is_large);
             match progress {
                 None => self.failed.push(source),

@@ -45,6 +45,11 @@ struct Backoff {
     length: Duration,
 }
 
+/// How long a node that is not busy takes at most for so many tasks.
+pub(crate) fn prompt(tasks: usize) -> Duration {
+    Latency::default().due(tasks)
+}
+
 pub(crate) fn very_late(due: Duration) -> Duration {
     2 * (due + GRACE)
 }

@@ -50,6 +50,7 @@ pub(crate) struct Call<'a> {
     is_large: bool,
     pub source: NodeId,
     pub started: Instant,
+    pub tasks: usize,
     /// How long a correct node is likely to take.
     pub due: Duration,
     is_pinged: bool,
@@ -74,7 +75,7 @@ impl Sources {
     pub fn call(&self, source: NodeId, tasks: usize, is_large: bool) -> Call<'_> {
         let (started, due) = (Instant::now(), self.latency(is_large).call(source, tasks));
         let (is_pinged, is_counted) = (false, false);
-        Call { sources: self, is_large, source, started, due, is_pinged, is_counted }
+        Call { sources: self, is_large, source, started, tasks, due, is_pinged, is_counted }
     }
 
     /// Whether any other holder of a log is a better bet.
