@@ -23,7 +23,7 @@ impl<'w> Graph<'w> {
         };
         self.trails.bursts = Some(bursts);
         for burst @ Burst { span, .. } in bursts.explained() {
-            let ends = burst.ends().into_iter().filter_map(|end| self.record(node, end, None));
+            let ends = burst.ends().into_iter().map_while(|end| self.record(node, end, None));
             let ends: Vec<_> = ends.collect();
             // Only the changes in between tie the first one to the question.
             let mut trust = self.verify_span(node, &span.keys, span.from, span.to, None);

@@ -4,7 +4,7 @@ use std::fmt;
 
 use inquest_roster::{NodeId, Time};
 
-use super::graph::Graph;
+use super::graph::{Graph, Trust};
 use crate::queries::Loss;
 use crate::{Cut, LostSpan};
 
@@ -64,6 +64,11 @@ pub(super) enum GapReason {
 }
 
 impl Gap {
+    /// Whether a sealed log has more to say than was read.
+    pub fn is_undone_lookup(&self) -> bool {
+        matches!(self.reason, GapReason::Unserved(_) | GapReason::Cut(_) | GapReason::Limit(_))
+    }
+
     /// Whether asking again may fill it.
     pub fn retry(&self) -> bool {
         use GapReason::*;
@@ -84,6 +89,17 @@ impl Gap {
 impl Graph<'_> {
     pub fn gap(&mut self, node: NodeId, under: Option<usize>, reason: GapReason) {
         self.gaps.push(Gap { node, under, reason });
+    }
+
+    /// Runs a check. If any lookup in it was cut short or not served, it verifies nothing, whatever
+    /// it has made of the rest: that lookup may be the one that proves a lie.
+    pub fn in_full(&mut self, check: impl FnOnce(&mut Self) -> Trust) -> Trust {
+        let earlier = self.gaps.len();
+        let mut trust = check(self);
+        if self.gaps[earlier..].iter().any(Gap::is_undone_lookup) {
+            trust.lower_to(Trust::listed("one of its checks could not be made"));
+        }
+        trust
     }
 }
 

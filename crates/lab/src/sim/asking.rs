@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use inquest_check::answer::Status;
 use inquest_check::{Certified, Cluster, FaultKind, KnownLie, Question, Scope, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_net::Response;
@@ -33,6 +34,39 @@ pub(super) struct Asked {
     pub known: Vec<NodeId>,
     /// Whether checking the answer's proof offline gave the same answer, if that was tried.
     pub checks_offline: Option<bool>,
+}
+
+impl Asked {
+    pub fn new(number: usize, question: &Question, seal: &Certified, verdict: Verdict) -> Self {
+        let sealed = seal.rows().map(|row| (row.head.signer, row.head.body.end)).collect();
+        let (question, known) = (question.clone(), Vec::new());
+        Self { number, question, verdict, sealed, calm: false, known, checks_offline: None }
+    }
+
+    pub fn faulty_vertices(&self) -> usize {
+        self.verdict.answer.vertices.iter().filter(|it| it.status == Status::Faulty).count()
+    }
+}
+
+/// Every kind of question about the node and the tuple of one, if it names both.
+pub(super) fn every_kind(Question { subject, scope }: &Question) -> Vec<Question> {
+    let (Some(node), Some(pattern)) = subject.about() else { return Vec::new() };
+    let pattern = || pattern.clone();
+    let (window, instant) = (*scope, Scope { from: scope.to, ..*scope });
+    let questions = [
+        (Subject::Why { node, pattern: pattern(), change: None }, window),
+        (Subject::Burst { node, pattern: pattern() }, window),
+        (Subject::WhyLate { node, pattern: pattern() }, window),
+        (Subject::WhyNot { node, pattern: pattern() }, window),
+        (Subject::WhyStill { node, pattern: pattern() }, window),
+        (Subject::History { node, pattern: pattern() }, window),
+        (Subject::Effects { node, pattern: Some(pattern()) }, window),
+        (Subject::Effects { node, pattern: None }, window),
+        (Subject::Get { node, pattern: pattern() }, instant),
+        (Subject::Find { pattern: pattern() }, instant),
+        (Subject::Members, window),
+    ];
+    questions.map(|(subject, scope)| Question { subject, scope }).into()
 }
 
 /// A question about sealed time. Half are about liars and their peers, if there are any.
@@ -187,8 +221,7 @@ pub(super) fn ask_through(
             offline.answer == verdict.answer
         })
     });
-    let sealed = seal.rows().map(|row| (row.head.signer, row.head.body.end)).collect();
-    Some(Asked { number, question: question.clone(), verdict, sealed, calm, known, checks_offline })
+    Some(Asked { calm, known, checks_offline, ..Asked::new(number, question, seal, verdict) })
 }
 
 pub(super) fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {

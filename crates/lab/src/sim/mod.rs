@@ -7,6 +7,7 @@ mod actions;
 mod application;
 mod asking;
 mod convergence;
+mod cuts;
 mod history;
 mod host;
 #[cfg(test)]
@@ -77,7 +78,7 @@ impl Violation {
 
 /// One run. With `only`, its liars tell that lie, whichever the seed would draw.
 pub fn run(seed: u64, only: Option<Kind>) -> Report {
-    catch_unwind(|| run::run(seed, only)).unwrap_or_else(|_| {
+    catch_unwind(|| run::run(seed, only, cuts::Cuts::FEW)).unwrap_or_else(|_| {
         let violations = vec![Violation::of_the_fleet("progress", "a node or the asker panicked")];
         Report { seed, violations, ..Report::default() }
     })

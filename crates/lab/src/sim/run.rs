@@ -3,9 +3,11 @@
 use inquest_check::{Certified, Question, Row, Subject};
 use inquest_roster::{COPIES, Hash, NodeId, Time};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::asking::{self, Asked};
+use super::cuts::Cuts;
 use super::host::Host;
 use super::luck::Luck;
 use super::plan::{Action, Plan};
@@ -38,7 +40,7 @@ struct Run {
     logs: Vec<SealedLog>,
 }
 
-pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
+pub(super) fn run(seed: u64, only: Option<Kind>, cuts: Cuts) -> Report {
     // A run about one kind of lie keeps to simple faults, under which the lie is told more often.
     let plan = Plan::draw(&mut seeded(seed, "plan", 0), only.is_none());
     let mut world = setup::world(seed, &plan);
@@ -78,6 +80,7 @@ pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
     run.ask_in_calm();
     run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
     run.ask_about_bursts();
+    run.ask_in_haste(cuts, &mut seeded(seed, "cuts", 0));
     Report { placement, ..run.judge(seed, kind, healed) }
 }
 
@@ -203,6 +206,27 @@ impl Run {
             self.ask(&seal, number, &[], true);
             self.ask(&seal, number, &some, some.is_empty());
             self.ask_again(&seal, number);
+        }
+    }
+
+    /// Takes the question that showed most lies, asks it with every verb, and cuts each short.
+    fn ask_in_haste(&mut self, cuts: Cuts, rng: &mut ChaCha8Rng) {
+        let worst = |is_such: fn(&Subject) -> bool| {
+            let such = self.asked.iter().filter(|asked| is_such(&asked.question.subject));
+            such.max_by_key(|asked| asked.faulty_vertices()).map(|asked| asked.question.clone())
+        };
+        let of_tuple = worst(|it| matches!(it.about(), (Some(_), Some(_))));
+        let of_event = worst(|it| matches!(it, Subject::Event { .. }));
+        let Some(seal) = self.seal() else { return };
+        let questions = of_tuple.iter().flat_map(asking::every_kind).chain(of_event);
+        for question in questions.collect::<Vec<_>>().choose_multiple(rng, cuts.questions).cloned()
+        {
+            let number = self.questions.len();
+            self.questions.push(question);
+            self.ask(&seal, number, &[], false);
+            let (world, question) = (&self.world, (number, &self.questions[number]));
+            let reply = |source, request: &_| asking::reply(world, source, request);
+            self.asked.extend(cuts.ask(&world.cluster, &seal, question, reply, rng));
         }
     }
 

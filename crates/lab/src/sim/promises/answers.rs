@@ -6,7 +6,7 @@ use inquest_check::Answer;
 use inquest_roster::NodeId;
 
 use super::falsehoods::{Falsehood, falsehoods};
-use super::{Finding, leads, lies_have_names, no_false_green, past_holds_still};
+use super::{Finding, leads, lies_have_names, no_false_green, no_silent_gaps, past_holds_still};
 use crate::sim::Violation;
 use crate::sim::asking::Asked;
 use crate::sim::truth::Truth;
@@ -38,6 +38,7 @@ impl<'a> Answers<'a> {
         found.extend(self.each("no false green", leads::check));
         found.extend(self.each("lies have names", lies_have_names::in_answer));
         found.extend(self.each("the past holds still", past_holds_still::in_answer));
+        found.extend(self.each("no silent gaps", no_silent_gaps::only_fills_in));
         found
     }
 

@@ -24,6 +24,7 @@ use self::edits::Edits;
 use self::replies::Replies;
 use self::scripts::{SCRIPTS, Script};
 use self::stage::{LIAR, Stage};
+use super::cuts::Cuts;
 use super::promises::Answers;
 use super::truth::{SealedLog, Truth};
 use super::{Violation, on_every_core};
@@ -59,6 +60,10 @@ const MAX_LISTED: usize = 6;
 
 /// Tries each case with up to `most` edits. After an edit to the log, only the next `reach` chances count.
 pub fn search(most: usize, reach: usize) -> Findings {
+    search_cutting(most, reach, Cuts::NONE)
+}
+
+pub(super) fn search_cutting(most: usize, reach: usize, cuts: Cuts) -> Findings {
     let findings = Mutex::default();
     let clusters = SCRIPTS.each_ref().map(stage::cluster);
     let mut cases: Vec<_> =
@@ -67,7 +72,7 @@ pub fn search(most: usize, reach: usize) -> Findings {
         let next = Mutex::new(Vec::new());
         on_every_core(cases.len() as u64, |index| {
             let case = &cases[index as usize];
-            let chances = case.judge(&clusters[case.script], &findings);
+            let chances = case.judge(&clusters[case.script], cuts, &findings);
             let first = case.edits.last().map_or(0, |last| last + 1);
             let later =
                 (first..chances).take(if first <= Replies::ALL.len() { usize::MAX } else { reach });
@@ -83,16 +88,20 @@ pub fn search(most: usize, reach: usize) -> Findings {
 
 impl Case {
     pub fn run(&self) -> Findings {
+        self.run_cutting(Cuts::NONE)
+    }
+
+    pub(super) fn run_cutting(&self, cuts: Cuts) -> Findings {
         let findings = Mutex::default();
-        self.judge(&stage::cluster(&SCRIPTS[self.script]), &findings);
+        self.judge(&stage::cluster(&SCRIPTS[self.script]), cuts, &findings);
         findings.into_inner()
     }
 
     /// Returns how many chances the liar had.
-    fn judge(&self, cluster: &Arc<Cluster>, findings: &Mutex<Findings>) -> usize {
+    fn judge(&self, cluster: &Arc<Cluster>, cuts: Cuts, findings: &Mutex<Findings>) -> usize {
         let script = &SCRIPTS[self.script];
         let stage = Stage::play(cluster, script, Edits::of(&self.edits));
-        let judged = catch_unwind(AssertUnwindSafe(|| judge(&stage, script)));
+        let judged = catch_unwind(AssertUnwindSafe(|| judge(&stage, script, cuts)));
         let (violations, [answers, touched, named]) = judged.unwrap_or_else(|_| {
             (vec![Violation::of_the_fleet("progress", "the asker panicked")], [0; 3])
         });
@@ -117,8 +126,8 @@ impl Case {
 }
 
 /// The violations, the number of answers, and whether the liar was touched and named.
-fn judge(stage: &Stage, script: &Script) -> (Vec<Violation>, [u64; 3]) {
-    let asked = questions::ask_all(stage, script);
+fn judge(stage: &Stage, script: &Script, cuts: Cuts) -> (Vec<Violation>, [u64; 3]) {
+    let asked = questions::ask_all(stage, script, cuts);
     let read = |(me, node): (_, &stage::Node)| {
         let mut log = SealedLog::default();
         log.extend(&node.packer.head(), &node.pages, me == LIAR);

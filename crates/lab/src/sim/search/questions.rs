@@ -1,33 +1,50 @@
 //! What is asked in each case.
 
+use std::cmp::Reverse;
+use std::mem::discriminant;
+
 use inquest_check::{Question, Scope, Subject};
-use inquest_find::serve;
+use inquest_find::{Request, serve};
 use inquest_roster::{NodeId, Time};
 use itertools::Itertools;
 
 use super::replies::Replies;
 use super::scripts::Script;
 use super::stage::{LIAR, Stage};
+use crate::seeded;
 use crate::sim::asking::{Asked, ask_through};
+use crate::sim::cuts::Cuts;
 
 /// Makes standing leaves of all that is a block old.
 const SHORT_LOOKBACK_MS: u64 = 1;
 
-/// A liar that edits its replies is asked twice, and tells the truth the first time.
-pub fn ask_all(stage: &Stage, script: &Script) -> Vec<Asked> {
+/// A liar that edits its replies is asked twice, and tells the truth the first time. Of each kind of
+/// question, the one that shows most lies is also cut short.
+pub fn ask_all(stage: &Stage, script: &Script, cuts: Cuts) -> Vec<Asked> {
     let (seal, questions) = (stage.seal(), questions(stage, script));
-    let ask = |(edit, (number, question)): (Option<Replies>, (usize, &Question))| {
-        ask_through(&stage.cluster, &seal, number, question, true, &[], |source, request| {
-            let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
-            let reply = serve(&stage.cluster, signer, &stage.nodes[owner.index()].pages, request);
-            match edit.filter(|_| source == LIAR) {
-                Some(edit) => edit.edit(reply),
-                None => Some(reply),
-            }
-        })
+    let served = |source: NodeId, request: &Request| {
+        let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
+        Some(serve(&stage.cluster, signer, &stage.nodes[owner.index()].pages, request))
     };
+    let ask =
+        |(edit, (number, question)): (Option<Replies>, (usize, &Question))| {
+            ask_through(&stage.cluster, &seal, number, question, true, &[], |source, request| {
+                match edit.filter(|_| source == LIAR) {
+                    Some(edit) => edit.edit(served(source, request)?),
+                    None => served(source, request),
+                }
+            })
+        };
     let tellings = [None, stage.edits.replies].into_iter().dedup();
-    tellings.cartesian_product(questions.iter().enumerate()).filter_map(ask).collect()
+    let whole =
+        tellings.cartesian_product(questions.iter().enumerate()).filter_map(ask).collect_vec();
+    let with_lies = whole.iter().filter(|asked| !asked.verdict.answer.is_clean());
+    let worst = with_lies.sorted_by_key(|asked| Reverse(asked.faulty_vertices()));
+    let worst = worst.unique_by(|asked| discriminant(&asked.question.subject)).take(cuts.questions);
+    let rng = &mut seeded(0, "cuts", 0);
+    let cut = |it: &Asked| cuts.ask(&stage.cluster, &seal, (it.number, &it.question), served, rng);
+    let partial = worst.flat_map(cut).collect_vec();
+    whole.into_iter().chain(partial).collect()
 }
 
 /// Each record of the liar, and each watched tuple at each instant and over the whole script.
