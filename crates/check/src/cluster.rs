@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use inquest_roster::{NodeId, Roster, Rosters, Signed, Timing};
+use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
 /// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
@@ -46,6 +46,11 @@ impl Cluster {
     /// The latest roster.
     pub fn roster(&self) -> &Roster {
         self.rosters.latest()
+    }
+
+    /// Whether the roster and the seal tell of every loss. Before format 3, the notaries' lists do.
+    pub fn seals_losses(&self) -> bool {
+        self.rosters.format() >= Format::Third
     }
 
     /// Versions with the same text share one `Arc`.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use foldhash::HashSet;
-use inquest_check::{Attestation, CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
+use inquest_check::{CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
-use inquest_roster::{Signed, Signer, Time};
+use inquest_roster::{Never, Signed, Signer, Time};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +39,7 @@ pub struct Request {
     pub hops: Vec<Hop>,
     /// Pages that the asker has, in order.
     pub have: Vec<PageId>,
-    /// The asker's [`CHECKER`], or 0 if the tasks read the same pages in every release. Release 0.2.0
-    /// has a flag here, and can read no larger number.
+    /// The asker's [`CHECKER`], or 0 if the tasks read the same pages in every release.
     pub checker: u32,
     /// Whether it is part of a huge question, and so should give way to other work.
     pub can_wait: bool,
@@ -52,8 +51,8 @@ pub struct Reply {
     pub pages: Vec<Packed>,
     /// The owner signs for what it serves, so that a rewritten page convicts it.
     pub served: Option<Signed<Served>>,
-    /// Never sent and never read. It keeps its place in the encoding.
-    pub attestation: Option<Signed<Attestation>>,
+    /// Keeps the later fields in their places.
+    pub reserved: Option<Never>,
     /// Added by an owner whose store found one of the pages damaged.
     pub damaged: Option<Signed<Damaged>>,
     /// Where the walk is likely to go next.

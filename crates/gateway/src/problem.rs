@@ -62,7 +62,7 @@ impl From<BadQuery> for Problem {
 impl From<AskError> for Problem {
     fn from(error: AskError) -> Self {
         let (cause, fix) = match error {
-            AskError::Refused { refused: Refused::TooNew { .. }, .. } => {
+            AskError::Refused { refused: Refused::TooNew { .. }, .. } | AskError::Unsealed(_) => {
                 (Cause::TooNew, "ask about an earlier time, or ask again later")
             }
             AskError::Refused { refused: Refused::TooOld { .. }, .. } => {

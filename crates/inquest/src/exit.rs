@@ -41,7 +41,9 @@ pub fn of_error(error: &anyhow::Error) -> u8 {
         return TOO_NEW;
     }
     match error.downcast_ref() {
-        Some(AskError::Refused { refused: Refused::TooNew { .. }, .. }) => TOO_NEW,
+        Some(AskError::Refused { refused: Refused::TooNew { .. }, .. } | AskError::Unsealed(_)) => {
+            TOO_NEW
+        }
         Some(AskError::Refused { refused: Refused::TooOld { .. }, .. }) => TOO_OLD,
         Some(AskError::Call { error: CallError::Refused(Refusal::Invalid(_)), .. }) => USAGE,
         _ if error.is::<BadQuery>() || error.is::<UnknownNode>() => USAGE,

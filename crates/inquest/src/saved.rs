@@ -78,6 +78,7 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         report["missing"] = json!(answer.missing);
         report["signed_by"] = json!(saved_by);
         report["former_key"] = json!(checked.matches == Match::FormerKey);
+        report["doubted"] = json!(checked.matches == Match::Doubted);
         report["former_notaries"] = json!(has_former_notaries);
     }
     if let Content::Evidence { is_under_former_key, .. } = checked.content {
@@ -97,6 +98,9 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
         ),
         Match::Reworded => format!(
             "REVISED {against}\nWORDS   its facts are confirmed, but not all of its notes and sentences; these are from its proof\n"
+        ),
+        Match::Doubted => format!(
+            "UNSURE  {against}\nLOST    a recovery has since found that a log in it may lack writes of that time\n        below is what its proof gives with that gap\n"
         ),
         Match::FormerKey => format!(
             "UNSURE  {against}\nKEY     it rests on evidence under a key that has since been replaced, which a thief could have made\n        below is what its proof gives without that\n"

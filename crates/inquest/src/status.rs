@@ -158,7 +158,13 @@ fn summary(fleet: &Fleet) -> String {
         [] => String::new(),
         nodes => format!("COPIES  too few whole copies of the logs of {}\n", names(nodes)),
     };
-    lines.join("\n") + "\n" + &short + &waiting.collect::<String>() + more
+    let recovery = fleet.needs_recovery.iter().map(|why| format!("RECOVER {}\n", printable(why)));
+    lines.join("\n")
+        + "\n"
+        + &recovery.collect::<String>()
+        + &short
+        + &waiting.collect::<String>()
+        + more
 }
 
 fn horizon(fleet: &Fleet) -> String {

@@ -17,7 +17,6 @@ use crate::allowance::Deadlines;
 use crate::leads::Leads;
 use crate::pinned::Pinned;
 use crate::seals::Seals;
-use crate::settling::Settling;
 use crate::sources::Sources;
 use crate::walking::{Inquiry, Stage, Walker};
 
@@ -40,7 +39,6 @@ struct Inner {
     seals: Seals,
     pinned: Pinned,
     leads: Leads,
-    settling: Settling,
     walker: Walker,
 }
 
@@ -52,6 +50,8 @@ pub enum AskError {
     Program(#[from] BadProgram),
     #[error("no notary gave a seal; is the cluster running, and is this its roster?")]
     NoSeal,
+    #[error("no notary is in reach, and no other node has a seal that covers {0}")]
+    Unsealed(Time),
     #[error("{refused}{}", if *.stalled { "; sealing has stopped, so too few notaries are connected, or else this machine's clock is ahead of the cluster's; see `inquest status`" } else { "" })]
     Refused { refused: Refused, stalled: bool },
     #[error("other large questions have held the memory that this one needs for too long")]
@@ -77,8 +77,8 @@ impl Asker {
     fn new(client: Client, key: SecretKey, dir: Option<Dir>) -> Result<Self, AskError> {
         let seals = Seals::new(Cluster::new(client.rosters())?, dir);
         let (pinned, walker) = (Pinned::default(), Walker::new(client.clone()));
-        let (leads, settling) = Default::default();
-        Ok(Self(Arc::new(Inner { client, key, seals, pinned, leads, settling, walker })))
+        let leads = Leads::default();
+        Ok(Self(Arc::new(Inner { client, key, seals, pinned, leads, walker })))
     }
 
     pub fn client(&self) -> &Client {
@@ -112,14 +112,7 @@ impl Asker {
             let asker = self.clone();
             tokio::spawn(async move { asker.seal().await });
         }
-        let seal = self.0.seals.covering(self.client(), time, SEAL_WAIT).await;
-        Ok(self.settled(seal.ok_or(AskError::NoSeal)?).await)
-    }
-
-    /// Just after a rollback, waits for the witnesses' word on the logs in the seal.
-    async fn settled(&self, seal: Certified) -> Certified {
-        self.0.settling.wait(self.client(), &seal).await;
-        seal
+        self.0.seals.covering(self.client(), time, SEAL_WAIT).await
     }
 
     /// How far the cluster's time was ahead at each of these real times.
@@ -154,11 +147,8 @@ impl Asker {
         debug!(verb = question.subject.verb(), "began");
         let Inner { pinned, walker, .. } = &*self.0;
         let is_dated = !matches!(question.subject, Subject::Event { .. });
-        let newest = if is_dated {
-            self.seal_for(question.scope.to).await?
-        } else {
-            self.settled(self.seal().await?).await
-        };
+        let newest =
+            if is_dated { self.seal_for(question.scope.to).await? } else { self.seal().await? };
         let cluster = self.cluster();
         let seal = if is_dated {
             self.check_retention(question.scope.from, &newest)?;

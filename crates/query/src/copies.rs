@@ -2,13 +2,14 @@
 //! or waiting, the keepers are asked.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::{Certified, Row};
-use inquest_net::{CallError, Refusal, Request, Response};
+use inquest_net::{Request, Response};
 use inquest_roster::{COPIES, NodeId, Time};
 use itertools::Itertools;
 use tokio::time::timeout;
@@ -21,8 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const ASKED: usize = 2 * COPIES;
 
 type Reports = BTreeMap<NodeId, OwnReport>;
-/// Each node that has admitted a lost span, and the end of that span.
-type Admitted = [(NodeId, Time)];
+/// Each node that has admitted a lost span, and when the blocks closed that it may lack for that.
+type Admitted = [(NodeId, RangeInclusive<Time>)];
 
 /// The blocks that a whole copy may lack.
 struct Excused<'a> {
@@ -33,7 +34,8 @@ struct Excused<'a> {
 
 impl Excused<'_> {
     fn has(&self, owner: NodeId, closed: Time) -> bool {
-        closed <= self.expired_until || self.admitted.contains(&(owner, closed))
+        closed <= self.expired_until
+            || self.admitted.iter().any(|(node, lost)| *node == owner && lost.contains(&closed))
     }
 }
 
@@ -84,10 +86,6 @@ impl Asker {
         match timeout(PATIENCE, self.client().call(keeper, &request)).await {
             Ok(Ok(Response::Done)) => true,
             Ok(Ok(Response::HoleUntil(time))) => excused.has(row.head.signer, time),
-            // An earlier release cannot be asked, so the owner's word stands for it.
-            Ok(Err(CallError::Refused(refusal))) if refusal == Refusal::unreadable() => {
-                row.holders.iter().take(COPIES).contains(&keeper)
-            }
             _ => false,
         }
     }
@@ -99,7 +97,8 @@ mod tests {
 
     #[test]
     fn a_whole_copy_may_lack_only_what_has_expired_or_is_admitted() {
-        let excused = Excused { admitted: &[(NodeId(1), Time(30))], expired_until: Time(10) };
+        let excused =
+            Excused { admitted: &[(NodeId(1), Time(30)..=Time(30))], expired_until: Time(10) };
         let holes = [(0, 10), (0, 11), (0, 30), (1, 30)];
         let found = holes.map(|(owner, closed)| excused.has(NodeId(owner), Time(closed)));
         assert_eq!(found, [true, false, false, true]);

@@ -1,21 +1,26 @@
 //! `inquest status`: the latest seal, and every fault that the notaries can prove.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
-use inquest_check::{Certified, Cluster, Evidence, LostSpan};
+use inquest_check::seal::{Excerpt, LossKind};
+use inquest_check::{Certified, Cluster, Evidence, FaultKind, LostSpan, lost_spans};
 use inquest_net::{CallError, Refusal, Request, Response};
-use inquest_proto::{Hearsay, Rollback, Rollbacks};
 use inquest_roster::{COPIES, NodeId, Standing, Time};
+use inquest_seal::Rollback;
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
+use crate::own_reports::OwnReport;
+use crate::rollbacks::{Testimony, skipped_at};
 use crate::{AskError, Asker};
 
 /// How many notaries are asked for evidence. Liars are under a third of them.
@@ -61,10 +66,15 @@ pub struct Fleet {
     pub faults_complete: bool,
     /// One for each node and kind of fault, under the key that the node has now.
     pub faults: Vec<Accusation>,
-    /// The nodes that are out, and whose logs a restore of the notaries may have cut short. And those
-    /// that admitted a loss under a key that has been replaced.
+    /// The spans within the retention in which a log may lack writes.
+    #[serde(default)]
+    pub lost: Vec<Lost>,
+    /// The nodes of those spans, unless `faults` names them for lost data.
     #[serde(default)]
     pub cut_short: Vec<String>,
+    /// Why an operator should run `inquest recover`.
+    #[serde(default)]
+    pub needs_recovery: Option<String>,
     /// The evidence for each of `faults`.
     #[serde(skip)]
     pub evidence: Vec<Evidence>,
@@ -73,6 +83,14 @@ pub struct Fleet {
     #[serde(skip)]
     pub former_evidence: Vec<Evidence>,
     pub nodes: Vec<NodeStatus>,
+}
+
+/// The log is whole up to and with `from`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lost {
+    pub node: String,
+    pub from: String,
+    pub until: String,
 }
 
 /// How the horizon stands to the asker's clock.
@@ -111,20 +129,32 @@ impl Asker {
         let roster = cluster.roster();
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
-        let (mut doubted, mut admitted) = (Vec::new(), Vec::new());
+        let mut listed = Vec::new();
         for evidence in offered.into_iter().unique_by(inquest_roster::encode) {
             if let Ok(fault) = evidence.verify(&cluster) {
                 let accusation = Accusation::of(&fault, roster);
                 let is_former = evidence.is_under_former_key(&cluster);
-                doubted
-                    .extend(evidence.lost_span().filter(|_| is_former).map(|it| (fault.node, it)));
-                admitted.extend(evidence.lost_span().map(|it| (fault.node, it.until)));
+                listed.extend(evidence.lost_span().map(|span| (fault.node, span)));
                 let proven = if is_former { &mut former } else { &mut current };
                 proven.entry((fault.node, fault.kind)).or_insert((accusation, evidence));
             }
         }
+        let ends = cluster.rosters().doubts().iter().map(|it| (it.node, it.until));
+        let ends = ends.chain(listed.iter().map(|(node, span)| (*node, span.until)));
+        let mut admitted = ends.map(|(node, end)| (node, end..=end)).collect_vec();
+        for row in seal.rows() {
+            let blocks = row.lost.iter().filter(|loss| loss.kind == LossKind::Blocks);
+            admitted
+                .extend(blocks.map(|loss| (row.head.signer, loss.from.plus_ms(1)..=loss.until)));
+        }
         let short = self.short_of_copies(&seal, &reports, &admitted).await;
-        let (faults, evidence) = current.into_values().unzip();
+        let (faults, evidence): (Vec<Accusation>, _) = current.into_values().unzip();
+        let lost = lost(&cluster, &seal, &rollbacks, &listed);
+        let is_named = |node: &String| {
+            faults.iter().any(|it| it.node == *node && it.kind == FaultKind::LostData)
+        };
+        let cut_short =
+            lost.iter().map(|it| it.node.clone()).dedup().filter(|it| !is_named(it)).collect();
         let (former_faults, former_evidence) = former.into_values().unzip();
         let nodes: Vec<_> =
             roster.members().map(|(node, _)| describe(&cluster, &seal, node, &skews)).collect();
@@ -159,7 +189,9 @@ impl Asker {
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
             faults_complete,
             faults,
-            cut_short: cut_short(&cluster, &seal, &rollbacks, &doubted),
+            lost,
+            cut_short,
+            needs_recovery: needs_recovery(&cluster, &reports, self.has_fresh_seal()),
             evidence,
             former_faults,
             former_evidence,
@@ -190,19 +222,7 @@ impl Asker {
 
     async fn rollbacks(&self) -> Vec<Rollback> {
         let cluster = self.cluster();
-        let ask = |notary| async move {
-            match self.client().call(notary, &Request::Rollbacks).await {
-                Ok(Response::Rollbacks(pairs)) if pairs.len() <= Rollback::MAX_KEPT => {
-                    Some(pairs.into_iter().map(|pair| (notary, pair)).collect())
-                }
-                _ => None,
-            }
-        };
-        let (mut hearsay, mut known) = (Hearsay::default(), Rollbacks::default());
-        for (from, pair) in self.offered(ask).await.0 {
-            hearsay.learn(from, pair, &mut known, cluster.rosters());
-        }
-        known.all().iter().map(|it| Rollback::clone(it)).collect()
+        self.offered(|notary| skipped_at(self.client(), &cluster, notary)).await.0
     }
 
     /// All that some notaries give, and whether enough replied for one to be correct.
@@ -244,25 +264,63 @@ impl Asker {
     }
 }
 
-/// A node that is out admits nothing, and its row cannot show whether the node had gone on under the lost
-/// seals. A rollback counts for as long as questions can be asked about its time. So does a span
-/// that is `doubted`, since the key that admitted it has been replaced.
-fn cut_short(
+/// The spans that questions can still be asked about. Before format 3, those that are `listed` count too.
+/// So does the time from the end of an excluded node's log to a lost seal, since that node admits nothing.
+fn lost(
     cluster: &Cluster,
     seal: &Certified,
-    rollbacks: &[Rollback],
-    doubted: &[(NodeId, LostSpan)],
-) -> Vec<String> {
+    skipped: &[Rollback],
+    listed: &[(NodeId, LostSpan)],
+) -> Vec<Lost> {
     let (roster, rosters) = (cluster.roster(), cluster.rosters());
+    let mut spans = if cluster.seals_losses() { Vec::new() } else { listed.to_vec() };
+    for (node, _) in roster.members() {
+        let from = seal.row(node).map_or(Time(0), |row| row.head.body.closed);
+        let skipped =
+            skipped.iter().filter(|it| !roster.is_active(node) && it.may_concern(node, rosters));
+        let cut = skipped.map(|it| LostSpan { from, until: it.lost.header.horizon });
+        let all = lost_spans(node, rosters.doubts(), seal).chain(cut.filter(|it| from < it.until));
+        spans.extend(all.map(|span| (node, span)));
+    }
     let oldest = seal.time().minus_ms(roster.timing.retention_ms);
-    let is_short = |&node: &NodeId| {
-        let end = seal.row(node).map_or(Time(0), |row| row.head.body.closed);
-        let mut recent = rollbacks.iter().filter(|it| it.lost.header.time >= oldest);
-        !roster.is_active(node)
-            && recent.any(|it| it.may_concern(node, rosters) && end < it.lost.header.horizon)
-            || doubted.iter().any(|(it, span)| *it == node && span.until >= oldest)
+    let shown = |(node, LostSpan { from, until })| Lost {
+        node: roster.name(node),
+        from: from.to_string(),
+        until: until.to_string(),
     };
-    roster.members().map(|(node, _)| node).filter(is_short).map(|node| roster.name(node)).collect()
+    spans.into_iter().filter(|(_, span)| span.until >= oldest).sorted().dedup().map(shown).collect()
+}
+
+/// Why `inquest recover` is due. A liar can claim a halt, but not stop the seals from coming.
+fn needs_recovery(
+    cluster: &Cluster,
+    reports: &BTreeMap<NodeId, OwnReport>,
+    is_sealing: bool,
+) -> Option<String> {
+    let (roster, rosters) = (cluster.roster(), cluster.rosters());
+    let all = || reports.iter().map(|(&node, it)| (roster.name(node), &it.sealing));
+    let halted =
+        all().filter(|_| !is_sealing).filter_map(|(name, it)| Some((name, it.halt.as_ref()?)));
+    let most = halted
+        .into_group_map_by(|(_, halt)| discriminant(*halt))
+        .into_values()
+        .max_by_key(Vec::len);
+    if let Some([(name, halt), ..]) = most.as_deref() {
+        return Some(format!("{name} has stopped sealing: {halt}"));
+    }
+    if let Some((name, _)) = all().find(|(_, it)| Testimony::of(it, rosters) == Testimony::Proven) {
+        return Some(format!("{name} has proof that the seals went back; run `inquest recover`"));
+    }
+    let is_late =
+        |seen: &Arc<Excerpt>| seen.header.is_superseded(rosters) && seen.verify(rosters).is_ok();
+    all().find_map(|(name, it)| {
+        let what = match (&it.conflict, &it.late) {
+            (Some(_), _) => "it has seen the seals go back",
+            (_, Some(seen)) if is_late(seen) => "the last recovery missed its disk",
+            _ => return None,
+        };
+        Some(format!("{name} says that {what}; if so, run `inquest recover`"))
+    })
 }
 
 fn describe(

@@ -26,9 +26,10 @@ impl Asker {
         let mut calls: FuturesUnordered<_> =
             nodes.into_iter().map(|node| self.client().call(node, &request)).collect();
         let (mut latest, deadline) = (None::<Header>, Instant::now() + PATIENCE);
+        let rank = |header: &Header| header.rank(cluster.rosters());
         while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
             if let Ok(Response::Seen(Some(seen))) = reply
-                && seen.header.time > latest.as_ref().map_or(known.time(), |header| header.time)
+                && rank(&seen.header) > rank(latest.as_ref().unwrap_or(&known.seal().header))
                 && seen.certificate.has_correct_signer(&seen.header, cluster.rosters())
                 && seen.verify(cluster.rosters()).is_ok()
             {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use inquest_net::{CallError, Client, Lead, Refusal, Request, Response, Shifts};
+use inquest_net::{CallError, Client, Lead, Request, Response, Shifts};
 use inquest_roster::Time;
 use itertools::Itertools;
 use rand::seq::SliceRandom;
@@ -62,12 +62,7 @@ impl Poll {
         while 2 * calm < asked
             && let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await
         {
-            let shifts = match reply {
-                Ok(Response::Shifts(shifts)) => shifts,
-                // An earlier release keeps no notes.
-                Err(CallError::Refused(Refusal::Invalid(_))) => Shifts::default(),
-                _ => continue,
-            };
+            let Ok(Response::Shifts(shifts)) = reply else { continue };
             let now = Time::now();
             calm += usize::from(never_led(&shifts, now));
             replies.push((shifts, now));
@@ -183,13 +178,6 @@ mod tests {
 
     fn claim(lead_ms: i64) -> Result<Response, CallError> {
         Ok(Response::Shifts(Shifts { lead_ms, ..Shifts::default() }))
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn notaries_of_an_earlier_release_outvote_a_liar() {
-        let old = || (5, Err(CallError::Refused(Refusal::Invalid(String::new()))));
-        let lead = lead_from(vec![(1, claim(60_000)), old(), old(), old()]).await;
-        assert_eq!(lead, Lead::default());
     }
 
     #[tokio::test(start_paused = true)]

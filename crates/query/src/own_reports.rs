@@ -1,4 +1,4 @@
-//! What each node says of itself: its clock, and the copies of its log.
+//! What each node says of itself: its clock, the copies of its log, and the seals that it has seen.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,9 +7,11 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inquest_net::{Request, Response};
 use inquest_roster::{NodeId, Time};
+use inquest_seal::Sealing;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Asker;
+use crate::rollbacks::sealing_at;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long each further reply is waited for, once most nodes have given one.
@@ -21,6 +23,7 @@ pub(crate) struct OwnReport {
     pub skew_ms: i64,
     /// How many witnesses have all of its log. None unless it is recording.
     pub whole_copies: Option<usize>,
+    pub sealing: Sealing,
 }
 
 impl Asker {
@@ -42,12 +45,12 @@ impl Asker {
 
     async fn own_report(&self, node: NodeId) -> Option<(NodeId, OwnReport)> {
         let asked = Time::now();
-        let Ok(Response::Status(status)) = self.client().call(node, &Request::Status).await else {
-            return None;
-        };
-        let nearest = status.clock.max(asked).min(Time::now());
+        let status = async { (self.client().call(node, &Request::Status).await, Time::now()) };
+        let ((status, replied), sealing) = tokio::join!(status, sealing_at(self.client(), node));
+        let Ok(Response::Status(status)) = status else { return None };
+        let nearest = status.clock.max(asked).min(replied);
         let skew_ms = i64::try_from(status.clock.0).ok()?.saturating_sub_unsigned(nearest.0);
         let whole_copies = status.recording.then_some(status.holders.len());
-        Some((node, OwnReport { skew_ms, whole_copies }))
+        Some((node, OwnReport { skew_ms, whole_copies, sealing: sealing.unwrap_or_default() }))
     }
 }

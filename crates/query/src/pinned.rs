@@ -48,7 +48,9 @@ impl Pinned {
         let has_news = gaps.any(|node| {
             let (then, now) = (used.row(node), newest.row(node));
             let moved = then.zip(now).is_none_or(|(then, now)| {
-                then.holders != now.holders || then.head.incarnation != now.head.incarnation
+                then.holders != now.holders
+                    || then.lost != now.lost
+                    || then.head.incarnation != now.head.incarnation
             });
             then != now && (moved || used.is_overdue(node))
         });

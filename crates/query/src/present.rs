@@ -21,17 +21,19 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(100);
 
 impl Asker {
-    /// A time at or after every write that `node` has confirmed or, with no node, that any node
-    /// which replies has.
+    /// A time at or after every write that `node` has confirmed or, with no node, that any node has.
     pub async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {
         let Some(node) = node else {
             let cluster = self.cluster();
             let calls: FuturesUnordered<_> =
                 cluster.roster().active().map(|node| self.log_time(node)).collect();
             let times: Vec<_> = calls.collect().await;
-            let sealed = self.seal().await?.time();
-            let credible = times.into_iter().flatten().filter(|&it| it <= latest_date(sealed));
-            return Ok(credible.fold(sealed, Time::max));
+            let seal = self.seal().await?;
+            // A write is confirmed only once it is sealed, so its row speaks for a silent node.
+            let sealed = seal.rows().map(|row| row.head.body.closed);
+            let times = times.into_iter().flatten().chain(sealed);
+            let credible = times.filter(|&it| it <= latest_date(seal.time()));
+            return Ok(credible.fold(seal.time(), Time::max));
         };
         let said = self.log_time(node).await;
         let seal = self.seal().await?;

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::Instant;
 
+use crate::AskError;
 use crate::hedge::{Race, Turn};
 use crate::lane::{Size, in_lane};
 use crate::liveness::is_down;
@@ -90,11 +91,16 @@ impl Seals {
     }
 
     /// A seal whose horizon is at or after `time` or, once `wait` has passed, the newest there is.
-    pub async fn covering(&self, client: &Client, time: Time, wait: Duration) -> Option<Certified> {
+    pub async fn covering(
+        &self,
+        client: &Client,
+        time: Time,
+        wait: Duration,
+    ) -> Result<Certified, AskError> {
         let deadline = Instant::now() + wait;
         let covers = |seal: &Certified| seal.horizon() >= time;
         if let Some(seal) = self.at_hand().filter(covers) {
-            return Some(seal);
+            return Ok(seal);
         }
         let is_future = |seal: &Certified| {
             time > Time::now().plus_ms(FUTURE_MS).max(seal.time().plus_ms(MAX_LOG_LEAD_MS))
@@ -104,7 +110,7 @@ impl Seals {
                 return self.held_by_others(client, time).await;
             };
             if covers(&seal) || is_future(&seal) || Instant::now() >= deadline {
-                return Some(seal);
+                return Ok(seal);
             }
             tokio::time::sleep(POLL).await;
         }
@@ -198,8 +204,9 @@ impl Seals {
         {
             self.learn(client);
         }
-        // After notaries are restored from a backup, a later seal can have a lower height.
-        if Some(seal.header.time) <= self.known.lock().seal.as_ref().map(Certified::time) {
+        let cluster = self.cluster();
+        let rank = |seal: &Seal| seal.header.rank(cluster.rosters());
+        if Some(rank(&seal)) <= self.known.lock().seal.as_ref().map(|it| rank(it.seal())) {
             return;
         }
         if let Some(seal) = self.checked(seal).await {
@@ -223,22 +230,26 @@ impl Seals {
 
     /// A seal that covers `time`, from a node that is no notary. It may be minutes old, so it is not
     /// kept as the newest.
-    async fn held_by_others(&self, client: &Client, time: Time) -> Option<Certified> {
+    async fn held_by_others(&self, client: &Client, time: Time) -> Result<Certified, AskError> {
         let (cluster, request) = (self.cluster(), Request::Seal { after: None });
         let others =
             cluster.roster().active().filter(|&it| !cluster.rosters().duties().is_notary(it));
         let others = others.choose_multiple(&mut rand::rng(), MAX_CANVASSED);
         let call = |node| tokio::time::timeout(PATIENCE, client.call(node, &request));
         let mut calls: FuturesUnordered<_> = others.into_iter().map(call).collect();
+        let mut error = AskError::NoSeal;
         while let Some(reply) = calls.next().await {
+            if matches!(reply, Ok(Ok(_))) {
+                error = AskError::Unsealed(time);
+            }
             if let Ok(Ok(Response::Seal(Some(seal)))) = reply
                 && seal.header.horizon >= time
                 && let Some(seal) = self.checked(*seal).await
             {
-                return Some(seal);
+                return Ok(seal);
             }
         }
-        None
+        Err(error)
     }
 
     /// Whether a third of the nodes may have moved on to a newer roster, and were not lately asked.

@@ -21,6 +21,8 @@ pub enum Match {
     /// It says what its proof gave, but that rests on evidence under a key that has been replaced
     /// since, which a thief of the key could have made.
     FormerKey,
+    /// It says what its proof gave, but a recovery has since put a time in doubt that it rests on.
+    Doubted,
 }
 
 /// One part of an answer: its name, and what to say if it differs.

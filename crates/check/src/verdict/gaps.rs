@@ -8,9 +8,6 @@ use super::graph::{Graph, Trust};
 use crate::queries::Loss;
 use crate::{Cut, LostSpan};
 
-/// The reason of the gap at a node whose admissions the asker could not learn.
-pub const LOSSES_UNKNOWN: &str = "too few notaries and witnesses said whether it has lost writes";
-
 #[derive(PartialEq, Eq, Hash)]
 pub(super) struct Gap {
     pub node: NodeId,
@@ -42,6 +39,12 @@ pub(super) enum GapReason {
     LoggedLoss(Loss),
     /// Writes that the log lacks, although it shows no loss.
     LostWrites(LostSpan),
+    /// Old blocks that nobody has, as its node has admitted.
+    LostPages(LostSpan),
+    /// Blocks before this time were past a retention that has been raised since.
+    Expired(Time),
+    /// The notaries have sealed two histories, and no operator has recovered from that yet.
+    RolledBack,
     LostSends {
         retry: bool,
     },
@@ -66,14 +69,15 @@ pub(super) enum GapReason {
 impl Gap {
     /// Whether a sealed log has more to say than was read.
     pub fn is_undone_lookup(&self) -> bool {
-        matches!(self.reason, GapReason::Unserved(_) | GapReason::Cut(_) | GapReason::Limit(_))
+        use GapReason::*;
+        matches!(self.reason, Unserved(_) | Cut(_) | Limit(_) | LostPages(_) | Expired(_))
     }
 
     /// Whether asking again may fill it.
     pub fn retry(&self) -> bool {
         use GapReason::*;
         match self.reason {
-            Unserved(_) | LostSeal(_) | LossesUnknown => true,
+            Unserved(_) | LostSeal(_) | LossesUnknown | RolledBack => true,
             Cut(cut) => cut == crate::Cut::OutOfTime,
             TooLargeToCompare { retry }
             | Unsealed { retry, .. }
@@ -81,7 +85,8 @@ impl Gap {
             | LostBlocks { retry }
             | Doubt { retry, .. } => retry,
             Limit(_) | TooManyDisputes(_) | Malformed(_) | LoggedLoss(_) | LostWrites(_)
-            | LostMessage | TooManyLosses | ExcludedWithoutEnd | ReadmittedWithoutEnd => false,
+            | LostPages(_) | Expired(_) | LostMessage | TooManyLosses | ExcludedWithoutEnd
+            | ReadmittedWithoutEnd => false,
         }
     }
 }
@@ -130,6 +135,15 @@ impl fmt::Display for GapReason {
             Self::LostWrites(LostSpan { from, until }) => {
                 return write!(f, "it lacked writes from {from} to {until}");
             }
+            Self::LostPages(LostSpan { from, until }) => {
+                return write!(f, "no node has its blocks from {from} to {until}");
+            }
+            Self::Expired(time) => {
+                return write!(f, "its log before {time} had expired when the retention was raised");
+            }
+            Self::RolledBack => {
+                "the notaries have sealed two histories, so it may lack writes; run `inquest recover`"
+            }
             Self::LostSends { .. } => "it has lost sends that it had signed",
             Self::LostMessage => "its log lacks a message that its peer has",
             Self::LostBlocks { .. } => {
@@ -142,7 +156,7 @@ impl fmt::Display for GapReason {
                 "it has admitted more losses under one key than can be kept, so any time under \
                  that key may lack writes; `roster rotate` gives it a new one"
             }
-            Self::LossesUnknown => LOSSES_UNKNOWN,
+            Self::LossesUnknown => "too few notaries said whether it has lost writes",
             Self::ExcludedWithoutEnd => {
                 "the roster excludes it at that time, and its readmission notes no end of its log"
             }

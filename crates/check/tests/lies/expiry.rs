@@ -22,7 +22,7 @@ fn expire(stage: &mut Stage, time: Time) {
 
 #[test]
 fn an_unreadable_block_at_a_lost_seal_is_no_gap_of_a_later_time() {
-    let mut stage = Stage::new(&[]);
+    let mut stage = Stage::in_second_format(&[]);
     stage.wait(2);
     let time = stage.now;
     stage.wait(6);
@@ -133,8 +133,7 @@ fn an_expired_record_that_rests_on_a_lie_leaves_no_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the gap is said to be temporary")]
-fn known_issue_time_that_expired_before_retention_was_raised_is_a_permanent_gap() {
+fn time_that_expired_before_retention_was_raised_is_a_permanent_gap() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     let why = Subject::Why { node: id(0), pattern: stage.pattern(ROUTE), change: None };
     let question = stage.question(why);
@@ -144,8 +143,11 @@ fn known_issue_time_that_expired_before_retention_was_raised_is_a_permanent_gap(
     stage.wait(10);
     stage.amend(|roster| roster.timing.retention_ms = 1_000);
     expire(&mut stage, kept_from);
-    stage.amend(|roster| roster.timing.retention_ms = 86_400_000);
-    let gaps = stage.walk(question).1.answer.missing;
+    stage.amend_noting(Some(0), |roster| roster.timing.retention_ms = 86_400_000);
+    let gaps = stage.walk(question.clone()).1.answer.missing;
     assert!(!gaps.is_empty());
     assert!(gaps.iter().all(|gap| !gap.retry), "the gap is said to be temporary");
+    stage.meddle = Box::new(|_, _, _| None);
+    let gaps = stage.walk(question).1.answer.missing;
+    assert!(gaps.iter().any(|gap| gap.retry), "silence is taken for expiry");
 }

@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use inquest_check::answer::{Gap, Outcome, Status};
-use inquest_check::{Answer, Evidence, KnownLie, LostSpan, Question, Subject};
-use inquest_log::{Entry, Packer, PageSet};
-use inquest_roster::{Signer, Time};
+use inquest_check::seal::{LossKind, SealedLoss};
+use inquest_check::{
+    Answer, Cluster, Evidence, KnownLie, LostSpan, Match, Question, Subject, check_file,
+    save_answer,
+};
+use inquest_log::{Entry, Log, Packer, PageSet};
+use inquest_roster::{Doubt, Signer, Time};
 use inquest_rules::Engine;
 
 use crate::bursts::ORIGIN;
 use crate::reruns::detour;
 use crate::rosters::rotate;
-use crate::stage::{ROUTE, Reading, Stage, id};
+use crate::stage::{ROUTE, Reading, Stage, id, key, operator};
 
 const LOST: &str = "originate(172.16.0.0/16)";
 const LOST_ROUTE: &str = "route(172.16.0.0/16)";
@@ -64,8 +68,7 @@ fn no_absence_is_verified_in_a_span() {
 
 /// A gateway passes on the proof of a walk that was told of no admission.
 #[test]
-#[should_panic(expected = "the loss is hidden")]
-fn known_issue_a_proof_that_leaves_out_an_admission_has_a_gap() {
+fn a_proof_that_leaves_out_an_admission_has_a_gap() {
     let mut stage = Stage::converged(&[(0, 1, 1), (2, 3, 1)]);
     let (loss, within) = lose_some_seconds(&mut stage);
     let question = at(&stage, get(&stage), within);
@@ -73,20 +76,49 @@ fn known_issue_a_proof_that_leaves_out_an_admission_has_a_gap() {
     assert!(!ask_knowing(&stage, question, &[]).complete, "the loss is hidden");
 }
 
+/// A gateway answers under the seal and the roster version from before a recovery.
 #[test]
-#[should_panic(expected = "the gap is said to be temporary")]
-fn known_issue_blocks_whose_loss_is_accepted_leave_only_permanent_gaps() {
+fn a_proof_from_before_a_doubt_has_its_gap() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let from = stage.now;
+    stage.wait(8);
+    let doubt = Doubt { node: id(0), from, until: from.plus_ms(3_000) };
+    let answers = [(0, false), (1, true), (3_000, true), (3_001, false)].map(|(ms, is_doubted)| {
+        let (walk, verdict) = stage.walk(at(&stage, get(&stage), from.plus_ms(ms)));
+        let file =
+            save_answer(&verdict.answer, &walk.proof(), stage.cluster.rosters(), &operator());
+        (walk.proof(), file, is_doubted)
+    });
+    let rosters =
+        stage.cluster.rosters().extended_recovering(&key(200), None, vec![doubt], Vec::new());
+    stage.cluster = Arc::new(Cluster::new(rosters.unwrap()).unwrap());
+    for (proof, file, is_doubted) in answers {
+        assert_eq!(has_gap(&proof.check(&stage.cluster).unwrap().answer), is_doubted);
+        assert_eq!(has_gap(&stage.walk(proof.question().clone()).1.answer), is_doubted);
+        let matches = check_file(file.as_bytes(), &stage.cluster).unwrap().matches;
+        assert_eq!(matches, if is_doubted { Match::Doubted } else { Match::Exact });
+    }
+}
+
+#[test]
+fn a_rollback_that_awaits_recovery_is_a_gap_in_the_proof_too() {
+    let stage = Stage::converged(&[(0, 1, 1)]);
+    let mut walk = stage.start(stage.question(get(&stage)));
+    walk.note_rollback();
+    let gaps = stage.finish(walk).1.answer.missing;
+    assert!(matches!(&gaps[..], [gap] if gap.node == "r-0" && gap.retry), "{gaps:?}");
+}
+
+#[test]
+fn blocks_whose_loss_is_accepted_leave_only_permanent_gaps() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     let first = stage.nodes[0].packer.head().blocks;
-    let (from, time) = (stage.now, stage.now.plus_ms(1_500));
+    let time = stage.now.plus_ms(1_500);
     stage.put(0, LOST);
     stage.wait(3);
-    let (lost, loss) = (
-        first..stage.nodes[0].packer.head().blocks,
-        admit(&stage.nodes[0].signer, from, stage.now),
-    );
+    let (lost, until) = (first..stage.nodes[0].packer.head().blocks, stage.now);
     stage.wait(5);
-    lose_blocks(&mut stage, lost);
+    let loss = lose_blocks(&mut stage, lost, until);
     let answer = ask(&stage, at(&stage, get(&stage), time), &loss);
     assert!(has_gap(&answer));
     assert!(answer.missing.iter().all(|gap| !gap.retry), "the gap is said to be temporary");
@@ -94,21 +126,19 @@ fn known_issue_blocks_whose_loss_is_accepted_leave_only_permanent_gaps() {
 
 /// The lookback's cutoff is before the first block, and the way there leads through block 15 but not 14.
 #[test]
-#[should_panic(expected = "block 15 hides the present")]
-fn known_issue_the_present_can_be_read_after_the_accepted_loss_of_any_old_block() {
+fn the_present_can_be_read_after_the_accepted_loss_of_any_old_block() {
     for number in [14, 15] {
         let mut stage = Stage::converged(&[(0, 1, 1)]);
         while stage.nodes[0].packer.head().blocks < number {
             stage.close(1_000);
         }
-        let from = stage.nodes[0].packer.head().closed;
         stage.close(1_000);
-        let loss = admit(&stage.nodes[0].signer, from, stage.nodes[0].packer.head().closed);
+        let until = stage.nodes[0].packer.head().closed;
         stage.wait(5);
         // Enough records for a snapshot.
         (0..200).for_each(|_| stage.flush(0));
         stage.wait(5);
-        lose_blocks(&mut stage, number..number + 1);
+        let loss = lose_blocks(&mut stage, number..number + 1, until);
         let answer = ask(&stage, at(&stage, get(&stage), stage.now.minus_ms(1_500)), &loss);
         assert!(answer.complete, "block {number} hides the present: {:?}", answer.missing);
     }
@@ -172,7 +202,8 @@ fn a_rerun_has_a_gap_for_a_log_that_lost_its_period() {
             stage.close(1_000);
             stage.walk(question).1.answer
         } else {
-            ask(&stage, question, &admit(&stage.nodes[0].signer, from, from.plus_ms(1_000)))
+            let loss = admit(&mut stage, from, from.plus_ms(1_000));
+            ask(&stage, question, &loss)
         };
         let is_the_loss = |gap: &Gap| gap.node == "r-0" && !gap.retry;
         assert!(after.missing.iter().any(is_the_loss), "{is_total} {:?}", after.limits);
@@ -190,10 +221,10 @@ fn a_why_not_that_asks_the_whole_fleet_has_a_gap_for_a_span_in_its_window() {
 }
 
 #[test]
-fn once_no_further_span_can_be_kept_any_time_under_that_key_is_a_gap() {
-    let mut stage = Stage::converged(&[(0, 1, 1)]);
+fn in_the_second_format_once_no_further_span_can_be_kept_any_time_under_that_key_is_a_gap() {
+    let mut stage = Stage::in_second_format(&[(0, 1, 1)]);
     let most = LostSpan::MOST_KEPT;
-    let old = (1..=most as u64).map(|end| admit(&stage.nodes[0].signer, Time(0), Time(end)));
+    let old = (1..=most as u64).map(|end| sign(&stage.nodes[0].signer, Time(0), Time(end)));
     let (old, question): (Vec<_>, _) = (old.collect(), stage.question(get(&stage)));
     assert!(ask_knowing(&stage, question.clone(), &old[1..]).complete);
     assert!(!ask_knowing(&stage, question.clone(), &old).complete);
@@ -205,36 +236,34 @@ fn once_no_further_span_can_be_kept_any_time_under_that_key_is_a_gap() {
 
 #[test]
 fn a_span_stays_a_gap_under_a_new_key_and_names_nobody() {
-    let mut stage = Stage::converged(&[(0, 1, 1)]);
-    let (loss, during) = lose_some_seconds(&mut stage);
-    let question = at(&stage, get(&stage), during);
-    assert_eq!(ask(&stage, question.clone(), &loss).named(), ["r-0 lost-span"]);
-    rotate(&mut stage);
-    let answer = ask(&stage, question, &loss);
-    assert!(has_gap(&answer) && answer.faults.is_empty());
+    for found in [Stage::new, Stage::in_second_format] {
+        let mut stage = found(&[(0, 1, 1)]);
+        let (loss, during) = lose_some_seconds(&mut stage);
+        let question = at(&stage, get(&stage), during);
+        assert_eq!(ask(&stage, question.clone(), &loss).named(), ["r-0 lost-span"]);
+        rotate(&mut stage);
+        let answer = ask(&stage, question, &loss);
+        assert!(has_gap(&answer) && answer.faults.is_empty());
+    }
 }
 
 #[test]
 fn a_thief_of_the_old_key_makes_no_gap_after_the_first_block_under_the_new_one() {
-    let (stage, forged, _) = forge_a_span_for_all_time();
+    let (stage, forged, _) = forge_a_span_for_all_time(Stage::in_second_format(&[(0, 1, 1)]));
     assert!(ask(&stage, stage.question(get(&stage)), &forged).is_clean());
 }
 
-/// Nothing dates an admission, so the asker sees the same as after a true loss.
 #[test]
-#[should_panic(expected = "a whole log has a gap")]
-fn known_issue_nor_in_the_time_of_the_old_key() {
-    let (stage, forged, before) = forge_a_span_for_all_time();
-    let answer = ask(&stage, at(&stage, get(&stage), before), &forged);
-    assert!(answer.complete, "a whole log has a gap");
+fn a_thief_of_the_old_key_makes_no_gap_at_all_once_losses_are_sealed() {
+    let (stage, forged, before) = forge_a_span_for_all_time(Stage::converged(&[(0, 1, 1)]));
+    assert!(ask(&stage, at(&stage, get(&stage), before), &forged).is_clean());
 }
 
 /// Also gives a time before the rotation.
-fn forge_a_span_for_all_time() -> (Stage, Evidence, Time) {
-    let mut stage = Stage::converged(&[(0, 1, 1)]);
+fn forge_a_span_for_all_time(mut stage: Stage) -> (Stage, Evidence, Time) {
     let (before, stolen) = (stage.now.minus_ms(1), rotate(&mut stage));
     stage.wait(2);
-    (stage, admit(&stolen, Time(0), Time(u64::MAX)), before)
+    (stage, sign(&stolen, Time(0), Time(u64::MAX)), before)
 }
 
 fn searches(stage: &Stage) -> [Subject; 6] {
@@ -264,7 +293,7 @@ fn give_and_withdraw(stage: &mut Stage) {
 fn lose_some_seconds(stage: &mut Stage) -> (Evidence, Time) {
     let from = stage.now;
     stage.wait(3);
-    let loss = admit(&stage.nodes[0].signer, from, stage.now);
+    let loss = admit(stage, from, stage.now);
     stage.wait(5);
     (loss, from.plus_ms(1_500))
 }
@@ -279,13 +308,27 @@ fn start_empty(stage: &mut Stage, is_total: bool) {
     stage.log(0, Entry::Lost);
 }
 
-/// Of `r-0`.
-fn lose_blocks(stage: &mut Stage, lost: std::ops::Range<u64>) {
-    let pages = &mut stage.nodes[0].pages;
-    *pages = pages.packed().into_iter().filter(|page| !lost.contains(&page.id.block)).collect();
+/// `r-0` loses blocks that end at `until`. It admits those, and the earlier ones that they hide.
+fn lose_blocks(stage: &mut Stage, lost: std::ops::Range<u64>, until: Time) -> Evidence {
+    let node = &mut stage.nodes[0];
+    let left: PageSet =
+        node.pages.packed().into_iter().filter(|page| !lost.contains(&page.id.block)).collect();
+    let head = node.packer.head();
+    let first = (0..).find(|&number| Log::new(&head, &left).block(number).is_err()).unwrap();
+    let from = Log::new(&head, &node.pages).head_at(first).unwrap().closed;
+    node.pages = left;
+    node.lost.push(SealedLoss { kind: LossKind::Blocks, from, until, blocks: (first, lost.end) });
+    sign(&node.signer, from, until)
 }
 
-fn admit(signer: &Signer, from: Time, until: Time) -> Evidence {
+/// `r-0` signs it, and has it sealed if the roster's format allows.
+fn admit(stage: &mut Stage, from: Time, until: Time) -> Evidence {
+    let loss = SealedLoss { kind: LossKind::Writes, from, until, blocks: (0, 0) };
+    stage.nodes[0].lost.extend(stage.cluster.seals_losses().then_some(loss));
+    sign(&stage.nodes[0].signer, from, until)
+}
+
+fn sign(signer: &Signer, from: Time, until: Time) -> Evidence {
     Evidence::LostSpan(signer.sign(LostSpan { from, until }))
 }
 

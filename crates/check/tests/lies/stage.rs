@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use inquest_check::answer::{Kind, Status, Vertex};
+use inquest_check::seal::SealedLoss;
 use inquest_check::{Answer, Cluster, Question, Row, Scope, Seal, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_log::{Batch, Commitment, Cursor, Entry, Head, Message, Packer, PageSet, Record, Span};
 use inquest_roster::{
-    Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer, Standing,
-    Time, Timing,
+    Format, Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer,
+    Standing, Time, Timing,
 };
 use inquest_rules::{Cause, Engine, Event, Pattern, STANDARD, Support, Tuple};
 
@@ -39,6 +40,8 @@ pub struct Node {
     pub skew_ms: i64,
     /// How many more records its head claims than its log has.
     pub extra_records: u64,
+    /// What its row admits.
+    pub lost: Vec<SealedLoss>,
     /// A dead node ends no more blocks.
     pub is_dead: bool,
     pub conduct: Conduct,
@@ -89,6 +92,7 @@ impl Node {
             records: Vec::new(),
             skew_ms: 0,
             extra_records: 0,
+            lost: Vec::new(),
             is_dead: false,
             conduct: Conduct::Correct,
             outgoing: vec![None; cluster.roster().nodes.len()],
@@ -105,6 +109,15 @@ impl Stage {
 
     /// The same, with any number of nodes and any rules.
     pub fn of(nodes: usize, program: &str, links: &[(usize, usize, u32)]) -> Self {
+        Self::founded(Format::LATEST, nodes, program, links)
+    }
+
+    /// A cluster that has not left the roster format of release 0.3.0.
+    pub fn in_second_format(links: &[(usize, usize, u32)]) -> Self {
+        Self::founded(Format::Second, NODES, STANDARD, links)
+    }
+
+    fn founded(format: Format, nodes: usize, program: &str, links: &[(usize, usize, u32)]) -> Self {
         let member = |index: usize| Member {
             name: format!("r-{index}"),
             key: node_key(index).public(),
@@ -122,7 +135,7 @@ impl Stage {
             program: program.to_owned(),
             timing: Timing::default(),
         };
-        let cluster = Cluster::new(Rosters::found(&key(200), roster).unwrap()).unwrap();
+        let cluster = Cluster::new(Rosters::found_in(format, &key(200), roster).unwrap()).unwrap();
         let mut stage = Self {
             nodes: (0..nodes).map(|node| Node::new(&cluster, node, Incarnation([1; 8]))).collect(),
             lookback_ms: cluster.roster().timing.lookback_ms,
@@ -450,7 +463,10 @@ impl Stage {
     pub fn start(&self, question: Question) -> Walk {
         let (rosters, signers) =
             (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
-        let rows = (0..self.nodes.len()).map(|node| Row::new(self.head(node), Vec::new()));
+        let rows = (0..self.nodes.len()).map(|node| Row {
+            lost: self.nodes[node].lost.clone(),
+            ..Row::new(self.head(node), Vec::new())
+        });
         let seal = Seal::signed_by(signers, rosters, 1, self.now.minus_ms(1), rows);
 
         Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap()

@@ -34,7 +34,7 @@ fn the_first_list_of_a_notary_on_a_new_disk_has_it() {
 }
 
 #[test]
-fn a_witness_that_is_the_only_notary_left_gives_a_partial_answer_that_checks() {
+fn a_witness_that_is_the_only_notary_left_gives_a_complete_answer_that_checks() {
     let mut site = Site::running(7);
     site.put("r-0", "originate(10.4.0.0/16)");
     let (at, rosters) = (site.sealed_now().to_string(), site.dir.rosters().unwrap());
@@ -48,10 +48,8 @@ fn a_witness_that_is_the_only_notary_left_gives_a_partial_answer_that_checks() {
     let file = site.path("answer.json");
     let asked = site.command(&question).arg("--json").arg("--save").arg(&file).output().unwrap();
     let checked = site.command(&["check", "--json"]).arg(&file).output().unwrap();
-    assert_eq!(asked.status.code(), Some(3), "{asked:?}");
+    assert_eq!(asked.status.code(), Some(0), "{asked:?}");
     let answer: serde_json::Value = serde_json::from_slice(&asked.stdout).unwrap();
-    assert_eq!(answer["missing"][0]["reason"], inquest_check::LOSSES_UNKNOWN);
-    assert_eq!(answer["missing"][0]["retry"], true);
     assert_eq!(answer["tuples"].as_array().unwrap().len(), 1);
     assert!(checked.status.success(), "{checked:?}");
 }

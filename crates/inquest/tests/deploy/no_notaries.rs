@@ -37,13 +37,13 @@ fn a_seal_that_another_node_holds_is_used() {
 
 /// The other node is down while that time is sealed, so it cannot have the seal by chance.
 #[test]
-#[should_panic(expected = "a sealed time is refused")]
-fn known_issue_a_time_that_only_notaries_have_a_seal_of_is_answered() {
+fn a_time_that_no_node_in_reach_has_a_seal_of_is_too_new() {
     let mut site = Site::running(8);
     site.kill(OTHER);
     let at = site.sealed_now();
     kill_notaries(&mut site);
     site.start(OTHER);
     eventually("the other node", || site.status(OTHER).is_some());
-    get_at(&site, at);
+    let output = site.command(&["get", OTHER, WRITE, "--at", &at.to_string()]).output().unwrap();
+    assert_eq!(output.status.code(), Some(5), "{output:?}");
 }

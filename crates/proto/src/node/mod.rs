@@ -31,9 +31,6 @@ pub use boot::Boot;
 use notary::NotaryMachine;
 use owner::Owner;
 
-/// How long askers wait for the witnesses of release 0.3.0 to publish their heads after a rollback.
-pub const SETTLING_MS: u64 = 12_000;
-
 /// How long a machine waits after its disk has failed, before it starts over.
 const RETRY_MS: u64 = 1_000;
 

@@ -4,7 +4,7 @@ mod remote;
 
 use std::ops::Range;
 
-use inquest_check::{Certified, Cluster, Evidence, Fault, FaultKind, Refused, Row, Scope};
+use inquest_check::{Certified, Cluster, Evidence, Fault, Refused, Row, Scope};
 use inquest_log::{Log, Read, Unread};
 use inquest_proto::Auditor;
 use inquest_roster::{NodeId, Time};
@@ -58,11 +58,7 @@ impl Asker {
         scope: Scope,
         seal: &Certified,
     ) -> Result<Vec<String>, AskError> {
-        let known = self.walker().known_lies(&self.cluster(), |it| it == node).await;
-        if known.unknown.is_empty()
-            && known.lost_seals.is_empty()
-            && known.lies.iter().all(|it| it.fault().kind == FaultKind::Lied)
-        {
+        if !self.may_lack_writes(node, seal).await {
             return Ok(Vec::new());
         }
         let name = self.cluster().roster().name(node);

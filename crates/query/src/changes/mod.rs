@@ -14,9 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inquest_check::{
-    Answer, Certified, Cluster, LOSSES_UNKNOWN, LostSpan, Question, Scope, Subject, Verifier,
-};
+use inquest_check::{Answer, Certified, Cluster, Question, Scope, Subject, Verifier, lost_spans};
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
@@ -179,6 +177,7 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
         .map_err(|refused| AskError::Refused { refused, stalled })?;
     let (nodes, leavers, mut gaps) = members(asker, &seal, question).await?;
     let mut tally = gather::gather(asker, &seal, question, nodes, &leavers).await;
+    tally.gaps.retain(|node, _| gaps.get(node).is_none_or(|&(_, retry)| retry));
     gaps.append(&mut tally.gaps);
     (tally.gaps, tally.leavers) = (gaps, leavers.clone());
     let table = asker.cluster().latest_program().table(question.pattern.table()).map(|it| it.kind);
@@ -191,15 +190,6 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     };
     if tally.recount(cluster.latest_program(), count_again).await {
         tally.prove_leaders(asker, question.scope).await;
-    }
-    let known = asker.walker().known_lies(&cluster, |node| tally.counts.contains_key(&node)).await;
-    for node in known.unknown {
-        tally.gaps.entry(node).or_insert_with(|| (LOSSES_UNKNOWN.to_owned(), true));
-    }
-    for loss in known.lies {
-        if let Some(span) = loss.evidence().lost_span().filter(|_| !loss.is_under_former_key()) {
-            tally.note_lost_span(loss.fault().node, span, question.scope);
-        }
     }
     Ok(tally.report(question, &cluster, seal))
 }
@@ -214,10 +204,7 @@ async fn members(
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
     if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node))
-        && let known = asker.walker().known_lies(&cluster, |it| it == node).await
-        && known.lost_seals.is_empty()
-        && known.lies.len() < LostSpan::MOST_KEPT
-        && known.lies.iter().all(|it| it.evidence().kept().is_none() && !it.is_under_former_key())
+        && !asker.may_lack_writes(node, seal).await
     {
         return Ok((vec![node], Leavers::new(), Gaps::new()));
     }
@@ -225,13 +212,21 @@ async fn members(
     let asked = |name: &str| {
         cluster.roster().find(name).ok().filter(|&node| question.node.is_none_or(|it| it == node))
     };
-    let gaps = answer.missing.into_iter().rev();
+    // The last of a node stays: its first permanent gap, or else its first.
+    let gaps = answer.missing.into_iter().sorted_by_key(|gap| gap.retry).rev();
     let gaps = gaps.filter_map(|gap| Some((asked(&gap.node)?, (gap.reason, gap.retry))));
     let nodes = answer.nodes.iter().filter_map(|name| asked(name)).collect();
     Ok((nodes, answer.leavers.into_iter().collect(), gaps.collect()))
 }
 
 impl Asker {
+    /// If so, [`Asker::members`] says when.
+    pub(crate) async fn may_lack_writes(&self, node: NodeId, seal: &Certified) -> bool {
+        let cluster = self.cluster();
+        lost_spans(node, cluster.rosters().doubts(), seal).next().is_some()
+            || self.walker().known_lies(&cluster, |it| it == node).await.may_add_gaps()
+    }
+
     /// The fleet of a window, with a gap for each log that lacks a part of it.
     pub(crate) async fn members(&self, seal: &Certified, scope: Scope) -> Result<Answer, AskError> {
         let scope = Scope { lookback_ms: 0, ..scope };
@@ -278,13 +273,6 @@ impl Tally {
     }
 
     /// A node that was restored has admitted that its log lacks writes for a time.
-    fn note_lost_span(&mut self, node: NodeId, LostSpan { from, until }: LostSpan, scope: Scope) {
-        let is_open = self.gaps.get(&node).is_none_or(|&(_, retry)| retry);
-        if from < scope.to && scope.from <= until && is_open {
-            self.gaps.insert(node, (format!("it lacked writes from {from} to {until}"), false));
-        }
-    }
-
     fn unchecked_leaders(&self) -> Vec<(NodeId, KeyCount)> {
         let leaders = self.by_tuple().into_iter().take(PROVEN).map(|nodes| nodes[0]);
         let leaders = leaders.map(|(node, busiest)| (node, busiest.clone()));

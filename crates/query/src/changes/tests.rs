@@ -82,16 +82,6 @@ async fn recounted(times: impl Fn(u16, u16) -> u64) -> (Tally, Cluster) {
     (tally, cluster)
 }
 
-#[test]
-fn an_admitted_span_is_a_gap_in_the_windows_that_it_touches() {
-    for (from, to, gaps) in [(0, 10, 0), (0, 11, 1), (20, 30, 1), (21, 30, 0)] {
-        let (mut tally, span) = (Tally::default(), LostSpan { from: Time(10), until: Time(20) });
-        let scope = Scope { from: Time(from), to: Time(to), lookback_ms: 0 };
-        tally.note_lost_span(NodeId(0), span, scope);
-        assert_eq!(tally.gaps.len(), gaps, "{from} {to}");
-    }
-}
-
 #[tokio::test]
 async fn the_busiest_key_is_found_though_half_the_nodes_have_busier_ones() {
     let (tally, cluster) = recounted(|node, prefix| match (node, prefix) {

@@ -1,17 +1,22 @@
-//! Notaries on loopback that take their time. `r-0` has admitted a loss.
+//! Notaries on loopback that take their time. `r-0` has admitted a loss, which in roster format 2 only their lists show.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
-use inquest_check::seal::{Excerpt, Seal};
-use inquest_net::{Call, Former, Handler, Lane, Mesh};
+use inquest_check::seal::{LossKind, Row, Seal, SealedLoss};
+use inquest_check::{Question, Scope, Subject};
+use inquest_log::Head;
+use inquest_net::{Call, Former, Handler, Lane, Mesh, Refusal};
 use inquest_roster::{
-    Incarnation, Member, Operator, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
-    decode,
+    Format, Incarnation, Member, Operator, Roster, Rosters, SecretKey, Signer, Standing, Time,
+    Timing, decode,
 };
+use inquest_seal::{Conflict, Halt, Sealing};
 use tokio::net::TcpListener;
 
 use super::*;
+use crate::allowance::Deadlines;
+use crate::walking::Walker;
 
 const NOTARIES: usize = 5;
 const PROMPT: Duration = Duration::ZERO;
@@ -25,17 +30,26 @@ struct Manner {
     to_list: Duration,
     to_give: Duration,
     has_loss: bool,
-    /// It runs 0.2.0.
+    /// It runs 0.3.0.
     is_old: bool,
 }
 
 struct Notary {
     manner: Manner,
     loss: Evidence,
-    rollbacks: Vec<[Excerpt; 2]>,
+    sealing: Sealing,
     has_listed: Arc<AtomicBool>,
     /// For its proofs of rollbacks, before it had given a list.
     was_asked_early: AtomicBool,
+}
+
+impl Notary {
+    fn new(manner: Manner, rosters: &Rosters) -> Self {
+        let owner = Signer::new(key(0), rosters, NodeId(0), Incarnation([1; 8]));
+        let loss = Evidence::LostSpan(owner.sign(LostSpan { from: Time(1), until: Time(2) }));
+        let (sealing, has_listed, was_asked_early) = Default::default();
+        Self { manner, loss, sealing, has_listed, was_asked_early }
+    }
 }
 
 impl Handler for Notary {
@@ -57,10 +71,11 @@ impl Handler for Notary {
             Ok(Request::Liars) => {
                 (*to_list, Response::Liars(Vec::from_iter(has_loss.then_some((NodeId(0), 1)))))
             }
-            Ok(Request::Rollbacks) if *is_old => (PROMPT, Response::Refused(Refusal::unreadable())),
+            Ok(Request::Sealing) if *is_old => (PROMPT, Response::Refused(Refusal::unreadable())),
+            Ok(Request::Sealing) => (PROMPT, Response::Sealing(self.sealing.clone().into())),
             Ok(Request::Rollbacks) => {
                 self.was_asked_early.fetch_or(!self.has_listed.load(SeqCst), SeqCst);
-                (PROMPT, Response::Rollbacks(self.rollbacks.clone()))
+                (PROMPT, Response::Rollbacks(Vec::new()))
             }
             _ => (*to_give, Response::Faults { evidence: vec![loss.clone()], total: 1 }),
         };
@@ -80,31 +95,24 @@ fn taking(to_list: Duration, to_give: Duration) -> Manner {
 /// How many losses of `r-0` each of two questions at the same time learns of. None if it learns of none,
 /// and cannot rule them out.
 async fn learned(manners: [Manner; NOTARIES]) -> [Option<usize>; 2] {
-    learned_in(|_, _| manners.to_vec(), NOTARIES).await
+    learned_in(|_| manners.to_vec(), NOTARIES).await
 }
 
-async fn learned_in(
-    manners: impl Fn(&Rosters, &Lies) -> Vec<Manner>,
-    size: usize,
-) -> [Option<usize>; 2] {
+async fn learned_in(manners: impl Fn(&Rosters) -> Vec<Manner>, size: usize) -> [Option<usize>; 2] {
     learned_of(manners, size, &Mutex::default()).await
 }
 
 /// Adds the nodes to `started`.
 async fn learned_of(
-    manners: impl Fn(&Rosters, &Lies) -> Vec<Manner>,
+    manners: impl Fn(&Rosters) -> Vec<Manner>,
     size: usize,
     started: &Mutex<Vec<Arc<Notary>>>,
 ) -> [Option<usize>; 2] {
-    let (listeners, rosters) = found(size).await;
-    let owner = Signer::new(key(0), &rosters, NodeId(0), Incarnation([1; 8]));
-    let loss = Evidence::LostSpan(owner.sign(LostSpan { from: Time(1), until: Time(2) }));
+    let (listeners, rosters) = found(Format::Second, size).await;
     let lies = Lies::new(Client::new(rosters.clone(), key(99)));
-    let manners = manners(&rosters, &lies);
+    let manners = manners(&rosters);
     for (number, (listener, manner)) in listeners.into_iter().zip(manners).enumerate() {
-        let (has_listed, was_asked_early) = Default::default();
-        let (loss, rollbacks) = (loss.clone(), Vec::new());
-        let notary = Arc::new(Notary { manner, loss, rollbacks, has_listed, was_asked_early });
+        let notary = Arc::new(Notary::new(manner, &rosters));
         started.lock().push(notary.clone());
         tokio::spawn(Mesh::new(key(number), rosters.clone(), 0, notary).unwrap().listen(listener));
     }
@@ -120,7 +128,7 @@ fn key(seed: usize) -> SecretKey {
     SecretKey::from_seed([seed as u8; 32])
 }
 
-async fn found(size: usize) -> (Vec<TcpListener>, Rosters) {
+async fn found(format: Format, size: usize) -> (Vec<TcpListener>, Rosters) {
     let listeners = join_all((0..size).map(|_| TcpListener::bind("127.0.0.1:0"))).await;
     let listeners = listeners.into_iter().map(Result::unwrap).collect_vec();
     let nodes = listeners.iter().enumerate().map(|(number, listener)| Member {
@@ -132,45 +140,90 @@ async fn found(size: usize) -> (Vec<TcpListener>, Rosters) {
     let operators = vec![Operator { name: "op".into(), key: key(99).public(), may_write: false }];
     let (program, timing) = (inquest_rules::STANDARD.to_owned(), Timing::default());
     let roster = Roster { version: 0, nodes: nodes.collect(), operators, program, timing };
-    let rosters = Rosters::found(&key(200), roster).unwrap();
+    let rosters = Rosters::found_in(format, &key(200), roster).unwrap();
     (listeners, rosters)
 }
 
-/// Whether an asker believes a rollback that this many notaries show, beyond those that may lie. Every
-/// signer of its seals has a new key.
-async fn believes_a_rollback(beyond_liars: usize) -> bool {
-    const NEW: usize = 100;
-    let (listeners, first) = found(NOTARIES).await;
-    let signer = |node: NodeId| Signer::new(key(node.index()), &first, node, Incarnation([1; 8]));
-    let signers = first.latest().active().map(signer).collect_vec();
-    let seal = |time| Seal::signed_by(&signers, &first, 1, time, []).excerpt(NodeId(0));
-    let proof = [2_000, 1_000].map(|ms| seal(Time::now().minus_ms(ms)));
-    let mut next = Roster { version: 1, ..first.latest().clone() };
-    next.nodes.iter_mut().zip(NEW..).for_each(|(node, seed)| node.key = key(seed).public());
-    let rosters = first.extended(&key(200), next).unwrap();
-    let loss = Evidence::LostSpan(signers[0].sign(LostSpan { from: Time(1), until: Time(2) }));
-    for (number, listener) in listeners.into_iter().enumerate() {
-        let shows = number < rosters.duties().max_liars() + beyond_liars;
-        let (manner, loss) = (IGNORANT, loss.clone());
-        let rollbacks = Vec::from_iter(shows.then(|| proof.clone()));
-        let (has_listed, was_asked_early) = Default::default();
-        let notary = Arc::new(Notary { manner, loss, rollbacks, has_listed, was_asked_early });
-        let mesh = Mesh::new(key(NEW + number), rosters.clone(), 0, notary).unwrap();
+/// The answer to a question that reads no log, in the latest roster format. The seal has that loss, if any.
+async fn members(
+    manners: [Manner; NOTARIES],
+    loss: Option<SealedLoss>,
+    sealing: impl Fn(usize, &Conflict) -> Sealing,
+) -> Answer {
+    let (listeners, rosters) = found(Format::LATEST, NOTARIES).await;
+    let signer = |node: NodeId| Signer::new(key(node.index()), &rosters, node, Incarnation([1; 8]));
+    let signers = rosters.latest().active().map(signer).collect_vec();
+    let row = |it: &Signer| Row::new(it.sign(Head { closed: Time(9), ..Head::EMPTY }), Vec::new());
+    let mut rows = signers.iter().map(row).collect_vec();
+    rows[0].lost.extend(loss);
+    let seal = |time| Seal::signed_by(&signers, &rosters, 1, Time(time), rows.clone());
+    let conflict = Conflict([8, 9].map(|time| Arc::new(seal(time).excerpt(NodeId(0)))));
+    for (number, (listener, manner)) in listeners.into_iter().zip(manners).enumerate() {
+        let notary =
+            Notary { sealing: sealing(number, &conflict), ..Notary::new(manner, &rosters) };
+        let mesh = Mesh::new(key(number), rosters.clone(), 0, Arc::new(notary)).unwrap();
         tokio::spawn(mesh.listen(listener));
     }
-    let lies = Lies::new(Client::new(rosters.clone(), key(99)));
+    let (seal, walker) =
+        (seal(9).certify(&rosters).unwrap(), Walker::new(Client::new(rosters.clone(), key(99))));
+    let question = Question {
+        subject: Subject::Members,
+        scope: Scope { from: Time(2), to: Time(2), lookback_ms: 0 },
+    };
     let cluster = Arc::new(Cluster::new(rosters).unwrap());
-    // Each twice: one node's word does not count again.
-    for notary in cluster.roster().active().chain(cluster.roster().active()) {
-        assert!(lies.learn_rollbacks(&cluster, notary).await);
-    }
-    !lies.among(&cluster, |node| node == NodeId(0)).await.lost_seals.is_empty()
+    walker
+        .walk(cluster, &seal, &question, Deadlines::starting_now(), &mut |_| {})
+        .await
+        .unwrap()
+        .answer
+}
+
+fn gaps(answer: &Answer) -> Vec<(&str, bool)> {
+    answer.missing.iter().map(|gap| (&*gap.node, gap.retry)).collect()
 }
 
 #[tokio::test]
-async fn a_rollback_under_former_keys_counts_once_more_than_may_lie_show_it() {
-    assert!(!believes_a_rollback(0).await);
-    assert!(believes_a_rollback(1).await);
+async fn a_lone_correct_witness_is_enough_for_a_complete_answer() {
+    let mut manners = [taking(NEVER, NEVER); NOTARIES];
+    manners[1] = IGNORANT;
+    assert_eq!(gaps(&members(manners, None, |_, _| Sealing::default()).await), []);
+}
+
+#[tokio::test]
+async fn three_notaries_that_have_not_heard_of_a_loss_do_not_rule_it_out() {
+    let knowing = taking(NEVER, NEVER);
+    let loss = SealedLoss { kind: LossKind::Writes, from: Time(1), until: Time(2), blocks: (0, 0) };
+    let manners = [knowing, knowing, IGNORANT, IGNORANT, IGNORANT];
+    assert_eq!(
+        gaps(&members(manners, Some(loss), |_, _| Sealing::default()).await),
+        [("r-0", false)]
+    );
+}
+
+#[tokio::test]
+async fn a_rollback_makes_answers_partial_by_one_proof_or_more_claims_than_may_be_lies() {
+    type Says = fn(&Conflict) -> Halt;
+    let proof: Says = |conflict| Halt::Conflict(conflict.clone().into());
+    let forgery: Says = |it| Halt::Conflict(Conflict([it.0[0].clone(), it.0[0].clone()]).into());
+    let claim: Says = |_| Halt::WentBack(Vec::new());
+    let wait: Says = |_| Halt::AwaitsTable { height: 2, time: Time(10) };
+    // The others reply, and so are all heard.
+    let manners = [IGNORANT, IGNORANT, IGNORANT, taking(NEVER, NEVER), taking(NEVER, NEVER)];
+    for (says, halted, is_partial) in [
+        (proof, 1, true),
+        (forgery, 1, false),
+        (claim, 1, false),
+        (claim, 2, true),
+        (wait, 3, false),
+    ] {
+        let sealing = |number, conflict: &Conflict| Sealing {
+            halt: (number < halted).then(|| says(conflict)),
+            ..Sealing::default()
+        };
+        let answer = members(manners, None, sealing).await;
+        assert_eq!(answer.missing.len(), if is_partial { NOTARIES } else { 0 }, "{halted}");
+        assert!(answer.missing.iter().all(|gap| gap.retry && gap.reason.contains("recover")));
+    }
 }
 
 #[tokio::test]
@@ -179,14 +232,6 @@ async fn the_lists_of_notaries_that_run_the_last_release_count() {
         let old = Manner { has_loss, is_old: true, ..IGNORANT };
         assert_eq!(learned([old; NOTARIES]).await, [Some(has_loss.into()); 2]);
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "the answer is partial")]
-async fn known_issue_a_lone_correct_witness_is_enough_for_a_complete_answer() {
-    let mut manners = [taking(NEVER, NEVER); NOTARIES];
-    manners[1] = IGNORANT;
-    assert_eq!(learned(manners).await, [Some(0); 2], "the answer is partial");
 }
 
 #[tokio::test]
@@ -207,64 +252,32 @@ async fn losses_are_unknown_if_nobody_tells_of_them() {
     assert_eq!(join_all(cases).await, [[None; 2]; 2]);
 }
 
-/// Those that keep nothing of `r-0`.
-fn other_notaries(rosters: &Rosters) -> Vec<NodeId> {
-    let (duties, keepers) = (rosters.duties(), rosters.duties().keepers(NodeId(0)).collect_vec());
-    duties.notaries().iter().copied().filter(|it| !keepers.contains(it)).collect()
-}
-
-/// Of 12 nodes, only some notaries that keep nothing of `r-0` run, with empty lists, and maybe a witness.
-async fn beside(notaries: usize, witness: Option<Manner>) -> Option<usize> {
-    let manners = |rosters: &Rosters, _: &Lies| {
+/// Of 12 nodes, only so many notaries run, with empty lists.
+async fn beside(notaries: usize) -> [Option<usize>; 2] {
+    let manners = |rosters: &Rosters| {
         let mut manners = vec![taking(NEVER, NEVER); 12];
-        let keepers = rosters.duties().keepers(NodeId(0)).collect_vec();
-        for notary in other_notaries(rosters).into_iter().take(notaries) {
-            manners[notary.index()] = IGNORANT;
-        }
-        witness.into_iter().for_each(|manner| manners[keepers[1].index()] = manner);
+        rosters.duties().notaries()[..notaries]
+            .iter()
+            .for_each(|it| manners[it.index()] = IGNORANT);
         manners
     };
-    let [first, second] = learned_in(manners, 12).await;
-    assert_eq!(first, second);
-    first
+    learned_in(manners, 12).await
 }
 
 #[tokio::test]
 async fn the_empty_lists_of_too_few_rule_out_no_loss() {
-    let cases = [beside(1, None), beside(2, None), beside(0, Some(IGNORANT))];
-    assert_eq!(join_all(cases).await, [None; 3]);
-}
-
-#[tokio::test]
-async fn a_witness_stands_in_for_the_missing_notaries() {
-    let knowing = [taking(PROMPT, PROMPT), taking(SLOW, SLOW), taking(PROMPT, NEVER), IGNORANT];
-    let cases = knowing.map(|witness| beside(1, Some(witness)));
-    assert_eq!(join_all(cases).await, [Some(1), Some(1), None, Some(0)]);
-}
-
-/// That witness is a notary too, so the first call for lists would mostly reach it.
-#[tokio::test]
-async fn so_does_one_that_is_not_asked_as_a_notary() {
-    let manners = |rosters: &Rosters, lies: &Lies| {
-        let (duties, mut manners) = (rosters.duties(), vec![taking(NEVER, NEVER); 12]);
-        let witness = duties.keepers(NodeId(0)).nth(1).unwrap();
-        manners[other_notaries(rosters)[0].index()] = IGNORANT;
-        manners[witness.index()] = taking(PROMPT, PROMPT);
-        lies.state.lock().shun(witness, duties.notaries().len());
-        manners
-    };
-    assert_eq!(learned_in(manners, 12).await, [Some(1); 2]);
+    assert_eq!(join_all([beside(1), beside(2)]).await, [[None; 2]; 2]);
 }
 
 #[tokio::test]
 async fn any_three_notaries_are_enough() {
-    assert_eq!(join_all([(); 4].map(|()| beside(3, None))).await, [Some(0); 4]);
+    assert_eq!(join_all([(); 4].map(|()| beside(3))).await, [[Some(0); 2]; 4]);
 }
 
 /// Of 60 nodes, three may lie.
 #[tokio::test]
 async fn as_many_prompt_notaries_as_may_lie_hide_no_loss() {
-    let manners = |rosters: &Rosters, _: &Lies| {
+    let manners = |rosters: &Rosters| {
         let (duties, mut manners) = (rosters.duties(), vec![taking(NEVER, NEVER); 60]);
         let others =
             duties.notaries().iter().filter(|&&it| !duties.keepers(NodeId(0)).contains(&it));
@@ -274,35 +287,12 @@ async fn as_many_prompt_notaries_as_may_lie_hide_no_loss() {
     assert_eq!(learned_in(manners, 60).await, [None; 2]);
 }
 
-/// The small side of a partition says the same when nothing was lost.
-#[tokio::test]
-#[should_panic(expected = "the loss is missed")]
-async fn known_issue_three_notaries_that_have_not_heard_of_a_loss_do_not_rule_it_out() {
-    let knowing = taking(NEVER, NEVER);
-    let learned = learned([knowing, knowing, IGNORANT, IGNORANT, IGNORANT]).await;
-    assert!(!learned.contains(&Some(0)), "the loss is missed");
-}
-
 /// A notary that has just started puts off its list until its peers have told it what they know.
 #[tokio::test]
 async fn proofs_of_rollbacks_are_asked_for_after_the_list() {
     let notaries = Mutex::new(Vec::new());
-    learned_of(|_, _| vec![taking(SLOW, PROMPT); NOTARIES], NOTARIES, &notaries).await;
+    learned_of(|_| vec![taking(SLOW, PROMPT); NOTARIES], NOTARIES, &notaries).await;
     assert!(notaries.lock().iter().all(|it| !it.was_asked_early.load(SeqCst)));
-}
-
-/// The first call for lists leaves out one notary of seven. Here that is the one that knows.
-#[tokio::test]
-async fn a_notary_that_was_not_asked_at_first_is_heard_too() {
-    let manners = |rosters: &Rosters, lies: &Lies| {
-        let (others, mut manners) = (other_notaries(rosters), vec![taking(NEVER, NEVER); 12]);
-        for (notary, manner) in others.iter().zip([taking(PROMPT, PROMPT), IGNORANT, IGNORANT]) {
-            manners[notary.index()] = manner;
-        }
-        lies.state.lock().shun(others[0], rosters.duties().notaries().len());
-        manners
-    };
-    assert_eq!(learned_in(manners, 12).await, [Some(1); 2]);
 }
 
 #[tokio::test]
