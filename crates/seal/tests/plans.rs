@@ -71,10 +71,11 @@ fn a_former_key_vouches_for_nothing() {
 #[rustfmt::skip]
 fn a_second_history_stays_and_the_first_is_a_doubt() {
     check(&[
-        ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[(110, 150), (190, 200)]),
+        ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[(110, 200)]),
         ("the fleet was founded anew", |it| it.go_on(0, &[150..=190]), 190, &[(0, 150), (190, 200)]),
-        ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[(110, 150), (160, 170), (190, 200)]),
-        ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.restarted = Some(at(155)) }, 190, &[(110, 150), (190, 200)]),
+        ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[(110, 150), (160, 200)]),
+        ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.stopped = Some(at(130)) }, 190, &[(110, 150), (190, 200)]),
+        ("the backup is from after the first", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.backup = Some(at(159)) }, 190, &[(160, 200)]),
         ("a lost seal shows which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.come_late(&OTHERS) }, 190, &[(110, 150)]),
         ("a witness has the first", |it| { it.go_on(110, &[150..=190]); it.come_late(&[WITNESS, 5]) }, 190, &[(110, 150)]),
         ("clocks were behind", |it| { it.go_on(110, &[113..=190]); it.come_late(&OTHERS) }, 190, &[(110, 200)]),

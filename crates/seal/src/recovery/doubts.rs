@@ -104,15 +104,17 @@ impl History<'_> {
         if !self.has_forked || !self.orders.restored.contains(&branch.log.node) {
             return Vec::new();
         }
-        let is_placed = self.lost.iter().any(|seal| self.survey.is_true(seal));
-        let mut spans = if is_placed { Vec::new() } else { self.restarts(branch) };
-        // A log without a restart has begun on an empty disk.
-        if !is_placed && spans.is_empty() {
-            spans.extend(before_start(branch));
+        let seals = self.lost.iter().filter(|seal| self.survey.is_true(seal));
+        let lost: Vec<_> = seals.map(|seal| seal.header.time).chain(self.orders.stopped).collect();
+        if !lost.is_empty() {
+            return lost.into_iter().flat_map(|time| self.around(branch, time)).collect();
         }
-        for header in self.lost.iter().filter(|seal| self.survey.is_true(seal)).map(|it| &it.header)
-        {
-            spans.extend(self.around(branch, header.time));
+        let mut spans = self.restarts(branch);
+        match spans.last_mut() {
+            // Nothing shows that the clocks were not behind.
+            Some(last) => last.until = self.now,
+            // A log without a restart has begun on an empty disk.
+            None => spans.extend(before_start(branch)),
         }
         spans
     }
