@@ -3,14 +3,13 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use inquest_check::seal::{Certified, Excerpt, Header, LossKind, Row, Seal, SealedLoss};
+use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal, SealedLoss};
 use inquest_log::{Extension, Head};
 use inquest_roster::{NodeId, Rosters, Signed, Signer, Time};
 
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, takes_loss};
 use crate::lots::Lots;
-use crate::rollback::is_vouched;
 use crate::{Admission, Holding, Message, Report};
 
 /// Reports to two notaries drawn by lot. If seals go by without its head, it reports to many for a
@@ -122,7 +121,7 @@ impl Reporter {
     }
 
     /// Has the node's row show a loss, once the sealed roster has a place for that. Until it does, no head
-    /// is offered, or a leader could seal the time after the loss without it. Expiry holds up no head.
+    /// is offered, or a leader could seal the time after the loss without it.
     pub fn admit(&mut self, now: Time, loss: SealedLoss, out: &mut Vec<ReporterOutput>) {
         if !self.losses.iter().any(|known| known.covers(&loss)) {
             self.losses.retain(|known| !loss.covers(known));
@@ -259,7 +258,7 @@ impl Reporter {
             self.carriers.truncate(PAIR);
         }
         let Some(report) = &self.newest else { return };
-        if self.unsealed_losses().any(|loss| loss.kind != LossKind::Expired) {
+        if self.unsealed_losses().next().is_some() {
             return self.send_at = Some(now.plus_ms(self.intervals().hedge_ms()));
         }
         let message = Message::Report(report.clone());
@@ -290,7 +289,9 @@ impl Reporter {
             return out.push(ReporterOutput::Send(from, ask));
         }
         let is_news = (time, height) > (self.time(), self.height()) && time >= self.floor;
-        if excerpt.node != self.signer.node || !is_news || !is_vouched(&excerpt, &self.rosters) {
+        let is_vouched =
+            || excerpt.has_correct_signer(&self.rosters) && excerpt.verify(&self.rosters).is_ok();
+        if excerpt.node != self.signer.node || !is_news || !is_vouched() {
             return;
         }
         out.push(ReporterOutput::Send(self.signer.node, Message::Seen(Some(excerpt.clone()))));

@@ -80,6 +80,7 @@ fn a_second_history_stays_and_the_first_is_a_doubt() {
         ("a witness has the first", |it| { it.go_on(110, &[150..=190]); it.come_late(&[WITNESS, 5]) }, 190, &[(110, 150)]),
         ("clocks were behind", |it| { it.go_on(110, &[113..=190]); it.come_late(&OTHERS) }, 190, &[(110, 200)]),
         ("the first even ends later", |it| { it.go_on(110, &[113..=120]); it.keep(&[WITNESS, 5], 130) }, 120, &[(110, 200)]),
+        ("a retired owner sealed alone", |it| { it.go_on(0, &[150..=160]); (1..8).for_each(|node| it.keep_table(node, 130)); it.rotate_all(); changes::set_standing(&mut it.fleet, OWNER, Standing::Retired) }, 130, &[(0, 160)]),
         ("a liar hides its fork", |it| { it.go_on(104, &[105..=190]); it.come_late(&[WITNESS, 5]); it.copy(0).restarts = vec![span(129, 131)] }, 190, &[(104, 131)]),
     ]);
 }

@@ -9,8 +9,6 @@ pub enum LossKind {
     Writes,
     /// Old blocks that nobody has.
     Blocks,
-    /// Blocks that were deleted as past retention.
-    Expired,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,9 +64,9 @@ mod tests {
 
     #[test]
     fn a_full_list_still_covers_every_loss() {
-        let kinds = [LossKind::Writes, LossKind::Blocks, LossKind::Expired];
+        let kinds = [LossKind::Writes, LossKind::Blocks];
         let starts = (0..200).map(|it| it * 7_919 % 10_007);
-        let all: Vec<_> = starts.map(|it| loss(kinds[it as usize % 3], it, it + it % 40)).collect();
+        let all: Vec<_> = starts.map(|it| loss(kinds[it as usize % 2], it, it + it % 40)).collect();
         let mut list = Vec::new();
         for (count, new) in all.iter().enumerate() {
             new.merge_into(&mut list);

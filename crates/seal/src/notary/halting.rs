@@ -37,9 +37,6 @@ pub(super) struct Halting {
 
 impl Notary {
     pub fn halt(&self) -> Option<Halt> {
-        if self.awaits_era() && self.has_seat_ahead() {
-            return Some(Halt::AwaitsEra);
-        }
         self.rollback().or_else(|| self.missing_table())
     }
 

@@ -178,7 +178,11 @@ impl History<'_> {
                 .lost
                 .iter()
                 .any(|it| fork < it.header.time && copy.tail.body.closed >= it.header.horizon);
-        let end = is_of_lost_time.then_some(&copy.tail).or(vouched)?;
+        // Its owner's word proves nothing if that is excluded, but the operator has named it.
+        let seen = branch.seen_by_owner().filter(|it| {
+            self.orders.restored.contains(&branch.log.node) && copy.has(&it.body) == Some(true)
+        });
+        let end = is_of_lost_time.then_some(&copy.tail).or(vouched).or(seen)?;
         Some(LostSpan { from: fork, until: end.body.closed })
     }
 
