@@ -100,9 +100,9 @@ class Backups(Faults):
             old = self.random.sample(notaries, len(notaries) * 2 // 3 + 1)
             if self._leaves_copies(old, rows):
                 self._back_up(old, HORIZON_S)
-                return self._roll_back(old, [])
+                return self._roll_back(old, [], is_quorum=True)
 
-    def _roll_back(self, old: list[str], later: list[str]) -> None:
+    def _roll_back(self, old: list[str], later: list[str], *, is_quorum: bool = False) -> None:
         """Restores and starts some nodes, while others that were killed with them are down."""
         self.fault.targets = old
         self._go_on_as("old-copy")
@@ -113,6 +113,8 @@ class Backups(Faults):
             if later:
                 time.sleep(WRITING_S)
                 self._start(later)
+            if is_quorum:
+                self.product.must("recover", "--restored", *old, "--yes")
         self._go_on_as("")
 
     def _leaves_copies(self, old: list[str], rows: list[Json]) -> bool:

@@ -91,7 +91,7 @@ class Faults:
         return kinds | ({"restart-with-wrong-clock": self._wrong_clock} if FAKETIME else {})
 
     def upgrade(self, older: Path) -> None:
-        """Restarts one node after the other, which gives it this run's binary.
+        """Restarts one node after the other, which gives it this run's binary. The roster follows.
 
         Before each, the older release saves an answer, which this one must check at the end.
         """
@@ -101,6 +101,7 @@ class Faults:
             before.run("why", node, "route(_)", "--at=sealed", "--save", str(saved))
             self._make("restart", [node])
             self._await_sealed([node])
+        self.product.must("roster", "upgrade")
         for saved in self.folder.glob("older-*.json"):
             check = ("check", str(saved), "--roster", str(self.folder / "roster.json"))
             self.product.attempt("a check of an older release's answer", *check, allowed=True)

@@ -9,10 +9,6 @@ from ..timeline import LOSE_A_TAIL, SEALING_S, Timeline
 from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
 
-LOSSES_UNKNOWN = "too few notaries and witnesses said whether it has lost writes"
-#: Of fewer notaries none may lie, so one of them is believed.
-FEW_NOTARIES = 4
-
 
 def gaps_fill_after_healing(history: History) -> Findings:
     """Each gap is one that a fault explains for now, or one that cannot be helped."""
@@ -63,21 +59,8 @@ def the_past_stays_answerable(history: History) -> Findings:
             excused |= timeline.struck({"total-loss"}, call.end, call.start - RECOVERY_S)
             owed = set(filter(history.is_correct, owed - excused))
             gaps = [gap for gap in call.reply["missing"] if gap["node"] in owed and gap["retry"]]
-            gaps = [gap for gap in gaps if not _has_too_few_to_tell(gap, call, timeline)]
             if away:
                 yield f"[{call}] lacks {gaps[0]}" if gaps else None
-
-
-def _has_too_few_to_tell(gap: Json, call: Call, timeline: Timeline) -> bool:
-    """One node's word does not rule out another's loss, since it may lie.
-
-    An answer has this gap only at a node that has no other with `retry`, so its log was served.
-    """
-    away, notaries = timeline.troubled(call.machine, call.start, call.end), timeline.setup.notaries
-    witnesses = timeline.witnesses(gap["node"], call.start - RECOVERY_S, call.end)
-    in_reach = {*witnesses, *notaries} - away - {*timeline.setup.liars}
-    is_enough = len(in_reach) > 1 or (len(notaries) < FEW_NOTARIES and bool(in_reach & {*notaries}))
-    return bool(gap["reason"] == LOSSES_UNKNOWN and gap["node"] in away and not is_enough)
 
 
 def _is_passing(gap: Json, call: Call, timeline: Timeline) -> bool:

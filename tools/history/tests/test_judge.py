@@ -596,22 +596,13 @@ class JudgeTest(unittest.TestCase):
             self.history.faults[0].sides = [["mr-4", near], [m for m in far if m != near]]
             self.caught_by("the_past_stays_answerable")
 
-    def test_losses_are_unknown_only_if_one_node_is_left_to_tell(self) -> None:
+    def test_a_lone_witness_is_no_excuse_for_a_gap(self) -> None:
         self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
         gap = self.calls["partial"].reply["missing"][0]
-        gap["reason"] = "too few notaries and witnesses said whether it has lost writes"
+        gap["reason"] = "too few notaries said whether it has lost writes"
         self.history.setup.notaries = ["r-0", "r-1", "r-2", "r-3"]
         self.history.setup.liars = {}
         self.history.faults = [Fault("kill", 100, 120, targets=["r-0", "r-1", "r-3"])]
-        self.assertNotIn("the_past_stays_answerable", self.broken())
-        self.history.faults[0].targets = ["r-0", "r-3"]
-        self.caught_by("the_past_stays_answerable")
-        self.history.faults[0].targets = ["r-0", "r-1", "r-3"]
-        self.history.setup.notaries = ["r-0", "r-1", "r-2"]
-        self.caught_by("the_past_stays_answerable")
-        self.history.setup.notaries = ["r-0", "r-1", "r-3"]
-        self.assertNotIn("the_past_stays_answerable", self.broken())
-        gap["reason"] = "it was not served"
         self.caught_by("the_past_stays_answerable")
 
     def test_a_node_that_stays_overdue(self) -> None:
