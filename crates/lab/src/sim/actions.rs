@@ -5,9 +5,10 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_net::Change;
 use inquest_proto::{Input, Role};
-use inquest_roster::{LogEnds, NodeId, Roster, Rosters};
-use inquest_store::MemoryDisk;
+use inquest_roster::{LogEnds, NodeId, NotedHead, Roster, Rosters, SecretKey};
+use inquest_store::{MemoryDisk, Shelf};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use super::network::Weather;
 use super::plan::{Action, Stop};
@@ -56,6 +57,9 @@ impl World {
             Action::Cut { side, one_way } => self.network.cut(&side, self.nodes(), one_way),
             Action::Mend => self.network.mend(),
             Action::Weather(weather) => self.network.weather = weather,
+            Action::Rotate(node) => self.rotate(node),
+            Action::RestoreQuorum => self.restore_quorum(),
+            Action::Recover => self.recover_from_restores(),
             Action::Upgrade => {
                 let name = format!("known_{}", self.cluster.roster().version + 1);
                 self.add_rules(&format!(
@@ -111,6 +115,44 @@ impl World {
                 self.history.damaged.insert(node);
             }
         }
+    }
+
+    fn restore_quorum(&mut self) {
+        let duties = self.cluster.rosters().duties();
+        let quorum = duties.notaries().choose_multiple(&mut self.rng, duties.quorum());
+        let quorum: Vec<_> = quorum.copied().collect();
+        let sound = self.correct_nodes().filter(|node| !quorum.contains(node));
+        let shelves = sound
+            .filter_map(|node| Shelf::open(&self.hosts[node.index()].disk.backup().folder()).ok());
+        let shelves: Vec<_> = shelves.collect();
+        let kept_until = |owner| {
+            let ends =
+                shelves.iter().filter_map(|shelf| Some(shelf.pages(owner)?.head()?.body.closed));
+            ends.max().unwrap_or_default()
+        };
+        self.history.roll_back(self.nodes().map(kept_until).collect());
+        for node in quorum {
+            self.stop(node, Stop::Restore);
+            self.host(node).cluster = self.cluster.clone();
+            self.start(node);
+        }
+    }
+
+    /// The command notes the sealed head, unless a rollback may have cut it.
+    fn rotate(&mut self, node: NodeId) {
+        if self.is_liar(node) {
+            return;
+        }
+        self.stop(node, Stop::Terminate);
+        let seal = self.history.latest_seal().filter(|_| !self.history.is_rolled_back);
+        let head = seal.and_then(|seal| seal.row(node)).map(|row| &row.head);
+        let note = head.map(|head| (node, head.body.closed, Some(NotedHead::of(head))));
+        let key = SecretKey::from_seed(self.rng.random());
+        self.amend_noting(Vec::from_iter(note), |roster| {
+            roster.nodes[node.index()].key = key.public()
+        });
+        (self.host(node).key, self.host(node).cluster) = (key, self.cluster.clone());
+        self.start(node);
     }
 
     fn damage_last_block(&mut self, node: NodeId) {

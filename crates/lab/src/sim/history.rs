@@ -29,6 +29,10 @@ pub(super) struct History {
     pub damaged: BTreeSet<NodeId>,
     /// Those of them that have got an old or empty disk since the last recovery.
     pub restored: BTreeSet<NodeId>,
+    /// From a restore of a quorum until the next era has a seal.
+    pub is_rolled_back: bool,
+    /// By node, if a quorum was restored: how far a correct node that kept its disk had that log.
+    pub survived_until: Vec<Time>,
     /// Progress that should have been made, and was not.
     pub stalls: Vec<String>,
     /// If they are wanted: the latest message of each kind, encoded after its sender and receiver.
@@ -54,11 +58,16 @@ impl History {
         }
         if std::mem::replace(&mut self.era, era) < era {
             self.seals.clear();
+            self.is_rolled_back = false;
         }
         let (_, known) = self.seals.entry(seal.height()).or_insert_with(|| (now, seal.clone()));
-        if known.seal().header != seal.seal().header {
+        if known.seal().header != seal.seal().header && !self.is_rolled_back {
             self.forks.insert(seal.height());
         }
+    }
+
+    pub fn roll_back(&mut self, survived_until: Vec<Time>) {
+        (self.is_rolled_back, self.survived_until) = (true, survived_until);
     }
 
     pub fn latest_seal(&self) -> Option<&Certified> {

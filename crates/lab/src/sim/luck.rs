@@ -18,7 +18,12 @@ impl Luck {
     pub fn new(kind: Option<Kind>, plan: &Plan) -> Self {
         // Three copies survive only so much at once.
         let loses_data = plan.timeline.iter().any(|(_, action)| {
-            matches!(action, Action::Stop(_, Stop::Wipe | Stop::Restore) | Action::FlipBit(_))
+            matches!(
+                action,
+                Action::Stop(_, Stop::Wipe | Stop::Restore)
+                    | Action::FlipBit(_)
+                    | Action::RestoreQuorum
+            )
         });
         Self(kind.filter(|&kind| kind != Kind::HideWithdrawal || !loses_data))
     }

@@ -17,7 +17,6 @@ mod network;
 mod past;
 mod plan;
 mod promises;
-#[cfg(test)]
 mod recovery;
 mod run;
 mod search;

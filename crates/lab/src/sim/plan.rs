@@ -1,5 +1,6 @@
 //! All that happens in one run, drawn from its seed before it starts.
 
+mod rollbacks;
 mod unsealed;
 
 use inquest_roster::NodeId;
@@ -65,6 +66,12 @@ pub(super) enum Action {
     Weather(Weather),
     /// Hands every node, each in its own time, a roster with one more rule.
     Upgrade,
+    /// Restarts a correct node with a new key.
+    Rotate(NodeId),
+    /// A quorum of notaries starts again on its backups.
+    RestoreQuorum,
+    /// An operator runs `inquest recover`, if enough notaries answer.
+    Recover,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

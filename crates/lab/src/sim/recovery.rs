@@ -19,6 +19,12 @@ impl World {
             })
     }
 
+    pub fn recover_from_restores(&mut self) {
+        let plan =
+            self.recover(&Orders { restored: self.history.restored.clone(), ..Orders::default() });
+        tracing::debug!("the doubts of a recovery: {:?}", plan.map(|plan| plan.doubts));
+    }
+
     /// Does what `inquest recover` does, while the world stands still.
     pub fn recover(&mut self, orders: &Orders) -> Result<Plan, PlanError> {
         self.recover_hearing(orders, |_, _| {})
@@ -44,7 +50,7 @@ impl World {
         Ok(plan)
     }
 
-    fn survey(&self, told: impl Fn(NodeId, &mut Inventory)) -> Survey {
+    pub fn survey(&self, told: impl Fn(NodeId, &mut Inventory)) -> Survey {
         let mut survey = Survey::new(self.cluster.rosters());
         for (host, process) in self.nodes().filter_map(|node| self.answering(node)) {
             let (shelf, sealing) = (&process.node.shelf, (*process.sealing).clone());

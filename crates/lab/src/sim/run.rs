@@ -1,6 +1,6 @@
 //! One run: start, turmoil, healing, questions, judgement.
 
-use inquest_check::{Certified, Question, Row, Subject};
+use inquest_check::{Certified, Question, Row, Subject, lost_spans};
 use inquest_roster::{COPIES, Hash, NodeId, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -24,6 +24,7 @@ const HORIZON_LIMIT_MS: u64 = 10_000;
 /// For nodes to record again, and for routes to settle, once every fault is over.
 const RECOVERY_LIMIT_MS: u64 = 30_000;
 const REPAIR_LIMIT_MS: u64 = 5_000;
+const MAX_RECOVERIES: usize = 4;
 const QUESTIONS_IN_TURMOIL: usize = 2;
 const QUESTIONS_IN_CALM: usize = 10;
 const QUESTIONS_ABOUT_LIES: usize = 12;
@@ -36,6 +37,7 @@ struct Run {
     suspects: Vec<NodeId>,
     questions: Vec<Question>,
     asked: Vec<Asked>,
+    before_rollback: Vec<Asked>,
     /// A liar may allow no copy of its log and then lose its disk, so its log is read as it grows.
     logs: Vec<SealedLog>,
 }
@@ -43,6 +45,7 @@ struct Run {
 pub(super) fn run(seed: u64, only: Option<Kind>, cuts: Cuts) -> Report {
     // A run about one kind of lie keeps to simple faults, under which the lie is told more often.
     let plan = Plan::draw(&mut seeded(seed, "plan", 0), only.is_none());
+    let plan = plan.with_rollback(seed);
     let mut world = setup::world(seed, &plan);
     let (kind, placement) =
         setup::compromise(&mut world, &plan, only, &mut seeded(seed, "liars", 0)).unzip();
@@ -54,8 +57,8 @@ pub(super) fn run(seed: u64, only: Option<Kind>, cuts: Cuts) -> Report {
     let suspects = liars.flat_map(around).collect();
     let (rng, began) = (seeded(seed, "questions", 0), world.now);
     let logs = world.nodes().map(|_| SealedLog::default()).collect();
-    let (questions, asked) = (Vec::new(), Vec::new());
-    let mut run = Run { world, rng, began, suspects, questions, asked, logs };
+    let (questions, asked, before_rollback) = Default::default();
+    let mut run = Run { world, rng, began, suspects, questions, asked, before_rollback, logs };
 
     tracing::debug!(
         "liars: {:?}",
@@ -75,8 +78,10 @@ pub(super) fn run(seed: u64, only: Option<Kind>, cuts: Cuts) -> Report {
             action => run.world.act(action.clone()),
         }
     }
+    run.attend();
     let healed = run.world.now;
     run.settle(&plan, kind);
+    run.set_lost_history_aside();
     run.ask_in_calm();
     run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
     run.ask_about_bursts();
@@ -108,6 +113,35 @@ impl Run {
             });
             let stall = format!("waited {limit_ms} ms for {what}{}", waits.collect::<String>());
             self.world.history.stalls.push(stall);
+        }
+    }
+
+    /// After a rollback, an operator starts every node, and recovers again for as long as `status` says to.
+    fn attend(&mut self) {
+        if self.world.history.survived_until.is_empty() {
+            return;
+        }
+        for _ in 0..MAX_RECOVERIES {
+            self.world.heal();
+            self.world.run_until(self.world.now.plus_ms(HORIZON_LIMIT_MS));
+            if self.world.history.restored.is_empty() && !self.world.needs_recovery() {
+                return;
+            }
+            self.world.recover_from_restores();
+        }
+        self.world.history.stalls.push("`status` keeps asking for a recovery".to_owned());
+    }
+
+    /// The ground truth is what is sealed at the end, so it cannot judge answers from a history that was lost.
+    fn set_lost_history_aside(&mut self) {
+        let Some(seal) = self.seal().filter(|_| !self.world.history.survived_until.is_empty())
+        else {
+            return;
+        };
+        let doubts = self.world.cluster.rosters().doubts();
+        if self.world.nodes().any(|node| lost_spans(node, doubts, &seal).next().is_some()) {
+            self.before_rollback = std::mem::take(&mut self.asked);
+            self.logs.fill_with(SealedLog::default);
         }
     }
 
@@ -146,7 +180,7 @@ impl Run {
     }
 
     fn seal(&self) -> Option<Certified> {
-        self.world.history.latest_seal().cloned()
+        self.world.history.latest_seal().filter(|_| !self.world.history.is_rolled_back).cloned()
     }
 
     fn ask_anew(&mut self, count: usize, calm: bool) {
@@ -307,6 +341,7 @@ impl Run {
         }
         let case = Case::new(&self.world, &seal, &truth, &self.asked, healed);
         report.violations = case.violations();
+        report.violations.extend(case.changes_since(&self.before_rollback));
         report.tally = case.tally();
         let digests: Vec<_> = self.asked.iter().map(|asked| &asked.verdict.answer.digest).collect();
         report.trace = Hash::of_value("run", &(seal.seal().header.hash(), self.world.now, digests));

@@ -9,7 +9,7 @@ mod no_silent_gaps;
 mod past_holds_still;
 mod recorded_stays;
 
-use inquest_check::{Certified, Fault, FaultKind};
+use inquest_check::{Certified, Fault, FaultKind, LostSpan, lost_spans};
 use inquest_roster::{NodeId, Time};
 
 pub(super) use self::answers::Answers;
@@ -79,6 +79,21 @@ impl<'a> Case<'a> {
             found.extend(check(self).into_iter().map(|it| Violation::of_the_fleet(promise, it)));
         }
         found
+    }
+
+    /// A rollback may turn a complete answer into a partial one, and never into another complete one.
+    pub fn changes_since(&self, earlier: &[Asked]) -> Vec<Violation> {
+        let changed = earlier.iter().filter(|Asked { number, verdict, .. }| {
+            let now = self.answers.complete_answer(*number).filter(|_| verdict.answer.complete);
+            now.is_some_and(|now| now.answer.digest != verdict.answer.digest)
+        });
+        let detail =
+            |it: &Asked| format!("question {} has another digest after a rollback", it.number);
+        changed.map(|it| Violation::of_the_fleet("the past holds still", detail(it))).collect()
+    }
+
+    fn lost_spans(&self, node: NodeId) -> impl Iterator<Item = LostSpan> {
+        lost_spans(node, self.world.cluster.rosters().doubts(), self.seal)
     }
 
     pub fn tally(&self) -> Tally {

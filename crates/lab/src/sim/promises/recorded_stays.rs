@@ -18,14 +18,18 @@ pub(super) fn check(case: &Case) -> Vec<String> {
         if !world.history.latest_seal().is_some_and(is_sealed_in) {
             broken.push(format!("r-{} confirmed a write of {time} that is not sealed", node.0));
         }
-        let is_kept = |change| was_logged(case, *node, *time, change);
+        let is_kept = |change| {
+            was_logged(case, *node, *time, change) || was_rolled_back(case, *node, *time, change)
+        };
         if is_sealed_in(case.seal) && !changes.iter().all(is_kept) {
             broken.push(format!("r-{} lost a write that it confirmed at {time}", node.0));
         }
     }
     for node in world.correct_nodes() {
-        // No run loses a seal, so whatever is restored was never confirmed.
-        if case.truth.logs[node.index()].records.iter().any(is_restored) {
+        // Unless a seal was lost, whatever is restored was never confirmed.
+        if world.history.survived_until.is_empty()
+            && case.truth.logs[node.index()].records.iter().any(is_restored)
+        {
             broken.push(format!("r-{} restored a write that it had not confirmed", node.0));
         }
     }
@@ -54,6 +58,15 @@ fn was_logged(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
     let before = versions(case, node, change).rfind(|record| record.time < time);
     before.map_or(!change.present, |record| gives(record, change))
         || versions(case, node, change).any(|record| record.time == time && gives(record, change))
+}
+
+/// Whether its time is a gap after a rollback. If a sound copy had it, it must also be back, or be overwritten.
+fn was_rolled_back(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
+    let Some(&survived) = case.world.history.survived_until.get(node.index()) else { return false };
+    let last = versions(case, node, change).next_back();
+    case.lost_spans(node).any(|span| span.from < time && time <= span.until)
+        && (survived < time
+            || last.map_or(!change.present, |it| it.time > time || gives(it, change)))
 }
 
 fn versions<'a>(
