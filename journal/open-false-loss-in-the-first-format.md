@@ -1,4 +1,6 @@
-# Open: a false loss after a rebuild in the first roster format
+# A false loss after a rebuild in the first roster format
+
+Since 0.4.0, no node records in that format: see [the move to format 3](moving-to-roster-format-3.md).
 
 **How it shows.** An independent tester of the fixes upgraded a cluster of 0.2.0, made no roster change, and let every node record. All were killed, and one came back with an empty disk and a new key.
 It waited for `accept-loss`, although it had lost no confirmed write. Afterwards it was listed under `LOST`, and `history` over that time stayed partial. That was so in 4 of 4 runs, and in none of 4 where the node died amid normal sealing.

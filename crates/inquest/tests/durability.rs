@@ -82,6 +82,12 @@ fn writes_survive_a_new_key_before_the_late_witness_returns() {
     cluster.run(&["roster", "rotate", "r-0"]).ok();
     cluster.await_exit("r-0");
     start(&cluster, [3, 0].into_iter());
+    eventually(|| {
+        let status = cluster.run(&["status"]).stdout;
+        status.contains("`inquest recover").then_some(()).ok_or(status)
+    });
+    // The witness need not have a seal of the last blocks.
+    cluster.run(&["recover", "--yes", "--trust-tail", "r-0"]).ok();
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
@@ -240,6 +246,45 @@ fn a_block_that_is_damaged_in_every_copy_costs_only_its_own_writes() {
     start(&cluster, 0..1);
     cluster.await_tuples("r-0", "originate(_)", &[SEALED, WRITES[2]]);
     cluster.ask(&["history", "r-0", "originate(_)", "--from", "-1h"]).exits(3);
+}
+
+/// A snapshot follows the block, so the node records without it.
+#[test]
+fn the_loss_of_an_old_block_is_sealed_when_it_has_been_accepted() {
+    let cluster = with_a_sealed_write(7);
+    let at = cluster.write("put", "r-0", WRITES[1]);
+    cluster.write("put", "r-0", WRITES[2]);
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
+    (0..4).for_each(|node| cluster.kill(&name(node)));
+    let files = (0..4).map(|keeper| blocks_of_r0(&cluster, keeper));
+    let places: Vec<_> = files.map(|file| (position_of_a_write(&file), file)).collect();
+    start(&cluster, 0..4);
+    confirm(&cluster, "r-0", SEALED);
+    let mut socket = UnixStream::connect(cluster.path("sockets/r-0")).unwrap();
+    let mut replies = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    let flicker = |id: usize| json!({["put", "drop"][id % 2]: "evict(pad, t)"});
+    let changes: Vec<_> = (0..10_000).map(flicker).collect();
+    for id in 0..30 {
+        writeln!(socket, "{}", json!({"id": id, "changes": changes})).unwrap();
+        replies.find(|reply| reply.contains("logged"));
+    }
+    ["deny(r-4, 10.8.0.0/16)", "deny(r-4, 10.9.0.0/16)"]
+        .iter()
+        .for_each(|it| confirm(&cluster, "r-0", it));
+    (0..4).for_each(|node| cluster.kill(&name(node)));
+    places.iter().for_each(|(offset, file)| flip(file, *offset));
+    start(&cluster, 0..4);
+
+    let question = ["get", "r-0", WRITES[1], "--at", &at];
+    eventually(|| {
+        // Reading the block shows its keepers the damage.
+        cluster.ask(&question);
+        cluster.run(&["accept-loss", "r-0", "--why", "one block is gone"]).tried()
+    });
+    cluster.kill("r-0");
+    let ran = cluster.ask(&question).exits(3);
+    assert!(ran.answer().missing.iter().all(|gap| !gap.retry), "{ran}");
+    assert!(cluster.run(&["status"]).stdout.contains("LOST    r-0"));
 }
 
 #[test]

@@ -85,10 +85,9 @@ pub enum Request {
     Seen {
         after: Time,
     },
-    /// The proofs that seals were lost. Gives [`Response::Rollbacks`].
+    /// The proofs of lost seals that release 0.3.0 has left. Gives [`Response::Rollbacks`].
     Rollbacks,
-    /// Gives [`Response::RollbackAge`].
-    RollbackAge,
+    Reserved23(Never),
     /// Gives [`Response::NewestFormat`].
     NewestFormat,
     /// Gives [`Response::Sealing`].
@@ -140,9 +139,7 @@ pub enum Response {
     Seen(Option<Box<Excerpt>>),
     /// Each is a lost seal, and a later one of another history.
     Rollbacks(Vec<[Excerpt; 2]>),
-    /// How many milliseconds ago this process last learnt of a rollback, if it has. One that an earlier
-    /// process had known for long enough does not count.
-    RollbackAge(Option<u64>),
+    Reserved19(Never),
     /// The copy has all that is to be had, but no node has the block that closed at this time.
     HoleUntil(Time),
     /// The number of the newest roster format that the node reads.

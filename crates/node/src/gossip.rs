@@ -2,9 +2,8 @@
 //!
 //! A node that has evidence offers its list to a few notaries, often while something on it is new
 //! and seldom after, and each asks for what it lacks. Notaries do the same among themselves.
-//! Losses also go to their node and its witnesses, which askers turn to when notaries are out of reach,
-//! and are offered as soon as a peer connects, which may have missed them. They are offered again
-//! once it has the roster version that it needs to verify them.
+//! Losses are also offered as soon as a notary connects, which may have missed them, and again once it
+//! has the roster version that it needs to verify them.
 //! Nothing is kept or passed on before it has been verified here.
 //!
 //! Nodes tell each other their roster version when they connect, when it changes and now and then,
@@ -18,7 +17,6 @@ use foldhash::HashMap;
 use inquest_check::Evidence;
 use inquest_net::{Lane, Mesh};
 use inquest_roster::{Amendment, Never, NodeId, decode, encode};
-use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
@@ -235,31 +233,15 @@ impl Gossiper<'_> {
             self.let_ask(notary, 1);
             self.send(notary, &offer);
         }
-        let mut by_keeper = HashMap::<_, Vec<_>>::default();
-        for (owner, ids) in self.losses() {
-            let keepers = cluster.rosters().duties().keepers(owner).collect_vec();
-            if keepers.contains(&self.node.me) {
-                let others = keepers.into_iter().filter(|&it| it != self.node.me);
-                others.for_each(|keeper| by_keeper.entry(keeper).or_default().extend(&ids));
-            }
+    }
+
+    /// In parts, so that the notary can ask for all of them at once.
+    fn offer_losses_to(&mut self, to: NodeId) {
+        if !self.node.rosters.cluster().rosters().duties().is_notary(to) {
+            return;
         }
-        by_keeper.into_iter().for_each(|(keeper, ids)| self.offer_all(keeper, &ids));
-    }
-
-    fn offer_losses_to(&mut self, peer: NodeId) {
-        let cluster = self.node.rosters.cluster();
-        let duties = cluster.rosters().duties();
-        let keeps = |owner| duties.is_notary(peer) || duties.keepers(owner).contains(&peer);
-        let kept = self.losses().filter(|&(owner, _)| keeps(owner));
-        self.offer_all(peer, &kept.flat_map(|(_, ids)| ids).take(MAX_OFFERED).collect_vec());
-    }
-
-    fn losses(&self) -> impl Iterator<Item = (NodeId, Vec<FaultId>)> + use<> {
-        self.node.faults.losses().into_iter().into_group_map_by(|id| id.node).into_iter()
-    }
-
-    /// In parts, so that the peer can ask for all of them at once.
-    fn offer_all(&mut self, to: NodeId, ids: &[FaultId]) {
+        let mut ids = self.node.faults.losses();
+        ids.truncate(MAX_OFFERED);
         self.let_ask(to, ids.len().div_ceil(MAX_WANTED));
         ids.chunks(MAX_WANTED).for_each(|part| self.send(to, &Gossip::Offer(part.to_vec())));
     }

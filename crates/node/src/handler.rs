@@ -136,7 +136,6 @@ impl RequestHandler {
                     sealing.rollbacks.iter().map(|it| [(*it.lost).clone(), (*it.later).clone()]);
                 Response::Rollbacks(pairs.collect())
             }),
-            Request::RollbackAge => Response::RollbackAge(None),
             Request::Sealing => {
                 self.with_sealing(|it| Response::Sealing(Box::new(Sealing { ledger: None, ..it })))
             }
@@ -167,9 +166,10 @@ impl RequestHandler {
                 invalid(reason.to_string())
             }
             Request::NewestFormat => Response::NewestFormat(Format::LATEST as u32),
-            Request::Reserved0(never) | Request::Reserved7(never) | Request::Reserved8(never) => {
-                match *never {}
-            }
+            Request::Reserved0(never)
+            | Request::Reserved7(never)
+            | Request::Reserved8(never)
+            | Request::Reserved23(never) => match *never {},
             Request::Custom(_) => invalid("this node takes no custom requests".into()),
         })
     }

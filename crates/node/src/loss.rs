@@ -12,7 +12,7 @@ use crate::inboxes::Inboxes;
 
 /// A node that has just started takes a few seconds to learn what it lacks.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
-/// The loss is durable only once the node's first block is sealed.
+/// A node offers no further block until the seal has its loss, so the word is durable once one is sealed.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Refused unless the node has waited in vain, so that the word cannot be given in advance.
@@ -26,10 +26,17 @@ pub(crate) async fn accept(board: Arc<Board>, inboxes: Arc<Inboxes>, operator: A
         Some(awaited) => {
             inboxes.tell(&Input::AcceptLoss(operator));
             let is_hole = status.phase == Phase::Recording;
-            let records = updates
-                .wait_for(|it| it.phase == Phase::Recording && !(is_hole && it.awaits_lost_data));
-            match timeout(SEAL_TIMEOUT, records).await.is_ok_and(|it| it.is_ok()) {
+            let sealed = async {
+                let records =
+                    |it: &Status| it.phase == Phase::Recording && !(is_hole && it.awaits_lost_data);
+                let blocks = updates.wait_for(records).await?.blocks;
+                updates.wait_for(|it| !is_hole || it.sealed_blocks > blocks).await.map(drop)
+            };
+            match timeout(SEAL_TIMEOUT, sealed).await.is_ok_and(|it| it.is_ok()) {
                 true => Response::LossAccepted { awaited },
+                false if is_hole => {
+                    Response::Refused(Refusal::Unconfirmed("the loss is not sealed yet".into()))
+                }
                 false => Response::Refused(Refusal::NotRecording(format!(
                     "{}. It has your word, but forgets it if it stops first",
                     board.obstacle().unwrap_or_default()

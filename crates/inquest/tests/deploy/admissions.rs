@@ -9,18 +9,8 @@ use crate::site::{Site, eventually};
 const OWNER: NodeId = NodeId(0);
 
 #[test]
-fn its_witnesses_list_it_too() {
-    let site = with_a_loss(12);
-    let rosters = site.dir.rosters().unwrap();
-    let keepers: Vec<_> = rosters.duties().keepers(OWNER).collect();
-    for keeper in keepers {
-        eventually("the loss", || lists_it(&site, &rosters.latest().name(keeper)) == Some(true));
-    }
-}
-
-#[test]
 fn the_first_list_of_a_notary_on_a_new_disk_has_it() {
-    let mut site = with_a_loss(7);
+    let mut site = with_a_loss();
     eventually("the loss", || lists_it(&site, "r-6") == Some(true));
     site.kill("r-6");
     std::fs::remove_dir_all(site.path("nodes/r-6")).unwrap();
@@ -54,8 +44,9 @@ fn a_witness_that_is_the_only_notary_left_gives_a_complete_answer_that_checks() 
     assert!(checked.status.success(), "{checked:?}");
 }
 
-fn with_a_loss(nodes: usize) -> Site {
-    let site = Site::running(nodes);
+/// In the format in which askers go by these lists.
+fn with_a_loss() -> Site {
+    let site = Site::running_in_the_second_format(7);
     let (key, rosters) = (read_key(&site.dir.key_path("r-0")), site.dir.rosters().unwrap());
     let signer = Signer::new(key.unwrap(), &rosters, OWNER, Incarnation([7; 8]));
     let loss = Evidence::LostSpan(signer.sign(LostSpan { from: Time(1), until: Time(2) }));

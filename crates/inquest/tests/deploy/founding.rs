@@ -122,20 +122,17 @@ fn so_does_one_that_gets_a_new_key_before_it_meets_the_fleet() {
 }
 
 #[test]
-fn one_that_is_retired_before_it_meets_the_fleet_admits_the_loss_and_prints_its_inputs() {
+fn a_founder_that_sealed_alone_and_is_retired_is_listed_as_lost_and_its_inputs_are_printed() {
     for from_backup in [false, true] {
         let mut site = changed_behind_a_lone_founder("retire", from_backup);
         if from_backup {
             fs::copy(site.dir.roster_path(), site.path("r-0.json")).unwrap();
         }
         site.start("r-0");
-        eventually("its admission", || {
-            let output = site.command(&["status"]).output().unwrap();
-            String::from_utf8_lossy(&output.stdout).contains("LOST    r-0\n")
-        });
-        eventually("its input", || {
-            fs::read_to_string(site.path("r-0.log")).unwrap().contains(LATER)
-        });
+        let plan = &recover_founder(&site)["plan"];
+        assert!(plan["untrusted"][0]["inputs"].to_string().contains(LATER), "{plan}");
+        let status = site.printed(&["status"]);
+        assert!(status.contains("LOST    r-0"), "{status}");
     }
 }
 

@@ -107,7 +107,7 @@ fn a_loss_that_was_admitted_in_the_second_format_stays_a_gap_in_the_third() {
         site.command(&["get", name, "originate(_)", "--at", at]).output().unwrap().status.code()
     };
     assert_eq!(NAMES.map(|name| exit_of(name, &at.to_string())), [3, 3, 0, 0].map(Some));
-    assert_eq!(exit_of("r-1", "now"), Some(0));
+    site.run(&["get", "r-1", "originate(_)"]);
 }
 
 #[test]
