@@ -75,8 +75,12 @@ impl History<'_> {
             let is_latest = self.knows_end && Some(seal.header.time) >= self.last_seal;
             self.survey.is_true(seal) && (is_final || is_latest && !may_be_cut)
         });
-        let owner_agrees =
-            self.current.contains(&node) && branch.seen_by_owner().is_none_or(|it| has(&it.body));
+        // What a restored node has lost lies before the second history, if that has overtaken the first.
+        let has_gone_on = self.survey.replies.get(&node).is_some_and(|it| it.has_advanced)
+            && self.lost.iter().any(|it| self.survey.is_true(it))
+            && head.closed >= horizon;
+        let owner_agrees = (self.current.contains(&node) || has_gone_on)
+            && branch.seen_by_owner().is_none_or(|it| has(&it.body));
         let sound = branch.log.copies.iter().filter(|copy| {
             copy.keeper != node
                 && !self.orders.restored.contains(&copy.keeper)
@@ -128,7 +132,8 @@ impl History<'_> {
             restarts.first().map(|it| it.from).or(self.orders.backup).unwrap_or_default();
         let is_spanned = next.is_some_and(|it| it.from <= lost);
         // A log without a restart has begun anew, unless it ends before that.
-        let has_gone_on = !restarts.is_empty() || branch.head().closed > lost;
+        let has_gone_on =
+            !restarts.is_empty() || branch.head().closed.ms_since(lost) > self.grace_ms;
         let until = if next.is_some() { lost.plus_ms(self.grace_ms) } else { self.now };
         let earlier = (!is_spanned && has_gone_on && earliest < lost)
             .then_some(LostSpan { from: earliest, until });
