@@ -36,6 +36,7 @@ an era of it. `docs/design.md` has the rules. etcd, CCF and CometBFT also leave 
 
 - Founders that sealed alone used to join a sealing fleet quietly. Their seals are a true conflict, so the fleet now halts until `recover`.
 - If every unrestored node missed the last seals, the plan takes the last one that they saw for the end. `--stopped` is the operator's word against that.
-- A lying witness that alone has a tail can show it to the survey and then withhold it. Its restored owner then waits for `accept-loss`.
+- A lying witness can show a tail to the survey and then withhold it; the simulator met that within 100 seeds. The plan now leaves a lone tail to its
+  owner if another keeper has enough. If none has, the operator quarantines that witness and recovers again, naming the owner.
 - An owner that holds back its heads still copies them to its witnesses. A lying witness and a lying leader together can seal one
   without the loss, until the notaries replace that leader a few seconds later.

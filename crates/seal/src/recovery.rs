@@ -85,8 +85,8 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     let (mut table, mut peaks) = (Table::default(), BTreeMap::new());
     let (mut doubts, mut notes, mut logs) = (Vec::new(), LogEnds::new(), Vec::new());
     for log in &survey.logs {
-        let branch = Branch::choose(survey, log, orders, history.now);
-        if let Some((row, end)) = branch.row(history.horizon) {
+        let branch = Branch::choose(&history, log);
+        if let Some((row, end)) = branch.row() {
             table.insert(row);
             peaks.insert(log.node, Arc::new(end));
         }

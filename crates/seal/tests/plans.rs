@@ -35,6 +35,7 @@ fn a_log_is_whole_only_if_its_end_is_known() {
     check(&[
         ("every disk is restored", |_| {}, 110, &[(110, 200)]),
         ("a witness and another node kept theirs", |it| it.keep(&[WITNESS, 5], 130), 130, &[]),
+        ("one of two witnesses has more", |it| { it.keep(&[WITNESS], 130); it.nodes[WITNESS].as_mut().unwrap().sealing.seen = None; it.keep(&[2, 5], 128) }, 128, &[]),
         ("a lone witness may hide later seals", |it| it.keep(&[WITNESS], 130), 130, &[(130, 200)]),
         ("no keeper kept its disk", |it| it.keep(&OTHERS, 130), 110, &[(110, 200)]),
         ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
@@ -111,6 +112,7 @@ fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
         ("nothing has turned up", |it| it.recover(), 110, &[(110, 200)]),
         ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep(&[7], 130) }, 110, &[(110, 200)]),
         ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep(&[7], 130) }, 120, &[(110, 133)]),
+        ("the only keeper withholds it, and is stopped", |it| { it.keep(&[WITNESS, 5], 130); it.recover(); it.away(WITNESS); it.orders.restored.insert(OWNER); }, 110, &[(110, 300)]),
         ("a witness has", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
     ]);
 }

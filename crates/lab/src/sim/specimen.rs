@@ -3,6 +3,8 @@
 //! `fuzz/` feeds these under libFuzzer, and a test here feeds them seeded mutations. Whatever
 //! decodes is also acted on. A feed panics if the product does, or if it names a correct node.
 
+use std::cell::RefCell;
+
 use inquest_check::{
     Certified, Evidence, Proof, Question, Scope, Subject, check_file, save_answer, save_evidence,
 };
@@ -12,6 +14,7 @@ use inquest_net::{Request, Response};
 use inquest_proto::{Auditor, Input, Message};
 use inquest_roster::{Incarnation, NodeId, Rosters, Signer, decode, encode};
 use inquest_rules::{Engine, Program, STANDARD, Tuple};
+use inquest_seal::recovery::{Inventory, Orders, inherited_doubts, plan};
 
 use super::asking::reply;
 use super::plan::{Action, JOB, PREFIXES, Plan};
@@ -45,6 +48,8 @@ pub enum Target {
     Proof,
     /// A saved answer, a file of evidence, or a roster.
     File,
+    /// A liar's answer to the survey of `inquest recover`.
+    Inventory,
 }
 
 /// A cluster that has run for a while with one liar.
@@ -56,9 +61,9 @@ pub struct Specimen {
 }
 
 impl Target {
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 10] = {
         use Target::*;
-        [Message, Request, Response, Page, Log, Rules, Evidence, Proof, File]
+        [Message, Request, Response, Page, Log, Rules, Evidence, Proof, File, Inventory]
     };
 }
 
@@ -123,6 +128,11 @@ impl Specimen {
                     [STANDARD, "advert(to r-1, 10.0.0.0/8, 3, [r-0, r-2])", "route(10.4.0.1)"];
                 texts.map(|text| text.as_bytes().to_vec()).into()
             }
+            Target::Inventory => {
+                let samples = RefCell::new(Vec::new());
+                world.survey(|_, inventory| samples.borrow_mut().push(encode(inventory)));
+                samples.into_inner()
+            }
             Target::Evidence => evidence.map(encode).collect(),
             Target::Proof => answers.iter().map(|(_, proof)| encode(proof)).collect(),
             Target::File => {
@@ -148,6 +158,7 @@ impl Specimen {
                 }
             }),
             Target::Response => decode(bytes).ok().map(|response| self.hear(response)),
+            Target::Inventory => decode(bytes).ok().map(|inventory| self.plan_with(&inventory)),
             Target::Page => read_page(bytes),
             Target::Log => self.audit(bytes),
             Target::Rules => self.read_rules(bytes),
@@ -196,6 +207,18 @@ impl Specimen {
             Response::Faults { evidence, .. } => self.weigh(&evidence),
             _ => {}
         }
+    }
+
+    fn plan_with(&self, lie: &Inventory) {
+        let survey = self.world.survey(|node, inventory| {
+            if node == self.liar {
+                inventory.clone_from(lie);
+            }
+        });
+        let era = plan(&survey, &Orders::default()).expect("every notary has answered").era;
+        assert!(
+            inherited_doubts(&survey).is_empty() && era.time < self.seal.time().plus_ms(60_000)
+        );
     }
 
     fn audit(&self, bytes: &[u8]) -> Option<()> {

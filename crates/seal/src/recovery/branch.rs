@@ -18,6 +18,7 @@ use inquest_log::{Extension, Head};
 use inquest_roster::{COPIES, NodeId, Signed, Time};
 
 use super::Orders;
+use super::history::History;
 use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
 use crate::ledger::{advanced, is_listed, reheld};
 use crate::{Holding, expiry_ms};
@@ -27,6 +28,7 @@ pub(super) struct Branch<'a> {
     pub log: &'a KnownLog,
     orders: &'a Orders,
     now: Time,
+    horizon: Time,
     /// The heads that are known to have been sealed, on any branch.
     pub sealed: Vec<&'a Signed<Head>>,
     end: Option<End<'a>>,
@@ -38,8 +40,9 @@ struct End<'a> {
 }
 
 impl<'a> Branch<'a> {
-    pub fn choose(survey: &'a Survey, log: &'a KnownLog, orders: &'a Orders, now: Time) -> Self {
-        let mut branch = Self { survey, log, orders, now, sealed: Vec::new(), end: None };
+    pub fn choose(history: &History<'a>, log: &'a KnownLog) -> Self {
+        let &History { survey, orders, now, horizon, .. } = history;
+        let mut branch = Self { survey, log, orders, now, horizon, sealed: Vec::new(), end: None };
         branch.sealed = branch.sealed_heads();
         branch.end = branch.best_of_copies();
         branch.end = branch.better_in_a_table().or(branch.end);
@@ -139,7 +142,7 @@ impl<'a> Branch<'a> {
     }
 
     /// With its peaks. It keeps every loss that the node has admitted.
-    pub fn row(&self, horizon: Time) -> Option<(Row, Extension)> {
+    pub fn row(&self) -> Option<(Row, Extension)> {
         let &End { head, peaks } = self.end.as_ref()?;
         let earlier = self.true_rows().filter(|row| self.has(&row.head.body) != Some(false));
         let mut row = match earlier.max_by_key(|row| (row.head.body.blocks, row.holders_since)) {
@@ -149,7 +152,7 @@ impl<'a> Branch<'a> {
                     self.rows().filter(|(it, head)| it.is_vouched && *head == Some(&earlier.head));
                 let late_until =
                     passed.map(|(seal, _)| seal.header.time.minus_ms(Row::LATE_MS)).max();
-                advanced(earlier, head, late_until.unwrap_or_default().min(horizon))
+                advanced(earlier, head, late_until.unwrap_or_default().min(self.horizon))
             }
             None => Row::new(head.clone(), Vec::new()),
         };
@@ -215,7 +218,9 @@ impl<'a> Branch<'a> {
         let whole = self.log.copies.iter().filter(|it| it.whole_from == 0).map(|it| &it.tail);
         let mut known = whole.chain(self.sealed.iter().copied()).map(|head| &head.body);
         let is_trusted = self.orders.trusted_tails.contains(&self.log.node)
-            || self.is_listed(&copy.tail) && copy.keeper != self.log.node;
+            || self.is_listed(&copy.tail)
+                && copy.keeper != self.log.node
+                && !self.is_left_to_owner(copy);
         let mut before =
             self.sealed.iter().filter(|it| it.body.blocks < copy.whole_from).peekable();
         let is_start_expired =
@@ -223,6 +228,22 @@ impl<'a> Branch<'a> {
         is_trusted
             && (is_start_expired
                 || known.any(|it| it.blocks >= copy.whole_from && copy.has(it) == Some(true)))
+    }
+
+    /// A liar that alone has a tail could withhold it once it is sealed. If another keeper has enough, the
+    /// owner fetches the rest itself, and can do without.
+    fn is_left_to_owner(&self, copy: &KnownCopy) -> bool {
+        let mut others = self.log.copies.iter().filter(|it| it.keeper != copy.keeper);
+        let has_enough = |other: &KnownCopy| {
+            other.keeper != self.log.node
+                && !self.orders.restored.contains(&other.keeper)
+                && other.whole_from == 0
+                && other.tail.body.closed >= self.horizon
+                && copy.has(&other.tail.body) == Some(true)
+        };
+        self.survey.replies.contains_key(&self.log.node)
+            && others.clone().all(|it| it.has(&copy.tail.body) != Some(true))
+            && others.any(has_enough)
     }
 
     /// A row whose keepers are only away stays, unless its owner would have to wait for them.

@@ -117,10 +117,16 @@ impl History<'_> {
         match spans.last_mut() {
             // Nothing shows that the clocks were not behind.
             Some(last) => last.until = self.now,
-            // A log without a restart has begun on an empty disk.
-            None => spans.extend(before_start(branch)),
+            None => spans.extend(before_start(branch).filter(|_| self.may_be_new(branch))),
         }
         spans
+    }
+
+    /// Whether a log without a restart may have begun on an empty disk. One that has come from a backup
+    /// stands still, while others have restarted.
+    fn may_be_new(&self, branch: &Branch) -> bool {
+        let mut copies = self.survey.logs.iter().flat_map(|log| &log.copies);
+        branch.head().closed >= self.horizon || copies.all(|copy| copy.restarts.is_empty())
     }
 
     /// Where a log has left a history that reached `lost`. With right clocks, that is the restart which
