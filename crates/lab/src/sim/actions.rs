@@ -5,7 +5,9 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_net::Change;
 use inquest_proto::{Input, Role};
-use inquest_roster::{LogEnds, NodeId, NotedHead, Roster, Rosters, SecretKey};
+use inquest_roster::{
+    COPIES, LogEnds, Member, NodeId, NotedHead, Roster, Rosters, SecretKey, Standing,
+};
 use inquest_store::{MemoryDisk, Shelf};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -57,6 +59,7 @@ impl World {
             Action::Cut { side, one_way } => self.network.cut(&side, self.nodes(), one_way),
             Action::Mend => self.network.mend(),
             Action::Weather(weather) => self.network.weather = weather,
+            Action::Quarantine(node) => self.quarantine(node),
             Action::Rotate(node) => self.rotate(node),
             Action::RestoreQuorum => self.restore_quorum(),
             Action::Recover => self.recover_from_restores(),
@@ -138,21 +141,28 @@ impl World {
         }
     }
 
-    /// The command notes the sealed head, unless a rollback may have cut it.
-    fn rotate(&mut self, node: NodeId) {
-        if self.is_liar(node) {
-            return;
+    fn quarantine(&mut self, node: NodeId) {
+        if !self.is_liar(node) && self.cluster.roster().active().count() > 2 + COPIES {
+            self.amend_member(node, |member| member.standing = Standing::Quarantined);
         }
-        self.stop(node, Stop::Terminate);
+    }
+
+    fn rotate(&mut self, node: NodeId) {
+        if !self.is_liar(node) {
+            self.stop(node, Stop::Terminate);
+            let key = SecretKey::from_seed(self.rng.random());
+            self.amend_member(node, |it| (it.key, it.standing) = (key.public(), Standing::Active));
+            (self.host(node).key, self.host(node).cluster) = (key, self.cluster.clone());
+            self.start(node);
+        }
+    }
+
+    /// The command notes the sealed head, unless a rollback may have cut it.
+    fn amend_member(&mut self, node: NodeId, change: impl FnOnce(&mut Member)) {
         let seal = self.history.latest_seal().filter(|_| !self.history.is_rolled_back);
         let head = seal.and_then(|seal| seal.row(node)).map(|row| &row.head);
         let note = head.map(|head| (node, head.body.closed, Some(NotedHead::of(head))));
-        let key = SecretKey::from_seed(self.rng.random());
-        self.amend_noting(Vec::from_iter(note), |roster| {
-            roster.nodes[node.index()].key = key.public()
-        });
-        (self.host(node).key, self.host(node).cluster) = (key, self.cluster.clone());
-        self.start(node);
+        self.amend_noting(Vec::from_iter(note), |roster| change(&mut roster.nodes[node.index()]));
     }
 
     fn damage_last_block(&mut self, node: NodeId) {

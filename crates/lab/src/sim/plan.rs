@@ -66,7 +66,9 @@ pub(super) enum Action {
     Weather(Weather),
     /// Hands every node, each in its own time, a roster with one more rule.
     Upgrade,
-    /// Restarts a correct node with a new key.
+    /// Takes a correct node out, unless that leaves too few to outvote a liar.
+    Quarantine(NodeId),
+    /// Restarts a correct node with a new key, which also lets it back in.
     Rotate(NodeId),
     /// A quorum of notaries starts again on its backups.
     RestoreQuorum,

@@ -142,6 +142,11 @@ impl Run {
         if self.world.nodes().any(|node| lost_spans(node, doubts, &seal).next().is_some()) {
             self.before_rollback = std::mem::take(&mut self.asked);
             self.logs.fill_with(SealedLog::default);
+            // The id of a lost event is used again, so that is no longer the same question.
+            let is_by_id = |it: &Question| matches!(it.subject, Subject::Event { .. });
+            self.before_rollback.retain(|asked| !is_by_id(&asked.question));
+            let by_id = self.questions.iter_mut().filter(|question| is_by_id(question));
+            by_id.for_each(|question| question.subject = Subject::Members);
         }
     }
 

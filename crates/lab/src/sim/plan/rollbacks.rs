@@ -58,6 +58,11 @@ impl Draft<'_> {
             let (time, node) = (self.rng.random_range(0..recovery + 2_000), self.any_node());
             let change = match self.rng.random_range(0..4) {
                 0 => Action::Upgrade,
+                1 => {
+                    let back = time + self.rng.random_range(2_000..12_000);
+                    self.at(back, Action::Rotate(node_id(node)));
+                    Action::Quarantine(node_id(node))
+                }
                 _ => Action::Rotate(node_id(node)),
             };
             self.at(time, change);
