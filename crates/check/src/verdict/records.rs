@@ -251,6 +251,10 @@ impl<'w> Graph<'w> {
                 self.vertices[at].next.extend(receive);
                 receive
             }
+            Some(_) if step.standing => {
+                self.verify_unbelieved(at);
+                None
+            }
             Some(_) => self.in_flight(at, node, &step.record),
             None => {
                 let unheard = self.undelivered_to(peer);

@@ -202,3 +202,17 @@ fn effects_follow_a_message_that_was_lost_in_a_reset_and_sent_again() {
     assert_eq!(is_send_live(1, Kind::Receive), Some(true));
     assert_eq!(answer.vertex(1, Kind::Appear).live, Some(true));
 }
+
+#[test]
+fn a_send_from_before_the_lookback_that_came_and_went_is_not_in_flight() {
+    for went_before_the_lookback in [false, true] {
+        let mut stage = Stage::converged(&[(0, 1, 1)]);
+        stage.wait(3);
+        stage.reset(1, 0);
+        stage.close(2_000);
+        stage.lookback_ms = if went_before_the_lookback { 500 } else { 3_000 };
+        let answer = stage.ask(Subject::Effects { node: id(0), pattern: None });
+        assert!(answer.is_clean() && !answer.vertices.is_empty(), "{:?}", answer.missing);
+        assert!(answer.vertices.iter().all(|it| it.kind != Kind::InFlight));
+    }
+}
