@@ -15,6 +15,7 @@ use rand::seq::IndexedRandom;
 use super::network::Weather;
 use super::plan::{Action, Stop};
 use super::setup::root_key;
+use super::truth::SealedLog;
 use super::world::World;
 
 /// The longest that a new roster takes to reach a node.
@@ -128,12 +129,16 @@ impl World {
         let shelves = sound
             .filter_map(|node| Shelf::open(&self.hosts[node.index()].disk.backup().folder()).ok());
         let shelves: Vec<_> = shelves.collect();
-        let kept_until = |owner| {
-            let ends =
-                shelves.iter().filter_map(|shelf| Some(shelf.pages(owner)?.head()?.body.closed));
-            ends.max().unwrap_or_default()
+        let survivor = |owner| {
+            let (mut log, copies) =
+                (SealedLog::default(), shelves.iter().filter_map(|it| it.pages(owner)));
+            let copies = copies.filter_map(|copy| Some((copy.head()?.body, copy)));
+            if let Some((head, copy)) = copies.max_by_key(|(head, _)| head.closed) {
+                log.extend(&head, &copy, false);
+            }
+            log
         };
-        self.history.roll_back(self.nodes().map(kept_until).collect());
+        self.history.roll_back(self.nodes().map(survivor).collect());
         for node in quorum {
             self.stop(node, Stop::Restore);
             self.host(node).cluster = self.cluster.clone();

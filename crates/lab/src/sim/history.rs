@@ -8,7 +8,7 @@ use inquest_net::Change;
 use inquest_proto::{LinkMessage, Message};
 use inquest_roster::{NodeId, Time, encode};
 
-use super::truth::Wire;
+use super::truth::{SealedLog, Wire};
 
 #[derive(Default)]
 pub(super) struct History {
@@ -31,8 +31,8 @@ pub(super) struct History {
     pub restored: BTreeSet<NodeId>,
     /// From a restore of a quorum until the next era has a seal.
     pub is_rolled_back: bool,
-    /// By node, if a quorum was restored: how far a correct node that kept its disk had that log.
-    pub survived_until: Vec<Time>,
+    /// By node, if a quorum was restored: the longest copy of that log at a correct node that kept its disk.
+    pub survivors: Vec<SealedLog>,
     /// Progress that should have been made, and was not.
     pub stalls: Vec<String>,
     /// If they are wanted: the latest message of each kind, encoded after its sender and receiver.
@@ -66,8 +66,8 @@ impl History {
         }
     }
 
-    pub fn roll_back(&mut self, survived_until: Vec<Time>) {
-        (self.is_rolled_back, self.survived_until) = (true, survived_until);
+    pub fn roll_back(&mut self, survivors: Vec<SealedLog>) {
+        (self.is_rolled_back, self.survivors) = (true, survivors);
     }
 
     pub fn latest_seal(&self) -> Option<&Certified> {

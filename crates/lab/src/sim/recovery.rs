@@ -19,9 +19,24 @@ impl World {
             })
     }
 
+    /// A node may wait for a log that only a liar says that it has. The operator then stops that keeper
+    /// for the next recovery, and names the node as restored.
+    pub fn give_up_on_lying_keepers(&mut self) {
+        let waits =
+            |&node: &NodeId| self.answering(node).is_some_and(|(_, it)| it.status.awaits_lost_data);
+        let waiting: Vec<_> = self.nodes().filter(waits).collect();
+        for host in self.hosts.iter_mut().filter(|host| host.liar.is_some() && !waiting.is_empty())
+        {
+            host.process = None;
+        }
+        self.history.restored.extend(waiting);
+    }
+
+    /// No key is stolen in a random run, so the operator knows every correct node's tail for its own.
     pub fn recover_from_restores(&mut self) {
-        let plan =
-            self.recover(&Orders { restored: self.history.restored.clone(), ..Orders::default() });
+        let (restored, trusted_tails) =
+            (self.history.restored.clone(), self.correct_nodes().collect());
+        let plan = self.recover(&Orders { restored, trusted_tails, ..Orders::default() });
         tracing::debug!("the doubts of a recovery: {:?}", plan.map(|plan| plan.doubts));
     }
 

@@ -118,12 +118,13 @@ impl Run {
 
     /// After a rollback, an operator starts every node, and recovers again for as long as `status` says to.
     fn attend(&mut self) {
-        if self.world.history.survived_until.is_empty() {
+        if self.world.history.survivors.is_empty() {
             return;
         }
         for _ in 0..MAX_RECOVERIES {
             self.world.heal();
             self.world.run_until(self.world.now.plus_ms(HORIZON_LIMIT_MS));
+            self.world.give_up_on_lying_keepers();
             if self.world.history.restored.is_empty() && !self.world.needs_recovery() {
                 return;
             }
@@ -134,8 +135,7 @@ impl Run {
 
     /// The ground truth is what is sealed at the end, so it cannot judge answers from a history that was lost.
     fn set_lost_history_aside(&mut self) {
-        let Some(seal) = self.seal().filter(|_| !self.world.history.survived_until.is_empty())
-        else {
+        let Some(seal) = self.seal().filter(|_| !self.world.history.survivors.is_empty()) else {
             return;
         };
         let doubts = self.world.cluster.rosters().doubts();
@@ -345,8 +345,7 @@ impl Run {
             }
         }
         let case = Case::new(&self.world, &seal, &truth, &self.asked, healed);
-        report.violations = case.violations();
-        report.violations.extend(case.changes_since(&self.before_rollback));
+        report.violations = case.violations(&self.before_rollback);
         report.tally = case.tally();
         let digests: Vec<_> = self.asked.iter().map(|asked| &asked.verdict.answer.digest).collect();
         report.trace = Hash::of_value("run", &(seal.seal().header.hash(), self.world.now, digests));

@@ -72,24 +72,17 @@ impl<'a> Case<'a> {
         Self { world, seal, truth, answers, healed, proven: proven.collect() }
     }
 
-    pub fn violations(&self) -> Vec<Violation> {
+    /// The answers from `before_rollback` are of a history that was lost.
+    pub fn violations(&self, before_rollback: &[Asked]) -> Vec<Violation> {
         let mut found = self.answers.violations();
         found.extend(self.answers.each("no silent gaps", |_, it| no_silent_gaps::check(self, it)));
+        found.extend(self.answers.each("the past holds still", |_, it| {
+            past_holds_still::across_a_rollback(before_rollback, it)
+        }));
         for (promise, check) in CHECKERS {
             found.extend(check(self).into_iter().map(|it| Violation::of_the_fleet(promise, it)));
         }
         found
-    }
-
-    /// A rollback may turn a complete answer into a partial one, and never into another complete one.
-    pub fn changes_since(&self, earlier: &[Asked]) -> Vec<Violation> {
-        let changed = earlier.iter().filter(|Asked { number, verdict, .. }| {
-            let now = self.answers.complete_answer(*number).filter(|_| verdict.answer.complete);
-            now.is_some_and(|now| now.answer.digest != verdict.answer.digest)
-        });
-        let detail =
-            |it: &Asked| format!("question {} has another digest after a rollback", it.number);
-        changed.map(|it| Violation::of_the_fleet("the past holds still", detail(it))).collect()
     }
 
     fn lost_spans(&self, node: NodeId) -> impl Iterator<Item = LostSpan> {

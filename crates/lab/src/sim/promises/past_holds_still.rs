@@ -25,6 +25,17 @@ pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged
     Vec::from_iter(differs)
 }
 
+/// A rollback may turn a complete answer into a partial one, and never into another complete one.
+pub(super) fn across_a_rollback(
+    before: &[Asked],
+    Judged { asked, answer, .. }: &Judged,
+) -> Vec<Finding> {
+    let earlier = before.iter().filter(|it| it.number == asked.number).map(|it| &it.verdict.answer);
+    let other = earlier.filter(|it| it.complete && answer.complete && it.digest != answer.digest);
+    let other = other.inspect(|it| tracing::debug!("the first answer: {}", outline(it)));
+    other.map(|_| Finding::new("it", "has another digest than before a rollback")).collect()
+}
+
 fn difference(answers: &Answers, earlier: &Asked, later: &Asked) -> Option<Finding> {
     let (first, answer) = (&earlier.verdict.answer, &later.verdict.answer);
     if first.digest != answer.digest {

@@ -5,6 +5,7 @@ use inquest_check::Certified;
 use inquest_log::{Batch, Entry, Record};
 use inquest_net::Change;
 use inquest_roster::{NodeId, Time};
+use inquest_rules::Cause;
 
 use super::Case;
 
@@ -27,7 +28,7 @@ pub(super) fn check(case: &Case) -> Vec<String> {
     }
     for node in world.correct_nodes() {
         // Unless a seal was lost, whatever is restored was never confirmed.
-        if world.history.survived_until.is_empty()
+        if world.history.survivors.is_empty()
             && case.truth.logs[node.index()].records.iter().any(is_restored)
         {
             broken.push(format!("r-{} restored a write that it had not confirmed", node.0));
@@ -60,13 +61,20 @@ fn was_logged(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
         || versions(case, node, change).any(|record| record.time == time && gives(record, change))
 }
 
-/// Whether its time is a gap after a rollback. If a sound copy had it, it must also be back, or be overwritten.
+/// Whether its time is a gap after a rollback. If a sound copy had it and it is the last word on an input,
+/// it must also be back. A choice returns only once the rules allow it.
 fn was_rolled_back(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
-    let Some(&survived) = case.world.history.survived_until.get(node.index()) else { return false };
+    let Some(survivor) = case.world.history.survivors.get(node.index()) else { return false };
+    let mut events = survivor.records.iter().filter_map(|it| Some((it.time, it.entry.event()?)));
+    let last_word = events.rfind(|(_, event)| event.tuple.key() == change.tuple.key());
+    let confirmed = case.world.history.confirmed.iter().filter(|(writer, ..)| *writer == node);
+    let mut of_key =
+        confirmed.filter(|(.., all)| all.iter().any(|it| it.tuple.key() == change.tuple.key()));
+    let is_owed = of_key.next_back().is_some_and(|&(_, at, _)| at == time)
+        && last_word.is_some_and(|(at, event)| at == time && event.cause == Cause::Input);
     let last = versions(case, node, change).next_back();
     case.lost_spans(node).any(|span| span.from < time && time <= span.until)
-        && (survived < time
-            || last.map_or(!change.present, |it| it.time > time || gives(it, change)))
+        && (!is_owed || last.map_or(!change.present, |it| it.time > time || gives(it, change)))
 }
 
 fn versions<'a>(

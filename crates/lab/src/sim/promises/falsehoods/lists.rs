@@ -15,6 +15,9 @@ impl Part<'_> {
             Subject::Get { node, pattern } if *node == self.comparison.node => {
                 (pattern, answer.tuples.clone())
             }
+            Subject::Find { .. } if self.may_be_out() && !answer.nodes.contains(&name) => {
+                return None;
+            }
             Subject::Find { pattern } => {
                 let own = answer.tuples.iter().zip(&answer.nodes).filter(|(_, it)| **it == name);
                 (pattern, own.map(|(tuple, _)| tuple.clone()).collect())
@@ -39,6 +42,17 @@ impl Part<'_> {
                 || is_liar && pattern.is_outgoing() && unflushed.any(is_shown_after_flush)
         });
         (!is_so).then_some("is not what the node should have held")
+    }
+
+    /// Whether the window ends after another node took up a roster that excludes this one, and before its return.
+    fn may_be_out(&self) -> bool {
+        let (truth, node, to) =
+            (self.comparison.truth, self.comparison.node, self.question.scope.to);
+        let own = truth.logs[node.index()].blocks.iter().rfind(|block| block.closed < to);
+        let begun = truth.logs.iter().flat_map(|log| &log.blocks).filter(|block| block.opened < to);
+        let newest = begun.map(|block| block.roster_version).max().unwrap_or(0);
+        (own.map_or(0, |block| block.roster_version)..=newest)
+            .any(|version| truth.cluster.rosters().excludes(node, version))
     }
 
     pub(super) fn changes(&self) -> Option<&'static str> {
