@@ -47,6 +47,8 @@ block. It still gives up after the loss of a whole log, where nothing tells whet
   now waits there for a second `recover`.
 - I expected the ported tests to pass once their helpers ran `recover`. 50 of 82 did, and most of the rest showed that a late disk was not noticed: restored
   notaries seal for a few seconds before the operator comes, so the era's horizon is later than the late disk's seal.
+- Of 238 further runs of the mixes, 9 failed. In five, a second recovery sealed a shorter branch of a dead owner, and its keepers would not displace the longer one;
+  only an owner's next block had ever done that. In four, a restarted keeper did not know that its first file had expired, and the plan passed the copy over.
 
 The tests' operator looks at the status every 6 s. In some trials it declares each restore, as the manual says, and in others only obeys the status.
 It fails the test if it is asked for a third recovery in a row.

@@ -5,17 +5,16 @@ use std::iter::successors;
 use std::sync::Arc;
 
 use inquest_check::{LostSpan, Seal};
-use inquest_log::{Extension, Log};
+use inquest_log::{Extension, Head, Log};
 use inquest_roster::{Rosters, Time};
 use inquest_seal::Sealing;
 use inquest_seal::recovery::{Inventory, Link, LogCopy};
-use inquest_store::{Label, LogStore, Shelf};
+use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
 
 use crate::copies::LastRow;
 use crate::copies::branches::{ends_below_gaps, noted_heads, partition_point};
 
 const MAX_NOTED: usize = 4;
-const MAX_RESTARTS: usize = 16;
 /// How many abandoned branches of each log are listed.
 const MAX_BRANCHES: usize = 2;
 
@@ -36,7 +35,8 @@ pub fn inventory(
         let rows = LastRow::load(&store).excerpt.into_iter().chain(row.map(Arc::new)).collect();
         let mut noted = noted_heads(&store, rosters);
         noted.drain(..noted.len().saturating_sub(MAX_NOTED));
-        let unexpired = |first| if first <= store.floor() { 0 } else { first };
+        let expired = expired_blocks(&store, &tail.head.body);
+        let unexpired = |first| if first <= expired { 0 } else { first };
         let (whole_from, restarts) = (unexpired(store.whole_from()), restarts(&store, &tail));
         copies.push(LogCopy { tail: tail.head, whole_from, rows, noted, restarts });
 
@@ -58,6 +58,14 @@ pub fn links(shelf: &Shelf, links: &[Link]) -> Vec<Option<Extension>> {
     links.iter().map(prove).collect()
 }
 
+/// A node that has just started has yet to learn that from a seal. But expiry removes whole files, and
+/// leaves a snapshot.
+fn expired_blocks(store: &LogStore, tail: &Head) -> u64 {
+    let needed = Log::new(tail, &store.in_passing()).oldest_needed(tail.closed).unwrap_or(0);
+    let first = store.first().filter(|&it| it.is_multiple_of(SEGMENT_BLOCKS) && it <= needed);
+    store.floor().max(first.unwrap_or(0))
+}
+
 /// The times between one incarnation and the next, oldest first.
 fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
     let start_of = |last: Label| {
@@ -71,7 +79,7 @@ fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
         successors(start_of(tail.clone()), |start| start_of(store.label(start.number() - 1)?));
     let span =
         |start: Label| LostSpan { from: start.previous.closed, until: start.head.body.closed };
-    let mut spans: Vec<_> = starts.take(MAX_RESTARTS).map(span).collect();
+    let mut spans: Vec<_> = starts.take(LogCopy::MAX_RESTARTS).map(span).collect();
     spans.reverse();
     spans
 }

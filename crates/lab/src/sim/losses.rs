@@ -142,13 +142,13 @@ impl Trial {
         Self::choosing(seed, |_| node_id(seeded(seed, "owner", 0).random_range(0..NODES)))
     }
 
-    fn choosing(seed: u64, owner: impl Fn(&World) -> NodeId) -> Self {
+    fn choosing(seed: u64, owner: impl Fn(&mut World) -> NodeId) -> Self {
         println!("seed {seed}");
         let names = (0..NODES).map(|index| format!("r-{index}")).collect();
         let topology = Topology { names, links: Vec::new() };
         let mut world =
             setup::world(seed, &Plan { topology, skews: Vec::new(), timeline: Vec::new() });
-        let owner = owner(&world);
+        let owner = owner(&mut world);
         world.host(owner).snapshot_floor = Some(64);
         let mut trial = Self {
             world,

@@ -40,6 +40,17 @@ fn one_sound_copy_returns_after_five_retirements() {
     [852, 899].into_iter().for_each(|seed| suffer_a_mix(seed, true));
 }
 
+#[test]
+fn keepers_give_up_an_abandoned_branch_for_the_one_that_a_second_recovery_seals() {
+    [66, 80].into_iter().for_each(|seed| suffer_a_mix(seed, true));
+}
+
+/// No row is left, and the keeper has restarted.
+#[test]
+fn a_copy_whose_start_has_expired_outlasts_a_fleet_of_empty_disks() {
+    suffer_a_mix(150, false);
+}
+
 /// The keeper is not named in the restored row, and its first writes are under the former key.
 #[test]
 fn a_late_keeper_gives_back_writes_from_before_a_rotation() {

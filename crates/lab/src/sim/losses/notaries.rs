@@ -1,12 +1,16 @@
 //! Rows that a restore of the notaries has taken back, while the logs that they named are whole.
 
+use std::sync::Arc;
+
+use inquest_check::Cluster;
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId, NotedHead, Signed, Standing};
+use inquest_roster::{COPIES, Format, NodeId, NotedHead, Rosters, Signed, Standing};
 use inquest_store::{MemoryDisk, Shelf};
 
 use super::Trial;
 use crate::sim::host::Host;
 use crate::sim::plan::{Action, Stop};
+use crate::sim::setup::root_key;
 
 /// The owner's witnesses are restored too, and have the old blocks again.
 #[test]
@@ -204,7 +208,14 @@ fn a_node_that_only_restarted_after_the_backup_admits_no_loss() {
 impl Trial {
     /// The owner is no notary, and nor is one of its witnesses.
     pub(super) fn of_plain_node(seed: u64) -> Self {
+        Self::of_plain_node_in(Format::LATEST, seed)
+    }
+
+    pub(super) fn of_plain_node_in(format: Format, seed: u64) -> Self {
         Self::choosing(seed, |world| {
+            let rosters = Rosters::found_in(format, &root_key(), world.cluster.roster().clone());
+            world.cluster = Arc::new(Cluster::new(rosters.unwrap()).unwrap());
+            world.hosts.iter_mut().for_each(|host| host.cluster = world.cluster.clone());
             let duties = world.cluster.rosters().duties();
             let witnesses = |node| duties.witness_line(node).take(COPIES);
             let seats = |node| witnesses(node).filter(|&it| duties.is_notary(it)).count();

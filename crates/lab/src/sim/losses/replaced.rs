@@ -1,6 +1,7 @@
 //! An owner that gets another branch sealed after a rollback, and does not admit it.
 //!
-//! Release 0.3.0 had witnesses publish [`Kept`] heads against that, and saved answers still carry them.
+//! Release 0.3.0 had witnesses publish [`Kept`] heads against that, and those count until the roster is in
+//! its third format.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use inquest_log::Head;
 use inquest_proto::Message;
 use inquest_proto::copies::CopyMessage;
 use inquest_roster::{
-    COPIES, Hash, Incarnation, NodeId, Roster, SecretKey, Signed, Signer, Standing, Time,
+    COPIES, Format, Hash, Incarnation, NodeId, Roster, SecretKey, Signed, Signer, Standing, Time,
 };
 
 use super::{Fault, Trial};
@@ -65,7 +66,12 @@ fn no_other_past_is_sealed_beside_a_running_witness() {
 /// Its copy is behind the seal whenever it starts.
 #[test]
 fn a_witness_that_restarts_after_a_recovery_calls_for_no_other() {
-    let mut trial = Lie::after_a_rollback(29, |_| {}).trial;
+    let mut trial = Trial::of_plain_node(29);
+    trial.confirm_writes();
+    trial.back_up_all();
+    trial.run(5_000);
+    trial.stop_notaries(Stop::Restore);
+    trial.recover();
     let version = trial.world.cluster.roster().version;
     trial.world.act(Action::Stop(trial.plain_witness(), Stop::Kill));
     trial.run(20_000);
@@ -160,9 +166,12 @@ fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool) {
         trial.world.act(Action::Stop(prover, Stop::Restore));
         trial.world.start(prover);
     }
+    // These two have their newer disks back.
+    trial.world.history.restored.retain(|it| ![witness, prover].contains(it));
     trial.run(2_000);
     assert!(trial.world.needs_recovery() || trial.has_gap(written, &[]), "askers are not told");
-    trial.attend(30_000);
+    // The owner takes the writes back, and admits the time until then.
+    trial.attend(45_000);
 
     let known = trial.published_by_others();
     assert!(trial.has_gap(written, &known), "the past has changed");
@@ -173,15 +182,11 @@ fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool) {
 
 #[test]
 fn a_witness_cannot_make_a_gap_in_a_log_that_is_whole() {
-    let mut trial = Trial::of_plain_node(29);
+    let mut trial = Trial::of_plain_node_in(Format::Second, 29);
     let (owner, witness) = (trial.owner, trial.plain_witness());
-    trial.back_up_all();
     let written = trial.confirm_and_settle();
     let lost = trial.world.history.latest_seal().unwrap().seal().excerpt(owner);
-    trial.notaries().into_iter().for_each(|it| trial.world.act(Action::Stop(it, Stop::Restore)));
-    trial.world.history.seals.clear();
-    trial.recover();
-    assert!(trial.world.history.published.iter().all(|(.., it)| it.accused() != owner));
+    trial.run(25_000);
 
     let later = Arc::new(trial.ruling_out(&lost));
     let (blocks, lost) = (lost.row.as_ref().unwrap().head.body.blocks, Arc::new(lost));
@@ -267,17 +272,14 @@ struct Lie {
 
 impl Lie {
     fn after_a_rollback(seed: u64, first: Fault) -> Self {
-        let mut trial = Trial::of_plain_node(seed);
+        let mut trial = Trial::of_plain_node_in(Format::Second, seed);
         let (owner, signer) = (trial.owner, trial.signer(trial.owner));
         first(&mut trial);
         trial.confirm_writes();
         let written = trial.world.now;
-        trial.run(60_000);
-        trial.back_up_all();
-        trial.run(5_000);
+        trial.run(65_000);
         let lost = trial.world.history.latest_seal().unwrap().seal().excerpt(owner);
-        trial.stop_notaries(Stop::Restore);
-        trial.recover();
+        trial.run(25_000);
         let later = trial.ruling_out(&lost);
         Self { trial, signer, written, rollback: [lost, later].map(Arc::new) }
     }

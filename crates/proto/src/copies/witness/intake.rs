@@ -105,12 +105,17 @@ fn make_way(
         }
         context.accuse(Evidence::TwoHeads(Box::new([rival, label.head.clone()])));
     }
-    let (sealed, time) = sealed_head(store, context).ok_or(Refusal::WouldDisplace)?;
+    // A recovery can seal another branch of a log whose owner is gone, and offers no later block.
+    let sealed_here = row_at(label, context);
+    let (sealed, time) =
+        sealed_here.or_else(|| sealed_head(store, context)).ok_or(Refusal::WouldDisplace)?;
     let abandoned = insisted
+        && sealed_here.is_none()
         && first >= sealed.blocks
         && tail.incarnation != label.head.incarnation
         && tail.body.closed.plus_ms(SETTLED_MS) <= time;
-    let ruled_out = first + 1 >= sealed.blocks && disagrees(store, &sealed);
+    let ruled_out = first + 1 >= sealed.blocks && disagrees(store, &sealed)
+        || sealed_here.is_some() && disagrees(store, &label.previous);
     if !abandoned && !ruled_out {
         return Err(Refusal::WouldDisplace);
     }
@@ -170,6 +175,14 @@ fn publish_loss(store: &LogStore, blocks: &[SignedBlock], context: &mut Context)
 fn disagrees(store: &LogStore, head: &Head) -> bool {
     let stored = head.blocks.checked_sub(1).and_then(|number| store.label(number));
     stored.is_some_and(|stored| stored.head.body.root != head.root)
+}
+
+/// The head of `label` and the time of the last seal, if that has it. Every later seal extends it.
+fn row_at(label: &Label, context: &Context) -> Option<(Head, Time)> {
+    let seal = context.last_seal()?;
+    let is_current = !seal.seal().header.is_superseded(context.cluster.rosters());
+    let row = seal.row(label.head.signer).filter(|row| is_current && row.head == label.head)?;
+    Some((row.head.body, seal.time()))
 }
 
 /// The log's head in a fresh seal, and the time of that seal.
