@@ -15,6 +15,8 @@ use crate::copies::LastRow;
 use crate::copies::branches::{ends_below_gaps, noted_heads, partition_point};
 
 const MAX_NOTED: usize = 4;
+/// How many roster versions a starting node is taken to move through.
+const MAX_MOVES: usize = 64;
 /// How many abandoned branches of each log are listed.
 const MAX_BRANCHES: usize = 2;
 
@@ -78,8 +80,22 @@ fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
     let starts =
         successors(start_of(tail.clone()), |start| start_of(store.label(start.number() - 1)?));
     let span =
-        |start: Label| LostSpan { from: start.previous.closed, until: start.head.body.closed };
+        |start: Label| LostSpan { from: start.previous.closed, until: caught_up(store, start) };
     let mut spans: Vec<_> = starts.take(LogCopy::MAX_RESTARTS).map(span).collect();
     spans.reverse();
     spans
+}
+
+/// A node that resumes its links keeps its log time where it was for its first block, and for each
+/// that it closes to move to another roster version. So only the next one shows when it was back.
+fn caught_up(store: &LogStore, start: Label) -> Time {
+    let mut later = (start.number() + 1..).take(MAX_MOVES).map_while(|number| store.label(number));
+    let mut last = later.next().unwrap_or(start).head;
+    for Label { head, .. } in later {
+        if head.roster_version == last.roster_version {
+            break;
+        }
+        last = head;
+    }
+    last.body.closed
 }

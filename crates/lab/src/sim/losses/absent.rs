@@ -88,6 +88,24 @@ fn lose_a_write_beyond_the_horizon(mut trial: Trial) {
     assert!(trial.admitted_spans(owner).iter().any(|it| it.from < written && written <= it.until));
 }
 
+/// It resumes its link, so its first block is dated before the outage.
+#[test]
+fn the_lost_writes_of_a_restored_node_with_a_peer_are_a_gap() {
+    let mut trial = Trial::of_plain_node(39);
+    let (owner, peer, late) = (trial.owner, trial.bystander(), trial.unconcerned_node(false));
+    for (node, to) in [(owner, peer), (peer, owner)] {
+        for tuple in [format!("link(r-{}, 1)", to.0), format!("originate(10.{}.0.0/16)", node.0)] {
+            trial.world.act(Action::Write { node, tuple, present: true });
+        }
+    }
+    trial.run(5_000);
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.restore_all_but(late);
+    trial.recover();
+    trial.assert_losses_are_gaps(false);
+}
+
 #[test]
 fn notaries_on_a_backup_of_the_last_seconds_admit_no_loss() {
     let mut trial = Trial::of_plain_node(38);
