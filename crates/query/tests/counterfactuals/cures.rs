@@ -84,24 +84,36 @@ impl<'a> Cures<'a> {
                 .is_some_and(|it| (0..past.end()).any(|moment| it.is_cure(as_before(moment))))
     }
 
-    /// Whether there are cures, but no minimal one has any of the edits `own`. The search tries every
-    /// cure of one or two edits, and then draws larger ones, many of them from the edits `likely`.
-    pub fn do_without(&self, own: &[Edit], likely: &[Edit]) -> bool {
-        if own.iter().any(|edit| self.is_cure([edit])) {
-            return false;
-        }
-        let is_pair = |other: Edit| {
+    /// Whether one of the edits `own` is a cure, or makes one with one of the `others` that is none alone.
+    pub fn has_short_one(&self, own: &[Edit], others: &[Edit]) -> bool {
+        let is_pair = |other: &Edit| {
             let mut own = own.iter().filter(|edit| edit.0 != other.0);
-            own.any(|edit| self.is_cure([edit, &other])) && !self.is_cure([&other])
+            !self.is_cure([other]) && own.any(|edit| self.is_cure([edit, other]))
         };
-        if likely.iter().cloned().any(is_pair) {
-            return false;
-        }
+        own.iter().any(|edit| self.is_cure([edit])) || others.iter().any(is_pair)
+    }
+
+    /// Whether there are cures, but no minimal one has any of the edits `own`. The search tries every
+    /// cure of one or two edits, and draws larger ones, many of them from the edits `likely`.
+    pub fn do_without(&self, own: &[Edit], likely: &[Edit]) -> bool {
         let has_own = |cure: &[Edit]| cure.iter().any(|edit| own.contains(edit));
         !own.is_empty()
             && self.all_minimal(own, likely, |cure| !has_own(cure))
-            && !self.all_edits().any(is_pair)
-            && self.with_choices_forced().is_none_or(|it| it.do_without(own, likely))
+            && !self.has_short_one(own, &self.all_edits().collect_vec())
+            && self.with_choices_forced().is_none_or(|it| {
+                it.do_without(own, likely) && !it.need_a_choice_allowed_by(own, likely)
+            })
+    }
+
+    /// Whether a minimal cure has a choice that is not allowed, and that one of `own` helps to allow.
+    fn need_a_choice_allowed_by(&self, own: &[Edit], likely: &[Edit]) -> bool {
+        let (past, fleet) = (self.past, self.past.at(self.past.end()));
+        self.all_edits().filter(|choice| !past.allows(&fleet, choice)).any(|choice| {
+            let grounds =
+                Cures::new(past, &choice.0.pattern(), |fleet| past.allows(fleet, &choice));
+            grounds.has_short_one(own, likely)
+                && !self.do_without(std::slice::from_ref(&choice), likely)
+        })
     }
 
     /// Whether there are cures, and each minimal one would work after these edits too.

@@ -39,8 +39,7 @@ fn known_issue_why_not_names_the_true_obstacles_under_any_rules() {
 }
 
 #[test]
-#[should_panic(expected = "wrong answers")]
-fn known_issue_gone_names_what_holds_a_tuple_up_under_any_rules() {
+fn gone_names_what_holds_a_tuple_up_under_any_rules() {
     judge_fixed_seeds(&[Verb::Gone]);
 }
 

@@ -182,6 +182,18 @@ impl<'g, 'w> Replica<'g, 'w> {
         Some(ways?.0)
     }
 
+    /// Whether the rules would allow a choice under the asked key, after some edits.
+    pub fn would_allow(&mut self, choice: &Pattern, edits: &[&Edit]) -> Result<bool, Stop> {
+        loop {
+            self.trial(edits)?;
+            let (known, ways) = (self.cells.len(), self.ways(choice, true).ok_or(Stop::Unread)?);
+            // The trial has not reached a cell that was read only now.
+            if self.cells.len() == known {
+                return Ok(ways.iter().any(|way| way.obstacles.is_empty()));
+            }
+        }
+    }
+
     /// The inputs and choices that some of the asked tuples rest on after the last trial. Each comes as
     /// the edit that takes it away, with the keys between the two.
     pub fn holders_of(&mut self, tuples: &[Tuple]) -> Vec<(Edit, Vec<Difference>)> {

@@ -96,28 +96,42 @@ impl<'w> Graph<'w> {
         let (mut done, mut outlived) = (0, HashSet::default());
         while done < causes.len() {
             let (first, first_way) = (self.vertices.len(), self.why_not.ways.len());
-            for &(.., at) in &causes[done..] {
-                outlived.extend((self.follow_grounds(at) == Some(false)).then_some(at));
+            let mut allowed = Vec::new();
+            for &(.., record) in &causes[done..] {
+                let Some((at, choice)) = self.standing_choice(record) else { continue };
+                match self.follow_grounds(at, &choice.keys_only()) {
+                    Some(true) => allowed.push((at, choice)),
+                    Some(false) => _ = outlived.insert(record),
+                    None => {}
+                }
             }
             self.expand_from(first);
             done = causes.len();
             let is_standing = |at: usize| matches!(self.vertices[at].id, Id::Still(..));
             let ways = self.why_not.ways[first_way..].iter();
             let ways = ways.filter(|way| way.goal.vertex().is_some_and(is_standing));
-            causes.extend(ways.flat_map(|it| &it.leaves).map(|&(reason, at)| (reason, None, at)));
+            let grounds = ways.flat_map(|it| &it.leaves).map(|&(reason, at)| (reason, None, at));
+            let mut grounds = grounds.collect();
+            self.drop_idle_grounds(&allowed, &mut grounds);
+            causes.extend(grounds);
         }
         causes.sort_by_key(|(.., at)| !outlived.contains(at));
         causes
     }
 
-    /// For the record of a standing choice, returns whether the rules still allow it.
-    fn follow_grounds(&mut self, record: usize) -> Option<bool> {
+    /// For the record of a standing choice, the vertex of its staying, and the choice.
+    fn standing_choice(&self, record: usize) -> Option<(usize, Pattern)> {
         let event = self.step_at(record)?.record.entry.event().filter(|it| it.present)?;
-        let key = self.cluster.latest_program().pattern_of_key(event.tuple.key());
-        let key = key.filter(|it| self.kind_of(it) == Some(Kind::Choice))?;
-        let node = self.vertices[record].id.node();
-        let at = self.index_of(&Id::Still(node, Box::new(key.clone())))?;
-        let grounds = &self.holding(node, &key, Some(at))?.grounds;
+        let choice = self.cluster.latest_program().pattern_of(&event.tuple);
+        let choice = choice.filter(|it| self.kind_of(it) == Some(Kind::Choice))?;
+        let id = Id::Still(self.vertices[record].id.node(), Box::new(choice.keys_only()));
+        Some((self.index_of(&id)?, choice))
+    }
+
+    /// Returns whether the rules still allow the choice under a key.
+    fn follow_grounds(&mut self, at: usize, key: &Pattern) -> Option<bool> {
+        let node = self.vertices[at].id.node();
+        let grounds = &self.holding(node, key, Some(at))?.grounds;
         match grounds {
             Some(grounds) => grounds.iter().for_each(|it| _ = self.still_vertex(at, node, it)),
             None => self.vertices[at].note = Some("the rules no longer allow it".to_owned()),

@@ -43,7 +43,7 @@ impl Hearing<'_> {
                 forbid("omits an input whose value is in the way", omitted.map(show))?;
             }
         }
-        forbid("names a bystander", self.bystanders(&cures).next().map(Cause::show))
+        self.has_no_bystander(&[cures])
     }
 
     pub fn gone(&self) -> Ruling {
@@ -69,19 +69,17 @@ impl Hearing<'_> {
             forbid("omits one of two inputs that each hold it up", pair)?;
         }
         // A choice is held up by what still allows it, too.
-        let choices = self.named().map(|it| past.changes[it].done());
-        let choices = choices.filter(|it| past.is_choice(&it.0) && it.1.is_some()).collect_vec();
-        let allows_a_choice = |cause: &Cause| {
-            choices.iter().filter(|choice| past.allows(&past.at(past.end()), choice)).any(
-                |choice| {
-                    let cures =
-                        Cures::new(past, &choice.0.pattern(), |fleet| !past.allows(fleet, choice));
-                    !cures.do_without(&self.remedies(cause), &self.all_remedies())
-                },
-            )
-        };
-        let idle = self.bystanders(&cures).find(|cause| !allows_a_choice(cause));
-        forbid("names a bystander", idle.map(Cause::show))
+        let mut choices = self.named().map(|it| past.changes[it].done()).collect_vec();
+        choices.retain(|it| {
+            past.is_choice(&it.0) && it.1.is_some() && past.allows(&past.at(past.end()), it)
+        });
+        let grounds = choices
+            .iter()
+            .map(|it| Cures::new(past, &it.0.pattern(), move |fleet| !past.allows(fleet, it)));
+        // A choice that needs nothing has no grounds.
+        let grounds = grounds
+            .filter(|it| !it.of_one_edit().is_empty() || it.is_cure(vital.iter().chain(&others)));
+        self.has_no_bystander(&grounds.chain([cures]).collect_vec())
     }
 
     /// Whether there was a match as the window began, and after each change in it.
@@ -136,10 +134,15 @@ impl Hearing<'_> {
         Ok(())
     }
 
-    /// The inputs and choices among the causes that have no part in any minimal cure.
-    fn bystanders(&self, cures: &Cures) -> impl Iterator<Item = &Cause<'_>> {
+    /// Each input or choice among the causes has a part in a minimal cure, for one of some goals.
+    fn has_no_bystander(&self, goals: &[Cures]) -> Ruling {
         let likely = self.all_remedies();
-        self.causes.iter().filter(move |cause| cures.do_without(&self.remedies(cause), &likely))
+        let idle = self.causes.iter().find(|cause| {
+            let own = self.remedies(cause);
+            !goals.iter().any(|it| it.has_short_one(&own, &likely))
+                && goals.iter().all(|it| it.do_without(&own, &likely))
+        });
+        forbid("names a bystander", idle.map(Cause::show))
     }
 
     fn names(&self, (key, _): &Edit) -> bool {

@@ -1,6 +1,8 @@
 //! All that holds a tuple up. The search finds what it rests on now, but something else may take the
 //! place of that, and a rule also cites what it could do without, such as the members of an `every`.
 
+mod cuts;
+
 use foldhash::{HashMap, HashSet};
 use inquest_rules::{Pattern, Tuple, Type};
 use itertools::Itertools;
@@ -20,6 +22,8 @@ struct Holders<'g, 'w> {
     asked: Pattern,
     /// The keys that match.
     keys: HashSet<Tuple>,
+    /// The tuple is a choice, and counts as gone once the rules do not allow it.
+    needs_grounds: bool,
     /// Each as the edit that takes it away, with the keys between it and the question.
     found: Vec<(Edit, Vec<Difference>)>,
     index: HashMap<Edit, usize>,
@@ -57,11 +61,14 @@ impl Graph<'_> {
             true => holders.exhaust(|_, edit| Ok(is_source(edit))).map(|_| Vec::new()),
             false => holders.idle(),
         };
-        let (mut others, mut spared) = (Vec::new(), HashSet::default());
+        let weighed = idle.is_ok().then(|| holders.weigh(&proposed, !is_recursive)).flatten();
+        let (idle, mut spared) =
+            weighed.map_or((idle, HashSet::default()), |it| (Ok(it.holders), it.vertices));
+        let mut others = Vec::new();
         let Holders { mut replica, found, .. } = holders;
         let named: HashSet<_> = proposed.iter().map(|&(.., at)| at).collect();
         for (place, (edit, path)) in found.into_iter().enumerate() {
-            let key = program.pattern_of_key(edit.key.key());
+            let key = program.pattern_of_key(edit.key.key()).filter(|_| edit.to.is_none());
             let Some(change) = key.and_then(|key| replica.last_change(edit.node, &key)) else {
                 continue;
             };
@@ -75,7 +82,7 @@ impl Graph<'_> {
         self.unsearched = unsearched;
         self.trails.limits.extend((idle == Err(Stop::TooLong)).then(|| UNTRIED.to_owned()));
         if self.wanted.is_empty() {
-            proposed.retain(|(reason, _, at)| *reason != Reason::Holds || !spared.contains(at));
+            proposed.retain(|(.., at)| !spared.contains(at));
             let others = self.follow_paths(root, &others).into_iter().flatten();
             let (sources, rest): (Vec<_>, Vec<_>) = others
                 .map(|at| (Reason::Holds, None, at))
@@ -87,14 +94,36 @@ impl Graph<'_> {
         }
         proposed
     }
+
+    /// Leaves out of the `grounds` of the choices at some vertices those that help to allow none.
+    pub(in super::super) fn drop_idle_grounds(
+        &mut self,
+        choices: &[(usize, Pattern)],
+        grounds: &mut Vec<Leaf>,
+    ) {
+        if grounds.is_empty() || choices.len() + grounds.len() > MAX_HOLDERS {
+            return;
+        }
+        let (mut idle, unsearched) = (grounds.clone(), self.unsearched);
+        for (at, choice) in choices {
+            let holders = Holders::new(Replica::rebuilt(self, *at, choice), choice.clone());
+            let weighed =
+                holders.and_then(|it| Holders { needs_grounds: true, ..it }.weigh(&idle, false));
+            idle.retain(|it| {
+                weighed.as_ref().is_some_and(|weighed| weighed.vertices.contains(&it.2))
+            });
+        }
+        self.unsearched = unsearched;
+        grounds.retain(|it| !idle.contains(it));
+    }
 }
 
 impl<'g, 'w> Holders<'g, 'w> {
     fn new(replica: Replica<'g, 'w>, asked: Pattern) -> Option<Self> {
         let rows = replica.asked().filter(|_| replica.graph.wanted.is_empty())?;
         let keys = rows.iter().filter(|it| asked.matches(it)).map(Tuple::key_only).collect();
-        let (found, index, supports) = Default::default();
-        Some(Self { replica, asked, keys, found, index, supports })
+        let (needs_grounds, found, index, supports) = Default::default();
+        Some(Self { replica, asked, keys, needs_grounds, found, index, supports })
     }
 
     /// Finds all holders, and returns those that make no difference, whichever others are gone.
@@ -108,7 +137,7 @@ impl<'g, 'w> Holders<'g, 'w> {
         }
         let mut idle = Vec::new();
         for &holder in spare.iter().filter(|_| spare.len() <= MAX_TOGETHER) {
-            idle.extend((!self.can_decide(holder, &spare)?).then_some(holder));
+            idle.extend(self.cut_for(holder, &spare)?.is_none().then_some(holder));
         }
         Ok(idle)
     }
@@ -132,39 +161,30 @@ impl<'g, 'w> Holders<'g, 'w> {
         }
     }
 
-    /// Whether the tuple goes with a holder, once as many `others` as it can spare are gone.
-    fn can_decide(&mut self, holder: usize, others: &[usize]) -> Result<bool, Stop> {
-        let beside =
-            self.supports.iter().find(|it| it.contains(&holder)).cloned().unwrap_or_default();
-        let mut gone = Vec::new();
-        for &other in
-            others.iter().filter(|&&it| it != holder).sorted_by_key(|it| beside.contains(it))
-        {
-            gone.push(other);
-            if self.left_without(&gone)?.len() < self.keys.len() {
-                gone.pop();
-            } else if self.left_without(&[&gone[..], &[holder]].concat())?.len() < self.keys.len() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Whether all matches stand without some holders. Notes what holds them up then.
     fn survives(&mut self, gone: &[usize]) -> Result<bool, Stop> {
         let (left, mut support) = (self.left_without(gone)?, Vec::new());
         for (edit, path) in self.replica.holders_of(&left) {
-            support.push(*self.index.entry(edit.clone()).or_insert_with(|| {
-                self.found.push((edit, path));
-                self.found.len() - 1
-            }));
+            support.push(self.place_of(edit, path));
         }
         self.supports.push(support);
         Ok(left.len() == self.keys.len())
     }
 
+    fn place_of(&mut self, edit: Edit, path: Vec<Difference>) -> usize {
+        *self.index.entry(edit.clone()).or_insert_with(|| {
+            self.found.push((edit, path));
+            self.found.len() - 1
+        })
+    }
+
     fn left_without(&mut self, gone: &[usize]) -> Result<Vec<Tuple>, Stop> {
-        let rows = self.replica.trial(&gone.iter().map(|&it| &self.found[it].0).collect_vec())?;
+        let edits = gone.iter().map(|&it| &self.found[it].0).collect_vec();
+        if self.needs_grounds {
+            let is_allowed = self.replica.would_allow(&self.asked, &edits)?;
+            return Ok(self.keys.iter().filter(|_| is_allowed).cloned().collect());
+        }
+        let rows = self.replica.trial(&edits)?;
         let is_left = |it: &&Tuple| self.asked.matches(it) && self.keys.contains(&it.key_only());
         Ok(rows.iter().filter(is_left).cloned().collect())
     }

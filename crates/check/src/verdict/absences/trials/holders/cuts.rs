@@ -1,0 +1,170 @@
+//! Which holders can decide whether a tuple stays. A *cut* is a set of them without which it goes. One
+//! can decide if some cut needs it, and needs each of its other members too.
+
+use foldhash::HashSet;
+use itertools::Itertools;
+
+use super::super::super::Reason;
+use super::super::super::cures::Leaf;
+use super::super::super::replica::{Edit, Stop};
+use super::super::Values;
+use super::Holders;
+use crate::queries::LastChange;
+use crate::verdict::trust::is_self_reported;
+
+/// Cuts are sought only among so many holders.
+const MAX_WEIGHED: usize = 96;
+
+/// What decides nothing.
+pub(super) struct Idle {
+    pub holders: Vec<usize>,
+    /// Of proposed causes.
+    pub vertices: HashSet<usize>,
+}
+
+impl Holders<'_, '_> {
+    /// Tries the holders, the `proposed` causes and every other input that the rules read. None if there
+    /// are too many, or the replica does not have all that the nodes went by.
+    pub(super) fn weigh(&mut self, proposed: &[Leaf], in_pairs: bool) -> Option<Idle> {
+        let cited = self.found.len();
+        if self.is_cut(&[]).ok()?
+            || self.standing().len() + proposed.len() > MAX_WEIGHED
+            || !self.is_exact()
+        {
+            return None;
+        }
+        let places = proposed.iter().map(|&leaf| {
+            let edits = self.edits_for(leaf).unwrap_or_default().into_iter();
+            (leaf.2, edits.map(|edit| self.place_of(edit, Vec::new())).collect_vec())
+        });
+        let places = places.collect_vec();
+        let likely = (0..cited).chain(places.iter().flat_map(|it| it.1.clone())).collect_vec();
+        let Some(holders) = self.undeciding(&likely, in_pairs).ok().filter(|_| self.is_exact())
+        else {
+            self.found.truncate(cited);
+            return None;
+        };
+        let is_idle = |own: &[usize]| !own.is_empty() && own.iter().all(|it| holders.contains(it));
+        Some(Idle {
+            vertices: places.iter().filter(|it| is_idle(&it.1)).map(|it| it.0).collect(),
+            holders,
+        })
+    }
+
+    fn is_exact(&self) -> bool {
+        let graph = &self.replica.graph;
+        graph.gaps.is_empty() && graph.wanted.is_empty() && self.replica.undelivered().is_empty()
+    }
+
+    /// The edits that take away each input that has been read.
+    fn standing(&self) -> Vec<Edit> {
+        let standing = self.replica.last_changes().into_iter().filter(|it| it.1.now.is_some());
+        standing.map(|(node, change)| Edit { node, key: change.key.clone(), to: None }).collect()
+    }
+
+    /// How a proposed input or choice could be otherwise: gone if it stands, and else there.
+    fn edits_for(&mut self, (reason, _, at): Leaf) -> Option<Vec<Edit>> {
+        let graph = &*self.replica.graph;
+        let (node, time) = (graph.vertices[at].id.node(), graph.question.scope.to);
+        if matches!(reason, Reason::NeverGiven | Reason::NeverWired | Reason::NotChosen) {
+            let wanted = graph.pattern_of(at)?.clone();
+            let values = Values::met_by(&mut self.replica, &self.asked);
+            let first = values.fill(node, &wanted)?;
+            let (key, now) = (first.key.clone(), first.to.clone());
+            let others = values
+                .instead_of(node, &LastChange { position: 0, time, key, now, earlier: Vec::new() });
+            return Some([first].into_iter().chain(others).collect());
+        }
+        let record = Some(&graph.step_at(at)?.record).filter(|it| is_self_reported(&it.entry))?;
+        let key =
+            graph.cluster.latest_program().pattern_of_key(record.entry.event()?.tuple.key())?;
+        let LastChange { key, now, earlier, .. } = self.replica.last_change(node, &key)?;
+        let to = earlier.first().filter(|_| now.is_none()).cloned().flatten();
+        Some(vec![Edit { node, key: key.clone(), to }])
+    }
+
+    /// The holders for which no cut is found. It tries each one alone, each two if `in_pairs`, and then
+    /// looks for a larger cut for each of the `likely` ones.
+    fn undeciding(&mut self, likely: &[usize], in_pairs: bool) -> Result<Vec<usize>, Stop> {
+        let (mut spare, mut deciding, mut tried) = (Vec::new(), Vec::new(), 0);
+        // Without one input, the rules may read further ones.
+        loop {
+            self.standing().into_iter().for_each(|edit| _ = self.place_of(edit, Vec::new()));
+            if self.found.len() > 2 * MAX_WEIGHED {
+                return Err(Stop::TooLong);
+            } else if tried == self.found.len() {
+                break;
+            }
+            for holder in std::mem::replace(&mut tried, self.found.len())..self.found.len() {
+                spare.extend((!self.note_if_cut(&[holder])?).then_some(holder));
+            }
+        }
+        for (&one, &other) in spare.iter().filter(|_| in_pairs).tuple_combinations() {
+            let is_new = !(deciding.contains(&one) && deciding.contains(&other));
+            if is_new && self.note_if_cut(&[one, other])? {
+                deciding.extend([one, other]);
+            }
+        }
+        let likely = spare.iter().copied().filter(|it| likely.contains(it)).collect_vec();
+        if self.is_cut(&likely)? {
+            deciding.extend(self.least_of(likely.clone())?);
+        }
+        for &holder in &likely {
+            if !deciding.contains(&holder) {
+                let cut = self.cut_for(holder, &spare)?.unwrap_or_default();
+                deciding.extend(cut.into_iter().filter(|it| likely.contains(it)));
+            }
+        }
+        spare.retain(|it| !deciding.contains(it));
+        Ok(spare)
+    }
+
+    /// Takes away as many `others` as the tuple can spare, until it goes with a holder. Those that held
+    /// it up beside that one go last.
+    pub(super) fn cut_for(
+        &mut self,
+        holder: usize,
+        others: &[usize],
+    ) -> Result<Option<Vec<usize>>, Stop> {
+        let beside =
+            self.supports.iter().find(|it| it.contains(&holder)).cloned().unwrap_or_default();
+        let mut gone = Vec::new();
+        for &other in
+            others.iter().filter(|&&it| it != holder).sorted_by_key(|it| beside.contains(it))
+        {
+            gone.push(other);
+            let cut = [&gone[..], &[holder]].concat();
+            if self.is_cut(&gone)? {
+                gone.pop();
+            } else if self.is_cut(&cut)? {
+                return Ok(Some(self.least_of(cut)?).filter(|cut| cut.contains(&holder)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Leaves out of a cut what it does not need. Its last member goes only when no other can.
+    fn least_of(&mut self, mut cut: Vec<usize>) -> Result<Vec<usize>, Stop> {
+        let mut at = 0;
+        while at < cut.len() {
+            let rest = [&cut[..at], &cut[at + 1..]].concat();
+            (at, cut) = if self.is_cut(&rest)? { (0, rest) } else { (at + 1, cut) };
+        }
+        Ok(cut)
+    }
+
+    /// Notes by which keys those that are cited nowhere bear on the tuple.
+    fn note_if_cut(&mut self, holders: &[usize]) -> Result<bool, Stop> {
+        let is_cut = self.is_cut(holders)?;
+        for &holder in holders.iter().filter(|_| is_cut) {
+            if !self.supports.iter().flatten().contains(&holder) {
+                self.found[holder].1 = self.replica.path_from(&self.found[holder].0);
+            }
+        }
+        Ok(is_cut)
+    }
+
+    fn is_cut(&mut self, holders: &[usize]) -> Result<bool, Stop> {
+        Ok(self.left_without(holders)?.len() < self.keys.len())
+    }
+}
