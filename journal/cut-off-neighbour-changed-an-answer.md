@@ -10,5 +10,13 @@ A silence that began later was a gap already. The first suspect, the new search 
 
 **Tests.** `a_neighbour_that_was_cut_off_counts_as_one_that_was_down`.
 
-**Cost.** One more search of the receiver's log for each such neighbour. It goes back ten minutes, so a longer cut still shows the bug
-(`known_issue_so_does_one_that_was_cut_off_for_over_ten_minutes`), and so does a neighbour that had never sent the node anything. A search of the whole lookback would read an entry for every heartbeat.
+**Later.** The search went back only ten minutes, and a neighbour that had never sent anything had no reset at all. Both still changed complete answers.
+
+- The search now asks the index for the link's last record, and so reads no heartbeats. It stops at the neighbour's last acknowledgement.
+- A neighbour that the node has not given up is asked, and is a gap with `retry` until it is sealed. Treating it as down would hide a filter there.
+- A session on which nothing stood runs out with the same kind of reset. That no longer counts as down, or an idle neighbour would be left out for the whole lookback.
+- A first version asked every neighbour of the region's edge, which made a gap of a dead node that no run follows.
+
+**Cost.** A key that is gone costs one run of the index for each snapshot. So the search ends after 256 snapshots, which is four hours on a busy node and the whole lookback on a quiet one.
+An older reset counts as none, which gives the gap and never another complete answer. A `why` on three nodes, with a neighbour that never spoke, moved 5.8 KB
+after 10 blocks, 71.9 KB after 1,000 and 72.4 KB after 4,000, in logs that take snapshots as often as they can (`the_search_for_a_silent_neighbour_does_not_grow_with_the_log`).

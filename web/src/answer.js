@@ -39,7 +39,10 @@ export function answerPage(reply, permalink, shown, nearby) {
       "",
       linkTo({ ...permalink, vertex: vertex.id, through: lanes.through?.id }),
     );
-    lanes.element.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
+    // On a narrow screen the details lie below the whole answer.
+    const isBeside = getComputedStyle(aside).position === "sticky";
+    const target = isBeside ? lanes.element.querySelector("[aria-current]") : aside;
+    target?.scrollIntoView({ block: isBeside ? "nearest" : "start" });
   };
   const lanes = new Lanes(graph, select);
   const through = graph.get(shown.through) ?? graph.lead();
@@ -155,6 +158,26 @@ function everything(graph, select) {
   return section("steps", "The whole answer", el("p", "actions", which, search, total), list);
 }
 
+/** A page that came by plain HTTP has no clipboard, so there it shows the link, selected. */
+function permalinkButton() {
+  const said = el("span", { role: "status" });
+  const copy = async () => {
+    try {
+      await navigator.clipboard.writeText(location.href);
+      said.replaceChildren(" Copied");
+    } catch {
+      const link = el("input", {
+        readonly: "true",
+        value: location.href,
+        "aria-label": "Permalink",
+      });
+      said.replaceChildren(" Copy it from here: ", link);
+      link.select();
+    }
+  };
+  return el("span", "", button("", copy, "Copy permalink"), said);
+}
+
 /** @param {Graph} graph */
 function exports({ answer, reply }) {
   const saved = () => save(`answer-${answer.digest.slice(0, 8)}.json`, new Blob([reply.saved]));
@@ -180,7 +203,7 @@ function exports({ answer, reply }) {
       button("", saved, "Download answer with proof"),
       file("DOT", "dot"),
       file("PROV-JSON", "prov"),
-      action("Copy permalink", async () => navigator.clipboard.writeText(location.href)),
+      permalinkButton(),
     ),
     facts([
       ["Command", el("code", "", reply.command)],

@@ -5,6 +5,10 @@
 import { given, typedWindow } from "./address.js";
 import { ask, status, tables } from "./api.js";
 import { el } from "./dom.js";
+import { table } from "./words.js";
+
+/** A quoted text, a path, or any other value. */
+const COLUMN = /"(?:\\.|[^"\\])*"|\[[^\]]*\]|[^,\s][^,]*/g;
 
 export const form = /** @type {HTMLFormElement} */ (document.getElementById("ask"));
 
@@ -22,13 +26,45 @@ export async function readForm(signal) {
   const [verb = "", node = "", tuple = "", from, to] = ["verb", "node", "tuple", "from", "to"].map(
     (name) => field(name).value.trim(),
   );
-  if (verb === "why" && /^\S+@\d+$/.test(tuple)) return { verb, event: tuple };
   const kind = verb === "why-still" ? { verb: "why-not", gone: true } : { verb };
+  if (await isEventId(tuple)) {
+    const change = verb === "why" ? undefined : await changeOf(tuple, signal);
+    // `why` also says what is wrong with an id.
+    if (!change) return { verb: "why", event: tuple };
+    const { time, ...key } = change;
+    const when = verb === "history" || verb === "changes" ? { from, to } : { at: time };
+    return given({ ...kind, ...key, ...when, ...(verb === "find" && { node: "" }) });
+  }
   const about = (await splitOffNode(tuple, to, signal)) ?? { node, tuple };
   if (verb === "find") about.node = "";
   if (!about.tuple && verb === "why") kind.verb = "changes";
   const isUntil = from || verb === "history" || verb === "changes";
   return given({ ...kind, ...about, ...(isUntil ? { from, to } : { at: to }) });
+}
+
+/** Without them, as before the token is given, the words of the form may be misread. */
+export function knowsNames() {
+  return nodeNames.size > 0;
+}
+
+/** A job may be called `build@123`. @param {string} words */
+async function isEventId(words) {
+  const node = words.match(/^(\S+)@\d+$/)?.[1]?.toLowerCase();
+  if (!node) return false;
+  await offerNames();
+  return [node, node.split(".")[0] ?? ""].some((name) => nodeNames.has(name));
+}
+
+/** The node, key and time of an event. @param {string} event @param {AbortSignal} signal */
+async function changeOf(event, signal) {
+  const asked = Promise.all([ask({ verb: "why", event }, signal), tables(signal)]);
+  const [reply, all] = await asked.catch(() => []);
+  const root = reply?.answer.vertices.find(({ id }) => id === reply.answer.root);
+  const declared = all?.find(({ name }) => name === table(root?.tuple ?? ""));
+  if (!root || !declared) return undefined;
+  const columns = root.tuple.slice(declared.name.length + 1, -1).match(COLUMN) ?? [];
+  const tuple = `${declared.name}(${columns.slice(0, declared.key_columns).join(", ")})`;
+  return { node: root.node, tuple, time: `${root.time} cluster` };
 }
 
 /**

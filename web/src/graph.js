@@ -25,8 +25,12 @@ export class Graph {
     }
     this.root = this.get(this.answer.root);
     this.isForward = this.answer.question.verb === "effects";
+    const { bursts = [], net_change } = this.answer;
+    /** The changes that a `why` explains first. */
+    this.explained = net_change ?? bursts[0];
     if (this.isForward) return;
-    const firsts = this.all(this.answer.bursts?.map((burst) => burst.first) ?? []);
+    const net = net_change ? [net_change.first, net_change.last] : [];
+    const firsts = this.all([...net, ...bursts.map((burst) => burst.first)]);
     const behind = this.answer.vertices.filter((vertex) => vertex.behind);
     // A rerun links a lead straight to the question. The steps that it set off tell more.
     const triggers = new Set(this.answer.vertices.map((vertex) => vertex.trigger));
@@ -69,11 +73,12 @@ export class Graph {
   lead() {
     const { vertices, root_causes } = this.answer;
     if (this.isForward) {
-      const tainted = this.all(this.answer.tainted ?? []);
-      return (tainted.length > 0 ? tainted : vertices).findLast((vertex) => !isMessage(vertex));
+      const { tainted = [], lost = [] } = this.answer;
+      const harmed = this.all(tainted.length > 0 ? tainted : lost);
+      return (harmed.length > 0 ? harmed : vertices).findLast((vertex) => !isMessage(vertex));
     }
-    const [burst] = this.answer.bursts ?? [];
-    if (this.root?.kind !== "absent") return (burst?.before && this.get(burst.first)) || this.root;
+    const { before, first, last } = this.explained ?? {};
+    if (this.root?.kind !== "absent") return this.get(before ? first : last) ?? this.root;
     return this.get(root_causes[0]) ?? vertices.find((v) => v.status === "faulty") ?? this.root;
   }
 

@@ -24,7 +24,8 @@ export function headline(graph) {
   }
   if (verb === "why-not" && answer.outcome !== "happened") {
     const isUnseen = answer.missing.some((gap) => gap.node === node) && root?.status !== "verified";
-    const title = `${gone ? "Stayed" : "Absent"} at ${node}: ${reply.outcome}`;
+    const hasStayed = gone && answer.outcome !== "never_held";
+    const title = `${hasStayed ? "Stayed" : "Absent"} at ${node}: ${reply.outcome}`;
     return [isUnread || (isUnseen && answer.outcome === "unknown") ? unread : title, about];
   }
   if (isForward && (root || !answer.question.tuple)) {
@@ -37,6 +38,10 @@ export function headline(graph) {
     const least = answer.more_changes || !answer.complete ? "At least " : "";
     return [`${least}${count(answer.change_count, "change")} at ${node}`, about];
   }
+  if (!root && event && answer.missing[0]) {
+    const { node, reason } = answer.missing[0];
+    return [`Event ${event} was not found`, `${node}: ${reason}`];
+  }
   if (!root) {
     const isBeside = answer.nearest.length > 0 && !answer.missing.some((it) => it.on_trigger_path);
     return [answer.complete || isBeside ? `No change at ${node}` : unread, about];
@@ -44,8 +49,8 @@ export function headline(graph) {
   if (verb === "why-late" && answer.waits) {
     return [took(answer, root), `${root.tuple}, ${dated(root.time)}`];
   }
-  const [burst] = answer.bursts ?? [];
-  if (burst && burst.changes > 1) {
+  const burst = graph.explained;
+  if (burst && (burst.changes > 1 || answer.net_change)) {
     const least = burst.cut ? "at least " : "";
     return [
       `${burstVerb(burst)} at ${root.node}`,
@@ -68,13 +73,13 @@ function unreadNodes({ missing }) {
 }
 
 /** From the start of the first wait, as the command counts. @param {Answer} answer @param {Vertex} root */
-function took({ waits = [], waits_from }, root) {
+function took({ waits = [], waits_from, more_waits }, root) {
   if (root.kind === "standing") return "Unknown: the change is older than the lookback";
   const starts = waits.map((wait) => Date.parse(wait.from));
   const ends = waits.map((wait) => Date.parse(wait.from) + wait.ms);
   const end = Math.max(Date.parse(root.time), ...ends);
   const start = waits_from ? Date.parse(waits_from) : Math.min(end, ...starts);
-  return `Took ${duration(end - start)} to reach ${root.node}`;
+  return `Took ${more_waits ? "at least " : ""}${duration(end - start)} to reach ${root.node}`;
 }
 
 /** @param {Graph} graph */
@@ -89,6 +94,8 @@ function effects(graph) {
   if (tainted?.length) {
     return `${least}${count(changes.length, "result")} on ${nodes} still ${changes.length === 1 ? "rests" : "rest"} on a false step`;
   }
+  const lost = (answer.lost ?? []).filter((id) => id !== answer.root).length;
+  const losses = lost > 0 ? `${lost.toLocaleString("en")} still lost, ` : "";
   const live = changes.filter((vertex) => vertex.live).length.toLocaleString("en");
-  return `${least}${count(changes.length, "change")} on ${nodes}, ${live} still live`;
+  return `${least}${count(changes.length, "change")} on ${nodes}, ${losses}${live} still live`;
 }

@@ -17,7 +17,7 @@ import { changesPage } from "./changes.js";
 import { el } from "./dom.js";
 import { showEarlyCause } from "./early.js";
 import { fleetPage } from "./fleet.js";
-import { fillForm, form, offerNames, readForm } from "./form.js";
+import { fillForm, form, knowsNames, offerNames, readForm } from "./form.js";
 import { problemPage } from "./problem.js";
 
 /** How much history is drawn on each side of a question about one instant. */
@@ -31,6 +31,8 @@ const NO_NODE = {
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 let asking = new AbortController();
 let isEdited = false;
+/** The address of a question that was read from the form before the nodes' names were known. */
+let readBlind = "";
 
 window.addEventListener("hashchange", arrive);
 form.addEventListener("submit", (event) => {
@@ -53,6 +55,7 @@ async function submit() {
   const view = await readForm(signal);
   if (signal.aborted) return;
   history.pushState(null, "", linkTo(view));
+  readBlind = knowsNames() ? "" : location.href;
   arrive();
 }
 
@@ -68,7 +71,7 @@ function showWaiting() {
 async function render() {
   const signal = showWaiting();
   isEdited = false;
-  const again = () => (isEdited ? submit() : render());
+  const again = () => (isEdited || readBlind === location.href ? submit() : render());
   const page = await pageFor(here(), signal).catch((error) => problemPage(error, again));
   if (signal.aborted) return;
   main.replaceChildren(...page);

@@ -10,8 +10,8 @@ import { burstVerb, clock, count, dated, duration } from "./words.js";
 const LISTED = 6;
 
 /** @param {Graph} graph */
-export function bursts({ answer }) {
-  const { bursts = [], question } = answer;
+export function bursts(graph) {
+  const { bursts = [], question } = graph.answer;
   if (bursts.length < 2) return undefined;
   const axis = new Axis(bursts.flatMap((it) => [Date.parse(it.from), Date.parse(it.to)]));
   const { node, tuple } = question;
@@ -19,9 +19,10 @@ export function bursts({ answer }) {
   const row = (burst) => {
     const [from, to] = [Date.parse(burst.from), Date.parse(burst.to)];
     const href = followUp({ verb: "why", node, tuple, from: burst.from, to: burst.to });
+    const cause = graph.get(burst.causes[0]);
     return el(
       "a",
-      { class: "row", href, "aria-current": String(burst === bursts[0]) },
+      { class: "row", href, "aria-current": String(burst === graph.explained) },
       el("time", { title: dated(burst.from) }, clock(burst.from)),
       el("b", "", burstVerb(burst).toLowerCase()),
       el(
@@ -29,13 +30,14 @@ export function bursts({ answer }) {
         "deed",
         `${burst.cut ? "at least " : ""}${count(burst.changes, "change")}`,
         to > from && ` in ${duration(to - from)}`,
+        cause && `, as ${cause.node} ${graph.deed(cause)}`,
       ),
       axis.bar(from, to),
     );
   };
   return section(
     "bursts",
-    `${answer.more_bursts ? "The last " : ""}${count(bursts.length, "burst")}`,
+    `${graph.answer.more_bursts ? "The last " : ""}${count(bursts.length, "burst")}`,
     paged(bursts, row, LISTED),
     axis.ends(),
   );
@@ -83,6 +85,7 @@ export function waitWords(graph, { node, kind, peer, work, vertex }) {
     unsent: `had yet to send ${peer} a message`,
     choice: peer ? "had an earlier attempt" : "waited for its application",
     reset: `waited for its link${peer ? ` with ${peer}` : ""} to come back`,
+    held: `held it up${peer ? ` at ${peer}` : ""}`,
     queued: `was busy with ${work ? `${count(work.records, "record")}, mostly from ${work.tuple}` : "other work"}`,
   };
   const who = step?.node === node ? "" : `${step?.node} `;

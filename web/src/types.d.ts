@@ -39,6 +39,14 @@ export interface Burst {
   first: string;
   last: string;
   cut?: boolean;
+  causes: string[];
+}
+
+export interface Attempt {
+  id: string;
+  tuple: string;
+  until: string;
+  lapse?: string;
 }
 
 export interface Wait {
@@ -103,12 +111,15 @@ export interface Answer {
   faults: Fault[];
   known_liars?: Fault[];
   bursts?: Burst[];
+  net_change?: Burst;
   more_bursts?: boolean;
-  retries?: { vertex: string; earlier: { id: string; tuple: string; until: string }[] }[];
+  retries?: { vertex: string; earlier: Attempt[] }[];
   leads?: string[];
   in_flight?: { from: string; to: string; since: string }[];
   waits?: Wait[];
   waits_from?: string;
+  more_waits?: boolean;
+  lost?: string[];
   tainted?: string[];
   late: string[];
   seal: { height: number; horizon: string; roster: string };

@@ -24,7 +24,7 @@ export function verdict(graph, select) {
   const { answer, reply } = graph;
   const [clean, liars] = [isClean(answer), accused(answer)];
   const tone = liars ? "faulty" : clean && reply.notes.length === 0 ? "verified" : "unverified";
-  const [burst] = answer.bursts ?? [];
+  const burst = graph.explained;
   const [title, when] = headline(graph);
   const unproven = !clean && !graph.isForward && graph.root;
   return el(
@@ -32,7 +32,7 @@ export function verdict(graph, select) {
     { id: "verdict", class: `card ${tone}` },
     el("h1", "", title, liars),
     el("p", "muted", when),
-    burst && burst.changes > 1
+    burst && (burst.changes > 1 || answer.net_change)
       ? states(burst.before, burst.after, true)
       : graph.root && graph.root.kind !== "absent" && beforeAndAfter(graph.root),
     facts([
@@ -44,6 +44,7 @@ export function verdict(graph, select) {
         steps(graph, answer.root_causes, select) ??
           (unproven && "Not established: the trail ends at a fault or a gap."),
       ],
+      ["Still lost", steps(graph, answer.lost ?? [], select)],
       ["Lead", leads(graph, select)],
       ["In flight", inFlight(graph)],
       ["Retried", retries(graph)],
@@ -177,8 +178,12 @@ function inFlight({ answer }) {
 /** @param {Graph} graph */
 function retries({ answer }) {
   const earlier = (answer.retries ?? []).flatMap((retry) => retry.earlier);
-  const lines = earlier.map(({ id, tuple, until }) => {
-    const href = followUp({ verb: "why", event: id });
+  const { node, tuple: asked } = answer.question;
+  const lines = earlier.map(({ tuple, until, lapse }) => {
+    // An attempt that never got going lost nothing, so the question is what stood in its way.
+    const href = followUp(
+      lapse ? { verb: "why", event: lapse } : { verb: "why-not", node, tuple: asked, at: until },
+    );
     return el("p", "", el("a", { href }, tuple), ` stood until ${clock(until)}`);
   });
   return someOf(lines, LISTED);
@@ -223,7 +228,7 @@ function trust(answer) {
       ? badge("verified", "complete")
       : badge(
           "unverified",
-          `partial: ${count(missing.length, "gap")}, ${place({ on_trigger_path: onPath })}`,
+          `partial: ${missing.length > 1 ? "gaps" : "a gap"} at ${named(missing.map(({ node }) => node))}, ${place({ on_trigger_path: onPath })}`,
         ),
     vertices.length > 0 &&
       badge(verified === all ? "verified" : "note", `${verified} of ${all} verified`),

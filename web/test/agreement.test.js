@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { awaitField, open, page, text } from "./browser.js";
+import { ask, awaitField, open, page, text } from "./browser.js";
 import { Lab } from "./lab.js";
 
 const NODES = 12;
@@ -138,12 +138,3 @@ test("what hangs on a log that nobody serves is unknown, and names that log's no
   await open(fresh, { verb: "why", tuple: ROUTE, from: quietFrom, to: horizon });
   assert.match(await text("#verdict.unverified"), /Who holds it.*partial/s);
 });
-
-/** Fills in these fields of the form, and asks. @param {Record<string, string>} fields */
-async function ask({ verb, ...fields }) {
-  if (verb) await page.locator("#ask [name=verb]").selectOption(verb);
-  for (const [name, value] of Object.entries(fields)) {
-    await page.locator(`#ask [name=${name}]`).fill(value);
-  }
-  await page.getByRole("button", { name: "Ask", exact: true }).click();
-}

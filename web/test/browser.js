@@ -54,6 +54,15 @@ export function text(selector) {
   return page.locator(selector).innerText();
 }
 
+/** Fills in these fields of the form, and asks. @param {Record<string, string>} fields */
+export async function ask({ verb, ...fields }) {
+  if (verb) await page.locator("#ask [name=verb]").selectOption(verb);
+  for (const [name, value] of Object.entries(fields)) {
+    await page.locator(`#ask [name=${name}]`).fill(value);
+  }
+  await page.getByRole("button", { name: "Ask", exact: true }).click();
+}
+
 /** Waits until a field of the form has this value. @param {string} name @param {string} value */
 export async function awaitField(name, value) {
   const field = page.locator(`#ask [name=${name}]`);

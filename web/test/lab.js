@@ -14,6 +14,8 @@ const BINARY = process.env.INQUEST ?? join(TARGET, "debug/inquest");
 const SCREENSHOTS = join(TARGET, "screenshots");
 /** Long enough for a machine with two busy cores. A test that passes never waits this long. */
 export const PATIENCE_MS = 90_000;
+/** Longer than the quiet that ends a burst. */
+export const QUIET_MS = 5500;
 
 export class Lab {
   dir = mkdtempSync(join(tmpdir(), "inquest-web-"));

@@ -183,7 +183,7 @@ test("a log that nobody serves is a gap at its place on the path", async () => {
   const node = ["r-13", "r-12", "r-11", "r-10", "r-8"].find((name) => !silent.includes(name)) ?? "";
   for (const name of silent) await lab.run("lab", "lie", name, "stonewall");
   await open(url, { verb: "why", node, tuple: ROUTE });
-  assert.match(await text("#verdict"), /partial: \d+ gaps?, on the trigger path/);
+  assert.match(await text("#verdict"), /partial: (a gap|gaps) at r-\d.*, on the trigger path/);
   assert.match(await text("#path"), /on the trigger path; asking again may help/);
   await screenshot(page, "gap");
 });

@@ -6,11 +6,9 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { open, page, text } from "./browser.js";
-import { Lab, screenshot } from "./lab.js";
+import { Lab, QUIET_MS, screenshot } from "./lab.js";
 
 const ROUTE = "route(10.4.0.0/16)";
-/** Longer than the quiet that ends a burst. */
-const QUIET_MS = 5500;
 /** A full mesh of r-1 to r-4, in which a withdrawal is hunted, between r-0 and a tail. */
 const MESH = ["r-1 r-2", "r-1 r-3", "r-1 r-4", "r-2 r-3", "r-2 r-4", "r-3 r-4"];
 const LINKS = ["r-0 r-1", ...MESH, "r-4 r-5", "r-5 r-6", "r-6 r-7"];

@@ -31,6 +31,9 @@ pub struct Answer {
     /// `why`: the window's bursts, latest first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bursts: Option<Vec<Burst>>,
+    /// `why`: from the value at the window's start to another at its end, unless that is the last burst.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub net_change: Option<Burst>,
     /// Whether the window has earlier bursts than those.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub more_bursts: bool,
@@ -46,6 +49,12 @@ pub struct Answer {
     /// When the first wait began, if `waits` has only the longest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waits_from: Option<String>,
+    /// Whether something may have waited before the first of `waits`, as behind a liar or a gap.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub more_waits: bool,
+    /// `effects`: the removals of derived tuples whose keys still had no value at the end of the window.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<String>,
     /// `effects` of a liar: the vertices that rest on a false step and still stand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tainted: Option<Vec<String>>,

@@ -192,10 +192,18 @@ impl Query {
 
     pub(crate) fn pattern(&self, cluster: &Cluster) -> Result<Option<Pattern>, BadQuery> {
         let program = cluster.latest_program();
-        let parse = |text: &String| {
-            let text = program.tuple_for_bare(text).unwrap_or_else(|| text.clone());
+        let parse = |typed: &String| {
+            let text = program.tuple_for_bare(typed).unwrap_or_else(|| typed.clone());
             let pattern = program.parse_pattern(&text, cluster.roster());
-            pattern.map_err(|error| BadQuery::Tuple { text, error })
+            pattern.map_err(|mut error| {
+                if let Some(tuple) =
+                    program.tuple_for_name(typed, cluster.roster()).filter(|it| *it != text)
+                {
+                    let first = error.hint.map(|hint| hint + "; ").unwrap_or_default();
+                    error.hint = Some(format!("{first}if all of it is a name, write `{tuple}`"));
+                }
+                BadQuery::Tuple { text, error }
+            })
         };
         self.tuple.as_ref().map(parse).transpose()
     }

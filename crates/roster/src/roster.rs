@@ -123,7 +123,10 @@ impl Roster {
             let names = self.nodes.iter().map(|member| &member.name);
             // Each comparison costs the product of the two lengths.
             let start = &name[..name.floor_char_boundary(64)];
-            let nearest = names.min_by_key(|other| strsim::levenshtein(start, other));
+            let plain = |name: &str| name.replace(|c: char| !c.is_alphanumeric(), "");
+            let distance =
+                |it: &&String| (plain(it) != plain(start), strsim::levenshtein(start, it));
+            let nearest = names.min_by_key(distance);
             UnknownNode { name: name.to_owned(), nearest: nearest.cloned().unwrap_or_default() }
         })
     }

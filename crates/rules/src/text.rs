@@ -71,10 +71,25 @@ impl Program {
             return None;
         }
         let ty = if pasted::looks_like_prefix(&bare) { Type::Prefix } else { Type::Text };
+        Some(format!("{}({text})", self.first_keyed_by(kind, ty)?.name))
+    }
+
+    /// The tuple for a bare name that needs quotes, such as `report(v2)`. None if the text starts
+    /// with a table, or looks like a prefix.
+    pub fn tuple_for_name(&self, name: &str, roster: &Roster) -> Option<String> {
+        let start = name.split('(').next()?.trim();
+        if self.table_spelled(start).is_some() || pasted::looks_like_prefix(start) {
+            return None;
+        }
+        let name = Value::Text(name.to_owned()).show(roster);
+        Some(format!("{}({name})", self.first_keyed_by(Kind::Derived, Type::Text)?.name))
+    }
+
+    fn first_keyed_by(&self, kind: Kind, ty: Type) -> Option<&Table> {
         let is_keyed_so = |table: &&Table| {
             table.kind == kind && table.key_columns == 1 && table.columns[0].ty == ty
         };
-        Some(format!("{}({text})", self.tables.iter().find(is_keyed_so)?.name))
+        self.tables.iter().find(is_keyed_so)
     }
 
     fn table_spelled(&self, name: &str) -> Option<&Table> {

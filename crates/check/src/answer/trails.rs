@@ -55,13 +55,17 @@ pub struct Replaced {
     pub tuple: String,
     /// The last instant at which it stood.
     pub until: String,
+    /// The record that had ended its grounds, or what it had brought about. For `why --event`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lapse: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
     /// Where the time was spent.
     pub node: String,
-    /// The other end, if a message waited. For an earlier attempt, the node that chose again.
+    /// The other end, if a message waited. For an earlier attempt, the node that chose again. For a
+    /// hold, the node at which it was, if that is another.
     pub peer: Option<String>,
     pub kind: WaitKind,
     pub ms: u64,
@@ -87,6 +91,8 @@ pub enum WaitKind {
     Reset,
     /// Behind other work at the node.
     Queued,
+    /// For the change that let the rules go on, such as the end of a filter.
+    Held,
 }
 
 /// What a node was busy with.

@@ -99,13 +99,8 @@ impl<'w> Graph<'w> {
         let near = self.vertices[root].next.iter().copied().chain(self.trails_of(root));
         let choices: Vec<_> = near.filter(is_choice).unique().take(MAX_CHOICES).collect();
         for at in choices {
-            let query = TrailQuery::Earlier(self.step_at(at)?.record.position);
-            if let Some(TrailFinding::Records(earlier)) =
-                self.trail_query(self.vertices[at].id.node(), query, Some(at))
-                && !earlier.is_empty()
-            {
-                self.trails.retries.push((at, earlier));
-            }
+            let attempts = self.attempts(at);
+            self.trails.retries.extend((!attempts.is_empty()).then_some((at, attempts)));
         }
         Some(())
     }

@@ -1,22 +1,28 @@
 //! `why-late`: the waits on the chain of triggers that decided when a change happened.
 
+mod choices;
+mod holds;
+
 use std::cmp::Reverse;
 
 use inquest_log::{Entry, Record, ResetReason};
 use inquest_roster::{NodeId, Position, Roster, Time};
 use inquest_rules::Cause;
-use itertools::Itertools;
 
 use super::graph::{Body, Graph};
+use super::trails::Trail;
 use crate::answer::WaitKind;
 use crate::queries::{PAUSE_MS, TrailFinding, Work};
 use crate::view::message_in;
 use crate::{LogQuery, TrailQuery};
 
 const MAX_WAITS: usize = 50;
+/// Behind how many holds in a row the time is followed.
+const MAX_HOLDS: usize = 64;
 /// Shorter waits are the ordinary pace of ticks.
 const EXAMINED_MS: u64 = 100;
 
+#[derive(Clone, Copy)]
 pub(super) struct Wait<'w> {
     pub node: NodeId,
     pub peer: Option<NodeId>,
@@ -29,38 +35,28 @@ pub(super) struct Wait<'w> {
     pub work: Option<&'w Work>,
 }
 
+/// A trail, and the waits along it.
+#[derive(Default)]
+struct Leg<'w> {
+    trail: Trail,
+    waits: Vec<Wait<'w>>,
+    /// The result had been there before, so the rest of the trail delayed nothing.
+    is_over: bool,
+}
+
+impl<'w> Leg<'w> {
+    fn add(&mut self, wait: Wait<'w>) {
+        self.waits.extend((!self.is_over).then_some(wait));
+    }
+}
+
 impl<'w> Graph<'w> {
     pub fn follow_waits(&mut self) -> Option<()> {
-        let (mut trail, mut waits, mut is_over) = (vec![self.root?], Vec::new(), false);
-        while let Some(&at) = trail.last().filter(|_| trail.len() <= self.vertices.len()) {
-            // What a false step cites could put the wait at any node.
-            if self.first_doubt(&[at]).is_some() {
-                break;
-            }
-            // Of a send that waited for its session, that is what made it due.
-            let Some(&cause) = self.vertices[at].next.last() else { break };
-            let mut wait = self.wait_between(cause, at)?;
-            let receive = trail.len().checked_sub(2).map(|index| trail[index]);
-            if wait.kind == WaitKind::Reset
-                && let Some(lost) = receive.and_then(|receive| self.lost_in_reset(receive))
-            {
-                wait.from = wait.from.max(lost);
-                waits.extend((!is_over).then_some(wait));
-                trail.extend(self.vertices[at].trigger);
-                break;
-            }
-            if !is_over {
-                let attempts = self.attempts_before(&mut wait);
-                is_over = attempts.is_none();
-                waits.extend(attempts.into_iter().flatten().chain([wait]));
-            }
-            trail.push(cause);
+        let (mut waits, root) = (Vec::new(), self.root?);
+        if (0..=MAX_HOLDS).try_fold(root, |start, _| self.follow_leg(start, &mut waits)).is_some() {
+            self.trails.limits.insert(format!("only the last {MAX_HOLDS} holds were followed"));
+            self.trails.has_more_waits = true;
         }
-        if trail.last().is_some_and(|&at| self.is_standing(at)) {
-            let limit = "waits from before the lookback are left out; give a longer --lookback";
-            self.trails.limits.insert(limit.to_owned());
-        }
-        self.trails.from.insert(trail[0], trail);
         let paused = self.wait_for_paused_root(&waits);
         let longest_first = |wait: &Wait| Reverse(wait.to.ms_since(wait.from));
         waits.sort_by_key(longest_first);
@@ -82,6 +78,59 @@ impl<'w> Graph<'w> {
         }
         self.trails.waits = waits;
         Some(())
+    }
+
+    /// Adds the waits from a vertex back to its cause. Gives the vertex that this cause set free.
+    fn follow_leg(&mut self, start: usize, waits: &mut Vec<Wait<'w>>) -> Option<usize> {
+        let (mut leg, mut next) = (Leg::default(), Some(start));
+        while let Some(at) = next.filter(|_| leg.trail.len() <= self.vertices.len()) {
+            leg.trail.push(at);
+            // What a false step cites could put the wait at any node.
+            next = self.first_doubt(&[at]).is_none().then(|| self.wait_for(at, &mut leg)).flatten();
+        }
+        let end = *leg.trail.last()?;
+        if self.is_standing(end) {
+            let limit = "waits from before the lookback are left out; give a longer --lookback";
+            self.trails.limits.insert(limit.to_owned());
+        }
+        let is_whole = self.first_doubt(&[end]).is_none()
+            && self.direct_cause(&[end]).is_some()
+            && (!self.is_choice(end) || self.gaps.iter().all(|gap| gap.under != Some(end)));
+        self.trails.has_more_waits |= !is_whole && !leg.is_over;
+        waits.append(&mut leg.waits);
+        let ready = (is_whole && !leg.is_over).then(|| self.wait_behind(&leg.trail, waits));
+        self.trails.from.insert(start, leg.trail);
+        self.follow_branches(start);
+        ready?
+    }
+
+    /// Adds the waits that a leg's last vertex ended, and gives the vertex at which they began.
+    fn wait_for(&mut self, at: usize, leg: &mut Leg<'w>) -> Option<usize> {
+        if self.is_choice(at) {
+            return self.wait_for_choice(at, leg);
+        }
+        // Of a send that waited for its session, that is what made it due.
+        let cause = *self.vertices[at].next.last()?;
+        let wait = self.wait_between(cause, at)?;
+        if wait.kind == WaitKind::Reset
+            && let [.., receive, _] = leg.trail[..]
+            && let Some(lost) = self.lost_in_reset(receive)
+        {
+            leg.add(Wait { from: wait.from.max(lost), ..wait });
+            leg.is_over = true;
+            return self.vertices[at].trigger;
+        }
+        leg.add(wait);
+        Some(cause)
+    }
+
+    /// The vertex of an earlier record of the same log that a vertex rests on.
+    fn add_condition(&mut self, at: usize, condition: &Record) -> Option<usize> {
+        let added = self.expanded(self.vertices[at].id.node(), condition.position, at)?;
+        if !self.vertices[at].next.contains(&added) {
+            self.vertices[at].next.push(added);
+        }
+        Some(added)
     }
 
     /// Whether a vertex is older than the lookback.
@@ -151,48 +200,6 @@ impl<'w> Graph<'w> {
             is_self_reported,
             work: None,
         })
-    }
-
-    /// Splits a wait for a choice that was made again. While an earlier attempt stood, the time was
-    /// not the chooser's, but that of the node which the attempt names. None if an attempt worked:
-    /// then nothing waited before the result was lost again.
-    fn attempts_before(&mut self, wait: &mut Wait<'w>) -> Option<Vec<Wait<'w>>> {
-        let (record, mut waits) = (&self.step_at(wait.vertex)?.record, Vec::new());
-        let earlier = if wait.kind == WaitKind::Choice { self.earlier(wait.vertex) } else { &[] };
-        let attempts = earlier.iter().chain([record]).tuple_windows().filter_map(|(it, next)| {
-            let event = it.entry.event().filter(|event| event.present && wait.from < next.time)?;
-            Some((&event.tuple, it.time.max(wait.from), next.time))
-        });
-        let attempts: Vec<_> = attempts.collect();
-        let Some(&(_, first, _)) = attempts.first() else { return Some(waits) };
-        self.trails.retries.push((wait.vertex, earlier));
-        if let Some(lost) = self.stood_until().filter(|&lost| first < lost) {
-            wait.from = lost.min(wait.to);
-            return None;
-        }
-        for (attempt, from, to) in attempts {
-            let node = self.nodes_in(attempt).first().copied().unwrap_or(wait.node);
-            waits.push(Wait { to: from, ..*wait });
-            waits.push(Wait { node, peer: Some(wait.node), from, to, ..*wait });
-            wait.from = to;
-        }
-        Some(waits)
-    }
-
-    /// When the root's key last had a value before it.
-    fn stood_until(&mut self) -> Option<Time> {
-        let root = self.root?;
-        let (record, last) = (&self.step_at(root)?.record, self.earlier(root).last()?);
-        Some(if last.entry.event()?.present { record.time } else { last.time })
-    }
-
-    fn earlier(&mut self, at: usize) -> &'w [Record] {
-        let query = self.step_at(at).map(|step| TrailQuery::Earlier(step.record.position));
-        match query.and_then(|query| self.trail_query(self.vertices[at].id.node(), query, Some(at)))
-        {
-            Some(TrailFinding::Records(earlier)) => earlier,
-            _ => &[],
-        }
     }
 
     /// A node that catches up after a pause dates each batch by when it was sent. Further up the

@@ -14,7 +14,8 @@ use crate::bursts::{LINE, ORIGIN, burst, causes, quiet};
 use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage, id};
 use crate::stories::{Disturbance, Story, World};
 
-const DIAMOND: [(usize, usize, u32); 5] = [(0, 1, 1), (0, 2, 5), (1, 3, 1), (2, 3, 5), (3, 4, 1)];
+pub const DIAMOND: [(usize, usize, u32); 5] =
+    [(0, 1, 1), (0, 2, 5), (1, 3, 1), (2, 3, 5), (3, 4, 1)];
 
 #[test]
 fn overlapping_changes_of_routes_keep_their_causes() {

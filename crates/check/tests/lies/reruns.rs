@@ -31,6 +31,22 @@ fn each_vote_of_a_large_quorum_is_found_to_count() {
     assert_eq!(answer.root_causes.len(), 31);
 }
 
+/// Any two of the three new parts would do.
+#[test]
+fn changes_that_take_over_together_from_an_undone_cause_are_named() {
+    let rules = "input down(peer: node). input part(i: int). message few(peer: node, i: int).
+        rule tell: few(P, I) :- part(I), down(P), N = count part(_), N < 3.";
+    let mut stage = Stage::of(2, rules, &[]);
+    ["down(r-1)", "part(0)"].iter().for_each(|it| _ = stage.put(0, it));
+    stage.wait(7);
+    stage.retract(0, "part(0)");
+    stage.settle();
+    let parts = [0, 1, 2, 3].map(|it| format!("r-0@{}", stage.put(0, &format!("part({it})"))));
+    stage.wait(1);
+    let causes = burst(&stage, 1, "few(r-0, 0)").root_causes;
+    assert_eq!(parts.map(|it| causes.contains(&it)), [false, true, true, false]);
+}
+
 #[test]
 fn a_threshold_on_a_large_table_is_explained_whole() {
     let answer = burst(&items(3_000, 40), 0, "full(k)");
@@ -78,8 +94,7 @@ fn a_rerun_goes_on_past_a_liar_a_reset_and_a_message_in_flight() {
         let vote = format!("r-1@{}", stage.put(1, "yes(k)"));
         stage.wait(2);
         let why = burst(&stage, 0, "won(k)");
-        assert_eq!(why.root_causes, [&*vote], "case {case}");
-        assert!(why.vertices.iter().any(|it| it.id == lifted), "case {case}");
+        assert_eq!(why.root_causes, [vote, lifted], "case {case}");
         let pattern = Some(stage.pattern("ban(k)"));
         let effects = stage.ask(Subject::Effects { node: id(0), pattern });
         assert!(effects.vertices.iter().any(|it| it.tuple == "won(k)"), "case {case}");
@@ -263,7 +278,7 @@ fn effects_have_what_a_new_rule_makes_of_the_change() {
 
 /// The old rule would have turned the vote down, and nothing cites the upgrade that replaced it.
 #[test]
-fn an_upgrade_that_the_new_value_needs_is_shown() {
+fn an_upgrade_that_the_new_value_needs_is_a_cause() {
     let mut stage = voters(2, 1);
     stage.amend(|roster| roster.program = RULES.replacen("N > L", "N >= L", 1));
     (0..3).for_each(|node| stage.upgrade(node));
@@ -272,9 +287,8 @@ fn an_upgrade_that_the_new_value_needs_is_shown() {
     let vote = format!("r-1@{}", stage.put(1, "yes(k)"));
     stage.wait(2);
     let why = burst(&stage, 0, "won(k)");
-    assert!(why.vertices.iter().any(|it| it.id == upgrade), "the upgrade is not shown");
     assert!(why.is_clean() && why.limits.is_empty(), "{why:#?}");
-    assert_eq!(why.root_causes, [vote]);
+    assert_eq!(why.root_causes, [vote, upgrade]);
 }
 
 /// One program turns pings into pongs, and the other pongs into pings.
@@ -296,7 +310,7 @@ fn two_programs_that_make_a_loop_together_are_rerun() {
     stage.close(1_000);
     let why = burst(&stage, 0, "heard(k)");
     assert!(why.is_clean() && why.limits.is_empty(), "{why:#?}");
-    assert!(why.root_causes == [go] && why.vertices.iter().any(|it| it.id == on), "{why:#?}");
+    assert_eq!(why.root_causes, [go, on]);
 }
 
 /// `r-1` objects only while it is not asked. Without its log, the objection seems to stand in any
@@ -410,9 +424,58 @@ fn a_neighbour_that_was_cut_off_counts_as_one_that_was_down() {
 }
 
 #[test]
-#[should_panic(expected = "the answer changes once the neighbour is sealed")]
-fn known_issue_so_does_one_that_was_cut_off_for_over_ten_minutes() {
+fn a_neighbour_that_was_cut_off_for_over_ten_minutes_counts_as_down() {
     assert_cut_off_is_like_dead(620_000);
+}
+
+/// `r-2` has never said anything to `r-1`, so no record ends the search for its reset.
+#[test]
+fn the_search_for_a_silent_neighbour_does_not_grow_with_the_log() {
+    let [short, long, longer] = [10, 1_000, 4_000].map(|blocks| {
+        let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+        stage.put(1, "deny(r-2, 10.0.0.0/8)");
+        for _ in 0..blocks {
+            for write in [Stage::put, Stage::retract].repeat(8) {
+                write(&mut stage, 1, "job(j)");
+            }
+            stage.close(1_000);
+        }
+        stage.put(0, ORIGIN);
+        stage.wait(1);
+        burst(&stage, 1, ROUTE).stats.bytes
+    });
+    assert!(longer < long + long / 4, "{short}, {long} and {longer} bytes");
+}
+
+/// Only its own log can show that it had nothing to offer.
+#[test]
+fn a_neighbour_with_nothing_to_say_is_a_gap_until_it_is_sealed() {
+    for had_a_session in [false, true] {
+        let mut stage = Stage::new(&[(0, 1, 9), (1, 2, 1)]);
+        if had_a_session {
+            stage.open(2, 1);
+            stage.deliver(2, 1);
+            stage.nodes[2].outgoing[1] = None;
+            stage.wait(5);
+            stage.reset(1, 2);
+        }
+        stage.nodes[2].is_dead = true;
+        stage.wait(14);
+        stage.put(0, ORIGIN);
+        let offer = stage.tell(0, 1);
+        stage.accept(1, &offer);
+        stage.flush(1);
+        stage.close(1_000);
+        let question =
+            stage.question(Subject::Burst { node: id(1), pattern: stage.pattern(ROUTE) });
+        let early = stage.walk(question.clone()).1.answer;
+        let gaps = Vec::from_iter(early.missing.iter().map(|gap| (&*gap.node, gap.retry)));
+        assert_eq!(gaps, [("r-2", true)]);
+        stage.nodes[2].is_dead = false;
+        stage.close_block(2, question.scope.to);
+        let whole = stage.walk(question).1.answer;
+        assert!(whole.is_clean(), "{whole:#?}");
+    }
 }
 
 /// A node that is cut off is not sealed until it is back, and till then looks like a dead one.

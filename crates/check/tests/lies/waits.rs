@@ -1,7 +1,7 @@
 //! `why-late` gives time to the node that took it.
 
-use inquest_check::Subject;
 use inquest_check::answer::{Kind, WaitKind};
+use inquest_check::{Answer, Subject};
 use inquest_roster::Standing;
 
 use crate::bursts::{LINE, ORIGIN};
@@ -68,14 +68,14 @@ fn and_names_an_exclusion_that_it_came_back_to() {
     }
 }
 
-fn placed() -> Stage {
+pub fn placed() -> Stage {
     let mut stage = Stage::new(&[]);
     ["task(j, a)", "job(j)", "place(j, a, r-2, 1)"].iter().for_each(|it| _ = stage.put(0, it));
     stage.settle();
     stage
 }
 
-fn retry(stage: &mut Stage) {
+pub fn retry(stage: &mut Stage) {
     stage.put(0, "place(j, a, r-3, 2)");
     stage.settle();
     stage.put(3, "finish(j, a, 2)");
@@ -84,10 +84,39 @@ fn retry(stage: &mut Stage) {
 
 /// Its node, kind and seconds.
 fn longest(stage: &Stage, node: usize, text: &str) -> (String, WaitKind, u64) {
+    let wait = late(stage, node, text).waits.unwrap().remove(0);
+    (wait.node, wait.kind, wait.ms / 1_000)
+}
+
+pub fn late(stage: &Stage, node: usize, text: &str) -> Answer {
     let answer = stage.ask(Subject::WhyLate { node: id(node), pattern: stage.pattern(text) });
     assert!(answer.is_clean(), "{answer:#?}");
-    let wait = answer.waits.unwrap().remove(0);
-    (wait.node, wait.kind, wait.ms / 1_000)
+    answer
+}
+
+/// Those of a second or more, each as its node, kind and seconds.
+pub fn long_waits(answer: &Answer) -> Vec<(&str, WaitKind, u64)> {
+    let waits = answer.waits.iter().flatten().filter(|wait| wait.ms >= 1_000);
+    waits.map(|wait| (&*wait.node, wait.kind, wait.ms / 1_000)).collect()
+}
+
+#[test]
+fn behind_a_liar_or_a_gap_there_may_be_more_waits() {
+    for (lies, is_unread) in [(false, false), (true, false), (false, true)] {
+        let mut stage = Stage::new(&LINE);
+        stage.put(0, ORIGIN);
+        stage.flush(0);
+        if lies {
+            let dear = stage.tuple("advert(r-0, 10.0.0.0/8, 50, [r-0])");
+            stage.nodes[0].outgoing[1].as_mut().unwrap().1[0].tuple = dear;
+        }
+        stage.wait(1);
+        stage.meddle = Box::new(move |_, request, reply| {
+            (!is_unread || request.head.signer != id(1)).then_some(reply)
+        });
+        let answer = stage.ask(Subject::WhyLate { node: id(4), pattern: stage.pattern(ROUTE) });
+        assert_eq!(answer.more_waits, lies || is_unread);
+    }
 }
 
 #[test]

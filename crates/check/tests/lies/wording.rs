@@ -23,3 +23,9 @@ fn new_sentences_reword_no_earlier_fault() {
     let after = stage.walk(question).1.answer;
     assert_eq!((after.faults, after.vertices), (before.faults, before.vertices));
 }
+
+#[test]
+fn a_name_without_its_hyphen_suggests_that_name() {
+    let stage = Stage::of(14, inquest_rules::STANDARD, &[]);
+    assert_eq!(stage.cluster.roster().find("r13").unwrap_err().nearest, "r-13");
+}

@@ -8,25 +8,11 @@ use crate::date_to_type;
 
 impl<'a> Screen<'a> {
     pub(super) fn why_burst(&mut self, root: &'a Vertex, last: &Burst, earlier: &[Burst]) {
-        match last.changes {
-            1 if last.before == root.before
-                && (last.after.is_none() || root.kind != Kind::Disappear) =>
-            {
-                self.headline(root)
-            }
-            _ => self.burst_headline(root, last),
+        let net = self.answer.net_change.as_ref();
+        match net.and_then(|net| Some((self.vertex(&net.last)?, net))) {
+            Some((end, net)) => self.explain(end, net, &[root]),
+            None => self.explain(root, last, &[]),
         }
-        self.causes();
-        // Most often both trails come from one cause, and the root's shows how.
-        let end = |vertex| self.chain(vertex).last().map(|end| &end.id);
-        let first = self.vertex(&last.first).filter(|&first| end(first) != end(root));
-        if let Some(first) = first {
-            self.line("FIRST", format!("how the burst began, {}", first.id));
-            self.trail(first);
-            self.line("LAST", format!("how it ended, {}", root.id));
-        }
-        self.trail(root);
-        self.other_trails(&[root].into_iter().chain(first).collect_vec());
         for news in self.answer.in_flight.iter().take(LISTED) {
             let (from, to, since) = (&news.from, &news.to, self.clock(&news.since, "%T%.3f"));
             let what = self.vertex(&news.vertex).map(words::message).unwrap_or_default();
@@ -34,7 +20,37 @@ impl<'a> Screen<'a> {
         }
         self.untaken();
         self.answer.retries.iter().take(LISTED).for_each(|retry| self.retry(retry));
-        self.earlier_bursts(earlier);
+        match net {
+            Some(_) => self.other_bursts(
+                [last].into_iter().chain(earlier),
+                "how the window's two ends differ",
+            ),
+            None if earlier.is_empty() => {}
+            None => self.other_bursts(earlier.iter(), "the last"),
+        }
+    }
+
+    /// `end` is the burst's last change. The `later` ones may have causes too.
+    fn explain(&mut self, end: &'a Vertex, burst: &Burst, later: &[&'a Vertex]) {
+        match burst.changes {
+            1 if burst.before == end.before
+                && (burst.after.is_none() || end.kind != Kind::Disappear) =>
+            {
+                self.headline(end)
+            }
+            _ => self.burst_headline(end, burst),
+        }
+        self.causes();
+        // Most often both trails come from one cause, and the last one shows how.
+        let cause = |vertex| self.chain(vertex).last().map(|cause| &cause.id);
+        let first = self.vertex(&burst.first).filter(|&first| cause(first) != cause(end));
+        if let Some(first) = first {
+            self.line("FIRST", format!("how the burst began, {}", first.id));
+            self.trail(first);
+            self.line("LAST", format!("how it ended, {}", end.id));
+        }
+        self.trail(end);
+        self.other_trails(&[end].into_iter().chain(first).collect_vec(), later);
     }
 
     /// The sends that would have given another value. No other send in a `why` has a note.
@@ -46,10 +62,11 @@ impl<'a> Screen<'a> {
     }
 
     /// How the root causes that are on none of these trails came to bear on the change.
-    fn other_trails(&mut self, shown: &[&'a Vertex]) {
+    fn other_trails(&mut self, shown: &[&'a Vertex], later: &[&'a Vertex]) {
         let shown = shown.iter().flat_map(|start| self.chain(start)).map(|it| &it.id).collect_vec();
         let causes = self.answer.root_causes.iter().filter(|id| !shown.contains(id));
-        let starts = || self.answer.vertices.iter().filter(|vertex| vertex.behind.is_some());
+        let behind = self.answer.vertices.iter().filter(|vertex| vertex.behind.is_some());
+        let starts = || behind.clone().chain(later.iter().copied());
         let start = |id: &String| {
             let chains = starts().map(|start| self.chain(start)).filter(|chain| chain.len() > 1);
             let chain =
@@ -100,19 +117,26 @@ impl<'a> Screen<'a> {
         for earlier in retry.earlier.iter().rev().take(LISTED) {
             let (verb, until) = ("why-not".to_owned(), earlier.until.clone());
             let why_not = Asked { verb, from: until.clone(), to: until, ..asked.clone() };
-            self.line("", format!("{}: {}", earlier.tuple, self.command(&why_not)));
+            let command = match &earlier.lapse {
+                Some(lapse) => format!("inquest why --event {lapse}"),
+                None => self.command(&why_not),
+            };
+            self.line("", format!("{}: {command}", earlier.tuple));
+            let lapse = earlier.lapse.as_ref().and_then(|id| self.vertex(id));
+            let mut trail = lapse.into_iter().flat_map(|lapse| self.chain(lapse));
+            if let Some(cause) = trail.find(|it| self.answer.root_causes.contains(&it.id)) {
+                self.line("", format!("  given up after {} {}", cause.node, deed(cause)));
+            }
         }
     }
 
-    /// One that is explained comes first, with its cause.
-    fn earlier_bursts(&mut self, earlier: &[Burst]) {
-        if earlier.is_empty() {
-            return;
-        }
+    /// Those that are explained come first, each with its cause.
+    fn other_bursts<'b>(&mut self, others: impl Iterator<Item = &'b Burst>, explained: &str) {
+        let all = self.answer.bursts.as_deref().unwrap_or_default();
         let more = if self.answer.more_bursts { "at least " } else { "" };
-        let count = earlier.len() + 1;
-        self.line("ALSO", format!("{more}{count} bursts of changes; this explains the last"));
-        for burst in earlier.iter().sorted_by_key(|burst| burst.causes.is_empty()).take(LISTED) {
+        let count = if all.len() == 1 { "1 burst".into() } else { format!("{} bursts", all.len()) };
+        self.line("ALSO", format!("{more}{count} of changes; this explains {explained}"));
+        for burst in others.sorted_by_key(|burst| burst.causes.is_empty()).take(LISTED) {
             let did = match (&burst.before, &burst.after) {
                 (_, None) => "went",
                 (None, _) => "appeared",
@@ -123,9 +147,12 @@ impl<'a> Screen<'a> {
             let to = date_to_type(to, self.names_clock);
             self.line("", format!("{did} at {from}: ask again with --at {to}"));
             if let Some(cause) = burst.causes.first().and_then(|id| self.vertex(id)) {
-                let what =
-                    if burst.after.is_none() { "absence" } else { "loss of a longer prefix" };
-                self.line("", format!("  the longest {what}, as {} {}", cause.node, deed(cause)));
+                let what = match burst.after {
+                    _ if all.first() == Some(burst) => "last",
+                    None => "longest absence",
+                    Some(_) => "longest loss of a longer prefix",
+                };
+                self.line("", format!("  the {what}, as {} {}", cause.node, deed(cause)));
             }
         }
     }

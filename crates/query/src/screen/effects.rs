@@ -28,16 +28,28 @@ impl<'a> Screen<'a> {
             changes.into_iter().sorted_by_key(|v| &v.time).partition(|v| v.live == Some(true));
         let is_old = answer.vertices.iter().any(|vertex| vertex.kind == Kind::Standing);
         let within = if is_old { "within the lookback, " } else { "" };
-        let summary =
-            format!("{within}{changed} changes on {nodes} nodes, {} still live", live.len());
+        let lost = answer.lost.iter().filter_map(|id| self.vertex(id));
+        let lost = lost.filter(|v| Some(&v.id) != answer.root.as_ref());
+        let lost = lost.sorted_by_key(|v| &v.time).collect_vec();
+        let losses =
+            if lost.is_empty() { String::new() } else { format!("{} still lost, ", lost.len()) };
+        let summary = format!(
+            "{within}{changed} changes on {nodes} nodes, {losses}{} still live",
+            live.len()
+        );
         if let Some(tainted) = answer.tainted.as_ref().filter(|_| answer.names_a_liar()) {
             self.tainted(tainted);
             return self.line("EFFECTS", format!("{summary}, those of its true messages included"));
         }
         self.line("EFFECTS", format!("{summary}; {messages} sends and receives folded"));
-        // What still stands is what an operator has to deal with.
-        self.list(if live.is_empty() { &undone } else { &live });
-        self.tables(live);
+        // What is still lost, and then what still stands, is what an operator has to deal with.
+        if lost.is_empty() && live.is_empty() {
+            self.list(&undone);
+        }
+        for (label, lasting) in [("MISSING", lost), ("LIVE", live)] {
+            self.list(&lasting);
+            self.tables(label, lasting);
+        }
     }
 
     /// What a liar said that was false, what still rests on that, and what to do about it.
@@ -54,7 +66,7 @@ impl<'a> Screen<'a> {
         };
         self.line("TAINTED", summary);
         self.list(&tainted);
-        self.tables(tainted);
+        self.tables("LIVE", tainted);
         // A tainted message with no cause is one that it should have withdrawn.
         let is_tainted: HashSet<_> = ids.iter().collect();
         let is_lie = |vertex: &&Vertex| {
@@ -82,16 +94,16 @@ impl<'a> Screen<'a> {
         self.rows(vertices.iter().map(|&vertex| Row { vertex, hops: 0, waited_ms: 0 }).collect());
     }
 
-    fn tables(&mut self, live: Vec<&'a Vertex>) {
-        let tables = live.into_iter().into_group_map_by(|vertex| vertex.tuple.split('(').next());
+    fn tables(&mut self, label: &str, all: Vec<&'a Vertex>) {
+        let tables = all.into_iter().into_group_map_by(|vertex| vertex.tuple.split('(').next());
         let tables =
-            tables.into_iter().sorted_by_key(|(table, live)| (Reverse(live.len()), *table));
-        let lines = tables.map(|(table, live)| {
-            let nodes: Vec<_> = live.iter().map(|vertex| &vertex.node).unique().collect();
+            tables.into_iter().sorted_by_key(|(table, rows)| (Reverse(rows.len()), *table));
+        let lines = tables.map(|(table, rows)| {
+            let nodes: Vec<_> = rows.iter().map(|vertex| &vertex.node).unique().collect();
             let more = nodes.len().checked_sub(NAMED).filter(|&more| more > 0);
             let more = more.map(|more| format!(" and {more} more")).unwrap_or_default();
             let (table, nodes) = (table.unwrap_or_default(), nodes.iter().take(NAMED).join(", "));
-            ("LIVE", format!("{} of {table}, on {nodes}{more}", live.len()))
+            (label, format!("{} of {table}, on {nodes}{more}", rows.len()))
         });
         self.some_of(lines.collect(), "tables");
     }

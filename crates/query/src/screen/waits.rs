@@ -18,6 +18,9 @@ impl Screen<'_> {
         let (Some(first), Some(longest)) = (first, waits.first()) else {
             match root.kind {
                 Kind::Standing => self.line("UNKNOWN", "the change is older than the lookback"),
+                _ if self.answer.more_waits => {
+                    self.line("TOOK", "an unknown time: the trail below does not show all of it")
+                }
                 _ => self.line("TOOK", "no time: nothing waited on the trail below"),
             }
             self.causes();
@@ -28,7 +31,11 @@ impl Screen<'_> {
         let total = ends.fold(words::ms_between(first, &root.time), u64::max);
         let since = self.clock(first, "%T%.3f");
         let (took, share) = (words::span(total), 100 * longest.ms / total.max(1));
-        self.line("TOOK", format!("{took} since {since}, {share}% of it in one wait"));
+        let summary = match self.answer.more_waits {
+            true => format!("at least {took}; what waited before {since} is not counted"),
+            false => format!("{took} since {since}, {share}% of it in one wait"),
+        };
+        self.line("TOOK", summary);
         for wait in waits.iter().take(LISTED_WAITS) {
             let (span, from) = (words::span(wait.ms), self.clock(&wait.from, "%T%.3f"));
             let reported = if wait.self_reported { "  (self-reported)" } else { "" };
@@ -54,8 +61,18 @@ impl Screen<'_> {
             (WaitKind::Choice, _) if !peer.is_empty() => {
                 format!("had an earlier attempt, until {peer} chose {what}")
             }
+            (WaitKind::Choice, _) if vertex.is_some_and(|it| it.kind == Kind::Retract) => {
+                format!("had cause to drop {what}, and its application had yet to")
+            }
             (WaitKind::Choice, _) => format!("could choose {what}, and its application had yet to"),
             (WaitKind::Reset, _) => format!("{what} waited for the link to {peer} to come back"),
+            (WaitKind::Held, _) => {
+                let place = if peer.is_empty() { String::new() } else { format!(" at {peer}") };
+                let cause = vertex.and_then(|vertex| self.chain(vertex).pop());
+                let cause = cause.filter(|it| words::ms_between(&wait.from, &it.time) == wait.ms);
+                let until = cause.map(|cause| format!(", until it {}", words::bare_deed(cause)));
+                format!("held up {what}{place}{}", until.unwrap_or_default())
+            }
             (WaitKind::Queued, None) => format!("{what} was queued"),
             (WaitKind::Queued, Some(work)) => {
                 let of = if work.kind == Kind::Retract { "dropping " } else { "" };

@@ -27,8 +27,7 @@ use crate::case::{Case, Verb};
 use crate::sweep::{Sweep, finds, on_all_cores};
 
 #[test]
-#[should_panic(expected = "wrong answers")]
-fn known_issue_why_names_the_true_causes_under_any_rules() {
+fn why_names_the_true_causes_under_any_rules() {
     judge_fixed_seeds(&[Verb::Why]);
 }
 
@@ -44,14 +43,12 @@ fn gone_names_what_holds_a_tuple_up_under_any_rules() {
 }
 
 #[test]
-#[should_panic(expected = "wrong answers")]
-fn known_issue_why_late_has_the_true_waits_under_any_rules() {
+fn why_late_has_the_true_waits_under_any_rules() {
     judge_fixed_seeds(&[Verb::WhyLate]);
 }
 
 #[test]
-#[should_panic(expected = "wrong answers")]
-fn known_issue_effects_has_the_true_effects_under_any_rules() {
+fn effects_has_the_true_effects_under_any_rules() {
     judge_fixed_seeds(&[Verb::Effects]);
 }
 

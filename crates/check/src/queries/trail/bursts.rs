@@ -5,9 +5,10 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
+use super::what_if::{held, tuple_in, tuple_of};
 use super::{Span, Transition, record_of};
 use crate::queries::changes::{MAX_VERSIONS, changed, longest_match, versions};
-use crate::queries::{Changed, Changes};
+use crate::queries::{Changed, Changes, Loss};
 use crate::{ChangeKind, Scope, View};
 
 /// A burst is a run of changes to one key with no quiet time of this length between them.
@@ -32,6 +33,9 @@ pub(crate) struct Bursts {
     pub listed: Vec<Span>,
     /// The burst that began the longest absence, if that is not the last.
     longest_absence: Option<usize>,
+    /// The way from the value at the window's start to another at its end, if that is not the last
+    /// burst.
+    pub net_change: Option<Box<Burst>>,
 }
 
 #[derive(Debug)]
@@ -95,12 +99,44 @@ impl Bursts {
                 burst.transition = Transition::read(view, scope, burst.first, burst.last)?;
             }
         }
+        // A pattern with a value has only some of its key's changes.
+        if !scope.is_instant()
+            && pattern.keys_only() == *pattern
+            && Loss::during(view, scope.from, scope.to)?.is_none()
+        {
+            bursts.compare_ends(view, scope, pattern)?;
+        }
         Ok(bursts)
     }
 
-    /// The last burst, and the one that began the longest absence.
+    /// The last burst, the one that began the longest absence, and the net change.
     pub fn explained(&self) -> impl Iterator<Item = &Burst> {
-        self.latest.first().into_iter().chain(self.longest_absence.map(|at| &self.latest[at]))
+        let longest_absence = self.longest_absence.map(|at| &self.latest[at]);
+        self.latest.first().into_iter().chain(longest_absence).chain(self.net_change.as_deref())
+    }
+
+    /// Finds the net change of the last burst's key or, for an address, of any of its prefixes.
+    fn compare_ends(&mut self, view: &View, scope: &Scope, pattern: &Pattern) -> Read<()> {
+        let opened = scope.from.minus_ms(1).max(scope.cutoff());
+        let keys = self.latest.iter().map(|burst| burst.span.keys.clone()).unique();
+        for keys in keys.take(if pattern.address() { MAX_BURSTS } else { 1 }).collect_vec() {
+            let of_key = self.latest.iter().filter(|burst| burst.span.keys == keys);
+            let Some(last) = of_key.find_or_last(|it| it.before != it.after) else { continue };
+            let Some(net) = last.since(view, scope, view.search_start(opened, scope.to)?)? else {
+                continue;
+            };
+            let net = if (net.first, net.last) == (self.latest[0].first, self.latest[0].last) {
+                &mut self.latest[0]
+            } else {
+                let transition = Transition::read(view, scope, net.first, net.last)?;
+                self.listed.push(Span { keys, from: opened, to: opened });
+                self.net_change
+                    .insert(Box::new(Burst { transition, ..net.seen_by(view, pattern)? }))
+            };
+            net.transition.iter_mut().for_each(|it| it.spans_window = true);
+            break;
+        }
+        Ok(())
     }
 
     /// None if the change is part of a burst that is listed already.
@@ -125,10 +161,9 @@ impl Bursts {
 }
 
 impl Burst {
-    /// The changes from which trails start. A burst may have had no stable value to end.
+    /// The changes from which trails start.
     pub fn ends(&self) -> Vec<Position> {
-        let came_and_went = self.before.is_none() && self.after.is_none();
-        if came_and_went || self.is_cut || self.first == self.last {
+        if self.is_cut || self.first == self.last {
             vec![self.last]
         } else {
             vec![self.last, self.first]
@@ -153,6 +188,41 @@ impl Burst {
             transition: None,
             span: Span::quiet_before(key, checked_from, last.time, scope),
         })
+    }
+
+    /// The changes from the value that its key had at `start` to its own last one. None if those
+    /// are the same.
+    fn since(&self, view: &View, scope: &Scope, start: Position) -> Read<Option<Self>> {
+        let (keys, last) = (&self.span.keys, view.cause(self.last)?);
+        let Some(key) = keys.exact_key().filter(|_| start <= self.last) else { return Ok(None) };
+        let old = held(view, key, start)?;
+        if tuple_of(&old) == tuple_in(&last) {
+            return Ok(None);
+        }
+        // The old value may have come back for a moment in the burst that ended it.
+        let is_whole =
+            start <= self.first && tuple_of(&held(view, key, self.first)?) == tuple_of(&old);
+        let (mut first, mut changes) = (last.clone(), 1);
+        for version in versions(view, keys, start..self.last, MAX_VERSIONS)?.0.iter().rev() {
+            let Some(record) = record_of(view, key, version.position)? else { continue };
+            if tuple_in(&record) == tuple_of(&old) && !(is_whole && self.first < record.position) {
+                break;
+            }
+            (first, changes) = (record, changes + 1);
+        }
+        let is_cut = changes > MAX_CHECKED_CHANGES;
+        let checked_from = if is_cut { last.time } else { first.time };
+        Ok(Some(Self {
+            span: Span::quiet_before(keys.clone(), checked_from, last.time, scope),
+            first: first.position,
+            from: first.time,
+            before: tuple_of(&old).cloned(),
+            after: tuple_in(&last).cloned(),
+            changes: changes as u64,
+            is_cut,
+            transition: None,
+            ..*self
+        }))
     }
 
     /// An address has its next longest match while this key has no value.

@@ -12,6 +12,11 @@ use super::{Period, history};
 use crate::View;
 use crate::view::message_in;
 
+/// Further back than this, most blocks are passed by their snapshot's digest, which takes about one
+/// entry for so many.
+const RECENT_MS: u64 = 60_000;
+const DIGEST_SHARE: u64 = 64;
+
 #[derive(Debug, Default)]
 pub(crate) struct Course {
     pub first: Option<Tuple>,
@@ -55,7 +60,9 @@ impl Course {
     pub(super) fn extent(view: &View, keys: &Pattern, period: Period) -> Read<u64> {
         let Range { start, end } = period.positions(view)?;
         let live = if keys.exact_key().is_some() { 1 } else { view.passed(keys, start)?.len() };
-        Ok((end - start).saturating_add(live as u64))
+        let since = period.until.minus_ms(RECENT_MS).max(period.since);
+        let recent = Period { since, ..period }.positions(view)?.start.max(start);
+        Ok(((recent - start) / DIGEST_SHARE + (end - recent)).saturating_add(live as u64))
     }
 
     pub fn last(&self) -> Option<&Tuple> {

@@ -91,6 +91,8 @@ pub(crate) struct Transition {
     /// The times of the first and the last change.
     pub from: Time,
     pub to: Time,
+    /// Its two values are those at the window's ends, so any change in the window can be a cause.
+    pub spans_window: bool,
 }
 
 struct Comparison<'a> {
@@ -142,6 +144,7 @@ impl Transition {
             after,
             from: first.time,
             to: last.time,
+            spans_window: false,
         }))
     }
 }

@@ -98,7 +98,7 @@ fn previous(view: &View, record: &Record) -> Read<Option<Record>> {
     Ok(earlier.map(|earlier| record_of(view, key, earlier)).transpose()?.flatten())
 }
 
-fn is_better(program: &Program, one: &Tuple, other: &Tuple) -> bool {
+pub(super) fn is_better(program: &Program, one: &Tuple, other: &Tuple) -> bool {
     let bare = |tuple: &Tuple| Derivation {
         tuple: tuple.clone(),
         rule: RuleId(0),

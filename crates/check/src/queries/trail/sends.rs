@@ -42,9 +42,9 @@ pub(in crate::queries) fn changes_sent(view: &View, send: &Record) -> Read<Vec<(
     Ok(found)
 }
 
-/// What set a send off, if the trigger that it names changed nothing that its rule looks at.
+/// What set a send off, if the trigger that it names changed nothing that it needs.
 pub(in crate::queries) fn real_trigger(view: &View, send: &Record) -> Read<Option<Position>> {
-    let Some(Event { tuple, cause: Cause::Rule { trigger, .. }, .. }) =
+    let Some(Event { tuple, cause: Cause::Rule { trigger, support, .. }, present }) =
         send.entry.event().filter(|event| event.tuple.is_outgoing())
     else {
         return Ok(None);
@@ -59,7 +59,11 @@ pub(in crate::queries) fn real_trigger(view: &View, send: &Record) -> Read<Optio
     };
     let Some(event) = named.entry.event() else { return Ok(None) };
     let before = superseded(view, *trigger, event)?;
-    if before.is_none_or(|before| !part.matches(&before)) {
+    let is_idle = match before {
+        Some(before) => part.matches(&before),
+        None => *present && !support.contains(trigger),
+    };
+    if !is_idle {
         return Ok(None);
     }
     Ok(changes_sent(view, send)?.into_iter().map(|(_, position)| position).max())

@@ -56,6 +56,13 @@ impl<'a> WhatIf<'a> {
         Ok(candidates.into_iter().next())
     }
 
+    /// For a choice, whether the application could make it.
+    pub fn is_allowed(&mut self) -> Read<bool> {
+        let (program, me, choice) = (self.program, self.view.node(), self.keys.clone());
+        let mut facts = Swapped { state: self, others: HashMap::default() };
+        Ok(program.obstacles(me, &choice, &mut facts)?.is_empty())
+    }
+
     /// What the rules have looked up so far.
     pub fn patterns(&self) -> Vec<Pattern> {
         self.read.keys().cloned().collect()

@@ -60,6 +60,8 @@ pub(super) struct Change {
     /// It left its key as that was at the start of the period.
     pub is_undoing: bool,
     pub is_choice: bool,
+    /// The changes to its key before it.
+    pub earlier: Set,
     read_as: Keys,
 }
 
@@ -86,6 +88,9 @@ pub(super) struct Rerun<'g, 'w> {
     programs: Vec<&'w Program>,
     new_program: Option<&'w Program>,
     period: Period,
+    /// The part of it that the question is most about. A peer that was given up at another time is
+    /// not asked.
+    pub focus: Period,
     bits: HashMap<Place, Set>,
     layered: HashMap<TableId, bool>,
     /// For keys with no loop, in any run.
@@ -230,6 +235,7 @@ impl<'g, 'w> Rerun<'g, 'w> {
             programs,
             new_program: None,
             period,
+            focus: period,
             bits,
             layered,
             known,
@@ -321,16 +327,18 @@ impl<'g, 'w> Rerun<'g, 'w> {
     ) -> Result<(Vec<Tuple>, Set), Unfit> {
         let (mut tuples, mut looked_at) = (Vec::new(), 0);
         for course in self.courses(keys)?.into_iter().flat_map(BTreeMap::values) {
-            let mut value = &course.first;
+            let (mut value, mut earlier) = (&course.first, 0);
             for turn in &course.turns {
                 let (place, time) = (Some((keys.0, turn.position)), turn.time);
                 let (is_undoing, read_as) = (turn.tuple == course.first, keys.clone());
-                let bit = self.bit(Change { place, time, is_undoing, is_choice, read_as })?;
-                looked_at |= bit;
+                let bit =
+                    self.bit(Change { place, time, is_undoing, is_choice, earlier, read_as })?;
+                earlier |= bit;
                 if bit & undone == 0 {
                     value = &turn.tuple;
                 }
             }
+            looked_at |= earlier;
             tuples.extend(value.clone());
         }
         Ok((tuples, looked_at))

@@ -4,11 +4,12 @@ use inquest_log::Record;
 use itertools::Itertools;
 
 use super::super::graph::{Body, Graph, Id};
+use super::super::trails::Attempt;
 use super::super::waits::Wait;
 use super::{describe_link, kind_of};
 use crate::answer::{self, Folded, InFlight, Replaced, Retry, event_id};
-use crate::queries::{Burst, FEW_VALUES, Follow, SETTLED_MS, Work};
-use crate::{Answer, Subject};
+use crate::queries::{Burst, FEW_VALUES, Finding, Follow, SETTLED_MS, Work};
+use crate::{Answer, LogQuery, Subject, Task};
 
 /// How many of a fold's changes are listed by id.
 const FOLDED_IDS: usize = 10;
@@ -18,15 +19,51 @@ impl Graph<'_> {
     pub fn cause_paths(&self) -> Vec<usize> {
         let mut paths = self.trigger_paths();
         if self.question.follow() == Follow::Causes {
-            return self.with_shared_ticks(paths);
+            paths.extend(self.root.iter().flat_map(|&root| self.trails_of(root)));
+            return self.with_shared_ticks(paths.into_iter().unique().collect());
         } else if self.question.follow() == Follow::Triggers {
             paths = self.root.iter().flat_map(|&root| self.trails_of(root)).collect();
         }
         let is_on_path: foldhash::HashSet<_> = paths.iter().copied().collect();
         let starts = self.trails.from.keys().filter(|start| is_on_path.contains(start));
+        // Unless the window takes in its start, a key that came and went is simply gone.
+        let scope = self.question.scope;
+        let is_gone = self.trails.bursts.and_then(|it| it.latest.first()).is_some_and(|last| {
+            last.before.is_none()
+                && last.after.is_none()
+                && (scope.is_instant() || last.from < scope.from)
+        });
         let ends = self.trails.burst_ends.first().into_iter().flatten();
+        let ends = ends.take(if is_gone { 1 } else { 2 });
         let more: Vec<_> = starts.chain(ends).flat_map(|&start| self.trails_of(start)).collect();
-        self.with_other_causes(0, paths.into_iter().chain(more).unique().collect())
+        let mut paths = self.with_other_causes(0, paths.into_iter().chain(more).unique().collect());
+        let ends = self.trails.bursts.and_then(|it| it.net_change.as_ref().zip(it.latest.first()));
+        let Some((net, last)) = ends else { return paths };
+        // The causes of a burst that changed nothing, or that began before the window, are not the window's.
+        if last.before == last.after || last.from < self.question.scope.from {
+            let causes = foldhash::HashSet::from_iter(self.root_causes(&paths));
+            paths.retain(|at| !causes.contains(at));
+        }
+        self.paths_of(net).into_iter().chain(paths).unique().collect()
+    }
+
+    /// The vertices among which the causes of a burst are. Empty unless it is explained.
+    fn paths_of(&self, burst: &Burst) -> Vec<usize> {
+        let mut explained = self.trails.bursts.iter().flat_map(|bursts| bursts.explained());
+        let Some(index) = explained.position(|it| std::ptr::eq(it, burst)) else {
+            return Vec::new();
+        };
+        let trails = self.trails.burst_ends[index].iter().flat_map(|&end| self.trails_of(end));
+        self.with_other_causes(index, trails.unique().collect())
+    }
+
+    /// Whether a vertex of `effects` is a loss that lasted, as far as its log shows the whole window.
+    fn is_lost(&self, at: usize) -> bool {
+        let Id::Record(node, position) = self.vertices[at].id else { return false };
+        let found = self.peek(node, &Task::Query(LogQuery::Effects { position }));
+        matches!(found, Some(Finding::Effects(effects)) if effects.is_lost)
+            && self.vertices[at].live.is_some()
+            && self.seal.row(node).is_some_and(|row| row.head.body.closed >= self.question.scope.to)
     }
 
     /// Adds the chains of triggers from the other changes that ended what a send replaced.
@@ -62,11 +99,16 @@ impl Graph<'_> {
         }
         answer.limits = self.hunts().into_iter().chain(self.trails.limits.clone()).collect();
         let retries = self.trails.retries.iter();
-        answer.retries = retries.map(|&(at, earlier)| self.retry(at, earlier, ids)).collect();
+        answer.retries = retries.map(|(at, earlier)| self.retry(*at, earlier, ids)).collect();
+        if self.forward {
+            answer.lost = named(&(0..ids.len()).filter(|&at| self.is_lost(at)).collect_vec());
+        }
         match self.question.subject {
             Subject::Burst { .. } => {
                 let bursts = self.trails.bursts.iter().flat_map(|bursts| &bursts.latest);
                 answer.bursts = Some(bursts.map(|burst| self.burst(burst, ids)).collect());
+                let net_change = self.trails.bursts.and_then(|bursts| bursts.net_change.as_ref());
+                answer.net_change = net_change.map(|net| self.burst(net, ids));
                 answer.more_bursts = self.trails.bursts.is_some_and(|bursts| bursts.more);
                 let in_flight = self.trails.in_flight.iter();
                 answer.in_flight = in_flight.filter_map(|&at| self.news(at, ids)).collect();
@@ -74,6 +116,7 @@ impl Graph<'_> {
             Subject::WhyLate { .. } => {
                 let waits = self.trails.waits.iter();
                 answer.waits = Some(waits.map(|wait| self.wait(wait, ids)).collect());
+                answer.more_waits = self.trails.has_more_waits;
                 answer.waits_from = self.trails.waits_from.map(|from| from.to_string());
             }
             Subject::Effects { pattern: None, .. } if !self.faults.is_empty() => {
@@ -98,11 +141,7 @@ impl Graph<'_> {
     fn burst(&self, burst: &Burst, ids: &[String]) -> answer::Burst {
         let node = self.question.subject.about().0;
         let id = |position| node.map(|node| event_id(self.roster(), node, position));
-        let mut explained = self.trails.bursts.iter().flat_map(|bursts| bursts.explained());
-        let index = explained.position(|other| other.last == burst.last);
-        let ends = index.into_iter().flat_map(|index| &self.trails.burst_ends[index]);
-        let trails: Vec<_> = ends.flat_map(|&end| self.trails_of(end)).unique().collect();
-        let trails = index.map(|index| self.with_other_causes(index, trails)).unwrap_or_default();
+        let trails = self.paths_of(burst);
         let sentence = |tuple| self.wording.sentence(tuple, self.roster());
         answer::Burst {
             from: burst.from.to_string(),
@@ -129,16 +168,17 @@ impl Graph<'_> {
         })
     }
 
-    fn retry(&self, at: usize, earlier: &[Record], ids: &[String]) -> Retry {
-        let replaced = |(record, next): (&Record, &Record)| {
+    fn retry(&self, at: usize, earlier: &[Attempt], ids: &[String]) -> Retry {
+        let id = |it: &Record| event_id(self.roster(), self.vertices[at].id.node(), it.position);
+        let replaced = |&Attempt { made, ended, lapse }: &Attempt| {
             Some(Replaced {
-                id: event_id(self.roster(), self.vertices[at].id.node(), record.position),
-                tuple: self.show(&record.entry.event().filter(|event| event.present)?.tuple),
-                until: next.time.minus_ms(1).to_string(),
+                id: id(made),
+                tuple: self.show(&made.entry.event()?.tuple),
+                until: ended.time.minus_ms(1).to_string(),
+                lapse: lapse.map(id),
             })
         };
-        let records = earlier.iter().chain(self.step_at(at).map(|step| &step.record));
-        let earlier = records.tuple_windows().filter_map(replaced).collect();
+        let earlier = earlier.iter().filter_map(replaced).collect();
         Retry { vertex: ids[at].clone(), earlier }
     }
 

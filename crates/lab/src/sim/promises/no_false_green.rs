@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use inquest_check::answer::{Kind, Status, Vertex};
+use inquest_check::answer::{Burst, Kind, Status, Vertex};
 use inquest_check::{Answer, Subject};
 use inquest_log::Entry;
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Cause, Pattern, Program, Tuple};
+use inquest_rules::{Cause, Event, Pattern, Program, Tuple};
 
 use super::Finding;
 use super::answers::{Answers, Judged};
@@ -63,7 +63,7 @@ fn matches_its_send(truth: &Truth, answer: &Answer, vertex: &Vertex) -> bool {
 /// verified reset, it also follows what the sender could not deliver, and behind any verified vertex
 /// a change of what the rules read for it, at once or from afar.
 fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
-    let bursts = answer.bursts.iter().flatten().flat_map(|burst| [&burst.first, &burst.last]);
+    let bursts = bursts(answer).flat_map(|burst| [&burst.first, &burst.last]);
     let mut reached: BTreeSet<_> = answer.root.iter().chain(bursts).map(String::as_str).collect();
     loop {
         let before = reached.len();
@@ -89,9 +89,13 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
     }
 }
 
+fn bursts(answer: &Answer) -> impl Iterator<Item = &Burst> {
+    answer.bursts.iter().flatten().chain(&answer.net_change)
+}
+
 /// Whether the rules read the key of `cause` for that of `effect`, it is the same message at its
 /// sender, it gave the value that `effect` renews, or it is a reset, a new session or a change of rules
-/// at the same node.
+/// at the same node. A choice also follows the removal of what the rules derive from its key.
 fn bears_on(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> bool {
     // A repeated retraction is the change to explain only if the question leaves out the first.
     let asked = &answer.question;
@@ -101,7 +105,9 @@ fn bears_on(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> 
     else {
         return false;
     };
-    let Some(effect) = truth.event(node, position).map(|event| &event.tuple) else { return false };
+    let Some(event @ Event { tuple: effect, .. }) = truth.event(node, position) else {
+        return false;
+    };
     match truth.event(from, cause) {
         None => from == node,
         Some(send) if from != node => {
@@ -115,9 +121,14 @@ fn bears_on(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> 
             true
         }
         Some(read) => {
-            let programs = (0..).map_while(|version| truth.cluster.program(version));
-            let mut affected = programs.flat_map(|program| program.affected(node, read));
-            affected.any(|keys| keys.matches_key(effect.key()))
+            let affects = |one: &Event, other: &Event| {
+                let programs = (0..).map_while(|version| truth.cluster.program(version));
+                let mut affected = programs.flat_map(|program| program.affected(node, one));
+                affected.any(|keys| keys.matches_key(other.tuple.key()))
+            };
+            let is_choice = matches!(event.cause, Cause::Choice { .. });
+            affects(read, event)
+                || is_choice && !read.present && cause < position && affects(event, read)
         }
     }
 }
@@ -128,7 +139,7 @@ fn bears_from_afar(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vert
     let trigger =
         |it: &&Vertex| answer.vertices.iter().find(|v| it.trigger.as_ref() == Some(&v.id));
     let mut trail = std::iter::successors(Some(effect), trigger).take(answer.vertices.len());
-    let is_sound = answer.bursts.iter().flatten().any(|burst| burst.last == effect.id)
+    let is_sound = bursts(answer).any(|burst| burst.last == effect.id)
         && trail.all(|it| it.status == Status::Verified);
     let (true, Some((from, position)), Some((node, last))) =
         (is_sound, record_of(truth, &cause.id), record_of(truth, &effect.id))
@@ -140,7 +151,9 @@ fn bears_from_afar(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vert
     else {
         return false;
     };
-    if record.time > end.time.plus_ms(QUIET_MS) {
+    let asked = &answer.question;
+    let is_in_window = asked.from != asked.to && record.time.to_string() <= asked.to;
+    if record.time > end.time.plus_ms(QUIET_MS) && !is_in_window {
         return false;
     }
     let Some(event) = record.entry.event() else {

@@ -168,7 +168,13 @@ impl Hearing<'_> {
         away.retain(|&rest| self.value_at(rest) != usual);
         let (Some(&first), Some(&last)) = (away.first(), away.last()) else { return Ok(()) };
         let detail = format!("meanwhile it was {:?}", self.value_at(first));
-        require(self.named().any(|it| it < last), "omits what began a spell", &detail)?;
+        // Asked about an instant, a key that came and went is simply gone.
+        let is_asked = self.question.has_window || usual.is_some();
+        require(
+            !is_asked || self.named().any(|it| it < last),
+            "omits what began a spell",
+            &detail,
+        )?;
         require(self.named().any(|it| it >= first), "omits what ended a spell", detail)
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use foldhash::HashMap;
-use inquest_log::{Entry, Key, Record, ResetReason};
+use inquest_log::{Key, Record};
 use inquest_roster::NodeId;
 use inquest_rules::Tuple;
 use itertools::Itertools;
@@ -15,7 +15,6 @@ use itertools::Itertools;
 use super::{Change, Keys, Rerun, Run, Set, Tuples, Unfit, members};
 use crate::TrailQuery;
 use crate::queries::{Course, Period, TrailFinding, Turn, is_exclusion};
-use crate::rule::UNCHANGED_MS;
 use crate::verdict::differences::trial::Missed;
 use crate::verdict::graph::Trust;
 
@@ -197,7 +196,12 @@ impl<'w> Rerun<'_, 'w> {
         Ok((heard.into_values().collect(), looked_at))
     }
 
-    pub(super) fn senders(&mut self, keys: &Keys) -> Result<Vec<Sender<'w>>, Unfit> {
+    /// One without a session can be asked only if it is wanted, since it takes its log to tell.
+    pub(super) fn senders(
+        &mut self,
+        keys: &Keys,
+        is_wanted: impl Fn(&Self, NodeId) -> bool,
+    ) -> Result<Vec<Sender<'w>>, Unfit> {
         let (node, sessions) = (keys.0, self.sessions(keys.0)?);
         let (Some(courses), Some([earlier, sessions])) = (self.courses(keys)?, sessions) else {
             return Ok(Vec::new());
@@ -219,9 +223,9 @@ impl<'w> Rerun<'_, 'w> {
             }
             let query = TrailQuery::LastReset(Box::new((peer, self.period)));
             let Some(TrailFinding::Record(reset)) = self.finding(node, query)? else { continue };
-            let can_be_asked = !reset.as_ref().is_some_and(is_exclusion)
-                && (heard.contains(&peer)
-                    || !self.had_fallen_silent(node, peer)? && self.was_running(peer));
+            let can_be_asked = is_wanted(self, peer)
+                && !reset.as_ref().is_some_and(is_exclusion)
+                && self.was_in_reach(node, peer, heard.contains(&peer))?;
             senders.push(Sender { peer, reset: reset.as_ref(), can_be_asked });
         }
         Ok(senders)
@@ -252,27 +256,31 @@ impl<'w> Rerun<'_, 'w> {
         Ok(at(period.since)?.zip(at(period.until)?).map(Into::into))
     }
 
-    /// Whether a peer without a session was silent from before the period on. One that was cut off is
-    /// sealed only once it is back, so it must count as down even then.
-    fn had_fallen_silent(&mut self, node: NodeId, peer: NodeId) -> Result<bool, Unfit> {
-        let Period { since, until } = self.period;
-        let earlier =
-            since.minus_ms(UNCHANGED_MS).max(self.graph.question.scope.cutoff()).min(since);
-        let query = TrailQuery::LastReset(Box::new((peer, Period { since: earlier, until })));
-        let Some(TrailFinding::Record(reset)) = self.finding(node, query)? else { return Ok(true) };
-        Ok(reset.as_ref().is_some_and(|reset| {
-            matches!(reset.entry, Entry::Reset { reason: ResetReason::Silent, .. })
-                && self.graph.silent_from(node, reset.time, None).is_none_or(|from| from < since)
-        }))
+    /// Whether a peer without a session counts. One that was cut off is sealed only once it is back, so
+    /// the node's own log must say if it does not.
+    fn was_in_reach(&mut self, node: NodeId, peer: NodeId, was_heard: bool) -> Result<bool, Unfit> {
+        let Period { since, until } = self.focus;
+        let query = TrailQuery::GivenUp(peer, self.period.until);
+        let Some(TrailFinding::Record(reset)) = self.finding(node, query)? else {
+            return Ok(false);
+        };
+        let is_down = reset.as_ref().is_some_and(|reset| {
+            self.graph.silent_from(node, reset.time, None).is_none_or(|silent| {
+                until < silent || (if was_heard { reset.time } else { silent }) < since
+            })
+        });
+        Ok(!is_down && (was_heard || self.was_running(peer)))
     }
 
     /// A node that was down must count the same before and after it has come back and sealed more.
+    /// Until then nothing tells it from one that is cut off, so it is a gap.
     fn was_running(&mut self, node: NodeId) -> bool {
-        let time = self.period.since.plus_ms(UNSEALED_MS).min(self.period.until);
-        !self.has_ended(node)
+        let Period { since, until: end } = self.focus;
+        let time = since.plus_ms(UNSEALED_MS).min(end);
+        !(self.graph.is_out(node) && self.has_ended(node))
             && matches!(
                 self.finding(node, TrailQuery::Stall(time)),
-                Ok(Some(&TrailFinding::Stall { until, had_begun })) if !had_begun || until < self.period.until
+                Ok(Some(&TrailFinding::Stall { until, had_begun })) if !had_begun || until < end
             )
     }
 
@@ -283,9 +291,10 @@ impl<'w> Rerun<'_, 'w> {
         let courses = self.courses(keys)?.into_iter().flatten();
         let mut courses = courses.into_group_map_by(|(key, _)| Tuple::new(key, &[]).peer());
         let (is_layered, mut links) = (self.is_layered(&keys.1), Vec::new());
-        for Sender { peer, reset, can_be_asked } in self.senders(keys)? {
+        let is_followed = |rerun: &Self, peer| is_layered || rerun.loops.has(peer);
+        for Sender { peer, reset, can_be_asked } in self.senders(keys, is_followed)? {
             let sends = (peer, keys.1.mirrored(keys.0));
-            let given = match can_be_asked && (is_layered || self.loops.has(peer)) {
+            let given = match can_be_asked && is_followed(self, peer) {
                 true => self.given_at_ends(keys, &sends)?,
                 false => None,
             };
@@ -417,6 +426,6 @@ impl<'w> Rerun<'_, 'w> {
     /// A change that is no record.
     fn group(&self, keys: &Keys) -> Change {
         let (time, read_as) = (self.period.until, keys.clone());
-        Change { place: None, time, is_undoing: false, is_choice: false, read_as }
+        Change { place: None, time, is_undoing: false, is_choice: false, earlier: 0, read_as }
     }
 }

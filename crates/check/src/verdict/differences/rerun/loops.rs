@@ -300,7 +300,8 @@ impl Rerun<'_, '_> {
         has_changed |= matches!(stall, Some(TrailFinding::Stall { had_begun: true, .. }));
         let mut sends = Vec::new();
         for beliefs in beliefs.into_iter().filter(|it| has_changed && seen.insert(it.clone())) {
-            let senders = self.senders(&beliefs)?.into_iter().filter(|it| it.can_be_asked);
+            let senders =
+                self.senders(&beliefs, |_, _| true)?.into_iter().filter(|it| it.can_be_asked);
             sends.extend(senders.map(|it| (it.peer, beliefs.1.mirrored(*node))));
         }
         Ok(sends)

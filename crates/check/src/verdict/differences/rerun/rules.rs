@@ -41,7 +41,14 @@ impl<'w> Rerun<'_, 'w> {
         for (&Upgrade { position, time, .. }, program) in later {
             let (place, read_as) = (Some((keys.0, position.ok_or(Unfit::Unlike)?)), keys.clone());
             let (is_undoing, is_choice) = (std::ptr::eq(program, first), false);
-            let bit = self.bit(Change { place, time, is_undoing, is_choice, read_as })?;
+            let bit = self.bit(Change {
+                place,
+                time,
+                is_undoing,
+                is_choice,
+                earlier: looked_at,
+                read_as,
+            })?;
             looked_at |= bit;
             if bit & undone == 0 {
                 in_force = program;

@@ -1,0 +1,218 @@
+//! What an application can have acted on when it made a choice, or took one back.
+//!
+//! A choice cites only the tuples that allow it. So it does not show what had forbidden it until
+//! then, or what was wrong with the choice before it.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use inquest_log::{Entry, Reach, Read, Record, Version};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Cause, Event, Kind, Pattern, Program, Tuple};
+use itertools::Itertools;
+
+use super::what_if::WhatIf;
+use super::{QUIET_MS, record_of};
+use crate::View;
+use crate::queries::changes::{SNAPSHOTS_FOR_WHY, belongs, under_prefix};
+
+/// How many of the latest changes one search looks at.
+const MAX_CHANGES: usize = 256;
+
+#[derive(Debug, Default)]
+pub(crate) struct Occasion {
+    /// The change that met the last of its requirements.
+    pub met: Option<Record>,
+    /// The times since then in which the rules forbade it, latest first.
+    pub bans: Vec<Ban>,
+    /// What ended the grounds of the choice before it, or else what that choice had brought about.
+    pub lapse: Option<Record>,
+    /// A search stopped early.
+    pub is_cut: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Ban {
+    pub since: Time,
+    pub lifted_by: Record,
+}
+
+struct Search<'a> {
+    view: &'a View<'a>,
+    program: &'a Program,
+    is_cut: bool,
+}
+
+impl Occasion {
+    pub(super) fn read(view: &View, position: Position) -> Read<Self> {
+        let record = view.cause(position)?;
+        let Some(Event { tuple, cause: Cause::Choice { support, .. }, present }) =
+            record.entry.event().filter(|_| position >= view.floor)
+        else {
+            return Ok(Self::default());
+        };
+        let mut search = Search { view, program: view.program_at(position)?, is_cut: false };
+        let met = if *present { search.last_met(tuple, support, position)? } else { None };
+        let bans = met.as_ref().map(|met| search.bans(tuple, met, position)).transpose()?;
+        let lapse = search.lapse(tuple.key(), met.as_ref(), position)?;
+        let lapse = lapse.map(|lapse| or_its_reset(view, lapse)).transpose()?;
+        Ok(Self { met, bans: bans.unwrap_or_default(), lapse, is_cut: search.is_cut })
+    }
+
+    /// The record since which the rules have allowed it.
+    pub fn allowed_by(&self) -> Option<&Record> {
+        self.bans.first().map(|ban| &ban.lifted_by).or(self.met.as_ref())
+    }
+
+    pub fn trigger(&self) -> Option<&Record> {
+        self.allowed_by().into_iter().chain(&self.lapse).max_by_key(|record| record.position)
+    }
+
+    /// What else led to it: the lapse, and a requirement that was met just before a ban was lifted.
+    pub fn beside_trigger(&self) -> impl Iterator<Item = &Record> {
+        let is_news = |met: &&Record| {
+            self.bans.first().is_some_and(|ban| ban.lifted_by.time.ms_since(met.time) < QUIET_MS)
+        };
+        let trigger = self.trigger().map(|it| it.position);
+        let all = self.lapse.iter().chain(self.met.iter().filter(is_news));
+        all.filter(move |it| Some(it.position) != trigger)
+    }
+}
+
+impl Search<'_> {
+    /// That is the newest tuple that it cites, unless the rules allowed it before that came.
+    fn last_met(
+        &mut self,
+        choice: &Tuple,
+        cited: &[Position],
+        end: Position,
+    ) -> Read<Option<Record>> {
+        let newest = cited.iter().filter(|&&at| at < end).max();
+        let end = match newest.map(|&at| self.view.cause(at)).transpose()? {
+            Some(it) if it.step < self.view.floor || !self.allows(choice, it.step)?.0 => {
+                return Ok(Some(it));
+            }
+            newest => newest.map_or(end, |it| it.step),
+        };
+        Ok(self.turns(choice, 0..end, 1)?.pop())
+    }
+
+    fn bans(&mut self, choice: &Tuple, met: &Record, end: Position) -> Read<Vec<Ban>> {
+        let turns = self.turns(choice, met.position + 1..end, usize::MAX)?;
+        let ban = |ends: &[Record]| Ban {
+            since: ends.get(1).unwrap_or(met).time,
+            lifted_by: ends[0].clone(),
+        };
+        Ok(turns.chunks(2).map(ban).collect())
+    }
+
+    /// A choice also takes the place of one that was dropped since its own requirements were `met`.
+    fn lapse(&mut self, key: &[u8], met: Option<&Record>, end: Position) -> Read<Option<Record>> {
+        let mut ended = self.view.standing(key, end)?.map(|old| (old, end));
+        if let (None, Some(met)) = (&ended, met)
+            && let [drop, ..] =
+                &self.changes(self.program.pattern_of_key(key), met.position..end)?.0[..]
+        {
+            ended = self.view.standing(key, drop.position)?.map(|old| (old, drop.position));
+        }
+        let Some((old, end)) = ended else { return Ok(None) };
+        let Some(Event { tuple, .. }) = old.entry.event() else { return Ok(None) };
+        if self.allows(tuple, end)?.0 {
+            return self.lost_result(&old, end);
+        }
+        // A choice can end its own grounds, as one does that takes the last free place.
+        match self.turns(tuple, old.position + 1..end, 1)?.pop() {
+            None => self.lost_result(&old, end),
+            lapse => Ok(lapse),
+        }
+    }
+
+    /// The last removal of a tuple that the node had derived from a choice, and still lacked at `end`.
+    fn lost_result(&mut self, choice: &Record, end: Position) -> Read<Option<Record>> {
+        let (view, program) = (self.view, self.program);
+        let affected = choice.entry.event().map(|event| program.affected(view.node(), event));
+        let is_derived =
+            |keys: &Pattern| program.table(keys.table()).is_some_and(|it| it.kind == Kind::Derived);
+        let results = affected.into_iter().flatten().filter(is_derived);
+        let (changes, is_cut) = self.changes(results, choice.position..end)?;
+        let cause_of = |at| Read::Ok(view.cause(at)?.entry.event().map(|it| it.cause.clone()));
+        for last in changes.iter().unique_by(|it| &it.key).filter(|last| !last.live) {
+            if let Some(removal) = record_of(view, &last.key, last.position)?
+                && let Some(Cause::Rule { trigger, replaces: Some(result), .. }) =
+                    cause_of(last.position)?
+                && trigger.max(result) < last.position
+                && let Some(Cause::Rule { support, .. }) = cause_of(result)?
+                && support.contains(&choice.position)
+                // What the application removes by another choice is no news to it.
+                && !matches!(cause_of(trigger)?, Some(Cause::Choice { .. }))
+            {
+                return Ok(Some(removal));
+            }
+        }
+        self.is_cut |= is_cut;
+        Ok(None)
+    }
+
+    /// The changes, in steps that begin within a span, with which the rules began or ceased to allow
+    /// a choice. Latest first.
+    fn turns(
+        &mut self,
+        choice: &Tuple,
+        Range { start, end }: Range<Position>,
+        most: usize,
+    ) -> Read<Vec<Record>> {
+        let start = start.max(self.view.floor).min(end);
+        let (mut is_allowed, mut read) = self.allows(choice, end)?;
+        if !is_allowed {
+            read.extend(self.allows(choice, start)?.1);
+        }
+        let ((changes, is_cut), mut turns) = (self.changes(read, start..end)?, Vec::new());
+        for change in changes {
+            let record = self.view.log.record(change.position)?;
+            if record.step >= start && self.allows(choice, record.step)?.0 != is_allowed {
+                is_allowed = !is_allowed;
+                turns.push(record);
+                if turns.len() == most {
+                    return Ok(turns);
+                }
+            }
+        }
+        self.is_cut |= is_cut;
+        Ok(turns)
+    }
+
+    /// Whether the rules allow a choice before a position, and what they read to tell.
+    fn allows(&self, choice: &Tuple, before: Position) -> Read<(bool, Vec<Pattern>)> {
+        let Some(choice) = self.program.pattern_of(choice) else { return Ok((true, Vec::new())) };
+        let mut state = WhatIf::new(self.view, self.program, choice, before);
+        Ok((state.is_allowed()?, state.patterns()))
+    }
+
+    /// The latest changes to some keys, latest first, and whether there may be more.
+    fn changes(
+        &self,
+        patterns: impl IntoIterator<Item = Pattern>,
+        span: Range<Position>,
+    ) -> Read<(Vec<Version>, bool)> {
+        let span = span.start.max(self.view.floor)..span.end;
+        let reach = Reach { snapshots: SNAPSHOTS_FOR_WHY, ..Reach::ALL };
+        let (mut changes, mut is_cut) = (Vec::new(), false);
+        for keys in patterns.into_iter().map(|it| it.keys_only()).unique() {
+            let found = under_prefix(self.view, &keys, span.clone(), MAX_CHANGES, reach)?;
+            is_cut |= found.cut_at.is_some() || found.versions.len() == MAX_CHANGES;
+            changes.extend(found.versions.into_iter().filter(|it| belongs(&keys, it)));
+        }
+        changes.sort_by_key(|change| Reverse(change.position));
+        changes.dedup_by_key(|change| change.position);
+        is_cut |= changes.len() > MAX_CHANGES;
+        changes.truncate(MAX_CHANGES);
+        Ok((changes, is_cut))
+    }
+}
+
+/// A reset is the node's own word, as the choice is. The steps between them would need the log of a
+/// peer that may be dead.
+fn or_its_reset(view: &View, record: Record) -> Read<Record> {
+    let opener = view.log.record(record.step.max(view.floor).min(record.position))?;
+    Ok(if matches!(opener.entry, Entry::Reset { .. }) { opener } else { record })
+}

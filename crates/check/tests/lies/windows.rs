@@ -1,0 +1,173 @@
+//! Questions about a window: how its ends differ, what was held up in it, and what is still lost.
+
+use inquest_check::answer::{Kind, WaitKind};
+use inquest_check::{Answer, Subject};
+use inquest_roster::Time;
+
+use crate::bursts::{LINE, ORIGIN, burst, causes, named, quiet};
+use crate::causes::DIAMOND;
+use crate::stage::{ROUTE, Stage, id};
+use crate::waits::{late, long_waits};
+
+const DRAIN: (&str, Kind, &str) = ("r-1", Kind::Input, "link(r-0, 50)");
+const FILTER: &str = "deny(r-2, 10.0.0.0/8)";
+
+#[test]
+fn flaps_on_both_sides_of_a_lasting_change_are_not_the_windows_causes() {
+    for flaps in [1, 25] {
+        let mut stage = quiet(&DIAMOND);
+        let from = stage.now;
+        flap(&mut stage, 1);
+        stage.put(1, DRAIN.2);
+        stage.wait(6);
+        (0..flaps).for_each(|_| flap(&mut stage, 1));
+        let answer = why_since(&stage, 4, from);
+        assert_eq!(causes(&answer), [DRAIN], "after {flaps} flaps");
+        let net = answer.net_change.as_ref().unwrap();
+        let has = |value: &Option<String>, cost| value.as_ref().unwrap().contains(cost);
+        assert!(has(&net.before, "r-3, 3,") && has(&net.after, "r-3, 11,"), "{net:?}");
+        assert_eq!(answer.bursts.unwrap()[0].causes.len(), 2);
+    }
+}
+
+#[test]
+fn a_lasting_change_comes_before_the_repair_of_a_later_outage() {
+    let mut stage = quiet(&DIAMOND);
+    let from = stage.now;
+    stage.put(1, DRAIN.2);
+    stage.wait(6);
+    flap(&mut stage, 6);
+    assert_eq!(causes(&why_since(&stage, 4, from)), [DRAIN, ("r-4", Kind::Input, "link(r-3, 1)")]);
+}
+
+#[test]
+fn a_window_that_starts_inside_a_burst_has_only_its_own_causes() {
+    let mut stage = Stage::converged(&DIAMOND);
+    let from = stage.now;
+    stage.wait(1);
+    stage.put(1, DRAIN.2);
+    stage.wait(1);
+    assert_eq!(causes(&why_since(&stage, 4, from)), [DRAIN]);
+}
+
+#[test]
+fn a_backup_that_went_long_before_is_a_cause_if_the_window_has_that() {
+    let mut stage = quiet(&DIAMOND);
+    let from = stage.now;
+    stage.retract(3, "link(r-2, 5)");
+    stage.wait(30);
+    stage.retract(1, "link(r-0, 1)");
+    stage.wait(1);
+    let [cut, backup] =
+        [("r-1", Kind::Retract, "link(r-0, 1)"), ("r-3", Kind::Retract, "link(r-2, 5)")];
+    assert_eq!(causes(&why_since(&stage, 4, from)), [cut, backup]);
+    assert_eq!(causes(&burst(&stage, 4, ROUTE)), [cut]);
+}
+
+#[test]
+fn a_change_that_took_over_from_an_undone_cause_long_after_is_named() {
+    let mut stage = quiet(&LINE);
+    let from = stage.now;
+    stage.put(1, FILTER);
+    stage.wait(20);
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    stage.retract(1, FILTER);
+    stage.wait(1);
+    assert_eq!(causes(&why_since(&stage, 3, from))[0], ("r-0", Kind::Retract, ORIGIN));
+}
+
+#[test]
+fn a_spell_within_the_window_has_the_causes_of_both_its_ends() {
+    let mut stage = Stage::new(&LINE);
+    let from = stage.now;
+    for write in [Stage::put, Stage::retract] {
+        write(&mut stage, 0, ORIGIN);
+        stage.wait(2);
+    }
+    let both = [("r-0", Kind::Retract, ORIGIN), ("r-0", Kind::Input, ORIGIN)];
+    assert_eq!(causes(&why_since(&stage, 4, from)), both);
+    let instant = burst(&stage, 4, ROUTE);
+    assert_eq!(named(&instant, &instant.bursts.as_ref().unwrap()[0].causes), both);
+}
+
+/// Either end would have been enough, so neither is needed.
+#[test]
+fn a_cut_at_both_ends_soon_after_an_announcement_is_a_cause() {
+    let mut stage = Stage::new(&DIAMOND);
+    stage.wait(6);
+    stage.put(0, ORIGIN);
+    stage.wait(2);
+    stage.retract(1, "link(r-0, 1)");
+    stage.settle();
+    stage.retract(0, "link(r-1, 1)");
+    stage.wait(1);
+    let both = [("r-1", Kind::Retract, "link(r-0, 1)"), ("r-0", Kind::Input, ORIGIN)];
+    assert_eq!(causes(&burst(&stage, 4, ROUTE)), both);
+}
+
+#[test]
+fn the_time_behind_a_filter_is_its_nodes() {
+    let mut stage = Stage::new(&LINE);
+    stage.put(1, FILTER);
+    let from = stage.now;
+    stage.put(0, ORIGIN);
+    stage.wait(6);
+    stage.retract(1, FILTER);
+    stage.wait(1);
+    let asked = Subject::WhyLate { node: id(3), pattern: stage.pattern(ROUTE) };
+    for answer in [late(&stage, 3, ROUTE), since(&stage, asked.clone(), from)] {
+        assert_eq!(long_waits(&answer), [("r-1", WaitKind::Held, 6)]);
+        assert_eq!(causes(&answer), [("r-1", Kind::Retract, FILTER)]);
+        assert!(!answer.more_waits);
+    }
+    let narrow = since(&stage, asked, from.plus_ms(3_000));
+    assert!(long_waits(&narrow).is_empty() && narrow.more_waits, "{narrow:#?}");
+}
+
+#[test]
+fn neither_a_fallback_nor_a_route_that_comes_back_was_held_up() {
+    let mut stage = quiet(&DIAMOND);
+    for write in [Stage::put, Stage::retract] {
+        write(&mut stage, 1, "deny(r-3, 10.0.0.0/8)");
+        stage.wait(6);
+        let answer = late(&stage, 4, ROUTE);
+        assert!(long_waits(&answer).is_empty() && !answer.more_waits, "{answer:#?}");
+    }
+}
+
+#[test]
+fn effects_list_only_the_losses_that_lasted() {
+    let mut stage = quiet(&LINE);
+    stage.put(3, FILTER);
+    stage.retract(1, "link(r-0, 1)");
+    stage.wait(6);
+    stage.put(4, ORIGIN);
+    stage.wait(1);
+    let pattern = Some(stage.pattern("link(r-0)"));
+    let answer = stage.ask(Subject::Effects { node: id(1), pattern });
+    let lost = named(&answer, &answer.lost).into_iter().map(|(node, ..)| node);
+    assert_eq!(Vec::from_iter(lost), ["r-1", "r-2"]);
+}
+
+fn flap(stage: &mut Stage, seconds: u64) {
+    stage.retract(4, "link(r-3, 1)");
+    stage.wait(seconds);
+    stage.put(4, "link(r-3, 1)");
+    stage.wait(6);
+}
+
+fn why_since(stage: &Stage, node: usize, from: Time) -> Answer {
+    let answer =
+        since(stage, Subject::Burst { node: id(node), pattern: stage.pattern(ROUTE) }, from);
+    assert!(answer.limits.is_empty(), "{:?}", answer.limits);
+    answer
+}
+
+fn since(stage: &Stage, subject: Subject, from: Time) -> Answer {
+    let mut question = stage.question(subject);
+    question.scope.from = from;
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean(), "{answer:#?}");
+    answer
+}

@@ -1,0 +1,28 @@
+# The causes of a window
+
+**How it showed.** A route cost 4 yesterday and 12 today, and `why --from` said "as before", since the last burst was a bounce. A cut two seconds after an
+announcement was no cause. After a backup had been master for two seconds, only the repair was. All three answers were complete.
+
+**Causes.**
+
+- Only a burst was explained, and only changes within 5 s of it were weighed.
+- Two time limits in `trial.rs` (`earliest` and `may_shape`) made a needed change a mere vertex.
+- The named causes only had to end the old value. With no old value, the announcement does that. A link cut at both ends has no end that is needed.
+
+**Fix.** One rule: a root cause is a change of the period without which the new value would not hold, and the named causes must give the new value by themselves.
+The period is the window, or 5 s each way for an instant. If the window's ends differ by more than the last burst, that difference is explained as one more burst (`net_change`).
+The rerunner is the same.
+
+**Options.**
+
+| option | why not |
+|---|---|
+| Join the causes of each burst | Only 20 are listed, so a flapping link hides the drain. A backup that goes makes no burst at all. |
+| Widen the key-by-key search to the window too | It has no cap on changes, so a job of 50,000 tasks would compare every task. The rerun gives up at the 129th change, and falls back to the burst with a `LIMIT` line. |
+| Give only the net causes | Scripts read the last change's cause from `root_causes`. It stays, after the net ones, unless its burst changed nothing. |
+| Name the start of a spell at an instant too | Tried. `why` about an evicted partition then blamed the task's own finish, whenever the eviction came within 5 s. It is now a root cause only if the window has it. |
+| Never name a change that only puts its key back | The brute-force tests demand a repair without which the old value would stand. It comes last. |
+
+**Cost.** A window reads the inputs upstream for all of its time, and needs those logs sealed to its end. Old time counts 1/64 towards the size of a loop's region. That share is a guess, and was not measured.
+
+**Tests.** `check/tests/lies/windows.rs`, and `query/tests/counterfactuals`.
