@@ -19,3 +19,10 @@ clocks, and only whoever types it knows which is meant. Both are asked. If the a
 each minute, and every 2.5 s while the time slews. An ambiguous time costs two questions.
 
 **What is left.** A lead under 2 s is ignored. With several reboots before the correction, the last ones are blamed first. Most notaries on empty disks forget an earlier lead.
+
+## Slewed clocks
+
+A time daemon that slews the wall clock slews the uptime with it, so a lead that it took away left no note, and earlier real times were read as dates.
+
+Measuring against the raw oscillator alone was rejected: 50 ppm is 1.5 s over a night's stop, which reads as a leap. The node now watches how far the daemon moves the uptime against the oscillator, and counts that
+only above 300 ppm. ntpd slews at 500, and chrony at up to 83,000. Tests: `a_lead_that_a_time_daemon_slews_away_is_remembered`, on made-up clock readings. No real daemon was run. A slew while the node is stopped is still not noted.

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use inquest_proto::{Boot, Now};
 use inquest_roster::{Hash, Time};
+use rustix::time::{ClockId, clock_gettime};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
@@ -41,12 +42,31 @@ pub(crate) fn uptime_ms() -> u64 {
     uptime().as_millis() as u64
 }
 
+/// How far a time daemon has moved the uptime ahead of the machine's oscillator. It slews the wall
+/// clock and the uptime alike, so neither shows a slew against the other.
+#[cfg(target_os = "linux")]
+pub(crate) fn slewed_us() -> i64 {
+    // The thread can be preempted between two readings, so take the quickest of a few tries.
+    let clocks = [ClockId::Monotonic, ClockId::MonotonicRaw, ClockId::Monotonic];
+    let tries = (0..3).map(|_| clocks.map(read));
+    let [before, raw, after] = tries.min_by_key(|it| it[2] - it[0]).unwrap_or_default();
+    ((before + after) / 2).as_micros() as i64 - raw.as_micros() as i64
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn slewed_us() -> i64 {
+    0
+}
+
 /// Unlike an [`Instant`], this goes on while the machine is suspended, so waking is no clock step.
 fn uptime() -> Duration {
-    use rustix::time::{ClockId, clock_gettime};
     #[cfg(target_os = "linux")]
-    let time = clock_gettime(ClockId::Boottime);
+    let clock = ClockId::Boottime;
     #[cfg(not(target_os = "linux"))]
-    let time = clock_gettime(ClockId::Monotonic);
-    Duration::try_from(time).unwrap_or_default()
+    let clock = ClockId::Monotonic;
+    read(clock)
+}
+
+fn read(clock: ClockId) -> Duration {
+    Duration::try_from(clock_gettime(clock)).unwrap_or_default()
 }

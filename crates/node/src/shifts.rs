@@ -11,7 +11,7 @@ use inquest_roster::{Hash, Time, decode, encode};
 use inquest_store::Folder;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::uptime_ms;
+use crate::clock::{slewed_us, uptime_ms};
 
 const FILE: &str = "shifts";
 /// Less than this is jitter.
@@ -20,6 +20,11 @@ const MIN_SHIFT_MS: u64 = 250;
 const MIN_LEAP_MS: i64 = 1_500;
 /// Less than a shift in this long is drift of the uptime.
 const DRIFT_MS: u64 = 60_000;
+/// A time daemon that changes the clock's rate by less than this only corrects the oscillator. The
+/// slowest slew, that of ntpd, is 500.
+const MIN_SLEW_PPM: u64 = 300;
+/// That rate is judged each time that the daemon has moved the clock by this much.
+const SLEW_STEP_US: u64 = 5_000;
 /// Two slews are one if a single rate describes them this well.
 const MAX_BEND_MS: u64 = 150;
 /// A status that seems older than this may be from before a step of the wall clock.
@@ -43,6 +48,16 @@ pub(crate) struct ShiftLog {
     log_end: Option<Time>,
     /// None until the node dates records.
     last: Option<Sample>,
+    daemon: DaemonSlew,
+}
+
+/// Tells a time daemon's slews from its steady correction of the oscillator.
+#[derive(Default)]
+struct DaemonSlew {
+    /// The uptime and [`slewed_us`] when the rate was last judged.
+    judged: Option<(u64, i64)>,
+    /// What slews have added to the uptime since the mark.
+    unnoted_us: i64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +71,7 @@ struct Noted {
 impl ShiftLog {
     pub fn open(folder: Folder, boot: Hash, log_end: Option<Time>) -> Self {
         let noted = folder.load(FILE).ok().flatten().and_then(|bytes| decode(&bytes).ok());
-        Self { folder, boot, noted, log_end, last: None }
+        Self { folder, boot, noted, log_end, last: None, daemon: DaemonSlew::default() }
     }
 
     pub fn follow(&mut self, status: &Status) {
@@ -66,6 +81,7 @@ impl ShiftLog {
         // A late first sample is better than a leap that seems to cover records.
         if is_dating && (age_ms <= MAX_STATUS_AGE_MS || self.last.is_none()) {
             let uptime_ms = uptime_ms().saturating_sub(age_ms.min(MAX_STATUS_AGE_MS));
+            self.daemon.observe(uptime_ms, slewed_us());
             // What a failed write lacks is saved with the next.
             let _ = self.observe(Sample { date, wall, boot: self.boot, uptime_ms });
         }
@@ -76,9 +92,10 @@ impl ShiftLog {
         match &mut self.noted {
             Some(noted) => {
                 let dated_until = last.map(|last| last.date).or(self.log_end);
-                if !noted.take(sample, dated_until.unwrap_or_default()) {
+                if !noted.take(sample, dated_until.unwrap_or_default(), self.daemon.unnoted_ms()) {
                     return Ok(());
                 }
+                self.daemon.unnoted_us %= 1_000;
             }
             None => self.noted = Some(Noted::first(sample, self.log_end.is_none())),
         }
@@ -91,7 +108,7 @@ impl ShiftLog {
 
     fn describe_at(&self, uptime_ms: u64, wall: Time) -> Shifts {
         let Some(Noted { since, shifts, mark }) = &self.noted else { return Shifts::default() };
-        let pending = self.last.map(|last| mark.shift_to(last, mark.date, ShiftKind::Slew));
+        let pending = self.last.map(|last| mark.slew_to(last, self.daemon.unnoted_ms()));
         let date =
             self.last.map(|last| last.date.plus_ms(uptime_ms.saturating_sub(last.uptime_ms)));
         Shifts {
@@ -113,18 +130,21 @@ impl Noted {
     }
 
     /// Whether the mark has moved. The node gave no date between `dated_until` and this one.
-    fn take(&mut self, sample: Sample, dated_until: Time) -> bool {
+    fn take(&mut self, sample: Sample, dated_until: Time, slewed_ms: i64) -> bool {
         let (mark, from) = (self.mark, dated_until.max(self.mark.date));
-        let slew = mark.shift_to(sample, mark.date, ShiftKind::Slew);
+        let slew = mark.slew_to(sample, slewed_ms);
+        let leap = Shift { from, until: sample.date.max(from), kind: ShiftKind::Leap, ..slew };
         if sample.boot != mark.boot {
             let kind = ShiftKind::Reboot { lead_before_ms: mark.date.ms_after(mark.wall) };
-            self.push(Shift { gained_ms: 0, ..mark.shift_to(sample, from, kind) });
+            self.push(Shift { gained_ms: 0, kind, ..leap });
         } else if slew.gained_ms >= MIN_LEAP_MS {
-            self.push(mark.shift_to(sample, from, ShiftKind::Leap));
+            self.push(leap);
         } else if slew.gained_ms.unsigned_abs() >= MIN_SHIFT_MS {
             self.push(slew);
         } else if sample.date.ms_since(mark.date) < DRIFT_MS {
             return false;
+        } else if slewed_ms != 0 {
+            self.push(slew);
         }
         self.mark = sample;
         true
@@ -143,10 +163,28 @@ impl Noted {
 }
 
 impl Sample {
-    fn shift_to(self, later: Self, from: Time, kind: ShiftKind) -> Shift {
-        let passed_ms = later.uptime_ms.saturating_sub(self.uptime_ms);
-        let gained_ms = later.date.ms_after(self.date.plus_ms(passed_ms));
+    /// `slewed_ms` of the uptime in between did not really pass.
+    fn slew_to(self, later: Self, slewed_ms: i64) -> Shift {
+        let uptime_ms = later.uptime_ms.saturating_sub(self.uptime_ms);
+        let gained_ms = later.date.ms_after(self.date.plus_ms(uptime_ms)).saturating_add(slewed_ms);
+        let (from, kind) = (self.date, ShiftKind::Slew);
         Shift { from, until: later.date.max(from), gained_ms, kind }
+    }
+}
+
+impl DaemonSlew {
+    fn observe(&mut self, uptime_ms: u64, slewed_us: i64) {
+        let (since_ms, before_us) = *self.judged.get_or_insert((uptime_ms, slewed_us));
+        let (passed_ms, moved_us) = (uptime_ms.saturating_sub(since_ms), slewed_us - before_us);
+        let is_slew = moved_us.unsigned_abs() * 1_000 >= passed_ms * MIN_SLEW_PPM;
+        if moved_us.unsigned_abs() >= SLEW_STEP_US {
+            self.unnoted_us += if is_slew { moved_us } else { 0 };
+            self.judged = Some((uptime_ms, slewed_us));
+        }
+    }
+
+    fn unnoted_ms(&self) -> i64 {
+        self.unnoted_us / 1_000
     }
 }
 
@@ -168,6 +206,7 @@ mod tests {
     struct Machine {
         log: ShiftLog,
         now: Sample,
+        slewed_us: i64,
         _folder: tempfile::TempDir,
     }
 
@@ -176,7 +215,7 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let log = ShiftLog::open(Folder::open(folder.path()).unwrap(), Hash::default(), None);
             let now = Sample { date: START, wall: START, boot: Hash([0; 32]), uptime_ms: 0 };
-            Self { log, now, _folder: folder }
+            Self { log, now, slewed_us: 0, _folder: folder }
         }
 
         /// In each second the date moves on by `date_ms`.
@@ -185,6 +224,20 @@ mod tests {
                 let Sample { date, wall, uptime_ms, .. } = &mut self.now;
                 (*date, *wall) = (date.plus_ms(date_ms), wall.plus_ms(1_000));
                 *uptime_ms += 1_000;
+                self.log.observe(self.now).unwrap();
+            }
+        }
+
+        /// A time daemon slows the wall clock and the uptime by `ppm`, and the dates follow.
+        fn run_slowed(&mut self, seconds: u64, ppm: i64) {
+            for _ in 0..seconds {
+                let lost_ms = self.slewed_us / 1_000 - (self.slewed_us - ppm) / 1_000;
+                let shown_ms = 1_000_u64.saturating_add_signed(-lost_ms);
+                let Sample { date, wall, uptime_ms, .. } = &mut self.now;
+                (*date, *wall) = (date.plus_ms(shown_ms), wall.plus_ms(shown_ms));
+                *uptime_ms += shown_ms;
+                self.slewed_us -= ppm;
+                self.log.daemon.observe(*uptime_ms, self.slewed_us);
                 self.log.observe(self.now).unwrap();
             }
         }
@@ -227,6 +280,34 @@ mod tests {
         machine.run(100, 1_000);
         moments.push((machine.now.wall, machine.now.date));
         machine.assert_dates(&moments);
+    }
+
+    /// At the rates of chrony and of ntpd.
+    #[test]
+    fn a_lead_that_a_time_daemon_slews_away_is_remembered() {
+        for (lead_ms, ppm) in [(64_000, 80_000), (5_000, 500)] {
+            let (mut machine, mut moments) = (Machine::new(), Vec::new());
+            machine.run(100, 1_000);
+            let (mut real, quarter_s) = (machine.now.wall.minus_ms(lead_ms), lead_ms * 250 / ppm);
+            for _ in 0..4 {
+                moments.push((real, machine.now.date));
+                machine.run_slowed(quarter_s, ppm.cast_signed());
+                real = real.plus_ms(quarter_s * 1_000);
+            }
+            machine.run(100, 1_000);
+            moments.push((real.plus_ms(100_000), machine.now.date));
+            machine.assert_dates(&moments);
+            assert!(machine.log.describe().shifts.len() < 8);
+        }
+    }
+
+    #[test]
+    fn the_steady_correction_of_an_oscillator_leaves_no_lead() {
+        let mut machine = Machine::new();
+        machine.run(100, 1_000);
+        let start = machine.now.date;
+        machine.run_slowed(20_000, 200);
+        machine.assert_dates(&[(start, start)]);
     }
 
     #[test]
