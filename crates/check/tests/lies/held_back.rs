@@ -8,6 +8,8 @@ use itertools::Itertools;
 use crate::bursts::{ORIGIN, burst, leads, quiet};
 use crate::stage::{PREFIX, ROUTE, Stage};
 
+const LINE: [(usize, usize, u32); 4] = [(0, 1, 1), (1, 2, 1), (2, 3, 1), (2, 4, 9)];
+
 /// `r-2` hears of a withdrawal, and logs a false offer or withdrawal for `r-3`. It holds that back
 /// for `ms`, and meanwhile `r-4` tells it of another route at each of `news_ms`.
 fn held_back(is_offer: bool, ms: u64, news_ms: &[u64]) -> Answer {
@@ -19,7 +21,7 @@ fn held_back(is_offer: bool, ms: u64, news_ms: &[u64]) -> Answer {
 }
 
 fn line() -> Stage {
-    quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (2, 4, 9)])
+    quiet(&LINE)
 }
 
 /// The withdrawal gets as far as `to`, which does not pass it on.
@@ -203,8 +205,7 @@ fn a_step_that_is_dated_late_does_not_hide_the_lead() {
 }
 
 /// `r-2` keeps a withdrawal back for 700 s. Then other news changes its route, and it lies.
-fn lie_after_old_and_recent_news() -> Answer {
-    let mut stage = line();
+fn lie_after_old_and_recent_news(mut stage: Stage) -> Answer {
     withdraw(&mut stage, 2);
     stage.close(700_000);
     stage.reopen(4, 2);
@@ -215,17 +216,35 @@ fn lie_after_old_and_recent_news() -> Answer {
     ask(stage)
 }
 
-#[test]
-fn recent_news_spares_the_search_of_the_whole_lookback() {
-    let answer = lie_after_old_and_recent_news();
-    assert!(answer.complete, "{:?}", answer.missing);
-    assert_eq!(leads(&answer), [("r-4", Kind::Input, ORIGIN)]);
+fn has_unfinished_search(answer: &Answer) -> bool {
+    answer.limits.iter().any(|limit| limit.contains("did not cover the whole lookback"))
 }
 
 #[test]
-#[should_panic(expected = "the lead is hidden")]
-fn known_issue_old_news_behind_recent_news_is_a_lead() {
-    assert_leads_to_the_withdrawal(&lie_after_old_and_recent_news());
+fn old_news_behind_recent_news_is_a_lead() {
+    let answer = lie_after_old_and_recent_news(line());
+    assert_leads_to_the_withdrawal(&answer);
+    assert!(leads(&answer).contains(&("r-4", Kind::Input, ORIGIN)));
+    assert!(!has_unfinished_search(&answer));
+}
+
+#[test]
+fn an_old_loss_at_a_sender_is_a_limit_of_the_search_and_no_gap() {
+    let mut stage = Stage::new(&[]);
+    stage.log(4, Entry::Flush);
+    stage.close(1_000);
+    stage.log(4, Entry::Lost);
+    for (one, other, cost) in LINE {
+        stage.put(one, &format!("link(r-{other}, {cost})"));
+        stage.put(other, &format!("link(r-{one}, {cost})"));
+    }
+    stage.wait(100);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let answer = lie_after_old_and_recent_news(stage);
+    assert!(answer.complete, "{:?}", answer.missing);
+    assert_eq!(leads(&answer), [("r-4", Kind::Input, ORIGIN)]);
+    assert!(has_unfinished_search(&answer));
 }
 
 /// A second false step replaces a value that the rules never gave.

@@ -5,92 +5,140 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashSet;
 use inquest_log::Key;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Derivation, Facts, Kind, Pattern, Program, Tuple};
 use itertools::Itertools;
 
 use super::Break;
-use crate::TrailQuery;
-use crate::queries::{Course, Period, QUIET_MS, TrailFinding};
+use crate::queries::{Course, Finding, Period, QUIET_MS, TrailFinding};
 use crate::rule::UNCHANGED_MS;
 use crate::verdict::graph::Graph;
+use crate::{Task, TrailQuery};
 
-/// The most lookups and tuples that one search reads.
+/// The most lookups and tuples that all searches of one question read.
 const MAX_READ: usize = 400_000;
-const TOO_MUCH: &str = "a liar had too much news to find all that it kept back";
+/// Each try at the verdict repeats all searches. Behind more false steps than this, they wait until
+/// all that comes before them has been read.
+const FEW_FALSE_STEPS: usize = 8;
+/// How far back the searches behind one false step go, in turn.
+const DEPTHS_MS: [u64; 3] = [QUIET_MS, UNCHANGED_MS, u64::MAX];
+/// A lookup passes over this many records of a log for about the cost of reading one tuple.
+const RECORDS_PER_READ: u64 = 1_024;
+const UNFINISHED: &str =
+    "the search for news that a liar kept back did not cover the whole lookback";
+
+/// The searches that are due. Deeper ones come last, so that they cannot use up the others' budget.
+#[derive(Default)]
+pub(super) struct Searches {
+    due: [Vec<Search>; DEPTHS_MS.len()],
+    false_steps: usize,
+    read: usize,
+    /// The lookups over the whole lookback that have been paid for.
+    paid: HashSet<(NodeId, Pattern, Period)>,
+}
+
+struct Search {
+    at: Break,
+    /// Whether a shorter search has found news.
+    has_lead: bool,
+}
+
+impl Searches {
+    pub fn add(&mut self, at: Break) {
+        self.false_steps += 1;
+        self.due[0].push(Search { at, has_lead: false });
+    }
+
+    fn spend(&mut self, read: usize) -> Result<(), Unfinished> {
+        self.read = self.read.saturating_add(read);
+        if self.read > MAX_READ { Err(Unfinished) } else { Ok(()) }
+    }
+}
 
 /// A change, placed in the order of its date.
 type Instant = (Time, NodeId, Position);
 
-struct TooMuch;
+type Place = (NodeId, Position);
+
+/// The budget has run out, or the search has met a loss.
+struct Unfinished;
 
 /// What the liar would have held just before an instant.
 struct Lawful<'g, 'w> {
     graph: &'g mut Graph<'w>,
-    at: &'g Break,
+    searches: &'g mut Searches,
+    search: &'g Search,
+    is_deepest: bool,
     program: &'w Program,
     senders: &'w [NodeId],
     period: Period,
     before: Option<Instant>,
     /// The latest earlier change among all that has been read for it.
     latest: Option<Instant>,
-    read: usize,
     has_read_all: bool,
 }
 
 impl<'w> Graph<'w> {
+    /// Runs the shallowest searches that are due. Gives their false steps, each with its news.
+    pub(super) fn search_owed_news(&mut self, searches: &mut Searches) -> Vec<(Break, Vec<Place>)> {
+        let depth = searches.due.iter().position(|due| !due.is_empty());
+        let is_ready = self.wanted.is_empty() || searches.false_steps <= FEW_FALSE_STEPS;
+        let Some(depth) = depth.filter(|_| is_ready) else { return Vec::new() };
+        let due = std::mem::take(&mut searches.due[depth]);
+        let run = |search: Search| {
+            let news = self.owed_news(&search, depth, searches);
+            (search.at, news.unwrap_or_default())
+        };
+        due.into_iter().map(run).collect()
+    }
+
     /// The first and last change to what the rules give, since they gave what the false step
-    /// replaced. Only the last, if they never did.
-    pub(super) fn owed_news(&mut self, at: &Break) -> Option<Vec<(NodeId, Position)>> {
-        let (scope, under) = (self.question.scope, Some(at.under));
-        let query = TrailQuery::Senders { time: at.time, record: at.record };
+    /// replaced. If they did not at this depth, only the last, and a deeper search is due.
+    fn owed_news(
+        &mut self,
+        search: &Search,
+        depth: usize,
+        searches: &mut Searches,
+    ) -> Option<Vec<Place>> {
+        let (at, scope) = (&search.at, self.question.scope);
+        let (query, under) =
+            (TrailQuery::Senders { time: at.time, record: at.record }, Some(at.under));
         let TrailFinding::Senders(senders, time) = self.trail_query(at.node, query, under)? else {
             return None;
         };
         let program = self.program_at(at.node, *time, under)?;
         let had = self.replaced_at(at)?;
+        let since = time.minus_ms(DEPTHS_MS[depth]).max(scope.cutoff()).min(*time);
         let until = time.plus_ms(at.transit_ms).min(scope.to).max(*time);
-        let mut last = None;
-        // Each search reads much more than the one before, and the last reads the whole lookback.
-        let starts = [QUIET_MS, UNCHANGED_MS, u64::MAX].map(|ms| time.minus_ms(ms));
-        for since in starts.into_iter().map(|it| it.max(scope.cutoff()).min(*time)).dedup() {
-            // The rules never gave a false value, so a liar's every later step would cost the last.
-            if last.is_some() && since < time.minus_ms(UNCHANGED_MS) {
-                break;
-            }
-            let (period, mut changes) = (Period { since, until }, Vec::new());
-            let (before, latest, read) = Default::default();
-            let graph = &mut *self;
-            let mut lawful = Lawful {
-                graph,
-                at,
-                program,
-                senders,
-                period,
-                before,
-                latest,
-                read,
-                has_read_all: true,
-            };
-            let found = lawful.changes_since(&had, &mut changes);
-            if !lawful.has_read_all {
-                break;
-            }
-            last = last.or(changes.first().copied());
-            match found {
-                Ok(true) => {
-                    let ends = changes.last().into_iter().chain(changes.first());
-                    return Some(ends.copied().collect());
-                }
-                Ok(false) => {}
-                Err(TooMuch) => {
-                    self.trails.limits.insert(TOO_MUCH.to_owned());
-                    break;
-                }
-            }
+        let mut lawful = Lawful {
+            graph: self,
+            searches,
+            search,
+            is_deepest: depth + 1 == DEPTHS_MS.len(),
+            program,
+            senders,
+            period: Period { since, until },
+            before: None,
+            latest: None,
+            has_read_all: true,
+        };
+        let mut changes = Vec::new();
+        let found = lawful.changes_since(&had, &mut changes);
+        if !lawful.has_read_all {
+            return None;
         }
-        Some(Vec::from_iter(last))
+        match found {
+            Ok(false) if since > scope.cutoff() => {
+                let deeper = Search { at: at.clone(), has_lead: !changes.is_empty() };
+                searches.due[depth + 1].push(deeper);
+            }
+            Ok(_) => {}
+            Err(Unfinished) => _ = self.trails.limits.insert(UNFINISHED.to_owned()),
+        }
+        let first = changes.last().filter(|_| matches!(found, Ok(true)));
+        Some(first.into_iter().chain(changes.first()).copied().collect())
     }
 
     /// What stood in place of the false step, in the liar's form.
@@ -128,13 +176,13 @@ impl Lawful<'_, '_> {
     fn changes_since(
         &mut self,
         had: &[Tuple],
-        changes: &mut Vec<(NodeId, Position)>,
-    ) -> Result<bool, TooMuch> {
-        let mut later = self.held(&self.at.key)?;
+        changes: &mut Vec<Place>,
+    ) -> Result<bool, Unfinished> {
+        let mut later = self.held(&self.search.at.key)?;
         while later != had {
             let Some(change @ (_, node, position)) = self.latest.take() else { return Ok(false) };
             self.before = Some(change);
-            let earlier = self.held(&self.at.key)?;
+            let earlier = self.held(&self.search.at.key)?;
             changes.extend((earlier != later).then_some((node, position)));
             later = earlier;
         }
@@ -142,8 +190,8 @@ impl Lawful<'_, '_> {
     }
 
     /// In key order.
-    fn held(&mut self, keys: &Pattern) -> Result<Vec<Tuple>, TooMuch> {
-        let (liar, program, senders) = (self.at.node, self.program, self.senders);
+    fn held(&mut self, keys: &Pattern) -> Result<Vec<Tuple>, Unfinished> {
+        let (liar, program, senders) = (self.search.at.node, self.program, self.senders);
         let kind = program.table(keys.table()).map(|table| table.kind);
         if kind == Some(Kind::Derived) || keys.is_outgoing() {
             let best = Derivation::winners(program.evaluate(liar, keys, self)?);
@@ -169,10 +217,15 @@ impl Lawful<'_, '_> {
         node: NodeId,
         keys: Pattern,
         wanted: impl Fn(&[u8]) -> bool,
-    ) -> Result<Vec<Tuple>, TooMuch> {
-        let courses = self.graph.courses_under(node, keys, self.period, self.at.under);
+    ) -> Result<Vec<Tuple>, Unfinished> {
+        self.searches.spend(1)?;
+        if self.is_deepest && !self.pay_for_lookback(node, &keys)? {
+            self.has_read_all = false;
+            return Ok(Vec::new());
+        }
+        let courses = self.graph.courses_under(node, keys, self.period, self.search.at.under);
         self.has_read_all &= courses.is_some();
-        let (mut tuples, mut read) = (Vec::new(), 1);
+        let (mut tuples, mut read) = (Vec::new(), 0);
         for (_, course) in courses.into_iter().flatten().filter(|(key, _)| wanted(key)) {
             let count = course.turns.partition_point(|turn| {
                 self.before.is_none_or(|before| (turn.time, node, turn.position) < before)
@@ -182,21 +235,38 @@ impl Lawful<'_, '_> {
             tuples.extend(last.map_or(&course.first, |turn| &turn.tuple).clone());
             read += 1;
         }
-        self.read += read;
-        self.graph.spend(node, read);
-        if self.read > MAX_READ { Err(TooMuch) } else { Ok(tuples) }
+        self.graph.spend(node, 1 + read);
+        self.searches.spend(read).map(|()| tuples)
+    }
+
+    /// Charges for a lookup by the length of the log, before it is made. False if that is not known.
+    fn pay_for_lookback(&mut self, node: NodeId, keys: &Pattern) -> Result<bool, Unfinished> {
+        let asked = || Box::new((keys.clone(), self.period));
+        let Some(&TrailFinding::Extent(records)) =
+            self.graph.trail_query(node, TrailQuery::Extent(asked()), Some(self.search.at.under))
+        else {
+            return Ok(false);
+        };
+        if self.searches.paid.insert((node, keys.clone(), self.period)) {
+            self.searches.spend((records / RECORDS_PER_READ).try_into().unwrap_or(usize::MAX))?;
+        }
+        // The rules never gave a false value, so most of a liar's steps lead this far back. An old
+        // loss at one of its senders must not make all those answers partial.
+        let found = self.graph.find(node, &Task::Query(TrailQuery::Courses(asked()).into()));
+        let is_lost = matches!(found, Some(Ok(Finding::Lost(_))));
+        if is_lost && self.search.has_lead { Err(Unfinished) } else { Ok(true) }
     }
 }
 
 impl Facts for Lawful<'_, '_> {
-    type Error = TooMuch;
+    type Error = Unfinished;
 
-    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, TooMuch> {
+    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Unfinished> {
         let held = self.held(&pattern.keys_only())?;
         Ok((0..).zip(held.into_iter().filter(|tuple| pattern.matches(tuple))).collect())
     }
 
-    fn too_costly(&self) -> Option<TooMuch> {
-        Some(TooMuch)
+    fn too_costly(&self) -> Option<Unfinished> {
+        Some(Unfinished)
     }
 }
