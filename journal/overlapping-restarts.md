@@ -22,6 +22,6 @@ A restarted sender also reads back two hold times of its sends, and not one. Wit
 
 **Cost.** A stop takes a journal sync, a small file, and up to 0.5 s if a peer does not answer. The routes of a neighbour that dies during the stop last until 18 s after it, and not 6 s. A start reads up to twice as many recent records, under the same limit.
 
-**What stays.** Renewals reach 18 s past the first stop, and the second node cannot give more to one that is down: `known_issue_so_do_they_if_their_absences_last_longer_together`. A crash saves none. Saved renewals also [kept a withdrawn route](renewals-kept-a-withdrawn-route.md).
+**What stays.** Renewals reach 18 s past the first stop, and the second node cannot give more to one that is down: `known_issue_overlapping_restarts_of_over_three_hold_times_keep_their_link`. A crash saves none. Saved renewals also [kept a withdrawn route](renewals-kept-a-withdrawn-route.md).
 
 **Tests.** `neighbours_that_restart_at_overlapping_times_keep_their_link` in `proto/src/recorder/tests/absences.rs`, and the four after it. The tester's case passes on real processes.

@@ -24,6 +24,14 @@ pub struct Commitment {
     pub received: Option<Cursor>,
 }
 
+impl Commitment {
+    /// An empty span at a cursor, which only renews its session's hold time.
+    pub fn renewal(to: NodeId, time: Time, Cursor { session, until }: Cursor) -> Self {
+        let sent = Span { session, from: until, until, count: 0, hash: Message::hash_all(&[]) };
+        Self { to, time, position: until, sent: Some(sent), received: None }
+    }
+}
+
 impl Statement for Commitment {
     const KIND: &'static str = "commitment";
 }

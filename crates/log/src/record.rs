@@ -48,6 +48,10 @@ pub enum Entry {
     },
     /// No copy of the log before this point could be found. The state starts empty again.
     Lost,
+    /// The node was not running from `since` until this record's date. See [`Absence`](crate::Absence).
+    Away {
+        since: Time,
+    },
 }
 
 /// Who gave an input or made a choice, and why. It plays no part in the rules.
@@ -67,6 +71,8 @@ pub enum ResetReason {
     Restarted,
     /// The roster no longer lists the peer as active.
     Excluded,
+    /// This node was away, and the peer did not renew the session at its return.
+    Away,
 }
 
 /// The index keys of link records, which live in table 0.
@@ -93,6 +99,9 @@ impl LinkKey {
 }
 
 impl Entry {
+    /// The index key of [`Entry::Away`], beside those of the [`LinkKey`]s.
+    pub const AWAY_KEY: [u8; 2] = [0, 3];
+
     pub fn event(&self) -> Option<&Event> {
         match self {
             Self::Event { event, .. } => Some(event),
@@ -113,6 +122,7 @@ impl Entry {
             Self::Reset { peer, .. } => Some((LinkKey::Incoming.of(*peer), false)),
             Self::Ack(commitment) => Some((LinkKey::Acks.of(commitment.signer), true)),
             Self::Open { peer } => Some((LinkKey::Outgoing.of(*peer), true)),
+            Self::Away { .. } => Some((Key::from_slice(&Self::AWAY_KEY), true)),
             Self::Flush | Self::Upgrade { .. } | Self::Lost => None,
         }
     }

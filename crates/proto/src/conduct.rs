@@ -29,6 +29,11 @@ pub trait Conduct: Send + Sync {
         Vec::new()
     }
 
+    /// Whether to skip a tick, and log nothing until the next. `clock` is the cluster's time.
+    fn holds_still(&self, scene: &Scene, clock: Time) -> bool {
+        false
+    }
+
     /// Sees a batch that has passed every check. Its messages are logged and its span is
     /// acknowledged as they are left here.
     fn accept(&self, scene: &Scene, batch: &mut Batch) {}

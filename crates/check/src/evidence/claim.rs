@@ -5,7 +5,7 @@ use inquest_roster::{Position, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::fault::{Fault, Found};
-use super::{index, received, state, steps, told};
+use super::{away, index, received, state, steps, told};
 use crate::{Lookup, View};
 
 /// A statement about one log that is false of every log that a correct node writes, whatever the
@@ -14,7 +14,8 @@ use crate::{Lookup, View};
 pub enum Claim {
     /// The committed tree is invalid, as this lookup shows.
     Malformed(Lookup),
-    /// The record is dated before the one before it, or outside its block's time.
+    /// The record is dated before the one before it, or outside its block's time. The same goes for
+    /// the start of an absence.
     Misdated { position: Position },
     /// The record is not what its own causes give.
     DoesNotFollow { position: Position },
@@ -39,7 +40,8 @@ pub enum Claim {
     /// The batch record does not continue the link's previous one.
     BrokenChain { position: Position },
     /// The belief `key` stood before `before`, which must end a step, although the record there
-    /// (or the head, if it ends there) is dated past the hold time of the sender's last commitment.
+    /// (or the head, if it ends there) is dated past the hold time of the sender's last commitment,
+    /// and no absence excuses that.
     Overheld { key: Key, before: Position },
     /// The belief `key` stood before `before` although its session had ended.
     KeptAfterReset { key: Key, before: Position },
@@ -58,6 +60,8 @@ pub enum Claim {
     Lost { position: Position },
     /// The block names an older roster version than the one before it, with no loss in between.
     Downgraded { block: u64 },
+    /// The log says that the node had long been away at the date of a commitment that it signed.
+    FalseAbsence { commitment: Box<Signed<Commitment>> },
 }
 
 impl std::hash::Hash for Claim {
@@ -95,6 +99,7 @@ impl Claim {
             Self::Disallowed { .. } => "disallowed",
             Self::Lost { .. } => "lost-log",
             Self::Downgraded { .. } => "downgraded",
+            Self::FalseAbsence { .. } => "false-absence",
         }
     }
 
@@ -102,7 +107,9 @@ impl Claim {
     pub(super) fn commitment(&self) -> Option<&Signed<Commitment>> {
         match self {
             Self::SentOtherwise { batch, .. } => Some(&batch.commitment),
-            Self::FalseAck { commitment } | Self::Unreached { commitment } => Some(commitment),
+            Self::FalseAck { commitment }
+            | Self::Unreached { commitment }
+            | Self::FalseAbsence { commitment } => Some(commitment),
             _ => None,
         }
     }
@@ -147,6 +154,7 @@ impl Claim {
             Self::Disallowed { position } => state::disallowed(view, *position),
             Self::Lost { position } => index::lost(view, *position),
             Self::Downgraded { block } => steps::downgraded(view, *block),
+            Self::FalseAbsence { commitment } => away::false_absence(view, commitment),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Evidence always ends in the accused's own signature. Most of it is a [`Claim`], the accused's
 //! signed head, and the pages that testing the claim reads. Silence is never evidence.
 
+mod away;
 mod claim;
 mod fault;
 mod index;
@@ -18,6 +19,7 @@ mod steps;
 mod told;
 mod words;
 
+pub(crate) use away::absences_covering;
 pub use claim::Claim;
 pub use fault::{Fault, FaultKind};
 pub use kept::{Kept, KeptHeads};

@@ -125,6 +125,6 @@ pub(super) fn unreached(view: &View, commitment: &Signed<Commitment>) -> Found {
 
 /// Whether a key of the log's owner signed the statement. If that key has been replaced, the
 /// evidence counts against it and not against the head's.
-fn own<T: Statement>(view: &View, statement: &Signed<T>) -> bool {
+pub(super) fn own<T: Statement>(view: &View, statement: &Signed<T>) -> bool {
     statement.signer == view.node() && statement.verify(view.cluster.rosters()).is_ok()
 }

@@ -76,6 +76,7 @@ impl<'a> Words<'a> {
             [0, _, high, low] => {
                 format!("its link with {}", self.node(NodeId(u16::from_be_bytes([high, low]))))
             }
+            _ if key == Entry::AWAY_KEY => "its absences".to_owned(),
             _ => self.tuple(&Tuple::new(key, &[])),
         }
     }
@@ -114,6 +115,7 @@ impl<'a> Words<'a> {
             Entry::Flush => "ends a tick".into(),
             Entry::Upgrade { roster_version } => format!("takes up roster {roster_version}"),
             Entry::Lost => "admits the loss of its log".into(),
+            Entry::Away { since } => format!("says that it has not run since {since}"),
         }
     }
 

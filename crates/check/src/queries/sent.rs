@@ -1,7 +1,7 @@
 //! A sender's side of a confrontation.
 
-use inquest_log::{Commitment, Cursor, Entry, LinkKey, Message, Read};
-use inquest_roster::{Incarnation, NodeId, Position, Signed, Time};
+use inquest_log::{Absence, BlockInfo, Commitment, Cursor, Entry, LinkKey, Message, Read};
+use inquest_roster::{Format, Incarnation, NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
 
 use super::changes::versions;
@@ -23,6 +23,8 @@ pub(crate) struct Sent {
     pub is_unsealed: bool,
     /// The run of the process that logged the last record before `until`.
     pub incarnation: Option<Incarnation>,
+    /// Whether the commitment is dated so far into a block that the log may have the sender away.
+    pub may_be_away: bool,
     /// Whether there was a send on these keys that the cursor does not cover.
     pub behind: bool,
     /// If so, the receiver's commitments from about then, which say how far it had really got.
@@ -49,7 +51,12 @@ impl Sent {
             cursor.until = cursor.until.min(reached);
             sent.until = cursor.until;
             if let Some(last) = cursor.until.checked_sub(1) {
-                sent.incarnation = Some(view.log.block_at(last)?.incarnation);
+                let block = view.log.block_at(last)?;
+                sent.incarnation = Some(block.incarnation);
+                sent.may_be_away = signed < closed
+                    && is_long_open(view, &block, signed)
+                    && view.cluster.rosters().has_format(view.head.roster_version, Format::Third)
+                    && is_long_open(view, &view.log.block_by_time(signed)?, signed);
             }
             for (key, record) in view.live(pattern, cursor.until)? {
                 let message = message_under(view.node(), &key, &record);
@@ -83,8 +90,16 @@ impl Sent {
     }
 }
 
+/// Whether a node may sign nothing for `date` unless it has logged something since the block opened.
+fn is_long_open(view: &View, block: &BlockInfo, date: Time) -> bool {
+    let all_along = Absence { since: block.opened, until: date.plus_ms(1) };
+    view.cluster
+        .rules(block.roster_version)
+        .is_some_and(|it| all_along.rules_out(date, it.1.hold_ms))
+}
+
 /// The last commitments from `peer` before a position: the one with its sends, and the bare one.
-fn latest_acks(
+pub(super) fn latest_acks(
     view: &View,
     peer: NodeId,
     now: Position,

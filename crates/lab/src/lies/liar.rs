@@ -161,6 +161,12 @@ impl Conduct for Liar {
         inventions
     }
 
+    fn holds_still(&self, scene: &Scene, clock: Time) -> bool {
+        let mut holds_still = false;
+        self.each(Some(scene), |story, plot| holds_still |= story.holds_still(plot, clock));
+        holds_still
+    }
+
     fn accept(&self, scene: &Scene, batch: &mut Batch) {
         self.each(Some(scene), |story, plot| story.accept(plot, batch));
     }

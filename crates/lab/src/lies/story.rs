@@ -49,6 +49,10 @@ pub(super) trait Story: Send {
         Vec::new()
     }
 
+    fn holds_still(&mut self, plot: &mut Plot, clock: Time) -> bool {
+        false
+    }
+
     fn accept(&mut self, plot: &mut Plot, batch: &mut Batch) {}
 
     fn record(&mut self, plot: &mut Plot, record: &mut Record) {}

@@ -1,5 +1,6 @@
 //! All that happens in one run, drawn from its seed before it starts.
 
+mod absences;
 mod unsealed;
 
 use inquest_roster::NodeId;

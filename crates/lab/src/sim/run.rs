@@ -42,7 +42,7 @@ struct Run {
 
 pub(super) fn run(seed: u64, only: Option<Kind>, cuts: Cuts) -> Report {
     // A run about one kind of lie keeps to simple faults, under which the lie is told more often.
-    let plan = Plan::draw(&mut seeded(seed, "plan", 0), only.is_none());
+    let plan = Plan::draw(&mut seeded(seed, "plan", 0), only.is_none()).with_absences(seed, only);
     let mut world = setup::world(seed, &plan);
     let (kind, placement) =
         setup::compromise(&mut world, &plan, only, &mut seeded(seed, "liars", 0)).unzip();

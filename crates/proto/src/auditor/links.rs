@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use inquest_check::{Claim, View};
-use inquest_log::{BlockInfo, Commitment, Cursor, Entry, Key, Message, Record, Span};
-use inquest_roster::{NodeId, Position, Signed, Time};
+use inquest_log::{
+    Absence, Absences, BlockInfo, Commitment, Cursor, Entry, Key, Message, Record, Span,
+};
+use inquest_roster::{Format, NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Engine, Facts, Kind};
 
 use super::Prover;
@@ -20,6 +22,9 @@ pub(super) struct Links {
     hold_ms: u64,
     /// Of the block that is being read.
     roster_version: u32,
+    absences: Absences,
+    /// Whether they count under that version.
+    heeds_absences: bool,
     /// No peer whose beliefs stand runs out before this.
     first_expiry: Time,
     /// The batch whose receives are being logged.
@@ -39,7 +44,11 @@ impl Links {
                 self.first_expiry = self.first_expiry.min(time.plus_ms(self.hold_ms));
             }
             Entry::Reset { peer, .. } => drop(self.sessions.remove(peer)),
-            Entry::Lost => self.sessions.clear(),
+            Entry::Lost => (self.sessions, self.absences) = Default::default(),
+            &Entry::Away { since } => {
+                self.absences = self.absences.and(Absence { since, until: record.time });
+                self.first_expiry = Time(0);
+            }
             _ => {}
         }
     }
@@ -52,6 +61,7 @@ impl Links {
     pub fn start_block(&mut self, view: &View, block: &BlockInfo) {
         self.hold_ms = view.cluster.longest_hold_ms(block.roster_version);
         (self.first_expiry, self.roster_version) = (Time(0), block.roster_version);
+        self.heeds_absences = view.cluster.rosters().has_format(self.roster_version, Format::Third);
     }
 
     /// Takes the record that opens a step.
@@ -137,8 +147,9 @@ impl Links {
             return;
         }
         self.first_expiry = Time(u64::MAX);
-        for (&peer, (_, committed)) in &self.sessions {
-            let expiry = committed.plus_ms(self.hold_ms);
+        let absences = if self.heeds_absences { self.absences } else { Absences::default() };
+        for (&peer, &(_, committed)) in &self.sessions {
+            let expiry = absences.expiry(committed, self.hold_ms);
             if expiry >= time {
                 self.first_expiry = self.first_expiry.min(expiry);
             } else if engine.has_beliefs(peer) {

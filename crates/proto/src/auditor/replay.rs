@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::{Claim, Lookup, View};
-use inquest_log::{BlockInfo, Entry, Findings, IndexAudit, Opened, Read, Record, Unread};
+use inquest_log::{Absence, BlockInfo, Entry, Findings, IndexAudit, Opened, Read, Record, Unread};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Budget, Cause, Engine, Event, Kind, PREFETCHED_KEYS, Program};
 
@@ -165,17 +165,23 @@ impl Steps {
         prover: &mut Prover,
     ) -> Read<()> {
         let (at, time) = (opener.position, opener.time);
-        let misdated = !(self.earliest..=info.closed).contains(&time);
+        let previous = if at == info.positions.start { info.opened } else { self.earliest };
+        let absence = Absence::of(opener);
+        let misdated = !(self.earliest..=info.closed).contains(&time)
+            || absence.is_some_and(|it| it.since < previous);
         if misdated {
             prover.try_claims([Claim::Misdated { position: at }]);
         }
         self.earliest = time;
         if matches!(opener.entry, Entry::Lost) {
             prover.try_claims([Claim::Lost { position: at }]);
-        } else {
+        } else if absence.is_none() {
             self.links.check_holds(time, at, &mut self.engine, prover);
         }
         self.links.step(opener, prover);
+        if absence.is_some() {
+            self.links.check_holds(time, at, &mut self.engine, prover);
+        }
 
         let (engine, out) = (&mut self.engine, &mut self.expected);
         out.clear();
@@ -188,7 +194,7 @@ impl Steps {
             Entry::Flush => engine.flush(at + 1, out),
             Entry::Upgrade { .. } => engine.upgrade(at + 1, program.clone(), at, out),
             Entry::Lost => *engine = Engine::new(program.clone(), prover.view.node()),
-            Entry::Batch(_) | Entry::Ack(_) => {}
+            Entry::Batch(_) | Entry::Ack(_) | Entry::Away { .. } => {}
         }
         if engine.is_over_budget() {
             return Err(Unread::TooLarge);

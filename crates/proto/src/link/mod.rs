@@ -13,7 +13,7 @@ use inquest_log::{Batch, Commitment, Cursor};
 use inquest_roster::{Incarnation, Position, Signed, Time, Timing};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use receiver::{Fit, Receiver, check_batch};
+pub(crate) use receiver::{Fit, Reach, Receiver, check_batch};
 pub(crate) use sender::{MAX_STALL_HOLDS, Sender, Strain};
 pub(crate) use session::Cut;
 
@@ -39,8 +39,7 @@ pub enum LinkMessage {
     Renew { held: Cursor, after: Time },
     /// Empty spans at one cursor, by date. The receiver logs one in place of a `Silent` reset.
     Renewal(Vec<Signed<Commitment>>),
-    /// "I have restarted, and can go on with your session." From the second time on a `Knock`
-    /// follows, so that a peer which cannot read this gets a new session.
+    /// "I have restarted, and can go on with your session." Answered by `Resumable`.
     Resume { predecessor: Predecessor, incarnation: Incarnation },
     /// Where that incarnation may go on from, if it may.
     Resumable { incarnation: Incarnation, held: Option<Cursor> },

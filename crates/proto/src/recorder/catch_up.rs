@@ -1,22 +1,20 @@
 //! A node's own absence is no reason to reset its links.
 //!
-//! No record may be dated past a hold time that has run out. So a node that was paused, busy or
-//! restarting keeps its log time where it was for a moment, and asks its peers to
-//! [renew](crate::link::LinkMessage::Renewal) their sessions over the gap. Its log then reads as if
-//! it had heard their heartbeats all along.
+//! A node that was paused, busy or restarting logs nothing for a moment, and asks the peers whose
+//! hold time has run out to [renew](crate::link::LinkMessage::Renewal) their sessions. Then it logs
+//! that it was [away](super::away).
 //!
-//! It asks for renewals that leave out the messages which it missed, so that it logs those when it
-//! really takes them. Only if none come, and it would save a link from a reset that is dated back
-//! as well, does it take that link's messages at their own dates.
+//! Before the third roster format a log cannot say that, so renewals must fill the whole gap. They
+//! leave out the messages that the node missed. Only if none come, and it would save a link from a
+//! reset that is dated back as well, does it take that link's messages at their own dates.
 //!
 //! Meanwhile it logs no send, so it can go on vouching for its own sessions, and no node waits for
 //! one that is waiting for a third.
 
-use inquest_log::ResetReason;
-use inquest_roster::{Format, NodeId, Roster, Time, Timing};
+use inquest_roster::{NodeId, Roster, Time, Timing};
 
 use super::{Moment, NEVER, Recorder};
-use crate::link::{Fit, LinkMessage, MAX_RENEWALS, heartbeat_ms, renewal_step_ms};
+use crate::link::{LinkMessage, MAX_RENEWALS, Reach, heartbeat_ms, renewal_step_ms};
 use crate::{Message, Output};
 
 /// How often a node that is catching up looks at what has come, and how often it asks again.
@@ -30,8 +28,9 @@ const UNSTEADY_HOLDS: u64 = 5;
 /// Times are on the steady clock, unless they say otherwise.
 #[derive(Debug)]
 pub(super) struct CatchUp {
-    /// When the recorder last ran.
+    /// When the recorder last ran, and the cluster's time then.
     awake: Time,
+    clock: Time,
     /// How much longer it may wait for peers. Only its own absence adds to this, so a peer that
     /// renews slowly cannot hold its log back.
     patience_ms: u64,
@@ -48,6 +47,7 @@ impl CatchUp {
     pub fn at_start(now: Time, timing: &Timing) -> Self {
         Self {
             awake: now,
+            clock: Time(0),
             patience_ms: max_patience_ms(timing),
             is_waiting: false,
             next_poll: now,
@@ -60,6 +60,12 @@ impl CatchUp {
     /// Makes the node wait for renewals although it has not been away.
     pub fn be_patient(&mut self, timing: &Timing) {
         (self.patience_ms, self.is_waiting) = (max_patience_ms(timing), true);
+    }
+
+    /// The same, in place of a tick.
+    pub fn hold_still(&mut self, now: Time, timing: &Timing) {
+        self.be_patient(timing);
+        self.next_poll = now.plus_ms(POLL_MS);
     }
 
     /// Whether the node has lately been away.
@@ -90,6 +96,7 @@ impl Recorder {
     /// Comes first whenever the recorder runs.
     pub(super) fn wake(&mut self, now: Moment) {
         let timing = Timing { hold_ms: self.hold_ms(), ..self.timing() };
+        self.catch_up.clock = now.clock;
         if let Some(away_ms) = self.catch_up.wake(now.steady, &timing) {
             self.links.values_mut().for_each(|link| link.sender.excuse(now.steady, away_ms));
         }
@@ -99,8 +106,8 @@ impl Recorder {
         {
             let renewable_ms = renewal_step_ms(&timing).saturating_mul(MAX_RENEWALS as u64);
             let expiry = self.first_expiry();
-            self.catch_up.is_waiting =
-                expiry <= now.clock && now.clock.ms_since(expiry) < renewable_ms;
+            self.catch_up.is_waiting = expiry <= now.clock
+                && (self.logs_absences() || now.clock.ms_since(expiry) < renewable_ms);
         }
     }
 
@@ -113,28 +120,18 @@ impl Recorder {
         self.advance(if self.catch_up.is_waiting { Time(0) } else { now.clock });
     }
 
-    /// Takes the batches that can be logged in date order. True while the node goes on waiting.
+    /// True while the node goes on waiting.
     pub(super) fn wait_for_renewals(&mut self, now: Moment, out: &mut Vec<Output>) -> bool {
         if !self.catch_up.is_waiting {
             return false;
         }
-        while self.unpark_until(now, self.next_to_take(now), out) {}
-        let hold_ms = self.hold_ms();
-        // A move to another roster version closes a block, and is dated a millisecond after it.
-        let is_due_to_move = self.scribe.version < self.scribe.cluster.roster().version;
-        let resumed_at = now.clock.max(self.scribe.time).plus_ms(is_due_to_move.into());
-        let fresh = now.clock.minus_ms(hold_ms - 1)..=now.clock;
-        let is_settled = |(peer, expiry)| {
-            expiry > resumed_at
-                || self.links[&peer].receiver.has_parked(Fit::Replaces, fresh.clone())
-        };
-        if self.expiries().all(is_settled) || self.catch_up.patience_ms == 0 {
-            // Their senders sign them again.
-            for receiver in self.links.values_mut().map(|link| &mut link.receiver) {
-                receiver.drop_parked_before(receiver.renewed(hold_ms).unwrap_or_default());
-            }
-            self.catch_up.is_waiting = false;
-            self.advance(now.clock);
+        if self.logs_absences() {
+            self.drop_old_batches(now);
+        } else {
+            while self.unpark_until(now, self.next_to_take(now), out) {}
+        }
+        if self.catch_up.patience_ms == 0 || self.has_heard_all(now) {
+            self.end_wait(now, out);
             return false;
         }
         self.catch_up.next_poll = now.steady.plus_ms(POLL_MS);
@@ -146,19 +143,43 @@ impl Recorder {
         true
     }
 
+    /// Whether each link lasts until now, or has a new batch that says what becomes of it.
+    fn has_heard_all(&self, now: Moment) -> bool {
+        // A move to another roster version closes a block, and is dated a millisecond after it.
+        let is_due_to_move = self.scribe.version < self.scribe.cluster.roster().version;
+        let resumed_at = now.clock.max(self.scribe.time).plus_ms(is_due_to_move.into());
+        let fresh = now.clock.plus_ms(1).minus_ms(self.hold_ms())..=now.clock;
+        self.expiries().all(|(peer, expiry)| {
+            expiry > resumed_at
+                || self.links[&peer].receiver.has_new_session_parked(&fresh)
+                || self.logs_absences() && self.lasts(peer, now.clock.plus_ms(1), now)
+        })
+    }
+
+    fn end_wait(&mut self, now: Moment, out: &mut Vec<Output>) {
+        let (logs_absences, reach) = (self.logs_absences(), self.reach());
+        if logs_absences {
+            self.renew_overdue_links(now, out);
+        }
+        // Their senders sign them again.
+        for receiver in self.links.values_mut().map(|link| &mut link.receiver) {
+            let renewed =
+                if logs_absences { receiver.committed() } else { receiver.renewed(reach) };
+            receiver.drop_parked_before(renewed.unwrap_or_default());
+        }
+        self.catch_up.is_waiting = false;
+        self.advance(now.clock);
+    }
+
     /// Asks every peer whose hold time runs out before `until`.
     pub(super) fn ask_for_renewals(&mut self, now: Moment, until: Time, out: &mut Vec<Output>) {
-        let hold_ms = self.hold_ms();
-        for (to, _) in self.expiries().collect::<Vec<_>>() {
-            if self.catch_up.is_waiting && !self.awaits_renewals() && !self.lasts(to, NEVER, now) {
-                // Release 0.2.0 answers with all its messages again, and those need the room.
-                let receiver = &mut self.links.entry(to).or_default().receiver;
-                receiver.drop_parked_before(now.clock.minus_ms(hold_ms));
-            }
-            let prospect = self.links[&to].receiver.in_prospect(hold_ms, self.put_off(to, now));
+        let (reach, hold_ms) = (self.reach(), self.hold_ms());
+        for (to, _) in self.expiries() {
+            let prospect = self.links[&to].receiver.in_prospect(reach, self.put_off(to, now));
             if let Some((held, after)) = prospect.filter(|(_, at)| at.plus_ms(hold_ms) < until) {
-                let roster_version = self.scribe.version;
-                let message = Message::Link(match self.may_renew_under_own_version() {
+                let (after, roster_version) =
+                    (after.max(reach.away_until.minus_ms(hold_ms)), self.scribe.version);
+                let message = Message::Link(match self.waits_under_earlier_version() {
                     true => LinkMessage::RenewUnder { held, after, roster_version },
                     false => LinkMessage::Renew { held, after },
                 });
@@ -167,26 +188,23 @@ impl Recorder {
         }
     }
 
-    /// Whether the log keeps its roster version until log time has caught up, since other rules or members
-    /// would be dated before they existed, and beliefs would be overdue under a shorter hold time.
+    /// Whether the log keeps its roster version until the wait is over. Beliefs would be overdue under
+    /// a shorter hold time, and a log that cannot say that its node was away would date the change back.
     pub(super) fn puts_off_upgrade(&self) -> bool {
         let (rosters, new) = (self.scribe.cluster.rosters(), self.scribe.cluster.roster());
         let differs = |old: &Roster| {
             old.program != new.program
                 || !old.active().eq(new.active())
-                || old.timing.hold_ms > new.timing.hold_ms
+                || !rosters.has_format(old.version, rosters.format())
         };
-        self.may_renew_under_own_version()
-            && rosters.version(self.scribe.version).is_some_and(differs)
+        self.waits_under_earlier_version()
+            && (self.logged_hold_ms() > new.timing.hold_ms
+                || !self.logs_absences()
+                    && rosters.version(self.scribe.version).is_some_and(differs))
     }
 
-    /// Whether the log waits under an earlier roster version than its peers may have. No earlier
-    /// release renews under a version that it has left.
-    fn may_renew_under_own_version(&self) -> bool {
-        let cluster = &self.scribe.cluster;
-        self.catch_up.is_waiting
-            && self.scribe.version < cluster.roster().version
-            && cluster.rosters().format() > Format::First
+    fn waits_under_earlier_version(&self) -> bool {
+        self.catch_up.is_waiting && self.scribe.version < self.scribe.cluster.roster().version
     }
 
     /// The peers whose parked batches can be logged next, and their date. That is one date at a
@@ -206,8 +224,11 @@ impl Recorder {
 
     /// The date from which a peer's parked batches are left until log time has caught up.
     fn put_off(&self, peer: NodeId, now: Moment) -> Time {
+        if self.logs_absences() {
+            return Time(0);
+        }
         let Some(first) = self.links[&peer].receiver.first_parked_messages() else { return NEVER };
-        let saves_link = !self.awaits_renewals()
+        let saves_link = self.catch_up.patience_ms == 0
             && self.scribe.engine.has_beliefs(peer)
             && !self.lasts(peer, first, now)
             && self.lasts(peer, NEVER, now);
@@ -215,34 +236,28 @@ impl Recorder {
     }
 
     /// Whether a peer's beliefs last until now on its renewals, and its batches from before a date.
-    fn lasts(&self, peer: NodeId, before: Time, now: Moment) -> bool {
-        let prospect = self.links[&peer].receiver.in_prospect(self.hold_ms(), before);
+    pub(super) fn lasts(&self, peer: NodeId, before: Time, now: Moment) -> bool {
+        let prospect = self.links[&peer].receiver.in_prospect(self.reach(), before);
         prospect.is_some_and(|(_, last)| last.plus_ms(self.hold_ms()) > now.clock)
     }
 
-    /// Whether renewals that leave messages out may yet come. No earlier release signs those, and
-    /// none can run under a roster in a later format.
-    fn awaits_renewals(&self) -> bool {
-        let may_be_mixed = self.scribe.cluster.rosters().format() == Format::First;
-        let kept_ms = if may_be_mixed { max_patience_ms(&self.timing()) * 2 / 3 } else { 0 };
-        self.catch_up.patience_ms > kept_ms
+    fn reach(&self) -> Reach {
+        let away_until = if self.logs_absences() { self.catch_up.clock } else { Time(0) };
+        Reach { hold_ms: self.hold_ms(), away_until }
     }
 
     /// Whether a peer's beliefs may stand at `time` while its renewals are awaited. A shorter hold
     /// time can have run out before log time, but the log's own version still has the longer one.
-    pub(super) fn may_yet_renew(&self, peer: NodeId, time: Time) -> bool {
-        let cluster = &self.scribe.cluster;
-        let own = cluster.rosters().version(self.scribe.version);
-        let held = self.links[&peer].receiver.committed().zip(own);
-        self.puts_off_upgrade()
-            && self.catch_up.patience_ms > 0
-            && cluster.roster().is_active(peer)
-            && held.is_some_and(|(at, own)| at.plus_ms(own.timing.hold_ms) > time)
-    }
-
-    /// Why a hold time ran out.
-    pub(super) fn reason_for(&self, expiry: Time) -> ResetReason {
-        if expiry <= self.catch_up.restarted { ResetReason::Restarted } else { ResetReason::Silent }
+    pub(super) fn may_yet_renew(&self, peer: NodeId, committed: Time, time: Time) -> bool {
+        let is_awaited = match self.logs_absences() {
+            true => self.catch_up.is_waiting,
+            false => {
+                self.puts_off_upgrade()
+                    && self.catch_up.patience_ms > 0
+                    && self.scribe.cluster.roster().is_active(peer)
+            }
+        };
+        is_awaited && self.may_keep(committed, time)
     }
 
     pub(super) fn first_expiry(&self) -> Time {
@@ -251,12 +266,12 @@ impl Recorder {
 
     /// When each peer's beliefs run out, with the renewals at hand. An excluded one sends none.
     pub(super) fn expiries(&self) -> impl Iterator<Item = (NodeId, Time)> {
-        let hold_ms = self.hold_ms();
+        let reach = self.reach();
         let believed = self.links.iter().filter(|&(&peer, _)| {
             self.scribe.engine.has_beliefs(peer) && self.scribe.cluster.roster().is_active(peer)
         });
         believed.filter_map(move |(&peer, link)| {
-            Some((peer, link.receiver.renewed(hold_ms)?.plus_ms(hold_ms)))
+            Some((peer, link.receiver.renewed(reach)?.plus_ms(reach.hold_ms)))
         })
     }
 }

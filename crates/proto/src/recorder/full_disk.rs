@@ -47,7 +47,7 @@ impl Recorder {
             self.scribe.position(),
             "a record is left out"
         );
-        self.scribe.unsynced.clear();
+        self.scribe.synced();
         self.full_disk.unstored = Some((block, after));
         self.store_unstored(storage)
     }

@@ -77,35 +77,43 @@ impl Recorder {
             return self.scribe.date(self.scribe.time);
         }
         let time = time.max(self.scribe.time).max(self.scribe.closed.plus_ms(1));
-        if self.next_expiry <= time {
-            let hold_ms = self.hold_ms();
-            let committed = self
-                .links
-                .iter()
-                .filter_map(|(&peer, link)| Some((link.receiver.committed()?, peer)));
-            let believed = committed.filter(|&(_, peer)| self.scribe.engine.has_beliefs(peer));
-            let mut expiries: BTreeSet<_> =
-                believed.map(|(at, peer)| (at.plus_ms(hold_ms), peer)).collect();
-            while let Some(&(expiry, peer)) = expiries.first().filter(|&&(at, _)| at <= time) {
-                expiries.pop_first();
-                if self.scribe.is_overrun {
-                    break;
-                }
-                let date = expiry.max(self.scribe.time);
-                match self.links.get_mut(&peer).and_then(|link| link.receiver.renew(date)) {
-                    Some(renewal) => {
-                        expiries.insert((renewal.body.time.plus_ms(hold_ms), peer));
-                        self.scribe.date(expiry);
-                        self.scribe.append(Entry::Batch(Box::new(renewal)));
-                    }
-                    None if self.may_yet_renew(peer, time) => return self.scribe.date(time),
-                    None if self.expire(peer, expiry) => {}
-                    None => return,
-                }
-            }
-            self.next_expiry = expiries.first().map_or(NEVER, |&(at, _)| at);
+        if self.next_expiry > time || self.settle_expiries(time) {
+            self.scribe.date(time);
         }
-        self.scribe.date(time);
+    }
+
+    /// False if the node halts.
+    fn settle_expiries(&mut self, time: Time) -> bool {
+        let hold_ms = self.hold_ms();
+        let believed = self.links.iter().filter(|&(&peer, _)| self.scribe.engine.has_beliefs(peer));
+        let mut held: BTreeSet<_> =
+            believed.filter_map(|(&peer, link)| Some((link.receiver.committed()?, peer))).collect();
+        if let Some(&(oldest, _)) = held.first() {
+            self.log_absence(time, oldest);
+        }
+        let mut next_expiry = NEVER;
+        while let Some((committed, peer)) = held.pop_first() {
+            let expiry = committed.plus_ms(hold_ms);
+            if expiry > time || self.scribe.is_overrun {
+                next_expiry = next_expiry.min(expiry);
+                break;
+            }
+            let date = self.deadline(committed).min(time).max(self.scribe.time);
+            match self.links.get_mut(&peer).and_then(|link| link.receiver.renew(date)) {
+                Some(renewal) => {
+                    held.insert((renewal.body.time, peer));
+                    self.scribe.date(date);
+                    self.scribe.append(Entry::Batch(Box::new(renewal)));
+                }
+                None if self.may_yet_renew(peer, committed, time) => {
+                    next_expiry = next_expiry.min(expiry)
+                }
+                None if self.expire(peer, committed, time) => {}
+                None => return false,
+            }
+        }
+        self.next_expiry = next_expiry;
+        true
     }
 
     /// Ends the session from `peer`, if there is one. False if that does not fit: its beliefs then
@@ -199,8 +207,13 @@ impl Recorder {
 
     /// Until the log has moved to the latest roster, both hold times must be kept.
     pub(super) fn hold_ms(&self) -> u64 {
-        let roster = self.scribe.cluster.rosters().version(self.scribe.version);
-        roster.map_or(u64::MAX, |roster| roster.timing.hold_ms).min(self.timing().hold_ms)
+        self.logged_hold_ms().min(self.timing().hold_ms)
+    }
+
+    /// The hold time of the log's own roster version, which checkers go by.
+    pub(super) fn logged_hold_ms(&self) -> u64 {
+        let own = self.scribe.cluster.rosters().version(self.scribe.version);
+        own.map_or(self.timing(), |roster| roster.timing).hold_ms
     }
 
     fn receive_batch(
@@ -290,7 +303,7 @@ impl Recorder {
         let fit = link.receiver.fit(&batch.commitment).filter(|_| !is_barred);
         let (signed, count) = (batch.commitment.clone(), batch.messages.len());
         let mut fits = matches!(fit, Some(Fit::Continues | Fit::Starts | Fit::Replaces))
-            && expiry > self.scribe.time;
+            && self.is_in_time(said.time);
         if fits && fit == Some(Fit::Replaces) && !self.reset(from, ResetReason::Reopened) {
             fits = false;
             if !self.scribe.is_block_crowded() {

@@ -6,13 +6,14 @@
 //! Checkers convict a node that breaks any of these, so they hold across pauses and restarts:
 //!
 //! - Times never decrease, are equal within a step, and lie after the last block's close.
-//! - No step is dated after a peer's hold time has run out while beliefs from it stand. A reset or
-//!   a renewal is dated at the expiry, however late the node wakes up.
+//! - No step is dated after a peer's hold time has run out while beliefs from it stand, unless the
+//!   log says that the node was [away]. No commitment is dated deep inside such an absence.
 //! - A block never splits a step or a batch, ends with no send pending, and has one program.
 //! - A span lists exactly the log's sends to that peer, and an acknowledgement is true of the log.
 
 mod admission;
 mod allowance;
+mod away;
 mod catch_up;
 mod ended;
 mod full_disk;
@@ -36,7 +37,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_log::{Block, Encoded, Entry, Head, MAX_PACKED_BYTES, ResetReason};
+use inquest_log::{Absences, Block, Encoded, Entry, Head, MAX_PACKED_BYTES, ResetReason};
 use inquest_roster::{NodeId, Signer, Time, Timing};
 
 use crate::link::{Receiver, Sender};
@@ -139,6 +140,9 @@ pub(crate) struct Recorder {
     writes: Writes,
     tick_limit: TickLimit,
     catch_up: CatchUp,
+    absences: Absences,
+    /// The log has no absence that ends after this log time.
+    running_since: Time,
     full_disk: FullDisk,
     timeline: Timeline,
     /// Whether sessions were kept through a restart, and their senders have not been told yet.
@@ -243,6 +247,11 @@ impl Recorder {
     ) -> io::Result<()> {
         self.counters.ticks += 1;
         self.keep_time(now);
+        if self.scribe.seam(|conduct, scene, _| conduct.holds_still(scene, now.clock)) {
+            self.catch_up.hold_still(now.steady, &self.timing());
+            return Ok(());
+        }
+        self.log_return(now, storage)?;
         if self.halt.is_some() {
             return self.work_halted(now, storage, out);
         }
@@ -271,11 +280,8 @@ impl Recorder {
         }
         self.invent(now);
         self.review_sessions(now);
-        self.flush(now, false);
-        self.scribe.check()?;
-        self.save(now, storage)?;
-        assert!(self.scribe.unsynced.is_empty(), "only what is durable may be signed");
-        self.timeline.note(self.scribe.position(), self.scribe.time);
+        self.flush(now, self.is_idle_too_long());
+        self.make_durable(now, storage)?;
 
         self.tick_limit.spend(now.steady, self.timing().tick_ms);
         (self.wanted, self.hurried) = (NEVER, false);
@@ -344,7 +350,16 @@ impl Recorder {
         }
     }
 
-    /// Makes every record durable, in the journal or in a block. No send is pending.
+    /// No send is pending.
+    fn make_durable(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
+        self.scribe.check()?;
+        self.save(now, storage)?;
+        assert!(self.scribe.unsynced.is_empty(), "only what is durable may be signed");
+        self.timeline.note(self.scribe.position(), self.scribe.time);
+        Ok(())
+    }
+
+    /// Puts every record in the journal or in a block.
     fn save(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
         if self.scribe.is_block_crowded() {
             return self.close_crowded(now, storage);
@@ -377,7 +392,7 @@ impl Recorder {
     fn journal(&mut self, storage: &mut dyn Storage) -> io::Result<()> {
         if !self.scribe.unsynced.is_empty() {
             storage.journal(&self.scribe.unsynced)?;
-            self.scribe.unsynced.clear();
+            self.scribe.synced();
             self.counters.journal_syncs += 1;
         }
         Ok(())

@@ -97,6 +97,9 @@ impl Recorder {
     /// Renews every session's hold time. This vouches only for the durable part of the log, so it
     /// needs neither a flush nor a sync.
     pub(super) fn pulse(&mut self, now: Moment, out: &mut Vec<Output>) {
+        if !self.may_sign(now) {
+            return;
+        }
         let (mut post, links) = self.post(now, out);
         for (&peer, link) in links {
             if !post.scribe.cluster.roster().is_active(peer) {
@@ -126,6 +129,7 @@ impl Recorder {
         out: &'a mut Vec<Output>,
     ) -> (Post<'a>, &'a mut BTreeMap<NodeId, Link>) {
         let fan_in = u16::try_from(self.fan_in()).unwrap_or(u16::MAX);
+        assert!(self.may_sign(now), "an absence must not be able to cover a commitment");
         let time = self.next_send_date(now);
         self.latest_signed = self.latest_signed.max(time);
         let Self { scribe, counters, links, .. } = self;
@@ -172,14 +176,12 @@ impl Post<'_> {
         let (timing, stands) =
             (self.scribe.cluster.roster().timing, self.scribe.engine.has_sends(to));
         let Some(serial) = link.sender.knock(self.now, &timing, stands) else { return };
-        if let Some(predecessor) = link.sender.predecessor() {
-            let incarnation = self.scribe.signer.incarnation;
-            self.link_message(to, LinkMessage::Resume { predecessor, incarnation });
-            if serial == 1 {
-                return;
-            }
-        }
-        self.link_message(to, LinkMessage::Knock { serial });
+        let incarnation = self.scribe.signer.incarnation;
+        let resume = |predecessor| LinkMessage::Resume { predecessor, incarnation };
+        self.link_message(
+            to,
+            link.sender.predecessor().map_or(LinkMessage::Knock { serial }, resume),
+        );
     }
 
     fn commit(&mut self, to: NodeId, link: &mut Link, cut: Option<Cut>) {

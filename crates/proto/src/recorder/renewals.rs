@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use inquest_log::{Commitment, Cursor, MAX_LAG_HOLDS, Message, Span};
+use inquest_log::{Commitment, Cursor, MAX_LAG_HOLDS};
 use inquest_roster::{NodeId, Position, Roster, Signer, Time, Timing};
 
 use super::{Moment, NEVER, Recorder};
@@ -132,6 +132,9 @@ impl Recorder {
         }
         link.renew_at = now.steady.plus_ms(ANSWER_MS);
         self.keep_time(now);
+        if !self.may_sign(now) {
+            return;
+        }
         let last = self.last_date(now, peer, held.until);
         self.renew(peer, held, (after, now.clock.min(last)), Spacing::Even, roster_version, out);
         let sender = &mut self.links.entry(peer).or_default().sender;
@@ -162,7 +165,8 @@ impl Recorder {
             (last < until).then(|| last.plus_ms(step_ms).min(until))
         };
         let dates = std::iter::successors(Some(after), next).skip(skipped).take(MAX_RENEWALS);
-        dates.filter(|date| (reached..=until).contains(date)).collect()
+        let signable = self.signable_dates(timing.hold_ms);
+        dates.filter(|date| (reached..=until).contains(date) && signable.contains(date)).collect()
     }
 
     /// The latest date for a span to `peer` that ends at `end`.
@@ -192,11 +196,7 @@ impl Recorder {
             roster.filter(|it| key_in(it) == key_in(cluster.roster())).unwrap_or(cluster.roster());
         let signer = Signer { roster_version: roster.version, ..self.scribe.signer.clone() };
         let dates = self.dates(cursor, span, spacing, &roster.timing);
-        let sign = |time: Time| {
-            let (Cursor { session, until }, hash) = (cursor, Message::hash_all(&[]));
-            let sent = Some(Span { session, from: until, until, count: 0, hash });
-            signer.sign(Commitment { to, time, position: until, sent, received: None })
-        };
+        let sign = |time| signer.sign(Commitment::renewal(to, time, cursor));
         let renewals: Vec<_> = dates.into_iter().map(sign).collect();
         if !renewals.is_empty() && self.scribe.cluster.roster().is_active(to) {
             self.counters.commitments_signed += renewals.len() as u64;

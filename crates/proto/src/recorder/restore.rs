@@ -5,7 +5,7 @@ use std::mem::replace;
 use std::sync::mpsc::{Receiver, channel};
 
 use inquest_check::LostSpan;
-use inquest_log::{Entry, Head, Log, Packer, Read, Record, Unchanged, Unread};
+use inquest_log::{Absence, Absences, Entry, Head, Log, Packer, Read, Record, Unchanged, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Engine, PREFETCHED_KEYS, Tuple};
 
@@ -32,6 +32,7 @@ pub(crate) enum Past<'a> {
 struct State {
     engine: Engine,
     links: BTreeMap<NodeId, Link>,
+    absences: Absences,
     /// The last session to each peer.
     opened: BTreeMap<NodeId, Position>,
     /// See [`Unchanged::owed_since`].
@@ -128,6 +129,8 @@ impl Recorder {
             writes: Writes::default(),
             tick_limit: TickLimit::default(),
             catch_up: CatchUp::at_start(now.steady, &timing),
+            absences: state.absences,
+            running_since: Time(0),
             full_disk: Default::default(),
             timeline: Default::default(),
             is_resuming: false,
@@ -164,6 +167,7 @@ impl Recorder {
             Past::Lost { remnants, operator, .. } => recorder.admit_loss(now, remnants, operator),
         };
         assert!(recorder.scribe.time >= recorder.head().closed, "log time never goes back");
+        recorder.running_since = recorder.scribe.time;
         // Nothing goes on until this block is closed, so packing it aside would only add work.
         let inline_records = replace(&mut recorder.scribe.inline_records, usize::MAX);
         recorder.resume_links(now, &state.opened, recent);
@@ -207,7 +211,8 @@ impl State {
         let program =
             program.ok_or(Unread::Malformed("the log is newer than this node's roster"))?;
         let engine = Engine::new(program.clone(), identity.signer.node);
-        Ok(Self { engine, links: BTreeMap::new(), opened: BTreeMap::new(), owed_since: None })
+        let (links, absences, opened) = Default::default();
+        Ok(Self { engine, links, absences, opened, owed_since: None })
     }
 
     fn recall_all(&mut self, records: &[Record]) {
@@ -229,6 +234,9 @@ impl State {
             Entry::Flush => self.engine.restore_flush(),
             Entry::Ack(_) => {
                 self.owed_since = Unchanged::owed_since(&record.entry).unwrap_or(self.owed_since)
+            }
+            &Entry::Away { since } => {
+                self.absences = self.absences.and(Absence { since, until: record.time })
             }
             Entry::Upgrade { .. } | Entry::Lost => {}
         }

@@ -34,7 +34,10 @@ pub(super) struct Scribe {
     pub closed: Time,
     /// The records that neither the journal nor a block holds yet.
     pub unsynced: Encoded,
-    /// Changes to watched tables among those records.
+    /// The dates of the last record, and of the last that is not among those.
+    last_logged: Time,
+    pub last_synced: Time,
+    /// Changes to watched tables among the unsynced records.
     pub changes: Vec<Change>,
     step: Position,
     events: Vec<Event>,
@@ -92,6 +95,8 @@ impl Scribe {
             time: closed,
             closed,
             unsynced: Encoded::default(),
+            last_logged: closed,
+            last_synced: closed,
             changes: Vec::new(),
             events: Vec::new(),
             watched: 0,
@@ -258,9 +263,16 @@ impl Scribe {
         self.packer.push(record, indexed);
         self.count(record);
         self.unsynced.push(record);
+        self.last_logged = self.time;
         if self.unsynced.len() == self.inline_records {
             self.packer.send_away();
         }
+    }
+
+    /// Notes that the journal or a block has every record.
+    pub fn synced(&mut self) {
+        self.unsynced.clear();
+        self.last_synced = self.last_logged;
     }
 
     /// Charges the open block with a record.

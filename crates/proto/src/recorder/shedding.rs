@@ -25,13 +25,16 @@ pub(super) struct Halt {
 }
 
 impl Recorder {
-    /// Logs the reset that is due at `expiry`, or else halts. Says whether it was logged.
-    pub(super) fn expire(&mut self, peer: NodeId, expiry: Time) -> bool {
-        if self.reset_at(peer, expiry) {
+    /// Resets the link whose last commitment is dated `committed`, at `time` unless that is too late.
+    /// Halts if that does not fit, and says whether it did fit.
+    pub(super) fn expire(&mut self, peer: NodeId, committed: Time, time: Time) -> bool {
+        let expiry = self.deadline(committed);
+        let reset = (expiry.min(time), self.reason_for(peer, committed));
+        if self.reset_at(peer, reset) {
             return true;
         }
         let is_worth_a_try = self.scribe.is_block_crowded() && self.scribe.time < expiry;
-        if !is_worth_a_try && self.shed_for(peer, expiry) {
+        if !is_worth_a_try && self.shed_for(peer, reset) {
             return true;
         }
         self.halt = Some(Halt { peer, expiry, is_worth_a_try });
@@ -91,8 +94,10 @@ impl Recorder {
         self.journal(storage)?;
         self.hurried = false;
         self.report(now, out);
-        if self.halt.take_if(|halt| halt.is_worth_a_try || has_new_rules).is_some() {
+        if let Some(halt) = self.halt.take_if(|halt| halt.is_worth_a_try || has_new_rules) {
             self.next_expiry = Time(0);
+            // Only two absences count, so a try that may fail must not log one.
+            self.advance(halt.expiry.min(now.clock));
             self.advance(now.clock);
             self.hurried = true;
         }
@@ -100,11 +105,11 @@ impl Recorder {
     }
 
     /// Log time stays where it is unless the reset fits.
-    fn reset_at(&mut self, peer: NodeId, expiry: Time) -> bool {
+    fn reset_at(&mut self, peer: NodeId, (date, reason): (Time, ResetReason)) -> bool {
         self.scribe.date(self.scribe.time);
         let before = self.scribe.time;
-        self.scribe.date(expiry);
-        let fits = self.reset(peer, self.reason_for(expiry));
+        self.scribe.date(date);
+        let fits = self.reset(peer, reason);
         if !fits {
             self.scribe.time = before;
         }
@@ -112,7 +117,7 @@ impl Recorder {
     }
 
     /// Resets other links, first only the heaviest, until the one from `peer` can be reset.
-    fn shed_for(&mut self, peer: NodeId, expiry: Time) -> bool {
+    fn shed_for(&mut self, peer: NodeId, reset: (Time, ResetReason)) -> bool {
         let engine = &self.scribe.engine;
         let others = self.links.keys().copied().filter(|&it| it != peer && engine.has_beliefs(it));
         let mut others: Vec<_> = others.collect();
@@ -125,7 +130,7 @@ impl Recorder {
                     refusals += usize::from(!self.reset(other, ResetReason::Restarted));
                 }
             }
-            self.scribe.position() > position && self.reset_at(peer, expiry)
+            self.scribe.position() > position && self.reset_at(peer, reset)
         })
     }
 }

@@ -123,5 +123,12 @@ fn correct_nodes_obey(case: &Case) -> Vec<String> {
         let what = case.truth.comparison(node).first_departure()?;
         Some(format!("r-{}{what}", node.0))
     };
-    case.world.correct_nodes().filter_map(departure).collect()
+    // One that has lost the end of its log takes that time for an absence.
+    let false_absence = |node: NodeId| {
+        let position = case.truth.false_absence(node)?;
+        let has_lost_data = case.world.history.damaged.contains(&node);
+        (!has_lost_data)
+            .then(|| format!("r-{}@{position} is an absence in which it signed", node.0))
+    };
+    case.world.correct_nodes().filter_map(|node| departure(node).or(false_absence(node))).collect()
 }

@@ -1,6 +1,6 @@
 //! What a node would have held at each moment, had it obeyed the rules.
 //!
-//! Only its inputs, its choices, its resets and the order of its steps come from its own log. It
+//! Only its inputs, its choices, its resets, its absences and the order of its steps come from its own log. It
 //! believes what its peers really sent, as far as it logged or acknowledged that. All the rest is
 //! derived afresh. A message that it left out of its log gets a moment without a record.
 
@@ -12,6 +12,7 @@ use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Event, Kind, Pattern, TableId, Tuple};
 
 use super::Truth;
+use super::absences::{self, Absence};
 use super::rules::{Derivation, Key, Rules, State};
 
 /// For how long renewals can keep a link past its hold time.
@@ -99,6 +100,8 @@ struct Runner<'a> {
     links: BTreeMap<NodeId, Link>,
     /// What it acknowledged to correct peers and is yet to be held to, each with its place.
     acks: Vec<(Position, &'a Signed<Commitment>)>,
+    /// The absences that its log has claimed so far.
+    absences: Vec<Absence>,
     changed: BTreeSet<TableId>,
     changed_since_flush: BTreeSet<TableId>,
     reopened: BTreeSet<NodeId>,
@@ -116,6 +119,7 @@ impl LawfulRun {
             state: State::new(),
             links: BTreeMap::new(),
             acks: in_order(truth.acknowledgements(me, &reading.heard_until)),
+            absences: Vec::new(),
             changed: BTreeSet::new(),
             changed_since_flush: BTreeSet::new(),
             reopened: BTreeSet::new(),
@@ -208,7 +212,9 @@ impl<'a> Runner<'a> {
         for step in records.chunk_by(|_, next| !next.entry.opens_step()) {
             let opener = &step[0];
             let is_misdated = |it: &&Record| {
-                it.time != opener.time || !(latest..=block.closed).contains(&it.time)
+                it.time != opener.time
+                    || !(latest..=block.closed).contains(&it.time)
+                    || matches!(it.entry, Entry::Away { since } if since < latest)
             };
             self.run.misdated.extend(step.iter().filter(is_misdated).map(|it| it.position));
             // If the next record goes back to where the last one was, it is this one that is ahead.
@@ -217,6 +223,11 @@ impl<'a> Runner<'a> {
             is_in_order &= !is_ahead && !step.iter().any(|record| is_misdated(&record));
             if !is_ahead && !self.run.misdated.contains(&opener.position) {
                 latest = opener.time;
+                let heard_until = &self.reading.heard_until;
+                if let Some(absence) = Absence::of(self.truth, self.me, block, opener, heard_until)
+                {
+                    self.go_away(block, opener, absence);
+                }
             }
             self.catch_up(block, opener.position, latest, Some(opener));
             if !self.reading.denied.contains(&opener.position) {
@@ -229,6 +240,25 @@ impl<'a> Runner<'a> {
         if !is_in_order {
             self.run.uncertain.push((block.opened..=block.closed, first..=self.moment()));
         }
+    }
+
+    fn go_away(&mut self, block: &BlockInfo, record: &Record, absence: Absence) {
+        self.catch_up(block, record.position, absence.since, Some(record));
+        self.absences.push(absence);
+        let live = self.links.iter().filter(|(_, link)| link.expiry.is_some());
+        for peer in live.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            let since = self.absences.last().map(|it| it.since);
+            self.link(peer).expiry = self.expiry(peer).max(since);
+        }
+    }
+
+    /// When the beliefs at a link's cursor run out.
+    fn expiry(&mut self, peer: NodeId) -> Option<Time> {
+        let Cursor { session, until } = self.link(peer).cursor?;
+        let vouched = self.truth.wire.sessions(peer, self.me)[session].vouched_at(until);
+        let hold_ms = self.truth.cluster.roster().timing.hold_ms;
+        let expiry = vouched.map(|time| time.plus_ms(hold_ms)).max(self.link(peer).renewed)?;
+        Some(absences::extended(expiry, &self.absences, peer, hold_ms))
     }
 
     /// What must have happened before the record `next`, although the log may not say so.
@@ -473,10 +503,8 @@ impl<'a> Runner<'a> {
     /// Makes the beliefs from a peer those that its cursor gives.
     fn believe(&mut self, peer: NodeId) {
         let Some(Cursor { session, until }) = self.link(peer).cursor else { return };
+        let expiry = self.expiry(peer).filter(|&expiry| expiry >= self.now.time);
         let session = &self.truth.wire.sessions(peer, self.me)[session];
-        let hold_ms = self.truth.cluster.roster().timing.hold_ms;
-        let expiry = session.vouched_at(until).map(|time| time.plus_ms(hold_ms));
-        let expiry = expiry.max(self.link(peer).renewed).filter(|&expiry| expiry >= self.now.time);
         let (mut standing, moment) = (BTreeMap::new(), self.moment());
         for (_, (message, _)) in session.messages.range(..until).filter(|_| expiry.is_some()) {
             standing.insert(message.tuple.key(), message);

@@ -3,6 +3,7 @@
 //! The checker under test reads a few pages by lookups. This reads every record in order, and runs
 //! each node again with an evaluator of its own.
 
+mod absences;
 mod flaws;
 mod lawful;
 mod rules;

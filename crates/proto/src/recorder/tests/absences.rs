@@ -1,8 +1,8 @@
 //! Pauses and restarts that need not reset a link, and ones that must.
 
 use inquest_log::{Commitment, Cursor, Entry, Record, ResetReason};
-use inquest_roster::{NodeId, Roster, Standing, Time};
-use inquest_rules::{Cause, Event};
+use inquest_roster::{Format, NodeId, Roster, Standing, Time};
+use inquest_rules::{Cause, Event, ROUTING};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -10,29 +10,40 @@ use super::wire::{Wire, originations, route};
 use crate::{LinkMessage, Message, Outcome, Output};
 
 /// Every link of the line carries beliefs both ways.
-fn converged(nodes: usize, seed: u64) -> Wire {
-    let mut wire = Wire::line(nodes, seed);
+pub fn converged(nodes: usize, seed: u64) -> Wire {
+    converged_in(Format::LATEST, nodes, seed)
+}
+
+pub fn converged_in(format: Format, nodes: usize, seed: u64) -> Wire {
+    let mut wire = Wire::in_format(format, nodes, seed, ROUTING);
     (0..nodes)
         .for_each(|index| wire.write(index, originations(index as u32..index as u32 + 1), true));
     wire.run(2_500 + seed * 137 % 1_000);
     wire
 }
 
-fn pause_all(wire: &mut Wire, ms: u64) {
+/// A fleet is in the second format while it is upgraded.
+fn in_each_format<T: Clone>(
+    cases: impl IntoIterator<Item = T>,
+) -> impl Iterator<Item = (Format, T)> {
+    cases.into_iter().flat_map(|case| [(Format::Second, case.clone()), (Format::Third, case)])
+}
+
+pub fn pause_all(wire: &mut Wire, ms: u64) {
     for (index, end) in wire.ends.iter_mut().enumerate() {
         end.paused_until = end.paused_until.max(wire.now.plus_ms(ms + 200 * index as u64));
     }
     wire.run(ms);
 }
 
-fn resets(wire: &Wire) -> Vec<usize> {
+pub fn resets(wire: &Wire) -> Vec<usize> {
     (0..wire.ends.len()).map(|index| wire.resets(index).len()).collect()
 }
 
 #[test]
 fn a_pause_of_the_whole_fleet_resets_nothing_and_sends_only_what_is_new() {
-    for pause_ms in [5_000, 8_000, 50_000] {
-        let mut wire = converged(4, 0);
+    for (format, pause_ms) in in_each_format([5_000, 8_000, 50_000]) {
+        let mut wire = converged_in(format, 4, 0);
         wire.write(0, originations(10..11), true);
         wire.run(1);
         pause_all(&mut wire, pause_ms);
@@ -117,8 +128,10 @@ fn a_peer_that_died_in_the_pause_costs_only_its_own_link() {
 
 #[test]
 fn a_planned_restart_under_load_resets_nothing() {
-    for (seed, down_ms) in [0, 300, 2_000, 4_500, 7_000, 11_000].into_iter().enumerate() {
-        let mut wire = converged(3, seed as u64);
+    for (format, (seed, down_ms)) in
+        in_each_format([0, 300, 2_000, 4_500, 7_000, 11_000].into_iter().enumerate())
+    {
+        let mut wire = converged_in(format, 3, seed as u64);
         wire.max_delay_ms = 20;
         for number in 10..150 {
             wire.write(number as usize % 2 * 2, originations(number..number + 1), true);
@@ -185,15 +198,15 @@ fn so_do_they_at_any_overlap_within_three_hold_times() {
 /// What the second signs as it stops does not reach the first, and nobody may sign further ahead.
 #[test]
 #[should_panic(expected = "a link was reset")]
-fn known_issue_so_do_they_if_their_absences_last_longer_together() {
+fn known_issue_overlapping_restarts_of_over_three_hold_times_keep_their_link() {
     assert_eq!(resets_after_restarts([0..11, 10..21]), [0; 3], "a link was reset");
 }
 
 /// The neighbour withdraws a route after it has signed ahead, and then lives or dies.
 #[test]
 fn saved_renewals_keep_a_withdrawn_route_no_longer_than_three_hold_times() {
-    for dies in [false, true] {
-        let mut wire = converged(2, 0);
+    for (format, dies) in in_each_format([false, true]) {
+        let mut wire = converged_in(format, 2, 0);
         wire.stop(1);
         wire.run(500);
         wire.write(0, originations(0..1), false);
@@ -213,12 +226,11 @@ fn saved_renewals_keep_a_withdrawn_route_no_longer_than_three_hold_times() {
 
 #[test]
 fn stops_at_any_moment_under_load_convict_nobody_and_converge() {
-    for seed in 0..30 {
-        let (mut wire, mut rng) = (converged(3, seed), ChaCha8Rng::seed_from_u64(seed));
+    for (format, seed) in in_each_format(0..30) {
+        let (mut wire, mut rng) = (converged_in(format, 3, seed), ChaCha8Rng::seed_from_u64(seed));
         if seed % 2 == 0 {
             (wire.loss, wire.duplication, wire.max_delay_ms) = (0.03, 0.05, 60);
         }
-        wire.outdated.extend((seed % 5 == 0).then_some(1));
         let mut is_down = [false; 3];
         for _ in 0..30 {
             for _ in 0..4 {
@@ -289,20 +301,6 @@ fn a_peer_that_holds_more_than_the_restarted_log_gets_a_new_session() {
 }
 
 #[test]
-fn a_peer_that_cannot_resume_gets_a_new_session_within_a_heartbeat() {
-    let mut wire = converged(2, 0);
-    wire.outdated.insert(1);
-    wire.stop_for(0, 500);
-    wire.run(1_100);
-    assert_eq!(wire.counters(0).sessions_opened, 1);
-    wire.run(8_000);
-    assert_eq!(resets(&wire), [0, 1]);
-    assert_eq!(wire.resets(1)[0].0, ResetReason::Reopened);
-    assert!(wire.holds(1, &route(0)) && wire.holds(0, &route(1)));
-    wire.audit();
-}
-
-#[test]
 fn a_shorter_hold_time_resets_no_live_link() {
     let mut wire = converged(2, 0);
     wire.amend(|roster| roster.timing.hold_ms = 60_000);
@@ -315,9 +313,11 @@ fn a_shorter_hold_time_resets_no_live_link() {
 
 #[test]
 fn a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats() {
-    for (hold_ms, seconds) in (1..20).flat_map(|seconds| [(6_000, seconds), (3_000, seconds)]) {
+    for (format, (hold_ms, seconds)) in
+        in_each_format((1..20).flat_map(|seconds| [(6_000, seconds), (3_000, seconds)]))
+    {
         for (is_cut, has_unsent) in [(false, false), (false, true), (true, false), (true, true)] {
-            let mut wire = converged(3, 0);
+            let mut wire = converged_in(format, 3, 0);
             wire.amend(|roster| roster.timing.hold_ms = 60_000);
             wire.run(seconds * 1_000);
             wire.cuts.extend(is_cut.then_some((0, 1)));
@@ -340,7 +340,11 @@ fn a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats() 
                 _ => false,
             });
             if let Some(reset) = reset.filter(|it| it.position > moved.position) {
-                assert!(reset.time.ms_since(heard.unwrap().time) <= hold_ms, "after {seconds} s");
+                let ran_until = match records[reset.position as usize - 1].entry {
+                    Entry::Away { since } => since,
+                    _ => reset.time,
+                };
+                assert!(ran_until.ms_since(heard.unwrap().time) <= hold_ms, "after {seconds} s");
             }
             wire.audit();
         }
@@ -388,9 +392,9 @@ fn a_long_hold_time_makes_a_restarted_node_wait_no_longer_for_a_dead_peer() {
 #[test]
 fn a_shorter_hold_time_resets_no_link_of_a_node_in_a_planned_stop() {
     let holds = [(60_000, 6_000), (60_000, 3_000), (6_000, 3_000), (600_000, 20_000)];
-    for (long_ms, short_ms) in holds {
+    for (format, (long_ms, short_ms)) in in_each_format(holds) {
         for lowered_after_ms in [500, short_ms] {
-            let mut wire = converged(2, 0);
+            let mut wire = converged_in(format, 2, 0);
             wire.amend(|roster| roster.timing.hold_ms = long_ms);
             wire.run(7_000);
             wire.stop(1);
@@ -421,8 +425,12 @@ fn a_long_hold_time_leaves_a_slowly_starting_node_its_wait_for_a_live_peer() {
 }
 
 /// Node 1 is paused or down for 14 s, and the roster changes shortly before it is back.
-fn change_roster_in_an_absence(seed: u64, change: impl FnOnce(&mut Roster)) -> (Wire, Time) {
-    let mut wire = converged(4, seed);
+fn change_roster_in_an_absence(
+    format: Format,
+    seed: u64,
+    change: impl FnOnce(&mut Roster),
+) -> (Wire, Time) {
+    let mut wire = converged_in(format, 4, seed);
     wire.ends[1].paused_until = wire.now.plus_ms(14_000);
     wire.run(10_000);
     wire.write(0, originations(10..11), true);
@@ -444,8 +452,10 @@ fn change_roster_in_an_absence(seed: u64, change: impl FnOnce(&mut Roster)) -> (
 
 #[test]
 fn new_rules_are_not_dated_into_an_absence() {
-    for (seed, hold_ms) in (0..).zip([6_000, 6_000, 3_000, 5_500, 60_000, 60_000]) {
-        let (wire, back) = change_roster_in_an_absence(seed, |roster| {
+    for (format, (seed, hold_ms)) in
+        in_each_format((0..).zip([6_000, 6_000, 3_000, 5_500, 60_000, 60_000]))
+    {
+        let (wire, back) = change_roster_in_an_absence(format, seed, |roster| {
             roster.program +=
                 "derived known(it: prefix).\nrule know: known(P) :- route(P, _, _, _).\n";
             roster.timing.hold_ms = hold_ms;
@@ -456,18 +466,19 @@ fn new_rules_are_not_dated_into_an_absence() {
     }
 }
 
-/// An excluded peer renews nothing, so its word lasts for the hold time, like that of one that died.
+/// An excluded peer renews nothing, so in the second format its word lasts only for the hold time.
 #[test]
-fn nor_is_an_exclusion() {
-    for (seed, excluded) in (0..).zip([2, 2, 3, 3]) {
-        let (wire, back) = change_roster_in_an_absence(seed, |roster| {
+fn an_exclusion_is_not_dated_into_an_absence() {
+    for (format, (seed, excluded)) in in_each_format((0..).zip([2, 2, 3, 3])) {
+        let (wire, back) = change_roster_in_an_absence(format, seed, |roster| {
             roster.nodes[excluded].standing = Standing::Quarantined;
         });
         let resets = wire.resets(1);
         assert_eq!(resets.len(), usize::from(excluded == 2), "seed {seed}");
-        assert!(
-            resets.iter().all(|it| it.0 == ResetReason::Silent && back.ms_since(it.1) < 10_000)
-        );
+        assert!(resets.iter().all(|&(reason, time)| match format {
+            Format::Third => reason == ResetReason::Excluded && time >= back,
+            _ => reason == ResetReason::Silent && back.ms_since(time) < 10_000,
+        }));
         assert!(wire.holds(1, &route(10)) && !wire.holds(1, &route(3)));
     }
 }
@@ -490,8 +501,7 @@ fn a_stopped_node_keeps_a_neighbours_routes_until_that_is_excluded() {
 
 /// It has asked for no renewals ahead.
 #[test]
-#[should_panic(expected = "before the exclusion")]
-fn known_issue_so_does_a_paused_node() {
+fn a_paused_node_keeps_a_neighbours_routes_until_that_is_excluded() {
     let mut wire = converged(4, 0);
     wire.ends[1].paused_until = wire.now.plus_ms(11_000);
     wire.run(8_000);
@@ -505,8 +515,10 @@ fn known_issue_so_does_a_paused_node() {
 /// The peer claims an absence again and again, and acknowledges nothing.
 #[test]
 fn a_claimed_absence_leaves_a_withdrawal_out_no_longer_than_a_slow_peer_could() {
-    for (sender_away_ms, limit_ms) in [(0, 12_000), (40_000, 52_000), (100_000, 60_000)] {
-        let mut wire = converged(2, 0);
+    for (format, (sender_away_ms, limit_ms)) in
+        in_each_format([(0, 12_000), (40_000, 52_000), (100_000, 60_000)])
+    {
+        let mut wire = converged_in(format, 2, 0);
         let held = wire.ends[1].recorder.links[&NodeId(0)].receiver.cursor().unwrap();
         wire.kill(1);
         wire.write(0, originations(0..1), false);
@@ -537,12 +549,14 @@ fn a_claimed_absence_leaves_a_withdrawal_out_no_longer_than_a_slow_peer_could() 
         }
         // The sender counts its absence from when it last ran, and that was at the send.
         let left_out_ms = left_out_until.ms_since(withdrawal.time);
-        assert!((limit_ms - 500..=limit_ms + 10).contains(&left_out_ms), "{left_out_ms}");
+        let is_all_absence = format == Format::Third && sender_away_ms > limit_ms;
+        let expected_ms = if is_all_absence { 0..=0 } else { limit_ms - 500..=limit_ms + 10 };
+        assert!(expected_ms.contains(&left_out_ms), "{left_out_ms}");
     }
 }
 
 /// What node 0 signs for node 1.
-fn answer_to(wire: &mut Wire, ask: LinkMessage) -> Vec<Commitment> {
+pub fn answer_to(wire: &mut Wire, ask: LinkMessage) -> Vec<Commitment> {
     let (now, mut out) = (wire.moment(0), Vec::new());
     wire.ends[0].recorder.receive(now, NodeId(1), ask, &mut out);
     let signed = out.into_iter().flat_map(|output| match output {
@@ -570,8 +584,8 @@ fn messages_that_a_long_pause_kept_from_a_peer_reach_it_without_a_reset() {
 
 #[test]
 fn any_mix_of_absences_convicts_nobody_and_converges() {
-    for seed in 0..12 {
-        let (mut wire, mut rng) = (converged(4, seed), ChaCha8Rng::seed_from_u64(seed));
+    for (format, seed) in in_each_format(0..12) {
+        let (mut wire, mut rng) = (converged_in(format, 4, seed), ChaCha8Rng::seed_from_u64(seed));
         (wire.loss, wire.duplication, wire.max_delay_ms) = (0.03, 0.05, 60);
         for _ in 0..12 {
             let (node, ms) = (rng.random_range(0..4), rng.random_range(0..14_000));
@@ -614,8 +628,9 @@ fn assert_appeared_once_since(wire: &Wire, index: usize, number: u32, since: Tim
 
 #[test]
 fn a_node_that_was_paused_logs_a_message_when_it_takes_it() {
-    for (seed, pause_ms) in (0..12).map(|seed| (seed, 6_500 + 400 * seed)) {
-        let mut wire = converged(3, seed);
+    for (format, (seed, pause_ms)) in in_each_format((0..12).map(|seed| (seed, 6_500 + 400 * seed)))
+    {
+        let mut wire = converged_in(format, 3, seed);
         let woke = wire.now.plus_ms(pause_ms);
         wire.ends[2].paused_until = woke;
         wire.run(100 * seed);
@@ -628,8 +643,8 @@ fn a_node_that_was_paused_logs_a_message_when_it_takes_it() {
 }
 
 /// Node 0 has sent a route to node 1, which has yet to take it.
-fn with_a_route_on_its_way(nodes: usize) -> Wire {
-    let mut wire = converged(nodes, 0);
+fn with_a_route_on_its_way(format: Format, nodes: usize) -> Wire {
+    let mut wire = converged_in(format, nodes, 0);
     wire.write(0, originations(10..11), true);
     wire.run(1);
     assert!(wire.is_sending(0) && !wire.holds(1, &route(10)));
@@ -640,8 +655,10 @@ fn with_a_route_on_its_way(nodes: usize) -> Wire {
 #[test]
 fn a_message_that_waited_out_a_long_pause_of_both_ends_is_logged_when_it_is_taken() {
     let pauses = [16_000, 50_000, 60_000, 64_000, 100_000, 200_000];
-    for (pause_ms, sender_lag_ms) in pauses.into_iter().flat_map(|ms| [(ms, 0), (ms, 2_000)]) {
-        let mut wire = with_a_route_on_its_way(4);
+    for (format, (pause_ms, sender_lag_ms)) in
+        in_each_format(pauses.into_iter().flat_map(|ms| [(ms, 0), (ms, 2_000)]))
+    {
+        let mut wire = with_a_route_on_its_way(format, 4);
         let woke = wire.now.plus_ms(pause_ms);
         wire.ends[0].paused_until = woke.plus_ms(sender_lag_ms);
         pause_all(&mut wire, pause_ms);
@@ -654,7 +671,7 @@ fn a_message_that_waited_out_a_long_pause_of_both_ends_is_logged_when_it_is_take
 
 #[test]
 fn a_message_from_a_sender_that_gave_up_is_logged_when_it_is_taken() {
-    let mut wire = with_a_route_on_its_way(2);
+    let mut wire = with_a_route_on_its_way(Format::LATEST, 2);
     let woke = wire.now.plus_ms(30_000);
     wire.ends[1].paused_until = woke;
     wire.run(42_000);
@@ -664,7 +681,7 @@ fn a_message_from_a_sender_that_gave_up_is_logged_when_it_is_taken() {
 
 #[test]
 fn a_message_from_a_sender_that_died_is_not_dated_into_a_pause() {
-    let mut wire = with_a_route_on_its_way(2);
+    let mut wire = with_a_route_on_its_way(Format::LATEST, 2);
     wire.kill(0);
     pause_all(&mut wire, 9_000);
     wire.run(6_000);
@@ -686,18 +703,8 @@ fn a_dead_peer_dates_no_message_of_another_into_a_pause() {
     wire.audit();
 }
 
-#[test]
-fn a_paused_node_keeps_its_link_from_a_sender_that_signs_no_renewal() {
-    let mut wire = with_a_route_on_its_way(2);
-    wire.outdated.insert(0);
-    wire.ends[1].paused_until = wire.now.plus_ms(9_000);
-    wire.run(14_000);
-    assert!(wire.resets(1).is_empty() && wire.holds(1, &route(10)));
-    wire.audit();
-}
-
-fn paused_while_its_sender_stops() -> (Wire, Time) {
-    let mut wire = with_a_route_on_its_way(2);
+fn paused_while_its_sender_stops(format: Format) -> (Wire, Time) {
+    let mut wire = with_a_route_on_its_way(format, 2);
     let woke = wire.now.plus_ms(7_000);
     wire.ends[1].paused_until = woke;
     wire.stop_for(0, 11_000);
@@ -707,28 +714,27 @@ fn paused_while_its_sender_stops() -> (Wire, Time) {
 
 #[test]
 fn a_paused_node_keeps_its_link_from_a_sender_that_is_restarting() {
-    let (wire, _) = paused_while_its_sender_stops();
-    assert!(wire.resets(1).is_empty() && wire.holds(1, &route(10)));
-    wire.audit();
+    for format in [Format::Second, Format::Third] {
+        let (wire, _) = paused_while_its_sender_stops(format);
+        assert!(wire.resets(1).is_empty() && wire.holds(1, &route(10)));
+        wire.audit();
+    }
 }
 
-/// The only other way is a reset, which would be dated back as well.
 #[test]
-#[should_panic(expected = "] before ")]
-fn known_issue_a_paused_node_dates_a_message_by_its_send_if_the_sender_has_stopped() {
-    let (wire, woke) = paused_while_its_sender_stops();
+fn a_paused_node_dates_a_message_by_its_return_although_the_sender_has_stopped() {
+    let (wire, woke) = paused_while_its_sender_stops(Format::Third);
     assert_appeared_once_since(&wire, 1, 10, woke);
 }
 
 /// Pauses of up to 75 s, with messages on their way, and restarts in and after them.
 #[test]
 fn long_pauses_lose_double_and_reorder_no_message() {
-    for seed in 0..20 {
-        let (mut wire, mut rng) = (converged(3, seed), ChaCha8Rng::seed_from_u64(seed));
+    for (format, seed) in in_each_format(0..20) {
+        let (mut wire, mut rng) = (converged_in(format, 3, seed), ChaCha8Rng::seed_from_u64(seed));
         if seed % 2 == 0 {
             (wire.loss, wire.duplication, wire.max_delay_ms) = (0.03, 0.05, 60);
         }
-        wire.outdated.extend((seed % 5 == 0).then_some(1));
         for _ in 0..4 {
             for _ in 0..6 {
                 let (number, present) = (rng.random_range(10..16), rng.random());

@@ -2,6 +2,7 @@
 
 mod absences;
 mod accuser;
+mod away;
 mod capacity;
 mod forger;
 mod links;

@@ -38,18 +38,17 @@ fn a_restart_recalls_a_state_of_several_batches_in_order() {
 }
 
 #[test]
-fn a_restart_after_a_long_outage_dates_its_resets_at_the_expiry() {
+fn a_restart_after_a_long_outage_dates_its_resets_at_the_return() {
     let mut wire = Wire::line(2, 0);
     wire.write(0, originations(0..1), true);
     wire.run(1_500);
-    let stopped = wire.now;
     wire.ends[1].paused_until = wire.now.plus_ms(60_000);
     wire.run(30_000);
     wire.restart(1);
     let [(ResetReason::Restarted, time)] = wire.resets(1)[..] else {
         panic!("{:?}", wire.resets(1))
     };
-    assert!(time.ms_since(stopped) <= 6_000);
+    assert_eq!(time, wire.now);
     wire.audit();
 }
 
