@@ -2,6 +2,7 @@
 //! and the first screen, but never the edges between vertices.
 
 mod absence;
+mod choices;
 mod effects;
 mod late;
 mod lookups;
@@ -11,6 +12,7 @@ use inquest_check::Answer;
 use inquest_check::answer::{Kind, Vertex};
 use inquest_query::screen::Screen;
 use inquest_roster::Time;
+use itertools::Itertools;
 use jiff::tz::TimeZone;
 
 use crate::case::{Question, Verb};
@@ -81,6 +83,16 @@ impl Hearing<'_> {
 
     fn value_at(&self, moment: usize) -> Option<Row> {
         self.value(&self.past.at(moment))
+    }
+
+    /// Whether the key passed through a value that it did not settle at, in the round of a change that
+    /// it can rest on. The model has only settled values, and cannot tell which change did that.
+    fn may_have_stirred(&self, change: usize) -> bool {
+        let (past, pattern, round) = (self.past, &self.question.pattern, self.past.round(change));
+        let logged = self.played.logged(pattern).into_iter();
+        let logged = logged.filter(|it| past.last_by(it.0).is_some_and(|at| round.contains(&at)));
+        let values = [self.value_at(round.start)].into_iter().chain(logged.map(|it| it.1));
+        values.dedup().count() > 2 && past.reach([pattern.clone()]).has(&past.changes[change].key)
     }
 
     fn is_about_a_renewal(&self) -> bool {

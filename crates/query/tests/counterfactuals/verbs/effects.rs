@@ -11,7 +11,7 @@ use crate::model::Fleet;
 use crate::past::combinations;
 
 /// In how many drawn states a change must make no difference to a key, to have nothing to do with it.
-const UPHEAVALS: usize = 2_000;
+const UPHEAVALS: usize = 20_000;
 
 impl Hearing<'_> {
     pub fn effects(&self) -> Ruling {
@@ -47,7 +47,7 @@ impl Hearing<'_> {
             require(is_effect, "names a bystander", show(key))?;
         }
 
-        let later = past.rests(&(at + 1..past.end()));
+        let later = Vec::from_iter(past.round(at).end..=past.end());
         let is_lost =
             |key: &&Key| later.iter().all(|&it| past.at(it).select(&key.pattern()).is_empty());
         let is_derived =

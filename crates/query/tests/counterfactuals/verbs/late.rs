@@ -41,6 +41,7 @@ impl Hearing<'_> {
         self.names_only("names a bystander", |it| {
             let span = past.episode(it).start..round.end;
             it < round.end && past.bears_on(it, &span, &self.question.pattern)
+                || round.contains(&it) && self.may_have_stirred(it)
         })?;
         self.admits_gaps()
     }
@@ -85,7 +86,12 @@ impl Hearing<'_> {
                 || past.bears_on(it, &past.round(it), &self.question.pattern)
         };
         // An application that merely thinks again kept nothing waiting.
-        let is_news = |&it: &usize| past.changes[it].key != choice.key && self.is_ground(it, at);
+        let is_news = |&it: &usize| {
+            let allowed = |edit| [it, at].map(|moment| past.allows(&past.at(moment), &edit));
+            let has_turned = allowed(choice.done()) == [false, true]
+                || allowed(choice.undone()) == [true, false];
+            past.changes[it].key != choice.key && (has_turned || self.is_retry(at))
+        };
         let Some(prompt) = (0..at).rfind(prompts).filter(is_news) else { return Ok(()) };
         let (start, kind) = (self.settled_after(prompt), "omits the wait for a choice");
         self.accounts_for(kind, start, choice.time, |wait| wait.kind == WaitKind::Choice)

@@ -3,10 +3,8 @@
 use itertools::Itertools;
 
 use super::{Hearing, Ruling, forbid, require, row, time};
-use crate::model::Fleet;
-use crate::past::{Change, Span};
-use crate::reach::readers;
-use crate::syntax::Kind;
+use crate::facts::show;
+use crate::past::Span;
 
 impl Hearing<'_> {
     pub fn why(&self) -> Ruling {
@@ -42,7 +40,10 @@ impl Hearing<'_> {
         let spans = spans.chain([self.window.clone()]).collect_vec();
         let around = |change| spans.iter().filter(move |span| span.contains(&change));
         self.names_only("names a bystander", |it| {
-            around(it).any(|span| past.bears_on(it, span, &self.question.pattern))
+            around(it).any(|span| {
+                past.bears_on(it, span, &self.question.pattern)
+                    || !self.differs_across(span) && self.may_have_stirred(it)
+            })
         })?;
         self.names_only("names a change that was undone", |it| {
             around(it).any(|span| {
@@ -56,93 +57,6 @@ impl Hearing<'_> {
         })
     }
 
-    /// A choice that ends another leads on to what ended the old one's grounds, or else its results.
-    pub(super) fn follows_choices(&self) -> Ruling {
-        let past = self.past;
-        let is_decisive = |&at: &usize| {
-            let undone = [past.changes[at].undone()];
-            let stands = past.last_of(&undone[0].0) == Some(at);
-            self.value_at(at) != self.value_at(at + 1)
-                || stands
-                    && self.value(&past.with(past.end(), &undone)) != self.value_at(past.end())
-        };
-        for choice in
-            self.named().filter(|&it| past.is_choice(&past.changes[it].key)).filter(is_decisive)
-        {
-            let old = past.changes[choice].undone();
-            let (has_grounds, reach) =
-                (|fleet: &Fleet| past.allows(fleet, &old), past.reach([old.0.pattern()]));
-            let mut earlier =
-                self.named().filter(|&it| it < choice && past.changes[it].key != old.0);
-            if !has_grounds(&past.at(choice)) {
-                let ended_them = |it| {
-                    it < choice
-                        && past.can_alter(
-                            it,
-                            &(past.episode(it).start..choice),
-                            &reach,
-                            has_grounds,
-                        )
-                };
-                require(
-                    self.named().any(ended_them),
-                    "omits what ended a choice's grounds",
-                    past.show(choice),
-                )?;
-            } else if self.is_retry(choice) {
-                let is_named = earlier.any(|it| self.is_ground(it, choice));
-                require(is_named, "omits what ended an attempt", past.show(choice))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether a choice replaces one from which its node had derived something, but no longer did.
-    fn is_retry(&self, choice: usize) -> bool {
-        let (past, Change { key, before, after, .. }) = (self.past, &self.past.changes[choice]);
-        let mut readers = readers(&past.model.program, key);
-        readers.retain(|it| past.model.program.table(&it.table).kind == Kind::Derived);
-        let works = |moment| {
-            let (with, without) = (past.at(moment), past.with(moment, [&(key.clone(), None)]));
-            readers.iter().any(|it| with.select(it).len() > without.select(it).len())
-        };
-        let is_idle = readers.iter().all(|it| past.at(choice).select(it).is_empty());
-        let made = past.changes[..choice].iter().rposition(|it| it.key == *key);
-        let made = made.filter(|_| is_idle && before.is_some() && after.is_some());
-        made.is_some_and(|made| past.rests(&(made + 1..choice)).into_iter().any(works))
-    }
-
-    /// Each root cause matters itself, or bears on the grounds of a choice that does.
-    pub(super) fn names_only(&self, kind: &'static str, matters: impl Fn(usize) -> bool) -> Ruling {
-        let past = self.past;
-        let mut idle =
-            self.causes.iter().filter(|it| !it.change.is_some_and(&matters)).collect_vec();
-        let mut choices = Vec::new();
-        for at in (0..past.end()).rev().filter(|&at| past.is_choice(&past.changes[at].key)) {
-            let has_earlier = idle.iter().any(|it| it.change.is_some_and(|it| it < at));
-            if has_earlier && (matters(at) || choices.iter().any(|&to| self.is_ground(at, to))) {
-                idle.retain(|it| !it.change.is_some_and(|it| self.is_ground(it, at)));
-                choices.push(at);
-            }
-        }
-        forbid(kind, idle.first().map(|it| it.show()))
-    }
-
-    /// Whether a change bears on what allows a later choice or the one that it ends, or on what the
-    /// latter gave at its node.
-    pub(super) fn is_ground(&self, change: usize, choice: usize) -> bool {
-        let (past, made) = (self.past, &self.past.changes[choice]);
-        let Change { key, before, .. } = made;
-        let readers = if before.is_some() { readers(&past.model.program, key) } else { Vec::new() };
-        let grounds = |fleet: &Fleet| {
-            let results = readers.iter().map(|it| fleet.select(it)).collect_vec();
-            ([made.undone(), made.done()].map(|it| past.allows(fleet, &it)), results)
-        };
-        let reach = past.reach(readers.iter().cloned().chain([key.pattern()]));
-        change < choice
-            && past.can_alter(change, &(past.episode(change).start..choice), &reach, grounds)
-    }
-
     fn explains_difference(&self, span: &Span) -> Ruling {
         let (past, new) = (self.past, self.value_at(span.end));
         let named = self.named().filter(|it| span.contains(it)).map(|it| &past.changes[it]);
@@ -150,7 +64,7 @@ impl Hearing<'_> {
         let is_named = |key| named.clone().any(|it| it.key == key && gives_new(it.done()));
         let mut needed = past.keys(span).filter(|key| !gives_new(past.as_at(span.start, key)));
         let omitted = needed.find(|&key| !is_named(key.clone()));
-        let omitted = omitted.map(|key| crate::facts::show(&past.as_at(span.end, key)));
+        let omitted = omitted.map(|key| show(&past.as_at(span.end, key)));
         forbid("omits a change that the new value needs", omitted)?;
 
         let edits = named.map(|change| past.as_at(span.end, &change.key)).collect_vec();
