@@ -6,6 +6,7 @@ use itertools::Itertools;
 use super::{Cause, Hearing, Ruling, forbid, require};
 use crate::cures::Cures;
 use crate::facts::{Edit, Pattern, show};
+use crate::syntax::{Value, node_number};
 
 impl Hearing<'_> {
     pub fn why_not(&self) -> Ruling {
@@ -34,7 +35,7 @@ impl Hearing<'_> {
             let kind = "calls unreachable what would not help";
             return require(!cures.survive(&removals), kind, self.causes[0].show());
         } else if let edits @ [edit, ..] = &cures.of_one_edit()[..] {
-            let is_named = cures.is_among(&self.all_remedies());
+            let is_named = self.names_a_path_loop() || cures.is_among(&self.all_remedies());
             require(is_named, "names no cure, though one edit would do", show(edit))?;
             // With no change to blame and no choice awaited, the values that stand are the obstacle.
             if alone.is_empty() && !edits.iter().any(|it| past.is_choice(&it.0)) {
@@ -143,6 +144,19 @@ impl Hearing<'_> {
                 && goals.iter().all(|it| it.do_without(&own, &likely))
         });
         forbid("names a bystander", idle.map(Cause::show))
+    }
+
+    /// A path that would pass a node twice is an obstacle of its own, and no input is at fault for it.
+    /// The model must have such a path at that node.
+    fn names_a_path_loop(&self) -> bool {
+        let held = self.past.model.results(&self.past.at(self.past.end()));
+        self.causes.iter().any(|Cause { vertex, .. }| {
+            let rows = held.iter().filter(|(key, _)| Some(key.node) == node_number(&vertex.node));
+            let mut paths =
+                rows.flat_map(|(_, row)| row.iter()).filter(|it| matches!(it, Value::Path(_)));
+            let note = vertex.note.as_ref().filter(|note| note.contains(" not in "));
+            note.is_some_and(|note| paths.any(|path| note.contains(&path.to_string())))
+        })
     }
 
     fn names(&self, (key, _): &Edit) -> bool {
