@@ -47,6 +47,19 @@ fn changes_that_take_over_together_from_an_undone_cause_are_named() {
     assert_eq!(parts.map(|it| causes.contains(&it)), [false, true, true, false]);
 }
 
+/// `r-0` counts anyone's vote, and nothing in its log points to `r-1`.
+#[test]
+#[should_panic(expected = "what kept the vote back is not named")]
+fn known_issue_a_cause_at_a_stranger_that_never_sent_anything_is_missed() {
+    let mut stage = voters(1, 0);
+    let cause = format!("r-1@{}", stage.retract(1, "down(r-0)"));
+    stage.put(1, "yes(other)");
+    stage.put(0, "on(other)");
+    stage.wait(1);
+    let causes = burst(&stage, 0, "tally(other)").root_causes;
+    assert!(causes.contains(&cause), "what kept the vote back is not named");
+}
+
 #[test]
 fn a_threshold_on_a_large_table_is_explained_whole() {
     let answer = burst(&items(3_000, 40), 0, "full(k)");
