@@ -19,7 +19,8 @@ The ground truth judges each partial answer. All 971 single edits of the exhaust
 **A judge that was too strict.** It first demanded that no vertex be verified in a partial answer and faulty in the complete one. But a true record turns faulty once its node is shown to have kept it
 for too long, or to have signed a message under its position (seed 102, `equivocate`). A partial answer that lacks that other log verifies the record, which did happen. So records are judged by the ground truth, and that rule holds only absences.
 
-**Found on the way.** The simulator had never asked `effects NODE`. It showed a send from just before the lookback as in flight, although it had arrived and been replaced.
+**Found on the way.** The simulator had never asked `effects NODE`. It showed a send from just before the lookback as in flight, although it had arrived and been replaced. One that a reset had dropped before the lookback showed so too.
+Only pages from before the lookback could tell, so such a send is no longer shown in flight at all.
 
 # A question that used all of its time said `retry`
 

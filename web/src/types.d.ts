@@ -179,6 +179,7 @@ export interface Fleet {
   faults_complete: boolean;
   /** Nodes that are out, and whose logs a restore may have cut short. */
   cut_short: string[];
+  needs_recovery: string | null;
   nodes: {
     name: string;
     standing: "active" | "quarantined" | "retired";

@@ -61,7 +61,7 @@ impl Simulate {
             return Ok(());
         }
         let (seed, started) =
-            (seed.unwrap_or_else(|| rand::random::<u32>().into()), Instant::now());
+            (seed.unwrap_or_else(|| rand::random_range(..10_000_000_000)), Instant::now());
         let ended = AtomicU64::new(0);
         let summary = sim::simulate(seed, runs, lie, |_| {
             if std::io::stderr().is_terminal() {
