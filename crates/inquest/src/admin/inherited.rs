@@ -19,8 +19,9 @@ pub async fn doubts(survey: &Survey, inventories: &Inventories) -> Result<Vec<Do
     if survey.rosters.format() >= Format::Third {
         return Ok(Vec::new());
     }
-    let ((pieces, listers), duties) = (listed(survey).await?, survey.rosters.duties());
-    let heard = listers.intersection(&inventories.answered).filter(|&&it| duties.is_notary(it));
+    let ((pieces, listers), duties) =
+        (listed(survey, &inventories.answered).await?, survey.rosters.duties());
+    let heard = listers.iter().filter(|&&it| duties.is_notary(it));
     ensure!(
         heard.count() >= duties.quorum(),
         "too few notaries have listed the losses that they know of; try again"
@@ -49,7 +50,10 @@ pub async fn doubts(survey: &Survey, inventories: &Inventories) -> Result<Vec<Do
 }
 
 /// Every piece that checks, and the nodes that have given their whole lists.
-async fn listed(survey: &Survey) -> Result<(Vec<Evidence>, BTreeSet<NodeId>)> {
+async fn listed(
+    survey: &Survey,
+    asked: &BTreeSet<NodeId>,
+) -> Result<(Vec<Evidence>, BTreeSet<NodeId>)> {
     let cluster = Cluster::new(survey.rosters.clone())?;
     let checks = |it: &Evidence| {
         it.kept().map_or_else(|| it.verify(&cluster), |kept| kept.check(&cluster)).is_ok()
@@ -62,7 +66,7 @@ async fn listed(survey: &Survey) -> Result<(Vec<Evidence>, BTreeSet<NodeId>)> {
         pieces.extend(is_true.then_some((hash, piece)));
         is_true
     };
-    let mut skips: Vec<_> = survey.running.keys().map(|&node| (node, 0)).collect();
+    let mut skips: Vec<_> = asked.iter().map(|&node| (node, 0)).collect();
     for _ in 0..MAX_PAGES {
         let calls = skips.drain(..).map(|(node, skip)| (node, Request::Losses { skip }));
         let mut replies = survey.call_patiently(calls);

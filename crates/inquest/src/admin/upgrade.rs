@@ -1,5 +1,7 @@
 //! `inquest roster upgrade`: moves the roster to the newest format that the running nodes read.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use inquest_net::Dir;
 use inquest_roster::{Format, Roster};
@@ -8,6 +10,10 @@ use serde_json::json;
 use super::inventory::Inventories;
 use super::survey::Survey;
 use super::{Outcome, Root, inherited, names, spread};
+
+/// Long enough for a fleet that has just been started.
+const SEAL_PATIENCE: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(200);
 
 /// Which nodes must answer for a move to the latest format.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,8 +26,12 @@ pub enum Presence {
 
 pub async fn upgrade(dir: &Dir, presence: Presence) -> Result<Outcome> {
     let root = Root::take(dir)?;
-    let survey = Survey::take(dir).await?;
-    let (base, hindrance) = (survey.rosters.clone(), hindrance(&survey, presence));
+    let mut survey = Survey::take(dir).await?;
+    let (base, mut hindrance) = (survey.rosters.clone(), hindrance(&survey, presence));
+    // Doubts that are worked out from a stale table would be too wide, and for good.
+    if hindrance.is_none() && base.format() < Format::LATEST && !is_sealing(&mut survey).await {
+        hindrance = Some("get sealing going (see `inquest status`)".into());
+    }
     let format = if hindrance.is_some() { Format::Second } else { Format::LATEST };
     let next = if format <= base.format() {
         base.clone()
@@ -60,4 +70,16 @@ fn hindrance(survey: &Survey, presence: Presence) -> Option<String> {
     let voters = duties.notaries().iter().filter(|it| survey.running.contains_key(it)).count();
     let is_enough = down.is_empty() || presence == Presence::Quorum && voters >= duties.quorum();
     (!is_enough).then(|| format!("start {}", names(roster, &down)))
+}
+
+async fn is_sealing(survey: &mut Survey) -> bool {
+    let (began, mut first) = (Instant::now(), None);
+    while began.elapsed() < SEAL_PATIENCE {
+        if survey.seal.as_ref().is_some_and(|it| it.height() != *first.get_or_insert(it.height())) {
+            return true;
+        }
+        tokio::time::sleep(POLL).await;
+        survey.fetch_seal(survey.in_office()).await;
+    }
+    false
 }

@@ -8,6 +8,7 @@ use inquest_net::{Call, Former, Handler, Lane, Mesh, Refusal, Request, Response,
 use inquest_roster::{Format, Incarnation, NodeId, Roster, Rosters, Signer, decode};
 use tokio::runtime::Runtime;
 
+use crate::founding::lose_disk;
 use crate::site::{Site, eventually};
 
 const NAMES: [&str; 4] = ["r-0", "r-1", "r-2", "r-3"];
@@ -108,6 +109,24 @@ fn a_loss_that_was_admitted_in_the_second_format_stays_a_gap_in_the_third() {
     };
     assert_eq!(NAMES.map(|name| exit_of(name, &at.to_string())), [3, 3, 0, 0].map(Some));
     site.run(&["get", "r-1", "originate(_)"]);
+}
+
+#[test]
+fn only_a_recovery_moves_a_halted_cluster_to_the_third_format() {
+    let mut site = Site::running_in_the_second_format(8);
+    let notaries: Vec<_> = (0..7).map(|number| format!("r-{number}")).collect();
+    site.put("r-7", "originate(10.4.0.0/16)");
+    notaries.iter().for_each(|name| site.kill(name));
+    notaries.iter().for_each(|name| lose_disk(&site, name));
+    notaries.iter().for_each(|name| site.start(name));
+    notaries.iter().for_each(|name| {
+        eventually(name, || site.page(name, "/ready").contains("`inquest recover"))
+    });
+    assert_eq!(upgrade(&site), (Format::Second, 0));
+    site.recover(&notaries);
+    assert_eq!(upgrade(&site), (Format::Third, 1));
+    site.sealed_now();
+    assert_eq!(site.run(&["get", "r-7", "originate(_)"])["tuples"][0], "originate(10.4.0.0/16)");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The inputs in blocks that a recovery leaves out, so that an operator can tell whether they are real.
 
+use std::time::{Duration, Instant};
+
 use inquest_log::{Entry, Head, Log, PageSet, Record};
 use inquest_net::{Request, Response};
 use inquest_roster::{NodeId, Roster};
@@ -9,7 +11,7 @@ use serde::Serialize;
 
 use crate::admin::survey::{Survey, call};
 
-const MAX_BLOCKS: usize = 3_600;
+const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_BYTES: usize = 256 << 20;
 const MAX_INPUTS: usize = 100_000;
 
@@ -30,7 +32,8 @@ impl Tail {
         let ((keeper, tail), roster) = (log.untrusted.as_ref()?, survey.rosters.latest());
         let program = Program::parse(&roster.program).ok()?;
         let (pages, mut records, mut is_whole) = (PageSet::new(), Vec::new(), false);
-        for number in (0..tail.body.blocks).rev().take(MAX_BLOCKS) {
+        let began = Instant::now();
+        for number in (0..tail.body.blocks).rev().take_while(|_| began.elapsed() < PATIENCE) {
             let request = Request::Blocks { owner: log.node, from: number, until: number + 1 };
             let Some(Response::Blocks(blocks)) = ask(survey, *keeper, &request).await else {
                 break;
