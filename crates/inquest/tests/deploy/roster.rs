@@ -6,7 +6,7 @@ use inquest_net::{CallError, Refusal, Request, read_key};
 use inquest_roster::{Roster, Rosters, SecretKey, Time};
 use serde_json::{Value, json};
 
-use crate::site::{Site, eventually, with_fake_clock};
+use crate::site::{Site, eventually};
 
 const ROUTE: &str = "route(10.4.0.0/16";
 
@@ -254,30 +254,16 @@ fn a_longer_retention_notes_how_far_each_log_is_sealed() {
     assert!(noted.is_some_and(|end| end >= before), "{noted:?}");
 }
 
-/// Node 1 is silent from before the version that had no place for the note.
 #[test]
-fn so_does_the_next_version_after_one_that_noted_nothing() {
-    let mut site = Site::running(5);
+fn every_change_that_ends_a_key_notes_the_sealed_head() {
+    let site = Site::running(5);
     let before = site.sealed_now();
-    site.kill("r-1");
-    let (first, root) = (site.dir.rosters().unwrap(), read_key(&site.dir.root_key_path()).unwrap());
-    let mut next = Roster { version: 1, ..first.latest().clone() };
-    next.timing.retention_ms *= 2;
-    fs::write(site.dir.roster_path(), first.extended(&root, next).unwrap().to_json()).unwrap();
-    site.run(&["roster", "push"]);
-    site.run(&["roster", "hold", "7"]);
-    let noted = site.dir.rosters().unwrap().noted_end(site.node("r-1"), 2);
-    assert!(noted.is_some_and(|end| end >= before), "{noted:?}");
-}
-
-/// The command's clock makes each row as old as one from a backup of two months ago.
-#[test]
-fn but_not_for_a_row_that_has_lapsed() {
-    let site = Site::running(4);
-    let mut raise = site.command(&["roster", "retention", "60"]);
-    let ran = with_fake_clock(&mut raise).env("FAKETIME", "+60d").output().unwrap();
-    assert!(ran.status.success(), "{ran:?}");
-    assert_eq!(site.dir.rosters().unwrap().noted_end(site.node("r-1"), 1), None);
+    for (count, change) in (1..).zip(["rotate", "quarantine", "readmit"]) {
+        site.run(&["roster", change, "r-1"]);
+        let rosters = site.dir.rosters().unwrap();
+        let noted = rosters.noted_heads(site.node("r-1")).filter(|&(_, end)| end >= before);
+        assert_eq!(noted.count(), count, "after {change}");
+    }
 }
 
 #[test]
