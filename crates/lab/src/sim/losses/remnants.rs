@@ -72,6 +72,23 @@ fn old_blocks_that_nobody_has_are_reported_until_an_operator_accepts_their_loss(
     assert!(span.from <= before.closed && span.until == lost.closed, "{span:?}");
 }
 
+#[test]
+fn a_block_that_only_a_former_spare_has_comes_back() {
+    let mut trial = Trial::of_plain_node(32);
+    let (owner, keepers) = (trial.owner, trial.witnesses());
+    trial.back_up_before_a_spare();
+    trial.confirm_writes();
+    let number = trial.sealed_head().body.blocks - 1;
+    trial.recover();
+    trial.churn(200);
+    trial.run(2_000);
+    assert_eq!(trial.witnesses()[..COPIES], keepers);
+    keepers.into_iter().chain([owner]).for_each(|it| trial.lose_block_at(it, number));
+    trial.recover();
+    let log = trial.world.host(owner).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
+    assert_eq!(log.whole_from(), 0);
+}
+
 /// Block 39 has the only way to blocks 32 to 38.
 #[test]
 fn the_accepted_loss_of_a_block_takes_in_those_that_it_hides_and_outlasts_the_disk() {

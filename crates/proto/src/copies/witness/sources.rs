@@ -41,7 +41,13 @@ impl Sources {
             let rest = context.cluster.rosters().duties().witness_line(owner).skip(ORPHAN_REACH);
             add(&mut rest.filter(|&node| context.absences.has(node)).take(ORPHAN_REACH));
         }
-        Self { asked: all[..if is_urgent { named } else { all.len() }].to_vec(), all }
+        let mut asked = all[..if is_urgent { named } else { all.len() }].to_vec();
+        // After a restore, a former spare may have the only copy of a block, and gives it only to the owner.
+        if owner == context.me {
+            let line = context.cluster.rosters().duties().witness_line(owner);
+            asked.extend(line.take(ORPHAN_REACH).filter(|node| !all.contains(node)));
+        }
+        Self { asked, all }
     }
 
     /// Whether a block that the `deniers` lack is to be had nowhere. A silent node may have it, until
