@@ -31,6 +31,8 @@ an era of it. `docs/design.md` has the rules. etcd, CCF and CometBFT also leave 
   now also counts restored nodes that sealed without reaching the last seal, and a kept branch that ends after a sealed one.
 - The first plan gave every log a doubt when `recover` was run twice with nobody restored, since no seal of the unused era had been seen.
 - I expected notaries on old disks always to wait. From 60 nodes on, guests have the last table, and sealing resumes unaided.
+- I ended a restart at the first block of the new incarnation, and every simulated test agreed. With real processes that block was dated 1 ms after
+  the one before, so the restart missed the time of the outage. It now ends at the second block.
 
 ## What it costs
 
