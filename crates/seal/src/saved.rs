@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::seal::Excerpt;
+use inquest_check::seal::{Excerpt, Seal};
 use inquest_roster::{Rosters, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ pub(crate) enum Entry {
     Changes(Bytes),
     Locked(Arc<Quorum>),
     Decided(Arc<Quorum>),
-    /// From release 0.3.0: a seal whose table was lost.
+    /// From release 0.3.0: a seal whose table was lost. The next one follows it, with the rows of an earlier one.
     Skipped(Arc<Excerpt>),
     /// This and those below hold at every height.
     Seen(Arc<Excerpt>),
@@ -53,6 +53,8 @@ pub(crate) struct Loaded {
     pub entries: Vec<Entry>,
     /// Those that hold at every height.
     pub remembered: Vec<Entry>,
+    /// See [`Entry::Skipped`].
+    skipped: Option<Arc<Excerpt>>,
 }
 
 /// Counts bytes, to know when a new base is due.
@@ -76,14 +78,19 @@ impl Saved {
         let tip = ledger.and_then(|ledger| Tip::checked(ledger, rosters));
         let is_sound = is_genesis || tip.is_some();
         let (entries, remembered) = Default::default();
-        let mut loaded = Loaded { tip: tip.unwrap_or(genesis), entries, remembered };
+        let mut loaded = Loaded { tip: tip.unwrap_or(genesis), entries, remembered, skipped: None };
         for entry in in_base.unwrap_or_default() {
             loaded.take(entry, is_sound, rosters);
         }
         for (height, entry) in
             self.appended.iter().filter_map(|bytes| decode::<(u64, _)>(bytes).ok())
         {
-            loaded.take(entry, height == loaded.tip.header().height + 1, rosters);
+            let last = loaded.skipped.as_ref().map_or(loaded.tip.header(), |to| &to.header);
+            loaded.take(entry, Some(height) == last.height.checked_add(1), rosters);
+        }
+        if let Some(to) = loaded.skipped.take() {
+            loaded.entries.clear();
+            loaded.remembered.push(Entry::Seen(to));
         }
         loaded
     }
@@ -95,11 +102,12 @@ impl Loaded {
             Entry::Seen(_) | Entry::Rollback(_) | Entry::Conflict(_) | Entry::Late(..) => {
                 self.remembered.push(entry)
             }
-            Entry::Skipped(_) | Entry::LastRow(_) => {}
+            Entry::LastRow(_) => {}
             _ if !follows_tip => {}
+            Entry::Skipped(to) => self.skipped = Some(to),
             Entry::Decided(decided) => {
                 if let Some(next) = self.replay(&decided, rosters) {
-                    (self.tip, self.entries) = (next, Vec::new());
+                    (self.tip, self.skipped, self.entries) = (next, None, Vec::new());
                 }
             }
             entry => self.entries.push(entry),
@@ -109,9 +117,16 @@ impl Loaded {
     fn replay(&self, Quorum { header, votes }: &Quorum, rosters: &Rosters) -> Option<Tip> {
         rosters.version(header.next_roster_version)?;
         let changes = self.entries.iter().find_map(|entry| match entry {
-            Entry::Changes(it) if hash_changes(it) == header.changes => Changes::decode(it),
+            Entry::Changes(it) if hash_changes(it) == header.changes => Some(it),
             _ => None,
         })?;
+        let Some(changes) = Changes::decode(changes) else {
+            // After a skip, release 0.3.0 proposed no heads and no holdings, but a whole ledger.
+            let (_, _, _, base): (u8, u8, Vec<u8>, Ledger) = decode(changes).ok()?;
+            let (header, certificate) = (header.clone(), votes.clone());
+            let seal = Arc::new(Seal { header, certificate, table: base.seal.table.clone() });
+            return Tip::checked(Arc::new(Ledger { seal, ..base }), rosters);
+        };
         let draft = self.tip.draft(&changes, header.time)?;
         (draft.tree.root() == header.table)
             .then(|| Tip::drafted(header.clone(), votes.clone(), draft, rosters))

@@ -113,7 +113,8 @@ fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
         ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep(&[7], 130) }, 110, &[(110, 200)]),
         ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep(&[7], 130) }, 120, &[(110, 133)]),
         ("the only keeper withholds it, and is stopped", |it| { it.keep(&[WITNESS, 5], 130); it.recover(); it.away(WITNESS); it.orders.restored.insert(OWNER); }, 110, &[(110, 300)]),
-        ("a witness has", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
+        ("a witness has, and the owner can fetch it", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 110, &[(110, 200)]),
+        ("a witness has, and the owner is gone", |it| { it.recover(); it.away(0); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
     ]);
 }
 

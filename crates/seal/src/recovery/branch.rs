@@ -209,7 +209,9 @@ impl<'a> Branch<'a> {
             let sealed = sealed.filter(follows).map(|it| rank(&it.body)).max();
             Some(((written.iter().all(follows), sealed, rank(&head.body)), End { head, peaks }))
         });
-        let offers = offers.filter(|(_, end)| end.peaks.ending_at(&end.head.body).is_some());
+        let offers = offers.filter(|(_, end)| {
+            end.peaks.ending_at(&end.head.body).is_some() && !self.is_late_and_lone(end.head)
+        });
         offers.max_by_key(|(rank, _)| *rank).map(|(_, end)| end)
     }
 
@@ -244,6 +246,22 @@ impl<'a> Branch<'a> {
         self.survey.replies.contains_key(&self.log.node)
             && others.clone().all(|it| it.has(&copy.tail.body) != Some(true))
             && others.any(has_enough)
+    }
+
+    /// Likewise for a head that an earlier era went without, unless the owner cannot link it to its row.
+    fn is_late_and_lone(&self, head: &Signed<Head>) -> bool {
+        let (rosters, node) = (&self.survey.rosters, self.log.node);
+        let holders = self.log.copies.iter().filter(|it| it.has(&head.body) == Some(true));
+        let holders: BTreeSet<_> = holders.map(|copy| copy.keeper).collect();
+        let rows = self.rows().filter(|(it, _)| it.is_vouched && !it.header.is_superseded(rosters));
+        let row = rows.map(|(_, row)| row.map_or(Head::EMPTY, |it| it.body)).max_by_key(rank);
+        let may_link = |row: Head| row != head.body && (row.blocks == 0 || !self.has_expired(&row));
+        rosters.latest().is_active(node)
+            && self.survey.replies.contains_key(&node)
+            && self.survey.is_doubted(node, &head.body)
+            && holders.len() == 1
+            && !holders.contains(&node)
+            && row.is_some_and(may_link)
     }
 
     /// A row whose keepers are only away stays, unless its owner would have to wait for them.
