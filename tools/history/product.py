@@ -212,6 +212,7 @@ class Product:
         said = _parse(output)
         former = bool(said.get("former_key") or said.get("former_notaries"))
         found = {"digest": said.get("digest"), "former": former, "edited": edited}
+        found["doubted"] = bool(said.get("doubted"))
         return {"file": name, "code": code, "error": error, **found}
 
     def _window(self, args: Json) -> dict[str, str]:

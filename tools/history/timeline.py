@@ -117,6 +117,18 @@ class Timeline:
         statuses = self.statuses[max(0, first - 1) : last + 1]
         return {witness for one in statuses for witness in _row(one, node).get("witnesses", [])}
 
+    def liars_without_a_copy(self) -> set[str]:
+        """The liars whose correct witnesses all went back to a backup at once."""
+        liars = {*self.setup.liars}
+        return {
+            liar
+            for fault in self.history.faults
+            for liar in liars
+            if fault.kind == "old-copy"
+            and (witnesses := self.witnesses(liar, fault.start, fault.start))
+            and witnesses - liars <= {*fault.targets}
+        }
+
     def sealed_until(self, node: str, instant: float) -> float:
         """The furthest that `status` had shown a node sealed before an instant."""
         before = (status for status in self.statuses if status.end < instant)

@@ -96,15 +96,19 @@ def _is_a_flooders_delay(gap: Json, call: Call, timeline: Timeline) -> bool:
 def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     """Five kinds of gap may stay.
 
-    One is at a liar that hides its log, or has one that an audit cannot follow. One is at a node
-    that had gone for good by the window's end, and is permanent once that is retired. The others
-    are permanent. They name a node that was in quarantine at the window's end, one that has lost
+    One is at a liar that hides its log, has lost it, or has one that an audit cannot follow.
+    One is at a node that had gone for good by the window's end, and is permanent once that is
+    retired. The others are permanent.
+    They name a node that was in quarantine at the window's end, one that has lost
     every copy of its log, or else one that the answer names too: a liar, or one that has lost a
     tail between the answer's earliest step and the window's end. A `get` about a time after a total
     loss is complete again.
     """
     liars, end = timeline.setup.liars, seconds(call.args["to"])
     if HIDING & {*liars.get(gap["node"], [])}:
+        return True
+    is_lost = "it lacked writes" in gap["reason"] and not gap.get("retry")
+    if is_lost and gap["node"] in timeline.liars_without_a_copy():
         return True
     if call.verb == "audit" and gap["node"] in liars and "departs from the replay" in gap["reason"]:
         return True

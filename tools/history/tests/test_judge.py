@@ -596,6 +596,16 @@ class JudgeTest(unittest.TestCase):
             self.history.faults[0].sides = [["mr-4", near], [m for m in far if m != near]]
             self.caught_by("the_past_stays_answerable")
 
+    def test_a_liar_may_lack_writes_only_if_all_of_its_witnesses_were_restored(self) -> None:
+        gap = self.calls["partial"].reply["missing"][0]
+        gap |= {"reason": "it lacked writes from then to now", "retry": False}
+        self.history.setup.liars = {gap["node"]: ["false-send"]}
+        witnesses = self.calls["status"].reply["nodes"][3]["witnesses"]
+        self.history.faults = [Fault("old-copy", 100, 120, targets=witnesses)]
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        self.history.faults[0].targets = witnesses[1:]
+        self.caught_by("gaps_fill_after_healing")
+
     def test_a_lone_witness_is_no_excuse_for_a_gap(self) -> None:
         self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
         gap = self.calls["partial"].reply["missing"][0]
