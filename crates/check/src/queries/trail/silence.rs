@@ -19,7 +19,11 @@ pub(super) fn given_up(view: &View, peer: NodeId, time: Time) -> Read<Option<Rec
         return Ok(None);
     };
     let (reset, next) = (view.log.record(last.position)?, view.log.record(last.position + 1)?);
-    let is_silence = matches!(reset.entry, Entry::Reset { reason: ResetReason::Silent, .. })
-        && next.entry.event().is_some_and(|it| it.cause == Cause::Reset { reset: reset.position });
+    let is_silence =
+        matches!(reset.entry, Entry::Reset { reason: ResetReason::Silent | ResetReason::Away, .. })
+            && next
+                .entry
+                .event()
+                .is_some_and(|it| it.cause == Cause::Reset { reset: reset.position });
     Ok(is_silence.then_some(reset))
 }
