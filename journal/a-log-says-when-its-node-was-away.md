@@ -48,6 +48,13 @@ withdrawing sender, and at each receiver whose belief it checks. A liar that cha
 `proto/src/recorder/tests/away.rs`, `check/tests/lies/away.rs`, and the lie `feign-absence`. Every audit in the recorder's tests holds all signed commitments against all absences, and so does the simulator for each correct node.
 Seeds from 5,000,000,000 on add absences of up to 80 s.
 
+| run | result |
+|---|---|
+| 1,090 such seeds, 600 of them on the code as committed | Every promise held. |
+| 60 seeds with `feign-absence` | Answers named 86 of 113 liars. Two seeds broke a promise: the first wrong guess above, and an older fault that left a trigger with no link to the answer. Both are fixed. |
+| 400 seeds of overlapping absences on three recorders | Nothing was dated into an absence, and nobody was convicted. |
+| Real processes: three upgraded nodes beside four of 0.3.0, a pause of 22 s, the rest of the roll, and another pause | No fault, and no reset from the roll. |
+
 ## Cost
 
 One record for each absence past a hold time. After more than 18 s, one sync before the first heartbeat. A question that meets an overdue belief asks two more things of that log, and two of its sender.
@@ -58,3 +65,5 @@ One record for each absence past a hold time. After more than 18 s, one sync bef
 - A [halted](reset-too-large.md) node's log time stands still, so the drops that free it, and the reset, bear the time of the halt.
 - A reset is dated at its expiry if the tick is less than 250 ms late.
 - Overlapping restarts that take over 18 s in all still reset their link. The node that is back first is running, and has no word from the other.
+  A third node could carry the second one's renewals. But those may leave a withdrawal out for only two hold times, so on a busy link they would end too soon, unless every withdrawn route may stay longer. It was not built.
+- A `get` at an absent node, about a time after its peer was excluded, shows the route with a permanent gap at that peer.
