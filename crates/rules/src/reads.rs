@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use inquest_roster::NodeId;
 
 use crate::expr::{Env, ME, Slots};
-use crate::rule::{Check, Rule};
+use crate::rule::{Check, Role, Rule};
 use crate::{Kind, Pattern, Program, Table, Tuple};
 
 impl Program {
@@ -71,6 +71,12 @@ impl Program {
         let kept = whole.given().enumerate().map(|(at, it)| it.filter(|_| columns >> at & 1 == 1));
         let part = Pattern::new(self.table_of(&whole)?.shape, read.space(), kept);
         Some(if columns == 0 { whole.keys_only() } else { part })
+    }
+
+    /// Whether a rule for `derived` has the table of `read` under a `count` or an `every`.
+    pub fn gathers(&self, derived: &Tuple, read: &Tuple) -> bool {
+        let mut atoms = self.writers_of(derived.space()).flat_map(|rule| rule.body.reads());
+        atoms.any(|(role, atom)| role == Role::Gathered && atom.space == read.space())
     }
 }
 

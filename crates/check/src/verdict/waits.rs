@@ -6,7 +6,7 @@ mod holds;
 use std::cmp::Reverse;
 
 use inquest_log::{Entry, Record, ResetReason};
-use inquest_roster::{NodeId, Position, Roster, Time};
+use inquest_roster::{Format, NodeId, Position, Roster, Time};
 use inquest_rules::Cause;
 
 use super::graph::{Body, Graph};
@@ -202,12 +202,16 @@ impl<'w> Graph<'w> {
         })
     }
 
-    /// A node that catches up after a pause dates each batch by when it was sent. Further up the
+    /// Before the third format, a node that catches up after a pause can date a batch by its send. Further up the
     /// trail, its next send shows the delay. For the change itself, only its block's close does.
     fn wait_for_paused_root(&mut self, waits: &[Wait<'w>]) -> Option<Wait<'w>> {
         let time = waits.first()?.to;
         let mut at_root = waits.iter().take_while(|wait| wait.to == time);
         let receive = at_root.find(|wait| wait.kind == WaitKind::InFlight)?;
+        let version = self.version_before(receive.node, time)?;
+        if self.cluster.rosters().has_format(version, Format::Third) {
+            return None;
+        }
         let stall =
             self.trail_query(receive.node, TrailQuery::Stall(time), Some(receive.vertex))?;
         let &TrailFinding::Stall { until: to, had_begun: true } = stall else { return None };

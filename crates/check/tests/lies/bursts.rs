@@ -354,7 +354,9 @@ fn a_change_that_a_paused_node_dated_back_waited_until_the_node_woke() {
     for (sent_ms, flushed, seconds) in
         [(0, true, None), (0, false, Some(7)), (2_500, false, Some(7))]
     {
-        let mut stage = Stage::new(&LINE);
+        // In later formats, a node dates a message by when it took it.
+        let mut stage =
+            Stage::in_format(inquest_roster::Format::Second, 5, inquest_rules::STANDARD, &LINE);
         stage.now = stage.now.plus_ms(sent_ms);
         stage.put(0, ORIGIN);
         let offer = stage.tell(0, 1);

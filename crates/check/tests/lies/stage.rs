@@ -8,8 +8,8 @@ use inquest_check::{Answer, Cluster, Question, Row, Scope, Seal, Subject, Verdic
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_log::{Batch, Commitment, Cursor, Entry, Head, Message, Packer, PageSet, Record, Span};
 use inquest_roster::{
-    Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer, Standing,
-    Time, Timing,
+    Format, Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer,
+    Standing, Time, Timing,
 };
 use inquest_rules::{Cause, Engine, Event, Pattern, STANDARD, Support, Tuple};
 
@@ -105,6 +105,15 @@ impl Stage {
 
     /// The same, with any number of nodes and any rules.
     pub fn of(nodes: usize, program: &str, links: &[(usize, usize, u32)]) -> Self {
+        Self::in_format(Format::LATEST, nodes, program, links)
+    }
+
+    pub fn in_format(
+        format: Format,
+        nodes: usize,
+        program: &str,
+        links: &[(usize, usize, u32)],
+    ) -> Self {
         let member = |index: usize| Member {
             name: format!("r-{index}"),
             key: node_key(index).public(),
@@ -122,7 +131,7 @@ impl Stage {
             program: program.to_owned(),
             timing: Timing::default(),
         };
-        let cluster = Cluster::new(Rosters::found(&key(200), roster).unwrap()).unwrap();
+        let cluster = Cluster::new(Rosters::found_in(format, &key(200), roster).unwrap()).unwrap();
         let mut stage = Self {
             nodes: (0..nodes).map(|node| Node::new(&cluster, node, Incarnation([1; 8]))).collect(),
             lookback_ms: cluster.roster().timing.lookback_ms,

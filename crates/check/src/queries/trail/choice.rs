@@ -4,6 +4,7 @@
 //! then, or what was wrong with the choice before it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use inquest_log::{Entry, Reach, Read, Record, Version};
@@ -18,6 +19,8 @@ use crate::queries::changes::{SNAPSHOTS_FOR_WHY, belongs, under_prefix};
 
 /// How many of the latest changes one search looks at.
 const MAX_CHANGES: usize = 256;
+/// How often a search starts again with more keys.
+const MAX_PASSES: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Occasion {
@@ -162,22 +165,35 @@ impl Search<'_> {
         most: usize,
     ) -> Read<Vec<Record>> {
         let start = start.max(self.view.floor).min(end);
-        let (mut is_allowed, mut read) = self.allows(choice, end)?;
-        if !is_allowed {
+        let (ends_allowed, mut read) = self.allows(choice, end)?;
+        if !ends_allowed {
             read.extend(self.allows(choice, start)?.1);
         }
-        let ((changes, is_cut), mut turns) = (self.changes(read, start..end)?, Vec::new());
-        for change in changes {
-            let record = self.view.log.record(change.position)?;
-            if record.step >= start && self.allows(choice, record.step)?.0 != is_allowed {
-                is_allowed = !is_allowed;
-                turns.push(record);
+        let (mut read, mut turns) = (BTreeSet::from_iter(read), Vec::new());
+        // In an earlier state the rules may read further keys, whose changes can be turns too.
+        for _ in 0..MAX_PASSES {
+            let (known, (changes, is_cut)) = (read.len(), self.changes(read.clone(), start..end)?);
+            let mut is_allowed = ends_allowed;
+            turns.clear();
+            for change in changes {
+                let record = self.view.log.record(change.position)?;
+                if record.step < start {
+                    continue;
+                }
+                let (was_allowed, then_read) = self.allows(choice, record.step)?;
+                read.extend(then_read);
+                turns.extend((was_allowed != is_allowed).then_some(record));
+                is_allowed = was_allowed;
                 if turns.len() == most {
-                    return Ok(turns);
+                    break;
                 }
             }
+            if read.len() == known {
+                self.is_cut |= is_cut && turns.len() < most;
+                return Ok(turns);
+            }
         }
-        self.is_cut |= is_cut;
+        self.is_cut = true;
         Ok(turns)
     }
 

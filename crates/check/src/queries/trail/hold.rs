@@ -7,13 +7,17 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::fold::is_better;
-use super::what_if::tuple_in;
+use super::what_if::{Swap, WhatIf, held_in, tuple_in};
 use super::{RACE_MS, before_renewals, real_trigger};
 use crate::queries::changes::SNAPSHOTS_FOR_WHY;
 use crate::{Scope, View};
 
 /// How many of a step's latest conditions are looked at.
 const MAX_CONDITIONS: usize = 64;
+/// A rule that cites more records than this is not run with other conditions.
+const MAX_WEIGHED: usize = 1_024;
+/// Through how many of its values a condition is followed back.
+const MAX_VALUES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HoldQuery {
@@ -26,8 +30,8 @@ pub struct HoldQuery {
 
 #[derive(Debug)]
 pub(crate) struct Hold {
-    /// The condition that was kept from having its effect.
-    pub ready: Record,
+    /// The condition that was kept from having its effect, unless it had had one before the hold.
+    pub ready: Option<Record>,
     pub since: Time,
 }
 
@@ -56,13 +60,59 @@ impl HoldQuery {
         let Some(ready) = self.last_on_topic(view, support, end.min(position))? else {
             return Ok(None);
         };
+        let ready = match was_blocked && replaces.is_none() && support.len() <= MAX_WEIGHED {
+            true => self.last_needed(view, tuple, support, end.min(position))?.unwrap_or(ready),
+            false => ready,
+        };
         let reach = Reach { whole_key: true, only_last: true, snapshots: SNAPSHOTS_FOR_WHY };
         let span = ready.position.max(view.floor)..position;
-        let since = match view.log.changes_within(tuple.key(), span, 1, reach)?.versions.first() {
-            Some(last) => view.log.record(last.position)?.time,
-            None => ready.time,
+        let hold = match view.log.changes_within(tuple.key(), span, 1, reach)?.versions.first() {
+            Some(last) => Hold { since: view.log.record(last.position)?.time, ready: None },
+            None => Hold { since: ready.time, ready: Some(ready) },
         };
-        Ok((self.until.ms_since(since) >= RACE_MS).then_some(Hold { ready, since }))
+        Ok((self.until.ms_since(hold.since) >= RACE_MS).then_some(hold))
+    }
+
+    /// The record before `end` since which each condition has had values that give the key a tuple.
+    fn last_needed(
+        &self,
+        view: &View,
+        tuple: &Tuple,
+        support: &[Position],
+        end: Position,
+    ) -> Read<Option<Record>> {
+        let program = view.program_at(self.position)?;
+        let Some(keys) = program.pattern_of_key(tuple.key()) else { return Ok(None) };
+        let (mut state, mut last) =
+            (WhatIf::new(view, program, keys, self.position), None::<Record>);
+        'conditions: for &cited in
+            support.iter().filter(|&&cited| cited < end).k_largest(MAX_CONDITIONS)
+        {
+            let known = last.as_ref().map(|it| it.position);
+            if Some(cited) <= known {
+                break;
+            }
+            let mut condition = view.cause(cited)?;
+            let Some(key) = tuple_in(&condition).map(|it| Key::from(it.key())) else { continue };
+            let mut swap = Swap { key, actual: held_in(&condition), other: None };
+            for _ in 0..MAX_VALUES {
+                if condition.position < view.floor || Some(condition.position) <= known {
+                    break;
+                }
+                let earlier = view.standing(&swap.key, condition.position)?;
+                swap.other = earlier.as_ref().and_then(held_in);
+                match (state.winner([&swap])?, earlier) {
+                    (Some(_), Some(earlier)) => condition = earlier,
+                    // It is only a member of a group, and no other tuple takes its place.
+                    (Some(other), None) if other.support.len() < support.len() => {
+                        continue 'conditions;
+                    }
+                    _ => break,
+                }
+            }
+            last = last.into_iter().chain([condition]).max_by_key(|it| it.position);
+        }
+        Ok(last)
     }
 
     /// The last condition before `end` that names a value of the topic, as a route names its prefix.

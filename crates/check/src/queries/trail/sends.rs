@@ -2,11 +2,11 @@
 
 use inquest_log::{Key, Read, Record};
 use inquest_roster::Position;
-use inquest_rules::{Cause, Event};
+use inquest_rules::{Cause, Event, Tuple};
 use itertools::Itertools;
 
 use super::history;
-use super::what_if::{Swap, changed, tuple_in, tuple_of};
+use super::what_if::{Swap, WhatIf, changed, tuple_in, tuple_of};
 use crate::View;
 use crate::queries::changes::superseded;
 
@@ -23,10 +23,7 @@ pub(in crate::queries) fn changes_sent(view: &View, send: &Record) -> Read<Vec<(
     let Some(keys) = program.pattern_of_key(tuple.key()).filter(|_| old != tuple_in(send)) else {
         return Ok(Vec::new());
     };
-    // A block ends with a flush.
-    let from = view.log.block_at(send.position)?.positions.start.max(view.floor).min(send.position);
-    let from =
-        view.log.last_change(tuple.key(), send.position, from)?.map_or(from, |it| it.position);
+    let from = unsent_since(view, tuple, send.position)?;
     let wanted = old.and_then(|old| program.pattern_of(old));
     let swaps = changed(view, program, &keys, wanted.as_ref(), from, send.position)?;
     let mut found = Vec::new();
@@ -53,18 +50,46 @@ pub(in crate::queries) fn real_trigger(view: &View, send: &Record) -> Read<Optio
         return Ok(None);
     }
     let (program, named) = (view.program_at(send.position)?, view.log.record(*trigger)?);
+    let Some(event) = named.entry.event() else { return Ok(None) };
     let whole = program.pattern_of(tuple).zip(tuple_in(&named));
-    let Some(part) = whole.and_then(|(whole, named)| program.part_read(&whole, named)) else {
+    let is_idle = match whole.and_then(|(whole, named)| program.part_read(&whole, named)) {
+        None => false,
+        Some(part) => match superseded(view, *trigger, event)? {
+            Some(before) => part.matches(&before),
+            None => *present && !support.contains(trigger),
+        },
+    };
+    // A rule cites every member of a group, also one that came after there were enough.
+    let keys = program.pattern_of_key(tuple.key());
+    let Some(keys) = keys.filter(|_| is_idle || program.gathers(tuple, &event.tuple)) else {
         return Ok(None);
     };
-    let Some(event) = named.entry.event() else { return Ok(None) };
-    let before = superseded(view, *trigger, event)?;
-    let is_idle = match before {
-        Some(before) => part.matches(&before),
-        None => *present && !support.contains(trigger),
-    };
-    if !is_idle {
+    last_turn(unsent_since(view, tuple, send.position)?.min(*trigger), *trigger, |before| {
+        let due = WhatIf::new(view, program, keys.clone(), before).winner([])?;
+        Ok(due.as_ref().map(|it| &it.tuple) == tuple_in(send))
+    })
+}
+
+/// From where the changes count that a send carries. A block ends with a flush.
+fn unsent_since(view: &View, sent: &Tuple, send: Position) -> Read<Position> {
+    let from = view.log.block_at(send)?.positions.start.max(view.floor).min(send);
+    Ok(view.log.last_change(sent.key(), send, from)?.map_or(from, |it| it.position))
+}
+
+/// A record with which something came to hold, if it holds before `end` and not before `start`. The
+/// search goes back in ever longer strides, so it can pass over a short spell.
+fn last_turn(
+    start: Position,
+    end: Position,
+    holds_before: impl Fn(Position) -> Read<bool>,
+) -> Read<Option<Position>> {
+    if !holds_before(end)? || holds_before(start)? {
         return Ok(None);
     }
-    Ok(changes_sent(view, send)?.into_iter().map(|(_, position)| position).max())
+    let (mut lacking, mut holding) = (start, end);
+    while holding - lacking > 1 {
+        let probe = holding - (end - holding + 1).min((holding - lacking) / 2);
+        *(if holds_before(probe)? { &mut holding } else { &mut lacking }) = probe;
+    }
+    Ok(Some(lacking))
 }

@@ -36,11 +36,11 @@ impl<'w> Graph<'w> {
             return None;
         }
         waits.extend(held.into_iter().map(|wait| Wait { to: wait.to.min(to), ..wait }));
-        self.add_condition(vertex, ready)
+        self.add_condition(vertex, ready?)
     }
 
     /// The times in which the rules forbade a choice, and its application's between them. Latest first.
-    fn banned(&mut self, last: Wait<'w>) -> Option<(&'w Record, Vec<Wait<'w>>)> {
+    fn banned(&mut self, last: Wait<'w>) -> Option<(Option<&'w Record>, Vec<Wait<'w>>)> {
         let occasion = self.occasion(last.vertex)?;
         let met = occasion.met.as_ref().filter(|met| met.time < last.to)?;
         let (ban, earlier) = occasion.bans.split_first()?;
@@ -55,10 +55,10 @@ impl<'w> Graph<'w> {
             to = ban.since;
         }
         waits.push(Wait { kind: WaitKind::Choice, from: met.time, to, ..own });
-        Some((met, waits))
+        Some((Some(met), waits))
     }
 
-    fn blocked(&mut self, wait: Wait<'w>) -> Option<(&'w Record, Vec<Wait<'w>>)> {
+    fn blocked(&mut self, wait: Wait<'w>) -> Option<(Option<&'w Record>, Vec<Wait<'w>>)> {
         let step = self.step_at(wait.vertex).filter(|step| step.rule.is_some())?;
         let topic = self.step_at(self.root?)?.record.entry.key()?.0;
         let asked = HoldQuery { position: step.record.position, until: wait.to, topic };
@@ -68,7 +68,7 @@ impl<'w> Graph<'w> {
         };
         let Hold { ready, since } = hold.as_deref()?;
         (self.had_arrived_until() < Some(*since))
-            .then(|| (ready, vec![Wait { from: *since, ..wait }]))
+            .then(|| (ready.as_ref(), vec![Wait { from: *since, ..wait }]))
     }
 
     /// When the root's key last lost the very value that it gets. What comes back was not late.

@@ -103,6 +103,15 @@ impl Hearing<'_> {
         if block.after.is_some() || new.is_none() || self.value_at(at).is_some() {
             return Ok(());
         }
+        // By the manual, neither a value that only comes back nor a fallback is held up.
+        let logged = self.played.logged(&self.question.pattern);
+        let comes_back = logged.iter().any(|(time, value)| *time < block.time && *value == new);
+        let [before, after] = [at, at + 1].map(|moment| past.model.results(&past.at(moment)));
+        let beneath = past.model.program.beneath(&self.question.pattern.table);
+        let mut before = before.iter().filter(|(key, _)| beneath.contains(&key.table));
+        if comes_back || before.any(|(key, old)| after.get(key).is_some_and(|it| it != old)) {
+            return Ok(());
+        }
         let is_held = |rest| {
             let gives = |fleet: Fleet| self.value(&fleet);
             gives(past.at(rest)).is_none() && gives(past.with(rest, [&block.done()])) == new
