@@ -98,9 +98,8 @@ fn a_cost_that_changed_is_why_the_old_route_is_gone() {
     assert_reason(&old, Outcome::Withdrawn, "r-1 Input link(r-0, 9)");
 
     let never = stage.why_not(3, &format!("route({PREFIX}, r-2, 4)"));
-    let costs = ["r-1 Input link(r-0, 9)", "r-3 Input link(r-2, 1)", "r-2 Input link(r-1, 1)"];
-    assert_reason(&never, Outcome::Filtered, costs[0]);
-    assert_eq!(causes(&never), costs);
+    assert_reason(&never, Outcome::Filtered, "r-1 Input link(r-0, 9)");
+    assert_eq!(never.root_causes.len(), 1);
     assert!(
         never.vertices[0].note.as_ref().unwrap().contains(&format!("advert(r-2, {PREFIX}, 10"))
     );

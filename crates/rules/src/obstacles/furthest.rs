@@ -41,18 +41,20 @@ impl Program {
     /// the like. For one that rests on itself, as routes do, it would take the whole fleet each time. For one that rests
     /// on choices which lead to more choices, as jobs do, no rule says what would have been chosen.
     pub fn needs_trials(&self, table: TableId) -> bool {
-        let Some(table) = self.table(table).filter(|table| !is_given(table)) else { return false };
+        let Some(table) = self.table(table).filter(|table| table.kind != Kind::Input) else {
+            return false;
+        };
         let read = self.reads_under([table]);
         let reads = |test: &dyn Fn(Role, &Table) -> bool| read.iter().any(|it| test(it.0, it.1));
         let allowing = self.reads_under(self.tables.iter().filter(|it| it.kind == Kind::Choice));
         let leads_to_choice = |table: &Table| allowing.iter().any(|it| it.1.id == table.id);
-        let written = read.iter().map(|it| it.1).filter(|it| !is_given(it)).chain([table]);
+        let written = read.iter().map(|it| it.1).chain([table]);
         let mut rules = written.flat_map(|it| Vec::from_iter(self.writers_of(it.head_space())));
         if reads(&|role, it| role == Role::Negated && !is_given(it))
             || rules.clone().any(tests_values)
         {
             true
-        } else if reads(&|_, it| it.id == table.id) {
+        } else if reads(&|_, it| it.id == table.id) && self.is_recursive(table.id) {
             reads(&|role, _| role == Role::Gathered) || rules.any(joins_on_values)
         } else if reads(&|_, it| it.kind == Kind::Choice && leads_to_choice(it)) {
             !table.preferences.is_empty() || reads(&|_, it| !it.preferences.is_empty())
@@ -61,7 +63,7 @@ impl Program {
         }
     }
 
-    /// What the rules for some tables read, and the rules for those, down to inputs and choices.
+    /// What the rules for some tables read, and the rules for those, down to inputs.
     fn reads_under<'a>(
         &'a self,
         tables: impl IntoIterator<Item = &'a Table>,
@@ -73,7 +75,9 @@ impl Program {
             for (role, atom) in rules.flat_map(|rule| rule.body.reads()) {
                 let table = self.table_at(atom.space);
                 read.push((role, table));
-                queue.extend((!is_given(table) && reached.insert(table.id)).then_some(table));
+                queue.extend(
+                    (table.kind != Kind::Input && reached.insert(table.id)).then_some(table),
+                );
             }
         }
         read
@@ -83,6 +87,11 @@ impl Program {
     pub fn constants(&self, ty: Type) -> impl Iterator<Item = Value> {
         let constants = self.rules.iter().flat_map(|rule| &rule.body.constants);
         constants.filter(move |it| ty.admits(&it.1)).filter_map(move |it| Value::decode(ty, &it.1))
+    }
+
+    /// Whether some message rests on this table.
+    pub fn reaches_peers(&self, table: TableId) -> bool {
+        self.reads_under(self.messages()).iter().any(|(_, read)| read.id == table)
     }
 
     /// Whether some rule needs a tuple of this table to be absent.

@@ -41,6 +41,8 @@ pub(crate) struct LastChange {
     pub now: Option<Tuple>,
     /// What else the key has held, newest first. None stands for no tuple.
     pub earlier: Vec<Option<Tuple>>,
+    /// The key's recent changes, newest first, each with what it held before.
+    pub history: Vec<(Time, Position, Option<Tuple>)>,
 }
 
 impl Premises {
@@ -71,12 +73,15 @@ impl Premises {
         for record in &last {
             changes.extend(LastChange::of(view, record)?.map(|it| (it.key.key().to_vec(), it)));
         }
-        let table = view.cluster.latest_program().table(keys.table());
-        if table.is_some_and(|table| table.columns.iter().any(|column| !column.is_key)) {
+        if !changes.is_empty() {
             for version in history.recent(keys, SNAPSHOTS_FOR_ALL)?.iter().rev() {
                 if let Some(change) = changes.get_mut(&version.key[..]) {
                     let before = replaced_by(view, version)?.as_ref().and_then(row_of);
-                    change.earlier.push(before.map(|(_, row)| row));
+                    let (before, position) = (before.map(|(_, row)| row), version.position);
+                    change.earlier.push(before.clone());
+                    if position < change.position {
+                        change.history.push((view.cause(position)?.time, position, before));
+                    }
                 }
             }
         }
@@ -115,7 +120,8 @@ impl LastChange {
             false => None,
         };
         let (key, now) = (event.tuple.key_only(), event.present.then(|| event.tuple.clone()));
-        Ok(Some(Self { position, time, key, now, earlier: vec![before] }))
+        let history = vec![(time, position, before.clone())];
+        Ok(Some(Self { position, time, key, now, earlier: vec![before], history }))
     }
 
     /// Every key was once absent.

@@ -162,6 +162,22 @@ impl<'a> Search<'a> {
         found
     }
 
+    /// Whether every way to a goal takes one that is shut. One that leads in a circle does not.
+    pub fn is_shut_by(&self, root: Goal, is_shut: impl Fn(&Way) -> bool) -> bool {
+        let is_shut =
+            |way: &Way| is_shut(way) || way.needs.iter().any(|it| !self.to.contains_key(&it.0));
+        let mut queue =
+            Vec::from_iter((0..self.ways.len()).filter(|&way| is_shut(&self.ways[way])));
+        let (mut shut, mut open) = (HashSet::from_iter(queue.clone()), HashMap::default());
+        while let Some(goal) = queue.pop().map(|way| self.ways[way].goal) {
+            let left = open.entry(goal).or_insert(self.to[&goal].len());
+            *left -= 1;
+            let above = self.needing.get(&goal).filter(|_| *left == 0).into_iter().flatten();
+            queue.extend(above.filter(|&&way| shut.insert(way)));
+        }
+        open.get(&root) == Some(&0)
+    }
+
     fn meet(&self, spent: &HashSet<usize>) -> Met<'a> {
         let is_open = |way: &Way| way.leaves.iter().all(|(_, at)| !spent.contains(at));
         let mut costs: Vec<_> = self.ways.iter().map(|way| way.cost).collect();

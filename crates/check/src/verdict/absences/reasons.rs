@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use inquest_rules::{Pattern, Type, Value};
 use itertools::Itertools;
 
@@ -167,6 +167,7 @@ impl Graph<'_> {
         self.why_not.needed = search.under(Goal::Vertex(root), |it| !self.is_range(it, root));
         let (mut leaves, mut cycles) = (self.causes_of_cures(&search, root, &subject), Vec::new());
         if leaves.is_empty() {
+            ways.extend(self.without_rules(root, &ways));
             cycles = cut_cycles(&mut ways, root, self.vertices.len());
             leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
         }
@@ -181,13 +182,18 @@ impl Graph<'_> {
         if self.is_about_staying() {
             leaves = self.all_holders(root, leaves);
         }
-        leaves = self.try_causes(root, leaves, &ways);
+        let (mut leaves, mut confirmed) = self.try_causes(root, leaves, &ways);
         if self.why_not.has_guessed_wrong {
             self.drop_guesses(&mut ways);
             leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
-            leaves = self.try_causes(root, leaves, &ways);
+            (leaves, confirmed) = self.try_causes(root, leaves, &ways);
         }
         leaves = self.behind_dead_ends(leaves, &cycles, &ways);
+        let confirmed = confirmed.or_else(|| self.rehearsed(&leaves));
+        if let Some(confirmed) = confirmed.filter(|_| !self.is_about_staying()) {
+            leaves = self.confirm(root, leaves, &confirmed, &ways);
+        }
+        self.why_not.sources = self.sources_among(&leaves, root, &ways);
         leaves = match self.is_about_staying() {
             true => self.with_grounds(leaves),
             false => self.behind_standstills(leaves, &ways),
@@ -237,6 +243,10 @@ impl Graph<'_> {
             let shown = if has_failed { &cures.leaves_of_one } else { &cures.leaves };
             let mut causes = self.causes_among(shown, subject);
             if matches!(rehearsal, Rehearsal::Gives(_)) {
+                // For a message, a cure that is as cheap may begin at its receiver, and so be a loop.
+                let is_message = self.pattern_of(root).is_some_and(Pattern::is_message);
+                let sure = if is_message { &cures.leaves_of_one } else { &causes };
+                self.why_not.rehearsed.extend(sure.iter().map(|&(.., at)| at));
                 causes.sort_by_key(|&(.., at)| cures.leaves_of_one.iter().all(|it| it.2 != at));
             }
             spent.extend(causes.iter().map(|&(.., at)| at));
@@ -252,6 +262,38 @@ impl Graph<'_> {
             }
         }
         [leaves, failed].concat()
+    }
+
+    /// For a table that rests on itself and has had no trials, the causes that a rehearsal speaks for.
+    /// None if the others are not to be doubted.
+    fn rehearsed(&mut self, causes: &[Leaf]) -> Option<HashSet<usize>> {
+        let outset = self.why_not.outset.filter(|it| it.is_recursive && it.address.is_none())?;
+        // Nearly any cost bears on a next hop, so a whole cure for one takes long to find or rule out.
+        let values = |it| self.cluster.latest_program().pattern_values(it).into_iter();
+        let keys = outset.pattern.keys_only();
+        let asked = values(&outset.pattern).zip(values(&keys)).filter_map(|(it, key)| it.xor(key));
+        if asked.map(|it| it.ty()).eq([Type::Node]) {
+            return None;
+        }
+        causes.iter().find(|it| it.0 != Reason::Condition)?;
+        let is_settled = self.why_not.has_tried_sides || self.is_doubted();
+        (!is_settled).then(|| std::mem::take(&mut self.why_not.rehearsed))
+    }
+
+    /// A way that ends at each absence which no rule could end.
+    fn without_rules(&mut self, root: usize, ways: &[Way]) -> Vec<Way> {
+        let goals: HashSet<_> = ways.iter().map(|way| way.goal).collect();
+        let needs = ways.iter().flat_map(|way| &way.needs).map(|&(goal, _)| goal);
+        let ends = needs.chain([Goal::Vertex(root)]).filter(|it| !goals.contains(it));
+        let mut found = Vec::new();
+        for at in ends.filter_map(Goal::vertex).unique() {
+            if matches!(self.vertices[at].id, Id::Absent(..)) && self.why_not.settled.is_none() {
+                self.vertices[at].add_note("no rule gives it".to_owned());
+                let way = Way { leaves: vec![(Reason::Condition, at)], ..Way::to(at) };
+                found.extend((at != root).then(|| way.at_a_cost(Toll::Condition)));
+            }
+        }
+        found
     }
 
     /// Adds the cost of a way's leaves to its own.
@@ -285,6 +327,32 @@ impl Graph<'_> {
             };
             tolls.iter().for_each(|&toll| way.cost.add(toll));
         }
+    }
+
+    /// The absent inputs among some causes that another node might have supplied. That is not so if
+    /// every way needs one of those nodes' own.
+    fn sources_among(&mut self, causes: &[Leaf], root: usize, ways: &[Way]) -> Vec<usize> {
+        let program = self.program_at(self.vertices[root].id.node(), self.question.scope.to, None);
+        let never_given = causes.iter().filter(|it| it.0 == Reason::NeverGiven).map(|it| it.2);
+        let is_sent =
+            |it: &Pattern| program.is_none_or(|program| program.reaches_peers(it.table()));
+        let inputs = never_given.filter(|&at| {
+            self.why_not.needed.contains(&at) && self.pattern_of(at).is_some_and(is_sent)
+        });
+        let table = |at: usize| self.pattern_of(at).map(Pattern::table);
+        let mut travels = HashMap::default();
+        let sources = inputs.filter(|&input| {
+            let is_own = |&(reason, at): &(Reason, usize)| {
+                reason == Reason::NeverGiven && table(at) == table(input)
+            };
+            let is_shut = |way: &Way| {
+                way.leaves.iter().any(is_own)
+                    || way.cost.of(Toll::Doubtful) + way.cost.of(Toll::Condition) > 0
+            };
+            let has_other_way = || !Search::new(ways).is_shut_by(Goal::Vertex(root), is_shut);
+            !self.is_recursive() || *travels.entry(table(input)).or_insert_with(has_other_way)
+        });
+        sources.collect()
     }
 
     /// Whether a leaf is the withdrawal of a key that a rule would only have ranged over.

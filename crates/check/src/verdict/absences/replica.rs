@@ -7,17 +7,19 @@
 //! Tables that rest on themselves, as routes do, are *rebuilt*: every belief follows its sender, and a
 //! trial that does not settle soon empties what rests on its edits. A sender whose link is down is left out.
 
+mod contents;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Derivation, Facts, Kind, Pattern, Program, TableId, Tuple, Way};
+use inquest_rules::{Derivation, Facts, Kind, Pattern, Program, TableId, Tuple};
 use itertools::Itertools;
 
 use crate::WhyNotQuery;
-use crate::queries::{LastChange, Premises, WhyNotFinding};
+use crate::queries::{Premises, WhyNotFinding};
 use crate::verdict::graph::Graph;
 
 /// How many cells and rows one trial may read. Routes can go through a great many paths before they settle.
@@ -77,7 +79,7 @@ struct Cell<'w> {
 }
 
 /// One key of one node is otherwise.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Edit {
     pub node: NodeId,
     pub key: Tuple,
@@ -157,6 +159,12 @@ impl<'g, 'w> Replica<'g, 'w> {
         replica
     }
 
+    /// Leaves it one of so many parts of the work that trials may take.
+    pub fn with_share(mut self, parts: usize) -> Self {
+        self.work += self.graph.verifier.max_tried - self.graph.verifier.max_tried / parts;
+        self
+    }
+
     /// The candidates for what was asked about, best first: as it is, or after the last trial.
     pub fn candidates(&mut self, is_trial: bool) -> Vec<Candidate> {
         self.candidates_of(0, is_trial)
@@ -175,18 +183,12 @@ impl<'g, 'w> Replica<'g, 'w> {
         candidates.into_iter().map(candidate).collect()
     }
 
-    /// What stops a match of what was asked about: as it is, or after the last trial.
-    pub fn ways(&mut self, asked: &Pattern, is_trial: bool) -> Option<Vec<Way>> {
-        let ways = self.read(0, is_trial, |program, node, facts| program.ways(node, asked, facts));
-        self.hear_senders();
-        Some(ways?.0)
-    }
-
     /// Whether the rules would allow a choice under the asked key, after some edits.
     pub fn would_allow(&mut self, choice: &Pattern, edits: &[&Edit]) -> Result<bool, Stop> {
         loop {
             self.trial(edits)?;
-            let (known, ways) = (self.cells.len(), self.ways(choice, true).ok_or(Stop::Unread)?);
+            let known = self.cells.len();
+            let ways = self.ways(self.cells[0].node, choice, true).ok_or(Stop::Unread)?;
             // The trial has not reached a cell that was read only now.
             if self.cells.len() == known {
                 return Ok(ways.iter().any(|way| way.obstacles.is_empty()));
@@ -235,20 +237,6 @@ impl<'g, 'w> Replica<'g, 'w> {
         given.into_iter().map(|(edit, step)| (edit, path_to(step))).collect()
     }
 
-    /// The tuples that have been read, as they are, from the question outwards.
-    pub fn tuples(&self) -> impl Iterator<Item = &Tuple> {
-        self.cells.iter().flat_map(|cell| cell.rows.as_deref().unwrap_or_default())
-    }
-
-    /// The keys of inputs and choices that a rule has looked up in vain.
-    pub fn vacancies(&self) -> Vec<(NodeId, Pattern)> {
-        let is_vacant = |cell: &&Cell| {
-            matches!(cell.premises, Some(Premises::Given { rows, .. }) if rows.is_empty())
-                && cell.keys.is_exact()
-        };
-        self.cells.iter().filter(is_vacant).map(|cell| (cell.node, cell.keys.clone())).collect()
-    }
-
     /// The nodes that what was asked about rests on, as it is.
     pub fn upholders(&self) -> HashSet<NodeId> {
         let (mut queue, mut seen) = (vec![0], HashSet::from_iter([0]));
@@ -275,27 +263,7 @@ impl<'g, 'w> Replica<'g, 'w> {
     /// Whether a trial that is no cure proves anything. A change might also have allowed a choice.
     pub fn is_whole(&self) -> bool {
         let is_choice = |cell: &Cell| self.graph.kind_of(&cell.keys) == Some(Kind::Choice);
-        self.cells.iter().all(|cell| cell.rows.is_some() && !is_choice(cell))
-    }
-
-    /// The last change of each input that has been read. Before any trial, no other can matter by
-    /// itself.
-    pub fn last_changes(&self) -> Vec<(NodeId, &'w LastChange)> {
-        let changes = self.cells.iter().flat_map(|cell| match cell.premises {
-            Some(Premises::Given { changes, .. }) => {
-                changes.iter().map(|it| (cell.node, it)).collect()
-            }
-            _ => Vec::new(),
-        });
-        changes.unique_by(|(node, change)| (*node, change.position)).collect()
-    }
-
-    pub fn last_change(&mut self, node: NodeId, key: &Pattern) -> Option<&'w LastChange> {
-        let cell = self.cell(node, key);
-        match self.cells[cell].premises? {
-            Premises::Given { changes, .. } => changes.first(),
-            _ => None,
-        }
+        self.is_read() && !self.cells.iter().any(is_choice)
     }
 
     /// For each belief that is not what its sender's rules give, the edit that would make it so. A

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use foldhash::HashSet;
+use inquest_roster::NodeId;
 use inquest_rules::{self as rules, Obstacle, Pattern, Value};
 use itertools::Itertools;
 
@@ -52,6 +53,7 @@ enum Effect {
 /// An absence, and which of its obstacles are to be explained.
 struct DeadEnd<'g, 'w> {
     replica: Replica<'g, 'w>,
+    node: NodeId,
     absent: Pattern,
     before: Stoppage,
     /// What it waits for in a cycle. If there is none, its conditions are meant.
@@ -123,7 +125,7 @@ impl<'w> Graph<'w> {
         let weakest = if self.root == Some(at) { Effect::Preempts } else { Effect::Lifts };
         let program = self.program_at(node, self.question.scope.to, Some(at))?;
         let mut replica = Replica::of(self, at, &absent, program.is_recursive(absent.table()));
-        let before = Stoppage::of(&replica.ways(&absent, false)?);
+        let before = Stoppage::of(&replica.ways(node, &absent, false)?);
         if !replica.graph.wanted.is_empty() {
             return None;
         }
@@ -131,9 +133,12 @@ impl<'w> Graph<'w> {
         let values = Values::met_by(&mut replica, &absent);
         let (vacancies, mut changes) = (replica.vacancies(), replica.last_changes());
         changes.sort_by_key(|&(node, change)| Reverse((change.time, change.position, node)));
-        let mut end = DeadEnd { replica, absent, before, awaited, is_cut_short: false };
-        let fills = vacancies.iter().filter_map(|(node, key)| values.fill(*node, key));
-        let mut suspects = fills.filter_map(|edit| end.raised_by(edit)).collect_vec();
+        let mut end = DeadEnd { replica, node, absent, before, awaited, is_cut_short: false };
+        let fills = vacancies
+            .iter()
+            .filter_map(|(node, key)| Some((key, values.fills(*node, key).next()?)));
+        let fills = fills.filter(|(key, _)| key.is_exact());
+        let mut suspects = fills.filter_map(|(key, edit)| end.raised_by(key, edit)).collect_vec();
         let weakest = if suspects.is_empty() { weakest } else { Effect::Lifts };
         let tried = changes.into_iter().filter_map(|change| {
             let mut suspect = Suspect::of(change);
@@ -205,24 +210,19 @@ impl<'w> DeadEnd<'_, 'w> {
     }
 
     /// A suspect for a new tuple, if it raises a count that is too low.
-    fn raised_by(&mut self, edit: Edit) -> Option<Suspect<'w>> {
+    fn raised_by(&mut self, key: &Pattern, edit: Edit) -> Option<Suspect<'w>> {
         let after = self.before.is_short.then(|| self.after(&edit))??;
         self.before.values.iter().find(|it| !after.values.contains(it))?;
         let path = self.replica.path_from(&edit);
         let only_adds = path.iter().all(|it| matches!(it, Difference::Comes(..)));
-        only_adds.then(|| Suspect {
-            edits: vec![edit],
-            path,
-            is_vacant: true,
-            ..Suspect::default()
-        })
+        only_adds.then(|| Suspect::vacant(key.clone(), edit, path))
     }
 
     fn after(&mut self, edit: &Edit) -> Option<Stoppage> {
         let rows = self.replica.trial(&[edit]);
         self.is_cut_short |= rows.as_ref().is_err_and(|stop| *stop == Stop::TooLong);
         let has_come = rows.ok()?.iter().any(|row| self.absent.matches(row));
-        let mut after = Stoppage::of(&self.replica.ways(&self.absent, true)?);
+        let mut after = Stoppage::of(&self.replica.ways(self.node, &self.absent, true)?);
         after.ways.extend(has_come.then(BTreeSet::new));
         Some(after)
     }

@@ -27,8 +27,8 @@ pub(super) struct Suspect<'w> {
     pub wanted: Vec<Edit>,
     /// It could be otherwise in more ways than those.
     pub is_open: bool,
-    /// It is an input or a choice that was never given, and that the search did not propose.
-    pub is_vacant: bool,
+    /// The keys of an input or a choice that was never given, and that the search did not propose.
+    pub vacancy: Option<Pattern>,
     pub part: Part,
     /// It is one of several changes to one table of one node that together ended the last match. They
     /// count as one deed.
@@ -143,6 +143,10 @@ impl<'w> Suspect<'w> {
         let edit = |to: &Option<Tuple>| Edit { node, key: change.key.clone(), to: to.clone() };
         let edits = change.earlier.iter().map(edit).collect();
         Self { change: Some((node, change)), edits, ..Self::default() }
+    }
+
+    pub fn vacant(keys: Pattern, edit: Edit, path: Vec<Difference>) -> Self {
+        Self { vacancy: Some(keys), edits: vec![edit], path, ..Self::default() }
     }
 
     pub fn is_cure_if_undone(&self) -> bool {

@@ -10,18 +10,22 @@ use super::{MAX_TOGETHER, Part, Trials};
 const MAX_REWINDS: usize = 4;
 const UNNAMED: &str = "more changes stand in the way together than are named";
 
-/// Some suspects whose undoing is a cure.
+/// A suspect, and the place of one of its edits.
+type Undoing = (usize, usize);
+
+/// Some edits that together are a cure.
 pub(super) struct LongCure {
     /// Those that it cannot do without.
-    needed: Vec<usize>,
+    needed: Vec<Undoing>,
     /// Those that were not tried for that.
-    rest: Vec<usize>,
+    rest: Vec<Undoing>,
 }
 
 impl Trials<'_, '_> {
     /// Undoes more and more of some suspects until that is a cure, and then spares those that it can.
     pub(super) fn try_together(&mut self, suspects: &[usize]) -> bool {
-        let cure = self.shortest(suspects, 2..=suspects.len().min(MAX_TOGETHER));
+        let undoings = suspects.iter().map(|&at| (at, Some(0))).collect_vec();
+        let cure = self.shortest(&undoings, 2..=suspects.len().min(MAX_TOGETHER));
         cure.inspect(|cure| self.note_long(cure)).is_some()
     }
 
@@ -29,51 +33,62 @@ impl Trials<'_, '_> {
     pub(super) fn rewind(&mut self) -> Option<LongCure> {
         let graph = &*self.replica.graph;
         let ended = graph.step_at(graph.why_not.ending?)?.record.time;
+        let mut cure = None;
         for _ in 0..MAX_REWINDS {
-            let mut changes = self.left(|it| it.change.is_some());
-            let date = |at: &usize| self.suspects[*at].change.map(|(_, it)| (it.time, it.position));
-            changes.sort_by_key(|at| Reverse(date(at)));
+            let mut changes = Vec::new();
+            for (at, suspect) in self.suspects.iter().enumerate() {
+                for (time, position, before) in suspect.change.iter().flat_map(|it| &it.1.history) {
+                    let edit = suspect.edits.iter().position(|edit| edit.to == *before);
+                    changes.push((Reverse((*time, *position)), (at, edit)));
+                }
+            }
+            let (dates, changes): (Vec<_>, Vec<_>) = changes.into_iter().sorted().unzip();
             // Nothing says how long the change that ended it was on its way.
-            let since =
-                |ms| changes.partition_point(|at| date(at) >= Some((ended.minus_ms(ms), 0)));
+            let since = |ms| dates.partition_point(|it| it.0.0 >= ended.minus_ms(ms));
             let counts = (0..16).map(|bit| since(1 << bit));
             let near = since(0)..=changes.len().min(since(0) + MAX_TOGETHER);
             let counts = counts.chain(near).sorted().dedup();
-            let (cure, known) = (self.shortest(&changes, counts), self.suspects.len());
-            if cure.is_some() {
-                return cure;
-            }
+            cure = self.shortest(&changes, counts);
+            let known = self.suspects.len();
             self.gather_changes();
             if self.suspects.len() == known {
                 break;
             }
         }
-        None
+        cure
     }
 
     /// Notes what [`Self::rewind`] found, unless a part of it is a cure alone.
     pub(super) fn note_tipping(&mut self, cure: Option<LongCure>) {
-        let is_new = |&at: &usize| self.suspects[at].part > Part::Alone;
-        let Some(cure) = cure.filter(|cure| cure.needed.iter().all(is_new)) else { return };
+        let is_new = |&(at, _): &Undoing| self.suspects[at].part > Part::Alone;
+        let Some(cure) = cure.filter(|it| it.needed.len() > 1 && it.needed.iter().all(is_new))
+        else {
+            return;
+        };
         self.note_long(&cure);
-        let changes = cure.needed.iter().filter_map(|&at| self.suspects[at].change);
+        let changes = cure.needed.iter().filter_map(|&(at, _)| self.suspects[at].change);
         if changes.map(|(node, change)| (node, change.key.table())).all_equal() {
-            cure.needed.iter().for_each(|&at| self.suspects[at].has_tipped = true);
+            cure.needed.iter().for_each(|&(at, _)| self.suspects[at].has_tipped = true);
         }
     }
 
-    /// Undoes the first so many suspects, for each of some rising counts, until that is a cure.
+    /// Undoes the first so many changes, for each of some rising counts, until that is a cure. Of one
+    /// suspect's, the last decides, and one without an edit leaves it as it is.
     fn shortest(
         &mut self,
-        suspects: &[usize],
+        changes: &[(usize, Option<usize>)],
         counts: impl IntoIterator<Item = usize>,
     ) -> Option<LongCure> {
-        let count = counts.into_iter().find(|&count| self.is_cure(&suspects[..count]))?;
-        let (mut needed, mut groups) = (Vec::new(), vec![&suspects[..count]]);
+        let mut states = counts.into_iter().map(|count| {
+            let last = changes[..count].iter().rev().unique_by(|it| it.0).collect_vec();
+            last.into_iter().rev().filter_map(|&(at, edit)| Some((at, edit?))).collect_vec()
+        });
+        let cure = states.find(|edits| self.outcome_of(edits) == Ok(true))?;
+        let (mut needed, mut groups) = (Vec::new(), vec![&cure[..]]);
         while needed.len() < MAX_TOGETHER
             && let Some(group) = groups.pop()
         {
-            match (group, self.undoing(&[groups.concat(), needed.clone()].concat())) {
+            match (group, self.outcome_of(&[groups.concat(), needed.clone()].concat()).ok()) {
                 (_, Some(true)) | ([], _) => {}
                 (_, None) => {
                     groups.push(group);
@@ -87,17 +102,8 @@ impl Trials<'_, '_> {
     }
 
     fn note_long(&mut self, LongCure { needed, rest }: &LongCure) {
-        self.undoing(&[&needed[..], rest].concat());
-        self.note(&needed.iter().map(|&at| (at, 0)).collect_vec(), Part::InLongCure);
+        _ = self.outcome_of(&[&needed[..], rest].concat());
+        self.note(needed, Part::InLongCure);
         self.replica.graph.trails.limits.extend((!rest.is_empty()).then(|| UNNAMED.to_owned()));
-    }
-
-    fn is_cure(&mut self, suspects: &[usize]) -> bool {
-        self.undoing(suspects) == Some(true)
-    }
-
-    /// Whether it is a cure to undo some suspects, if the trial has a result.
-    fn undoing(&mut self, suspects: &[usize]) -> Option<bool> {
-        self.outcome_of(&suspects.iter().map(|&at| (at, 0)).collect_vec()).ok()
     }
 }

@@ -10,13 +10,17 @@ use crate::queries::LastChange;
 
 /// How many values are taken from the columns of one name, from those of one type, and from the rules.
 const MAX_VALUES: usize = 4;
-/// Comparisons and selections mostly turn one way, so the extremes speak for the rest.
-const EXTREMES: [u64; 3] = [0, 1 << 20, 1 << 62];
+/// Comparisons and selections mostly turn one way, so the extremes and a few small numbers speak for the rest.
+const NUMBERS: [u64; 5] = [0, 1 << 20, 1, 2, 1 << 62];
+/// How many tuples are tried for one that was never given.
+const MAX_FILLS: usize = 16;
 
 pub(super) struct Values<'w> {
     program: &'w Program,
     /// By type, and by type and name of column.
     met: HashMap<(Type, Option<&'w str>), Vec<Value>>,
+    /// Some of the fleet.
+    nodes: Vec<Value>,
 }
 
 impl<'w> Values<'w> {
@@ -34,7 +38,8 @@ impl<'w> Values<'w> {
                 known.extend(value.clone().filter(is_new));
             }
         }
-        Self { program, met }
+        let fleet = replica.graph.why_not.outset.iter().flat_map(|outset| &outset.fleet);
+        Self { program, met, nodes: fleet.copied().map(Value::Node).take(MAX_VALUES + 1).collect() }
     }
 
     /// The edits that give one value column of a standing input another value.
@@ -53,22 +58,36 @@ impl<'w> Values<'w> {
         edits
     }
 
-    /// An edit that gives a key which has no tuple some value.
-    pub fn fill(&self, node: NodeId, key: &Pattern) -> Option<Edit> {
-        let given = self.program.pattern_values(key).into_iter();
-        let values = given.zip(columns(self.program, key.table()));
-        self.edit(
-            node,
-            key.table(),
-            values.map(|(it, column)| it.or_else(|| self.of(column).next())),
-        )
+    /// Edits that give a match of a pattern.
+    pub fn fills(&self, node: NodeId, pattern: &Pattern) -> impl Iterator<Item = Edit> {
+        let (table, given) = (pattern.table(), self.program.pattern_values(pattern).into_iter());
+        let values = given.zip(columns(self.program, table)).map(|(given, column)| match given {
+            Some(value) => vec![value],
+            None if column.is_key && column.ty != Type::Node => {
+                self.of(column).take(MAX_VALUES).collect()
+            }
+            None => self.of(column).collect(),
+        });
+        // A few values of each column come before all of one.
+        let rows = values
+            .map(|it| it.into_iter().enumerate())
+            .multi_cartesian_product()
+            .take(MAX_FILLS.pow(2));
+        let rows =
+            rows.sorted_by_key(|row| row.iter().map(|it| it.0).sum::<usize>()).take(MAX_FILLS);
+        rows.filter_map(move |row| self.edit(node, table, row.into_iter().map(|it| Some(it.1))))
     }
 
     fn of(&self, column: &'w Column) -> impl Iterator<Item = Value> {
         let met = |name| self.met.get(&(column.ty, name)).into_iter().flatten().cloned();
-        let extremes = EXTREMES.map(Value::Int).into_iter().filter(|_| column.ty == Type::Int);
+        let usual = match column.ty {
+            Type::Int if column.is_key => (0..).map(Value::Int).take(MAX_VALUES).collect(),
+            Type::Int => NUMBERS.map(Value::Int).into(),
+            Type::Node => self.nodes.clone(),
+            _ => Vec::new(),
+        };
         let constants = self.program.constants(column.ty).unique().take(MAX_VALUES);
-        met(Some(&*column.name)).chain(extremes).chain(constants).chain(met(None)).unique()
+        met(Some(&*column.name)).chain(usual).chain(constants).chain(met(None)).unique()
     }
 
     fn edit(

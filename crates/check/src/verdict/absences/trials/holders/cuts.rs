@@ -65,15 +65,11 @@ impl Holders<'_, '_> {
     /// How a proposed input or choice could be otherwise: gone if it stands, and else there.
     fn edits_for(&mut self, (reason, _, at): Leaf) -> Option<Vec<Edit>> {
         let graph = &*self.replica.graph;
-        let (node, time) = (graph.vertices[at].id.node(), graph.question.scope.to);
+        let node = graph.vertices[at].id.node();
         if matches!(reason, Reason::NeverGiven | Reason::NeverWired | Reason::NotChosen) {
             let wanted = graph.pattern_of(at)?.clone();
             let values = Values::met_by(&mut self.replica, &self.asked);
-            let first = values.fill(node, &wanted)?;
-            let (key, now) = (first.key.clone(), first.to.clone());
-            let others = values
-                .instead_of(node, &LastChange { position: 0, time, key, now, earlier: Vec::new() });
-            return Some([first].into_iter().chain(others).collect());
+            return Some(values.fills(node, &wanted).collect_vec()).filter(|it| !it.is_empty());
         }
         let record = Some(&graph.step_at(at)?.record).filter(|it| is_self_reported(&it.entry))?;
         let key =

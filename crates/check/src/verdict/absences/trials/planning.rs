@@ -1,0 +1,345 @@
+//! Looks for a whole cure around each cause that the trials could not confirm.
+//!
+//! Behind one obstacle there can be others, which no rule meets until the first is lifted. So edits are
+//! made one after another, and after each the rules say what is lacking then. The sets of edits that
+//! leave least lacking are taken further first. A cause that no cure is found to need is a bystander.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use foldhash::{HashMap, HashSet};
+use inquest_roster::NodeId;
+use inquest_rules::{Kind, Obstacle, Pattern, Type};
+use itertools::Itertools;
+
+use super::super::Reason;
+use super::super::cures::{Goal, Leaf, Search, Toll, Way};
+use super::super::replica::{Edit, Replica, Stop};
+use super::{MAX_TOGETHER, Suspect, Values, reason_of};
+use crate::verdict::graph::Graph;
+
+/// A cure is sought among so many sets of edits, in a replica of so many cells, with that part of all work.
+const MAX_PLANS: usize = 200;
+const MAX_CELLS: usize = 1024;
+const WORK_SHARE: usize = 8;
+/// How many of the ways on from one set of edits are taken.
+const MAX_BRANCHES: usize = 6;
+
+/// An edit that is still lacking counts as much as so many that have been made.
+const LACK_WEIGHT: usize = 3;
+
+/// Tuples at a node.
+type Place = (NodeId, Pattern);
+
+/// What might be done next.
+enum Move {
+    Give(Place),
+    /// Any edit to what the rules for these tuples have read.
+    Stir(Place),
+}
+
+struct Planner<'g, 'w> {
+    replica: Replica<'g, 'w>,
+    values: Values<'w>,
+    asked: Place,
+    /// The keys of the causes so far.
+    named: Vec<Place>,
+}
+
+impl<'w> Graph<'w> {
+    /// The `causes` that have a part in a cure. Unless some are `confirmed`, also the rest of one cure.
+    pub(in super::super) fn confirm(
+        &mut self,
+        root: usize,
+        mut causes: Vec<Leaf>,
+        confirmed: &HashSet<usize>,
+        ways: &[Way],
+    ) -> Vec<Leaf> {
+        if !self.wanted.is_empty() {
+            return causes;
+        }
+        let unsearched = self.unsearched;
+        let found = self.plan_cures(root, &causes, confirmed);
+        self.unsearched = unsearched;
+        let Some((idle, rest)) = found.filter(|_| self.wanted.is_empty()) else { return causes };
+        let mut more = Vec::new();
+        for (suspect, end) in rest.iter().zip(self.follow_paths(root, &rest)) {
+            match (suspect.change, end) {
+                (Some((_, change)), Some(at)) => more.push((reason_of(change), None, at)),
+                (None, Some(at)) => {
+                    more.extend(self.own_leaves(at, ways).into_iter().filter(|it| it.2 == at))
+                }
+                _ => {}
+            }
+        }
+        if !more.is_empty() || causes.iter().any(|it| !idle.contains(&it.2)) {
+            causes.retain(|it| !idle.contains(&it.2));
+        }
+        [causes, more].concat()
+    }
+
+    /// The causes that no cure needs, and what the others lack of one. None if that cannot be told.
+    fn plan_cures(
+        &mut self,
+        root: usize,
+        causes: &[Leaf],
+        confirmed: &HashSet<usize>,
+    ) -> Option<(Vec<usize>, Vec<Suspect<'w>>)> {
+        let is_dead_end = |reason| matches!(reason, Reason::Condition | Reason::Cycle);
+        let inputs = causes.iter().filter(|it| !is_dead_end(it.0)).map(|it| it.2).collect_vec();
+        let named: Vec<_> = inputs.iter().map(|&at| self.given_keys(at)).collect::<Option<_>>()?;
+        let doubted = inputs.into_iter().zip(named.clone()).filter(|it| !confirmed.contains(&it.0));
+        let doubted = doubted.collect_vec();
+        if doubted.len() > MAX_TOGETHER || (doubted.is_empty() && !confirmed.is_empty()) {
+            return None;
+        }
+        let asked = (self.vertices[root].id.node(), self.pattern_of(root)?.clone());
+        let mut idle = Vec::from_iter((!self.is_given(&asked.1)).then_some(root));
+        let mut replica = Replica::whole(self, root, &asked.1).with_share(WORK_SHARE);
+        let values = Values::met_by(&mut replica, &asked.1);
+        let (mut planner, mut cures) = (Planner { replica, values, asked, named }, Vec::new());
+        for (at, keys) in &doubted {
+            if !cures.iter().flatten().any(|edit| is_within(edit, keys)) {
+                match planner.plan(Some(keys)) {
+                    Ok(Some(cure)) => cures.push(cure),
+                    Ok(None) => idle.push(*at),
+                    Err(Stop::TooLong) => {}
+                    Err(Stop::Unread) => return None,
+                }
+            }
+        }
+        if !confirmed.is_empty() {
+            return Some((idle, Vec::new()));
+        }
+        let cure = match cures.into_iter().min_by_key(|cure| planner.unnamed(cure).len()) {
+            Some(cure) => cure,
+            None => planner.plan(None).ok()??,
+        };
+        Some((idle, planner.suspects_of(&cure)))
+    }
+
+    /// The keys of an input or a choice, for its record or its absence.
+    fn given_keys(&self, at: usize) -> Option<Place> {
+        let keys = match self.step_at(at) {
+            Some(step) => {
+                self.cluster.latest_program().pattern_of_key(step.record.entry.event()?.tuple.key())
+            }
+            None => self.pattern_of(at).cloned(),
+        };
+        Some((self.vertices[at].id.node(), keys.filter(|it| self.is_given(it))?))
+    }
+}
+
+impl<'w> Planner<'_, 'w> {
+    /// A cure that needs each of its edits, among them one of some keys.
+    fn plan(&mut self, keys: Option<&Place>) -> Result<Option<Vec<Edit>>, Stop> {
+        let first = match keys {
+            Some(keys) => self.edits_of(keys),
+            None => self.edits_for(&Move::Stir(self.asked.clone())),
+        };
+        let mut plans = first.into_iter().map(|edit| vec![edit]).collect_vec();
+        for plan in &plans {
+            if self.is_cure(plan)? {
+                return Ok(Some(plan.clone()));
+            }
+        }
+        if self.replica.size() > MAX_CELLS {
+            return Err(Stop::TooLong);
+        } else if keys.is_none() {
+            plans = vec![Vec::new()];
+        }
+        let mut queue: BinaryHeap<_> = (0..plans.len()).map(|plan| Reverse((0, plan))).collect();
+        let mut seen = HashSet::default();
+        for _ in 0..MAX_PLANS {
+            let Some(plan) = queue.pop().map(|Reverse((_, plan))| plans[plan].clone()) else {
+                break;
+            };
+            if self.is_cure(&plan)? {
+                let cure = self.pared(plan)?;
+                if keys.is_none_or(|keys| cure.iter().any(|edit| is_within(edit, keys))) {
+                    return Ok(Some(cure));
+                }
+                continue;
+            }
+            for (lacking, edit) in self.next_edits(&plan)? {
+                if plan.iter().all(|it| (it.node, &it.key) != (edit.node, &edit.key)) {
+                    let next = [&plan[..], &[edit]].concat();
+                    if seen.insert(next.iter().cloned().sorted().collect_vec()) {
+                        queue.push(Reverse((
+                            lacking + next.len() + self.unnamed(&next).len(),
+                            plans.len(),
+                        )));
+                        plans.push(next);
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn pared(&mut self, mut cure: Vec<Edit>) -> Result<Vec<Edit>, Stop> {
+        for spared in (0..cure.len()).rev() {
+            let edit = cure.remove(spared);
+            if !self.is_cure(&cure)? {
+                cure.insert(spared, edit);
+            }
+        }
+        Ok(cure)
+    }
+
+    /// Each choice is made only once the rules allow it.
+    fn is_cure(&mut self, plan: &[Edit]) -> Result<bool, Stop> {
+        let names = self.replica.graph.cluster.latest_program();
+        let (mut made, mut choices) = (Vec::new(), Vec::new());
+        for edit in plan {
+            let tuple = edit.to.as_ref().and_then(|it| names.pattern_of(it));
+            match tuple.filter(|it| self.replica.graph.kind_of(it) == Some(Kind::Choice)) {
+                Some(choice) => choices.push((edit, choice)),
+                None => made.push(edit),
+            }
+        }
+        loop {
+            let (rows, size) = (self.replica.trial(&made)?, (made.len(), self.replica.size()));
+            let allowed = choices.iter().positions(|(edit, choice)| {
+                let ways = self.replica.ways(edit.node, choice, true).unwrap_or_default();
+                ways.iter().any(|way| way.obstacles.is_empty())
+            });
+            let allowed = allowed.collect_vec();
+            // What the rules have only just read has yet to feel the edits.
+            if self.replica.size() == size.1 {
+                made.extend(allowed.into_iter().rev().map(|at| choices.remove(at).0));
+            }
+            if (made.len(), self.replica.size()) == size {
+                let is_cure = rows.iter().any(|row| self.asked.1.matches(row));
+                return self.replica.is_read().then_some(is_cure).ok_or(Stop::Unread);
+            }
+        }
+    }
+
+    /// What may follow a plan that has just been tried, each with how much is lacking that way.
+    fn next_edits(&mut self, plan: &[Edit]) -> Result<Vec<(usize, Edit)>, Stop> {
+        let (ways, moves) = loop {
+            let (size, found) = (self.replica.size(), self.lacks()?);
+            if self.replica.size() == size {
+                break found;
+            }
+            self.is_cure(plan)?;
+        };
+        let (search, mut spent, mut edits) = (Search::new(&ways), HashSet::default(), Vec::new());
+        for _ in 0..MAX_BRANCHES {
+            let Some(cures) = search.cheapest(Goal::Vertex(0), &spent) else { break };
+            // The order of a cure's edits does not matter, so any one of them will do as the next.
+            let Some(&(.., next)) = cures.leaves_of_one.last() else { break };
+            let lacking = cures.cost.of(Toll::Change) as usize;
+            // Another value for one key seldom gets further than the first did.
+            let mut values = HashMap::<_, usize>::default();
+            for edit in self.edits_for(&moves[next]) {
+                let tried = values.entry((edit.node, edit.key.clone())).or_default();
+                edits.push((LACK_WEIGHT * lacking + *tried, edit));
+                *tried += LACK_WEIGHT;
+            }
+            spent.insert(next);
+        }
+        Ok(edits)
+    }
+
+    /// The ways to the asked tuple after the last trial. Their leaves are moves.
+    fn lacks(&mut self) -> Result<(Vec<Way>, Vec<Move>), Stop> {
+        let (mut goals, mut ways, mut moves) = (vec![self.asked.clone()], Vec::new(), Vec::new());
+        let (mut index, mut at) = (HashMap::from_iter([(self.asked.clone(), 0)]), 0);
+        while let Some(goal @ (node, _)) = goals.get(at).cloned() {
+            let mut need = |place: Place| {
+                let at = *index.entry(place.clone()).or_insert(goals.len());
+                goals.extend((at == goals.len()).then_some(place));
+                (Goal::Vertex(at), None)
+            };
+            let with = |mut way: Way, leaf: usize| {
+                way.leaves.push((Reason::Blocked, leaf));
+                way.at_a_cost(Toll::Change)
+            };
+            let (give, stir) = (moves.len(), moves.len() + 1);
+            moves.extend([Move::Give(goal.clone()), Move::Stir(goal.clone())]);
+            let table = self.replica.graph.cluster.latest_program().table(goal.1.table());
+            let table = table.ok_or(Stop::Unread)?;
+            let start = match table.kind {
+                // Nothing says which path an application would choose.
+                Kind::Choice if table.columns.iter().any(|it| it.ty == Type::Path) => {
+                    return Err(Stop::Unread);
+                }
+                Kind::Input | Kind::Choice => with(Way::to(at), give),
+                Kind::Derived | Kind::Message => Way::to(at),
+            };
+            ways.extend((table.kind == Kind::Input).then(|| start.clone()));
+            for sender in self.replica.senders(node, &goal.1) {
+                ways.push(Way {
+                    needs: vec![need((sender, goal.1.mirrored(node)))],
+                    ..start.clone()
+                });
+            }
+            for found in self.replica.ways(node, &goal.1, true).ok_or(Stop::Unread)? {
+                let mut way = start.clone();
+                for obstacle in found.obstacles {
+                    match obstacle {
+                        Obstacle::Missing(it) | Obstacle::Unmet(it) | Obstacle::TooFew(it) => {
+                            way.needs.push(need((node, it)));
+                        }
+                        _ => way = with(way, stir).at_a_cost(Toll::Change),
+                    }
+                }
+                ways.push(if found.is_guess { way.at_a_cost(Toll::Change) } else { way });
+            }
+            at += 1;
+        }
+        Ok((ways, moves))
+    }
+
+    fn edits_for(&mut self, next: &Move) -> Vec<Edit> {
+        match next {
+            Move::Give(wanted) => {
+                let edits = self.edits_of(wanted).into_iter();
+                edits.filter(|it| it.to.as_ref().is_some_and(|it| wanted.1.matches(it))).collect()
+            }
+            Move::Stir((node, keys)) => {
+                let given = self.replica.given_under(*node, keys);
+                given.iter().flat_map(|keys| self.edits_of(keys)).unique().collect()
+            }
+        }
+    }
+
+    /// What some inputs or choices have been, and what else they might be.
+    fn edits_of(&mut self, (node, pattern): &Place) -> Vec<Edit> {
+        let changes = self.replica.changes_of(*node, pattern);
+        let undone = changes.iter().flat_map(|change| Suspect::of((*node, change)).edits);
+        let altered = changes.iter().flat_map(|change| self.values.instead_of(*node, change));
+        let edits = undone.chain(self.values.fills(*node, pattern)).chain(altered);
+        let is_new =
+            |edit: &Edit| changes.iter().all(|it| (&it.key, &it.now) != (&edit.key, &edit.to));
+        edits.filter(is_new).unique().collect()
+    }
+
+    fn unnamed<'e>(&self, plan: &'e [Edit]) -> Vec<&'e Edit> {
+        plan.iter().filter(|edit| !self.named.iter().any(|keys| is_within(edit, keys))).collect()
+    }
+
+    /// For the edits of a cure that are no causes yet.
+    fn suspects_of(&mut self, cure: &[Edit]) -> Vec<Suspect<'w>> {
+        let edits = self.is_cure(cure).map(|_| self.unnamed(cure)).unwrap_or_default();
+        let names = self.replica.graph.cluster.latest_program();
+        let suspects = edits.into_iter().filter_map(|edit| {
+            let (path, key) = (self.replica.path_from(edit), names.pattern_of_key(edit.key.key())?);
+            Some(match self.replica.last_change(edit.node, &key) {
+                Some(change) => Suspect { path, ..Suspect::of((edit.node, change)) },
+                None => {
+                    let vacancy =
+                        self.replica.vacancies().into_iter().find(|it| is_within(edit, it));
+                    Suspect::vacant(vacancy.map_or(key, |it| it.1), edit.clone(), path)
+                }
+            })
+        });
+        suspects.collect()
+    }
+}
+
+fn is_within(edit: &Edit, (node, keys): &Place) -> bool {
+    edit.node == *node && keys.matches_key(edit.key.key())
+}
