@@ -109,15 +109,20 @@ impl Stage {
 
     /// The same, with any number of nodes and any rules.
     pub fn of(nodes: usize, program: &str, links: &[(usize, usize, u32)]) -> Self {
-        Self::founded(Format::LATEST, nodes, program, links)
+        Self::in_format(Format::LATEST, nodes, program, links)
     }
 
     /// A cluster that has not left the roster format of release 0.3.0.
     pub fn in_second_format(links: &[(usize, usize, u32)]) -> Self {
-        Self::founded(Format::Second, NODES, STANDARD, links)
+        Self::in_format(Format::Second, NODES, STANDARD, links)
     }
 
-    fn founded(format: Format, nodes: usize, program: &str, links: &[(usize, usize, u32)]) -> Self {
+    pub fn in_format(
+        format: Format,
+        nodes: usize,
+        program: &str,
+        links: &[(usize, usize, u32)],
+    ) -> Self {
         let member = |index: usize| Member {
             name: format!("r-{index}"),
             key: node_key(index).public(),
