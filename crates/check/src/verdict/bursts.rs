@@ -2,14 +2,15 @@
 //! on the last one.
 
 use foldhash::HashSet;
+use inquest_log::Record;
 use inquest_roster::NodeId;
 use inquest_rules::{Cause, Pattern};
 use itertools::Itertools;
 
 use super::graph::Graph;
-use crate::queries::{Burst, TrailFinding};
+use crate::queries::{Burst, Period, RACE_MS, TrailFinding};
 use crate::view::message_in;
-use crate::{LogQuery, TrailQuery};
+use crate::{LogQuery, Subject, TrailQuery};
 
 /// How many of the choices nearest to the root are searched for earlier attempts.
 const MAX_CHOICES: usize = 8;
@@ -91,6 +92,9 @@ impl<'w> Graph<'w> {
 
     /// An attempt that failed is no cause of the one that worked, but the asker wants to know.
     pub fn find_retries(&mut self) -> Option<()> {
+        if matches!(self.question.subject, Subject::WhyLate { .. }) {
+            return self.find_retries_beside();
+        }
         let root = self.trails.bursts.and(self.root)?;
         let is_choice = |&at: &usize| {
             let event = self.step_at(at).and_then(|step| step.record.entry.event());
@@ -101,6 +105,51 @@ impl<'w> Graph<'w> {
         for at in choices {
             let attempts = self.attempts(at);
             self.trails.retries.extend((!attempts.is_empty()).then_some((at, attempts)));
+        }
+        Some(())
+    }
+
+    /// The retries that cost no time, such as that of a job's other task. They are sought in the
+    /// tables of the trail's choices, under the asked key, and are no causes.
+    fn find_retries_beside(&mut self) -> Option<()> {
+        let root = self.root.filter(|_| !self.trails.has_more_waits && self.wanted.is_empty())?;
+        let (trail, program) =
+            (self.trails.from.get(&root)?.clone(), self.cluster.latest_program());
+        let (first, last) = (&self.step_at(*trail.last()?)?.record, &self.step_at(root)?.record);
+        let since = first.time.minus_ms(RACE_MS).max(self.question.scope.cutoff());
+        let period = Period { since, until: last.time };
+        let mut key = program.values(&last.entry.event()?.tuple.key_only());
+        key.retain(Option::is_some);
+        let family = |&at: &usize| {
+            let choice =
+                &self.step_at(at).filter(|_| self.is_choice(at))?.record.entry.event()?.tuple;
+            let keys = program.pattern(choice.table(), &key).ok()?.keys_only();
+            let is_wider = keys.matches_key(choice.key()) && !keys.is_exact();
+            is_wider.then(|| (at, (self.vertices[at].id.node(), keys)))
+        };
+        let families = trail.iter().rev().filter_map(family).unique_by(|it| it.1.clone());
+        // Only the asked node's log is sure to be sealed that far.
+        let asked = self.vertices[root].id.node();
+        for (at, (node, keys)) in families.filter(|it| it.1.0 == asked).collect_vec() {
+            let query = TrailQuery::Redone(Box::new((keys, period)));
+            let TrailFinding::Records(redone) = self.trail_query(node, query, Some(at))? else {
+                continue;
+            };
+            redone.iter().for_each(|choice| _ = self.add_retry(at, choice));
+        }
+        Some(())
+    }
+
+    fn add_retry(&mut self, beside: usize, choice: &Record) -> Option<()> {
+        let node = self.vertices[beside].id.node();
+        let at = self.expanded(node, choice.position, beside)?;
+        self.trails.unshown.entry(beside).or_default().push(at);
+        if self.is_choice(at) && self.trails.retries.iter().all(|(known, _)| *known != at) {
+            let attempts = self.attempts(at);
+            let lapse = attempts.last().and_then(|it| it.lapse);
+            let lapse = lapse.and_then(|it| self.expanded(node, it.position, at));
+            self.trails.unshown.entry(at).or_default().extend(lapse);
+            self.trails.retries.push((at, attempts));
         }
         Some(())
     }

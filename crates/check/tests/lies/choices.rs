@@ -121,6 +121,22 @@ fn a_retry_on_the_same_worker_leads_past_the_tidying_up() {
 }
 
 #[test]
+fn a_retry_that_cost_no_time_is_listed_and_is_no_cause() {
+    let mut stage = placed();
+    ["task(j, b)", "place(j, b, r-4, 1)"].iter().for_each(|it| _ = stage.put(0, it));
+    let eviction = format!("r-2@{}", stage.put(2, "evict(j, a)"));
+    stage.wait(1);
+    retry(&mut stage);
+    stage.put(4, "finish(j, b, 1)");
+    stage.wait(1);
+    let answer = late(&stage, 0, "done(j)");
+    assert_eq!(long_waits(&answer), [("r-4", WaitKind::Choice, 2)]);
+    assert_eq!(answer.retries[0].earlier[0].tuple, "place(j, a, r-2, 1)");
+    assert!(answer.vertices.iter().any(|it| it.id == eviction));
+    assert!(!answer.root_causes.contains(&eviction));
+}
+
+#[test]
 fn the_time_in_which_a_choice_was_forbidden_is_not_its_applications() {
     let mut stage = placed();
     for seconds in [2, 5] {

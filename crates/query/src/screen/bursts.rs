@@ -124,7 +124,8 @@ impl<'a> Screen<'a> {
             self.line("", format!("{}: {command}", earlier.tuple));
             let lapse = earlier.lapse.as_ref().and_then(|id| self.vertex(id));
             let mut trail = lapse.into_iter().flat_map(|lapse| self.chain(lapse));
-            if let Some(cause) = trail.find(|it| self.answer.root_causes.contains(&it.id)) {
+            if let Some(cause) = trail.find(|it| it.self_reported && it.status == Status::Verified)
+            {
                 self.line("", format!("  given up after {} {}", cause.node, deed(cause)));
             }
         }

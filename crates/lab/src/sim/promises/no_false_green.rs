@@ -79,6 +79,13 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
                                 || bears_from_afar(truth, answer, it, vertex))
                         || trigger.as_ref() == Some(&it.id)
                 };
+                // A choice also leads to the listed retries of its node, and each of those to its lapses.
+                let is_own = |id: &&String| id.split('@').next() == Some(&vertex.node);
+                for retry in answer.retries.iter().filter(|_| vertex.kind == Kind::Choice) {
+                    let lapses = retry.earlier.iter().filter(|_| retry.vertex == vertex.id);
+                    let ids = lapses.flat_map(|it| &it.lapse).chain([&retry.vertex]);
+                    reached.extend(ids.filter(is_own).map(String::as_str));
+                }
                 let behind = answer.vertices.iter().filter(is_behind).map(|it| &it.id);
                 reached.extend(vertex.causes.iter().chain(behind).map(String::as_str));
             }
