@@ -137,6 +137,20 @@ fn a_retry_that_cost_no_time_is_listed_and_is_no_cause() {
 }
 
 #[test]
+fn a_ban_that_is_lifted_at_once_hides_no_earlier_wait() {
+    let mut stage = placed();
+    stage.put(2, "evict(j, a)");
+    stage.wait(3);
+    stage.put(0, "place(j, a, r-2, 2)");
+    let task = stage.tell(0, 2);
+    stage.accept(2, &task);
+    stage.retract(2, "evict(j, a)");
+    stage.put(2, "finish(j, a, 2)");
+    stage.wait(1);
+    assert_eq!(long_waits(&late(&stage, 0, "done(j)")), [("r-0", WaitKind::Choice, 3)]);
+}
+
+#[test]
 fn the_time_in_which_a_choice_was_forbidden_is_not_its_applications() {
     let mut stage = placed();
     for seconds in [2, 5] {

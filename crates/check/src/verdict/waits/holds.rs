@@ -42,7 +42,7 @@ impl<'w> Graph<'w> {
     /// The times in which the rules forbade a choice, and its application's between them. Latest first.
     fn banned(&mut self, last: Wait<'w>) -> Option<(Option<&'w Record>, Vec<Wait<'w>>)> {
         let occasion = self.occasion(last.vertex)?;
-        let met = occasion.met.as_ref().filter(|met| met.time < last.to)?;
+        let met = occasion.met.as_ref().filter(|met| met.time <= last.to)?;
         let (ban, earlier) = occasion.bans.split_first()?;
         if occasion.trigger()?.position != ban.lifted_by.position {
             return None;
