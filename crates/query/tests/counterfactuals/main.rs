@@ -5,6 +5,7 @@ mod case;
 mod cures;
 mod draw;
 mod facts;
+mod known_issues;
 mod model;
 mod past;
 mod play;
@@ -80,7 +81,7 @@ fn sweep() {
     let verbs = verbs.split_terminator(',').map(Verb::parse).collect_vec();
     let sweep = Sweep::run(seed, number("INQUEST_QUESTIONS").unwrap_or(20_000), &verbs);
     print!("{}", sweep.counts());
-    print!("{}", sweep.examples(number("INQUEST_SHRINK").unwrap_or(1)));
+    sweep.print_examples(number("INQUEST_SHRINK").unwrap_or(1));
     assert!(sweep.finds.is_empty(), "there are wrong answers");
 }
 

@@ -68,19 +68,18 @@ impl Sweep {
         text
     }
 
-    /// So many finds of each kind, shrunk, in the form of the files in `examples`.
-    pub fn examples(&self, each: usize) -> String {
+    /// Shrinks so many finds of each kind, and prints each in the form of the files in `examples`.
+    pub fn print_examples(&self, each: usize) {
         let kinds = self.by_kind().into_iter();
         let chosen = kinds.flat_map(|finds| finds.into_iter().unique_by(|it| it.0).take(each));
-        let examples = on_all_cores(&chosen.collect_vec(), |(seed, find)| {
+        on_all_cores(&chosen.collect_vec(), |(seed, find)| {
             let again =
                 |case: &Case| finds(case, |_| true)?.pop().filter(|it| it.kind == find.kind);
             let mut case = draw::case(*seed);
             case.questions = vec![case.questions.swap_remove(find.question)];
             let case = shrink(case, |case| keeps_episodes_apart(case) && again(case).is_some());
-            format!("\n# Seed {seed}\n{}{case}", again(&case).as_ref().unwrap_or(find).comments)
+            print!("\n# Seed {seed}\n{}{case}", again(&case).as_ref().unwrap_or(find).comments)
         });
-        examples.concat()
     }
 
     /// The commonest first.

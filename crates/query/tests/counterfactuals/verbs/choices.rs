@@ -20,8 +20,8 @@ impl Hearing<'_> {
                 let is_named = self.named().any(|it| self.bears_on_allowing(it, choice, &old));
                 require(is_named, "omits what ended a choice's grounds", past.show(choice))?;
             } else if self.is_retry(choice) {
-                let ended_it =
-                    |it: usize| past.changes[it].key != old.0 && self.is_ground(it, choice);
+                let made = past.changes[..choice].iter().rposition(|it| it.key == old.0);
+                let ended_it = |it| made < Some(it) && self.is_ground(it, choice);
                 require(
                     self.named().any(ended_it),
                     "omits what ended an attempt",

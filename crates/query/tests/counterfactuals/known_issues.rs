@@ -1,0 +1,51 @@
+//! Shrunk cases that still get a wrong answer. One that is fixed moves to `examples`.
+
+use crate::case::Case;
+use crate::sweep::finds;
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_path_loop_hides_no_filter() {
+    judge(include_str!("known_issues/a_path_loop_hides_no_filter.case"));
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_dropped_choice_is_named_beside_its_ban() {
+    judge(include_str!("known_issues/a_dropped_choice_is_named_beside_its_ban.case"));
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_count_that_is_far_off_is_not_its_own_cause() {
+    judge(include_str!("known_issues/a_count_that_is_far_off_is_not_its_own_cause.case"));
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_value_that_cures_alone_is_named_beside_a_pair() {
+    judge(include_str!("known_issues/a_value_that_cures_alone_is_named_beside_a_pair.case"));
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_member_that_every_demands_has_no_effects() {
+    judge(include_str!("known_issues/a_member_that_every_demands_has_no_effects.case"));
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_loss_that_would_have_come_anyway_is_no_effect() {
+    judge(include_str!("known_issues/a_loss_that_would_have_come_anyway_is_no_effect.case"));
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_member_of_an_every_that_always_holds_is_no_cause() {
+    judge(include_str!("known_issues/a_member_of_an_every_that_always_holds_is_no_cause.case"));
+}
+
+fn judge(case: &str) {
+    let finds = finds(&Case::parse(case), |_| true).expect("the rules allow the story's choices");
+    assert!(finds.is_empty(), "wrong answers:\n{}", finds[0].comments);
+}
