@@ -24,7 +24,8 @@ impl World {
     pub fn give_up_on_lying_keepers(&mut self) {
         let waits =
             |&node: &NodeId| self.answering(node).is_some_and(|(_, it)| it.status.awaits_lost_data);
-        let waiting: Vec<_> = self.nodes().filter(waits).collect();
+        let waiting: Vec<_> =
+            self.correct_nodes().filter(|&it| !self.is_recording(it)).filter(waits).collect();
         for host in self.hosts.iter_mut().filter(|host| host.liar.is_some() && !waiting.is_empty())
         {
             host.process = None;

@@ -73,11 +73,16 @@ impl Draft<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sim::simulate;
+    use crate::sim::{run, simulate};
 
     #[test]
     fn every_promise_holds_through_a_restore_of_the_notaries() {
         let summary = simulate(FIRST_SEED, 16, None, |_| {});
         assert!(summary.broken.is_empty(), "{summary}");
+    }
+
+    #[test]
+    fn a_node_whose_log_only_a_liar_claims_to_have_records_again() {
+        assert_eq!(run(4_500_000_088, None).violations, []);
     }
 }
