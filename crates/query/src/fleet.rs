@@ -13,13 +13,12 @@ use inquest_check::seal::{Excerpt, LossKind};
 use inquest_check::{Certified, Cluster, Evidence, FaultKind, LostSpan, lost_spans};
 use inquest_net::{CallError, Refusal, Request, Response};
 use inquest_roster::{COPIES, NodeId, Standing, Time};
-use inquest_seal::Rollback;
+use inquest_seal::{Rollback, Sealing};
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use crate::own_reports::OwnReport;
 use crate::rollbacks::{Testimony, skipped_at};
 use crate::{AskError, Asker};
 
@@ -123,8 +122,13 @@ impl Asker {
                 tokio::join!(self.unserved(&seal), self.waiting(&seal), self.seen_after(&seal));
             Ok::<_, AskError>((asked, seal))
         };
-        let (sealed, (offered, faults_complete), reports, rollbacks) =
-            tokio::join!(sealed, self.offered_evidence(), self.own_reports(), self.rollbacks());
+        let (sealed, (offered, faults_complete), reports, retired, rollbacks) = tokio::join!(
+            sealed,
+            self.offered_evidence(),
+            self.own_reports(),
+            self.sealing_at_retired(),
+            self.rollbacks()
+        );
         let (((unserved, waiting, later), seal), cluster) = (sealed?, self.cluster());
         let roster = cluster.roster();
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
@@ -148,6 +152,8 @@ impl Asker {
                 .extend(blocks.map(|loss| (row.head.signer, loss.from.plus_ms(1)..=loss.until)));
         }
         let short = self.short_of_copies(&seal, &reports, &admitted).await;
+        let sealing =
+            reports.into_iter().map(|(node, it)| (node, it.sealing)).chain(retired).collect_vec();
         let (faults, evidence): (Vec<Accusation>, _) = current.into_values().unzip();
         let lost = lost(&cluster, &seal, &rollbacks, &listed);
         let is_named = |node: &String| {
@@ -191,7 +197,7 @@ impl Asker {
             faults,
             lost,
             cut_short,
-            needs_recovery: needs_recovery(&cluster, &reports, self.has_fresh_seal()),
+            needs_recovery: needs_recovery(&cluster, &sealing, self.has_fresh_seal()),
             evidence,
             former_faults,
             former_evidence,
@@ -294,11 +300,11 @@ fn lost(
 /// Why `inquest recover` is due. A liar can claim a halt, but not stop the seals from coming.
 fn needs_recovery(
     cluster: &Cluster,
-    reports: &BTreeMap<NodeId, OwnReport>,
+    sealing: &[(NodeId, Sealing)],
     is_sealing: bool,
 ) -> Option<String> {
     let (roster, rosters) = (cluster.roster(), cluster.rosters());
-    let all = || reports.iter().map(|(&node, it)| (roster.name(node), &it.sealing));
+    let all = || sealing.iter().map(|(node, it)| (roster.name(*node), it));
     let halted =
         all().filter(|_| !is_sealing).filter_map(|(name, it)| Some((name, it.halt.as_ref()?)));
     let most = halted

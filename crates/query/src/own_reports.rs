@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_net::{Request, Response};
 use inquest_roster::{NodeId, Time};
 use inquest_seal::Sealing;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Asker;
 use crate::rollbacks::sealing_at;
@@ -16,6 +17,8 @@ use crate::rollbacks::sealing_at;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long each further reply is waited for, once most nodes have given one.
 const GRACE: Duration = Duration::from_millis(150);
+/// Most retired machines are gone, and must not make every `status` slow.
+const RETIRED_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct OwnReport {
     /// The least skew that explains the reply, so that a slow one does not look like a wrong clock.
@@ -41,6 +44,20 @@ impl Asker {
             }
         }
         reports
+    }
+
+    /// A retired node that still runs may have the only disk that has survived a rollback.
+    pub(crate) async fn sealing_at_retired(&self) -> Vec<(NodeId, Sealing)> {
+        let cluster = self.cluster();
+        let retired = cluster
+            .roster()
+            .members()
+            .map(|(node, _)| node)
+            .filter(|&it| cluster.roster().is_retired(it));
+        let ask = async |node| {
+            Some((node, timeout(RETIRED_PATIENCE, sealing_at(self.client(), node)).await.ok()??))
+        };
+        join_all(retired.map(ask)).await.into_iter().flatten().collect()
     }
 
     async fn own_report(&self, node: NodeId) -> Option<(NodeId, OwnReport)> {

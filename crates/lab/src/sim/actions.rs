@@ -163,7 +163,7 @@ impl World {
     }
 
     /// The command notes the sealed head, unless a rollback may have cut it.
-    fn amend_member(&mut self, node: NodeId, change: impl FnOnce(&mut Member)) {
+    pub fn amend_member(&mut self, node: NodeId, change: impl FnOnce(&mut Member)) {
         let seal = self.history.latest_seal().filter(|_| !self.history.is_rolled_back);
         let head = seal.and_then(|seal| seal.row(node)).map(|row| &row.head);
         let note = head.map(|head| (node, head.body.closed, Some(NotedHead::of(head))));

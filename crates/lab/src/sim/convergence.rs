@@ -23,11 +23,12 @@ pub(super) fn holds(world: &World, plan: &Plan) -> bool {
     let mut oracle =
         Oracle::new(&Topology { names: plan.topology.names.clone(), links: Vec::new() });
     let mut held = Vec::new();
-    for (node, host) in world.hosts.iter().enumerate() {
+    for (node, host) in world.hosts.iter().enumerate().filter(|(_, host)| roster.is_active(host.me))
+    {
         for tuple in host.application.held.values() {
             let table = program.table(tuple.table()).map_or("", |table| &table.name);
             match (table, &program.values(tuple).into_iter().flatten().collect::<Vec<_>>()[..]) {
-                ("link", [Value::Node(peer), Value::Int(cost)]) => {
+                ("link", [Value::Node(peer), Value::Int(cost)]) if roster.is_active(*peer) => {
                     oracle.link(node, peer.index(), Some(*cost as u32))
                 }
                 ("originate", [Value::Prefix(prefix)]) => oracle.originate(node, *prefix, true),

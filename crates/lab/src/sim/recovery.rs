@@ -1,7 +1,7 @@
 //! What an operator does after a restore, on the production survey and plan.
 
 use inquest_proto::{Input, Message, survey};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Standing};
 use inquest_seal::recovery::{Inventory, Orders, Plan, PlanError, Survey, plan};
 
 use super::host::{Host, Process};
@@ -19,16 +19,16 @@ impl World {
             })
     }
 
-    /// A node may wait for a log that only a liar says that it has. The operator then stops that keeper
-    /// for the next recovery, and names the node as restored.
+    /// A node may wait for a log that only a liar says that it has. The operator then quarantines that
+    /// keeper, and names the node as restored in the next recovery.
     pub fn give_up_on_lying_keepers(&mut self) {
         let waits =
             |&node: &NodeId| self.answering(node).is_some_and(|(_, it)| it.status.awaits_lost_data);
         let waiting: Vec<_> =
             self.correct_nodes().filter(|&it| !self.is_recording(it)).filter(waits).collect();
-        for host in self.hosts.iter_mut().filter(|host| host.liar.is_some() && !waiting.is_empty())
-        {
-            host.process = None;
+        let liars: Vec<_> = self.cluster.roster().active().filter(|&it| self.is_liar(it)).collect();
+        for liar in liars.into_iter().filter(|_| !waiting.is_empty()) {
+            self.amend_member(liar, |member| member.standing = Standing::Quarantined);
         }
         self.history.restored.extend(waiting);
     }
