@@ -152,6 +152,8 @@ impl Asker {
                 .extend(blocks.map(|loss| (row.head.signer, loss.from.plus_ms(1)..=loss.until)));
         }
         let short = self.short_of_copies(&seal, &reports, &admitted).await;
+        // A retired node has no vote to withhold.
+        let retired = retired.into_iter().map(|(node, it)| (node, Sealing { halt: None, ..it }));
         let sealing =
             reports.into_iter().map(|(node, it)| (node, it.sealing)).chain(retired).collect_vec();
         let (faults, evidence): (Vec<Accusation>, _) = current.into_values().unzip();

@@ -25,8 +25,10 @@ impl Inventories {
         while let Some(reply) = replies.join_next().await {
             if let Ok((node, _, Ok(Response::Inventory(inventory)))) = reply {
                 let sealing = &inventory.sealing;
-                shows_rollback |= sealing.conflict.is_some()
-                    || sealing.halt.as_ref().is_some_and(|halt| *halt != Halt::AwaitsEra);
+                let is_halted = sealing.halt.as_ref().is_some_and(|halt| *halt != Halt::AwaitsEra);
+                // A late disk knows only of the rollback that the last era has dealt with.
+                shows_rollback |=
+                    (is_halted || sealing.conflict.is_some()) && sealing.late.is_none();
                 answered.insert(node);
                 found.add(node, *inventory);
             }

@@ -7,6 +7,7 @@ mod clocks;
 mod evidence;
 mod founding;
 mod handovers;
+mod late_disks;
 mod mistakes;
 mod no_notaries;
 mod recovery;
