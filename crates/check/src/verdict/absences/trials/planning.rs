@@ -44,6 +44,7 @@ struct Planner<'g, 'w> {
     asked: Place,
     /// The keys of the causes so far.
     named: Vec<Place>,
+    known_edits: HashMap<Place, Vec<Edit>>,
 }
 
 impl<'w> Graph<'w> {
@@ -97,7 +98,10 @@ impl<'w> Graph<'w> {
         let mut idle = Vec::from_iter((!self.is_given(&asked.1)).then_some(root));
         let mut replica = Replica::whole(self, root, &asked.1).with_share(WORK_SHARE);
         let values = Values::met_by(&mut replica, &asked.1);
-        let (mut planner, mut cures) = (Planner { replica, values, asked, named }, Vec::new());
+        let (mut planner, mut cures) = (
+            Planner { replica, values, asked, named, known_edits: HashMap::default() },
+            Vec::new(),
+        );
         for (at, keys) in &doubted {
             if !cures.iter().flatten().any(|edit| is_within(edit, keys)) {
                 match planner.plan(Some(keys)) {
@@ -137,23 +141,29 @@ impl<'w> Planner<'_, 'w> {
             Some(keys) => self.edits_of(keys),
             None => self.edits_for(&Move::Stir(self.asked.clone())),
         };
-        let mut plans = first.into_iter().map(|edit| vec![edit]).collect_vec();
-        for plan in &plans {
-            if self.is_cure(plan)? {
-                return Ok(Some(plan.clone()));
+        for edit in &first {
+            if self.is_cure(std::slice::from_ref(edit))? {
+                return Ok(Some(vec![edit.clone()]));
             }
         }
         if self.replica.size() > MAX_CELLS {
             return Err(Stop::TooLong);
-        } else if keys.is_none() {
-            plans = vec![Vec::new()];
         }
-        let mut queue: BinaryHeap<_> = (0..plans.len()).map(|plan| Reverse((0, plan))).collect();
-        let mut seen = HashSet::default();
-        for _ in 0..MAX_PLANS {
-            let Some(plan) = queue.pop().map(|Reverse((_, plan))| plans[plan].clone()) else {
-                break;
-            };
+        // Each step is a plan that has been tried, and one more edit.
+        let mut steps = match keys {
+            Some(_) => first.into_iter().map(|edit| (0, Some(edit))).collect(),
+            None => vec![(0, None)],
+        };
+        let mut queue: BinaryHeap<_> = (0..steps.len()).map(|step| Reverse((0, step))).collect();
+        let (mut plans, mut seen) = (vec![Vec::<Edit>::new()], HashSet::default());
+        while plans.len() <= MAX_PLANS
+            && let Some(Reverse((_, step))) = queue.pop()
+        {
+            let plan = plans[steps[step].0].iter().chain(&steps[step].1).cloned().collect_vec();
+            if !seen.insert(plan.iter().cloned().sorted().collect_vec()) {
+                continue;
+            }
+            plans.push(plan.clone());
             if self.is_cure(&plan)? {
                 let cure = self.pared(plan)?;
                 if keys.is_none_or(|keys| cure.iter().any(|edit| is_within(edit, keys))) {
@@ -161,16 +171,12 @@ impl<'w> Planner<'_, 'w> {
                 }
                 continue;
             }
+            let made = plan.len() + self.unnamed(&plan).len();
             for (lacking, edit) in self.next_edits(&plan)? {
                 if plan.iter().all(|it| (it.node, &it.key) != (edit.node, &edit.key)) {
-                    let next = [&plan[..], &[edit]].concat();
-                    if seen.insert(next.iter().cloned().sorted().collect_vec()) {
-                        queue.push(Reverse((
-                            lacking + next.len() + self.unnamed(&next).len(),
-                            plans.len(),
-                        )));
-                        plans.push(next);
-                    }
+                    let is_new = !self.named.iter().any(|keys| is_within(&edit, keys));
+                    queue.push(Reverse((lacking + made + 1 + usize::from(is_new), steps.len())));
+                    steps.push((plans.len() - 1, Some(edit)));
                 }
             }
         }
@@ -307,14 +313,18 @@ impl<'w> Planner<'_, 'w> {
     }
 
     /// What some inputs or choices have been, and what else they might be.
-    fn edits_of(&mut self, (node, pattern): &Place) -> Vec<Edit> {
+    fn edits_of(&mut self, place @ (node, pattern): &Place) -> Vec<Edit> {
+        if let Some(known) = self.known_edits.get(place) {
+            return known.clone();
+        }
         let changes = self.replica.changes_of(*node, pattern);
         let undone = changes.iter().flat_map(|change| Suspect::of((*node, change)).edits);
         let altered = changes.iter().flat_map(|change| self.values.instead_of(*node, change));
         let edits = undone.chain(self.values.fills(*node, pattern)).chain(altered);
         let is_new =
             |edit: &Edit| changes.iter().all(|it| (&it.key, &it.now) != (&edit.key, &edit.to));
-        edits.filter(is_new).unique().collect()
+        let edits = edits.filter(is_new).unique().collect();
+        self.known_edits.entry(place.clone()).or_insert(edits).clone()
     }
 
     fn unnamed<'e>(&self, plan: &'e [Edit]) -> Vec<&'e Edit> {
