@@ -41,3 +41,6 @@ Tests: `check/tests/lies/reasons/obstacles.rs`, and the examples of `query/tests
 **Cost, and what is left.** Planning for every unrehearsed cause of a route made the test of lost selections run for over nine minutes, against 17 s without. Questions about a next hop now do without it.
 Halving the planner's sets of edits, and putting guessed values last, gave 3 wrong answers in 402 where there had been 2, so that was undone. Those two lack five or more inputs at once. The planner
 finds no cure, and the search's guess stays.
+
+A refusal for a loop was at first taken to need no cause. On 20,000 fresh questions, of which 43 why-nots were wrong, the judge showed a filter that alone had sent the peer's route that way.
+Changes are now tried there too, but no other values, since nearly any cost would do.

@@ -5,20 +5,8 @@ use crate::sweep::finds;
 
 #[test]
 #[should_panic(expected = "wrong answers")]
-fn known_issue_a_path_loop_hides_no_filter() {
-    judge(include_str!("known_issues/a_path_loop_hides_no_filter.case"));
-}
-
-#[test]
-#[should_panic(expected = "wrong answers")]
 fn known_issue_a_dropped_choice_is_named_beside_its_ban() {
     judge(include_str!("known_issues/a_dropped_choice_is_named_beside_its_ban.case"));
-}
-
-#[test]
-#[should_panic(expected = "wrong answers")]
-fn known_issue_a_count_that_is_far_off_is_not_its_own_cause() {
-    judge(include_str!("known_issues/a_count_that_is_far_off_is_not_its_own_cause.case"));
 }
 
 #[test]

@@ -78,7 +78,8 @@ impl<'w> Graph<'w> {
                 Reason::Cycle => {
                     cycles.iter().copied().into_group_map().into_iter().sorted().collect()
                 }
-                Reason::Condition if self.has_standing_obstacle(at) => vec![(at, Vec::new())],
+                // No member of a group that is too wide is more to blame than the others.
+                Reason::Condition if !self.why_not.too_wide.contains(&at) => vec![(at, Vec::new())],
                 _ => Vec::new(),
             };
             if reason == Reason::Cycle {
@@ -96,20 +97,15 @@ impl<'w> Graph<'w> {
             explained.extend(found.is_empty().then_some(leaf));
             explained.extend(found.into_iter().map(|(it, own, at)| (it, outcome.or(own), at)));
         }
+        let is_own = |&(reason, _, at): &Leaf| {
+            matches!(reason, Reason::Condition | Reason::Cycle)
+                && self.root == Some(at)
+                && !self.why_not.too_wide.contains(&at)
+        };
+        if !explained.iter().all(is_own) {
+            explained.retain(|it| !is_own(it));
+        }
         explained
-    }
-
-    /// A route that is kept from going in a loop is as it should be, and no member of a group that is
-    /// too wide is more to blame than the others.
-    fn has_standing_obstacle(&mut self, at: usize) -> bool {
-        let node = self.vertices[at].id.node();
-        let program = self.program_at(node, self.question.scope.to, Some(at));
-        let is_loop = program.zip(self.pattern_of(at)).is_none_or(|(program, absent)| {
-            !self.is_given(absent)
-                && program.is_recursive(absent.table())
-                && !program.needs_trials(absent.table())
-        });
-        !self.why_not.too_wide.contains(&at) && (!is_loop || self.root == Some(at))
     }
 
     /// The inputs with the most telling effect on a dead end, after those that a count lacks.
@@ -124,7 +120,13 @@ impl<'w> Graph<'w> {
         // Any other absence tells more than an input that cannot lift its obstacle.
         let weakest = if self.root == Some(at) { Effect::Preempts } else { Effect::Lifts };
         let program = self.program_at(node, self.question.scope.to, Some(at))?;
-        let mut replica = Replica::of(self, at, &absent, program.is_recursive(absent.table()));
+        let is_recursive = program.is_recursive(absent.table());
+        // A route that is kept from going in a loop is as it should be, unless a change sent it that way.
+        let is_loop = is_recursive
+            && !program.needs_trials(absent.table())
+            && !self.is_given(&absent)
+            && self.root != Some(at);
+        let mut replica = Replica::of(self, at, &absent, is_recursive);
         let before = Stoppage::of(&replica.ways(node, &absent, false)?);
         if !replica.graph.wanted.is_empty() {
             return None;
@@ -142,7 +144,12 @@ impl<'w> Graph<'w> {
         let weakest = if suspects.is_empty() { weakest } else { Effect::Lifts };
         let tried = changes.into_iter().filter_map(|change| {
             let mut suspect = Suspect::of(change);
-            suspect.edits.extend(values.instead_of(change.0, change.1));
+            if is_loop {
+                let is_change = suspect.is_upset(false) || program.is_negated(change.1.key.table());
+                suspect.edits.truncate(is_change.into());
+            } else {
+                suspect.edits.extend(values.instead_of(change.0, change.1));
+            }
             let effects = suspect.edits.iter().filter_map(|edit| end.effect_of(edit));
             let (effect, path) = effects.min_by_key(|it| it.0).filter(|it| it.0 <= weakest)?;
             let is_remote = effect == Effect::Preempts && change.0 != node;

@@ -195,31 +195,34 @@ impl<'w> Planner<'_, 'w> {
 
     /// Each choice is made only once the rules allow it.
     fn is_cure(&mut self, plan: &[Edit]) -> Result<bool, Stop> {
-        let names = self.replica.graph.cluster.latest_program();
-        let (mut made, mut choices) = (Vec::new(), Vec::new());
-        for edit in plan {
-            let tuple = edit.to.as_ref().and_then(|it| names.pattern_of(it));
-            match tuple.filter(|it| self.replica.graph.kind_of(it) == Some(Kind::Choice)) {
-                Some(choice) => choices.push((edit, choice)),
-                None => made.push(edit),
-            }
-        }
+        let (mut choices, mut made): (Vec<_>, Vec<_>) =
+            plan.iter().partition(|it| self.choice_of(it).is_some());
         loop {
             let (rows, size) = (self.replica.trial(&made)?, (made.len(), self.replica.size()));
-            let allowed = choices.iter().positions(|(edit, choice)| {
-                let ways = self.replica.ways(edit.node, choice, true).unwrap_or_default();
-                ways.iter().any(|way| way.obstacles.is_empty())
-            });
-            let allowed = allowed.collect_vec();
+            let allowed = choices.iter().positions(|edit| self.is_allowed(edit)).collect_vec();
             // What the rules have only just read has yet to feel the edits.
             if self.replica.size() == size.1 {
-                made.extend(allowed.into_iter().rev().map(|at| choices.remove(at).0));
+                made.extend(allowed.into_iter().rev().map(|at| choices.remove(at)));
             }
             if (made.len(), self.replica.size()) == size {
                 let is_cure = rows.iter().any(|row| self.asked.1.matches(row));
                 return self.replica.is_read().then_some(is_cure).ok_or(Stop::Unread);
             }
         }
+    }
+
+    fn choice_of(&self, edit: &Edit) -> Option<Pattern> {
+        let graph = &*self.replica.graph;
+        let tuple = graph.cluster.latest_program().pattern_of(edit.to.as_ref()?);
+        tuple.filter(|it| graph.kind_of(it) == Some(Kind::Choice))
+    }
+
+    /// Whether an edit could be made after the last trial.
+    fn is_allowed(&mut self, edit: &Edit) -> bool {
+        self.choice_of(edit).is_none_or(|choice| {
+            let ways = self.replica.ways(edit.node, &choice, true).unwrap_or_default();
+            ways.iter().any(|way| way.obstacles.is_empty())
+        })
     }
 
     /// What may follow a plan that has just been tried, each with how much is lacking that way.
@@ -303,7 +306,9 @@ impl<'w> Planner<'_, 'w> {
         match next {
             Move::Give(wanted) => {
                 let edits = self.edits_of(wanted).into_iter();
-                edits.filter(|it| it.to.as_ref().is_some_and(|it| wanted.1.matches(it))).collect()
+                let edits =
+                    edits.filter(|it| it.to.as_ref().is_some_and(|it| wanted.1.matches(it)));
+                edits.sorted_by_cached_key(|edit| !self.is_allowed(edit)).collect()
             }
             Move::Stir((node, keys)) => {
                 let given = self.replica.given_under(*node, keys);
