@@ -33,6 +33,18 @@ fn known_issue_a_member_of_an_every_that_always_holds_is_no_cause() {
     judge(include_str!("known_issues/a_member_of_an_every_that_always_holds_is_no_cause.case"));
 }
 
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_path_that_no_peer_could_give_blames_no_peer() {
+    judge(include_str!("known_issues/a_path_that_no_peer_could_give_blames_no_peer.case"));
+}
+
+#[test]
+#[should_panic(expected = "wrong answers")]
+fn known_issue_a_link_that_no_long_cure_needs_is_not_named() {
+    judge(include_str!("known_issues/a_link_that_no_long_cure_needs_is_not_named.case"));
+}
+
 fn judge(case: &str) {
     let finds = finds(&Case::parse(case), |_| true).expect("the rules allow the story's choices");
     assert!(finds.is_empty(), "wrong answers:\n{}", finds[0].comments);

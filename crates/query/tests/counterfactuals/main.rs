@@ -32,10 +32,13 @@ fn why_names_the_true_causes_under_any_rules() {
     judge_fixed_seeds(&[Verb::Why]);
 }
 
+/// `known_issues` has one question of each of two seeds, shrunk.
 #[test]
-#[should_panic(expected = "wrong answers")]
-fn known_issue_why_not_names_the_true_obstacles_under_any_rules() {
-    judge_fixed_seeds(&[Verb::WhyNot]);
+fn why_not_names_the_true_obstacles_but_for_the_known_issues() {
+    let sweep = Sweep::run(0, 400, &[Verb::WhyNot]);
+    let seeds = sweep.finds.iter().map(|&(seed, _)| seed).collect_vec();
+    assert_eq!(seeds, [6, 97], "{}", sweep.counts());
+    assert!(sweep.counts().contains(" 2  why-not names a bystander"), "{}", sweep.counts());
 }
 
 #[test]
