@@ -85,4 +85,10 @@ mod tests {
     fn a_node_whose_log_only_a_liar_claims_to_have_records_again() {
         assert_eq!(run(4_500_000_088, None).violations, []);
     }
+
+    #[test]
+    #[should_panic(expected = "neither it nor its witnesses served its log")]
+    fn known_issue_a_recovery_frees_a_node_that_was_rotated_just_before_the_restore() {
+        assert_eq!(run(5_100_000_022, None).violations, []);
+    }
 }
