@@ -91,6 +91,41 @@ fn writes_survive_a_new_key_before_the_late_witness_returns() {
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
+/// The node has gone on and has a new key when a copy turns up, of which no seal is left.
+#[test]
+fn a_tail_that_its_witness_has_set_aside_is_listed_back_to_the_fork() {
+    let cluster = with_a_sealed_write(5);
+    (0..5).rev().for_each(|node| back_up(&cluster, node));
+    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
+    await_witnesses(&cluster, 0);
+    (0..5).for_each(|node| cluster.kill(&name(node)));
+    let (copy, found) = (cluster.data_path("r-3").join("logs/0"), cluster.path("found"));
+    let _if_it_was_saved = fs::remove_file(copy.join("last-row"));
+    fs::rename(&copy, &found).unwrap();
+    (0..5).for_each(|node| restore(&cluster, node));
+    start(&cluster, 0..5);
+    cluster.run(&["recover", "--yes", "--restored", "r-0,r-1,r-2,r-3,r-4"]).ok();
+    confirm(&cluster, "r-0", "originate(10.3.0.0/16)");
+    cluster.run(&["roster", "rotate", "r-0"]).ok();
+    cluster.await_exit("r-0");
+    cluster.kill("r-3");
+    fs::remove_dir_all(&copy).unwrap();
+    fs::rename(found, &copy).unwrap();
+    start(&cluster, [3, 0].into_iter());
+    eventually(|| fs::metadata(copy.join("aside")).map_err(|it| format!("no branch aside: {it}")));
+    confirm(&cluster, "r-0", "originate(10.4.0.0/16)");
+
+    let outcome = cluster.ask(&["recover", "--yes", "--restored"]).ok().json();
+    let tail = &outcome["plan"]["untrusted"][0];
+    assert!(tail["node"] == "r-0" && tail["complete"] == true, "{outcome}");
+    let inputs = tail["inputs"].as_array().unwrap();
+    assert_eq!(inputs.len(), 2, "{tail}");
+    for (input, write) in inputs.iter().zip(&WRITES[1..]) {
+        assert!(input.as_str().unwrap().contains(&format!("put {write}")), "{tail}");
+    }
+}
+
 fn writes_survive_a_rollback(late: usize, restored: &[usize], mishap: impl Fn(&Cluster)) {
     let cluster = rolled_back(late, restored, mishap);
     start(&cluster, late..late + 1);

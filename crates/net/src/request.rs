@@ -103,6 +103,12 @@ pub enum Request {
     Losses {
         skip: u64,
     },
+    /// Every page of the block of `owner`'s log that ends in `head`, even on an abandoned branch.
+    /// Gives [`Response::Blocks`].
+    BlockOf {
+        owner: NodeId,
+        head: Head,
+    },
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.

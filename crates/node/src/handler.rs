@@ -140,6 +140,7 @@ impl RequestHandler {
                 self.with_sealing(|it| Response::Sealing(Box::new(Sealing { ledger: None, ..it })))
             }
             Request::Inventory => self.with_sealing(|sealing| self.inventory(sealing)),
+            Request::BlockOf { owner, head } => self.block_of(*owner, head),
             Request::Links(links) => self.links(links),
             Request::EraTable(ledger) => {
                 self.with_sealing(|own| self.take_era_table(ledger, own.ledger.as_deref()))

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use inquest_log::Head;
 use inquest_net::{Refusal, Response};
 use inquest_proto::{Input, Message, survey};
-use inquest_roster::Time;
+use inquest_roster::{NodeId, Time};
 use inquest_seal::recovery::Link;
 use inquest_seal::{Ledger, Sealing};
 
@@ -30,6 +31,11 @@ impl RequestHandler {
 
     pub(crate) fn links(&self, links: &[Link]) -> Response {
         Response::Links(survey::links(&self.shelf, &links[..links.len().min(MAX_LINKS)]))
+    }
+
+    pub(crate) fn block_of(&self, owner: NodeId, head: &Head) -> Response {
+        let block = self.shelf.pages(owner).and_then(|log| log.block_of(head));
+        Response::Blocks(block.into_iter().map(|block| block.pages).collect())
     }
 
     /// The notary checks it against the roster. `own` is the table that it has.

@@ -32,9 +32,10 @@ impl Tail {
         let ((keeper, tail), roster) = (log.untrusted.as_ref()?, survey.rosters.latest());
         let program = Program::parse(&roster.program).ok()?;
         let (pages, mut records, mut is_whole) = (PageSet::new(), Vec::new(), false);
-        let began = Instant::now();
+        let (began, mut head) = (Instant::now(), tail.body);
         for number in (0..tail.body.blocks).rev().take_while(|_| began.elapsed() < PATIENCE) {
-            let request = Request::Blocks { owner: log.node, from: number, until: number + 1 };
+            // The keeper may have another branch's block under this number.
+            let request = Request::BlockOf { owner: log.node, head };
             let Some(Response::Blocks(blocks)) = ask(survey, *keeper, &request).await else {
                 break;
             };
@@ -43,7 +44,8 @@ impl Tail {
             }
             let Some((inputs, before)) = inputs_in(&tail.body, &pages, number) else { break };
             records.extend(inputs.into_iter().rev());
-            is_whole = is_kept(&before, log, survey).await;
+            head = before;
+            is_whole = is_kept(&head, log, survey).await;
             if is_whole || records.len() > MAX_INPUTS || pages.packed_bytes() > MAX_BYTES {
                 break;
             }
