@@ -113,9 +113,15 @@ fn none_forks_it_while_one_node_knows_better() {
             fleet.promises.rows_may_go_back = true;
             fleet.run(1_000);
             start_all(&mut fleet);
-            fleet.run(10_000);
-            fleet.recover_if_asked(&some);
-            fleet.run_until(20_000, |it| it.promises.height() > height + 2 && it.is_healthy());
+            let has_resumed = |it: &Fleet| it.promises.height() > height + 2 && it.is_healthy();
+            // One notary that has kept its disk has the last table, and then no operator is needed.
+            if fleet.notaries().iter().all(|notary| some.contains(notary)) {
+                fleet.run(10_000);
+                fleet.recover_if_asked(&some);
+                fleet.run_until(20_000, has_resumed);
+            } else {
+                fleet.run_until(30_000, has_resumed);
+            }
         }
     });
 }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use inquest_check::FaultKind;
+use inquest_roster::Time;
 use serde_json::{Value, json};
 
 use crate::founding::{back_up, lose_disk};
@@ -11,9 +12,8 @@ use crate::site::{Site, eventually};
 const WRITE: &str = "originate(10.4.0.0/16)";
 const NODES: usize = 12;
 
-/// A running cluster, and its nodes that have a backup: the notaries, r-0, and the witnesses of r-0.
-fn backed_up() -> (Site, Vec<String>) {
-    let mut site = Site::running(NODES);
+/// The notaries, r-0, and the witnesses of r-0.
+fn quorum_and_keepers(site: &Site) -> Vec<String> {
     let rosters = site.dir.rosters().unwrap();
     let is_restored = |&node: &_| {
         let duties = rosters.duties();
@@ -22,11 +22,28 @@ fn backed_up() -> (Site, Vec<String>) {
     let nodes = rosters.latest().active().filter(is_restored);
     let names: Vec<_> = nodes.map(|node| rosters.latest().name(node)).collect();
     assert!(NODES - names.len() > rosters.duties().max_liars());
+    names
+}
+
+/// A running cluster, and its nodes that have a backup.
+fn backed_up() -> (Site, Vec<String>) {
+    let mut site = Site::running(NODES);
+    let names = quorum_and_keepers(&site);
     names.iter().for_each(|name| site.kill(name));
     names.iter().for_each(|name| back_up(&site, name));
+    start(&mut site, &names);
+    (site, names)
+}
+
+fn start(site: &mut Site, names: &[String]) {
     names.iter().for_each(|name| site.start(name));
     names.iter().for_each(|name| site.await_ready(name));
-    (site, names)
+}
+
+#[track_caller]
+fn assert_lasting_gap(site: &Site, at: &str) {
+    let gap = get(site, "r-0", at);
+    assert!(gap["complete"] == false && gap["missing"][0]["retry"] == false, "{gap}");
 }
 
 fn restore(site: &mut Site, names: &[String]) {
@@ -70,13 +87,71 @@ fn the_manuals_steps_keep_each_write_that_a_disk_has_and_make_the_rest_a_gap() {
         assert_eq!(after["digest"], before["digest"]);
     }
     site.sealed_now();
-    let lost = get(&site, "r-0", &at);
-    assert!(lost["complete"] == false && lost["missing"][0]["retry"] == false, "{lost}");
+    assert_lasting_gap(&site, &at);
     site.put("r-0", WRITE);
     assert_eq!(site.run(&["get", "r-0", WRITE])["tuples"], json!([WRITE]));
     let status = site.printed(&["status"]);
     assert!(status.contains("LOST    r-0") && !status.contains("inquest recover"), "{status}");
     assert!(site.faults().iter().all(|fault| fault.kind != FaultKind::Lied));
+}
+
+/// The nodes that keep their disks are down from before the backup, so they take an early seal for the last.
+#[test]
+fn the_time_at_which_sealing_stopped_makes_a_gap_of_a_write_that_no_disk_knows_of() {
+    let mut site = Site::running(NODES);
+    let restored = quorum_and_keepers(&site);
+    let all: Vec<_> = (0..NODES).map(|number| format!("r-{number}")).collect();
+    let seen = site.sealed_now();
+    all.iter().for_each(|name| site.kill(name));
+    restored.iter().for_each(|name| back_up(&site, name));
+    restored.iter().for_each(|name| site.start(name));
+    site.await_ready("r-0");
+    eventually("seals that the others miss", || site.sealed_now().ms_since(seen) > 8_000);
+    site.put("r-0", WRITE);
+    let at = site.sealed_now().to_string();
+    restored.iter().for_each(|name| site.kill(name));
+    let stopped = Time::now().to_string();
+    restored.iter().for_each(|name| lose_disk(&site, name));
+    all.iter().for_each(|name| site.start(name));
+
+    let command = ["recover", "--restored", &restored.join(",")];
+    let plan = site.printed(&command);
+    assert!(plan.contains("SEALED") && !plan.contains("DOUBT   r-0"), "a disk knows: {plan}");
+    site.run(&[&command[..], &["--yes", "--stopped", &stopped]].concat());
+    all.iter().for_each(|name| site.await_ready(name));
+    site.sealed_now();
+    assert_lasting_gap(&site, &at);
+}
+
+#[test]
+fn the_times_of_a_backup_and_its_restore_keep_other_restarts_out_of_doubt() {
+    let (mut site, all) = (Site::running(4), ["r-0", "r-1", "r-2", "r-3"].map(String::from));
+    // Gives a time at which every node was down.
+    let restart = |site: &mut Site, meanwhile: fn(&Site, &str)| {
+        all.iter().for_each(|name| site.kill(name));
+        let down = Time::now().to_string();
+        all.iter().for_each(|name| meanwhile(site, name));
+        start(site, &all);
+        site.sealed_now();
+        down
+    };
+    site.sealed_now();
+    let (earlier, backup) = (restart(&mut site, |_, _| {}), restart(&mut site, back_up));
+    site.put("r-0", WRITE);
+    let at = site.sealed_now().to_string();
+    let stopped = restart(&mut site, lose_disk);
+    let restarted = site.sealed_now().to_string();
+    let later = restart(&mut site, |_, _| {});
+
+    // No seal of the lost history is left, so only the operator knows how late its writes can be dated.
+    let times = ["--backup", &backup, "--stopped", &stopped, "--restarted", &restarted];
+    site.run(&[&["recover", "--yes", "--restored", &all.join(",")], &times[..]].concat());
+    all.iter().for_each(|name| site.await_ready(name));
+    assert_lasting_gap(&site, &at);
+    for time in [earlier, later] {
+        let answer = get(&site, "r-0", &time);
+        assert_eq!(answer["complete"], true, "{answer}");
+    }
 }
 
 /// No seal of the write is left, and it is signed with a key that is quarantined.

@@ -1,10 +1,11 @@
 //! Makes the cluster of a run, and compromises some of its nodes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
 use inquest_roster::{
-    COPIES, Member, NodeId, PublicKey, Roster, Rosters, SecretKey, Standing, Time, Timing,
+    COPIES, Format, Member, NodeId, PublicKey, Roster, Rosters, SecretKey, Standing, Time, Timing,
 };
 use inquest_rules::STANDARD;
 use rand::Rng;
@@ -23,6 +24,8 @@ use crate::seeded;
 pub(super) const START: Time = Time(1_798_761_600_000);
 /// The share of runs in which nobody lies.
 const HONEST_SHARE: f64 = 0.15;
+/// These run a cluster that still has the roster format of release 0.3.0.
+const SECOND_FORMAT_SEEDS: Range<u64> = 4_400_000_000..4_500_000_000;
 const SNAPSHOT_FLOOR: u64 = 16;
 
 pub(super) fn root_key() -> SecretKey {
@@ -31,6 +34,7 @@ pub(super) fn root_key() -> SecretKey {
 
 /// These nodes, with the standard rules and some more.
 pub(super) fn cluster(
+    format: Format,
     nodes: impl Iterator<Item = (String, PublicKey)>,
     rules: &str,
 ) -> Arc<Cluster> {
@@ -47,7 +51,7 @@ pub(super) fn cluster(
         program: format!("{STANDARD}{rules}"),
         timing: Timing::default(),
     };
-    let rosters = Rosters::found(&root_key(), roster).expect("the roster is valid");
+    let rosters = Rosters::found_in(format, &root_key(), roster).expect("the roster is valid");
     Arc::new(Cluster::new(rosters).expect("the program parses"))
 }
 
@@ -55,8 +59,12 @@ pub(super) fn world(seed: u64, plan: &Plan) -> World {
     let mut rng = seeded(seed, "world", 0);
     let keys: Vec<_> =
         plan.topology.names.iter().map(|_| SecretKey::from_seed(rng.random())).collect();
-    let cluster =
-        cluster(plan.topology.names.iter().cloned().zip(keys.iter().map(SecretKey::public)), "");
+    let format = if SECOND_FORMAT_SEEDS.contains(&seed) { Format::Second } else { Format::LATEST };
+    let cluster = cluster(
+        format,
+        plan.topology.names.iter().cloned().zip(keys.iter().map(SecretKey::public)),
+        "",
+    );
     // At the default, a run would end long before its first snapshot.
     let snapshot_floor = (!seed.is_multiple_of(3)).then_some(SNAPSHOT_FLOOR);
     let host = |(index, key)| {

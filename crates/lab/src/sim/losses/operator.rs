@@ -51,6 +51,7 @@ impl Trial {
                 return true;
             }
             let is_due = self.knows_of_a_restore() || self.world.needs_recovery();
+            assert!(!is_due || self.may_need_recovery(), "a recovery is due without a rollback");
             if is_due && self.run_recover() {
                 (end, recoveries) = (self.world.now.plus_ms(limit_ms), recoveries + 1);
                 assert!(recoveries <= MAX_RECOVERIES, "status keeps asking for a recovery");
@@ -74,8 +75,19 @@ impl Trial {
     }
 
     fn knows_of_a_restore(&self) -> bool {
-        let duties = self.world.cluster.rosters().duties();
+        self.declares_restores && self.has_restored_quorum(self.world.cluster.roster().version)
+    }
+
+    /// The fleet must get over any other fault unaided.
+    fn may_need_recovery(&self) -> bool {
+        let rosters = self.world.cluster.rosters();
+        rosters.versions().any(|it| self.has_restored_quorum(it.version))
+            || rosters.era().is_some_and(|(_, era)| !era.unheard.is_empty())
+    }
+
+    fn has_restored_quorum(&self, version: u32) -> bool {
+        let duties = self.world.cluster.rosters().duties_at(version).unwrap();
         let restored = self.world.history.restored.iter().filter(|&&it| duties.is_notary(it));
-        self.declares_restores && restored.count() >= duties.quorum()
+        restored.count() >= duties.quorum()
     }
 }

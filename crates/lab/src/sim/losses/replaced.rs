@@ -15,6 +15,7 @@ use inquest_proto::copies::CopyMessage;
 use inquest_roster::{
     COPIES, Format, Hash, Incarnation, NodeId, Roster, SecretKey, Signed, Signer, Standing, Time,
 };
+use inquest_seal::Halt;
 
 use super::{Fault, Trial};
 use crate::sim::asking::{ask_through, reply};
@@ -169,7 +170,15 @@ fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool) {
     // These two have their newer disks back.
     trial.world.history.restored.retain(|it| ![witness, prover].contains(it));
     trial.run(2_000);
-    assert!(trial.world.needs_recovery() || trial.has_gap(written, &[]), "askers are not told");
+    let has_proof = |notary: &NodeId| {
+        let sealing = &trial.world.hosts[notary.index()].process.as_ref().unwrap().sealing;
+        let rosters = trial.world.cluster.rosters();
+        matches!(&sealing.halt, Some(Halt::Conflict(it)) if it.is_proven(rosters))
+    };
+    assert!(
+        trial.notaries().iter().all(has_proof) || trial.has_gap(written, &[]),
+        "askers are not told"
+    );
     // The owner takes the writes back, and admits the time until then.
     trial.attend(45_000);
 

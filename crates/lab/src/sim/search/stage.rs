@@ -9,7 +9,7 @@ use inquest_log::{
     Batch, Commitment, Cursor, Entry, Message, Packer, PageSet, Record, ResetReason, Span,
 };
 use inquest_proto::Step;
-use inquest_roster::{Incarnation, NodeId, Position, SecretKey, Signer, Time};
+use inquest_roster::{Format, Incarnation, NodeId, Position, SecretKey, Signer, Time};
 use inquest_rules::{Engine, Event, Kind};
 
 use super::edits::Edits;
@@ -61,7 +61,11 @@ pub fn nodes() -> impl Iterator<Item = NodeId> + Clone {
 }
 
 pub fn cluster(script: &Script) -> Arc<Cluster> {
-    setup::cluster(nodes().map(|node| (format!("r-{}", node.0), key(node).public())), script.rules)
+    setup::cluster(
+        Format::LATEST,
+        nodes().map(|node| (format!("r-{}", node.0), key(node).public())),
+        script.rules,
+    )
 }
 
 impl Stage {

@@ -355,8 +355,8 @@ fn a_shorter_hold_time_resets_only_a_cut_link_at_any_point_between_heartbeats() 
 #[test]
 fn a_far_shorter_hold_time_resets_no_idle_link() {
     for (long_ms, seconds) in [(600_000, 40), (600_000, 70), (600_000, 110), (3_600_000, 500)] {
-        for has_unsent in [false, true] {
-            let mut wire = converged(3, 0);
+        for (format, has_unsent) in in_each_format([false, true]) {
+            let mut wire = converged_in(format, 3, 0);
             wire.amend(|roster| roster.timing.hold_ms = long_ms);
             wire.run(seconds * 1_000);
             if has_unsent {
@@ -486,17 +486,19 @@ fn an_exclusion_is_not_dated_into_an_absence() {
 /// The node is back within 12 s of a planned stop.
 #[test]
 fn a_stopped_node_keeps_a_neighbours_routes_until_that_is_excluded() {
-    let mut wire = converged(4, 0);
-    wire.stop(1);
-    wire.run(8_000);
-    let excluded = wire.now;
-    wire.amend(|roster| roster.nodes[2].standing = Standing::Quarantined);
-    wire.run(3_000);
-    wire.restart(1);
-    wire.run(8_000);
-    assert!(wire.resets(1)[0].1 >= excluded, "the link was reset before the exclusion");
-    assert!(matches!(wire.resets(1)[..], [(ResetReason::Excluded, _)]));
-    wire.audit();
+    for format in [Format::Second, Format::Third] {
+        let mut wire = converged_in(format, 4, 0);
+        wire.stop(1);
+        wire.run(8_000);
+        let excluded = wire.now;
+        wire.amend(|roster| roster.nodes[2].standing = Standing::Quarantined);
+        wire.run(3_000);
+        wire.restart(1);
+        wire.run(8_000);
+        assert!(wire.resets(1)[0].1 >= excluded, "the link was reset before the exclusion");
+        assert!(matches!(wire.resets(1)[..], [(ResetReason::Excluded, _)]));
+        wire.audit();
+    }
 }
 
 /// It has asked for no renewals ahead.

@@ -145,7 +145,7 @@ impl Part<'_> {
     pub(super) fn had_arrived(&self, vertex: &Vertex) -> bool {
         let (comparison, run) = (&self.comparison, &self.comparison.run);
         let send = on_its_way(comparison.truth, self.answer, vertex);
-        // A sender that lost its disk uses positions again, for other messages.
+        // After a rollback, a sender uses sealed positions again, for other messages.
         let is_another = |(sender, sent_at): (NodeId, Position)| {
             let truth = comparison.truth;
             let sent = truth.event(sender, sent_at).map(|it| it.tuple.mirrored(sender));
@@ -153,7 +153,8 @@ impl Part<'_> {
                 .records
                 .iter()
                 .filter_map(|it| it.entry.event());
-            [sender, comparison.node].iter().all(|it| !truth.liars.contains(it))
+            truth.cluster.rosters().era().is_some()
+                && [sender, comparison.node].iter().all(|it| !truth.liars.contains(it))
                 && !events.any(|it| {
                     it.cause == Cause::Receive { sent_at } && Some(&it.tuple) == sent.as_ref()
                 })
