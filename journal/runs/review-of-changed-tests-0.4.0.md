@@ -39,6 +39,8 @@ That is sound, but the manual had promised no gap after `--restarted`. The test 
    began a spell of a key that came and went. It may name a repair whose key ended as it began. `why-late` need not show the hold
    of a fallback, or of a value that comes back. `why-not` that names a path's loop need name no cure.
    It also gained four demands.
+9. No test runs the simulator's random seeds in format 2. One for 24 seeds from 4,400,000,000 was left out, because it had not ended after three minutes.
+   At 68877dde, seed 4,400,000,007 did not end in 22 s, and one sample of its stack was in the planner of `why-not`. With 0.3.0 it takes 3 s.
 
 ## As strict, or fairly replaced
 
