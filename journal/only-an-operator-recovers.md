@@ -33,6 +33,11 @@ an era of it. `docs/design.md` has the rules. etcd, CCF and CometBFT also leave 
 - I expected notaries on old disks always to wait. From 60 nodes on, guests have the last table, and sealing resumes unaided.
 - I ended a restart at the first block of the new incarnation, and every simulated test agreed. With real processes that block was dated 1 ms after
   the one before, so the restart missed the time of the outage. It now ends at the second block.
+- Two nodes that had been down since before the backup counted as having seen the end, since they followed the second history. 40 confirmed
+  writes went without a gap. They now vouch only if they had seals that the backups lack. Doubting whenever they have restarted would
+  give gaps in every cold restore, and still miss nodes that were cut off.
+- A surviving notary's table replaced the only rows that vouched for a restored log under a rotated key, so the plan dropped the whole log.
+  A node now also shows the row that it started with.
 
 ## What it costs
 

@@ -16,6 +16,8 @@ pub struct Sealing {
     pub ledger: Option<Arc<Ledger>>,
     /// Its own row in the latest seal that it has seen.
     pub seen: Option<Arc<Excerpt>>,
+    /// The one that it started with, if its key has changed since. No other may vouch for a restored log.
+    pub started_with: Option<Arc<Excerpt>>,
     /// A later seal, whose table it waits for.
     pub shown: Option<Arc<Excerpt>>,
     /// One that it has seen itself, or that is proven.
@@ -24,6 +26,8 @@ pub struct Sealing {
     pub late: Option<Arc<Excerpt>>,
     /// Whether it has seen a new seal in this run.
     pub has_advanced: bool,
+    /// Whether the first of those came right after the last on its disk, and no era has begun since.
+    pub went_on_from_disk: bool,
     /// The proofs that release 0.3.0 has left on its disk, until the roster has them as doubts.
     pub rollbacks: Vec<Arc<Rollback>>,
 }

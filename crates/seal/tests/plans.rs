@@ -13,7 +13,8 @@ use inquest_check::LostSpan;
 use inquest_check::seal::{Row, Seal};
 use inquest_log::{Head, Log, Packer, PageSet};
 use inquest_roster::{
-    Format, Incarnation, NodeId, NotedHead, Roster, Rosters, Signed, Signer, Standing, Time,
+    Format, Incarnation, LogEnds, NodeId, NotedHead, Roster, Rosters, Signed, Signer, Standing,
+    Time,
 };
 use inquest_seal::recovery::{
     Inventory, Link, LogCopy, Orders, Plan, PlanError, Survey, inherited_doubts, plan,
@@ -41,8 +42,12 @@ fn a_log_is_whole_only_if_its_end_is_known() {
         ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
         ("the owner stopped early", |it| { it.keep(&[0], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
         ("the witness stopped early", |it| { it.keep(&[WITNESS], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
-        ("the backup has the last seal", |it| it.keep(&OTHERS, 110), 110, &[]),
+        ("no disk is newer than the backup", |it| it.keep(&OTHERS, 110), 110, &[(110, 200)]),
+        ("nor are those of two witnesses", |it| it.keep(&[WITNESS, 2], 110), 110, &[(110, 200)]),
+        ("but no quorum could seal without them", |it| it.keep(&[3, 4, 5, 6, 7], 110), 110, &[]),
         ("the operator knows of later seals", |it| { it.keep(&[WITNESS, 5], 120); it.orders.stopped = Some(at(130)) }, 120, &[(120, 200)]),
+        ("a note on another log shows later seals", |it| { it.keep(&[WITNESS, 5], 120); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 120, &[(120, 200)]),
+        ("such a note shows none", |it| { it.keep(&[WITNESS, 5], 130); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 130, &[]),
         ("a table has a row that no keeper has", |it| it.keep_table(5, 130), 110, &[(110, 200)]),
         ("the keepers of a table's row are away", |it| { it.keep_table(5, 130); it.away(0); it.away(WITNESS) }, 130, &[(130, 200)]),
         ("a copy lacks its start", |it| { it.keep(&[WITNESS, 5], 130); it.copy(WITNESS).whole_from = 20 }, 110, &[(110, 200)]),
@@ -74,6 +79,7 @@ fn a_second_history_stays_and_the_first_is_a_doubt() {
     check(&[
         ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[(110, 200)]),
         ("the fleet was founded anew", |it| it.go_on(0, &[150..=190]), 190, &[(0, 150), (190, 200)]),
+        ("so it was, at a time that nobody knows", |it| { it.go_on(0, &[150..=190]); it.orders.stopped = Some(it.now) }, 190, &[(0, 150), (190, 200)]),
         ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[(110, 150), (160, 200)]),
         ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.stopped = Some(at(130)) }, 190, &[(110, 150), (190, 200)]),
         ("the backup is from after the first", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.backup = Some(at(159)) }, 190, &[(160, 200)]),
@@ -308,11 +314,15 @@ impl Scene {
     }
 
     fn note(&mut self, keeper: usize, second: u64) {
-        let (head, rosters) = (self.first.head_by(second).clone(), &mut self.fleet.rosters);
-        let next = Roster { version: rosters.latest().version + 1, ..rosters.latest().clone() };
-        let ends = vec![(OWNER, at(second), Some(NotedHead::of(&head)))];
-        *rosters = rosters.extended_noting(Format::LATEST, &root(), next, ends).unwrap();
+        let head = self.first.head_by(second).clone();
+        self.sign_notes(vec![(OWNER, at(second), Some(NotedHead::of(&head)))]);
         self.copy(keeper).noted.push(head);
+    }
+
+    fn sign_notes(&mut self, ends: LogEnds) {
+        let rosters = &mut self.fleet.rosters;
+        let next = Roster { version: rosters.latest().version + 1, ..rosters.latest().clone() };
+        *rosters = rosters.extended_noting(Format::LATEST, &root(), next, ends).unwrap();
     }
 
     fn rotate_all(&mut self) {

@@ -95,9 +95,9 @@ fn the_manuals_steps_keep_each_write_that_a_disk_has_and_make_the_rest_a_gap() {
     assert!(site.faults().iter().all(|fault| fault.kind != FaultKind::Lied));
 }
 
-/// The nodes that keep their disks are down from before the backup, so they take an early seal for the last.
+/// The nodes that keep their disks are down from before the backup.
 #[test]
-fn the_time_at_which_sealing_stopped_makes_a_gap_of_a_write_that_no_disk_knows_of() {
+fn a_write_that_no_disk_knows_of_is_a_gap() {
     let mut site = Site::running(NODES);
     let restored = quorum_and_keepers(&site);
     let all: Vec<_> = (0..NODES).map(|number| format!("r-{number}")).collect();
@@ -110,14 +110,13 @@ fn the_time_at_which_sealing_stopped_makes_a_gap_of_a_write_that_no_disk_knows_o
     site.put("r-0", WRITE);
     let at = site.sealed_now().to_string();
     restored.iter().for_each(|name| site.kill(name));
-    let stopped = Time::now().to_string();
     restored.iter().for_each(|name| lose_disk(&site, name));
     all.iter().for_each(|name| site.start(name));
 
     let command = ["recover", "--restored", &restored.join(",")];
     let plan = site.printed(&command);
-    assert!(plan.contains("SEALED") && !plan.contains("DOUBT   r-0"), "a disk knows: {plan}");
-    site.run(&[&command[..], &["--yes", "--stopped", &stopped]].concat());
+    assert!(plan.contains("`--stopped now`") && plan.contains("DOUBT   r-0"), "{plan}");
+    site.recover(&restored);
     all.iter().for_each(|name| site.await_ready(name));
     site.sealed_now();
     assert_lasting_gap(&site, &at);

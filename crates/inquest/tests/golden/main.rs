@@ -6,6 +6,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod record;
+mod skip;
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;

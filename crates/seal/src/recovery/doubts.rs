@@ -93,7 +93,8 @@ impl History<'_> {
             || is_in_last_seal
             || owner_agrees
             || self.knows_end && !sound.is_empty() && head.closed >= horizon
-            || witnesses.count() > rosters.duties().max_liars().min(COPIES - 1)
+            || !self.ends_at_backup
+                && witnesses.count() > rosters.duties().max_liars().min(COPIES - 1)
     }
 
     /// Whether the seal may be of the second history, and the node excluded only after the backup.
@@ -109,16 +110,20 @@ impl History<'_> {
             return Vec::new();
         }
         let seals = self.lost.iter().filter(|seal| self.survey.is_true(seal));
-        let lost: Vec<_> = seals.map(|seal| seal.header.time).chain(self.orders.stopped).collect();
-        if !lost.is_empty() {
-            return lost.into_iter().flat_map(|time| self.around(branch, time)).collect();
+        let (stopped, mut spans) = (self.orders.stopped, self.restarts(branch));
+        let lost = seals.clone().map(|seal| seal.header.time).chain(stopped);
+        let around = lost.flat_map(|time| self.around(branch, time));
+        // The operator's time may be only an upper bound, unless it falls into a restart.
+        let has_stop = |it: &LostSpan| stopped.is_some_and(|at| (it.from..it.until).contains(&at));
+        if seals.count() > 0 || spans.iter().any(has_stop) {
+            return around.collect();
         }
-        let mut spans = self.restarts(branch);
         match spans.last_mut() {
             // Nothing shows that the clocks were not behind.
             Some(last) => last.until = self.now,
             None => spans.extend(before_start(branch).filter(|_| self.may_be_new(branch))),
         }
+        spans.extend(around);
         spans
     }
 

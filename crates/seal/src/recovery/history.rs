@@ -11,7 +11,7 @@ use crate::conflict::headers_conflict;
 use crate::intervals::Intervals;
 
 /// A node that keeps up may be this many seals behind.
-const LAG_SEALS: u64 = 2;
+pub(crate) const LAG_SEALS: u64 = 2;
 
 pub(super) struct History<'a> {
     pub survey: &'a Survey,
@@ -23,7 +23,9 @@ pub(super) struct History<'a> {
     pub last_seal: Option<Time>,
     /// The nodes that were not restored, and saw the last seals.
     pub current: BTreeSet<NodeId>,
-    /// Whether one of those is correct.
+    /// Whether those have seen no more than a backup has, and so may have been away ever since.
+    pub ends_at_backup: bool,
+    /// Whether they have seen more, and one of them is correct.
     pub knows_end: bool,
     /// Whether nobody was restored, and the last table is there.
     pub is_intact: bool,
@@ -43,13 +45,28 @@ impl<'a> History<'a> {
         let era = rosters.era().map(|(_, era)| era);
         let grace_ms = Intervals::of(rosters.latest()).grace_ms();
         let last_seal = latest(survey, |it| it.time);
-        let recent = last_seal.max(orders.stopped).unwrap_or_default().minus_ms(grace_ms);
+        let end = last_seal.max(orders.stopped).max(last_noted(survey));
+        let recent = end.unwrap_or_default().minus_ms(grace_ms);
         let saw_end = |header: &Header| header.time >= recent && !header.is_superseded(rosters);
         let mut current: BTreeSet<_> = survey.replies.keys().copied().collect();
         current
             .retain(|it| !orders.restored.contains(it) && survey.seen_by(*it).is_some_and(saw_end));
-        let knows_end = survey.backed(current.iter().map(|&node| (node, ()))).is_some()
+        let version = rosters.latest().version;
+        let mut terms = (rosters.era_of(version)..=version).filter_map(|it| rosters.duties_at(it));
+        let may_have_sealed_unseen = terms.any(|duties| {
+            let absent = duties.notaries().iter().filter(|it| !current.contains(it)).count();
+            absent + duties.max_liars() >= duties.quorum()
+        });
+        let restored = survey.replies.iter().filter(|(node, _)| orders.restored.contains(node));
+        let ends_at_backup = may_have_sealed_unseen
+            && restored.clone().any(|(&node, reply)| {
+                !reply.has_advanced && survey.seen_by(node).map(|it| it.time) == last_seal
+            });
+        let went_on_from_backup =
+            may_have_sealed_unseen && restored.clone().any(|(_, it)| it.went_on_from_disk);
+        let is_one_correct = survey.backed(current.iter().map(|&node| (node, ()))).is_some()
             || rosters.latest().active().all(|node| current.contains(&node));
+        let knows_end = is_one_correct && !ends_at_backup;
 
         let mut seals: Vec<_> = survey.seals.values().filter(|it| survey.is_true(it)).collect();
         seals.sort_by_key(|seal| seal.header.rank(rosters));
@@ -60,9 +77,10 @@ impl<'a> History<'a> {
             || !conflicts.is_empty()
             || survey.logs.iter().any(|it| has_two_branches(it, survey, orders));
         // Sealing also goes on if the last table has turned up. The other nodes then follow it.
-        let mut restored = orders.restored.iter().filter_map(|node| survey.replies.get(node));
-        let has_forked =
-            has_parted || restored.any(|it| it.has_advanced) && (!knows_end || unreached.is_some());
+        let has_advanced = restored.clone().any(|(_, it)| it.has_advanced);
+        let has_forked = has_parted
+            || went_on_from_backup
+            || has_advanced && (!knows_end || unreached.is_some());
         let late = seals.iter().rfind(|seal| {
             let mut unheard = era.iter().flat_map(|era| &era.unheard);
             seal.header.is_superseded(rosters) && unheard.any(|node| seal.shown_by.contains(node))
@@ -84,6 +102,7 @@ impl<'a> History<'a> {
                 .unwrap_or_default(),
             last_seal,
             current,
+            ends_at_backup,
             knows_end,
             is_intact: orders.restored.is_empty()
                 && !has_forked
@@ -101,6 +120,14 @@ fn latest<T: Ord>(survey: &Survey, value: impl Fn(&Header) -> T) -> Option<T> {
     let seen = survey.replies.keys().filter_map(|&it| Some((it, value(survey.seen_by(it)?))));
     let vouched = survey.seals.values().filter(|it| it.is_vouched).map(|it| value(&it.header));
     vouched.max().max(survey.backed(seen))
+}
+
+/// How far any log was sealed, by the notes of this era's roster changes. Those outlast every disk.
+fn last_noted(survey: &Survey) -> Option<Time> {
+    let (rosters, latest) = (&survey.rosters, survey.rosters.latest().version);
+    let ends =
+        |version| survey.logs.iter().filter_map(move |it| rosters.noted_end(it.node, version));
+    (rosters.era_of(latest) + 1..=latest).flat_map(ends).max()
 }
 
 /// The median clock, unless a correct node has logged a later time.

@@ -13,6 +13,11 @@ use crate::admin::survey::Survey;
 
 /// How many doubts, and how many inputs of a tail, the text lists.
 const LISTED: usize = 40;
+/// No disk shows whether the seals ended, or only stopped coming to it.
+const IF_SEALING_WENT_ON: &str = concat!(
+    "        If sealing went on while every surviving disk was down or cut off, later writes\n",
+    "        are lost with no gap. Unless you can rule that out, add `--stopped now`.\n",
+);
 
 #[derive(Serialize)]
 pub struct Report {
@@ -80,7 +85,12 @@ impl fmt::Display for Report {
             writeln!(f, "SILENT  {}; start any whose disk has survived", self.silent.join(", "))?;
         }
         match &self.last_seal {
-            Some(time) => writeln!(f, "SEALED  until {time}, as far as these nodes have seen")?,
+            Some(time) => {
+                writeln!(f, "SEALED  until {time}, as far as these nodes have seen")?;
+                if self.whole > 0 {
+                    f.write_str(IF_SEALING_WENT_ON)?;
+                }
+            }
             None => writeln!(f, "SEALED  nothing that these nodes can show")?,
         }
         writeln!(f, "ERA     from {}", self.era)?;

@@ -5,8 +5,9 @@ use inquest_log::Entry;
 use inquest_net::Change;
 use inquest_proto::Message;
 use inquest_proto::copies::{CopyMessage, Fetch};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Standing, Time};
 use inquest_rules::Tuple;
+use inquest_seal::recovery::Orders;
 use inquest_store::SignedBlock;
 
 use super::Trial;
@@ -65,6 +66,105 @@ fn a_spare_gives_back_writes_under_a_key_that_was_rotated_after_the_restore() {
     trial.assert_losses_are_gaps(false);
     trial.trust_the_tail();
     trial.assert_nothing_is_lost();
+}
+
+/// The notaries get the latest table from the one that kept its disk, and no copy reaches that row.
+#[test]
+fn a_key_rotation_after_the_backup_costs_no_write_from_before_it() {
+    let mut trial = Trial::of_plain_node(7);
+    let kept = trial.notaries().into_iter().find(|node| !trial.witnesses().contains(node));
+    trial.confirm_writes();
+    trial.run(2_000);
+    trial.back_up_all();
+    trial.run(5_000);
+    trial.rotate_key();
+    trial.restart_owner(Stop::Kill);
+    for node in trial.world.nodes().filter(|&node| Some(node) != kept) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+    }
+    trial.recover();
+    trial.assert_nothing_is_lost();
+}
+
+/// Only that witness has the head that the era begins with.
+#[test]
+fn a_node_goes_on_once_a_keeper_that_withholds_its_log_is_quarantined() {
+    let mut trial = Trial::of_plain_node(7);
+    let (owner, liar) = (trial.owner, trial.plain_witness());
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.serve_only(move |from, fetch, _| (from, fetch.owner) != (liar, owner));
+    for node in trial.world.nodes().filter(|&node| node != liar) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+    }
+    trial.world.heal();
+    trial.attend(60_000);
+    assert!(trial.world.host(owner).process.as_ref().unwrap().status.awaits_lost_data);
+
+    trial.world.amend(|roster| roster.nodes[liar.index()].standing = Standing::Quarantined);
+    trial.run(5_000);
+    trial.world.recover(&Orders { restored: [owner].into(), ..Orders::default() }).unwrap();
+    trial.recover();
+    trial.confirm("link(r-5, 7)");
+    trial.assert_losses_are_gaps(false);
+    assert!(!trial.world.needs_recovery());
+}
+
+/// They follow the second history, and see no conflict.
+#[test]
+fn nodes_that_were_away_since_the_backup_vouch_for_no_restored_log() {
+    for (is_cut_off, delay_ms) in [(false, 100), (false, 10_000), (true, 10_000)] {
+        let mut trial = Trial::of_plain_node(7);
+        let mut away = trial.notaries();
+        away.retain(|&node| node != trial.bystander());
+        away.truncate(2);
+        match is_cut_off {
+            true => trial.world.act(Action::Cut { side: away.clone(), one_way: false }),
+            false => away.iter().for_each(|&it| trial.world.act(Action::Stop(it, Stop::Kill))),
+        }
+        trial.run(1_000);
+        trial.back_up_all();
+        trial.confirm_writes();
+        for node in trial.world.nodes().filter(|node| !away.contains(node)) {
+            trial.world.act(Action::Stop(node, Stop::Restore));
+        }
+        trial.world.heal();
+        trial.run(delay_ms);
+        trial.world.recover(&trial.orders()).unwrap();
+        trial.recover();
+        trial.assert_losses_are_gaps(false);
+    }
+}
+
+/// The surviving disks are as they would be if the whole fleet had stopped with them.
+#[test]
+#[should_panic(expected = "lost a write")]
+fn known_issue_writes_have_no_gap_if_every_surviving_disk_missed_their_seals() {
+    restore_beside_disks_that_stopped_early(false);
+}
+
+#[test]
+fn writes_whose_seals_every_surviving_disk_missed_are_a_gap_if_the_operator_says_so() {
+    restore_beside_disks_that_stopped_early(true);
+}
+
+fn restore_beside_disks_that_stopped_early(is_declared: bool) {
+    let mut trial = Trial::of_plain_node(7);
+    let (owner, notaries) = (trial.owner, trial.notaries());
+    let (restored, kept): (Vec<_>, Vec<_>) =
+        trial.world.nodes().partition(|node| *node == owner || notaries.contains(node));
+    trial.back_up_all();
+    trial.confirm_writes();
+    kept.into_iter().for_each(|node| trial.world.act(Action::Stop(node, Stop::Kill)));
+    trial.run(10_000);
+    trial.confirm("link(r-5, 7)");
+    restored.into_iter().for_each(|node| trial.world.act(Action::Stop(node, Stop::Restore)));
+    trial.world.heal();
+    trial.run(6_000);
+    let stopped = is_declared.then_some(trial.world.now);
+    trial.world.recover(&Orders { stopped, ..trial.orders() }).unwrap();
+    trial.recover();
+    trial.assert_losses_are_gaps(false);
 }
 
 /// The loss logs every input again, which must not count as a later write.

@@ -87,8 +87,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "neither it nor its witnesses served its log")]
-    fn known_issue_a_recovery_frees_a_node_that_was_rotated_just_before_the_restore() {
+    fn a_recovery_frees_a_node_that_was_rotated_just_before_the_restore() {
         assert_eq!(run(5_100_000_022, None).violations, []);
     }
 }
