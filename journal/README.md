@@ -1,0 +1,417 @@
+# Journal
+
+Each entry describes its own time, so a later one may replace it. [The manual](../docs) describes today's product.
+A patch beside an entry has the code that it discusses.
+
+## Design decisions
+
+- [A benchmark that does not fence its incidents in](incident-benchmark.md)
+- [A budget for spare witnesses](spare-budget.md)
+- [A gateway that needs no trust](gateway.md)
+- [A judge for causes under random rules](judge-of-random-rules.md)
+- [A log says when its node was away](a-log-says-when-its-node-was-away.md)
+- [A node never gives up data on a timer](never-give-up-on-a-timer.md)
+- [A proof is the set of pages that a reader touched](proofs-are-pages.md)
+- [A question that ran out of time verified a lie](no-status-without-its-check.md)
+- [A start on two witnesses](hearing-every-witness.md)
+- [Agreement among 397 notaries](seal-votes.md)
+- [Askers read losses from the roster and the seal](askers-read-losses-from-the-seal.md)
+- [Audits have their own thread](audits-have-their-own-thread.md)
+- [Benchmarks that know the right answer](benchmark-design.md)
+- [Causes and effects that were missed under rules with a loop](causes-under-a-loop.md)
+- [Causes that only show across nodes](causes-across-nodes.md)
+- [Confirmed writes that no seal had](confirming-at-the-seal.md)
+- [Confronting peers without proving every message](confrontation.md)
+- [Connections, queues and gossip](connections.md)
+- [Copies and restarts, as built](copies-protocol.md)
+- [Copies are pulled, newest block first](copies-are-pulled-newest-first.md)
+- [Depth: prefetch by key, not shortcuts in messages](depth.md)
+- [Evidence is a claim with the pages that testing it reads](claims.md)
+- [From one machine to a fleet](scale.md)
+- [Giving up on a task, and not on its log](giving-up.md)
+- [Holding the load to the asked rate](load-pacing.md)
+- [How records become bytes](log-encoding.md)
+- [Judging answers by a lawful run](lawful-run.md)
+- [Keeping old questions as cheap as new ones](old-history.md)
+- [Large answers under the one rule](large-answers.md)
+- [Large questions beside small ones](large-beside-small.md)
+- [Links that outlast a pause or a restart](links-through-absences.md)
+- [Links: what to sign, when to tick, and how not to storm](links.md)
+- [Moving a fleet to roster format 3](moving-to-roster-format-3.md)
+- [One rule for "verified"](one-rule.md)
+- [One set of plans, run in both directions](one-solver.md)
+- [One sync a write](one-sync-a-write.md)
+- [Only an operator recovers from a rollback](only-an-operator-recovers.md)
+- [Other users of the machine could read logs](who-may-read.md)
+- [Owners and witnesses stop guessing what a restore lost](keepers-stop-guessing.md)
+- [Proving a key's version at a position](log-index.md)
+- [Recovering from full disks and partitions](full-disks.md)
+- [Saved files that outlive their roster and their program](saved-files.md)
+- [Starting point: what was measured and dropped before any code](starting-point.md)
+- [Storing derivations, or replaying inputs](stored-derivations.md)
+- [Taking writes back from a late witness](taking-writes-back.md)
+- [The baseline](baseline.md)
+- [The causes of a window](causes-of-a-window.md)
+- [The history tree](history-tree.md)
+- [The links' protocol, as built](link-protocol.md)
+- [The offline check of a wide answer](offline-check.md)
+- [The seal's protocol, as built](seal-protocol.md)
+- [The tail of everyday questions](everyday-tail.md)
+- [The wait of a question about now](the-wait-for-now.md)
+- [Threads, wakeups and the allocator](runtime.md)
+- [Time that no clock accident can poison](cluster-time.md)
+- [Trails through choices, and the time that something was held](through-choices-and-holds.md)
+- [Typed words](typed-words.md)
+- [What `why` explains](bursts.md)
+- [What a seal costs at 2,400 nodes](seal-cost.md)
+- [What a spare witness copies](spare-witnesses.md)
+- [What a vertex costs under load](what-a-vertex-costs.md)
+- [What a why-not costs at each node](absences.md)
+- [What a why-not names when no single change did it](standing-obstacles.md)
+- [What a witness verifies of each block](witness-replay.md)
+- [What an incident question costs, and what was removed](question-cost.md)
+- [What changed, across a fleet](changes.md)
+- [What recording costs, and what we did about it](recording-cost.md)
+- [What the history checker found](history-checker.md)
+- [What the liars got away with](hunting-liars.md)
+- [What the simulator judges by, and what it found](simulator.md)
+- [When a witness may drop blocks](when-a-witness-may-drop-blocks.md)
+- [Where a large answer's time goes](large-answers-again.md)
+- [Where the engine's time and memory go](engine-speed.md)
+- [Which absence is the reason](reasons.md)
+- [Who replays a log](drawn-replays.md)
+- [Whom to ask, and how long to wait](hedging.md)
+
+## Runs and reviews
+
+- [A model review of the one rule](review-of-the-rule.md)
+- [Attacks on the checker](checker-review.md)
+- [Checks of the promises](runs/promise-checks.md)
+- [Fuzzers on 0.3.0](runs/fuzzers.md)
+- [Independent testers](runs/testers.md)
+- [Question figures](runs/release-1-question-figures.md)
+- [Recording figures](runs/release-1-recording.md)
+- [Release 1 against `7e68cdf`, side by side](runs/side-by-side.md)
+- [Runs of single parts](runs/parts.md)
+- [Scale](runs/release-1-scale.md)
+- [The history checker excused too much](history-checker-excuses.md)
+- [The last sweeps of 0.3.0](runs/last-sweeps-of-0.3.0.md)
+- [The reproductions of 0.2.0's bugs, on `d0f0f30`](runs/bug-reproductions.md)
+- [The simulator excused what it should have found](the-judges-excuses.md)
+- [What 0.3.0 cost after its first fixes](runs/first-costs-of-0.3.0.md)
+- [What we assume of libraries and of the file system](library-assumptions.md)
+- [`everyday`, side by side with release 1](runs/side-by-side-everyday.md)
+- [`incident` on real machines](runs/incident.md)
+
+## Bug stories
+
+- [A backdated acknowledgement passed as a loss that was long over](a-backdated-acknowledgement-posed-as-a-loss.md)
+- [A backdated receive was listed as a gap at its correct sender](a-backdated-receive-was-its-senders-gap.md)
+- [A backup after the lost seal's horizon left no gap](backup-behind-a-stalled-horizon.md)
+- [A batch of a lost session excused a liar that ignored a later one](a-lost-session-excused-its-namesake.md)
+- [A belief kept over a reset, at a position that its sender used again](a-belief-kept-over-a-reset-at-a-reused-position.md)
+- [A block that no witness takes](blocks-too-large-to-copy.md)
+- [A change of rules altered answers about the past](new-rules-rewrote-the-past.md)
+- [A change that cancels out, beside a choice or a reset](changes-that-cancel-beside-a-choice.md)
+- [A closed connection's backlog undid a later, confirmed write](closed-connection-undid-a-write.md)
+- [A complete `why` gained vertices once a cut-off neighbour was sealed again](cut-off-neighbour-changed-an-answer.md)
+- [A confirmed write was not what had been typed](written-elsewhere-than-typed.md)
+- [A default window got a kept time refused](default-window-past-the-retention.md)
+- [A dishonest gateway can hide a loss after a restore](gateway-can-hide-a-loss.md)
+- [A drop that a loss took was denied](lost-drop-was-denied.md)
+- [A failed read taken for a torn block](failed-reads.md)
+- [A fallback lost its conditions](a-fallback-lost-its-conditions.md)
+- [A false date let an altered send pass as verified](a-false-date-moved-the-lookback.md)
+- [A false loss after a rebuild in the first roster format](open-false-loss-in-the-first-format.md)
+- [A false step that was held back hid its lead](held-back-step-hid-its-lead.md)
+- [A false step was verified once a sender could not be read](unheard-senders.md)
+- [A few notaries could move a question](a-lead-on-one-notarys-word.md)
+- [A filter at a node that was away hid a withdrawal](filter-hid-a-withdrawal.md)
+- [A fleet restored with its clocks behind](restored-with-clocks-behind.md)
+- [A flood cut links between correct nodes](pressure-on-the-wrong-peer.md)
+- [A founder that had sealed alone lost its writes without a word](lone-founder-lost-its-writes.md)
+- [A founder that was paused did not listen](paused-while-listening.md)
+- [A gap at a node that does not exist](a-gap-at-a-node-that-does-not-exist.md)
+- [A gap was permanent after three quarters of the time](permanent-after-three-quarters.md)
+- [A gateway chose the question, the commands and the time](gateway-chose-the-changes.md)
+- [A gateway's limits gave no refusal](gateway-limits-without-a-word.md)
+- [A gateway's saved answers failed `check` after a rotation](gateway-kept-old-words-for-a-lie.md)
+- [A held-back step still hid its lead](misdated-step-hid-its-lead.md)
+- [A job that could never finish was "just running"](stuck-job-called-running.md)
+- [A killed node lingered on busy cores](killed-node-lingered.md)
+- [A last row stopped the seals](last-row-stopped-the-seals.md)
+- [A last row was forgotten once it had returned](last-row-was-forgotten.md)
+- [A late date, or an accomplice's early one, hid a lead](late-date-hid-its-lead.md)
+- [A lead lost its way past the liar](leads-without-their-way.md)
+- [A lead's trail went through a false send](lead-through-an-equivocator.md)
+- [A liar picked older rules](older-rules.md)
+- [A liar replaced its past after a restore](liar-replaced-its-past.md)
+- [A liar that owed nothing was blamed for an absence](bystander-liar-blamed.md)
+- [A liar's true step was faulty until its peer was sealed](true-step-of-a-liar-was-faulty.md)
+- [A lie behind harmless departures](lies-behind-harmless-departures.md)
+- [A lie from a long absence of the witness](lie-from-a-long-absence.md)
+- [A lie from before a witness lost its disk](lie-before-an-empty-disk.md)
+- [A lie in an old block that was damaged](lie-in-an-old-damaged-block.md)
+- [A lie that was told while the witness was away](lie-while-the-witness-was-away.md)
+- [A log erased for a seal without its row](erased-for-a-seal-without-a-row.md)
+- [A lone founder that was rotated or retired](lone-founder-rotated-or-retired.md)
+- [A long hold time stopped a healthy node's log](long-hold-stopped-logging.md)
+- [A long reason was cut in silence](reasons-cut-in-silence.md)
+- [A loss before a log's first record left no gap](loss-before-the-first-record.md)
+- [A lost acknowledgement left a gap for as long as its sender was away](a-lost-acknowledgement-left-a-gap.md)
+- [A lost selection among routes had causes that did not matter, and lacked some that did](lost-selection-among-routes.md)
+- [A lost selection was blamed on whatever last touched the winner](lost-selection-bystander.md)
+- [A message that had arrived was shown in flight](message-called-in-flight.md)
+- [A message was "on its way" after its withdrawal had arrived](lost-withdrawal-called-in-flight.md)
+- [A neighbour was excluded during a planned stop](neighbour-excluded-in-an-absence.md)
+- [A new key erased an admitted loss](new-key-erased-a-loss.md)
+- [A new node was not ready for a minute](ready-after-a-retirement.md)
+- [A new rule for the asked table stopped the rerun](upgrades-in-a-rerun.md)
+- [A new table's name was read as a job](new-table-read-as-a-job.md)
+- [A node looped on rules that did not fit, and looked ready](unfit-rules-looped.md)
+- [A node that came back late after a restore admitted a false loss](late-return-admitted-a-false-loss.md)
+- [A node that was away hid the withdrawal behind it](send-that-was-due-to-go.md)
+- [A node that was rotated while it was down](rotated-while-down.md)
+- [A node with a new key put its gap at a healthy peer](new-key-put-a-gap-at-a-peer.md)
+- [A partial `why-not` verified what only a trial beside a gap had found](a-trial-beside-a-gap-was-verified.md)
+- [A partial answer verified what the complete one lacks](a-lead-verified-a-trigger.md)
+- [A passing read error got a sound node named for lost data](read-error-named-a-sound-node.md)
+- [A past `find` lost a node once the fleet had grown](growth-rewrote-find.md)
+- [A pause of the whole fleet could reset a link](heartbeat-voided-the-renewals.md)
+- [A pause stopped the rerun of `why`](old-value-behind-a-pause.md)
+- [A paused node disconnected its watchers](pause-disconnected-watchers.md)
+- [A paused node that kept a better offer from arriving](an-offer-that-never-came.md)
+- [A permanent gap for too many disputes, while a log was only out of reach](too-many-disputes.md)
+- [A quarantined node's row needed a keeper's proof](quarantined-row-without-a-keepers-proof.md)
+- [A quarantined node's row never returned](quarantined-row-never-returned.md)
+- [A question could run for hours](question-that-never-ended.md)
+- [A question on busy cores gave no reply](starved-command-never-ended.md)
+- [A question went on after its time was up](verdict-without-a-bound.md)
+- [A read error could hide an admitted loss](read-error-hid-an-admission.md)
+- [A readmission after a restore looked like a replaced past](readmission-made-a-replaced-past.md)
+- [A readmission before anyone knew of a restore hid sealed inputs](readmission-on-an-unknown-restore.md)
+- [A readmission changed the past](readmission-changed-the-past.md)
+- [A readmission filled a permanent gap](readmission-filled-a-permanent-gap.md)
+- [A readmission hid sealed inputs](readmission-hid-sealed-inputs.md)
+- [A readmission without a true end gave wrong complete answers](readmission-without-an-end.md)
+- [A readmitted node dropped confirmed writes that a witness had](readmission-dropped-confirmed-writes.md)
+- [A readmitted node that never ran again lost its sealed row](readmitted-node-that-never-ran.md)
+- [A repeated retraction was named as the change](a-repeated-retraction-as-the-change.md)
+- [A replaced key extended its node's row](replaced-key-extends-row.md)
+- [A replaced key got a correct node called a liar](evidence-under-a-replaced-key.md)
+- [A replaced past was answered before its witness spoke](replaced-past-was-answered-first.md)
+- [A request could overflow a node's stack](address-that-was-none.md)
+- [A rerun passed over a lost log](rerun-passed-over-a-lost-log.md)
+- [A rerun that never ended, and one that was skipped in silence](a-rerun-that-never-ended.md)
+- [A rerun took an unread log for a fact](reruns-beside-an-unread-log.md)
+- [A reset that does not fit](reset-too-large.md)
+- [A restart taken for a loss](restart-taken-for-a-loss.md)
+- [A restore lost the rows of dead and retired nodes](rows-of-nodes-that-are-gone.md)
+- [A retired keeper held up an accepted loss](retired-keeper-drew-out-a-loss.md)
+- [A retired node's own disk could not restore its row](retired-node-kept-its-own-row.md)
+- [A retired or moved founder sealed alone for good](retired-founder-sealed-alone.md)
+- [A retired rack took a log with it](retired-rack.md)
+- [A revocation succeeded, and reached no node](revocation-behind-a-retirement.md)
+- [A revoked key read from a node that had been down](reads-before-the-revocation-came.md)
+- [A revoked key wrote at a node that had missed the revocation](revoked-key-wrote.md)
+- [A roster change was dated into a node's absence](roster-change-dated-into-an-absence.md)
+- [A roster version missed for good](missed-roster-version.md)
+- [A rotation during an upgrade silently dropped a write that 0.2.0 confirmed](rotation-during-an-upgrade.md)
+- [A run of bad leaders](bad-leaders.md)
+- [A sealed time was refused with no notary in reach](no-notary-in-reach.md)
+- [A sealed write was reported as not made](confirmed-before-logged.md)
+- [A second lie under a new key](second-lie-under-a-new-key.md)
+- [A send that failed its condition had no further cause](stale-send-failed-a-condition.md)
+- [A send that had arrived was shown as not taken](a-taken-send-called-untaken.md)
+- [A send that was never sent was verified](sends-that-were-never-sent.md)
+- [A send was verified although only a lead linked it to the question](verified-behind-a-lead.md)
+- [A session that was logged twice](session-taken-twice.md)
+- [A shortened row left no gap](shortened-row-left-no-gap.md)
+- [A slow link called a loss](slow-link-called-a-loss.md)
+- [A slow link hid an admitted loss](slow-notaries-hid-a-loss.md)
+- [A slow watcher could never finish a large state](slow-watchers-never-finished.md)
+- [A sound disk that waited for an operator](sound-disk-waited.md)
+- [A spare that was never told got its abandoned branch sealed](spare-was-never-told.md)
+- [A spare waited for a witness that was running](spare-waited-for-a-running-witness.md)
+- [A spare's abandoned branch took a gone node's row](disowned-branch-was-sealed.md)
+- [A step cited a condition that had gone and come back](old-conditions.md)
+- [A suggestion for a huge name took minutes](suggestions-for-huge-names.md)
+- [A task "running" on a worker that had fallen silent](running-on-a-silent-worker.md)
+- [A task on a paused worker looked as if it was running, if no peer had logged a reset](pause-without-a-reset.md)
+- [A task was called running although its parent's worker was silent](task-behind-a-silent-parent.md)
+- [A test's node found its port taken](a-port-held-by-another-test.md)
+- [A thief of a witness's old key kept its heads out](thief-filled-a-witness-places.md)
+- [A watch that names a table many times](watch-repeats-a-table.md)
+- [A why that skipped passing offers did not say so](searches-that-stop-early.md)
+- [A why-not about a route that had rested on a lie](old-route-rested-on-a-lie.md)
+- [A why-not missed the only change, or led with a cause that cured nothing](why-not-missed-a-better-rival.md)
+- [A why-not named what once ended a tuple](why-not-cures.md)
+- [A why-not stopped searching, and did not say so](why-not-stops-in-silence.md)
+- [A window left out its first millisecond](first-millisecond.md)
+- [A wiped quorum voted again](quorum-votes-again.md)
+- [A withdrawal that was sealed late](late-withdrawals.md)
+- [A worker denied a whole link](a-denied-link.md)
+- [A worker's tuple with no node was answered about the coordinator](worker-asked-of-the-coordinator.md)
+- [After a quarantine, `why` stayed partial for good](quarantine-left-a-gap.md)
+- [After a readmission a gateway stopped naming liars](gateway-forgot-liars-after-readmission.md)
+- [After fast clocks, an answer's own dates were read as typed times](dates-read-twice.md)
+- [After retention is raised](retention-raised.md)
+- [An abandoned branch won because it was longer](longer-branch-won.md)
+- [An absence was verified at a time whose writes were lost](absence-verified-in-a-lost-span.md)
+- [An address in a value column, or a second address, meant a host route](address-in-a-value.md)
+- [An allowance of nothing stopped a correct source](allowance-of-nothing.md)
+- [An attestation passed what signatures convict](attestations-passed-lies.md)
+- [An exclusion was a cause by rules that no longer held](exclusion-before-a-rule-change.md)
+- [An index had one state for a lookup, and another for a replay](two-states-in-one-index.md)
+- [An old seal made a partial copy count as whole](ready-by-an-old-seal.md)
+- [An older roster file let a revoked operator back in](older-roster-file.md)
+- [An outage made a partial copy count as whole](ready-after-an-outage.md)
+- [An unreadable block at an old rollback made every answer partial](old-rollback-made-later-gaps.md)
+- [Any change of rules stopped the rerun](any-upgrade-stopped-the-rerun.md)
+- [Applications that had left kept their places](places-on-the-socket.md)
+- [Bounds that were stated and not kept](bounds-that-were-not-kept.md)
+- [Busy holders were said not to serve a log](busy-holders-given-up.md)
+- [Calls that outlived their caller](calls-outlive-their-caller.md)
+- [Causes inside a burst](causes-inside-a-burst.md)
+- [Choices dropped by an accepted loss](choices-after-a-loss.md)
+- [Choices given up on a timer](choices-given-up-on-a-timer.md)
+- [Clocks that a liar kept apart stalled the seals for a minute](clocks-apart-stalled-the-seals.md)
+- [Clocks that were behind hid a rollback](clocks-behind-hid-a-rollback.md)
+- [Corrected clocks](corrected-clocks.md)
+- [Data folders that everyone could read](readable-data-folders.md)
+- [Each restart of the notaries made an old rollback new](restarts-renewed-a-rollback.md)
+- [Effects under later rules](effects-under-later-rules.md)
+- [Expired blocks of a stopped node counted as a hole](expired-blocks-counted-as-a-hole.md)
+- [Exports left out an answer's limits](exports-left-out-limits.md)
+- [False dates showed an arrived message as in flight](false-dates-hid-an-arrival.md)
+- [Fast clocks deleted history](clocks-expire-nothing.md)
+- [Fast notaries in a fleet that knows better](fast-notaries.md)
+- [Former notaries](former-notaries.md)
+- [Founders that sealed a second history](founding-twice.md)
+- [Four faults in the trials of a lost selection](lost-selection-beside-a-liar.md)
+- [Full spares kept an owner from one with room](full-spares-took-turns.md)
+- [Gaps that were called permanent and then filled](false-permanent-gaps.md)
+- [Incidents were planted one seal at a time](incidents-planted-one-seal-at-a-time.md)
+- [Junk displaced a long roster offer](junk-displaced-a-long-offer.md)
+- [Junk kept a long roster offer out](junk-kept-a-long-offer-out.md)
+- [Junk offers kept the roster from a founder](junk-kept-the-roster-out.md)
+- [Junk pages from many liars added up](junk-pages-added-up.md)
+- [Kept heads made gaps in a whole log](kept-heads-made-false-gaps.md)
+- [Last night's job "was not found"](cleared-job-was-not-found.md)
+- [Later rosters opened and closed gaps in the past](members-of-the-wrong-time.md)
+- [Leaders kept failing over a retired node's head](disputed-heads.md)
+- [Leads that went missing](leads-that-went-missing.md)
+- [Lost spans could make `check` refuse a true proof](lost-spans-failed-a-true-proof.md)
+- [Lowering the hold time reset healthy links](shorter-hold-reset-idle-links.md)
+- [Many watchers stalled a node](watchers-stalled-a-node.md)
+- [Messages that waited out a pause](messages-that-waited-out-a-pause.md)
+- [New keys erased the memory of a rollback](new-keys-erased-a-rollback.md)
+- [New rules reworded old faults](faults-in-later-words.md)
+- [News that was kept back for over ten minutes hid its lead](old-news-hid-its-lead.md)
+- [No LOST line for a retired node](retired-and-cut-short.md)
+- [Nodes that stopped in turn proved no rollback](nodes-that-stopped-in-turn-proved-no-rollback.md)
+- [Notaries disagreed on a last row](notaries-disagreed-on-a-last-row.md)
+- [Notaries on empty disks could not learn of a rollback](empty-disks-forgot-a-rollback.md)
+- [Notaries on old or empty disks](notaries-on-old-disks.md)
+- [Notaries restored from a backup older than retention](backup-older-than-retention.md)
+- [Notaries that were rebuilt with new keys dropped confirmed writes](rebuilt-notaries-dropped-writes.md)
+- [Old blocks were given up in silence](old-blocks-were-given-up-in-silence.md)
+- [Old gaps starved while messages were lost](old-gaps-starved.md)
+- [One input took 5 GiB, and one write minutes](budget-for-each-write.md)
+- [One liar, reset or late message stopped the whole rerun](reruns-past-a-liar.md)
+- [One notary's empty list hid an admitted loss](one-list-hid-a-loss.md)
+- [One page that nobody served ended all fetching from its log](one-page-ended-a-log.md)
+- [Only a lost route linked a lead to a job](lead-through-a-lost-route.md)
+- [Only the node itself admits what a rollback lost](only-the-node-admitted-a-rollback.md)
+- [Open: a false loss after a restore from a backup of the last seconds](open-false-loss-after-a-fresh-backup.md)
+- [Open: a true saved answer is not confirmed once its notaries are replaced](open-former-notaries.md)
+- [Open: blocks under a former key, with no proof that they were sealed](open-blocks-under-a-former-key.md)
+- [Overlapping restarts reset a link](overlapping-restarts.md)
+- [Owed sends, late acknowledgements, and doubts after an upgrade](owed-sends-and-late-acknowledgements.md)
+- [Panics on a closed pipe, and in a task](panics.md)
+- [Partial copies counted as copies](partial-copies-counted.md)
+- [Parts of a lost log, and copies with retired witnesses](parts-of-a-lost-log.md)
+- [Parts under a replaced key were dropped at the first gap](parts-under-a-replaced-key.md)
+- [Prevotes that are shown late](late-prevotes.md)
+- [Real times after fast clocks](real-times-after-fast-clocks.md)
+- [Renewals hid the change](renewals-hid-the-change.md)
+- [Restored notaries voted at old heights although a node had shown a later seal](a-seat-on-the-way.md)
+- [Roster changes that stopped the sealing](roster-changes-stop-sealing.md)
+- [Rules that give too much](runaway-rules.md)
+- [Saved renewals kept a withdrawn last route](renewals-kept-a-withdrawn-route.md)
+- [Sealing on slow disks](slow-disks.md)
+- [Sealing stopped once every notary was rebuilt with a new key](rebuilt-notaries-stopped-sealing.md)
+- [Searches went through a lost span as if it were quiet](searches-passed-a-lost-span.md)
+- [Seeds that the simulator's judge got wrong](two-seeds-that-the-judge-got-wrong.md)
+- [Six of seven notaries sealed nothing](two-histories-stopped-sealing.md)
+- [Slewing through a pause](slewing-through-a-pause.md)
+- [Slow askers, and times in suggested commands](slow-askers-and-suggested-times.md)
+- [Slow clients hung a gateway](slow-clients.md)
+- [Taking out the last 0.2.0 node could stop the sealing](last-old-node-stopped-the-sealing.md)
+- [Tests that failed by chance, or could not fail](tests-that-raced.md)
+- [The API ignored parameters, and unwritten output exited 0](ignored-parameters-and-lost-output.md)
+- [The Python client dropped the batch after an interrupted one](batch-after-an-interrupted-send.md)
+- [The case `code_gone_misses_late_task` failed on saturated cores](gone-case-raced-the-hold-time.md)
+- [The check of a made-up proof had no bound](check-without-a-bound.md)
+- [The demo's flip was printed as an appearance](demo-showed-no-flip.md)
+- [The exclusion of the last origin, behind an older withdrawal](exclusion-behind-an-older-withdrawal.md)
+- [The history checker could fail by chance](history-checker-races.md)
+- [The new command got no complete answer from nodes of 0.2.0](new-command-distrusted-old-nodes.md)
+- [The page called a fleet healthy that lacked copies](page-hid-missing-copies.md)
+- [The page said something else than the command](page-agrees-with-command.md)
+- [The roster outgrew a message](roster-outgrows-a-message.md)
+- [The row of a node that was rotated while it was down did not return](rotated-row-did-not-return.md)
+- [The screen of `why` left out a send that was not taken](screen-left-out-an-untaken-send.md)
+- [The search for a paused worker spoiled two kinds of answer](standstill-of-an-idle-node.md)
+- [The trials of a lost selection ran out before they came to the filter](trials-ran-out-before-the-filter.md)
+- [Three full witnesses stopped a healthy owner](full-witnesses.md)
+- [Three holes in asking the fleet for the time](fast-notaries-broken.md)
+- [Three lists did not rule out a loss](too-few-lists-of-losses.md)
+- [Three witnesses on one host](witnesses-on-one-host.md)
+- [Time and blame at the wrong node](time-at-the-wrong-node.md)
+- [Too long a line blocked its sender](long-line-blocked-its-sender.md)
+- [Two changes in one tick](changes-in-one-tick.md)
+- [Two clusters with one identity](one-identity-twice.md)
+- [Two commands could fork the roster during an upgrade](forks-during-an-upgrade.md)
+- [Two lines on the socket got no reply](lines-without-a-reply.md)
+- [Two made-up receives in a row named nobody](made-up-receives-named-nobody.md)
+- [Two processes with one key](two-processes-one-key.md)
+- [Two roster versions with one number](two-versions-one-number.md)
+- [Two versions with one number, in the first roster format](forks-in-the-first-format.md)
+- [Unconfirmed writes that came back](unconfirmed-writes-came-back.md)
+- [Watchers that read nothing filled a node's memory](watchers-held-their-own-copies.md)
+- [What a retired node withdrew was "never originated"](retired-origin-never-originated.md)
+- [Who is charged for a late signature](late-signatures.md)
+- [Witnesses under overload](witnesses-under-overload.md)
+- [Writes dated ten seconds early](writes-dated-early.md)
+- [Writes from before a rotation were not restored](restored-across-a-rotation.md)
+- [`+0100 EST` was read as `+0100`](abbreviation-beside-an-offset.md)
+- [`/ready` gave 200 without three kinds of copy](ready-without-three-kinds-of-copy.md)
+- [`audit` was clean over the time that a rollback lost](audit-missed-a-skipped-span.md)
+- [`audit`, `changes` and `check` never gave up on busy cores](starved-check-never-ended.md)
+- [`changes` about an instant said that a node miscounted](changes-doubted-an-instant.md)
+- [`changes` had a gap once a log's witnesses had all retired](changes-without-witnesses.md)
+- [`changes` left out a retired node in a young cluster](window-older-than-the-cluster.md)
+- [`changes` missed the busiest prefix](changes-missed-the-busiest.md)
+- [`changes` offered to retry a log that was lost for good](changes-retried-a-lost-log.md)
+- [`changes` ranked keys below one that it had missed](changes-ranked-past-a-missing-key.md)
+- [`changes` was complete over a lost span](changes-hid-a-loss.md)
+- [`check` exited 0 for false files](check-passed-false-files.md)
+- [`effects` and `why-late` of an old change found nothing, and did not say why](nothing-before-the-lookback.md)
+- [`effects` passed a liar](effects-passed-a-liar.md)
+- [`get` listed an invalid input, and named nobody](invalid-input-was-listed.md)
+- [`history` of a retired node listed nothing](history-past-a-logs-end.md)
+- [`lab` and `demo` panicked on a closed pipe](lab-panicked-on-a-closed-pipe.md)
+- [`push` sent a version that could be taken for another](push-sent-a-confusable-version.md)
+- [`put` said more than it knew](what-put-says.md)
+- [`retire` did not name a log that had moved](retire-missed-a-moved-log.md)
+- [`roster add` warned of a quarantine](add-warned-of-a-quarantine.md)
+- [`status` showed an earlier horizon after a restore](status-went-back.md)
+- [`why --event` ignores a window](event-ignored-its-window.md)
+- [`why-late` gave the total of the listed waits](total-of-the-listed-waits.md)
+- [`why-not --gone` ignored values, the window and `not`, and stopped at 64 causes](gone-by-key-alone.md)
+- [`why-not --gone` said that a prefix never went, although it did](gone-named-a-prefix-that-went.md)
+- [`why-not` gave a gap where a rule would cite too many causes](too-wide-rule-unexplained.md)
+- [`why-not` left out the exclusion of a node that only passed a route on](exclusion-on-the-way.md)
+- [`why` about an expired record had a gap at a correct node](leads-behind-an-expired-record.md)
+- [`why` missed a longer prefix that took an address from its next hop](address-taken-from-a-hop.md)
