@@ -118,7 +118,16 @@ mod tests {
 
     #[test]
     fn every_promise_holds_from_seed_one_billion() {
-        let summary = simulate(1_000_000_000, 24, None, |_| {});
+        assert_promises_hold(1_000_000_000);
+    }
+
+    #[test]
+    fn every_promise_holds_in_the_second_roster_format() {
+        assert_promises_hold(super::SECOND_FORMAT_SEEDS.start);
+    }
+
+    fn assert_promises_hold(first_seed: u64) {
+        let summary = simulate(first_seed, 24, None, |_| {});
         assert!(summary.broken.is_empty(), "{summary}");
         assert!(summary.total.complete > 200 && summary.total.confirmed_writes > 500, "{summary}");
     }

@@ -22,8 +22,12 @@ use crate::verdict::graph::Graph;
 const MAX_PLANS: usize = 200;
 const MAX_CELLS: usize = 1024;
 const WORK_SHARE: usize = 8;
+/// Under rules with a loop every input of the fleet is a candidate, so a search in vain uses all its work.
+const WORK_SHARE_IN_A_LOOP: usize = 128;
 /// How many of the ways on from one set of edits are taken.
 const MAX_BRANCHES: usize = 6;
+/// What it costs to list and rank an edit, in rows. Under rules with a loop, each step lists the fleet's.
+const WORK_PER_EDIT: usize = 8;
 
 /// An edit that is still lacking counts as much as so many that have been made.
 const LACK_WEIGHT: usize = 3;
@@ -96,7 +100,9 @@ impl<'w> Graph<'w> {
         }
         let asked = (self.vertices[root].id.node(), self.pattern_of(root)?.clone());
         let mut idle = Vec::from_iter((!self.is_given(&asked.1)).then_some(root));
-        let mut replica = Replica::whole(self, root, &asked.1).with_share(WORK_SHARE);
+        let is_recursive = self.why_not.outset.is_some_and(|it| it.is_recursive);
+        let share = if is_recursive { WORK_SHARE_IN_A_LOOP } else { WORK_SHARE };
+        let mut replica = Replica::whole(self, root, &asked.1).with_share(share);
         let values = Values::met_by(&mut replica, &asked.1);
         let (mut planner, mut cures) = (
             Planner { replica, values, asked, named, known_edits: HashMap::default() },
@@ -195,6 +201,10 @@ impl<'w> Planner<'_, 'w> {
 
     /// Each choice is made only once the rules allow it.
     fn is_cure(&mut self, plan: &[Edit]) -> Result<bool, Stop> {
+        // A trial that touches no cell would not notice.
+        if self.replica.work > self.replica.graph.verifier.max_tried {
+            return Err(Stop::TooLong);
+        }
         let (mut choices, mut made): (Vec<_>, Vec<_>) =
             plan.iter().partition(|it| self.choice_of(it).is_some());
         loop {
@@ -303,7 +313,7 @@ impl<'w> Planner<'_, 'w> {
     }
 
     fn edits_for(&mut self, next: &Move) -> Vec<Edit> {
-        match next {
+        let edits: Vec<_> = match next {
             Move::Give(wanted) => {
                 let edits = self.edits_of(wanted).into_iter();
                 let edits =
@@ -312,9 +322,12 @@ impl<'w> Planner<'_, 'w> {
             }
             Move::Stir((node, keys)) => {
                 let given = self.replica.given_under(*node, keys);
+                self.replica.work += self.replica.size();
                 given.iter().flat_map(|keys| self.edits_of(keys)).unique().collect()
             }
-        }
+        };
+        self.replica.work += WORK_PER_EDIT * edits.len();
+        edits
     }
 
     /// What some inputs or choices have been, and what else they might be.
