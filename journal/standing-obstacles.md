@@ -44,3 +44,21 @@ finds no cure, and the search's guess stays.
 
 A refusal for a loop was at first taken to need no cause. On 20,000 fresh questions, of which 43 why-nots were wrong, the judge showed a filter that alone had sent the peer's route that way.
 Changes are now tried there too, but no other values, since nearly any cost would do.
+
+## The search had to be bounded by its work
+
+The promise check found that `why-not r-9 'advert(_, P)'`, for a prefix that nobody originates, took 30 s on twelve nodes, against 0.2 s in
+0.3.0. Each step of the search listed every edit in the fleet, and only trials were charged. Simulator seed 4400000007 went from 3 s to minutes.
+These are single runs of debug builds on a busy machine.
+
+| charge for an edit, share of all work | that question | that seed | the judge's fixed seeds |
+|---|---|---|---|
+| 0, an eighth | 30 s | minutes | 2 finds |
+| 8 rows, an eighth | 1.6 s | over 45 s | 2 |
+| 8 rows, a 16th in any loop | 0.5 s | 34 s | 2 |
+| 2 rows, a 32nd | 0.5 s | 34 s | 3 |
+| 8 rows, a 64th | 0.3 s | 2.8 s | 6 |
+| 1 row, a 256th in loops through more than four nodes (chosen) | 0.1 s | 2.4 s | 2 |
+
+No one share was both quick and as exact. The judge draws at most four nodes, so **its count says nothing about wider loops**, where a cause that is
+not ruled out stays, as in 0.3.0. This is a bound and no cure. The search should be directed by the obstacle, and not try every input below it.

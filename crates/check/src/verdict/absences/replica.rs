@@ -159,6 +159,10 @@ impl<'g, 'w> Replica<'g, 'w> {
         replica
     }
 
+    pub fn node_count(&self) -> usize {
+        self.cells.iter().map(|cell| cell.node).unique().count()
+    }
+
     /// Leaves it one of so many parts of the work that trials may take.
     pub fn with_share(mut self, parts: usize) -> Self {
         self.work += self.graph.verifier.max_tried - self.graph.verifier.max_tried / parts;

@@ -22,12 +22,12 @@ use crate::verdict::graph::Graph;
 const MAX_PLANS: usize = 200;
 const MAX_CELLS: usize = 1024;
 const WORK_SHARE: usize = 8;
-/// Under rules with a loop every input of the fleet is a candidate, so a search in vain uses all its work.
-const WORK_SHARE_IN_A_LOOP: usize = 128;
+/// In a loop through more nodes than this, so many inputs are candidates that a search in vain takes
+/// seconds. It gets a smaller part, and a cause that it cannot rule out stays.
+const MAX_LOOP_NODES: usize = 4;
+const WORK_SHARE_IN_A_WIDE_LOOP: usize = 256;
 /// How many of the ways on from one set of edits are taken.
 const MAX_BRANCHES: usize = 6;
-/// What it costs to list and rank an edit, in rows. Under rules with a loop, each step lists the fleet's.
-const WORK_PER_EDIT: usize = 8;
 
 /// An edit that is still lacking counts as much as so many that have been made.
 const LACK_WEIGHT: usize = 3;
@@ -101,8 +101,10 @@ impl<'w> Graph<'w> {
         let asked = (self.vertices[root].id.node(), self.pattern_of(root)?.clone());
         let mut idle = Vec::from_iter((!self.is_given(&asked.1)).then_some(root));
         let is_recursive = self.why_not.outset.is_some_and(|it| it.is_recursive);
-        let share = if is_recursive { WORK_SHARE_IN_A_LOOP } else { WORK_SHARE };
-        let mut replica = Replica::whole(self, root, &asked.1).with_share(share);
+        let replica = Replica::whole(self, root, &asked.1);
+        let is_wide = is_recursive && replica.node_count() > MAX_LOOP_NODES;
+        let share = if is_wide { WORK_SHARE_IN_A_WIDE_LOOP } else { WORK_SHARE };
+        let mut replica = replica.with_share(share);
         let values = Values::met_by(&mut replica, &asked.1);
         let (mut planner, mut cures) = (
             Planner { replica, values, asked, named, known_edits: HashMap::default() },
@@ -326,7 +328,7 @@ impl<'w> Planner<'_, 'w> {
                 given.iter().flat_map(|keys| self.edits_of(keys)).unique().collect()
             }
         };
-        self.replica.work += WORK_PER_EDIT * edits.len();
+        self.replica.work += edits.len();
         edits
     }
 
