@@ -13,6 +13,7 @@ A patch beside an entry has the code that it discusses.
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)
 - [A proof is the set of pages that a reader touched](proofs-are-pages.md)
 - [A question that ran out of time verified a lie](no-status-without-its-check.md)
+- [A quick CI](quick-ci.md)
 - [A start on two witnesses](hearing-every-witness.md)
 - [Agreement among 397 notaries](seal-votes.md)
 - [Askers read losses from the roster and the seal](askers-read-losses-from-the-seal.md)
@@ -85,7 +86,9 @@ A patch beside an entry has the code that it discusses.
 ## Runs and reviews
 
 - [A model review of the one rule](review-of-the-rule.md)
+- [An independent review of the tests that 0.4.0 changed](runs/review-of-changed-tests-0.4.0.md)
 - [Attacks on the checker](checker-review.md)
+- [Checks of the promises before release 0.4.0](runs/promise-checks-0.4.0.md)
 - [Checks of the promises](runs/promise-checks.md)
 - [Fuzzers on 0.3.0](runs/fuzzers.md)
 - [Independent testers](runs/testers.md)
