@@ -47,3 +47,15 @@ an era of it. `docs/design.md` has the rules. etcd, CCF and CometBFT also leave 
   owner if another keeper has enough. If none has, the operator quarantines that witness and recovers again, naming the owner.
 - An owner that holds back its heads still copies them to its witnesses. A lying witness and a lying leader together can seal one
   without the loss, until the notaries replace that leader a few seconds later.
+
+## Survivors that follow the new seals vouch for nothing
+
+An independent test lost confirmed writes with no gap, even with `--stopped now`. Two of seven nodes went down after the backup, the other five
+confirmed more and were restored, and sealing resumed from the survivors' table. The survivors then counted as having seen the last seals.
+
+A flag in memory, set if a node's first new seal followed the one on its disk, caught only survivors older than the backup, and a restart cleared
+it. It is gone. Once restored nodes have seen new seals, the plan now assumes a second history whenever a quorum could have sealed without the
+survivors. The price is a gap over the restarts of restored nodes, also where the table that turned up really was the last.
+
+If sealing has not resumed, the plan still takes the survivors' last seal for the end. Doubting every restored log from its head to the era would
+close that, at the price of a needless gap in each ordinary restore. That is the next thing to try.

@@ -20,7 +20,6 @@ use crate::ledger::Ledger;
 use branch::Branch;
 pub use doubts::inherited_doubts;
 use history::History;
-pub(crate) use history::LAG_SEALS;
 pub use survey::{Inventory, Link, LogCopy, Survey};
 
 /// An era leaves out this many heights, for seals that are made until the notaries hear of it.

@@ -26,8 +26,6 @@ pub struct Sealing {
     pub late: Option<Arc<Excerpt>>,
     /// Whether it has seen a new seal in this run.
     pub has_advanced: bool,
-    /// Whether the first of those came right after the last on its disk, and no era has begun since.
-    pub went_on_from_disk: bool,
     /// The proofs that release 0.3.0 has left on its disk, until the roster has them as doubts.
     pub rollbacks: Vec<Arc<Rollback>>,
 }

@@ -122,6 +122,33 @@ fn a_write_that_no_disk_knows_of_is_a_gap() {
     assert_lasting_gap(&site, &at);
 }
 
+/// The surviving notaries have a table and a copy of each log, so the fleet goes on by itself.
+#[test]
+fn a_write_after_the_surviving_notaries_went_down_is_a_gap() {
+    let mut site = Site::running(7);
+    let (restored, kept) = (["r-0", "r-1", "r-3", "r-4", "r-6"].map(String::from), ["r-2", "r-5"]);
+    restored.iter().for_each(|name| site.kill(name));
+    restored.iter().for_each(|name| back_up(&site, name));
+    start(&mut site, &restored);
+    let backup = site.sealed_now();
+    eventually("seals after the backup", || site.sealed_now().ms_since(backup) > 5_000);
+    kept.iter().for_each(|name| site.kill(name));
+    let seen = site.sealed_now();
+    eventually("seals that they miss", || site.sealed_now().ms_since(seen) > 5_000);
+    site.put("r-0", WRITE);
+    let at = site.sealed_now().to_string();
+    restored.iter().for_each(|name| site.kill(name));
+    restored.iter().for_each(|name| lose_disk(&site, name));
+    kept.iter().for_each(|name| site.start(name));
+    start(&mut site, &restored);
+    site.sealed_now();
+
+    site.recover(&restored);
+    restored.iter().for_each(|name| site.await_ready(name));
+    site.sealed_now();
+    assert_lasting_gap(&site, &at);
+}
+
 #[test]
 fn the_times_of_a_backup_and_its_restore_keep_other_restarts_out_of_doubt() {
     let (mut site, all) = (Site::running(4), ["r-0", "r-1", "r-2", "r-3"].map(String::from));

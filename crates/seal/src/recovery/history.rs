@@ -11,7 +11,7 @@ use crate::conflict::headers_conflict;
 use crate::intervals::Intervals;
 
 /// A node that keeps up may be this many seals behind.
-pub(crate) const LAG_SEALS: u64 = 2;
+const LAG_SEALS: u64 = 2;
 
 pub(super) struct History<'a> {
     pub survey: &'a Survey,
@@ -62,8 +62,6 @@ impl<'a> History<'a> {
             && restored.clone().any(|(&node, reply)| {
                 !reply.has_advanced && survey.seen_by(node).map(|it| it.time) == last_seal
             });
-        let went_on_from_backup =
-            may_have_sealed_unseen && restored.clone().any(|(_, it)| it.went_on_from_disk);
         let is_one_correct = survey.backed(current.iter().map(|&node| (node, ()))).is_some()
             || rosters.latest().active().all(|node| current.contains(&node));
         let knows_end = is_one_correct && !ends_at_backup;
@@ -76,11 +74,11 @@ impl<'a> History<'a> {
         let has_parted = survey.backed(went_back) == Some(true)
             || !conflicts.is_empty()
             || survey.logs.iter().any(|it| has_two_branches(it, survey, orders));
-        // Sealing also goes on if the last table has turned up. The other nodes then follow it.
+        // Sealing also goes on if a table has turned up, and the other nodes then follow it. That shows
+        // it to have been the last table only if no quorum could have sealed without them.
         let has_advanced = restored.clone().any(|(_, it)| it.has_advanced);
         let has_forked = has_parted
-            || went_on_from_backup
-            || has_advanced && (!knows_end || unreached.is_some());
+            || has_advanced && (!knows_end || unreached.is_some() || may_have_sealed_unseen);
         let late = seals.iter().rfind(|seal| {
             let mut unheard = era.iter().flat_map(|era| &era.unheard);
             seal.header.is_superseded(rosters) && unheard.any(|node| seal.shown_by.contains(node))

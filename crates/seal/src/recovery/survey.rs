@@ -70,7 +70,6 @@ pub struct Survey {
 pub(super) struct Reply {
     pub clock: Time,
     pub has_advanced: bool,
-    pub went_on_from_disk: bool,
     pub went_back: bool,
     /// The latest seal that it has seen.
     pub seen: Option<Hash>,
@@ -120,14 +119,13 @@ impl Survey {
 
     pub fn add(&mut self, node: NodeId, Inventory { clock, sealing, copies }: Inventory) {
         let Sealing { halt, ledger, seen, shown, conflict, late, rollbacks, .. } = sealing;
-        let Sealing { started_with, has_advanced, went_on_from_disk, .. } = sealing;
+        let Sealing { started_with, has_advanced, .. } = sealing;
         if let Some(ledger) = ledger {
             self.add_ledger(node, ledger);
         }
         let seen = seen.filter(|seen| seen.node == node).and_then(|it| self.add_excerpt(node, &it));
         let went_back = matches!(halt, Some(Halt::WentBack(_)));
-        self.replies
-            .insert(node, Reply { clock, has_advanced, went_on_from_disk, went_back, seen });
+        self.replies.insert(node, Reply { clock, has_advanced, went_back, seen });
         for excerpt in shown.iter().chain(&late).chain(&started_with) {
             self.add_excerpt(node, excerpt);
         }
