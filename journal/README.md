@@ -102,6 +102,7 @@ A patch beside an entry has the code that it discusses.
 - [The reproductions of 0.2.0's bugs, on `d0f0f30`](runs/bug-reproductions.md)
 - [The simulator excused what it should have found](the-judges-excuses.md)
 - [What 0.3.0 cost after its first fixes](runs/first-costs-of-0.3.0.md)
+- [What the fixes of 0.4.0 cost](runs/first-costs-of-0.4.0.md)
 - [What we assume of libraries and of the file system](library-assumptions.md)
 - [`everyday`, side by side with release 1](runs/side-by-side-everyday.md)
 - [`incident` on real machines](runs/incident.md)
