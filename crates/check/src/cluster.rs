@@ -4,11 +4,14 @@ use std::sync::Arc;
 use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
+use crate::Memo;
+
 /// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Cluster {
     rosters: Rosters,
     programs: Vec<Arc<Program>>,
+    memo: Memo,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -30,7 +33,17 @@ impl Cluster {
             }
             programs.push(parsed[text.as_str()].clone());
         }
-        Ok(Self { rosters, programs })
+        Ok(Self { rosters, programs, memo: Memo::default() })
+    }
+
+    /// For an asker: the same cluster, which remembers the signatures that have passed.
+    pub fn remembering(self) -> Self {
+        Self { rosters: self.rosters.remembering_signatures(), ..self }
+    }
+
+    /// What all questions under this cluster and its clones share.
+    pub fn memo(&self) -> &Memo {
+        &self.memo
     }
 
     pub fn rosters(&self) -> &Rosters {
@@ -40,7 +53,7 @@ impl Cluster {
     /// The cluster as it was at a roster version.
     pub fn up_to(&self, version: u32) -> Option<Self> {
         let programs = self.programs.get(..=version as usize)?.to_vec();
-        Some(Self { rosters: self.rosters.up_to(version)?, programs })
+        Some(Self { rosters: self.rosters.up_to(version)?, programs, memo: self.memo.clone() })
     }
 
     /// The latest roster.

@@ -89,7 +89,7 @@ impl Remote {
             url,
             token,
             seals: Arc::default(),
-            cluster: Arc::new(Mutex::new(Arc::new(cluster))),
+            cluster: Arc::new(Mutex::new(Arc::new(cluster.remembering()))),
         })
     }
 
@@ -103,7 +103,7 @@ impl Remote {
         let offered = Rosters::from_json(&String::from_utf8_lossy(&text)).ok();
         let newer = offered.filter(|offered| offered.extends(self.cluster().rosters()));
         if let Some(Ok(cluster)) = newer.map(Cluster::new) {
-            *self.cluster.lock() = Arc::new(cluster);
+            *self.cluster.lock() = Arc::new(cluster.remembering());
         }
         Ok(())
     }

@@ -73,7 +73,7 @@ impl Seals {
     pub fn new(cluster: Cluster, dir: Option<Dir>) -> Self {
         let (seal, refreshed, is_refresh_taken, canvassed, helpful) = Default::default();
         let known = Known {
-            cluster: Arc::new(cluster),
+            cluster: Arc::new(cluster.remembering()),
             seal,
             refreshed,
             refreshing_since: None,
@@ -284,7 +284,7 @@ impl Seals {
         let _best_effort = self.dir.as_ref().map(|dir| dir.keep_rosters(cluster.rosters()));
         let mut known = self.known.lock();
         known.seal.take_if(|seal| !seal.seal().has_correct_signer(cluster.rosters()));
-        known.cluster = Arc::new(cluster);
+        known.cluster = Arc::new(cluster.remembering());
         true
     }
 

@@ -10,6 +10,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
 use crate::amendment::{Changes, Notes};
+use crate::genuine::Genuine;
 use crate::{
     Amendment, Duties, Hash, LogEnds, NodeId, PublicKey, Roster, SecretKey, Signature, Standing,
     Timing,
@@ -20,6 +21,7 @@ use crate::{
 pub struct Rosters {
     root: PublicKey,
     versions: Arc<Vec<Arc<Version>>>,
+    genuine: Option<Arc<Genuine>>,
 }
 
 /// What a version means. The root's signature covers it, and a chain never goes back to an earlier one.
@@ -240,7 +242,19 @@ impl Rosters {
     /// The chain as it was at `version`.
     pub fn up_to(&self, version: u32) -> Option<Self> {
         let versions = Arc::new(self.versions.get(..=version as usize)?.to_vec());
-        Some(Self { root: self.root, versions })
+        Some(Self { versions, ..self.clone() })
+    }
+
+    /// The same chain, under which a signature that has passed is not checked again. Its clones share that.
+    pub fn remembering_signatures(self) -> Self {
+        Self { genuine: Some(Arc::default()), ..self }
+    }
+
+    pub(crate) fn verifies(&self, key: PublicKey, message: &[u8], signature: &Signature) -> bool {
+        match &self.genuine {
+            Some(genuine) => genuine.verifies(key, message, signature),
+            None => key.verifies(message, signature),
+        }
     }
 
     pub fn latest(&self) -> &Roster {
@@ -308,7 +322,7 @@ impl Rosters {
     }
 
     fn empty(root: PublicKey) -> Self {
-        Self { root, versions: Arc::default() }
+        Self { root, versions: Arc::default(), genuine: None }
     }
 
     fn last(&self) -> &Version {

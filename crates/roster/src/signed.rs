@@ -58,7 +58,7 @@ impl<T: Statement> Signed<T> {
     }
 
     fn is_by(&self, key: PublicKey, rosters: &Rosters) -> bool {
-        key.verifies(&self.message(rosters), &self.signature)
+        rosters.verifies(key, &self.message(rosters), &self.signature)
     }
 
     fn message(&self, rosters: &Rosters) -> Vec<u8> {
