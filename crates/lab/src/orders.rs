@@ -69,6 +69,8 @@ pub struct Usage {
     pub events: u64,
     /// User and system time.
     pub cpu_us: u64,
+    /// The part of it that went into answering askers, apart from sockets and TLS.
+    pub serving_cpu_us: u64,
     /// Zero where the system does not tell.
     pub resident_bytes: u64,
     pub footprint: inquest_node::Footprint,

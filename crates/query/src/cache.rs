@@ -13,7 +13,8 @@ const PAGE_BYTES: u64 = 1 << 30;
 const FINDING_BYTES: u64 = 512 << 20;
 const EXPECTED_ITEMS: usize = 1 << 16;
 
-pub(crate) struct Shared {
+/// Pages and findings, up to a fixed size.
+pub struct Shared {
     pages: Cache<(NodeId, PageId), Arc<Page>, ByMemory>,
     /// With their weights.
     findings: Cache<(Hash, Task), (Kept, usize), ByMemory>,

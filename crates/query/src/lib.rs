@@ -41,6 +41,7 @@ mod when;
 
 pub use asker::{AskError, Asker};
 pub use audit::Audit;
+pub use cache::Shared as SharedCache;
 pub use changes::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, ask_changes};
 pub use dating::{Dated, date_to_type, read_in_cluster_time};
 pub use early::with_early_cause;

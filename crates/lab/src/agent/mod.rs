@@ -77,6 +77,7 @@ struct Agent {
 
 impl Serving for Agent {
     fn reply(&self, handler: &RequestHandler, request: &Request, response: Response) -> Reply {
+        usage::note_served(request);
         let Request::Custom(bytes) = request else {
             return self.liar.reply(handler, request, response);
         };

@@ -11,13 +11,12 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
+use super::meter::{PROCESS_CPU, cpu_in};
 use crate::cluster::Lab;
 
 const START_WAIT: Duration = Duration::from_secs(60);
 /// For its handshakes with the nodes, which start with it.
 const WARM_UP: Duration = Duration::from_secs(2);
-/// The unit of the times in `/proc`.
-const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct Gateway {
@@ -67,10 +66,8 @@ impl Gateway {
         let pid = self.process.as_ref()?.id()?;
         let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
         let (stat, status) = (read("stat")?, read("status")?);
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: u32 = times.filter_map(|ticks| ticks.parse::<u32>().ok()).sum();
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
         let peak_kb: u64 = peak.split_whitespace().next()?.parse().ok()?;
-        Some(((CLOCK_TICK * ticks).saturating_sub(self.cpu_at_start), peak_kb * 1_024))
+        Some((cpu_in(&stat, PROCESS_CPU)?.saturating_sub(self.cpu_at_start), peak_kb * 1_024))
     }
 }

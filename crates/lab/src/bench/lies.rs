@@ -59,7 +59,7 @@ impl Bench {
         let gap = Duration::from_secs(1) / self.options.qps;
         let first = Way::fresh(&self.lab).await?.on_schedule(&cases, gap).await;
         let second = Way::fresh(&self.lab).await?.on_schedule(&cases, gap).await;
-        meter.finish(&mut self.figures).await;
+        meter.finish(0, &mut self.figures).await;
 
         for liar in &mut liars {
             liar.listed = listed.get(&liar.name).copied();

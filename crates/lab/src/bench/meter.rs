@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use inquest_node::Footprint;
 use inquest_roster::{NodeId, Time};
 use parking_lot::Mutex;
+use rustix::time::ClockId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -15,11 +16,16 @@ use crate::orders::{Order, Report, Usage};
 
 const SAMPLE: Duration = Duration::from_millis(100);
 const SEAL_WAIT: Duration = Duration::from_secs(1);
+/// The unit of the times in `/proc`, and where they stand after a process's name.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
+pub const PROCESS_CPU: usize = 11;
+const CHILDREN_CPU: usize = 13;
 
 pub struct Meter {
     lab: Lab,
     from: Time,
     started: Instant,
+    own_cpu: Duration,
     before: Vec<Option<Usage>>,
     samples: Arc<Mutex<Samples>>,
     /// Aborts the sampling when it is dropped.
@@ -47,7 +53,15 @@ impl Meter {
         sampler.spawn(sample_horizon(lab.clone(), notaries, samples.clone()));
         let (from, started) = (Time::now(), Instant::now());
         let before = usage(lab).await;
-        Self { lab: lab.clone(), from, started, before, samples, _sampler: sampler }
+        Self {
+            lab: lab.clone(),
+            from,
+            started,
+            own_cpu: own_cpu(),
+            before,
+            samples,
+            _sampler: sampler,
+        }
     }
 
     pub async fn events_per_node_s(self) -> f64 {
@@ -60,8 +74,10 @@ impl Meter {
     /// Puts the figures, and returns the CPU time for an event in microseconds.
     ///
     /// Costs are those of the correct nodes that ran throughout, witness and notary work included.
-    pub async fn finish(self, figures: &mut Figures) -> f64 {
+    /// So many `questions` were asked meanwhile.
+    pub async fn finish(self, questions: usize, figures: &mut Figures) -> f64 {
         let seconds = self.started.elapsed().as_secs_f64();
+        let own_cpu = own_cpu().saturating_sub(self.own_cpu);
         let after = usage(&self.lab).await;
         let both = self.before.iter().zip(&after).filter_map(|(a, b)| a.as_ref().zip(b.as_ref()));
         let all: Vec<_> = both.filter(|(before, after)| before.pid == after.pid).collect();
@@ -110,6 +126,12 @@ impl Meter {
         figures.measure("node_cache_mean_mb", mean(|it| it.cached_bytes) / 1e6);
         figures.measure("unreplayed_blocks_mean", mean(|it| it.unreplayed_blocks));
 
+        if questions > 0 {
+            let served = all.iter().map(|(a, b)| b.serving_cpu_us - a.serving_cpu_us).sum::<u64>();
+            figures.measure("nodes_cpu_ms_each", served as f64 / 1e3 / questions as f64);
+            figures.measure("client_cpu_ms_each", own_cpu.as_secs_f64() * 1e3 / questions as f64);
+        }
+
         let Samples { lags_ms, overdue } = &*self.samples.lock();
         figures.measure("horizon_p99_s", quantile(lags_ms, 0.99) / 1e3);
         figures.measure("horizon_worst_s", quantile(lags_ms, 1.0) / 1e3);
@@ -117,6 +139,18 @@ impl Meter {
         figures.put("overdue_nodes_most", quantile(overdue, 1.0) as u64);
         if events > 0.0 { cpu_us / events } else { f64::NAN }
     }
+}
+
+/// That of this process, and of the commands that it has waited for.
+fn own_cpu() -> Duration {
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    crate::cpu_time(ClockId::ProcessCPUTime) + cpu_in(&stat, CHILDREN_CPU).unwrap_or_default()
+}
+
+/// The sum of a user time and the system time after it, in a `stat` file of `/proc`.
+pub fn cpu_in(stat: &str, field: usize) -> Option<Duration> {
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(field).take(2);
+    Some(CLOCK_TICK * times.filter_map(|ticks| ticks.parse::<u32>().ok()).sum())
 }
 
 fn per_ms(before: &Usage, after: &Usage, of: fn(&Usage) -> u64) -> f64 {

@@ -27,8 +27,9 @@ mod wrong;
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 pub use figures::Figures;
+use incident::Planted;
 use inquest_net::Dir;
 use inquest_roster::NodeId;
 use judge::Truth;
@@ -50,6 +51,10 @@ const SETTLE: Duration = Duration::from_secs(10);
 /// Runs a benchmark on the cluster that is up in `dir`, or else on one of its own.
 pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     let seed = options.seed.unwrap_or_else(crate::new_seed);
+    if options.workload == Workload::Cost {
+        let usage = Planted::read(options.incidents.as_deref().context("give --incidents")?)?.usage;
+        return Bench::new(dir, Lab::open(dir)?, options, seed, &usage)?.run().await;
+    }
     let needs_its_own = options.nodes.is_some()
         || options.topology.is_some()
         || matches!(options.workload, Workload::Old | Workload::Lies);
@@ -166,6 +171,7 @@ impl Bench {
         figures.put("added_round_trip_ms", self.options.round_trip_ms());
         match self.options.workload {
             Workload::Incident => self.incident().await?,
+            Workload::Cost => self.cost()?,
             Workload::Everyday => self.everyday().await?,
             Workload::Wide | Workload::Deep => self.large().await?,
             Workload::Absent => self.absent().await?,

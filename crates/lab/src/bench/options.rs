@@ -44,7 +44,7 @@ pub struct Options {
     /// incident, everyday, lies: questions a second
     #[arg(long, default_value_t = 50, value_parser = value_parser!(u32).range(1..=100_000))]
     pub qps: u32,
-    /// incident, everyday: run the command line for each question, with nothing warm
+    /// incident, everyday: run the command line for each question, with nothing warm. cost: share no cache
     // Adds the cost of starting and connecting: in 0.1.0 a median of 84 to 90 ms, against 25 to 32
     // ms warm (journal/runs/release-1-question-figures.md). Off because a process for each question
     // loads the machine that measures. Turn it on to see what an operator at a terminal waits.
@@ -68,9 +68,12 @@ pub struct Options {
     /// incident: the length of each question's window
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u32).range(1..=3_600))]
     pub window_s: u32,
-    /// incident: ask about the incidents in this file. If it does not exist, plant some and save them there
-    #[arg(long, value_name = "FILE")]
+    /// incident, cost: ask about the incidents in this file. If it does not exist, incident plants some and saves them there
+    #[arg(long, value_name = "FILE", required_if_eq("workload", "cost"))]
     pub incidents: Option<PathBuf>,
+    /// cost: ask only the questions whose kind has this in its name, such as why_not or link_cut
+    #[arg(long, value_name = "TEXT")]
+    pub kind: Option<String>,
     /// incident: also ask this many different wide questions at once
     // Shows whether large answers hold up small ones: beside 50, small ones had a median of 44 ms
     // and a p99 of 1.0 s (journal/large-beside-small.md). Off because they change the load that is
@@ -140,6 +143,8 @@ pub struct Options {
 pub enum Workload {
     /// Withdrawals, cuts, deaths and stuck jobs, asked about on a schedule
     Incident,
+    /// The CPU and bytes of incident questions, asked in this process of a stopped cluster's folders
+    Cost,
     /// Flips, disappearances and why-nots, on a schedule
     Everyday,
     /// One answer that spans the fleet

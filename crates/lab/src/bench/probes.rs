@@ -52,7 +52,7 @@ impl Bench {
         let ended = async {
             sleep_until(started + Duration::from_secs(this.options.seconds.into())).await;
             let mut figures = this.figures.clone();
-            (meter.finish(&mut figures).await, figures)
+            (meter.finish(0, &mut figures).await, figures)
         };
         let (waits_ms, (cpu_us, figures)) = tokio::join!(futures::future::join_all(writes), ended);
         self.figures = figures;
@@ -106,7 +106,7 @@ impl Bench {
             restarts.push(self.restart(victim, wipe).await?);
             sleep(SPREAD).await;
         }
-        let cpu_us = meter.finish(&mut self.figures).await;
+        let cpu_us = meter.finish(0, &mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
         self.ask_after(&probes, from).await?;
         self.put_restarts(&restarts);

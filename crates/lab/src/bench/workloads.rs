@@ -29,7 +29,7 @@ impl Bench {
             self.truth.goes_down(&nodes, time);
             self.figures.put("nodes_killed", nodes.len());
         }
-        let cpu_us = meter.finish(&mut self.figures).await;
+        let cpu_us = meter.finish(cases.len(), &mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
 
         way.put_costs(cases.len(), &mut self.figures);
@@ -100,7 +100,7 @@ impl Bench {
         let cycle = Duration::from_secs(BURST_PERIOD_S.min(self.options.seconds.into()));
         let (large, small, ()) = tokio::join!(large, small, tokio::time::sleep(cycle));
         let (large, small) = (large?, small?);
-        let cpu_us = meter.finish(&mut self.figures).await;
+        let cpu_us = meter.finish(0, &mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
 
         self.put_offline(&cases[0]).await?;

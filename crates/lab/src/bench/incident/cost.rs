@@ -1,0 +1,145 @@
+//! The `cost` workload: incident questions without a network, so that their costs repeat from run to run.
+//!
+//! Each is asked alone, of the folders of a stopped cluster. Liars' logs are as they wrote them, but
+//! nobody stalls, and no lie is known beforehand.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anstream::eprintln;
+use anyhow::{Context, Result};
+use inquest_check::{Certified, Cluster, Proof, Question, Seal};
+use inquest_find::{Reply, Request, Walk, serve};
+use inquest_net::read_key;
+use inquest_query::SharedCache;
+use inquest_roster::{Incarnation, NodeId, Signer, decode, encode};
+use inquest_store::{Folder, Shelf};
+use rustix::time::ClockId;
+
+use super::Planted;
+use crate::bench::Bench;
+use crate::bench::ask::{Asked, Score, kind};
+use crate::bench::figures::quantile;
+use crate::cluster::Lab;
+
+/// The nodes of a stopped cluster.
+struct Stopped {
+    cluster: Arc<Cluster>,
+    seal: Certified,
+    nodes: Vec<(Signer, Shelf)>,
+    cache: Option<Arc<SharedCache>>,
+}
+
+/// What one question took.
+#[derive(Default)]
+struct Cost {
+    gateway: Duration,
+    client: Duration,
+    nodes: Duration,
+    requests: usize,
+    proof_bytes: usize,
+}
+
+impl Bench {
+    pub(in crate::bench) fn cost(&mut self) -> Result<()> {
+        let planted =
+            Planted::read(self.options.incidents.as_deref().context("give --incidents")?)?;
+        self.truth.goes_down(&planted.dead, planted.died);
+        let mut cases = self.draw_questions(&planted.incidents)?;
+        cases.retain(|case| self.options.kind.iter().all(|wanted| kind(case).contains(wanted)));
+        let cache = (!self.options.cold).then(Arc::default);
+        let stopped = Stopped::open(&self.lab, decode(&planted.seal)?, cache)?;
+
+        let (mut score, mut costs) = (Score::default(), Vec::new());
+        eprintln!("gateway_ms client_ms nodes_ms requests proof_kb trips logs vertices digest");
+        for case in &cases {
+            let (asked, cost) = stopped.ask(&case.question)?;
+            let verdict = score.add(self, case, &asked);
+            if let Ok(answer) = &asked.answer {
+                let [gateway, client, nodes] = [cost.gateway, cost.client, cost.nodes].map(ms);
+                let (requests, kb, stats) = (cost.requests, cost.proof_bytes / 1_000, answer.stats);
+                let words = [&answer.question.node, &answer.question.tuple];
+                let [node, tuple] = words.map(|word| word.as_deref().unwrap_or_default());
+                eprintln!(
+                    "{gateway:10.1} {client:9.1} {nodes:8.1} {requests:8} {kb:8} {:5} {:4} {:8} {:.8} {} {node} {tuple} {verdict:?}",
+                    stats.round_trips,
+                    stats.nodes,
+                    answer.vertices.len(),
+                    answer.digest,
+                    kind(case),
+                );
+            }
+            costs.push(cost);
+        }
+        score.put_zeros(&mut self.figures);
+        score.put_answers("", &mut self.figures);
+        let mut put = |name: &str, of: fn(&Cost) -> f64| {
+            let each: Vec<_> = costs.iter().map(of).collect();
+            let mean = each.iter().sum::<f64>() / each.len() as f64;
+            self.figures.measure(&format!("{name}_each"), mean);
+            self.figures.measure(&format!("{name}_median"), quantile(&each, 0.5));
+            self.figures.measure(&format!("{name}_most"), quantile(&each, 1.0));
+        };
+        put("requests", |cost| cost.requests as f64);
+        put("proof_kb", |cost| cost.proof_bytes as f64 / 1e3);
+        put("nodes_cpu_ms", |cost| ms(cost.nodes));
+        put("client_cpu_ms", |cost| ms(cost.client));
+        put("gateway_cpu_ms", |cost| ms(cost.gateway));
+        Ok(())
+    }
+}
+
+impl Stopped {
+    fn open(lab: &Lab, seal: Seal, cache: Option<Arc<SharedCache>>) -> Result<Self> {
+        let open = |node| {
+            let name = lab.name(node);
+            let key = read_key(&lab.dir.key_path(&name))?;
+            let shelf = Shelf::open(&Folder::open(lab.dir.data_path(&name))?)?;
+            Ok((Signer::new(key, &lab.rosters, node, Incarnation::default()), shelf))
+        };
+        let nodes = lab.nodes().into_iter().map(open).collect::<Result<_>>()?;
+        let cluster = Arc::new(Cluster::new(lab.rosters.clone())?);
+        Ok(Self { seal: seal.certify(&lab.rosters)?, cluster, nodes, cache })
+    }
+
+    /// As a gateway and its client would. The wait is the CPU time of all of them.
+    fn ask(&self, question: &Question) -> Result<(Asked, Cost)> {
+        let (mut cost, started) = (Cost::default(), cpu());
+        let mut walk = Walk::new(self.cluster.clone(), self.seal.clone(), question.clone())?;
+        if let Some(cache) = &self.cache {
+            walk = walk.with_cache(cache.clone());
+        }
+        let verdict = walk.run(|source, request| {
+            let asked = cpu();
+            let reply = self.serve(source, request);
+            cost.nodes += cpu() - asked;
+            cost.requests += 1;
+            decode::<Reply>(&reply?).ok()
+        });
+        let (proof, hints): (Proof, _) = (walk.proof(), walk.hints());
+        drop(walk);
+        cost.proof_bytes = proof.bytes();
+        let proven = cpu();
+        cost.gateway = proven - started - cost.nodes;
+
+        let (mut checked, _) =
+            proof.check_knowing(&self.cluster, Some(self.seal.clone()), hints)?;
+        cost.client = cpu() - proven;
+        checked.answer.stats = verdict.answer.stats;
+        let wait_ms = ms(cpu() - started);
+        Ok((Asked { wait_ms, answer: Ok(checked.answer), proof: Some(proof) }, cost))
+    }
+
+    fn serve(&self, source: NodeId, request: &Request) -> Option<Vec<u8>> {
+        let (signer, shelf) = &self.nodes[source.index()];
+        Some(encode(&serve(&self.cluster, signer, &shelf.pages(request.head.signer)?, request)))
+    }
+}
+
+fn cpu() -> Duration {
+    crate::cpu_time(ClockId::ProcessCPUTime)
+}
+
+fn ms(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e3
+}
