@@ -111,13 +111,30 @@ fn every_benchmark_verifies_its_planted_causes() {
 
 #[test]
 fn every_incident_gets_its_cause_through_a_gateway() {
-    let flags = ["--nodes", "16", "--liars", "0", "--rate", "0", "--seed", "3", "--window-s", "1"];
-    let short = ["--seconds", "4", "--qps", "25"];
-    let ran =
-        Cluster::empty().ask(&[&["lab", "bench", "incident"], &flags[..], &short].concat()).ok();
+    let cluster = Cluster::up(&["--nodes", "16", "--seed", "3"]);
+    let file = cluster.path("incidents.json");
+    let flags = ["--incidents", &file, "--seed", "3", "--window-s", "1"];
+    let flags = [&flags[..], &["--seconds", "4", "--qps", "25", "--overlaps"]].concat();
+    let ran = cluster.ask(&[&["lab", "bench", "incident"], &flags[..]].concat()).ok();
     // Any answer that lacks its cause makes it exit 1, unless the node that died is on the trail.
     assert!(ran.json()["verified_cause_percent"].as_f64() >= Some(90.0), "{ran}");
     assert!(ran.json()["incidents"].as_u64() >= Some(14), "{ran}");
+    for cost in ["gateway_cpu_ms_each", "client_cpu_ms_each", "nodes_cpu_ms_each"] {
+        assert!(ran.json()[cost].as_f64() > Some(0.0), "{ran}");
+    }
+
+    cluster.run(&["lab", "down"]).ok();
+    let ran = cluster.ask(&[&["lab", "bench", "cost"], &flags[..]].concat()).ok();
+    assert!(ran.json()["verified_cause_percent"].as_f64() >= Some(90.0), "{ran}");
+}
+
+#[test]
+fn questions_about_the_hottest_prefixes_get_their_causes() {
+    let flags = ["--nodes", "10", "--liars", "0", "--rate", "500", "--seed", "3", "--hot"];
+    let short = ["--window-s", "20", "--seconds", "3", "--qps", "4"];
+    let ran =
+        Cluster::empty().ask(&[&["lab", "bench", "incident"], &flags[..], &short].concat()).ok();
+    assert_eq!(ran.json()["verified_cause_percent"], 100.0, "{ran}");
 }
 
 #[test]

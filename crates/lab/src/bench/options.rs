@@ -74,6 +74,17 @@ pub struct Options {
     /// cost: ask only the questions whose kind has this in its name, such as why_not or link_cut
     #[arg(long, value_name = "TEXT")]
     pub kind: Option<String>,
+    /// incident: ask about the load's hottest prefixes, in place of planted ones
+    // Measures keys with a long history in every window. Off because the usual run plants one
+    // cause for each prefix, which can be judged more strictly. Turn it on after a change to the
+    // index or to bursts. See journal/measuring-what-a-question-costs.md.
+    #[arg(long)]
+    pub hot: bool,
+    /// incident: also ask about routes that cross a flapping link or two failures
+    // Adds the questions that need trials. Off because some of them have two right answers. Turn
+    // it on after a change to trials. See journal/measuring-what-a-question-costs.md.
+    #[arg(long, conflicts_with = "hot")]
+    pub overlaps: bool,
     /// incident: also ask this many different wide questions at once
     // Shows whether large answers hold up small ones: beside 50, small ones had a median of 44 ms
     // and a p99 of 1.0 s (journal/large-beside-small.md). Off because they change the load that is

@@ -163,7 +163,7 @@ pub fn flapping_links(plan: &Plan) -> Vec<Link> {
 
 /// Random prefixes with their origins, most popular first; one in eight is IPv6. They keep out of
 /// the private and documentation ranges, which are left for people and planted causes.
-fn all_prefixes(seed: u64, count: usize, nodes: usize) -> Vec<(IpNet, usize)> {
+pub fn all_prefixes(seed: u64, count: usize, nodes: usize) -> Vec<(IpNet, usize)> {
     let mut rng = crate::seeded(seed, "prefixes", 0);
     let mut seen = HashSet::new();
     let drawn = std::iter::repeat_with(|| {

@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::{Ask, Incident, staggered};
+use super::{Ask, Incident, Overlap, staggered};
 use crate::bench::judge::{Expected, Mark};
 use crate::bench::plant::{Input, SPREAD};
 use crate::bench::sighting::Sighting;
@@ -24,7 +24,7 @@ use crate::orders::{Order, Report};
 use crate::topology::Link;
 
 /// The most nodes that are asked about one incident.
-const MAX_WATCHED: usize = 512;
+pub const MAX_WATCHED: usize = 512;
 const COST_RISE: std::ops::RangeInclusive<u32> = 10..=40;
 const PREFIX_LENGTH: u8 = 28;
 const BETWEEN_INCIDENTS: Duration = Duration::from_millis(50);
@@ -93,7 +93,7 @@ impl Change {
     }
 }
 
-fn crosses(route: &Route, Link { a, b, .. }: Link) -> bool {
+pub fn crosses(route: &Route, Link { a, b, .. }: Link) -> bool {
     route.path.windows(2).any(|hop| hop == [a, b] || hop == [b, a])
 }
 
@@ -106,14 +106,15 @@ impl Plots {
         self.plots.iter().filter_map(victim).collect()
     }
 
-    /// Whether something other than the plot at `index` may have changed this route as well. Such
-    /// a question has two right answers.
-    fn has_other_cause(&self, index: usize, route: &Option<Route>) -> bool {
-        let Some(route) = route else { return false };
+    /// What may have changed one of these routes, besides the plot at `index`.
+    fn overlap(&self, index: usize, routes: [&Option<Route>; 2]) -> Option<Overlap> {
+        let routes = || routes.into_iter().flatten();
+        let flaps = routes().any(|route| self.flapping.iter().any(|&link| crosses(route, link)));
+        let is_at_once = self.plots[index].change.moves_every_prefix();
         let others = self.plots.iter().enumerate().filter(|&(other, _)| other != index);
-        self.flapping.iter().any(|&link| crosses(route, link))
-            || (self.plots[index].change.moves_every_prefix()
-                && others.into_iter().any(|(_, plot)| plot.change.hits(route)))
+        let hit = others.filter(|(_, plot)| is_at_once && routes().any(|it| plot.change.hits(it)));
+        let causes: Vec<_> = hit.flat_map(|(_, plot)| plot.causes.clone()).collect();
+        (flaps || !causes.is_empty()).then_some(Overlap { flaps, causes })
     }
 }
 
@@ -210,9 +211,14 @@ impl Bench {
                     || before.held.as_ref().is_some_and(|route| plot.change.hits(route));
                 if is_spoiled && (before.held == after.held || !is_hit) {
                     spoiled += 1;
-                } else if ![before, after].iter().any(|it| all.has_other_cause(index, &it.held)) {
+                    continue;
+                }
+                let overlap = all.overlap(index, [&before.held, &after.held]);
+                if self.options.overlaps || overlap.is_none() {
                     let is_covered = covered.contains(&plot.prefix);
-                    self.add_questions(&mut incident, &all.oracle, [before, after], is_covered);
+                    let (why, why_not) = self.questions(&all.oracle, [before, after], is_covered);
+                    incident.whys.push(Ask { overlap: overlap.clone(), ..why });
+                    incident.why_nots.extend(why_not.map(|ask| Ask { overlap, ..ask }));
                 }
             }
             incidents.push(incident);
@@ -248,13 +254,12 @@ impl Bench {
     }
 
     /// `why` asks about the prefix, and `why-not` about the route that the node used to have.
-    fn add_questions(
+    fn questions(
         &mut self,
-        incident: &mut Incident,
         oracle: &Oracle,
         [before, after]: [&Sighting; 2],
         is_covered: bool,
-    ) {
+    ) -> (Ask, Option<Ask>) {
         let (node, prefix) = (self.lab.name(after.node), after.prefix);
         let named = match self.rng.random() {
             true => prefix.to_string(),
@@ -262,16 +267,16 @@ impl Bench {
         };
         let agreed = after.due.as_ref().filter(|_| after.due == after.held);
         let root_tuple = agreed.map(|route| oracle.show(prefix, route));
-        incident.whys.push(Ask { root_tuple, ..Ask::new(node.clone(), format!("route({named})")) });
+        let why = Ask { root_tuple, ..Ask::new(node.clone(), format!("route({named})")) };
         let missed = match (&before.held, &after.held) {
             (Some(_), None) if is_covered => format!("route({prefix})"),
             (Some(_), None) => format!("route({named})"),
             (Some(old), Some(new)) if (old.next_hop, old.cost) != (new.next_hop, new.cost) => {
                 format!("route({named}, {}, {})", self.lab.name(node_id(old.next_hop)), old.cost)
             }
-            _ => return,
+            _ => return (why, None),
         };
-        incident.why_nots.push(Ask::new(node, missed));
+        (why, Some(Ask::new(node, missed)))
     }
 
     /// Tells the oracle of the changes, reads the routes of the nodes that they will touch, and
@@ -302,7 +307,7 @@ impl Bench {
             let (before, after) = (&before[node.index()], &after[node.index()]);
             before != after
                 && (!change.moves_every_prefix() || before.iter().any(|it| change.hits(it)))
-                && ![before, after].iter().any(|route| all.has_other_cause(index, route))
+                && (self.options.overlaps || all.overlap(index, [before, after]).is_none())
                 && !(victims.contains(node) || down.contains(node))
         };
         let mut touched: Vec<_> = self.lab.nodes().into_iter().filter(is_touched).collect();
@@ -440,7 +445,7 @@ impl Bench {
         self.spared.choose(&mut self.rng).expect("a benchmark has correct nodes").index()
     }
 
-    fn is_spared(&self, node: usize) -> bool {
+    pub(super) fn is_spared(&self, node: usize) -> bool {
         self.spared.binary_search(&node_id(node)).is_ok()
     }
 }
