@@ -3,7 +3,8 @@
 //! A [`Program`] is parsed once. An [`Engine`] runs it bottom-up and emits [`Event`]s. A checker
 //! runs it top-down on somebody else's state, with [`Program::evaluate`], [`Program::follows`] and
 //! [`Program::obstacles`]. The two directions share plans, and the tests compare them on random
-//! programs, because a disagreement between them would convict a correct node.
+//! programs, because a disagreement between them would convict a correct node. A [`Model`] runs the
+//! same plans for a whole fleet, to tell what other inputs would have given.
 
 mod compile;
 mod engine;
@@ -11,6 +12,7 @@ mod evaluate;
 mod event;
 mod expr;
 mod follows;
+mod model;
 mod obstacles;
 mod pattern;
 mod plan;
@@ -31,6 +33,7 @@ pub use evaluate::Facts;
 pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;
 pub use ipnet::IpNet;
+pub use model::{Candidate, Changed, Checkpoint, Model, ModelFacts, Pin, Slice, Unsettled};
 pub use obstacles::{Obstacle, Way};
 pub use pattern::Pattern;
 pub use program::{Invalid, Program};

@@ -106,6 +106,16 @@ impl Table {
         self.deciding(a, b).map_or_else(|| short::order(a, b), |(_, order)| order)
     }
 
+    /// Orders values as [`Self::rank_values`] does, as far as eight bytes can tell them apart.
+    pub(crate) fn rank_in_a_word(&self, value: &[u8]) -> u64 {
+        let measures = self.preferences.iter().flat_map(|preference| {
+            let bytes = self.measure(preference, value).into_iter().flatten();
+            bytes.map(|&byte| if preference.highest { !byte } else { byte })
+        });
+        let bytes = measures.chain(value.iter().copied()).chain([0; 8]).take(8);
+        bytes.fold(0, |word, byte| word << 8 | u64::from(byte))
+    }
+
     /// The first preference that tells two candidates' values apart.
     pub(crate) fn deciding(&self, a: &[u8], b: &[u8]) -> Option<(&Preference, Ordering)> {
         self.preferences.iter().find_map(|preference| {

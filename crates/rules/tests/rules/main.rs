@@ -3,6 +3,7 @@
 mod agreement;
 mod election;
 mod errors;
+mod fleet;
 mod hostile;
 mod jobs;
 mod limits;

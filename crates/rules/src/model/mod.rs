@@ -1,0 +1,327 @@
+//! Runs the rules of a whole fleet in memory, to tell what some keys would be with other inputs.
+//!
+//! ```text
+//! slice    the keys that matter, by the rules alone
+//! tables   every node's tuples
+//! settle   follows changes until none is left
+//! ```
+//!
+//! It keeps no causes and no times, and gives the state in which every message has arrived. Where
+//! the rules have several such states, pins choose among them.
+
+mod settle;
+mod slice;
+mod tables;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::convert::Infallible;
+
+use foldhash::{HashMap, HashSet};
+use inquest_roster::{NodeId, Position};
+
+use self::settle::{Mark, Offer, Rank};
+pub use self::slice::Slice;
+use self::tables::Tables;
+use crate::solve::Scratch;
+use crate::{Facts, Kind, Pattern, Program, RuleId, Tuple};
+
+/// How much work the edits between two calls of [`Model::settle`] may take.
+const WORK_IN_EDITS: u64 = 1 << 25;
+
+/// A fleet's tuples within a [`Slice`]. Edit it, and then [settle](Self::settle) it.
+///
+/// An edit is ignored if it names no node of the fleet, or a tuple that is invalid, of the wrong
+/// kind or outside the slice. The results depend only on the calls and their order.
+pub struct Model<'p> {
+    slice: Slice<'p>,
+    tables: Tables,
+    nodes: Vec<Node>,
+    /// The nodes that have marks, or are stale.
+    due: VecDeque<NodeId>,
+    /// By node and key.
+    offers: HashMap<(NodeId, Tuple), Offer>,
+    /// The offers, best first, among some that have been replaced.
+    turns: BinaryHeap<Reverse<(Rank, NodeId, Tuple)>>,
+    /// From the first checkpoint on.
+    journal: Option<Vec<Undo>>,
+    scratch: Scratch,
+    taken: Vec<Mark>,
+}
+
+/// What a node believes under one key, in place of what its sender gives. Tuples are as received.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Pin {
+    Always(Option<Tuple>),
+    /// Only while the sender gives `sent`.
+    While {
+        sent: Option<Tuple>,
+        believed: Option<Tuple>,
+    },
+}
+
+/// The work ran out, as it does if the rules never settle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unsettled;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checkpoint(usize);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Changed {
+    pub node: NodeId,
+    pub key: Tuple,
+    pub before: Option<Tuple>,
+    pub after: Option<Tuple>,
+}
+
+/// A tuple that a rule gives, with the node's tuples that it rests on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    pub tuple: Tuple,
+    pub rule: RuleId,
+    pub support: Vec<Tuple>,
+}
+
+/// One node's tuples, for the functions of [`Program`] that take [`Facts`].
+pub struct ModelFacts<'a, 'p> {
+    model: &'a Model<'p>,
+    node: NodeId,
+    /// A tuple's position is its place here.
+    read: Vec<&'a Tuple>,
+}
+
+#[derive(Default)]
+struct Node {
+    /// Its place among the slice's versions.
+    version: Option<usize>,
+    marks: Vec<Mark>,
+    is_due: bool,
+    /// Its rules have yet to be run from scratch, so changes leave no marks.
+    is_stale: bool,
+    /// The senders with which it has no session.
+    is_deaf_to: Vec<NodeId>,
+    /// By key.
+    pins: BTreeMap<Tuple, Pin>,
+}
+
+/// What stood before a change.
+enum Undo {
+    Row(NodeId, Tuple, bool),
+    Version(NodeId, Option<usize>),
+    Session { receiver: NodeId, sender: NodeId, was_up: bool },
+    Pin(NodeId, Box<(Tuple, Option<Pin>)>),
+}
+
+impl<'p> Model<'p> {
+    /// All nodes are under the slice's first version, and hear one another.
+    pub fn new(slice: Slice<'p>, nodes: usize) -> Self {
+        let tables = Tables::new(&slice, nodes);
+        tables.work_left.set(WORK_IN_EDITS);
+        let version = (!slice.versions.is_empty()).then_some(0);
+        let node = || Node { version, is_due: true, is_stale: true, ..Node::default() };
+        let (offers, turns, journal, scratch, taken) = Default::default();
+        let due = (0..=u16::MAX).take(nodes).map(NodeId).collect();
+        let nodes = std::iter::repeat_with(node).take(nodes).collect();
+        Self { slice, tables, nodes, due, offers, turns, journal, scratch, taken }
+    }
+
+    pub fn slice(&self) -> &Slice<'p> {
+        &self.slice
+    }
+
+    /// Gives an input, or makes a choice whether or not the rules allow it.
+    pub fn give(&mut self, node: NodeId, tuple: &Tuple) {
+        if self.admits(node, tuple, true, &[Kind::Input, Kind::Choice]) {
+            self.set(node, tuple.clone(), true);
+        }
+    }
+
+    /// Takes away the input or choice that has this tuple's key.
+    pub fn take(&mut self, node: NodeId, tuple: &Tuple) {
+        let key = tuple.key_only();
+        if self.admits(node, &key, false, &[Kind::Input, Kind::Choice]) {
+            self.set(node, key, false);
+        }
+    }
+
+    /// Puts a node under one of the slice's versions. Under none, it derives and sends nothing.
+    pub fn set_rules(&mut self, node: NodeId, program: Option<&Program>) {
+        let Some(state) = self.nodes.get_mut(node.index()) else { return };
+        let mut versions = self.slice.versions.iter();
+        let version = program.and_then(|new| versions.position(|it| std::ptr::eq(it.program, new)));
+        let before = std::mem::replace(&mut state.version, version);
+        if before != version {
+            state.is_stale = true;
+            self.make_due(node);
+            self.record(Undo::Version(node, before));
+        }
+    }
+
+    pub fn rules(&self, node: NodeId) -> Option<&'p Program> {
+        Some(self.slice.versions[self.nodes.get(node.index())?.version?].program)
+    }
+
+    /// Without a session, the receiver believes nothing from the sender, whatever is pinned.
+    pub fn set_session(&mut self, receiver: NodeId, sender: NodeId, is_up: bool) {
+        let Some(state) = self.nodes.get_mut(receiver.index()) else { return };
+        if state.set_session(sender, is_up) == is_up {
+            return;
+        }
+        let mut keys = Vec::from_iter(state.pins.keys().filter(|it| it.peer() == sender).cloned());
+        self.record(Undo::Session { receiver, sender, was_up: !is_up });
+        for space in self.slice.worked_out().filter(|space| space % 2 == 1) {
+            let sent =
+                self.tables.starting_with(sender, &[space]).inspect(|_| self.tables.spend(1));
+            keys.extend(sent.filter(|it| it.peer() == receiver).map(|it| it.mirrored(sender)));
+        }
+        keys.into_iter().for_each(|key| self.redeliver(receiver, key.key_only()));
+    }
+
+    /// Fixes what a node believes under the key of a received tuple, or with `None` releases it.
+    pub fn pin(&mut self, node: NodeId, key: &Tuple, pin: Option<Pin>) {
+        let key = key.key_only();
+        let believed = pin
+            .as_ref()
+            .and_then(|(Pin::Always(it) | Pin::While { believed: it, .. })| it.as_ref());
+        let fits =
+            |it: &Tuple| it.key() == key.key() && self.admits(node, it, true, &[Kind::Message]);
+        if self.admits(node, &key, false, &[Kind::Message]) && believed.is_none_or(fits) {
+            let before = self.nodes[node.index()].set_pin(&key, pin);
+            self.record(Undo::Pin(node, Box::new((key.clone(), before))));
+            self.redeliver(node, key);
+        }
+    }
+
+    /// Take one only when the model is settled.
+    pub fn checkpoint(&mut self) -> Checkpoint {
+        Checkpoint(self.journal.get_or_insert_default().len())
+    }
+
+    /// The keys that have other values than at a checkpoint, in the order of their first changes.
+    pub fn changes_since(&self, Checkpoint(first): Checkpoint) -> Vec<Changed> {
+        let (mut changes, mut seen) = (Vec::new(), HashSet::default());
+        for undo in self.journal.iter().flat_map(|it| it.get(first..)).flatten() {
+            let &Undo::Row(node, ref tuple, was_present) = undo else { continue };
+            let (before, after) = (was_present.then_some(tuple), self.get(node, tuple.key()));
+            if seen.insert((node, tuple.key())) && before != after {
+                let (before, after) = (before.cloned(), after.cloned());
+                changes.push(Changed { node, key: tuple.key_only(), before, after });
+            }
+        }
+        changes
+    }
+
+    /// Takes back all that has happened since a checkpoint, at a cost that goes by that alone. The
+    /// checkpoint stays of use, and later ones do not.
+    pub fn roll_back(&mut self, Checkpoint(first): Checkpoint) {
+        for node in self.due.drain(..) {
+            let state = &mut self.nodes[node.index()];
+            (state.is_due, state.is_stale) = (false, false);
+            state.marks.clear();
+        }
+        self.offers.clear();
+        self.turns.clear();
+        self.tables.work_left.set(WORK_IN_EDITS);
+        let Some(journal) = self.journal.as_mut().filter(|it| first <= it.len()) else { return };
+        for undo in journal.drain(first..).rev() {
+            match undo {
+                Undo::Row(node, tuple, was_present) => {
+                    _ = self.tables.set(node, tuple, was_present)
+                }
+                Undo::Version(node, version) => self.nodes[node.index()].version = version,
+                Undo::Session { receiver, sender, was_up } => {
+                    self.nodes[receiver.index()].set_session(sender, was_up);
+                }
+                Undo::Pin(node, pin) => _ = self.nodes[node.index()].set_pin(&pin.0, pin.1),
+            }
+        }
+    }
+
+    pub fn get(&self, node: NodeId, key: &[u8]) -> Option<&Tuple> {
+        self.tables.get(node, key)
+    }
+
+    /// In key order.
+    pub fn select<'a, 'k>(
+        &'a self,
+        node: NodeId,
+        pattern: &'k Pattern,
+    ) -> impl Iterator<Item = &'a Tuple> + use<'a, 'k, 'p> {
+        self.tables.starting_with(node, pattern.prefix()).filter(|it| pattern.matches(it))
+    }
+
+    /// As [`Program::evaluate`].
+    pub fn candidates(&self, node: NodeId, pattern: &Pattern) -> Vec<Candidate> {
+        let (Some(program), mut facts) = (self.rules(node), self.facts(node)) else {
+            return Vec::new();
+        };
+        let Ok(derivations) = program.evaluate(node, pattern, &mut facts);
+        let candidates = derivations.into_iter().map(|it| Candidate {
+            support: it.support.iter().filter_map(|&at| facts.tuple_at(at)).cloned().collect(),
+            tuple: it.tuple,
+            rule: it.rule,
+        });
+        candidates.collect()
+    }
+
+    pub fn facts(&self, node: NodeId) -> ModelFacts<'_, 'p> {
+        ModelFacts { model: self, node, read: Vec::new() }
+    }
+
+    fn admits(&self, node: NodeId, tuple: &Tuple, is_whole: bool, kinds: &[Kind]) -> bool {
+        let Some(names) = self.slice.names() else { return false };
+        node.index() < self.nodes.len()
+            && !tuple.is_outgoing()
+            && names.table(tuple.table()).is_some_and(|table| kinds.contains(&table.kind))
+            && self.slice.contains(tuple.key())
+            && names.validate(tuple, is_whole).is_ok()
+    }
+
+    fn redeliver(&mut self, node: NodeId, key: Tuple) {
+        match self.get(key.peer(), key.mirrored(node).key()) {
+            Some(sent) => self.deliver(node, sent.mirrored(key.peer()), true),
+            None => self.deliver(node, key, false),
+        }
+    }
+
+    fn record(&mut self, undo: Undo) {
+        if let Some(journal) = &mut self.journal {
+            journal.push(undo);
+        }
+    }
+}
+
+impl Node {
+    /// Returns whether it was up.
+    fn set_session(&mut self, sender: NodeId, is_up: bool) -> bool {
+        let was_up = !self.is_deaf_to.contains(&sender);
+        self.is_deaf_to.retain(|&it| it != sender);
+        self.is_deaf_to.extend((!is_up).then_some(sender));
+        was_up
+    }
+
+    fn set_pin(&mut self, key: &Tuple, pin: Option<Pin>) -> Option<Pin> {
+        match pin {
+            Some(pin) => self.pins.insert(key.clone(), pin),
+            None => self.pins.remove(key),
+        }
+    }
+}
+
+impl<'a> ModelFacts<'a, '_> {
+    /// The tuple that it gave with this position.
+    pub fn tuple_at(&self, position: Position) -> Option<&'a Tuple> {
+        self.read.get(usize::try_from(position).ok()?).copied()
+    }
+}
+
+impl Facts for ModelFacts<'_, '_> {
+    type Error = Infallible;
+
+    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Infallible> {
+        let first = self.read.len();
+        self.read.extend(self.model.select(self.node, pattern));
+        Ok((first as Position..).zip(self.read[first..].iter().map(|&it| it.clone())).collect())
+    }
+}

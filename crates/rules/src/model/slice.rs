@@ -1,0 +1,152 @@
+//! The keys that some others depend on, at any node, going by the rules alone.
+
+use std::collections::BTreeSet;
+
+use inquest_roster::NodeId;
+
+use crate::expr::{Env, ME};
+use crate::plan::{Goal, Plan, Start};
+use crate::rule::Rule;
+use crate::{Kind, Pattern, Program, Table};
+
+/// The level of the sends, which come after every derived table.
+const SENDS: u8 = u8::MAX;
+
+/// A part of the rules' keys that reads nothing outside itself. For one route, that is the links and
+/// all keys of its prefix.
+pub struct Slice<'p> {
+    pub(super) versions: Vec<Version<'p>>,
+    /// By space. None has a message's peer, or lies within another.
+    keys: Vec<Vec<Pattern>>,
+    worked_out: Vec<u8>,
+}
+
+/// One program, and how a model runs it.
+pub(super) struct Version<'p> {
+    pub program: &'p Program,
+    /// The rules that give keys of the slice, each with the plan that finds all that it gives.
+    pub rules: Vec<(&'p Rule, Plan)>,
+    /// By space: a table is worked out after those of lower levels.
+    pub levels: [u8; 256],
+    /// By space: whether it selects among candidates that come round a loop.
+    pub is_ranked: [bool; 256],
+}
+
+impl<'p> Slice<'p> {
+    /// Each node may be under any of `versions`. A choice counts as an input, but one that is asked
+    /// about also brings in what allows it.
+    pub fn new(versions: &[&'p Program], asked: &[Pattern]) -> Self {
+        let keys = vec![Vec::new(); 256];
+        let mut slice = Self { versions: Vec::new(), keys, worked_out: Vec::new() };
+        let mut queue = Vec::from_iter(asked.iter().map(|keys| (keys.clone(), true)));
+        let (mut seen, env) = (BTreeSet::new(), &mut Env::default());
+        while let Some((keys, is_asked)) = queue.pop() {
+            let Some(table) = versions.iter().find_map(|it| it.table_of(&keys)) else { continue };
+            let stem = table.key_columns - usize::from(table.kind == Kind::Message);
+            let keys = Pattern::new(table.shape, table.space(), keys.given().take(stem));
+            if !seen.insert((keys.clone(), is_asked)) {
+                continue;
+            }
+            slice.add(keys.outgoing());
+            for program in versions.iter().filter(|_| is_asked || table.kind != Kind::Choice) {
+                for rule in program.writers_of(table.head_space()) {
+                    queue.extend(reads(program, rule, &keys, env).map(|read| (read, false)));
+                }
+            }
+            if matches!(table.kind, Kind::Derived | Kind::Message)
+                && !slice.worked_out.contains(&table.head_space())
+            {
+                slice.worked_out.push(table.head_space());
+            }
+            slice.add(keys);
+        }
+        slice.versions = versions.iter().map(|it| Version::new(it, versions, &slice)).collect();
+        slice
+    }
+
+    #[inline]
+    pub fn contains(&self, key: &[u8]) -> bool {
+        let patterns = key.first().map_or(&[][..], |&space| &self.keys[usize::from(space)]);
+        patterns.iter().any(|keys| keys.matches_key(key))
+    }
+
+    /// Its inputs and choices.
+    pub fn given(&self) -> Vec<Pattern> {
+        self.of_kinds(&[Kind::Input, Kind::Choice])
+    }
+
+    /// Its messages, as they are received.
+    pub fn messages(&self) -> Vec<Pattern> {
+        self.of_kinds(&[Kind::Message])
+    }
+
+    pub(super) fn has_space(&self, space: u8) -> bool {
+        !self.keys[usize::from(space)].is_empty()
+    }
+
+    /// The spaces of its derived tuples and sends.
+    pub(super) fn worked_out(&self) -> impl Iterator<Item = u8> + use<'_, 'p> {
+        self.worked_out.iter().copied()
+    }
+
+    /// The version that has the most tables, and so has all of them.
+    pub(super) fn names(&self) -> Option<&'p Program> {
+        self.versions.iter().map(|it| it.program).max_by_key(|it| it.tables.len())
+    }
+
+    fn of_kinds(&self, kinds: &[Kind]) -> Vec<Pattern> {
+        let tables = self.names().into_iter().flat_map(Program::tables);
+        let tables = tables.filter(|table| kinds.contains(&table.kind));
+        tables.flat_map(|table| self.keys[usize::from(table.space())].clone()).collect()
+    }
+
+    fn add(&mut self, keys: Pattern) {
+        let covers = |wide: &Pattern, narrow: &Pattern| {
+            wide.given().zip(narrow.given()).all(|(wide, narrow)| wide.is_none() || wide == narrow)
+        };
+        let known = &mut self.keys[usize::from(keys.space())];
+        if !known.iter().any(|it| covers(it, &keys)) {
+            known.retain(|it| !covers(&keys, it));
+            known.push(keys);
+            known.sort();
+        }
+    }
+}
+
+impl<'p> Version<'p> {
+    fn new(program: &'p Program, versions: &[&Program], slice: &Slice) -> Self {
+        let is_worked_out = |table: &&Table| {
+            matches!(table.kind, Kind::Derived | Kind::Message) && slice.has_space(table.space())
+        };
+        let (mut rules, mut levels, mut is_ranked) = (Vec::new(), [SENDS; 256], [false; 256]);
+        for table in program.tables.iter().filter(is_worked_out) {
+            let writers = || program.writers_of(table.head_space());
+            let plan = |rule: &Rule| rule.body.plan(rule.body.known, Start::Anywhere, Goal::Engine);
+            rules.extend(writers().map(|rule| (rule, plan(rule))));
+            is_ranked[usize::from(table.head_space())] = table.types.len() > table.key_columns
+                && !writers().all(|rule| program.is_functional(rule))
+                && Program::is_recursive_among(versions, table.id);
+        }
+        for (level, &space) in (0..).zip(&program.strata) {
+            levels[usize::from(space)] = level;
+        }
+        Self { program, rules, levels, is_ranked }
+    }
+}
+
+/// The keys that a rule reads for some of its own, whichever node runs it.
+fn reads<'a>(
+    program: &'a Program,
+    rule: &'a Rule,
+    keys: &Pattern,
+    env: &'a mut Env,
+) -> impl Iterator<Item = Pattern> + use<'a> {
+    env.start(NodeId(0), &rule.body.constants);
+    let bound = rule.head.assume(keys.given(), rule.body.known & !(1 << ME), env);
+    let env = &*env;
+    bound.into_iter().flat_map(move |bound| {
+        rule.body.reads().map(move |(_, atom)| {
+            atom.pattern(program.table_at(atom.space), atom.given(bound) & atom.key_mask(), env)
+        })
+    })
+}
