@@ -64,11 +64,12 @@ impl Link {
 
 impl<'a> View<'a> {
     pub fn new(cluster: &'a Cluster, head: &'a Signed<Head>, pages: &'a dyn Pages) -> Self {
+        let newer = cluster.rosters().first_in(inquest_roster::Format::Third);
         Self {
             cluster,
             head,
             pages,
-            log: Reader::new(Log::new(&head.body, pages)),
+            log: Reader::new(Log::new(&head.body, pages).with_supplements_from(newer)),
             floor: 0,
             memo: Memo::default(),
         }

@@ -1,6 +1,7 @@
 //! A block's header, and the trees that hang from it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use inquest_roster::{Hash, Incarnation, Position, Time};
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::page::Kind;
 use crate::pages::require;
 use crate::tree::{Top, Tree};
-use crate::{Pages, Read};
+use crate::{PageRef, Pages, Read};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockInfo {
@@ -43,6 +44,17 @@ pub(crate) struct Header {
     pub origin: Position,
     /// None in a block without records, which lookups never visit.
     pub contents: Option<Contents>,
+}
+
+/// What follows the header's own fields, in blocks under roster format 3.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Supplement {}
+
+impl Supplement {
+    /// The pages that it points at, in the block with this number.
+    pub fn refs(&self, _block: u64) -> Vec<PageRef> {
+        Vec::new()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -115,13 +127,18 @@ impl Header {
 pub(crate) struct Located {
     pub info: BlockInfo,
     pub header: Header,
+    pub supplement: Option<Arc<Supplement>>,
     /// As in the contents. An empty block has no use for these.
     pub epoch: Position,
     pub digest: Digest,
 }
 
 impl Located {
-    pub fn new(mut info: BlockInfo, header: Header) -> Read<Self> {
+    pub fn new(
+        mut info: BlockInfo,
+        header: Header,
+        supplement: Option<Arc<Supplement>>,
+    ) -> Read<Self> {
         let start = info.positions.start;
         let empty = info.positions.is_empty();
         require(header.contents.is_none() == empty, "a header disagrees with its positions")?;
@@ -131,7 +148,7 @@ impl Located {
         let ordered = [header.origin, epoch, from, start].is_sorted();
         require(ordered, "a header's spans are out of order")?;
         info.has_snapshot = matches!(digest, Digest::Snapshot { .. });
-        Ok(Self { info, header, epoch, digest })
+        Ok(Self { info, header, supplement, epoch, digest })
     }
 
     pub fn tree<'a>(&self, part: Part, pages: &'a dyn Pages) -> Option<Tree<'a>> {

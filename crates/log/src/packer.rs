@@ -4,7 +4,7 @@ use inquest_roster::{Incarnation, Position, Time};
 
 use crate::codec::put_body;
 use crate::filing::unfiled;
-use crate::header::{Contents, Digest, Header};
+use crate::header::{Contents, Digest, Header, Supplement};
 use crate::history::{Peaks, Summary, peaks_of};
 use crate::index::{Index, MAX_AGE};
 use crate::page::{Kind, content_of, hash_of};
@@ -49,6 +49,7 @@ pub struct Packer {
     owed_merge: Option<Position>,
     /// The age from which a snapshot may be tried.
     retry_age: u64,
+    is_supplemented: bool,
 }
 
 /// By [`PageWriter::load`]. After a restart they are estimates, on the high side.
@@ -85,6 +86,7 @@ impl Packer {
         if let Some(last) = head.end.checked_sub(1) {
             let block = log.locate(last)?;
             packer.active = block.info.closed;
+            packer.is_supplemented = block.supplement.is_some();
             let merged = packer.index.merged().filter(|_| matches!(block.digest, Digest::None));
             packer.owed_merge = merged.map(|(from, _)| from);
         }
@@ -108,6 +110,12 @@ impl Packer {
     /// In place of [`MAX_PACKED_BYTES`], which is too much for a test.
     pub fn with_limit(self, bytes: usize) -> Self {
         Self { limit: bytes, ..self }
+    }
+
+    /// Whether blocks are in the format of roster format 3, from the next that closes. They are,
+    /// unless this goes on from a block that is not.
+    pub fn set_supplemented(&mut self, is_supplemented: bool) {
+        self.is_supplemented = is_supplemented;
     }
 
     /// What a snapshot takes without its tombstones, if the last block had one or tried one.
@@ -166,7 +174,11 @@ impl Packer {
         let contents = self.contents(closed);
         let (events_before, origin) = (self.head.events, self.index.origin);
         let header = Header { incarnation, roster_version, events_before, origin, contents };
-        let (id, header) = (PageId::new(number, 1), content_of(Kind::Header, &header));
+        let header = match self.is_supplemented {
+            true => content_of(Kind::Header, &(header, Some(self.supplement()))),
+            false => content_of(Kind::Header, &header),
+        };
+        let id = PageId::new(number, 1);
         let leaf = Summary { end: self.next, closed, hash: hash_of(id, &header) };
 
         let mut pages = vec![Packed::new(id, &header)];
@@ -197,6 +209,7 @@ impl Packer {
             loads: Loads::default(),
             owed_merge: None,
             retry_age: 0,
+            is_supplemented: true,
         }
     }
 
@@ -227,6 +240,11 @@ impl Packer {
         let digest = snapshot.unwrap_or_else(|| self.merge());
         self.active = closed;
         Some(Contents { epoch, records, own, digest })
+    }
+
+    /// Call after `contents`.
+    fn supplement(&mut self) -> Supplement {
+        Supplement {}
     }
 
     /// None if it does not fit in this block.

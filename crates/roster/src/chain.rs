@@ -189,6 +189,11 @@ impl Rosters {
         self.versions.get(version as usize).map(|version| version.format)
     }
 
+    /// The first version in `format` or a later one, or else the next version.
+    pub fn first_in(&self, format: Format) -> u32 {
+        self.versions.partition_point(|version| version.format < format) as u32
+    }
+
     /// Whether there is such a version, and it is in `format` or a later one.
     pub fn has_format(&self, version: u32, format: Format) -> bool {
         self.format_at(version) >= Some(format)

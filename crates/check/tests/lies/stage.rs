@@ -423,6 +423,8 @@ impl Stage {
     pub fn close_block(&mut self, node: usize, closed: Time) {
         if !self.nodes[node].is_dead && self.is_awake(node) {
             let Node { packer, pages, signer, .. } = &mut self.nodes[node];
+            let rosters = self.cluster.rosters();
+            packer.set_supplemented(rosters.has_format(signer.roster_version, Format::Third));
             pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
         }
     }

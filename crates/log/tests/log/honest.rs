@@ -243,7 +243,10 @@ fn large_records_and_blocks_come_back() {
 /// Saved answers and evidence hold these pages. If this fails, old logs must still open.
 #[test]
 fn the_format_is_pinned() {
-    let root = Model::grown(10, 40, 1_500).head().root;
+    let mut model = Model::new(10, 1_500);
+    model.packer.set_supplemented(false);
+    (0..40).for_each(|_| model.random_block());
+    let root = model.head().root;
     assert_eq!(
         root.to_string(),
         "a9f4d4f4969542ce79c4350abf96098459715dcc4d3d1951c9c1901fd24222df"

@@ -57,7 +57,7 @@ enum Task {
         known: usize,
         unindexed: Vec<Position>,
     },
-    Close(Time, Incarnation, u32),
+    Close(Time, Incarnation, u32, bool),
 }
 
 /// Works until there are no tasks. If it is dropped before that, the packer is lost.
@@ -128,10 +128,16 @@ impl Packing {
     }
 
     /// Starts to close the open block. Every record has been fed, and no block is being closed.
-    pub fn close_aside(&mut self, closed: Time, incarnation: Incarnation, version: u32) {
+    pub fn close_aside(
+        &mut self,
+        closed: Time,
+        incarnation: Incarnation,
+        version: u32,
+        is_supplemented: bool,
+    ) {
         self.send_away();
         self.after = Some(Encoded::default());
-        self.order(Task::Close(closed, incarnation, version));
+        self.order(Task::Close(closed, incarnation, version, is_supplemented));
     }
 
     /// The block that was being closed, once it is ready, and the records that were fed after it.
@@ -194,7 +200,8 @@ impl Shift {
                     push_all(&mut packer, &records, known, &unindexed);
                     self.away.queue.lock().backlog_bytes -= records.bytes().len();
                 }
-                Task::Close(closed, incarnation, version) => {
+                Task::Close(closed, incarnation, version, is_supplemented) => {
+                    packer.set_supplemented(is_supplemented);
                     let block = packer.close(closed, incarnation, version);
                     let mut queue = self.away.queue.lock();
                     (queue.closed, queue.snapshot_bytes) = (Some(block), packer.snapshot_bytes());
@@ -268,7 +275,7 @@ mod tests {
                 );
                 assert_eq!((packing.head(), block), (plain.head(), expected));
             } else {
-                packing.close_aside(time, incarnation, 0);
+                packing.close_aside(time, incarnation, 0, true);
                 closing = Some(plain.close(time, incarnation, 0));
             }
         }
@@ -277,7 +284,7 @@ mod tests {
     #[test]
     fn a_job_that_never_runs_is_an_error_and_no_hang() {
         let mut packing = Packing::new(Packer::new(), drop);
-        packing.close_aside(Time(1), Incarnation::default(), 0);
+        packing.close_aside(Time(1), Incarnation::default(), 0, true);
         assert!(packing.wait_until_idle().is_err() && packing.take_block().is_err());
     }
 }

@@ -302,7 +302,9 @@ impl Scribe {
     pub fn close(&mut self) -> Block {
         self.end_block();
         self.unsynced.clear();
+        let is_supplemented = self.is_supplemented();
         let packer = self.packer.here().expect("the caller has taken back the last block");
+        packer.set_supplemented(is_supplemented);
         let block = packer.close(self.closed, self.signer.incarnation, self.version);
         let snapshot_bytes = packer.snapshot_bytes();
         self.measure(snapshot_bytes);
@@ -312,7 +314,12 @@ impl Scribe {
     /// As `close`, but the block comes later, from [`Packing::take_block`].
     pub fn close_aside(&mut self) {
         self.end_block();
-        self.packer.close_aside(self.closed, self.signer.incarnation, self.version);
+        let (incarnation, is_supplemented) = (self.signer.incarnation, self.is_supplemented());
+        self.packer.close_aside(self.closed, incarnation, self.version, is_supplemented);
+    }
+
+    fn is_supplemented(&self) -> bool {
+        self.cluster.rosters().has_format(self.version, inquest_roster::Format::Third)
     }
 }
 
