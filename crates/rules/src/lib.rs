@@ -7,6 +7,7 @@
 //! same plans for a whole fleet, to tell what other inputs would have given.
 
 mod compile;
+mod components;
 mod engine;
 mod evaluate;
 mod event;

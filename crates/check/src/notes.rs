@@ -1,0 +1,65 @@
+//! The whole fleet's inputs and resets over a period, as each node has noted its own.
+
+use inquest_log::Unread;
+pub use inquest_log::notes::Note;
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::Pattern;
+use serde::{Deserialize, Serialize};
+
+/// It costs each change after `from` and up to `to`, and one for each key before that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NotesQuery {
+    /// Of input tables. Values are left aside, and an address stands for every prefix that covers it.
+    pub keys: Vec<Pattern>,
+    /// Removals and resets up to this time are left out.
+    pub since: Time,
+    pub from: Time,
+    pub to: Time,
+}
+
+/// Each note is its node's own word.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct FleetNotes {
+    /// By node and position: the last note of each key that stands at `from`, or was removed after
+    /// `since`, and each reset after `since` of a session that has not been opened again by `from`.
+    pub earlier: Vec<Noted>,
+    /// All after `from` and up to `to`, by time, node and position.
+    pub changes: Vec<Noted>,
+    /// By node: whose notes are missing, or end early.
+    pub unknown: Vec<(NodeId, Unknown)>,
+    /// Set if some log was not searched for removals and resets up to this time.
+    pub unsearched: Option<Time>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Noted {
+    pub node: NodeId,
+    /// Of the record in that node's log.
+    pub position: Position,
+    pub time: Time,
+    pub what: Note,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unknown {
+    /// Its log is sealed only up to `end`. Its notes are listed as far as that.
+    Unsealed {
+        end: Time,
+    },
+    /// Its log has lost a part of the period.
+    Lost,
+    Unread(Unread),
+}
+
+impl NotesQuery {
+    /// The same, of a log that ends at `end`.
+    pub(crate) fn until(&self, end: Time) -> Self {
+        let [since, from, to] = [self.since, self.from, self.to].map(|time| time.min(end));
+        Self { keys: self.keys.clone(), since, from, to }
+    }
+
+    /// Without values and addresses.
+    pub(crate) fn plain_keys(&self) -> impl Iterator<Item = Pattern> {
+        self.keys.iter().flat_map(|keys| keys.keys_only().covering())
+    }
+}

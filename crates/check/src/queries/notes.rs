@@ -1,0 +1,120 @@
+//! One node's notes, worked out from its log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use inquest_log::{Entry, LinkKey, Reach, Read, Record, Unread};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Cause, TableId};
+use itertools::Itertools;
+
+use super::all_versions;
+use super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, belongs, under_prefix, unsearched};
+use crate::View;
+use crate::notes::{Note, Noted, NotesQuery};
+
+const LAST_OF_EACH: Reach = Reach { only_last: true, snapshots: SNAPSHOTS_FOR_ONE, ..Reach::ALL };
+
+/// See [`FleetNotes`](crate::notes::FleetNotes). Both lists are by position.
+#[derive(Debug, Default)]
+pub(crate) struct NodeNotes {
+    pub earlier: Vec<Noted>,
+    pub changes: Vec<Noted>,
+    pub unsearched: Option<Time>,
+}
+
+struct Search<'a> {
+    view: &'a View<'a>,
+    /// The positions after `since` and up to `from`.
+    earlier: Range<Position>,
+    period: Range<Position>,
+    found: BTreeMap<Position, Noted>,
+    cut_at: Option<Position>,
+}
+
+impl NodeNotes {
+    pub(super) fn read(view: &View, query: &NotesQuery) -> Read<Self> {
+        let period = view.position_after(query.from)?..view.position_after(query.to)?;
+        let earlier = view.search_start(query.since.min(query.from), query.from)?..period.start;
+        let mut search = Search { view, earlier, period, found: BTreeMap::new(), cut_at: None };
+        search.inputs(query)?;
+        search.sessions(query)?;
+        let changes = search.found.split_off(&search.period.start).into_values().collect();
+        let earlier = search.found.into_values().collect();
+        Ok(Self { earlier, changes, unsearched: unsearched(view, search.cut_at)? })
+    }
+}
+
+impl Search<'_> {
+    fn inputs(&mut self, query: &NotesQuery) -> Read<()> {
+        let view = self.view;
+        for keys in query.plain_keys() {
+            let standing = view.live(&keys, self.period.start)?;
+            let last = under_prefix(view, &keys, self.earlier.clone(), MAX_VERSIONS, LAST_OF_EACH)?;
+            self.cut_at = self.cut_at.max(last.cut_at);
+            let last = last.versions.iter().rev().unique_by(|it| &it.key);
+            let removed = last.filter(|it| !it.live && belongs(&keys, it)).cloned();
+            let changed = removed.chain(all_versions(view, &keys, self.period.clone())?);
+            let changed = changed.map(|version| view.log.record(version.position));
+            for record in standing.into_iter().map(|(_, record)| Ok(record)).chain(changed) {
+                let record = record?;
+                let event = record.entry.event();
+                let Some(event) = event.filter(|it| keys.matches_key(it.tuple.key())) else {
+                    continue;
+                };
+                let before = match record.position < self.earlier.start {
+                    true => None,
+                    false => view.standing(event.tuple.key(), record.position)?,
+                };
+                let before = before.and_then(|it| Some(it.entry.event()?.tuple.clone()));
+                let (tuple, present) = (event.tuple.clone(), event.present);
+                self.add(&record, Note::Input { tuple, present, before });
+            }
+        }
+        Ok(())
+    }
+
+    fn sessions(&mut self, query: &NotesQuery) -> Read<()> {
+        let (log, links) = (&self.view.log, LinkKey::Incoming.prefix());
+        let tables = query.keys.iter().map(|keys| keys.table());
+        let tables = self.view.cluster.latest_program().joined_with(tables);
+        let last = log.changes_within(&links, self.earlier.clone(), MAX_VERSIONS, LAST_OF_EACH)?;
+        self.cut_at = self.cut_at.max(last.cut_at);
+        let later = log.changes(&links, self.period.clone(), MAX_VERSIONS)?;
+        if later.len() >= MAX_VERSIONS {
+            return Err(Unread::TooLarge);
+        }
+        let mut down = BTreeSet::new();
+        for version in last.versions.iter().rev().unique_by(|it| &it.key).chain(&later) {
+            if version.live && !down.remove(&version.key) {
+                continue;
+            }
+            let record = log.record(version.position)?;
+            match record.entry {
+                Entry::Batch(ref batch) => self.add(&record, Note::Opened { peer: batch.signer }),
+                Entry::Reset { peer, reason } if self.takes_belief(record.position, &tables)? => {
+                    down.insert(&version.key);
+                    self.add(&record, Note::Reset { peer, reason });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn takes_belief(&self, reset: Position, tables: &BTreeSet<TableId>) -> Read<bool> {
+        let log = &self.view.log;
+        for record in log.records(reset + 1..log.block_at(reset)?.positions.end) {
+            match record?.entry.event().filter(|it| matches!(it.cause, Cause::Reset { .. })) {
+                Some(event) if tables.contains(&event.tuple.table()) => return Ok(true),
+                Some(_) => {}
+                None => break,
+            }
+        }
+        Ok(false)
+    }
+
+    fn add(&mut self, &Record { position, time, .. }: &Record, what: Note) {
+        self.found.insert(position, Noted { node: self.view.node(), position, time, what });
+    }
+}
