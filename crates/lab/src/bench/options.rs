@@ -74,6 +74,9 @@ pub struct Options {
     /// cost: ask only the questions whose kind has this in its name, such as why_not or link_cut
     #[arg(long, value_name = "TEXT")]
     pub kind: Option<String>,
+    /// cost: write each answer to this folder, as N.json
+    #[arg(long, value_name = "FOLDER")]
+    pub save: Option<PathBuf>,
     /// incident: ask about the load's hottest prefixes, in place of planted ones
     // Measures keys with a long history in every window. Off because the usual run plants one
     // cause for each prefix, which can be judged more strictly. Turn it on after a change to the

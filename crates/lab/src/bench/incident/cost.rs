@@ -52,10 +52,17 @@ impl Bench {
 
         let (mut score, mut costs) = (Score::default(), Vec::new());
         eprintln!("gateway_ms client_ms nodes_ms requests proof_kb trips logs vertices digest");
-        for case in &cases {
+        for (number, case) in cases.iter().enumerate() {
             let (asked, cost) = stopped.ask(&case.question)?;
             let verdict = score.add(self, case, &asked);
             if let Ok(answer) = &asked.answer {
+                if let Some(folder) = &self.options.save {
+                    std::fs::create_dir_all(folder)?;
+                    std::fs::write(
+                        folder.join(format!("{number}.json")),
+                        serde_json::to_vec(answer)?,
+                    )?;
+                }
                 let [gateway, client, nodes] = [cost.gateway, cost.client, cost.nodes].map(ms);
                 let (requests, kb, stats) = (cost.requests, cost.proof_bytes / 1_000, answer.stats);
                 let words = [&answer.question.node, &answer.question.tuple];
