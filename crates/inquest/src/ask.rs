@@ -52,7 +52,7 @@ pub enum Command {
         about: About,
         /// Explain why it never went away
         // Asks the opposite question, so it is off. Turn it on for a tuple that stands and should
-        // not. The gain was not measured; journal/gone-by-key-alone.md has how it searches.
+        // not. journal/gone-by-key-alone.md has how it searches.
         #[arg(long)]
         gone: bool,
     },
@@ -118,9 +118,8 @@ pub struct Options {
 #[derive(clap::Args)]
 struct Handling {
     /// Write the answer with its proofs, for `check` and `show`
-    // Lets anyone check the answer offline; that gain was not measured. Off because it writes a
-    // file, which had 20.8 MB for 49,571 vertices (journal/gateway.md). Turn it on for a
-    // postmortem, or before logs expire.
+    // Lets anyone check the answer offline. Off because it writes a file, which had 20.8 MB for
+    // 49,571 vertices (journal/gateway.md). Turn it on for a postmortem, or before logs expire.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
     #[command(flatten)]
@@ -130,10 +129,9 @@ struct Handling {
 #[derive(clap::Args)]
 pub struct Via {
     /// Ask through `inquest serve` at this URL. A proof is still checked here
-    // Saves the handshakes and round trips to the nodes; that gain was not measured by itself. Off
-    // because it needs a running gateway, and the proof is checked twice: medians of 100 and 277 ms
-    // against 29 and 49 ms for a warm asker (journal/gateway.md). Turn it on when the nodes are far
-    // away or out of reach.
+    // Saves the handshakes and round trips to the nodes. Off because it needs a running gateway,
+    // and the proof is checked twice: medians of 100 and 277 ms against 29 and 49 ms for a warm
+    // asker (journal/gateway.md). Turn it on when the nodes are far away or out of reach.
     #[arg(long, value_name = "URL", env = "INQUEST_GATEWAY")]
     gateway: Option<String>,
     #[command(flatten)]

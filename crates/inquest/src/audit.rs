@@ -28,8 +28,7 @@ pub struct Args {
     window: Window,
     /// Write the evidence of the first fault, for `check`
     // Lets anyone check the fault offline. Off because it writes a file. Turn it on to show a lie
-    // to someone who cannot reach the fleet. The gain was not measured, and it has no journal
-    // entry.
+    // to someone who cannot reach the fleet.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
 }

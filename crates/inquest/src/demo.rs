@@ -34,8 +34,7 @@ const REPORT: &str = r#"{"workflow": {"specification": {"tasks": [
 pub struct Args {
     /// Keep the cluster and its web page up until Ctrl-C [default: only in a terminal]
     // Leaves a cluster to ask questions of. Off outside a terminal, so that a script ends. Turn it
-    // on to use the page while the output is piped. The gain was not measured, and it has no
-    // journal entry.
+    // on to use the page while the output is piped.
     #[arg(long)]
     stay: bool,
     /// Where the web page listens [default: a free port on loopback]

@@ -15,8 +15,7 @@ pub enum Command {
         file: PathBuf,
         /// Also check that it can replace this rule file in a running cluster
         // Finds a change that `roster rules` would refuse. Off because a first program replaces
-        // none. Turn it on before a change of rules. The gain was not measured, and it has no
-        // journal entry.
+        // none. Turn it on before a change of rules.
         #[arg(long, value_name = "FILE")]
         after: Option<PathBuf>,
     },

@@ -21,7 +21,7 @@ const TOO_FEW: &str = "too few notaries replied";
 pub struct Faults {
     /// Write each piece of evidence to FOLDER/NODE.KIND.json, for `check`
     // Lets anyone check the faults offline. Off because it writes files. Turn it on to keep the
-    // grounds for a quarantine. The gain was not measured, and it has no journal entry.
+    // grounds for a quarantine.
     #[arg(long, value_name = "FOLDER")]
     save: Option<PathBuf>,
 }

@@ -67,8 +67,7 @@ pub enum Edit {
         key: PublicKey,
         /// Let it give inputs too
         // Lets the key change inputs and accept a loss. Off so that a leaked key can only read.
-        // Turn it on for those who operate the fleet. The gain was not measured, and it has no
-        // journal entry.
+        // Turn it on for those who operate the fleet.
         #[arg(long)]
         write: bool,
     },

@@ -38,8 +38,7 @@ pub enum Command {
         file: PathBuf,
         /// Print the public half of a key that exists
         // Recovers a public key that was not noted down. Off because the command's job is a new
-        // key. Turn it on to put an existing key in a roster. The gain was not measured, and it has
-        // no journal entry.
+        // key. Turn it on to put an existing key in a roster.
         #[arg(long)]
         show: bool,
     },

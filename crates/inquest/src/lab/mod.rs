@@ -46,13 +46,12 @@ pub enum Command {
         job: String,
         /// Leave lost outputs lost
         // Leaves a stuck job to ask `why-not` about. Off because a real coordinator retries. Turn
-        // it on to stage that incident. The gain was not measured, and it has no journal entry.
+        // it on to stage that incident.
         #[arg(long)]
         no_retry: bool,
         /// Return as soon as the job has started
         // Frees the shell while the job runs. Off so that the next command sees a finished job.
-        // Turn it on to make a fault during the job, or for one that cannot finish. The gain was
-        // not measured, and it has no journal entry.
+        // Turn it on to make a fault during the job, or for one that cannot finish.
         #[arg(long)]
         no_wait: bool,
     },
@@ -62,8 +61,7 @@ pub enum Command {
         file: PathBuf,
         /// Keep the file's timing, this many times faster [default: no waiting]
         // Keeps the order and bursts of the file over time. Off because a long file would take as
-        // long to play. Turn it on when the timing is part of the incident. The gain was not
-        // measured, and it has no journal entry.
+        // long to play. Turn it on when the timing is part of the incident.
         #[arg(long, value_name = "FACTOR")]
         speed: Option<f64>,
     },
@@ -75,7 +73,7 @@ pub enum Command {
         nodes: Vec<String>,
         /// Every node of this machine that is down
         // Saves naming each node. Off so that a node that was stopped on purpose stays down. Turn
-        // it on to end an outage. The gain was not measured, and it has no journal entry.
+        // it on to end an outage.
         #[arg(long, conflicts_with = "nodes")]
         all: bool,
     },

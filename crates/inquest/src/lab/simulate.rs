@@ -35,7 +35,7 @@ pub struct Simulate {
     case: Option<sim::Case>,
     /// Print each action, and each answer that breaks a promise; best with --runs 1
     // Shows how a run went wrong. Off because many runs bury the verdict. Turn it on to trace one
-    // failed seed. The gain was not measured; journal/simulator.md describes the runs.
+    // failed seed. journal/simulator.md describes the runs.
     #[arg(long)]
     trace: bool,
 }

@@ -30,9 +30,9 @@ pub struct Up {
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
     /// Run the standard load
-    // Gives the logs a realistic size; that gain was not measured. Off because it takes about 10 µs
-    // of CPU an event (journal/recording-cost.md), and a quiet cluster is easier to read. Turn it
-    // on to test under load.
+    // Gives the logs a realistic size. Off because it takes about 10 µs of CPU an event
+    // (journal/recording-cost.md), and a quiet cluster is easier to read. Turn it on to test under
+    // load.
     #[arg(long, value_name = "EVENTS_PER_NODE_PER_S", default_value_t = 0)]
     rate: u32,
     /// How many prefixes the load churns [default: half the rate, and at most 10,000]
@@ -40,8 +40,7 @@ pub struct Up {
     prefixes: Option<u32>,
     /// The share of nodes that lie, in mixed ways
     // Shows how answers name a liar. Off so that a first cluster gives verified answers. Turn it
-    // on, at 5, to test under the threat model. The gain was not measured, and it has no journal
-    // entry.
+    // on, at 5, to test under the threat model.
     #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = inquest_lab::percent)]
     liars: f64,
     /// Where the liars sit: random, hubs, ring, pairs, witnesses or notaries
@@ -62,8 +61,7 @@ pub struct Up {
     tick_ms: u64,
     /// Close a block every 100 ms, and keep logs for this long, so that expiry shows within minutes
     // Shows expiry in minutes and not in 30 days. Off because it deletes history. Turn it on only
-    // to test expiry. The gain was not measured; journal/runs/promise-checks.md has the runs that
-    // use it.
+    // to test expiry. journal/runs/promise-checks.md has the runs that use it.
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(10..=86_400))]
     short_retention: Option<u64>,
 }

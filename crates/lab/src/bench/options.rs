@@ -138,8 +138,7 @@ pub struct Options {
     pub repeats: u32,
     /// Added to each of the asker's round trips [default: 20 for deep, else 0]
     // Stands in for a wide network. Off except for `deep`, whose wait is its round trips. Turn it
-    // on to estimate the wait from another site. The gain was not measured; journal/depth.md has
-    // the runs that use it.
+    // on to estimate the wait from another site. journal/depth.md has the runs that use it.
     #[arg(long, value_name = "MS")]
     pub round_trip_ms: Option<u64>,
     /// old: how long the fleet records on each day of its past
