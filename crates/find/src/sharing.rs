@@ -1,11 +1,14 @@
 //! How a job takes over the work of earlier walks, and leaves its own for later ones.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use inquest_check::Cut;
-use inquest_log::{Page, Touched};
+use inquest_check::{AtHand, Cut, Finished, LogCheck, Task};
+use inquest_log::{Page, PageRef, Pages, Read, Touched, Unread};
+use inquest_roster::{Hash, NodeId};
+use parking_lot::Mutex;
 
-use crate::{Job, Kept};
+use crate::{Cache, Job, Kept};
 
 /// More than this many at a time would weigh down the proofs of other questions.
 const MAX_TASKS: usize = 64;
@@ -13,6 +16,59 @@ const MAX_FINDINGS: usize = 512;
 /// About the memory that a finding takes, and each task that it leads to.
 const FINDING_BYTES: usize = 1 << 10;
 const FOLLOW_UP_BYTES: usize = 512;
+
+/// What a walk can give a try at the verdict without a request.
+pub(crate) struct Shelf<'a> {
+    pub jobs: &'a BTreeMap<NodeId, Job>,
+    pub cache: Option<&'a dyn Cache>,
+    /// Whether new findings are kept for other walks.
+    pub is_shared: bool,
+    /// The pages that a proof needs for what it has given.
+    pub needed: Mutex<Vec<(NodeId, Arc<[Arc<Page>]>)>>,
+}
+
+/// The cache's pages of one log.
+struct Cached<'a>(&'a dyn Cache, NodeId);
+
+impl AtHand for Shelf<'_> {
+    fn finish(&self, log: LogCheck, task: &Task) -> Option<Arc<Finished>> {
+        let (node, basis) = (log.node(), log.basis());
+        let job = self.jobs.get(&node);
+        // A page that came now could fill one of its gaps in the proof.
+        let cache = self.cache.filter(|_| job.is_none_or(|job| job.pages.cache().is_some()));
+        let run = || {
+            let cached = cache.map(|cache| Cached(cache, node));
+            let touched = Touched::new(match job {
+                Some(job) => &job.pages as &dyn Pages,
+                None => cached.as_ref()?,
+            });
+            let finished = log.run_alone(task, &touched)?.into();
+            let kept = Kept { finished, pages: touched.pages().into() };
+            if let Some(cache) = cache.filter(|_| self.is_shared) {
+                kept.clone().share(cache, basis, 1);
+            }
+            Some(kept)
+        };
+        let Kept { finished, pages } = cache.and_then(|it| it.get(basis, task)).or_else(run)?;
+        self.needed.lock().push((node, pages));
+        Some(finished)
+    }
+}
+
+impl Pages for Cached<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.0.page(self.1, reference.id).ok_or(Unread::Missing(*reference))
+    }
+}
+
+impl Kept {
+    /// Its pages are those of so many findings.
+    fn share(self, cache: &dyn Cache, basis: Hash, findings: usize) {
+        let pages = self.pages.iter().map(|page| page.weight()).sum::<usize>() / findings;
+        let bytes = pages + FINDING_BYTES + FOLLOW_UP_BYTES * self.finished.fan_out();
+        cache.keep(basis, self.finished.task().clone(), self, bytes);
+    }
+}
 
 impl Job {
     pub(crate) fn recall(&mut self) {
@@ -42,16 +98,9 @@ impl Job {
         if (1..=MAX_FINDINGS).contains(&collected.len()) {
             let (basis, pages): (_, Arc<[Arc<Page>]>) =
                 (self.check.basis(), touched.pages().into());
-            let share = pages.iter().map(|page| page.weight()).sum::<usize>() / collected.len();
-            for finished in collected {
-                let bytes = share + FINDING_BYTES + FOLLOW_UP_BYTES * finished.fan_out();
-                let task = finished.task().clone();
-                cache.keep(
-                    basis,
-                    task,
-                    Kept { finished: finished.into(), pages: pages.clone() },
-                    bytes,
-                );
+            let findings = collected.len();
+            for finished in collected.into_iter().map(Arc::new) {
+                Kept { finished, pages: pages.clone() }.share(&**cache, basis, findings);
             }
         }
     }

@@ -1,0 +1,94 @@
+//! A task's result, apart from the check that it came from.
+
+use std::sync::Arc;
+
+use inquest_log::{Pages, Unread};
+use inquest_roster::{Hash, NodeId};
+
+use super::{LogCheck, messages_listed};
+use crate::queries::Found;
+use crate::{LogQuery, Task};
+
+/// A task that was run on a sealed log's own pages. Its result holds for any question with the same
+/// head, frame and rosters.
+pub struct Finished {
+    pub(crate) basis: Hash,
+    pub(crate) task: Task,
+    pub(crate) found: Found,
+    pub(super) follow_ups: Vec<(NodeId, LogQuery)>,
+    /// Its part of the work of its run. The check of a proof has to do that again.
+    pub(super) work: usize,
+}
+
+impl Finished {
+    pub fn task(&self) -> &Task {
+        &self.task
+    }
+
+    /// How many other tasks it leads to, which is a measure of its size.
+    pub fn fan_out(&self) -> usize {
+        self.follow_ups.len()
+    }
+
+    /// Whether a result says something of the log, and not of the pages or the time that were at hand.
+    pub(super) fn lasts(found: &Found) -> bool {
+        matches!(found, Ok(_) | Err(Unread::Unsealed | Unread::Malformed(_)))
+    }
+}
+
+impl LogCheck {
+    /// All that a finding depends on, but for its task.
+    pub fn basis(&self) -> Hash {
+        Hash::of_value("basis", &(&self.head, self.frame, self.cluster.rosters().fingerprint()))
+    }
+
+    /// Runs one task on a new check. None if `pages` or its meter do not suffice.
+    pub fn run_alone(mut self, task: &Task, pages: &dyn Pages) -> Option<Finished> {
+        (self.collected, self.follows) = (Some(Vec::new()), false);
+        self.add(vec![task.clone()]);
+        self.run(pages, &|| None);
+        self.collected?.pop()
+    }
+
+    /// Takes over what `lookup` has for the pending tasks, and for all that they lead to in this log.
+    pub fn adopt(&mut self, mut lookup: impl FnMut(Hash, &Task) -> Option<Arc<Finished>>) {
+        self.accept_added();
+        let (basis, mut tasks) = (self.basis(), std::mem::take(&mut self.pending));
+        while let Some(task) = tasks.pop() {
+            let known = self.is_open().then(|| lookup(basis, &task)).flatten();
+            let Some(known) = known.filter(|it| it.basis == basis && it.task == task) else {
+                self.pending.push(task);
+                continue;
+            };
+            for (node, query) in known.follow_ups.iter().cloned() {
+                if node != self.node() {
+                    self.follow_ups.push((node, query));
+                } else if self.seen.insert(Task::Query(query.clone())) {
+                    tasks.push(Task::Query(query));
+                }
+            }
+            self.keep(task, &known);
+        }
+        self.pending.reverse();
+    }
+
+    /// Takes over what a verdict has used. That has asked for all that they lead to.
+    pub fn adopt_used(&mut self, used: impl IntoIterator<Item = Arc<Finished>>) {
+        let basis = self.basis();
+        for known in used.into_iter().filter(|it| it.basis == basis) {
+            self.seen.insert(known.task.clone());
+            self.keep(known.task.clone(), &known);
+        }
+    }
+
+    /// Whether it has met no limit.
+    pub(crate) fn is_open(&self) -> bool {
+        self.cut.is_none() && self.listed() <= self.max_listed && !self.meter.is_spent()
+    }
+
+    fn keep(&mut self, task: Task, known: &Finished) {
+        *self.listed.get_mut() += known.found.as_deref().map_or(0, messages_listed);
+        self.meter.spend(known.work);
+        self.found.insert(task, known.found.clone());
+    }
+}
