@@ -17,6 +17,7 @@ use jiff::tz::TimeZone;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
+use crate::access::Asked;
 use crate::format::{self, Draft, Format, JSON};
 use crate::gateway::Gateway;
 use crate::source::Queued;
@@ -141,8 +142,13 @@ async fn horizon(State(gateway): Shared) -> Result<Response, Problem> {
     Ok(format::json(&json!({ "horizon": horizon, "roster_version": version })))
 }
 
-async fn proof(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {
+async fn proof(
+    State(gateway): Shared,
+    Extension(asked): Extension<Asked>,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
     let (question, known_seals): (Question, Vec<_>) = decoded(body, "question").await?;
+    asked.set(&question, &gateway.asker.cluster());
     gateway.answer(question, move |_, inquiry| format::proven(inquiry, &known_seals)).await
 }
 

@@ -1,7 +1,7 @@
 //! What all requests share: warm connections, a fresh seal, the queue and the counts.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use inquest_check::{Question, Subject};
@@ -26,6 +26,7 @@ pub(crate) struct Gateway {
     pub asker: Asker,
     /// The name of the operator whose key this gateway holds.
     pub operator: String,
+    pub dropped_lines: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     admission: Admission,
     walks: Sharing<Result<Arc<Inquiry>, Problem>>,
     counts: Mutex<Counts>,
@@ -46,8 +47,8 @@ struct Unfinished<'a>(&'a Mutex<Counts>);
 
 impl Gateway {
     pub fn new(asker: Asker, operator: String, limits: Limits) -> Self {
-        let (walks, counts) = Default::default();
-        Self { asker, operator, admission: Admission::new(limits), walks, counts }
+        let (dropped_lines, walks, counts) = Default::default();
+        Self { asker, operator, dropped_lines, admission: Admission::new(limits), walks, counts }
     }
 
     pub async fn keep_seal_fresh(self: Arc<Self>) {
@@ -175,6 +176,12 @@ impl Monitored for Gateway {
         page.add("gateway_liar_answers_total", "Answers that name a liar", counts.naming_liars);
         page.add("gateway_turned_away_total", "Requests refused as busy", counts.turned_away);
         page.add("gateway_abandoned_total", "Questions whose client left", counts.abandoned);
+        let dropped = self.dropped_lines.get().map_or(0, |count| count());
+        page.add(
+            "gateway_dropped_log_lines_total",
+            "Lines lost while the log was not read",
+            dropped,
+        );
     }
 }
 

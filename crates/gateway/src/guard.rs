@@ -5,7 +5,7 @@
 //! anyway. The danger left is a web page in the operator's own
 //! browser: it can send requests here, and can read the replies by pointing its own name here.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use axum::Extension;
 use axum::extract::{Request, State};
@@ -52,14 +52,15 @@ impl Token {
 /// The other end of a connection.
 #[derive(Clone, Copy)]
 pub(crate) struct Client {
+    pub address: Option<SocketAddr>,
     /// None unless it is on this machine.
-    user: Option<u32>,
+    pub user: Option<u32>,
 }
 
 impl Client {
     pub fn of(stream: &TcpStream) -> Self {
         let user = || local_user::of_connection(stream.peer_addr()?, stream.local_addr()?);
-        Self { user: user().ok() }
+        Self { address: stream.peer_addr().ok(), user: user().ok() }
     }
 
     fn admit_without_token(self) -> Result<(), Problem> {
@@ -153,7 +154,7 @@ mod tests {
     #[test]
     fn without_a_token_only_the_own_user_and_root_pass() {
         let me = rustix::process::geteuid().as_raw();
-        let passes = |user| Client { user }.admit_without_token().is_ok();
+        let passes = |user| Client { address: None, user }.admit_without_token().is_ok();
         assert_eq!([Some(me), Some(0), Some(me + 1), None].map(passes), [true, true, false, false]);
     }
 

@@ -3,6 +3,7 @@
 //! A request passes `guard`, waits its turn in `admission`, is asked in `api` and written out by
 //! `format`. A gateway only reads: it gives no inputs, whatever its key may do.
 
+mod access;
 mod admission;
 mod api;
 mod deadline;

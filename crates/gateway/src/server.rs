@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::header::CONNECTION;
-use axum::middleware::{from_fn_with_state, map_response, map_response_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
 use axum::response::IntoResponse;
 use axum::serve::Listener;
 use axum::{Extension, Router};
@@ -17,7 +17,7 @@ use inquest_net::{Dir, DirError};
 use inquest_node::monitor;
 use inquest_query::{AskError, Asker};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
@@ -25,7 +25,7 @@ use tower_http::timeout::RequestBodyTimeout;
 
 use crate::gateway::Gateway;
 use crate::transfer::{Room, charge_reply};
-use crate::{Cause, Limits, Problem, Token, api, guard, page};
+use crate::{Cause, Limits, Problem, Token, access, api, guard, page};
 
 /// Further clients are told that the gateway is busy.
 const MAX_CONNECTIONS: usize = 8192;
@@ -81,7 +81,9 @@ impl Server {
         let cluster = asker.cluster();
         let operator = cluster.roster().operators.iter().find(|operator| operator.key == key);
         let operator = operator.ok_or(ListenError::Unlisted)?.name.clone();
-        let listener = TcpListener::bind(&choices[..]).await.map_err(failed)?;
+        let none = Err(io::ErrorKind::AddrNotAvailable.into());
+        let listener = choices.into_iter().fold(none, |bound, it| bound.or_else(|_| listen(it)));
+        let listener = listener.map_err(failed)?;
         Ok(Self { listener, gateway: Arc::new(Gateway::new(asker, operator, limits)), token })
     }
 
@@ -89,8 +91,9 @@ impl Server {
         self.listener.local_addr()
     }
 
-    /// Never returns.
-    pub async fn run(self) {
+    /// Never returns. `dropped_lines` says how many lines its log has lost.
+    pub async fn run(self, dropped_lines: impl Fn() -> usize + Send + Sync + 'static) {
+        self.gateway.dropped_lines.get_or_init(|| Box::new(dropped_lines));
         tokio::spawn(self.gateway.clone().keep_seal_fresh());
         tokio::spawn(self.gateway.asker.clone().survey());
         let routes = self.routes();
@@ -102,10 +105,19 @@ impl Server {
             .layer(map_response_with_state(Room::for_replies(), charge_reply))
             .merge(monitor::routes(self.gateway.clone()))
             .route_layer(from_fn_with_state(self.token.clone(), guard::guard))
+            .route_layer(from_fn(access::log))
             .merge(page::routes())
             .fallback(api::unknown)
             .layer(map_response(page::harden))
     }
+}
+
+/// The usual backlog is 128, and a client past it would wait a second to connect again.
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONNECTIONS as u32)
 }
 
 async fn accept(mut listener: TcpListener, routes: Router, places: usize) {
@@ -216,6 +228,14 @@ mod tests {
         first.write_all(WHOLE.as_bytes()).await.unwrap();
         first.read_to_string(&mut served).await.unwrap();
         assert!(served.starts_with("HTTP/1.1 200"), "{served}");
+    }
+
+    #[tokio::test]
+    async fn a_burst_of_clients_connects_before_any_is_accepted() {
+        let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        let connect = |_| TcpStream::connect(listener.local_addr().unwrap());
+        let all = futures_util::future::try_join_all((0..500).map(connect));
+        timeout(MAX_IDLE, all).await.expect("some are past the backlog").unwrap();
     }
 
     #[tokio::test(start_paused = true)]

@@ -122,6 +122,7 @@ impl Stage {
         }
         let address = args.listen.as_deref().unwrap_or("127.0.0.1:0");
         let mut serve = self.command(&["serve", "--listen", address, "--json"])?;
+        serve.env("INQUEST_LOG", "warn");
         // In a group of its own, so that Ctrl-C reaches only the demo, which then clears up.
         let mut serve = serve.stdout(Stdio::piped()).process_group(0).spawn()?;
         let mut line = String::new();

@@ -6,8 +6,12 @@ use anyhow::Context;
 use clap::value_parser;
 use inquest_gateway::{Limits, Server, Token};
 use inquest_net::Dir;
+use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::exit;
+
+/// Further lines of the log are dropped, and counted.
+const UNREAD_LINES: usize = 1 << 14;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +40,11 @@ pub struct TokenSource {
 
 pub fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<()> {
     inquest_node::raise_open_file_limit();
-    crate::admin::log_to_stderr()?;
+    // A reader of the log that stalls must hold up no question.
+    let (log, _flushed) =
+        NonBlockingBuilder::default().buffered_lines_limit(UNREAD_LINES).finish(std::io::stderr());
+    let dropped = log.error_counter();
+    crate::admin::log_to(log)?;
     let limits = Limits { running: args.max_running, waiting: args.max_waiting };
     tokio::runtime::Runtime::new()?.block_on(async {
         let server = Server::bind(dir, &args.listen, args.token.read()?, limits).await?;
@@ -46,7 +54,7 @@ pub fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<()> {
         } else {
             exit::print(&format!("The web page is at {url}/ and the API under {url}/api/\n"));
         }
-        server.run().await;
+        server.run(move || dropped.dropped_lines()).await;
         Ok(())
     })
 }

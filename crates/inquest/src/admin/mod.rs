@@ -18,6 +18,7 @@ use inquest_net::{Dir, read_key, write_key};
 use inquest_node::Config;
 use inquest_roster::{NodeId, PublicKey, Roster, Rosters, SecretKey, Standing};
 use serde_json::{Value, json};
+use tracing_subscriber::fmt::MakeWriter;
 
 use self::survey::Survey;
 pub use self::upgrade::{Presence, upgrade};
@@ -116,11 +117,15 @@ fn node(dir: &Dir, name: Option<String>, config: Option<PathBuf>) -> Result<()> 
 
 /// Starts the log of messages, at the level in `INQUEST_LOG`.
 pub fn log_to_stderr() -> Result<()> {
+    log_to(std::io::stderr)
+}
+
+pub fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) -> Result<()> {
     let level = std::env::var("INQUEST_LOG").unwrap_or_else(|_| "info".into());
     let level: tracing_subscriber::filter::LevelFilter = level.parse().context("INQUEST_LOG")?;
     // A failure to log would be reported with `eprintln!`, which panics if the disk is full.
     let subscriber = tracing_subscriber::fmt().log_internal_errors(false);
-    subscriber.with_max_level(level).with_writer(std::io::stderr).init();
+    subscriber.with_max_level(level).with_writer(writer).init();
     Ok(())
 }
 

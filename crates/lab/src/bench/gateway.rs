@@ -38,6 +38,7 @@ impl Gateway {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", "--listen", "127.0.0.1:0", "--json", "--dir"]).arg(lab.dir.path());
         command.env_remove("INQUEST_TOKEN").stdout(Stdio::piped()).kill_on_drop(true);
+        command.env("INQUEST_LOG", std::env::var_os("INQUEST_LOG").unwrap_or("warn".into()));
         let mut process = command.spawn()?;
         let mut lines = BufReader::new(process.stdout.take().context("no pipe")?).lines();
         let said = lines.next_line().await?.context("the gateway did not start")?;
