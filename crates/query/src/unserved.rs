@@ -24,9 +24,19 @@ const PROBE_EVERY: Duration = Duration::from_millis(100);
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 
 impl Asker {
-    /// Keeps a connection open to every node, and learns which are silent before a question needs
-    /// them. Never returns.
+    /// Keeps a connection open to every node, and learns which are silent and which have lied before a
+    /// question needs them. Never returns.
     pub async fn survey(self) {
+        let lies = async {
+            loop {
+                self.walker().known_lies(&self.cluster(), |_| true).await;
+                sleep(SURVEY_EVERY).await;
+            }
+        };
+        tokio::join!(lies, self.probe_in_turn());
+    }
+
+    async fn probe_in_turn(&self) {
         loop {
             let next = Instant::now() + SURVEY_EVERY;
             let nodes: Vec<_> = self.cluster().roster().active().collect();

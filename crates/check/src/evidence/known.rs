@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_roster::PublicKey;
+use inquest_roster::{Hash, PublicKey, encode};
 use parking_lot::Mutex;
 
 use crate::{Cluster, Evidence, Fault, FaultKind};
@@ -39,6 +39,14 @@ impl KnownLie {
             version: cluster.roster().version,
             rechecked: None.into(),
         })
+    }
+
+    /// The same, from the cluster's [`Memo`](crate::Memo) if it has passed before.
+    pub(crate) fn check_once(evidence: Evidence, cluster: &Cluster) -> Option<Arc<Self>> {
+        let bytes = encode(&(cluster.rosters().fingerprint(), &evidence));
+        let (name, memo) = (Hash::of("known lie", &bytes), cluster.memo());
+        memo.get(name)
+            .or_else(|| Some(memo.keep(name, Self::check(evidence, cluster)?, bytes.len())))
     }
 
     /// As a check under `cluster` finds it. The words for a fault depend on the roster, and whoever

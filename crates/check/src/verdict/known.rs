@@ -13,16 +13,32 @@ impl<'w> Graph<'w> {
     /// A lie that disproves a record of the answer is a fault of the answer.
     pub fn admit_known(&mut self) {
         for lie in self.known {
-            let Fault { node, disproves, .. } = lie.fault();
-            let Some(position) = disproves.clone().next() else { continue };
-            let is_listed = self.changes.is_some_and(|(owner, changes)| {
-                owner == *node && changes.latest.iter().any(|change| change.position == position)
-            });
-            let under = self.index_of(&Id::Record(*node, position));
-            if under.is_some() || is_listed {
+            if let Some(under) = self.disproved_by(lie) {
                 self.admit_fault(lie.fault().clone(), lie.evidence(), under);
             }
         }
+    }
+
+    /// The known lies without which the answer could be another. Call it once the graph is whole.
+    pub fn used_lies(&self) -> Vec<Arc<KnownLie>> {
+        let shown = self.known_liars(&self.owners());
+        let is_used = |lie: &&Arc<KnownLie>| {
+            lie.fault().kind != FaultKind::Lied
+                || self.disproved_by(lie).is_some()
+                || shown.iter().any(|it| Arc::ptr_eq(it, lie))
+        };
+        self.known.iter().filter(is_used).cloned().collect()
+    }
+
+    /// The vertex that it disproves, or no vertex if that is only a listed change.
+    fn disproved_by(&self, lie: &KnownLie) -> Option<Option<usize>> {
+        let Fault { node, disproves, .. } = lie.fault();
+        let position = disproves.clone().next()?;
+        let is_listed = self.changes.is_some_and(|(owner, changes)| {
+            owner == *node && changes.latest.iter().any(|change| change.position == position)
+        });
+        let under = self.index_of(&Id::Record(*node, position));
+        (under.is_some() || is_listed).then_some(under)
     }
 
     /// The nodes whose records the answer shows.
