@@ -1,7 +1,8 @@
 //! Getting one job done, from its log's owner or from a witness.
 //!
-//! Sources are asked in turn, each after the last has had a head start, and all calls go on until one
-//! reply takes the job as far as a reply can. Only checked progress counts, since a liar can say
+//! Once the first source is late, all other holders are asked at once. If that happens too often, or the
+//! question is large, they are asked in turn, each after the last has had a head start. All calls go on until
+//! one reply takes the job as far as a reply can. Only checked progress counts, since a liar can say
 //! "working" for ever.
 
 use std::collections::VecDeque;
@@ -67,6 +68,8 @@ struct Race<'a> {
     crowd_until: Instant,
     deadline: Instant,
     is_probed: bool,
+    /// Whether it has had its chance to ask all holders at once.
+    is_hedged: bool,
 }
 
 impl Fetcher {
@@ -173,6 +176,7 @@ impl<'a> Race<'a> {
             crowd_until: now + CROWD_WAIT[usize::from(is_large)],
             deadline: now + CROWD_PATIENCE,
             is_probed: false,
+            is_hedged: is_large,
         }
     }
 
@@ -234,6 +238,9 @@ impl<'a> Race<'a> {
             self.calls.iter_mut().for_each(Call::watch);
             let working = self.calls.iter().filter(|call| call.is_late_and_up()).count();
             let is_crowded = working > 0 && sources.latency(self.is_large).is_crowded();
+            if !is_crowded {
+                self.hedge(job);
+            }
             let is_patient = (is_crowded || working >= BUSY_HOLDERS) && now < self.deadline;
             let is_waiting = self.calls.iter().any(|call| call.is_awaited(is_patient));
             let is_put_off = now < self.next_start || (is_crowded && now < self.crowd_until);
@@ -250,13 +257,31 @@ impl<'a> Race<'a> {
                 self.is_probed = true;
                 sources.probe(job.sources(), job.head());
             }
-            let wake = Some(self.next_start).filter(|&start| start > now);
-            let wake = wake.map_or(now + LOOK_AGAIN, |start| start.min(now + LOOK_AGAIN));
+            let wakes = self.all_late_at().into_iter().chain([self.next_start]);
+            let wake = wakes.filter(|&at| at > now).fold(now + LOOK_AGAIN, Instant::min);
             if let Ok(reply) = timeout_at(wake, self.replies.next()).await {
                 return reply;
             }
         }
         None
+    }
+
+    /// Asks all remaining holders, if every call is late and the hedges are spare.
+    fn hedge(&mut self, job: &Job) {
+        if self.all_late_at().is_some_and(|at| at <= Instant::now()) {
+            self.is_hedged = true;
+            let holders = self.untried.len().saturating_sub(self.long_shots);
+            if self.fetcher.sources.latency(false).take_hedges(holders) {
+                for _ in 0..holders {
+                    let source = self.untried.pop_front().expect("it was counted");
+                    self.start(job, source, 1);
+                }
+            }
+        }
+    }
+
+    fn all_late_at(&self) -> Option<Instant> {
+        self.calls.iter().map(|call| call.started + call.due).max().filter(|_| !self.is_hedged)
     }
 
     /// A node that probably has no copy gets no head start.

@@ -14,8 +14,13 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(256);
 const LEAST_DUE: Duration = Duration::from_millis(15);
 const FIRST_DUE: Duration = Duration::from_millis(100);
 const DUE_PER_TASK: Duration = Duration::from_micros(100);
-/// A correct node is often a little late, so one with a good record gets this much longer.
+/// A correct node is often a little late. So one with a good record gets this much longer, unless
+/// hedges are spare.
 pub(crate) const GRACE: Duration = Duration::from_millis(60);
+/// A hedge is spare for every so many calls, and so many can be saved up. So a few late nodes cost no
+/// wait, and a late fleet gets little more to do.
+const CALLS_PER_HEDGE: u32 = 8;
+const SAVED_HEDGES: u32 = 192;
 /// A late reply adds a mark, a very late one this many, and a prompt one takes one away. With this
 /// many, which a stranger starts with, a node gets no grace; with twice as many, no head start.
 const MARKS: u8 = 3;
@@ -35,6 +40,8 @@ pub(crate) struct Latency {
     late: HashMap<NodeId, usize>,
     /// The nodes called since an instant, and how many were called in the span before that.
     called: Option<(Instant, HashSet<NodeId>, usize)>,
+    /// How many more calls it takes until all hedges are spare again.
+    owed_calls: u32,
     /// The nodes that let a call time out, and have served none since.
     pub ignoring: HashSet<NodeId>,
 }
@@ -68,6 +75,16 @@ impl Latency {
         }
     }
 
+    /// Takes so many spare hedges, if there are.
+    pub fn take_hedges(&mut self, hedges: usize) -> bool {
+        let owed = self.owed_calls + CALLS_PER_HEDGE * hedges as u32;
+        let are_spare = owed <= CALLS_PER_HEDGE * SAVED_HEDGES;
+        if are_spare {
+            self.owed_calls = owed;
+        }
+        are_spare
+    }
+
     /// Being only a little late never costs a node its whole head start.
     pub fn note_reply(&mut self, node: NodeId, took: Duration, due: Duration) {
         let marks = self.marks.entry(node).or_insert(MARKS);
@@ -86,6 +103,7 @@ impl Latency {
             (*since, *now) = (Instant::now(), HashSet::default());
         }
         now.insert(source);
+        self.owed_calls = self.owed_calls.saturating_sub(1);
         self.due(tasks)
     }
 
@@ -173,6 +191,18 @@ mod tests {
         assert_eq!(after("vv"), Duration::ZERO, "very late");
         assert_eq!(after("ppvplp"), Duration::ZERO, "it drips");
         assert_eq!(after("pppppp"), due + GRACE, "it has recovered");
+    }
+
+    #[tokio::test]
+    async fn a_late_fleet_gets_few_more_calls() {
+        let (mut latency, calls) = (Latency::default(), 80_000);
+        let mut hedged = |call: &u32| {
+            latency.call(NodeId(*call as u16), 1);
+            latency.take_hedges(1)
+        };
+        assert!((0..SAVED_HEDGES).all(|call| hedged(&call)));
+        let hedges = (0..calls).filter(hedged).count() as u32;
+        assert!((0..=SAVED_HEDGES).contains(&(hedges - calls / CALLS_PER_HEDGE)), "{hedges}");
     }
 
     #[tokio::test(start_paused = true)]
