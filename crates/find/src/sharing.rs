@@ -23,8 +23,8 @@ pub(crate) struct Shelf<'a> {
     pub cache: Option<&'a dyn Cache>,
     /// Whether new findings are kept for other walks.
     pub is_shared: bool,
-    /// The pages that a proof needs for what it has given.
-    pub needed: Mutex<Vec<(NodeId, Arc<[Arc<Page>]>)>>,
+    /// What it has given, with the pages that a proof needs for that.
+    pub needed: Mutex<Vec<(NodeId, Kept)>>,
 }
 
 /// The cache's pages of one log.
@@ -49,9 +49,9 @@ impl AtHand for Shelf<'_> {
             }
             Some(kept)
         };
-        let Kept { finished, pages } = cache.and_then(|it| it.get(basis, task)).or_else(run)?;
-        self.needed.lock().push((node, pages));
-        Some(finished)
+        let kept = cache.and_then(|it| it.get(basis, task)).or_else(run)?;
+        self.needed.lock().push((node, kept.clone()));
+        Some(kept.finished)
     }
 }
 

@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
-use crate::queries::Found;
+use crate::queries::{Finding, Found};
 use crate::{Finished, LogCheck, LogQuery, Meter, Task, Verifier};
 
 /// How much work one try does itself: some milliseconds. More is better spread over cores.
@@ -26,13 +26,16 @@ pub trait AtHand: Sync {
     fn finish(&self, log: LogCheck, task: &Task) -> Option<Arc<Finished>>;
 }
 
-/// What a try leaves for the next, and for a proof.
+/// What a try has taken from [`AtHand`]. Give these to [`LogCheck::adopt_used`].
+pub type Taken = BTreeMap<NodeId, Vec<Arc<Finished>>>;
+
+/// The findings that some try has looked at, by their addresses. What a try makes of one may be kept for
+/// the next, which then does not look again.
 #[derive(Default)]
-pub struct Tried {
-    /// What it took from [`AtHand`]. Give these to [`LogCheck::adopt_used`].
-    pub taken: BTreeMap<NodeId, Vec<Arc<Finished>>>,
-    /// If it gave the verdict, and not a large one: the tasks that it rests on.
-    pub used: Option<Vec<(NodeId, Task)>>,
+pub(crate) struct Used {
+    addresses: HashSet<usize>,
+    /// Whether a try had too many findings to note them.
+    is_all: bool,
 }
 
 pub(crate) struct Findings<'w> {
@@ -43,7 +46,7 @@ pub(crate) struct Findings<'w> {
     taken: boxcar::Vec<(NodeId, Arc<Finished>)>,
     /// Where each is among those, or None if it was not at hand.
     places: Mutex<HashMap<NodeId, HashMap<Task, Option<usize>>>>,
-    /// The addresses of the results in `logs` that have been looked at.
+    /// For [`Used`].
     used: Option<Mutex<Vec<usize>>>,
 }
 
@@ -75,11 +78,9 @@ impl<'w> Findings<'w> {
 
     /// The result of a task that has been run.
     pub fn get(&self, node: NodeId, task: &Task) -> Option<&Found> {
-        let Some(found) = self.logs.get(&node).and_then(|log| log.found.get(task)) else {
-            return self.taken_at((*self.places.lock().get(&node)?.get(task)?)?);
-        };
-        self.used.iter().for_each(|used| used.lock().push(address(found)));
-        Some(found)
+        let found = self.logs.get(&node).and_then(|log| log.found.get(task));
+        let taken = || self.taken_at((*self.places.lock().get(&node)?.get(task)?)?);
+        found.inspect(|found| self.note(found)).or_else(taken)
     }
 
     /// Runs a task that has not been, if that takes no wait.
@@ -96,25 +97,25 @@ impl<'w> Findings<'w> {
         let basis = log.basis();
         let finished = self.at_hand.finish(log, task);
         let finished = finished.filter(|it| it.basis == basis && it.task == *task);
+        finished.iter().for_each(|finished| self.note(&finished.found));
         let place = finished.map(|finished| self.taken.push((node, finished)));
         self.places.lock().entry(node).or_default().insert(task.clone(), place);
         self.taken_at(place?)
     }
 
-    pub fn into_tried(self, is_final: bool) -> Tried {
-        let used = self.used.filter(|_| is_final).map(|used| {
-            let used: HashSet<_> = used.into_inner().into_iter().collect();
-            let all = self
-                .logs
-                .iter()
-                .flat_map(|(&node, log)| log.found.iter().map(move |it| (node, it)));
-            let earlier = all.filter(|(_, (_, found))| used.contains(&address(found)));
-            let taken = self.taken.iter().map(|(_, (node, it))| (*node, it.task.clone()));
-            earlier.map(|(node, (task, _))| (node, task.clone())).chain(taken).collect()
-        });
-        let mut taken = BTreeMap::<_, Vec<_>>::new();
+    pub fn into_taken(self) -> Taken {
+        let all = &mut *self.verifier.used.lock();
+        all.is_all |= self.used.is_none();
+        all.addresses.extend(self.used.into_iter().flat_map(Mutex::into_inner));
+        let mut taken = Taken::new();
         self.taken.into_iter().for_each(|(node, it)| taken.entry(node).or_default().push(it));
-        Tried { taken, used }
+        taken
+    }
+
+    fn note(&self, found: &Found) {
+        if let (Some(used), Ok(finding)) = (&self.used, found) {
+            used.lock().push(Arc::as_ptr(finding).addr());
+        }
     }
 
     fn taken_at(&self, place: usize) -> Option<&Found> {
@@ -122,6 +123,10 @@ impl<'w> Findings<'w> {
     }
 }
 
-fn address(found: &Found) -> usize {
-    std::ptr::from_ref(found).addr()
+impl Used {
+    pub fn may_have(&self, found: &Found) -> bool {
+        let is_noted =
+            |finding: &Arc<Finding>| self.addresses.contains(&Arc::as_ptr(finding).addr());
+        self.is_all || found.as_ref().map_or(true, is_noted)
+    }
 }

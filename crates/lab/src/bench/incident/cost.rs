@@ -25,6 +25,7 @@ use crate::cluster::Lab;
 /// The nodes of a stopped cluster.
 struct Stopped {
     cluster: Arc<Cluster>,
+    at_gateway: Arc<Cluster>,
     seal: Certified,
     nodes: Vec<(Signer, Shelf)>,
     cache: Option<Arc<SharedCache>>,
@@ -106,13 +107,18 @@ impl Stopped {
         };
         let nodes = lab.nodes().into_iter().map(open).collect::<Result<_>>()?;
         let cluster = Arc::new(Cluster::new(lab.rosters.clone())?);
-        Ok(Self { seal: seal.certify(&lab.rosters)?, cluster, nodes, cache })
+        let at_gateway = Arc::new(Cluster::new(lab.rosters.clone())?.remembering());
+        Ok(Self { seal: seal.certify(&lab.rosters)?, cluster, at_gateway, nodes, cache })
     }
 
-    /// As a gateway and its client would. The wait is the CPU time of all of them.
+    /// As a gateway would, and a client that knows only the seal. The wait is the CPU time of all of them.
     fn ask(&self, question: &Question) -> Result<(Asked, Cost)> {
+        let cold = || Cluster::new(self.cluster.rosters().clone()).map(Cluster::remembering);
+        let at_gateway =
+            if self.cache.is_some() { self.at_gateway.clone() } else { cold()?.into() };
+        let at_client = cold()?;
         let (mut cost, started) = (Cost::default(), cpu());
-        let mut walk = Walk::new(self.cluster.clone(), self.seal.clone(), question.clone())?;
+        let mut walk = Walk::new(at_gateway, self.seal.clone(), question.clone())?;
         if let Some(cache) = &self.cache {
             walk = walk.with_cache(cache.clone());
         }
@@ -129,8 +135,7 @@ impl Stopped {
         let proven = cpu();
         cost.gateway = proven - started - cost.nodes;
 
-        let (mut checked, _) =
-            proof.check_knowing(&self.cluster, Some(self.seal.clone()), hints)?;
+        let (mut checked, _) = proof.check_knowing(&at_client, Some(self.seal.clone()), hints)?;
         cost.client = cpu() - proven;
         checked.answer.stats = verdict.answer.stats;
         let wait_ms = ms(cpu() - started);
