@@ -21,11 +21,14 @@ pub enum Command {
     },
     /// Print the standard program, routing and jobs, to start from
     Standard,
+    /// Print the program for real routers, which `inquest tap bgp` feeds
+    Bgp,
 }
 
 pub fn run(command: Command, json: bool) -> anyhow::Result<()> {
     let Command::Check { file, after } = command else {
-        exit::print(inquest_rules::STANDARD);
+        let is_bgp = matches!(command, Command::Bgp);
+        exit::print(if is_bgp { inquest_rules::BGP } else { inquest_rules::STANDARD });
         return Ok(());
     };
     let program = load(&file)?;
@@ -42,7 +45,7 @@ pub fn run(command: Command, json: bool) -> anyhow::Result<()> {
     let width = program.tables().iter().map(|table| table.usage().len()).max().unwrap_or(0);
     for table in program.tables() {
         let rules = Vec::from_iter(program.rules_for(table)).join(", ");
-        let line = format!("{:8} {:width$}  {rules}", table.kind.keyword(), table.usage());
+        let line = format!("{:8} {:width$}  {rules}", table.keyword(), table.usage());
         exit::print(&format!("{}\n", line.trim_end()));
     }
     program.warnings().iter().for_each(|warning| exit::complain(&format!("warning: {warning}")));
@@ -62,7 +65,7 @@ fn describe(program: &Program, table: &Table) -> serde_json::Value {
         .map(|it| json!({"name": it.name, "type": it.ty.name(), "key": it.is_key}));
     json!({
         "name": table.name,
-        "kind": table.kind.keyword(),
+        "kind": table.keyword(),
         "columns": Vec::from_iter(columns),
         "rules": Vec::from_iter(program.rules_for(table)),
     })

@@ -6,7 +6,7 @@ use inquest_roster::NodeId;
 use inquest_roster::short::{copy, order, same};
 
 use crate::value::{int_bytes, read_int};
-use crate::{Type, Value};
+use crate::{Type, Value, bgp};
 
 pub(crate) const MAX_SLOTS: usize = 64;
 
@@ -53,6 +53,7 @@ pub(crate) enum Function {
     Last,
     List,
     Concat,
+    OnBytes(bgp::Function),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +62,8 @@ pub(crate) enum Relation {
     Order(Ordering),
     OnPath,
     WithinPrefix,
+    OnAsPath,
+    Subset,
 }
 
 impl Default for Env {
@@ -194,6 +197,7 @@ impl Function {
             Self::First => has_nodes.then(|| Span { start: a.start + 1, end: a.start + 3 }),
             Self::Last => has_nodes.then(|| Span { start: a.end - 2, end: a.end }),
             Self::List | Self::Concat => env.push_path(&[a.nodes(), b.nodes()]),
+            Self::OnBytes(function) => function.apply(env.at(a), env.at(b)).map(|it| env.push(&it)),
             _ => Some(env.push_int(self.calculate(read_int(env.at(a)), read_int(env.at(b)))?)),
         }
     }
@@ -218,6 +222,8 @@ impl Relation {
             Self::Order(Ordering::Equal) => same(left, right),
             Self::Order(wanted) => order(left, right) == wanted,
             Self::OnPath => left.first_chunk().is_some_and(|&node| is_on_path(node, right)),
+            Self::OnAsPath => bgp::is_on_as_path(left, right),
+            Self::Subset => bgp::is_subset(left, right),
             Self::WithinPrefix => {
                 match (Value::decode(Type::Prefix, left), Value::decode(Type::Prefix, right)) {
                     (Some(Value::Prefix(inner)), Some(Value::Prefix(outer))) => {

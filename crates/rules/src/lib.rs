@@ -6,11 +6,13 @@
 //! programs, because a disagreement between them would convict a correct node. A [`Model`] runs the
 //! same plans for a whole fleet, to tell what other inputs would have given.
 
+mod bgp;
 mod compile;
 mod components;
 mod engine;
 mod evaluate;
 mod event;
+pub mod explain;
 mod expr;
 mod follows;
 mod model;
@@ -29,6 +31,7 @@ mod tuple;
 mod value;
 mod warnings;
 
+pub use bgp::{Community, MAX_WORDS};
 pub use engine::{Budget, Engine, PREFETCHED_KEYS, Refused};
 pub use evaluate::Facts;
 pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
@@ -40,13 +43,15 @@ pub use pattern::Pattern;
 pub use program::{Invalid, Program};
 pub use shortfall::Shortfall;
 pub use syntax::ParseError;
-pub use table::{Column, Kind, Table};
+pub use table::{Column, Kind, Observed, Table};
 pub use text::{find_node, has_alias, unpasted};
 pub use tuple::{MAX_KEY_BYTES, MAX_TUPLE_BYTES, TableId, Tuple};
 pub use value::{Type, Value};
 
 /// Path-vector routing.
 pub const ROUTING: &str = include_str!("../../../programs/routing.rules");
+/// What `inquest tap bgp` sees of a real router.
+pub const BGP: &str = include_str!("../../../programs/bgp.rules");
 /// Routing and jobs in one program.
 pub const STANDARD: &str = concat!(
     include_str!("../../../programs/routing.rules"),

@@ -206,8 +206,9 @@ fn values_in<S: Source>(
     let mut values = Vec::from_iter(known.filter_map(|(name, slot, ty)| {
         Some((name.clone(), Value::decode(*ty, solver.scratch.env.get(*slot))?))
     }));
-    if let Check::Count { rows, .. } = &filter.check {
-        values.push(("count".to_owned(), Value::Int(solver.count(rows) as u64)));
+    if let Check::Count { rows, of, .. } = &filter.check {
+        let name = if of.is_some() { "sum" } else { "count" };
+        values.extend(solver.total(rows, *of).1.map(|total| (name.to_owned(), Value::Int(total))));
     }
     values
 }
@@ -256,17 +257,20 @@ fn short_counts<'a, S: Source>(
     let checks: Vec<_> = plan[..end].iter().filter_map(check).collect();
     let mut short = Vec::new();
     for (at, &(check, binds)) in checks.iter().enumerate() {
-        let Check::Count { slot, rows } = check else { continue };
-        let (count, later) = (solver.count(rows) as u64, &checks[at + 1..]);
+        let Check::Count { slot, rows, of } = check else { continue };
+        let (Some(count), later) = (solver.total(rows, *of).1, &checks[at + 1..]) else { continue };
         let passes = |more: u64| {
             let mut env = solver.scratch.env.clone();
-            let higher = env.push_int(count + more);
+            let higher = env.push_int(count.saturating_add(more));
             env.settle(*slot, higher, true)
                 && later.iter().all(|(check, binds)| check.computes(&mut env, *binds))
         };
         let is_short = match failed {
             Check::Let { .. } | Check::Test { .. } => {
-                binds && (1..64).chain((6..20).map(|bit| 1 << bit)).any(passes)
+                binds
+                    && (1..64)
+                        .chain((6..if of.is_some() { 64 } else { 20 }).map(|bit| 1 << bit))
+                        .any(passes)
             }
             _ => later.is_empty() && !binds && count < read_int(solver.scratch.env.get(*slot)),
         };

@@ -1,5 +1,6 @@
 //! A compiled rule file, and the tuples that it admits.
 
+use crate::explain::Explanation;
 use crate::plan::{Probe, Step};
 use crate::rule::{Occurrence, Rule};
 use crate::{Kind, ParseError, Pattern, RuleId, Table, TableId, Tuple, Type, Value};
@@ -14,6 +15,7 @@ pub struct Program {
     pub(crate) writers: Vec<Vec<RuleId>>,
     /// By space: where bodies read it, other than those of choices.
     pub(crate) readers: Vec<Vec<Occurrence>>,
+    pub(crate) explanations: Vec<Explanation>,
 }
 
 /// Bytes or values that are not a tuple of this program.
@@ -34,6 +36,8 @@ fn limit_of(ty: Type) -> &'static str {
     match ty {
         Type::Text => ", which has at most 255 bytes and no control characters",
         Type::Path => ", which has at most 255 nodes",
+        Type::AsPath => ", which has at most 127 numbers",
+        Type::Communities => ", which has at most 126, a large one counting as three",
         _ => "",
     }
 }
@@ -59,15 +63,18 @@ impl Program {
         self.rule(rule).map(|rule| rule.name.as_str())
     }
 
-    /// The names of the rules that give or allow a table's tuples.
+    /// The names of the rules that give, allow or explain a table's tuples.
     pub fn rules_for(&self, table: &Table) -> impl Iterator<Item = &str> {
-        self.writers_of(table.head_space()).map(|rule| rule.name.as_str())
+        let explaining = self.explanations.iter().filter(|rule| rule.table() == table.id);
+        let names = self.writers_of(table.head_space()).map(|rule| &rule.name);
+        names.chain(explaining.map(|rule| &rule.name)).map(String::as_str)
     }
 
     /// Whether this program may replace `earlier`, whose records must keep their meaning.
     pub fn check_upgrade_from(&self, earlier: &Self) -> Result<(), String> {
         let kept = |old: &Table, new: &Table| {
             (&old.name, old.kind, &old.columns) == (&new.name, new.kind, &new.columns)
+                && old.observed == new.observed
         };
         let is_lost = |old: &&Table| self.table(old.id).is_none_or(|new| !kept(old, new));
         match earlier.tables.iter().find(is_lost) {

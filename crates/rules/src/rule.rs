@@ -54,11 +54,27 @@ pub(crate) struct Filter {
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Check {
-    Let { slot: Slot, value: Expr },
-    Test { left: Expr, relation: Relation, right: Expr, expected: bool },
+    Let {
+        slot: Slot,
+        value: Expr,
+    },
+    Test {
+        left: Expr,
+        relation: Relation,
+        right: Expr,
+        expected: bool,
+    },
     Not(Probe),
-    Count { slot: Slot, rows: Probe },
-    Every { rows: Probe, has: Probe },
+    /// A `sum` is a count in which each row weighs as much as its value in the slot `of`.
+    Count {
+        slot: Slot,
+        rows: Probe,
+        of: Option<Slot>,
+    },
+    Every {
+        rows: Probe,
+        has: Probe,
+    },
 }
 
 /// How a body reads a table.

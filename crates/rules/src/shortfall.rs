@@ -62,7 +62,8 @@ impl Program {
             Outcome::Failed(Step::Filter { filter, .. }) => &solver.rule.body.filters[*filter],
         };
         let needed = match &filter.check {
-            Check::Count { slot, rows } => {
+            Check::Count { of: Some(_), .. } => 1,
+            Check::Count { slot, rows, of: None } => {
                 let count = solver.count(rows) as u64;
                 read_int(solver.scratch.env.get(*slot)).abs_diff(count) as usize
             }

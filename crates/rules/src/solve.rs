@@ -4,9 +4,10 @@
 use inquest_roster::{NodeId, Position};
 use smallvec::SmallVec;
 
-use crate::expr::Env;
+use crate::expr::{Env, Slot};
 use crate::plan::{Probe, Step};
 use crate::rule::{Check, Rule};
+use crate::value::read_int;
 use crate::{Derivation, MAX_SUPPORT, Support, Tuple};
 
 /// Where rows come from: a log, or the records that an event cites.
@@ -184,9 +185,9 @@ impl<'a, S: Source> Solver<'a, S> {
                 check.computes(&mut self.scratch.env, binds).then_some(0)
             }
             Check::Not(rows) => self.first(rows).is_none().then_some(0),
-            Check::Count { slot, rows } => {
-                let count = self.count(rows);
-                let value = self.scratch.env.push_int(count as u64);
+            Check::Count { slot, rows, of } => {
+                let (count, total) = self.total(rows, *of);
+                let value = self.scratch.env.push_int(total?);
                 self.scratch.env.settle(*slot, value, binds).then_some(count)
             }
             Check::Every { rows, has } => self.every(rows, has).map(|count| 2 * count),
@@ -194,12 +195,18 @@ impl<'a, S: Source> Solver<'a, S> {
     }
 
     pub fn count(&mut self, rows: &Probe) -> usize {
-        let mut count = 0;
-        self.each(rows, |_, _| {
-            count += 1;
+        self.total(rows, None).0
+    }
+
+    /// The number of rows, and the value of their `count` or `sum` unless it overflows.
+    pub fn total(&mut self, rows: &Probe, of: Option<Slot>) -> (usize, Option<u64>) {
+        let (mut count, mut total) = (0, Some(0_u64));
+        self.each(rows, |solver, _| {
+            let weight = of.map_or(1, |slot| read_int(solver.scratch.env.get(slot)));
+            (count, total) = (count + 1, total.and_then(|total| total.checked_add(weight)));
             true
         });
-        count
+        (count, total)
     }
 
     /// The number of rows, if each has its partner.

@@ -17,6 +17,15 @@ pub enum Kind {
     Derived,
 }
 
+/// An input that a feed gives. To a node it is an input like any other, but no `rule` may read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Observed {
+    /// What the feed with this lease has seen.
+    From(TableId),
+    /// A feed's one tuple, `(since, until, sequence)`: it has given all that it saw in that span.
+    Lease,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
     pub name: String,
@@ -29,6 +38,9 @@ pub struct Table {
     pub id: TableId,
     pub name: String,
     pub kind: Kind,
+    pub observed: Option<Observed>,
+    /// Whether its feed may say itself which earlier observations led to one of these.
+    pub cites: bool,
     /// In declared order: the key first, and in a message the peer first of all.
     pub columns: Vec<Column>,
     /// The columns' types in stored order, where a message's peer ends the key.
@@ -67,6 +79,20 @@ impl Kind {
 }
 
 impl Table {
+    /// Whether a feed gives it, as an observed table or as its lease.
+    pub fn is_observed(&self) -> bool {
+        self.observed.is_some()
+    }
+
+    /// The word that declares it.
+    pub fn keyword(&self) -> &'static str {
+        match self.observed {
+            Some(Observed::From(_)) => "observed",
+            Some(Observed::Lease) => "feed",
+            None => self.kind.keyword(),
+        }
+    }
+
     /// Whether it declares which of several candidates for a key wins.
     pub fn selects(&self) -> bool {
         !self.preferences.is_empty()

@@ -4,8 +4,11 @@
 
 mod pasted;
 
+use std::str::FromStr;
+
 use inquest_roster::{NodeId, Roster};
 use ipnet::IpNet;
+use itertools::Itertools;
 
 pub use self::pasted::{find_node, has_alias, unpasted};
 use crate::syntax::{Mistake, Word};
@@ -50,7 +53,7 @@ impl Program {
     }
 
     /// The tuple that a bare prefix, address or name stands for: `route(10.4.9.9)` or `done(etl)`.
-    /// Its table is the first derived one whose whole key is such a value. None if the text is a
+    /// Its table is the first derived or observed one whose whole key is such a value. None if the text is a
     /// tuple or a table already.
     pub fn tuple_for_bare(&self, text: &str) -> Option<String> {
         self.bare_in(Kind::Derived, text)
@@ -87,7 +90,9 @@ impl Program {
 
     fn first_keyed_by(&self, kind: Kind, ty: Type) -> Option<&Table> {
         let is_keyed_so = |table: &&Table| {
-            table.kind == kind && table.key_columns == 1 && table.columns[0].ty == ty
+            let is_of_kind =
+                if table.is_observed() { kind == Kind::Derived } else { table.kind == kind };
+            is_of_kind && table.key_columns == 1 && table.columns[0].ty == ty
         };
         self.tables.iter().find(is_keyed_so)
     }
@@ -154,6 +159,8 @@ impl Value {
                 let names: Vec<_> = nodes.iter().map(|&node| roster.name(node)).collect();
                 format!("[{}]", names.join(", "))
             }
+            Self::AsPath(numbers) => format!("[{}]", numbers.iter().join(", ")),
+            Self::Communities(set) => format!("[{}]", set.iter().join(", ")),
         }
     }
 }
@@ -315,7 +322,23 @@ fn value(word: Word, ty: Type, roster: &Roster) -> Result<Value, Mistake> {
             let nodes = split(word, '[', ']')?.into_iter().map(|word| node(word, roster));
             nodes.collect::<Result<_, _>>().map(Value::Path)
         }
+        Type::AsPath => items(word, &text, "an AS number").map(Value::AsPath),
+        Type::Communities => {
+            items(word, &text, "a community, such as 65000:1").map(Value::Communities)
+        }
     }
+}
+
+/// The items of a list with commas, or with spaces as routers print it.
+pub(crate) fn items<T: FromStr, All: FromIterator<T>>(
+    at: Word,
+    list: &str,
+    what: &str,
+) -> Result<All, Mistake> {
+    let inner = list.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')).unwrap_or(list);
+    let wrong = |item: &str| at.mistake(format!("`{}` is not {what}", item.escape_debug()));
+    let items = inner.split([',', ' ']).filter(|item| !item.is_empty());
+    items.map(|item| item.parse().map_err(|_| wrong(item))).collect()
 }
 
 /// `#12` is how a node that the roster lacks is shown.

@@ -8,15 +8,19 @@
 //! path   = length, that many nodes
 //! ```
 //!
+//! [`crate::bgp`] has AS paths and communities.
 //! Each value has one encoding, and the order of values is the order of their bytes, so the engine
 //! compares without decoding.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::IpAddr;
 
 use inquest_roster::NodeId;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+
+use crate::bgp::{self, Community};
 
 pub(crate) const FIRST_LONG_INT: u8 = 248;
 const IPV6_OFFSET: u8 = 64;
@@ -28,6 +32,8 @@ pub enum Type {
     Text,
     Prefix,
     Path,
+    AsPath,
+    Communities,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,10 +46,22 @@ pub enum Value {
     Prefix(IpNet),
     /// At most 255 nodes.
     Path(Vec<NodeId>),
+    /// At most 127 numbers.
+    AsPath(Vec<u32>),
+    /// At most 126, where a large one counts as three.
+    Communities(BTreeSet<Community>),
 }
 
 impl Type {
-    pub(crate) const ALL: [Self; 5] = [Self::Int, Self::Node, Self::Text, Self::Prefix, Self::Path];
+    pub(crate) const ALL: [Self; 7] = [
+        Self::Int,
+        Self::Node,
+        Self::Text,
+        Self::Prefix,
+        Self::Path,
+        Self::AsPath,
+        Self::Communities,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -52,6 +70,8 @@ impl Type {
             Self::Text => "text",
             Self::Prefix => "prefix",
             Self::Path => "path",
+            Self::AsPath => "aspath",
+            Self::Communities => "communities",
         }
     }
 
@@ -62,6 +82,7 @@ impl Type {
             Self::Text => 256,
             Self::Prefix => 17,
             Self::Path => 511,
+            Self::AsPath | Self::Communities => 1 + 4 * bgp::MAX_WORDS,
         }
     }
 
@@ -75,6 +96,7 @@ impl Type {
             Self::Text => usize::from(first),
             Self::Prefix => usize::from(prefix_bits(first).div_ceil(8)),
             Self::Path => 2 * usize::from(first),
+            Self::AsPath | Self::Communities => 4 * usize::from(first),
         };
         rest.split_off(..=following)
     }
@@ -100,6 +122,8 @@ impl Type {
                 [high, ..] => *high != 0,
             },
             Self::Node | Self::Path => true,
+            Self::AsPath => usize::from(*first) <= bgp::MAX_WORDS,
+            Self::Communities => bgp::communities(taken).is_some(),
             Self::Text => {
                 tail.iter().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~'))
                     || str::from_utf8(tail).is_ok_and(|text| !text.contains(char::is_control))
@@ -128,6 +152,8 @@ impl Value {
             Self::Text(_) => Type::Text,
             Self::Prefix(_) => Type::Prefix,
             Self::Path(_) => Type::Path,
+            Self::AsPath(_) => Type::AsPath,
+            Self::Communities(_) => Type::Communities,
         }
     }
 
@@ -156,6 +182,8 @@ impl Value {
                 bytes.push(u8::try_from(nodes.len()).ok()?);
                 bytes.extend(nodes.iter().flat_map(|node| node.0.to_be_bytes()));
             }
+            Self::AsPath(numbers) => bytes = bgp::encode_words(numbers.iter().copied())?,
+            Self::Communities(set) => bytes = bgp::encode_communities(set)?,
         }
         self.ty().admits(&bytes).then_some(bytes)
     }
@@ -177,6 +205,8 @@ impl Value {
                 Self::Prefix(IpNet::new(address, prefix_bits(first)).ok()?)
             }
             Type::Path => Self::Path(tail.as_chunks().0.iter().map(node).collect()),
+            Type::AsPath => Self::AsPath(bgp::words(bytes).collect()),
+            Type::Communities => Self::Communities(bgp::communities(bytes)?),
         })
     }
 }
@@ -209,7 +239,7 @@ pub(crate) fn read_int(bytes: &[u8]) -> u64 {
     }
 }
 
-fn prefix_bits(first: u8) -> u8 {
+pub(crate) fn prefix_bits(first: u8) -> u8 {
     first.checked_sub(IPV6_OFFSET).unwrap_or(first)
 }
 

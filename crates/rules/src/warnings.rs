@@ -17,7 +17,9 @@ impl Program {
                 Kind::Derived | Kind::Message if !is_given => {
                     warnings.push(format!("no rule gives `{}`", table.name));
                 }
-                Kind::Input if !is_read => warnings.push(format!("no rule reads `{}`", table.name)),
+                Kind::Input if !is_read && !table.is_observed() => {
+                    warnings.push(format!("no rule reads `{}`", table.name))
+                }
                 _ => {}
             }
         }

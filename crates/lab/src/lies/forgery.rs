@@ -70,6 +70,8 @@ pub(super) fn filled(plot: &Plot, table: &Table, sender: NodeId) -> Option<Tuple
         (None, Type::Text) => Some(Value::Text("forged".into())),
         (None, Type::Prefix) => DOCUMENTATION_PREFIX.parse().ok().map(Value::Prefix),
         (None, Type::Path) => Some(Value::Path(vec![sender])),
+        (None, Type::AsPath) => Some(Value::AsPath(Vec::new())),
+        (None, Type::Communities) => Some(Value::Communities(Default::default())),
     };
     let values: Vec<_> = table.columns.iter().map(value).collect::<Option<_>>()?;
     plot.program().tuple(table.id, &values).ok()

@@ -221,5 +221,7 @@ fn json(value: Option<Value>, roster: &Roster) -> serde_json::Value {
         Some(Value::Text(text)) => text.into(),
         Some(Value::Prefix(prefix)) => prefix.to_string().into(),
         Some(Value::Path(path)) => path.into_iter().map(|node| roster.name(node)).collect(),
+        Some(Value::AsPath(numbers)) => numbers.into(),
+        Some(Value::Communities(set)) => set.iter().map(ToString::to_string).collect(),
     }
 }

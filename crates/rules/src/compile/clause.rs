@@ -3,19 +3,24 @@
 use std::cmp::Ordering;
 
 use super::scope::Scope;
+use crate::explain::{Claim, Explanation};
 use crate::expr::{Expr, ME, Relation, Slot, Slots};
 use crate::plan::{Goal, Probe, Start};
 use crate::rule::{Atom, Body, Check, Filter, Rule};
-use crate::syntax::{Call, Clause, Comparison, Form, Literal, Mistake, Term, Word};
-use crate::{Kind, RuleId, Table, Type};
+use crate::syntax::{Call, Clause, Comparison, Explaining, Form, Literal, Mistake, Term, Word};
+use crate::{Kind, Observed, RuleId, Table, Type};
 
 pub(crate) const MAX_LITERALS: usize = 32;
+/// For an `explain` rule without `within`.
+const WITHIN_S: u64 = 60;
 
 struct Compiler<'a> {
     tables: &'a [Table],
     scope: Scope<'a>,
     filters: Vec<Filter>,
     locals: Slots,
+    /// Whether the rule is about observed tables. No other may name one.
+    is_explanation: bool,
 }
 
 /// Where an atom stands, which decides what its arguments may be.
@@ -36,7 +41,7 @@ pub(super) fn rule<'a>(
     clause: &Clause<'a>,
     tables: &'a [Table],
 ) -> Result<Rule, Mistake> {
-    let mut compiler = Compiler { tables, scope: Scope::default(), filters: Vec::new(), locals: 0 };
+    let mut compiler = Compiler::new(tables, false);
     let table = compiler.table(&clause.head)?;
     check_shape(clause, table)?;
     let is_choice = table.kind == Kind::Choice;
@@ -58,14 +63,52 @@ pub(super) fn rule<'a>(
         let check = Check::Test { left, relation, right, expected: false };
         compiler.push(check, "the peer is another node");
     }
-    compiler.end_variables(0)?;
-
-    let Compiler { scope, filters, locals, .. } = compiler;
-    let body = Body { atoms, filters, known: scope.known(), constants: scope.constants, locals };
+    let body = compiler.into_body(atoms)?;
     let bound = body.known | if is_choice { head.slots() } else { head.key_slots() };
     let [by_key, by_key_in_log] =
         [Goal::Engine, Goal::Log].map(|goal| body.plan(bound, Start::Anywhere, goal));
     Ok(Rule { id, name: clause.name.text.to_owned(), head, body, by_key, by_key_in_log })
+}
+
+pub(super) fn explanation<'a>(
+    Explaining { clause, within_s, marks }: &Explaining<'a>,
+    tables: &'a [Table],
+) -> Result<Explanation, Mistake> {
+    if clause.body.len() > MAX_LITERALS {
+        return Err(clause.name.mistake("this rule is too long"));
+    }
+    let mut compiler = Compiler::new(tables, true);
+    let head = compiler.atom(&clause.head, Place::Binding)?;
+    let mut claim = if clause.keyword.text == "doubt" { Claim::Doubt } else { Claim::RestsOn };
+    let (mut atoms, mut places) = (Vec::<Atom>::new(), Vec::new());
+    for (word, literal) in &clause.body {
+        let call = match literal {
+            Literal::Atom(call) => call,
+            Literal::Not(_) | Literal::Let(..) | Literal::Test(..) => continue,
+            _ => return Err(word.mistake("`count`, `sum` and `every` cannot explain")),
+        };
+        let marks = &marks[atoms.len()];
+        if let Some(changed) = marks.changed {
+            if claim != Claim::RestsOn {
+                return Err(
+                    changed.mistake("an `explain` rule may have one `changed`, and a `doubt` none")
+                );
+            }
+            claim = Claim::Follows(atoms.len());
+        }
+        let place = marks.at.map_or(Ok(ME), |node| {
+            let slot = compiler.scope.define(node, Type::Node)?;
+            let is_known = atoms.iter().any(|atom| atom.slots() >> slot & 1 == 1);
+            let unknown =
+                || node.mistake(format!("an earlier atom of the body must give `{node}`"));
+            is_known.then_some(slot).ok_or_else(unknown)
+        });
+        places.push(place?);
+        atoms.push(compiler.atom(call, Place::Binding)?);
+    }
+    compiler.filters(&clause.body)?;
+    let (name, within_ms) = (clause.name.text.to_owned(), 1000 * within_s.unwrap_or(WITHIN_S));
+    Ok(Explanation { name, claim, within_ms, head, body: compiler.into_body(atoms)?, places })
 }
 
 fn check_shape(clause: &Clause, table: &Table) -> Result<(), Mistake> {
@@ -95,11 +138,21 @@ fn check_shape(clause: &Clause, table: &Table) -> Result<(), Mistake> {
 }
 
 impl<'a> Compiler<'a> {
+    fn new(tables: &'a [Table], is_explanation: bool) -> Self {
+        Self { tables, scope: Scope::default(), filters: Vec::new(), locals: 0, is_explanation }
+    }
+
+    fn into_body(mut self, atoms: Vec<Atom>) -> Result<Body, Mistake> {
+        self.end_variables(0)?;
+        let Self { scope, filters, locals, .. } = self;
+        Ok(Body { atoms, filters, known: scope.known(), constants: scope.constants, locals })
+    }
+
     /// Compiles all but the plain atoms. Those that define a variable go first, in an order in which
     /// their values can be known, so the order of a body does not matter.
     fn filters(&mut self, body: &[(Word<'a>, Literal<'a>)]) -> Result<(), Mistake> {
         let defines = |literal: &Literal<'a>| match literal {
-            Literal::Let(name, _) | Literal::Count(name, _) => Some(*name),
+            Literal::Let(name, _) | Literal::Count(name, _) | Literal::Sum(name, ..) => Some(*name),
             _ => None,
         };
         let defined: Vec<_> =
@@ -109,9 +162,11 @@ impl<'a> Compiler<'a> {
         while !waiting.is_empty() {
             let is_ready = |(_, literal): &&(Word, Literal)| match literal {
                 Literal::Let(_, value) => self.scope.can_evaluate(value),
-                Literal::Count(_, rows) => rows.arguments.iter().all(|argument| {
-                    self.scope.can_evaluate(argument) || !defined.contains(&argument.word.text)
-                }),
+                Literal::Count(_, rows) | Literal::Sum(_, _, rows) => {
+                    rows.arguments.iter().all(|argument| {
+                        self.scope.can_evaluate(argument) || !defined.contains(&argument.word.text)
+                    })
+                }
                 _ => true,
             };
             let Some(next) = waiting.iter().position(is_ready) else {
@@ -133,7 +188,21 @@ impl<'a> Compiler<'a> {
             }
             Literal::Count(name, rows) => {
                 let (rows, _) = self.group(rows, None)?;
-                Check::Count { slot: self.scope.define(*name, Type::Int)?, rows }
+                Check::Count { slot: self.scope.define(*name, Type::Int)?, rows, of: None }
+            }
+            Literal::Sum(name, added, rows) => {
+                let outer = self.scope.variables.len();
+                let is_in_rows = rows.arguments.iter().any(|it| it.word.text == added.text);
+                if self.scope.has(*added) || !is_in_rows {
+                    let mistake = added
+                        .mistake(format!("`{added}` must be a column of the atom, and new there"));
+                    return Err(mistake.hint("write `Total = sum Size of table(Key, Size)`"));
+                }
+                let rows = self.atom(rows, Place::Binding)?;
+                let of = Some(self.scope.define(*added, Type::Int)?);
+                self.locals |= self.end_variables(outer)?;
+                let rows = Probe::new(&rows, None, !self.locals);
+                Check::Count { slot: self.scope.define(*name, Type::Int)?, rows, of }
             }
             Literal::Every(rows, has) => match self.group(rows, Some(has))? {
                 (rows, Some(has)) if has.is_exact() => Check::Every { rows, has },
@@ -152,10 +221,11 @@ impl<'a> Compiler<'a> {
                     (Comparison::Order(order), _) => (Relation::Order(*order), ty),
                     (Comparison::In, Type::Node) => (Relation::OnPath, Type::Path),
                     (Comparison::In, Type::Prefix) => (Relation::WithinPrefix, Type::Prefix),
+                    (Comparison::In, Type::Int) => (Relation::OnAsPath, Type::AsPath),
+                    (Comparison::In, Type::Communities) => (Relation::Subset, Type::Communities),
                     _ => {
-                        return Err(left
-                            .word
-                            .mistake("`in` takes a node and a path, or two prefixes"));
+                        let message = "`in` takes a node and a path, an int and an aspath, two prefixes, or two sets of communities";
+                        return Err(left.word.mistake(message));
                     }
                 };
                 let right = self.scope.typed(right, right_type)?;
@@ -250,6 +320,19 @@ impl<'a> Compiler<'a> {
         if arguments.len() != table.columns.len() {
             return Err(table.wrong_count(*name, arguments.len()));
         }
-        Ok(table)
+        match (table.observed, self.is_explanation) {
+            (None, false) | (Some(Observed::From(_)), true) => Ok(table),
+            (Some(Observed::Lease), _) => {
+                Err(name.mistake(format!("`{name}` is a feed, not a table")))
+            }
+            (None, true) => {
+                Err(name.mistake("`explain` and `doubt` rules name only observed tables"))
+            }
+            (Some(_), false) => {
+                let mistake =
+                    name.mistake(format!("`{name}` is observed, so nothing is derived from it"));
+                Err(mistake.hint("say what it explains with an `explain` rule"))
+            }
+        }
     }
 }

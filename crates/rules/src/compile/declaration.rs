@@ -3,7 +3,7 @@
 use crate::pattern::Shape;
 use crate::syntax::{Criterion, Declaration, Mistake, Word, unquote};
 use crate::table::{MAX_COLUMNS, Preference, Template};
-use crate::{Column, Kind, MAX_KEY_BYTES, MAX_TUPLE_BYTES, Table, TableId, Type};
+use crate::{Column, Kind, MAX_KEY_BYTES, MAX_TUPLE_BYTES, Observed, Table, TableId, Type};
 
 const MAX_TABLES: usize = 127;
 
@@ -30,6 +30,8 @@ pub(super) fn table(declaration: &Declaration, earlier: &[Table]) -> Result<Tabl
         id: TableId(earlier.len() as u8 + 1),
         name: name.text.to_owned(),
         kind,
+        observed: declaration.feed.map(|feed| observed(declaration, feed, earlier)).transpose()?,
+        cites: declaration.cites,
         types: Vec::new(),
         key_columns,
         shape: Shape::default(),
@@ -41,6 +43,17 @@ pub(super) fn table(declaration: &Declaration, earlier: &[Table]) -> Result<Tabl
     table.to_stored(&mut types);
     let shape = Shape::new(types.iter().copied(), key_columns, kind == Kind::Message);
     Ok(Table { types, shape: shape.expect("the columns have been checked"), ..table })
+}
+
+fn observed(declaration: &Declaration, feed: Word, earlier: &[Table]) -> Result<Observed, Mistake> {
+    if feed.offset == declaration.name.offset {
+        return Ok(Observed::Lease);
+    }
+    let is_it = |table: &&Table| table.name == feed.text && table.observed == Some(Observed::Lease);
+    let unknown = || {
+        feed.mistake(format!("there is no feed `{feed}`")).hint(format!("add `feed {feed}.` above"))
+    };
+    earlier.iter().find(is_it).map(|lease| Observed::From(lease.id)).ok_or_else(unknown)
 }
 
 /// Sizes are checked for the largest values, so that no tuple of a valid table is ever too long.
@@ -63,7 +76,9 @@ fn columns(declaration: &Declaration) -> Result<Vec<Column>, Mistake> {
         if bytes > limit {
             let mistake =
                 name.mistake(format!("with `{name}` the {part} can exceed {limit} bytes"));
-            return Err(mistake.hint("a text counts as 256 bytes, and a path as 511"));
+            return Err(mistake.hint(
+                "a text counts as 256 bytes, a path as 511, and an aspath or communities as 509",
+            ));
         }
         columns.push(Column { name: name.text.to_owned(), ty, is_key });
     }
@@ -85,7 +100,7 @@ fn preference(
             name.mistake(format!("`{name}` is in the key, so all candidates agree on it"));
         return Err(mistake.hint("move it after `->`"));
     }
-    if by_length && !matches!(columns[column].ty, Type::Path | Type::Text) {
+    if by_length && !matches!(columns[column].ty, Type::Path | Type::AsPath | Type::Text) {
         return Err(name.mistake(format!("`{name}` is not a path or a text, so it has no length")));
     }
     Ok(Preference { column, by_length, highest })

@@ -5,9 +5,10 @@ mod declaration;
 mod scope;
 
 pub(crate) use self::clause::MAX_LITERALS;
+use crate::explain::Explanation;
 use crate::plan::{Goal, Probe, Start};
 use crate::rule::{Occurrence, Role, Rule};
-use crate::syntax::{self, File, Mistake};
+use crate::syntax::{self, File, Mistake, Word};
 use crate::{Kind, ParseError, Program, RuleId, Table};
 
 const MAX_RULES: usize = 1024;
@@ -26,14 +27,7 @@ fn program(file: &File) -> Result<Program, Mistake> {
     let mut readers: Vec<_> = (0..spaces).map(|_| Vec::new()).collect();
     let mut rules: Vec<Rule> = Vec::new();
     for clause in &file.rules {
-        let name = clause.name;
-        if rules.len() == MAX_RULES {
-            return Err(name.mistake(format!("a program may have at most {MAX_RULES} rules")));
-        }
-        if rules.iter().any(|rule| rule.name == name.text) {
-            let mistake = name.mistake(format!("there is already a rule `{name}`"));
-            return Err(mistake.hint("answers cite rules by name, so give each its own"));
-        }
+        check_name(clause.name, rules.iter().map(|rule| &rule.name))?;
         let rule = clause::rule(RuleId(rules.len() as u16), clause, &tables)?;
         writers[usize::from(rule.head.space)].push(rule.id);
         if clause.keyword.text == "rule" {
@@ -51,7 +45,27 @@ fn program(file: &File) -> Result<Program, Mistake> {
         }
     }
     let strata = strata(file, &tables, &rules)?;
-    Ok(Program { tables, rules, strata, writers, readers })
+    let mut explanations: Vec<Explanation> = Vec::new();
+    for explaining in &file.explanations {
+        let names = rules.iter().map(|it| &it.name).chain(explanations.iter().map(|it| &it.name));
+        check_name(explaining.clause.name, names)?;
+        explanations.push(clause::explanation(explaining, &tables)?);
+    }
+    Ok(Program { tables, rules, strata, writers, readers, explanations })
+}
+
+fn check_name<'a>(
+    name: Word,
+    mut earlier: impl Iterator<Item = &'a String> + Clone,
+) -> Result<(), Mistake> {
+    if earlier.clone().count() == MAX_RULES {
+        return Err(name.mistake(format!("a program may have at most {MAX_RULES} rules")));
+    }
+    if earlier.any(|it| it == name.text) {
+        let mistake = name.mistake(format!("there is already a rule `{name}`"));
+        return Err(mistake.hint("answers cite rules by name, so give each its own"));
+    }
+    Ok(())
 }
 
 fn occurrences(rule: &Rule) -> impl Iterator<Item = Occurrence> {

@@ -2,9 +2,22 @@
 
 use crate::expr::{Expr, Function, MAX_SLOTS, ME, Slot, Slots};
 use crate::syntax::{Call, Form, Mistake, Term, Word, nearest};
-use crate::{Type, Value};
+use crate::text::items;
+use crate::{Type, Value, bgp};
 
-const FUNCTIONS: [&str; 6] = ["len", "first", "last", "min", "max", "prefix"];
+const FUNCTIONS: [&str; 11] = [
+    "len",
+    "first",
+    "last",
+    "min",
+    "max",
+    "prefix",
+    "aspath",
+    "communities",
+    "rest",
+    "hops",
+    "public",
+];
 
 #[derive(Default)]
 pub(super) struct Scope<'a> {
@@ -62,9 +75,9 @@ impl<'a> Scope<'a> {
             Form::Variable => self.read(term.word).map(|(slot, ty)| (Expr::Slot(slot), ty)),
             Form::Int(number) => self.constant(term.word, &Value::Int(*number)),
             Form::Text(text) => self.constant(term.word, &Value::Text(text.clone())),
-            Form::List(nodes) => {
-                let nodes = nodes.iter().map(|node| self.typed(node, Type::Node));
-                Ok((Expr::Apply(Function::List, nodes.collect::<Result<_, _>>()?), Type::Path))
+            Form::List(terms) => self.list(terms),
+            Form::Call(call) if matches!(call.name.text, "aspath" | "communities") => {
+                self.listed(call)
             }
             Form::Call(call) if call.name.text == "prefix" => self.prefix(call),
             Form::Call(call) => self.call(call),
@@ -106,6 +119,39 @@ impl<'a> Scope<'a> {
         Ok((Expr::Slot(slot), value.ty()))
     }
 
+    /// A path of nodes or, if it starts with an int, of AS numbers.
+    fn list(&mut self, terms: &[Term<'a>]) -> Result<(Expr, Type), Mistake> {
+        let (mut items, mut ty) = (Vec::new(), Type::Node);
+        for term in terms {
+            let (item, found) = self.expr(term)?;
+            if items.is_empty() && found == Type::Int {
+                ty = found;
+            }
+            check_type(term.word, found, ty)?;
+            items.push(item);
+        }
+        if ty == Type::Node {
+            return Ok((Expr::Apply(Function::List, items), Type::Path));
+        }
+        let apply = |function, arguments| Expr::Apply(Function::OnBytes(function), arguments);
+        let paths = items.into_iter().map(|item| apply(bgp::Function::Only, vec![item]));
+        let path = paths.reduce(|a, b| apply(bgp::Function::Concat, vec![a, b]));
+        Ok((path.expect("it starts with an int"), Type::AsPath))
+    }
+
+    fn listed(&mut self, Call { name, arguments }: &Call<'a>) -> Result<(Expr, Type), Mistake> {
+        let [Term { word, form: Form::Text(text) }] = &arguments[..] else {
+            return Err(
+                name.mistake(format!("`{name}` takes one text, with spaces between its items"))
+            );
+        };
+        let value = match name.text {
+            "aspath" => Value::AsPath(items(*word, text, "an AS number")?),
+            _ => Value::Communities(items(*word, text, "a community, such as 65000:1")?),
+        };
+        self.constant(*word, &value)
+    }
+
     fn prefix(&mut self, call: &Call<'a>) -> Result<(Expr, Type), Mistake> {
         if let [Term { word, form: Form::Text(text) }] = &call.arguments[..]
             && let Ok(net) = text.parse()
@@ -116,7 +162,8 @@ impl<'a> Scope<'a> {
     }
 
     fn call(&mut self, Call { name, arguments }: &Call<'a>) -> Result<(Expr, Type), Mistake> {
-        use Type::{Int, Node, Path, Text};
+        use Function::OnBytes;
+        use Type::{AsPath, Communities, Int, Node, Path, Prefix, Text};
         let arguments = arguments.iter().map(|argument| self.expr(argument));
         let (arguments, types): (Vec<_>, Vec<_>) = arguments.collect::<Result<_, _>>()?;
         let (function, ty) = match (name.text, &types[..]) {
@@ -128,7 +175,16 @@ impl<'a> Scope<'a> {
             ("%", [Int, Int]) => (Function::Remainder, Int),
             ("min", [a, b]) if a == b => (Function::Min, *a),
             ("max", [a, b]) if a == b => (Function::Max, *a),
-            ("len", [Path | Text]) => (Function::Len, Int),
+            ("+", [AsPath, AsPath]) => (OnBytes(bgp::Function::Concat), AsPath),
+            ("+", [Communities, Communities]) => (OnBytes(bgp::Function::Union), Communities),
+            ("len", [Path | AsPath | Text]) => (Function::Len, Int),
+            ("len", [Prefix]) => (OnBytes(bgp::Function::PrefixLength), Int),
+            ("len", [Communities]) => (OnBytes(bgp::Function::Size), Int),
+            ("first", [AsPath]) => (OnBytes(bgp::Function::First), Int),
+            ("last", [AsPath]) => (OnBytes(bgp::Function::Last), Int),
+            ("rest", [AsPath]) => (OnBytes(bgp::Function::Rest), AsPath),
+            ("hops", [AsPath]) => (OnBytes(bgp::Function::Hops), AsPath),
+            ("public", [AsPath]) => (OnBytes(bgp::Function::Public), AsPath),
             ("first", [Path]) => (Function::First, Node),
             ("last", [Path]) => (Function::Last, Node),
             (text, _) if text.len() > 1 && !FUNCTIONS.contains(&text) => {

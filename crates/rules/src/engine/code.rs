@@ -78,6 +78,11 @@ pub(super) enum Op {
         rows: Box<Lookup>,
         to: Register,
     },
+    Sum {
+        rows: Box<Lookup>,
+        of: Register,
+        to: Register,
+    },
     Every(Box<(Lookup, Lookup)>),
     Load {
         word: Word,
@@ -270,8 +275,12 @@ impl Compiler<'_> {
                 }
             }
             Check::Not(rows) => Op::Not(self.lookup(rows).into()),
-            Check::Count { slot, rows } => {
-                ops.push(Op::Count { rows: self.lookup(rows).into(), to: free });
+            Check::Count { slot, rows, of } => {
+                let rows = self.lookup(rows).into();
+                ops.push(match *of {
+                    Some(of) => Op::Sum { rows, of, to: free },
+                    None => Op::Count { rows, to: free },
+                });
                 settle(free, *slot)
             }
             Check::Every { rows, has } => Op::Every((self.lookup(rows), self.lookup(has)).into()),

@@ -28,6 +28,10 @@ impl Values {
             }
             Function::List => Some(1 << 56 | Word::from(to_node(a)) << 40 | 3),
             Function::Concat => self.concat(a, b),
+            Function::OnBytes(function) => {
+                let bytes = self.with(a, |a| self.with(b, |b| function.apply(a, b)))?;
+                Some(self.word(&bytes))
+            }
             _ => Some(self.int(function.calculate(self.number(a), self.number(b))?)),
         }
     }
@@ -40,7 +44,9 @@ impl Values {
                 found | (place < first_byte(b)) & (to_node(b << (8 + 16 * place)) == to_node(a))
             }),
             Relation::OnPath => self.with(b, |path| is_on_path(to_node(a).to_be_bytes(), path)),
-            Relation::WithinPrefix => self.with(a, |a| self.with(b, |b| relation.holds(a, b))),
+            Relation::WithinPrefix | Relation::OnAsPath | Relation::Subset => {
+                self.with(a, |a| self.with(b, |b| relation.holds(a, b)))
+            }
         }
     }
 
@@ -54,7 +60,7 @@ impl Values {
     }
 
     #[inline]
-    fn number(&self, int: Word) -> u64 {
+    pub fn number(&self, int: Word) -> u64 {
         match first_byte(int) {
             small @ ..FIRST_LONG_INT => small.into(),
             _ => self.with(int, read_int),
@@ -107,13 +113,33 @@ mod tests {
         let prefixes =
             ["0.0.0.0/0", "10.0.0.0/8", "10.0.0.1/32", "::/0", "1::/48", "1::/64", "1::1/128"];
         let prefixes = encoded(prefixes.map(|it| Value::Prefix(it.parse().unwrap())));
-        let cases: [(_, _, &[_], &[_]); 6] = [
+        let as_paths = [0, 1, 2, 64, 127].iter().flat_map(|&len| {
+            [1, 248, 65_000].map(|first| Value::AsPath((0..len).map(|it| first + it / 2).collect()))
+        });
+        let as_paths = encoded(as_paths);
+        let sets = [&[][..], &["0:1"], &["0:1", "65000:2"], &["0:1", "1:2:3"], &["1:2:3"]];
+        let sets = encoded(
+            sets.map(|set| Value::Communities(set.iter().map(|it| it.parse().unwrap()).collect())),
+        );
+        use crate::bgp::Function as Bgp;
+        let of_as_paths =
+            [Bgp::Concat, Bgp::First, Bgp::Last, Bgp::Rest, Bgp::Hops, Bgp::Public].map(OnBytes);
+        let cases: [(_, _, &[_], &[_]); 10] = [
+            (&as_paths, &as_paths, &of_as_paths, &[]),
+            (&as_paths, &as_paths, &[Len, Min, Max], &[]),
+            (&ints, &as_paths, &[OnBytes(Bgp::Only)], &[Relation::OnAsPath]),
+            (&sets, &sets, &[OnBytes(Bgp::Union), OnBytes(Bgp::Size), Min], &[Relation::Subset]),
             (&ints, &ints, &[Add, Subtract, Multiply, Divide, Remainder, Min, Max], &[]),
             (&paths, &paths, &[Concat, Len, First, Last, Min, Max], &[]),
             (&texts, &texts, &[Len, Min, Max], &[]),
             (&nodes, &nodes, &[List, Min, Max], &[]),
             (&nodes, &paths, &[], &[Relation::OnPath]),
-            (&prefixes, &prefixes, &[Min, Max], &[Relation::WithinPrefix]),
+            (
+                &prefixes,
+                &prefixes,
+                &[Min, Max, OnBytes(Bgp::PrefixLength)],
+                &[Relation::WithinPrefix],
+            ),
         ];
         let orders = [Ordering::Less, Ordering::Equal, Ordering::Greater].map(Relation::Order);
         let (mut values, mut env) = (Values::default(), Env::default());

@@ -166,6 +166,9 @@ impl<'a> Machine<'a> {
                     let word = self.values.int(count as u64);
                     self.set(to, word) && cites(count)
                 }
+                Op::Sum { ref rows, of, to } => self
+                    .sum(rows, of)
+                    .is_some_and(|(count, word)| self.set(to, word) && cites(count)),
                 Op::Every(ref atoms) => {
                     self.every(&atoms.0, &atoms.1).is_some_and(|it| cites(2 * it))
                 }
@@ -285,6 +288,18 @@ impl<'a> Machine<'a> {
             true
         });
         count
+    }
+
+    /// The number of rows and their sum, unless that overflows.
+    #[inline(never)]
+    fn sum(&mut self, rows: &Lookup, of: Register) -> Option<(usize, Word)> {
+        let (mut count, mut total) = (0, Some(0_u64));
+        self.each(rows, |machine, _, _, _| {
+            count += 1;
+            total = total.and_then(|it| it.checked_add(machine.values.number(machine.get(of))));
+            total.is_some()
+        });
+        Some((count, self.values.int(total?)))
     }
 
     /// The number of rows, if each has its partner.

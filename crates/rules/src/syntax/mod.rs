@@ -38,10 +38,28 @@ pub(crate) struct Mistake {
 pub struct File<'a> {
     pub tables: Vec<Declaration<'a>>,
     pub rules: Vec<Clause<'a>>,
+    pub explanations: Vec<Explaining<'a>>,
+}
+
+/// An `explain` or a `doubt` rule.
+pub struct Explaining<'a> {
+    pub clause: Clause<'a>,
+    pub within_s: Option<u64>,
+    /// One for each plain atom.
+    pub marks: Vec<Marks<'a>>,
+}
+
+/// `changed` before an atom, and the variable after its `at`.
+pub struct Marks<'a> {
+    pub changed: Option<Word<'a>>,
+    pub at: Option<Word<'a>>,
 }
 
 pub struct Declaration<'a> {
     pub kind: Kind,
+    /// The feed of an observed table. A feed's lease names itself.
+    pub feed: Option<Word<'a>>,
+    pub cites: bool,
     pub name: Word<'a>,
     /// Names and types.
     pub columns: Vec<(Word<'a>, Word<'a>)>,
@@ -58,7 +76,7 @@ pub struct Criterion<'a> {
 }
 
 pub struct Clause<'a> {
-    /// `rule` or `allow`.
+    /// `rule`, `allow`, `explain` or `doubt`.
     pub keyword: Word<'a>,
     pub name: Word<'a>,
     pub head: Call<'a>,
@@ -75,6 +93,8 @@ pub enum Literal<'a> {
     Atom(Call<'a>),
     Not(Call<'a>),
     Count(Word<'a>, Call<'a>),
+    /// The result, the variable that is added up, and the rows.
+    Sum(Word<'a>, Word<'a>, Call<'a>),
     Every(Call<'a>, Call<'a>),
     Let(Word<'a>, Term<'a>),
     /// Holds if the comparison comes out as the flag says.

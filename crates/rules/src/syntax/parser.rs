@@ -4,14 +4,15 @@ use std::cmp::Ordering;
 
 use super::lexer::tokens;
 use super::{
-    Call, Clause, Comparison, Criterion, Declaration, File, Form, Literal, Mistake, Term, Word,
-    unquote,
+    Call, Clause, Comparison, Criterion, Declaration, Explaining, File, Form, Literal, Marks,
+    Mistake, Term, Word, unquote,
 };
 use crate::Kind;
 
 const MAX_FILE_BYTES: usize = 1 << 20;
 /// In one literal or head. This bounds the depth of an expression, and so every recursion over one.
 const MAX_TERMS: usize = 128;
+const MAX_WITHIN_S: u64 = 86_400;
 const RESERVED: [&str; 6] = ["not", "in", "count", "every", "has", "me"];
 
 type Parsed<T> = Result<T, Mistake>;
@@ -21,27 +22,39 @@ struct Parser<'a> {
     tokens: Vec<Word<'a>>,
     next: usize,
     terms: usize,
+    /// Those of the plain atoms of the rule that is being read.
+    marks: Vec<Marks<'a>>,
 }
 
 pub(crate) fn parse(text: &str) -> Parsed<File<'_>> {
     if text.len() > MAX_FILE_BYTES {
         return Err(Word { text, offset: 0 }.mistake("a rule file may have at most 1 MiB"));
     }
-    let mut parser = Parser { text, tokens: tokens(text)?, next: 0, terms: 0 };
+    let mut parser = Parser { text, tokens: tokens(text)?, next: 0, terms: 0, marks: Vec::new() };
     let mut file = File::default();
     while !parser.peek().text.is_empty() {
         let keyword = parser.advance();
         match Kind::ALL.into_iter().find(|kind| kind.keyword() == keyword.text) {
-            Some(kind) => file.tables.push(parser.declaration(kind)?),
+            Some(kind) => file.tables.push(parser.declaration(kind, false)?),
+            None if keyword.text == "observed" => {
+                file.tables.push(parser.declaration(Kind::Input, true)?)
+            }
+            None if keyword.text == "feed" => file.tables.push(parser.lease()?),
+            None if matches!(keyword.text, "explain" | "doubt") => {
+                file.explanations.push(parser.clause(keyword)?)
+            }
             None if matches!(keyword.text, "rule" | "allow") => {
-                file.rules.push(parser.clause(keyword)?);
+                file.rules.push(parser.clause(keyword)?.plain()?);
             }
             None if parser.peek().text == "(" => {
                 let mistake = keyword.mistake("expected a declaration or a rule");
                 return Err(mistake.hint(format!("a rule starts `rule NAME: {keyword}(...) :-`")));
             }
             None => {
-                let known = Kind::ALL.map(Kind::keyword).into_iter().chain(["rule", "allow"]);
+                let known = Kind::ALL
+                    .map(Kind::keyword)
+                    .into_iter()
+                    .chain(["rule", "allow", "feed", "observed", "explain", "doubt"]);
                 return Err(keyword.unknown("statement", known));
             }
         }
@@ -49,8 +62,35 @@ pub(crate) fn parse(text: &str) -> Parsed<File<'_>> {
     Ok(file)
 }
 
+impl<'a> Explaining<'a> {
+    fn plain(self) -> Parsed<Clause<'a>> {
+        let mark = self.marks.iter().find_map(|marks| marks.changed.or(marks.at));
+        match mark.or(self.within_s.map(|_| self.clause.name)) {
+            Some(word) => Err(word.mistake("`changed`, `at` and `within` are for `explain` rules")),
+            None => Ok(self.clause),
+        }
+    }
+}
+
 impl<'a> Parser<'a> {
-    fn declaration(&mut self, kind: Kind) -> Parsed<Declaration<'a>> {
+    fn lease(&mut self) -> Parsed<Declaration<'a>> {
+        let name = self.name("the feed's name")?;
+        self.expect(".")?;
+        let word = |text| Word { text, ..name };
+        Ok(Declaration {
+            kind: Kind::Input,
+            feed: Some(name),
+            cites: false,
+            name,
+            columns: ["since", "until", "sequence"].map(|it| (word(it), word("int"))).into(),
+            key_columns: 0,
+            preferences: Vec::new(),
+            says: None,
+            sent: None,
+        })
+    }
+
+    fn declaration(&mut self, kind: Kind, is_observed: bool) -> Parsed<Declaration<'a>> {
         let name = self.name("a table's name")?;
         if RESERVED.contains(&name.text) {
             return Err(name.mistake(format!("`{name}` is a keyword")).hint("pick another name"));
@@ -62,12 +102,18 @@ impl<'a> Parser<'a> {
             columns.extend(self.separated(&[")"], Self::column)?);
         }
         self.expect_after_list(")")?;
+        let feed = is_observed.then(|| {
+            self.expect("from")
+                .map_err(|it| it.hint("name the feed that gives it: `from FEED`"))?;
+            self.name("a feed's name")
+        });
+        let (feed, cites) = (feed.transpose()?, is_observed && self.eat("cites"));
         let preferences =
             if self.eat("prefer") { self.separated(&[], Self::criterion)? } else { Vec::new() };
         let says = self.eat("says").then(|| self.sentence()).transpose()?;
         let sent = self.eat("sent").then(|| self.sentence()).transpose()?;
         self.expect(".")?;
-        Ok(Declaration { kind, name, columns, key_columns, preferences, says, sent })
+        Ok(Declaration { kind, feed, cites, name, columns, key_columns, preferences, says, sent })
     }
 
     fn column(&mut self) -> Parsed<(Word<'a>, Word<'a>)> {
@@ -97,25 +143,50 @@ impl<'a> Parser<'a> {
         Ok(self.advance())
     }
 
-    fn clause(&mut self, keyword: Word<'a>) -> Parsed<Clause<'a>> {
+    fn clause(&mut self, keyword: Word<'a>) -> Parsed<Explaining<'a>> {
         let name = self.name("the rule's name")?;
+        let within_s = self.eat("within").then(|| self.seconds()).transpose()?;
         let unnamed =
             |it: Mistake| it.hint(format!("a rule starts with its name: `{keyword} NAME: ...`"));
         self.expect(":").map_err(unnamed)?;
         self.terms = 0;
         let head = self.atom()?;
         if self.eat(".") {
-            return Ok(Clause { keyword, name, head, body: Vec::new() });
+            let clause = Clause { keyword, name, head, body: Vec::new() };
+            return Ok(Explaining { clause, within_s, marks: Vec::new() });
         }
         self.expect(":-")?;
         let body = self.separated(&[], |parser| {
             let start = parser.peek();
             parser.terms = 0;
+            let is_marked = start.text == "changed" && is_name(parser.peek_after().text);
+            let changed = is_marked.then(|| parser.advance());
             let literal = parser.literal()?;
+            if matches!(literal, Literal::Atom(_)) {
+                let at = parser.eat("at").then(|| parser.variable()).transpose()?;
+                parser.marks.push(Marks { changed, at });
+            } else if let Some(changed) = changed {
+                return Err(changed.mistake("only a plain atom can be `changed`"));
+            }
             Ok((parser.since(start), literal))
         })?;
         self.expect_after_list(".")?;
-        Ok(Clause { keyword, name, head, body })
+        let marks = std::mem::take(&mut self.marks);
+        Ok(Explaining { clause: Clause { keyword, name, head, body }, within_s, marks })
+    }
+
+    fn seconds(&mut self) -> Parsed<u64> {
+        let word = self.advance();
+        let seconds = word.text.strip_suffix('s').and_then(|number| number.parse().ok());
+        (seconds.filter(|seconds| (1..=MAX_WITHIN_S).contains(seconds)))
+            .ok_or_else(|| word.mistake(format!("expected a time from `1s` to `{MAX_WITHIN_S}s`")))
+    }
+
+    fn variable(&mut self) -> Parsed<Word<'a>> {
+        if !is_variable(self.peek().text) {
+            return Err(self.expected("a variable"));
+        }
+        Ok(self.advance())
     }
 
     fn literal(&mut self) -> Parsed<Literal<'a>> {
@@ -132,6 +203,14 @@ impl<'a> Parser<'a> {
         if self.eat("=") {
             return match left.form {
                 Form::Variable if self.eat("count") => Ok(Literal::Count(left.word, self.atom()?)),
+                Form::Variable
+                    if self.peek().text == "sum" && is_variable(self.peek_after().text) =>
+                {
+                    self.advance();
+                    let added = self.advance();
+                    self.expect("of")?;
+                    Ok(Literal::Sum(left.word, added, self.atom()?))
+                }
                 Form::Variable => Ok(Literal::Let(left.word, self.sum()?)),
                 _ => Err(operator
                     .mistake("`=` gives a variable its value")
@@ -284,6 +363,10 @@ impl<'a> Parser<'a> {
         self.tokens[self.next]
     }
 
+    fn peek_after(&self) -> Word<'a> {
+        self.tokens.get(self.next + 1).copied().unwrap_or(self.peek())
+    }
+
     /// Never passes the end.
     fn advance(&mut self) -> Word<'a> {
         let token = self.peek();
@@ -299,6 +382,10 @@ impl<'a> Parser<'a> {
     fn end_of_previous(&self) -> usize {
         self.tokens[..self.next].last().map_or(0, |token| token.offset + token.text.len())
     }
+}
+
+fn is_variable(text: &str) -> bool {
+    text.starts_with(|c: char| c.is_ascii_uppercase())
 }
 
 fn is_name(text: &str) -> bool {

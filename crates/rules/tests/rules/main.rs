@@ -3,6 +3,7 @@
 mod agreement;
 mod election;
 mod errors;
+mod explanations;
 mod fleet;
 mod hostile;
 mod jobs;

@@ -49,6 +49,8 @@ enum Literal {
     Not(Atom),
     /// Binds `N`.
     Count(Atom),
+    /// Binds `N` to the sum of `L`, and fails on an overflow.
+    Sum(Atom),
     Every(Atom, Atom),
     /// Binds `D`, and fails below zero.
     Difference(Term, Term),
@@ -158,7 +160,13 @@ impl Model {
             body.push(match rng.random_range(0..5) {
                 0 if !bound.contains('N') => {
                     bound.push('N');
-                    Literal::Count(atom)
+                    let has_int = atom.1.len() > usize::from(self.is_node(table, 0));
+                    if has_int && rng.random() {
+                        *atom.1.last_mut().unwrap() = Term::Variable('L');
+                        Literal::Sum(atom)
+                    } else {
+                        Literal::Count(atom)
+                    }
                 }
                 1 if !bound.contains('D') => {
                     bound.push('D');
@@ -208,6 +216,11 @@ impl Literal {
             Self::Plain(atom) => atom.matches(bindings, state),
             Self::Not(atom) => when(atom.matches(bindings, state).is_empty()),
             Self::Count(atom) => vec![with('N', atom.matches(bindings, state).len() as u64)],
+            Self::Sum(atom) => {
+                let rows = atom.matches(bindings, state);
+                let sum: u128 = rows.iter().map(|row| u128::from(row[&'L'])).sum();
+                Vec::from_iter(sum.try_into().ok().map(|sum| with('N', sum)))
+            }
             Self::Every(rows, has) => when(
                 rows.matches(bindings, state).iter().all(|row| !has.matches(row, state).is_empty()),
             ),
@@ -250,6 +263,7 @@ impl std::fmt::Display for Literal {
             Self::Plain(atom) => write!(f, "{atom}"),
             Self::Not(atom) => write!(f, "not {atom}"),
             Self::Count(atom) => write!(f, "N = count {atom}"),
+            Self::Sum(atom) => write!(f, "N = sum L of {atom}"),
             Self::Every(rows, has) => write!(f, "every {rows} has {has}"),
             Self::Difference(a, b) => write!(f, "D = {a} - {b}"),
             Self::AtMost(a, b) => write!(f, "{a} <= {b}"),

@@ -210,6 +210,17 @@ impl<'a> Search<'a> {
                 attempt.support.extend(rows.into_iter().flat_map(|row| row.support));
                 attempt.bind(name.text, &count).then_some(attempt)
             }
+            Literal::Sum(name, added, atom) => {
+                let rows = self.matches(atom, &alone);
+                let added = Term { word: *added, form: Form::Variable };
+                let sum =
+                    rows.iter().try_fold(0_u64, |sum, row| match self.value(&added, row)? {
+                        Value::Int(number) => sum.checked_add(number),
+                        _ => None,
+                    })?;
+                attempt.support.extend(rows.into_iter().flat_map(|row| row.support));
+                attempt.bind(name.text, &Value::Int(sum)).then_some(attempt)
+            }
             Literal::Every(rows, partner) => {
                 for row in self.matches(rows, &alone) {
                     attempt.support.extend(self.matches(partner, &row).pop()?.support);
@@ -345,7 +356,10 @@ fn order(a: &Value, b: &Value) -> Ordering {
 
 fn atoms<'t, 'a>(literal: &'t Literal<'a>) -> Vec<&'t Call<'a>> {
     match literal {
-        Literal::Atom(atom) | Literal::Not(atom) | Literal::Count(_, atom) => vec![atom],
+        Literal::Atom(atom)
+        | Literal::Not(atom)
+        | Literal::Count(_, atom)
+        | Literal::Sum(_, _, atom) => vec![atom],
         Literal::Every(rows, partner) => vec![rows, partner],
         Literal::Let(..) | Literal::Test(..) => Vec::new(),
     }
@@ -354,7 +368,7 @@ fn atoms<'t, 'a>(literal: &'t Literal<'a>) -> Vec<&'t Call<'a>> {
 /// The variable that a part of a body gives a value.
 fn target<'a>(literal: &Literal<'a>) -> Option<&'a str> {
     match literal {
-        Literal::Count(name, _) | Literal::Let(name, _) => Some(name.text),
+        Literal::Count(name, _) | Literal::Sum(name, ..) | Literal::Let(name, _) => Some(name.text),
         _ => None,
     }
 }

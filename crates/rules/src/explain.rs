@@ -1,0 +1,200 @@
+//! The rules of observed tables. No node runs them: a verifier does, to link what was seen.
+//!
+//! They know nothing of time. An [`Observations`] decides which tuples are near enough to count.
+
+use inquest_roster::NodeId;
+
+use crate::expr::{Env, Slot, Slots};
+use crate::plan::Probe;
+use crate::rule::{Atom, Body, Check};
+use crate::{Pattern, Program, TableId, Tuple};
+
+/// A search stops after it has tried this many rows.
+const MAX_TRIES: usize = 1 << 16;
+
+/// An `explain` or a `doubt` rule.
+#[derive(Debug)]
+pub struct Explanation {
+    pub name: String,
+    pub claim: Claim,
+    /// How long before an observation its explanation may have been seen.
+    pub within_ms: u64,
+    pub(crate) head: Atom,
+    pub(crate) body: Body,
+    /// For each plain atom, the slot of the node whose table it reads.
+    pub(crate) places: Vec<Slot>,
+}
+
+/// What a rule says about the tuples that match its head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// They rest on the plain atoms. Without any, they need no cause.
+    RestsOn,
+    /// A change that matches the plain atom with this number can set off a change of theirs.
+    Follows(usize),
+    /// The feed cannot see them all.
+    Doubt,
+}
+
+pub trait Observations {
+    type Row: Clone;
+
+    /// The tuples that stood or, if `changed`, those that a change gave or dropped. Others may be among them.
+    fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Self::Row, Tuple)>;
+
+    /// For `not`.
+    fn stands(&mut self, node: NodeId, pattern: &Pattern) -> bool;
+}
+
+/// How a branch of a search ended.
+#[derive(Debug)]
+pub enum Branch<Row> {
+    /// One row for each plain atom, and as much of the head as they determine.
+    Holds { rows: Vec<Row>, head: Pattern },
+    /// No tuple matches this atom.
+    Lacks { node: NodeId, pattern: Pattern },
+    /// The search was given up, so there may be further branches.
+    TooLarge,
+}
+
+struct Search<'a, O: Observations> {
+    program: &'a Program,
+    rule: &'a Explanation,
+    me: NodeId,
+    observations: &'a mut O,
+    env: Env,
+    rows: Vec<O::Row>,
+    tries: usize,
+    branches: Vec<Branch<O::Row>>,
+}
+
+impl Program {
+    /// In the order of the file.
+    pub fn explanations(&self) -> &[Explanation] {
+        &self.explanations
+    }
+
+    /// Runs a rule for the tuples of node `me` that match `head`. A condition on a column that
+    /// `head` leaves open is passed over.
+    pub fn explain<O: Observations>(
+        &self,
+        rule: &Explanation,
+        me: NodeId,
+        head: &Pattern,
+        observations: &mut O,
+    ) -> Vec<Branch<O::Row>> {
+        let mut search = Search::new(self, rule, me, observations);
+        let bound = (self.table_of(head).filter(|table| table.id == rule.table()))
+            .and_then(|_| rule.head.assume(head.given(), rule.body.known, &mut search.env));
+        search.run(bound)
+    }
+
+    /// The keys at node `me` for which a rule may read the tuple `cause` of node `holder`.
+    pub fn explained_by<O: Observations>(
+        &self,
+        rule: &Explanation,
+        me: NodeId,
+        (holder, cause): (NodeId, &Tuple),
+        observations: &mut O,
+    ) -> Vec<Branch<O::Row>> {
+        let mut branches = Vec::new();
+        for (atom, &place) in rule.body.atoms.iter().zip(&rule.places) {
+            let is_local = rule.body.known >> place & 1 == 1;
+            if atom.space != cause.space() || is_local != (holder == me) {
+                continue;
+            }
+            let mut search = Search::new(self, rule, me, observations);
+            search.env.bind(place, &holder.0.to_be_bytes());
+            let known = rule.body.known | 1 << place;
+            let bound = atom.assume_bytes(cause.columns(), known, &mut search.env);
+            branches.extend(search.run(bound));
+        }
+        branches
+    }
+}
+
+impl Explanation {
+    /// That of its head.
+    pub fn table(&self) -> TableId {
+        TableId(self.head.space / 2)
+    }
+
+    /// Whether what matches its head needs no cause.
+    pub fn is_origin(&self) -> bool {
+        self.claim == Claim::RestsOn && self.body.atoms.is_empty()
+    }
+
+    /// Whether it reads a table in a plain atom at another node or, if not `remotely`, at its own.
+    pub fn reads(&self, table: TableId, remotely: bool) -> bool {
+        let mut atoms = self.body.atoms.iter().zip(&self.places);
+        atoms.any(|(atom, place)| {
+            atom.space / 2 == table.0 && (self.body.known >> place & 1 == 0) == remotely
+        })
+    }
+}
+
+impl<'a, O: Observations> Search<'a, O> {
+    fn new(program: &'a Program, rule: &'a Explanation, me: NodeId, source: &'a mut O) -> Self {
+        let (mut env, rows, branches) = (Env::default(), Vec::new(), Vec::new());
+        env.start(me, &rule.body.constants);
+        Self { program, rule, me, observations: source, env, rows, tries: 0, branches }
+    }
+
+    fn run(mut self, bound: Option<Slots>) -> Vec<Branch<O::Row>> {
+        if let Some(bound) = bound {
+            self.descend(bound, 0);
+        }
+        self.branches.extend((self.tries > MAX_TRIES).then_some(Branch::TooLarge));
+        self.branches
+    }
+
+    /// Atoms run as they are written, and each condition as soon as it can. `done` has a bit for
+    /// each condition that has. Recurses once for each plain atom.
+    fn descend(&mut self, mut bound: Slots, mut done: u64) {
+        let Explanation { head, body, places, claim, .. } = self.rule;
+        let is_due = |at: usize, bound: Slots, done: u64| {
+            done >> at & 1 == 0 && body.filters[at].needs & !bound == 0
+        };
+        while let Some(at) = (0..body.filters.len()).find(|&at| is_due(at, bound, done)) {
+            let check = &body.filters[at].check;
+            let passes = match check {
+                Check::Not(Probe { atom, .. }) => {
+                    let pattern = self.pattern(atom, bound);
+                    !self.observations.stands(self.me, &pattern)
+                }
+                _ => check.computes(&mut self.env, check.gives() & !bound != 0),
+            };
+            if !passes {
+                return;
+            }
+            (bound, done) = (bound | check.gives(), done | 1 << at);
+        }
+        let at = self.rows.len();
+        let Some(atom) = body.atoms.get(at) else {
+            let head = self.pattern(head, bound);
+            return self.branches.push(Branch::Holds { rows: self.rows.clone(), head });
+        };
+        let Some(&node) = self.env.get(places[at]).first_chunk() else { return };
+        let (node, pattern) = (NodeId(u16::from_be_bytes(node)), self.pattern(atom, bound));
+        let (probe, height, mut any) = (Probe::new(atom, None, bound), self.env.height(), false);
+        let changed = *claim == Claim::Follows(at);
+        for (row, tuple) in self.observations.rows(node, &pattern.keys_only(), changed) {
+            self.tries += 1;
+            if self.tries > MAX_TRIES {
+                return;
+            }
+            if probe.unify(&tuple, &mut self.env) {
+                any = true;
+                self.rows.push(row);
+                self.descend(bound | atom.slots(), done);
+                self.rows.pop();
+            }
+            self.env.cut(height);
+        }
+        self.branches.extend((!any).then_some(Branch::Lacks { node, pattern }));
+    }
+
+    fn pattern(&self, atom: &Atom, bound: Slots) -> Pattern {
+        atom.pattern(self.program.table_at(atom.space), atom.given(bound), &self.env)
+    }
+}
