@@ -35,8 +35,7 @@ impl Bench {
         for &(prefix, origin) in hot.iter().take(HOT_PREFIXES) {
             incidents.extend(self.hot_incidents(prefix, origin, &mut filters));
         }
-        let time = self.write_inputs(filters.clone()).await?;
-        incidents.iter_mut().for_each(|incident| incident.time = time);
+        self.write_inputs(filters.clone()).await?;
         Ok((incidents, filters))
     }
 
