@@ -13,13 +13,14 @@ use inquest_check::{Cluster, Question, Subject};
 use crate::guard::Client;
 
 /// Probes, and the small steps that go with a question, would bury the questions.
-const ROUTINE: [&str; 7] = [
+const ROUTINE: [&str; 8] = [
     "/ready",
     "/metrics",
     "/api/status",
     "/api/tables",
     "/api/horizon",
     "/api/present",
+    "/api/progress",
     "/api/leads",
 ];
 /// How much of any text that a client chooses is logged.

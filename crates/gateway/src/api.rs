@@ -38,6 +38,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/tables", get(tables))
         .route("/api/horizon", get(horizon))
         .route("/api/proof", post(proof))
+        .route("/api/progress", post(progress))
         .route("/api/present", post(present))
         .route("/api/leads", post(leads))
         .route("/api/{verb}", get(ask))
@@ -150,6 +151,10 @@ async fn proof(
     let (question, known_seals): (Question, Vec<_>) = decoded(body, "question").await?;
     asked.set(&question, &gateway.asker.cluster());
     gateway.answer(question, move |_, inquiry| format::proven(inquiry, &known_seals)).await
+}
+
+async fn progress(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {
+    Ok(inquest_roster::encode(&gateway.stage(&decoded(body, "question").await?)))
 }
 
 async fn present(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use crate::admission::{Admission, Place};
-use crate::sharing::Sharing;
+use crate::sharing::{Progress, Sharing};
 use crate::{Limits, Problem};
 
 /// Well within the time for which an asker reuses a seal, so that no question has to fetch one.
@@ -73,6 +73,11 @@ impl Gateway {
         reply
     }
 
+    /// How far a question has got, if somebody is waiting for its answer.
+    pub fn stage(&self, question: &Question) -> Option<Stage> {
+        self.walks.stage(&encode(question))
+    }
+
     /// [`Asker::present`], which waits in the queue and takes no turn.
     pub async fn present(&self, node: Option<NodeId>) -> Result<Time, Problem> {
         let _place = self.admission.enter().inspect_err(|_| self.counts.lock().turned_away += 1)?;
@@ -90,7 +95,9 @@ impl Gateway {
         question: Question,
         write: impl FnOnce(&Self, &Arc<Inquiry>) -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let inquiry = self.walks.join(encode(&question), self.clone().walk(question)).await?;
+        let key = encode(&question);
+        let inquiry =
+            self.walks.join(key, |progress| self.clone().walk(question, progress)).await?;
         let (answer, gateway) = (&inquiry.answer, self.clone());
         let items = answer.vertices.len() + answer.tuples.len() + answer.stats.nodes;
         let size = Size::Findings(FINDINGS_PER_ITEM * items);
@@ -98,10 +105,18 @@ impl Gateway {
     }
 
     /// A question that turns out large leaves the queue of small ones, for one of its own kind.
-    async fn walk(self: Arc<Self>, question: Question) -> Result<Arc<Inquiry>, Problem> {
+    async fn walk(
+        self: Arc<Self>,
+        question: Question,
+        progress: Progress,
+    ) -> Result<Arc<Inquiry>, Problem> {
+        progress.lock().is_waiting = true;
         let place = self.admit(self.await_seal(&question)).await?;
         let (started, grown) = (Instant::now(), SetOnce::new());
-        let watch = |stage: Stage| _ = stage.is_large.then(|| grown.set(()));
+        let watch = |stage: Stage| {
+            *progress.lock() = stage;
+            _ = stage.is_large.then(|| grown.set(()));
+        };
         let moving = async {
             grown.wait().await;
             drop(place);

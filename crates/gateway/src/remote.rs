@@ -16,7 +16,7 @@ use hyper_util::rt::TokioExecutor;
 use inquest_check::seal::Uncertified;
 use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
 use inquest_net::Lead;
-use inquest_query::in_front;
+use inquest_query::{Stage, in_front};
 use inquest_roster::{NodeId, Rosters, Time, decode, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ use crate::{Cause, Problem, Token};
 const MAX_REPLY_BYTES: usize = 1 << 30;
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
 const REPLY_WAIT: Duration = Duration::from_secs(300);
+const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// A gateway uses several seals at a time, for windows of different ages.
 const KEPT_SEALS: usize = 8;
 
@@ -133,6 +134,26 @@ impl Remote {
                 Ok(T::default())
             }
             reply => decode(&reply?).map_err(|_| self.garbled()),
+        }
+    }
+
+    /// Like [`Remote::ask`], telling `watch` now and then how far the gateway says that it has got. None
+    /// means that its part is done.
+    pub async fn ask_watched(
+        &self,
+        question: &Question,
+        watch: impl Fn(Option<Stage>),
+    ) -> Result<(Answer, Proof), RemoteError> {
+        let mut answer = std::pin::pin!(self.ask(question));
+        loop {
+            let stage = async {
+                tokio::time::sleep(PROGRESS_EVERY).await;
+                self.post_if_routed("/api/progress", encode(question)).await
+            };
+            tokio::select! {
+                answer = &mut answer => return answer,
+                stage = stage => stage.into_iter().for_each(&watch),
+            }
         }
     }
 

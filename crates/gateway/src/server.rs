@@ -78,6 +78,7 @@ impl Server {
             return Err(ListenError::NeedsToken(address.to_owned()));
         }
         let (asker, key) = (Asker::open(dir)?, dir.operator_key()?.public());
+        let asker = asker.fitted_to(inquest_node::memory_bytes().unwrap_or(0));
         let cluster = asker.cluster();
         let operator = cluster.roster().operators.iter().find(|operator| operator.key == key);
         let operator = operator.ok_or(ListenError::Unlisted)?.name.clone();

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use inquest_check::{Answer, ChangeKind, Cluster, save_answer};
 use inquest_gateway::Remote;
 use inquest_net::Dir;
 use inquest_query::screen::Screen;
-use inquest_query::{Asker, Noted, Query, Source, Typed, Verb, unless_starved, with_early_cause};
+use inquest_query::{
+    Asker, Noted, Query, Source, Stage, Typed, Verb, unless_starved, with_early_cause,
+};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
 use tokio::time::Instant;
@@ -157,14 +159,8 @@ async fn ask_nodes(
     let (began, asker) = (Instant::now(), Asker::open(dir)?);
     let typed = Typed::read(&asker, verb, query, &local_now()).await??;
 
-    let style = ProgressStyle::with_template("{spinner} {human_pos} checks done")?;
-    let bar = ProgressBar::new_spinner().with_style(style);
-    let progress = |stage: inquest_query::Stage| {
-        if bar.elapsed() > QUIET {
-            bar.set_position(stage.checks as u64);
-        }
-    };
-    let inquiry = asker.ask_watched(typed.question.clone(), progress);
+    let bar = spinner()?;
+    let inquiry = asker.ask_watched(typed.question.clone(), |stage| show_stage(&bar, Some(stage)));
     let inquiry = unless_starved(began, showing_cause(&asker, &typed, inquiry, &bar)).await;
     bar.finish_and_clear();
     let inquiry = inquiry??;
@@ -194,9 +190,16 @@ async fn ask_gateway(
     let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
     let (began, known) = (Instant::now(), remote.cluster());
     let typed = Typed::read(remote, verb, query, &local_now()).await??;
-    let bar = ProgressBar::hidden();
-    let asked = showing_cause(remote, &typed, remote.ask(&typed.question), &bar);
-    let (answer, proof) = unless_starved(began, asked).await??;
+    let bar = spinner()?;
+    let asked = async {
+        match bar.is_hidden() {
+            true => remote.ask(&typed.question).await,
+            false => remote.ask_watched(&typed.question, |stage| show_stage(&bar, stage)).await,
+        }
+    };
+    let asked = unless_starved(began, showing_cause(remote, &typed, asked, &bar)).await;
+    bar.finish_and_clear();
+    let (answer, proof) = asked??;
     report(&answer, &typed.review(remote, &answer).await?, typed.names_clock, json)?;
     let rosters = remote.cluster().rosters().clone();
     if rosters.supersedes(known.rosters()) {
@@ -206,6 +209,22 @@ async fn ask_gateway(
         write(&path, save_answer(&answer, &proof, &rosters, &key))?;
     }
     Ok(exit::of_answer(&answer))
+}
+
+/// It shows only on a terminal.
+fn spinner() -> anyhow::Result<ProgressBar> {
+    Ok(ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg}")?))
+}
+
+/// There is no stage once a gateway has done its part.
+fn show_stage(bar: &ProgressBar, stage: Option<Stage>) {
+    if bar.elapsed() > QUIET {
+        bar.set_message(match stage {
+            Some(Stage { is_waiting: true, .. }) => "waiting for its turn".to_owned(),
+            Some(Stage { checks, .. }) => format!("{} checks done", HumanCount(checks as u64)),
+            None => "checking the proof".to_owned(),
+        });
+    }
 }
 
 /// On a terminal, the cause of a slow answer is shown as soon as it is checked.

@@ -43,5 +43,5 @@ pub use gauges::Footprint;
 pub use handler::RequestHandler;
 pub use inquest_proto::{Author, Change as Changed};
 pub use serving::{Plainly, Reply, Serving};
-pub use start::{Hooks, Node, raise_open_file_limit, run, start};
+pub use start::{Hooks, Node, memory_bytes, raise_open_file_limit, run, start};
 pub use subscription::{Subscription, Update};

@@ -18,6 +18,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
+pub use self::host::memory_bytes;
 use crate::app::Writes;
 use crate::board::Board;
 use crate::clock::Clock;

@@ -81,6 +81,12 @@ impl Asker {
         Ok(Self(Arc::new(Inner { client, key, seals, pinned, leads, walker })))
     }
 
+    /// Lets as many large questions run at once as a machine with this much memory has room and cores for.
+    pub fn fitted_to(self, memory_bytes: usize) -> Self {
+        self.walker().budget().grow_to_fit(memory_bytes as u64, rayon::current_num_threads());
+        self
+    }
+
     pub fn client(&self) -> &Client {
         &self.0.client
     }

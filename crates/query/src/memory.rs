@@ -12,8 +12,13 @@ use tokio::time::{Instant, timeout_at};
 const MIB: u64 = 1 << 20;
 /// The most that a question holds without a slot.
 const SMALL_BYTES: u64 = 16 * MIB;
-/// The most that a question of each further class holds, and how many of them run at once.
-const CLASSES: [(u64, usize); 4] = [(32 * MIB, 64), (128 * MIB, 16), (512 * MIB, 4), (u64::MAX, 1)];
+/// The most that a question of each further class holds, and how many of them run at once on a small machine.
+const CLASSES: [(u64, usize); 5] =
+    [(32 * MIB, 64), (128 * MIB, 16), (512 * MIB, 4), (2048 * MIB, 1), (u64::MAX, 1)];
+/// On a larger one, each large class but the last may take this part of the memory.
+const ONE_CLASS_IN: u64 = 6;
+/// With fewer cores each, more large questions at once would only all finish later.
+const CORES_PER_SLOT: usize = 2;
 /// From this class on, a question gives way to all others.
 pub(crate) const LARGE: usize = 2;
 /// What a byte that was moved, and a finding, take in memory.
@@ -33,6 +38,14 @@ impl Default for Budget {
 }
 
 impl Budget {
+    /// Call this at most once.
+    pub fn grow_to_fit(&self, memory_bytes: u64, cores: usize) {
+        for (slots, (bytes, least)) in self.0.iter().zip(CLASSES).skip(LARGE) {
+            let fitting = (memory_bytes / ONE_CLASS_IN / bytes) as usize;
+            slots.add_permits(fitting.min(cores / CORES_PER_SLOT).saturating_sub(least));
+        }
+    }
+
     /// A slot of this class, or else the class to wait for. A question that is known to be large holds
     /// its slot for long, so below the large classes it gets only half of the first.
     pub fn try_take(&self, class: usize, is_large: bool) -> Result<Slot, usize> {
@@ -78,13 +91,27 @@ mod tests {
         let (budget, mut slot) = (Budget::default(), Slot::default());
         assert_eq!(slot.outgrown_by(MIB, 0, 1_000), None);
         assert_eq!(slot.outgrown_by(MIB, 100 * MIB, 0), Some(1));
-        for (bytes, class) in [(2 * MIB, 0), (10 * MIB, 1), (20 * MIB, 2), (200 * MIB, 3)] {
+        for (bytes, class) in
+            [(2 * MIB, 0), (10 * MIB, 1), (20 * MIB, 2), (200 * MIB, 3), (300 * MIB, 4)]
+        {
             assert_eq!(slot.outgrown_by(bytes, 0, 0), Some(class));
             slot = budget.try_take(class, false).ok().unwrap();
             assert_eq!(slot.outgrown_by(bytes, 0, 0), None);
         }
         let free = budget.0.each_ref().map(|slots| slots.available_permits());
-        assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, CLASSES[2].1, 0]);
+        assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, CLASSES[2].1, CLASSES[3].1, 0]);
+    }
+
+    #[test]
+    fn more_large_questions_run_at_once_as_far_as_both_memory_and_cores_allow() {
+        for (gib, cores, slots) in
+            [(8, 32, [4, 1]), (128, 2, [4, 1]), (32, 32, [10, 2]), (128, 32, [16, 10])]
+        {
+            let budget = Budget::default();
+            budget.grow_to_fit(gib << 30, cores);
+            let free = budget.0.each_ref().map(|slots| slots.available_permits());
+            assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, slots[0], slots[1], 1]);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -86,7 +86,7 @@ fn shut_out_others(data: &Path, socket: Option<&Path>) -> io::Result<()> {
 
 /// The memory of the machine, or less if a container or a service manager has set a limit.
 #[cfg(target_os = "linux")]
-pub(super) fn memory_bytes() -> Option<usize> {
+pub fn memory_bytes() -> Option<usize> {
     let system = rustix::system::sysinfo();
     let machine = (system.totalram as usize).saturating_mul(system.mem_unit as usize);
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
@@ -94,7 +94,7 @@ pub(super) fn memory_bytes() -> Option<usize> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn memory_bytes() -> Option<usize> {
+pub fn memory_bytes() -> Option<usize> {
     None
 }
 
