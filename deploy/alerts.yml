@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: Too few witnesses hold the log of {{ $labels.instance }}. Check its network and their disks.
 
+      - alert: InquestFeedLag
+        expr: inquest_feed_lag_seconds > 10
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The feed of {{ $labels.instance }} is dead or behind, so its answers have gaps. Check its tap.
+
       - alert: InquestUnreplayedBlocks
         expr: inquest_unreplayed_blocks > 30
         for: 5m

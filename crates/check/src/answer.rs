@@ -58,6 +58,9 @@ pub struct Answer {
     /// `effects` of a liar: the vertices that rest on a false step and still stand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tainted: Option<Vec<String>>,
+    /// The observations that nothing accounts for. That is no fault: a daemon may have a bug.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unexplained: Vec<String>,
     /// Why-not only.
     pub outcome: Option<Outcome>,
     /// Set if the answer rests on finding no earlier change, and the search for one stopped at this
@@ -188,6 +191,38 @@ pub struct Vertex {
     /// The false step, gap or reset behind which this vertex was found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub behind: Option<String>,
+    /// Set if a feed saw it. `time` is then the feed's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observed: Option<Box<Observed>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observed {
+    pub logged: String,
+    /// The feed did not see the change, but found that it had been made.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub found: bool,
+    /// None for the start of `effects`.
+    pub basis: Option<Basis>,
+}
+
+/// How an observation is accounted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    /// By what another node signed for.
+    Matched,
+    /// By other observations, under a rule.
+    Explained,
+    /// By what its feed cites.
+    Cited,
+    /// The rules ask for no cause.
+    Origin,
+    /// It has its grounds, but nothing that was seen set it off.
+    Unprompted,
+    Unexplained,
+    /// A gap hides it.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

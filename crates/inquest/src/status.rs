@@ -158,11 +158,20 @@ fn summary(fleet: &Fleet) -> String {
         [] => String::new(),
         nodes => format!("COPIES  too few whole copies of the logs of {}\n", names(nodes)),
     };
+    let lapsed = fleet.lapsed_feeds.iter().map(|it| match &it.until {
+        Some(until) => format!("{} at {} since {until}", it.feed, it.node),
+        None => format!("{} at {}", it.feed, it.node),
+    });
+    let feeds = match &lapsed.collect::<Vec<_>>()[..] {
+        [] => String::new(),
+        lapsed => format!("FEEDS   nothing from {}\n", names(lapsed)),
+    };
     let recovery = fleet.needs_recovery.iter().map(|why| format!("RECOVER {}\n", printable(why)));
     lines.join("\n")
         + "\n"
         + &recovery.collect::<String>()
         + &short
+        + &feeds
         + &waiting.collect::<String>()
         + more
 }

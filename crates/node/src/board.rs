@@ -1,5 +1,6 @@
 //! What a node's threads publish for one another.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Instant;
@@ -8,7 +9,8 @@ use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster};
 use inquest_proto::copies::Replays;
 use inquest_proto::{Phase, Status};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
+use inquest_rules::TableId;
 use inquest_seal::Sealing;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -33,6 +35,9 @@ pub(crate) struct Board {
     pub sealed_version: AtomicU32,
     pub shifts: Mutex<ShiftLog>,
     pub waking: Mutex<Waking>,
+    /// How far each feed has got since the process started, by the machine's clock.
+    pub leases: Mutex<BTreeMap<TableId, Time>>,
+    pub started: Time,
 }
 
 impl Board {
@@ -52,6 +57,8 @@ impl Board {
             sealed_version,
             shifts,
             waking,
+            leases: Mutex::default(),
+            started: Time::now(),
         }
     }
 

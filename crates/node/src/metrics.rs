@@ -12,6 +12,7 @@ use hyper_util::service::TowerToHyperService;
 use inquest_check::FaultKind;
 use inquest_proto::Phase;
 use inquest_roster::{COPIES, Time};
+use inquest_rules::Observed;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -53,8 +54,20 @@ impl Monitored for Gauges {
 
     fn measure(&self, page: &mut Page) {
         own_log(&self.board, page);
+        feeds(&self.board, page);
         cluster(self, page);
         machine(self, page);
+    }
+}
+
+fn feeds(board: &Board, page: &mut Page) {
+    let (cluster, leases) = (board.cluster(), board.leases.lock());
+    let feeds = cluster.latest_program().tables().iter();
+    let feeds = feeds.filter(|table| table.observed == Some(Observed::Lease));
+    let oldest = feeds.map(|feed| leases.get(&feed.id).copied().unwrap_or(board.started)).min();
+    if let Some(oldest) = oldest {
+        let lag_s = Time::now().ms_since(oldest) as f64 / 1e3;
+        page.add("feed_lag_seconds", "How far the slowest feed is behind", lag_s);
     }
 }
 

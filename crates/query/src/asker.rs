@@ -121,6 +121,14 @@ impl Asker {
         self.0.seals.covering(self.client(), time, SEAL_WAIT).await
     }
 
+    /// Feeds are read a little past the window. Without such a seal, that is a gap.
+    async fn seal_to_answer(&self, question: &Question) -> Result<Certified, AskError> {
+        let seal = self.seal_for(question.scope.to).await?;
+        let needed = question.needs_horizon(self.cluster().latest_program());
+        let waits = (question.scope.to..needed).contains(&seal.horizon());
+        Ok(if waits { self.seal_for(needed).await.unwrap_or(seal) } else { seal })
+    }
+
     /// How far the cluster's time was ahead at each of these real times.
     pub async fn leads(&self, times: [Time; 2]) -> [Lead; 2] {
         self.0.leads.at(self.client(), times).await
@@ -154,7 +162,7 @@ impl Asker {
         let Inner { pinned, walker, .. } = &*self.0;
         let is_dated = !matches!(question.subject, Subject::Event { .. });
         let newest =
-            if is_dated { self.seal_for(question.scope.to).await? } else { self.seal().await? };
+            if is_dated { self.seal_to_answer(&question).await? } else { self.seal().await? };
         let cluster = self.cluster();
         let seal = if is_dated {
             self.check_retention(question.scope.from, &newest)?;

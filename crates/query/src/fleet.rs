@@ -61,6 +61,9 @@ pub struct Fleet {
     /// The nodes whose logs have too few whole copies, on their own word or their keepers'.
     #[serde(default)]
     pub short_of_copies: Vec<String>,
+    /// The feeds that have stopped, or are behind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lapsed_feeds: Vec<crate::LapsedFeed>,
     /// Whether enough notaries replied for one to be correct. If not, more faults may be proven.
     pub faults_complete: bool,
     /// One for each node and kind of fault, under the key that the node has now.
@@ -151,7 +154,10 @@ impl Asker {
             admitted
                 .extend(blocks.map(|loss| (row.head.signer, loss.from.plus_ms(1)..=loss.until)));
         }
-        let short = self.short_of_copies(&seal, &reports, &admitted).await;
+        let (short, lapsed_feeds) = tokio::join!(
+            self.short_of_copies(&seal, &reports, &admitted),
+            self.lapsed_feeds(&seal)
+        );
         // A retired node has no vote to withhold.
         let retired = retired.into_iter().map(|(node, it)| (node, Sealing { halt: None, ..it }));
         let sealing =
@@ -195,6 +201,7 @@ impl Asker {
             not_serving: unserved.into_iter().map(|node| roster.name(node)).collect(),
             short_of_copies: short.into_iter().map(|node| roster.name(node)).collect(),
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
+            lapsed_feeds,
             faults_complete,
             faults,
             lost,

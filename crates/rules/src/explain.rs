@@ -19,6 +19,8 @@ pub struct Explanation {
     pub claim: Claim,
     /// How long before an observation its explanation may have been seen.
     pub within_ms: u64,
+    /// Whether the feed always sees a cause before its effect, so that no later change is a trigger.
+    pub in_order: bool,
     pub(crate) head: Atom,
     pub(crate) body: Body,
     /// For each plain atom, the slot of the node whose table it reads.

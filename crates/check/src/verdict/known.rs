@@ -45,6 +45,9 @@ impl<'w> Graph<'w> {
     pub fn owners(&self) -> HashSet<NodeId> {
         let vertices = self.vertices.iter().map(|vertex| vertex.id.node());
         let listed = self.held.iter().map(|(node, _)| *node);
+        let (asked, pattern) = self.question.subject.about();
+        let table = pattern.and_then(|it| self.cluster.latest_program().table(it.table()));
+        let listed = listed.chain(asked.filter(|_| table.is_some_and(|it| it.is_observed())));
         vertices.chain(listed).chain(self.changes.map(|(node, _)| node)).collect()
     }
 

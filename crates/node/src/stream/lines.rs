@@ -9,6 +9,7 @@ use inquest_rules::{TableId, Value};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::observations::{Cited, Lease, Sight};
 use crate::subscription::Part;
 use crate::{App, Applied, Author, Changed};
 
@@ -20,7 +21,14 @@ const ABANDONED: &str = "the state was read too slowly while other watchers wait
 
 pub(super) enum Incoming {
     Blank,
-    Batch { id: u64, changes: Vec<Change>, author: Option<Author>, urgent: bool },
+    /// The first `leases` of the changes are the node's own addition.
+    Batch {
+        id: u64,
+        changes: Vec<Change>,
+        leases: usize,
+        author: Option<Author>,
+        urgent: bool,
+    },
     Watch(Vec<TableId>),
 }
 
@@ -42,6 +50,15 @@ struct Line<'a> {
     #[serde(default)]
     urgent: bool,
     watch: Option<Vec<String>>,
+    /// When a feed saw the changes, in Unix milliseconds by this machine's clock.
+    seen: Option<u64>,
+    // Says that the feed did not see the changes happen. Off because most are seen. It gains no
+    // speed; journal/observed-tables.md has the design.
+    #[serde(default)]
+    found: bool,
+    #[serde(default)]
+    cites: Vec<Cited>,
+    lease: Option<Lease>,
 }
 
 /// Any line with an id, even if its texts are not Unicode.
@@ -109,7 +126,8 @@ pub(super) struct Shown {
 
 impl Incoming {
     /// An error is the line to send back. No part of such a line takes effect.
-    pub fn parse(text: &[u8], cluster: &Cluster) -> Result<Self, Outgoing> {
+    pub fn parse(text: &[u8], app: &App) -> Result<Self, Outgoing> {
+        let cluster = &*app.cluster();
         if text.trim_ascii().is_empty() {
             return Ok(Self::Blank);
         }
@@ -117,11 +135,13 @@ impl Incoming {
             let id = serde_json::from_slice(text).ok().map(|line: Numbered| line.id);
             Outgoing::error(id, &error.to_string())
         })?;
-        let Line { id, who, why, urgent, .. } = line;
+        let Line { id, mut who, why, urgent, seen, found, cites, lease, .. } = line;
+        let sight = Sight { seen, found, cites, lease };
         let parsed = match (id, line.changes, line.watch) {
-            (Some(id), Some(edits), None) => changes(&edits, cluster).map(|changes| {
+            (Some(id), Some(edits), None) => changes(&edits, cluster).and_then(|mut changes| {
+                let leases = sight.stamp(&mut changes, &mut who, app)?;
                 let author = (!who.is_empty() || !why.is_empty()).then_some(Author { who, why });
-                Self::Batch { id, changes, author, urgent }
+                Ok(Self::Batch { id, changes, leases, author, urgent })
             }),
             (_, None, Some(names)) => tables(&names, cluster).map(Self::Watch),
             _ => Err("a line has either `id` and `changes`, or `watch`".into()),
@@ -151,6 +171,7 @@ impl Outgoing {
     /// `room` has a permit for each change of the batch.
     pub fn logged(
         id: u64,
+        leases: usize,
         outcome: &Result<Applied, Refusal>,
         mut room: OwnedSemaphorePermit,
     ) -> Self {
@@ -158,7 +179,9 @@ impl Outgoing {
             Ok(Applied { time, rejected }) => {
                 let _room = room.split(rejected.len());
                 let rejected = rejected.iter().cloned();
-                let rejected = rejected.map(|(index, reason)| Rejected { index, reason }).collect();
+                let rejected = rejected
+                    .map(|(index, reason)| Rejected { index: index.saturating_sub(leases), reason })
+                    .collect();
                 Self::Logged { id, time: time.to_string(), rejected, _room }
             }
             Err(refusal) => Self::Error { id: Some(id), message: refusal.to_string() },

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod lines;
+mod observations;
 
 use std::fs::{self, Permissions};
 use std::io;
@@ -43,6 +44,9 @@ const MAX_QUEUED: usize = 1_024;
 const MAX_OPEN_CHANGES: usize = 8 * MAX_WRITE_TUPLES;
 /// Beyond this many, as in a long partition, a batch is reported as unconfirmed at once.
 const MAX_UNCONFIRMED: usize = 100_000;
+
+/// A batch's id, how many leases go before its changes, its ticket, and its room.
+type Submitted = (u64, usize, Ticket, OwnedSemaphorePermit);
 
 /// Call while holding the data folder, which shows that a socket left at `path` is not this node's.
 pub(crate) fn bind(path: &Path) -> anyhow::Result<UnixListener> {
@@ -135,7 +139,7 @@ async fn read(
     app: &App,
     reader: &mut OwnedReadHalf,
     mut turn: Turn,
-    submitted: mpsc::Sender<(u64, Ticket, OwnedSemaphorePermit)>,
+    submitted: mpsc::Sender<Submitted>,
     watches: mpsc::Sender<Vec<TableId>>,
     replies: mpsc::Sender<Outgoing>,
 ) -> io::Result<()> {
@@ -156,10 +160,10 @@ async fn read(
             let socket = reader.get_ref().as_ref().as_fd().try_clone_to_owned()?;
             return PlainStream::from(socket).shutdown(Shutdown::Read);
         }
-        match Incoming::parse(&line, &app.cluster()) {
+        match Incoming::parse(&line, app) {
             Ok(Incoming::Blank) => {}
             Ok(Incoming::Watch(tables)) => drop(watches.send(tables).await),
-            Ok(Incoming::Batch { id, changes, author, urgent }) => {
+            Ok(Incoming::Batch { id, changes, leases, author, urgent }) => {
                 turn.wait().await;
                 let count = changes.len().min(MAX_WRITE_TUPLES) as u32;
                 let room =
@@ -168,7 +172,7 @@ async fn read(
                 // Replies that nobody will read hold up no batch.
                 tokio::select! {
                     biased;
-                    _ = submitted.send((id, ticket, room)) => {}
+                    _ = submitted.send((id, leases, ticket, room)) => {}
                     () = turn.hang_up() => {}
                 }
             }
@@ -187,13 +191,13 @@ async fn next_line(
 }
 
 async fn report_logged(
-    mut submitted: mpsc::Receiver<(u64, Ticket, OwnedSemaphorePermit)>,
+    mut submitted: mpsc::Receiver<Submitted>,
     logged: mpsc::Sender<(u64, Ticket)>,
     replies: mpsc::Sender<Outgoing>,
 ) {
-    while let Some((id, mut ticket, room)) = submitted.recv().await {
+    while let Some((id, leases, mut ticket, room)) = submitted.recv().await {
         let outcome = ticket.logged().await;
-        let _ = replies.send(Outgoing::logged(id, &outcome, room)).await;
+        let _ = replies.send(Outgoing::logged(id, leases, &outcome, room)).await;
         ticket.forget_rejections();
         if outcome.is_ok() && logged.try_send((id, ticket)).is_err() {
             let message = "too many earlier batches wait for witnesses".into();

@@ -18,7 +18,7 @@ use inquest_check::{Answer, Certified, Cluster, Question, Scope, Subject, Verifi
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Kind, Pattern};
+use inquest_rules::{Kind, Observed, Pattern};
 use itertools::Itertools;
 use jiff::Zoned;
 use tokio::time::{Instant, timeout_at};
@@ -85,7 +85,10 @@ impl Query {
             && program.tables().iter().all(|table| table.name != RESET);
         let is_table = !is_resets && !self.tuple.iter().all(is_all);
         let pattern = if is_table { self.pattern(cluster)? } else { None };
-        let inputs = program.tables().iter().filter(|table| table.kind == Kind::Input);
+        let inputs = program
+            .tables()
+            .iter()
+            .filter(|table| table.kind == Kind::Input && table.observed != Some(Observed::Lease));
         let inputs = inputs.filter_map(|table| program.pattern(table.id, &[]).ok()).collect_vec();
         let first_input = inputs.first().cloned();
         let (tuple, keys) = match &pattern {

@@ -2,6 +2,7 @@
 
 mod bursts;
 mod effects;
+mod observed;
 mod trail;
 mod waits;
 mod why_not;
@@ -67,6 +68,7 @@ impl<'a> Screen<'a> {
             let hint = "`inquest history --from` goes further back";
             self.line("OLDER", format!("changes before {from} were not searched; {hint}"));
         }
+        self.observations();
         for limit in &self.answer.limits {
             self.line("LIMIT", limit.clone());
         }

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use foldhash::{HashMap, HashSet};
-use inquest_check::answer::{Folded, Kind, Status, Vertex};
+use inquest_check::answer::{Basis, Folded, Kind, Status, Vertex};
 use itertools::Itertools;
 
 use super::{Screen, deed, printable, words};
@@ -163,6 +163,11 @@ impl<'a> Screen<'a> {
         };
         let mut row = format!("{time:<12}  {:<7} {deed}", vertex.node);
         row.extend(words::runner_up(vertex).filter(|_| vertex.live.is_none()));
+        row += match vertex.observed.as_ref().and_then(|it| it.basis) {
+            Some(Basis::Matched) => "  [signed at both ends]",
+            Some(Basis::Unexplained) => "  [UNEXPLAINED]",
+            _ => "",
+        };
         match (vertex.status, &vertex.reason) {
             (Status::Faulty, _) => row += "  [FAULTY]",
             (Status::Unverified, Some(reason)) if self.text.contains(reason) => {

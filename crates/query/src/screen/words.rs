@@ -7,7 +7,7 @@ const DEFAULT_LOOKBACK_MS: u64 = 7 * 86_400_000;
 
 /// What the node did, to follow its name.
 pub fn deed(vertex: &Vertex) -> String {
-    let is_given = vertex.self_reported && vertex.kind != Kind::Reset;
+    let is_given = vertex.self_reported && vertex.kind != Kind::Reset && vertex.observed.is_none();
     match &vertex.note {
         Some(note) if is_given => format!("{} (by {note})", bare_deed(vertex)),
         Some(note) => format!("{} ({note})", bare_deed(vertex)),
@@ -21,6 +21,8 @@ pub(super) fn bare_deed(vertex: &Vertex) -> String {
     let said = vertex.sentence.as_ref().unwrap_or(tuple);
     let is_send = vertex.rule.as_deref() == Some("send");
     match (vertex.kind, vertex.withdrawal) {
+        (Kind::Input, _) if vertex.observed.is_some() => format!("saw: {said}"),
+        (Kind::Retract, _) if vertex.observed.is_some() => format!("saw the end of: {said}"),
         (Kind::Input, _) => format!("put {tuple}"),
         (Kind::Retract, _) => format!("dropped {tuple}"),
         (Kind::Choice, _) => format!("chose {tuple}"),

@@ -45,6 +45,7 @@ pub struct File<'a> {
 pub struct Explaining<'a> {
     pub clause: Clause<'a>,
     pub within_s: Option<u64>,
+    pub in_order: bool,
     /// One for each plain atom.
     pub marks: Vec<Marks<'a>>,
 }

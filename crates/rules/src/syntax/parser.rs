@@ -65,8 +65,11 @@ pub(crate) fn parse(text: &str) -> Parsed<File<'_>> {
 impl<'a> Explaining<'a> {
     fn plain(self) -> Parsed<Clause<'a>> {
         let mark = self.marks.iter().find_map(|marks| marks.changed.or(marks.at));
-        match mark.or(self.within_s.map(|_| self.clause.name)) {
-            Some(word) => Err(word.mistake("`changed`, `at` and `within` are for `explain` rules")),
+        match mark.or((self.within_s.is_some() || self.in_order).then_some(self.clause.name)) {
+            Some(word) => {
+                Err(word
+                    .mistake("`changed`, `at`, `within` and `in order` are for `explain` rules"))
+            }
             None => Ok(self.clause),
         }
     }
@@ -146,6 +149,7 @@ impl<'a> Parser<'a> {
     fn clause(&mut self, keyword: Word<'a>) -> Parsed<Explaining<'a>> {
         let name = self.name("the rule's name")?;
         let within_s = self.eat("within").then(|| self.seconds()).transpose()?;
+        let in_order = self.eat("in").then(|| self.expect("order")).transpose()?.is_some();
         let unnamed =
             |it: Mistake| it.hint(format!("a rule starts with its name: `{keyword} NAME: ...`"));
         self.expect(":").map_err(unnamed)?;
@@ -153,7 +157,7 @@ impl<'a> Parser<'a> {
         let head = self.atom()?;
         if self.eat(".") {
             let clause = Clause { keyword, name, head, body: Vec::new() };
-            return Ok(Explaining { clause, within_s, marks: Vec::new() });
+            return Ok(Explaining { clause, within_s, in_order, marks: Vec::new() });
         }
         self.expect(":-")?;
         let body = self.separated(&[], |parser| {
@@ -172,7 +176,7 @@ impl<'a> Parser<'a> {
         })?;
         self.expect_after_list(".")?;
         let marks = std::mem::take(&mut self.marks);
-        Ok(Explaining { clause: Clause { keyword, name, head, body }, within_s, marks })
+        Ok(Explaining { clause: Clause { keyword, name, head, body }, within_s, in_order, marks })
     }
 
     fn seconds(&mut self) -> Parsed<u64> {

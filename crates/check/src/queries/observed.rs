@@ -1,0 +1,317 @@
+//! Observed tables, read by the times at which their feed saw them.
+//!
+//! An observation is logged at or after its own time, and perhaps long after. A feed's lease says
+//! how far it has got, so what was seen up to a time lies before the first lease that passes it.
+
+use foldhash::HashMap;
+use inquest_log::{Key, Reach, Read, Record, Version};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Cause, Observed, Pattern, Tuple, Value};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::changes::{SNAPSHOTS_FOR_ONE, belongs, superseded, under_prefix, unsearched, versions};
+use super::{Finding, Loss, first_that_holds};
+use crate::observed::Stamp;
+use crate::{Claim, Scope, View};
+
+/// The most changes of one span.
+const MAX_CHANGES: usize = 16_384;
+/// How many of the latest records a search for last changes reads.
+const MAX_LAST: usize = 256;
+/// How many runs of a feed are told apart in one span. The time before them counts as unseen.
+const MAX_RUNS: usize = 16;
+/// The first stretch of log that is searched for a lease. Each further one is eight times as long.
+const FIRST_STRETCH_MS: u64 = 1_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ObservedQuery {
+    /// What stood at `from`, and each change from then until `to`.
+    Span { keys: Pattern, from: Time, to: Time },
+    /// The last change of each key by then, within the lookback, or else what stands.
+    Last { keys: Pattern, to: Time },
+    /// The record, if it is an observation.
+    Record(Position),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Seen {
+    /// In the order of the log. Of those before the span, only the last of each key that stood.
+    pub observations: Vec<Observation>,
+    /// Whether older changes were left out.
+    pub is_cut: bool,
+    /// A search for last changes stopped at this time, short of the lookback.
+    pub unsearched: Option<Time>,
+    /// Times at which the feed did not run, latest first. They never fill.
+    pub holes: Vec<(Time, Time)>,
+    /// Set if the sealed log has what the feed saw only up to this time, or nothing if it is 0.
+    pub behind: Option<Time>,
+    pub offence: Option<Claim>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Observation {
+    pub position: Position,
+    pub logged: Time,
+    pub stamp: Stamp,
+    /// The key alone unless `present`.
+    pub tuple: Tuple,
+    pub present: bool,
+    pub before: Option<Tuple>,
+    pub note: Option<String>,
+    /// Whether it is older than the lookback.
+    pub standing: bool,
+}
+
+struct Lease {
+    position: Position,
+    since: Time,
+    until: Time,
+}
+
+struct Feed<'a> {
+    view: &'a View<'a>,
+    lease: Pattern,
+}
+
+impl ObservedQuery {
+    pub(super) fn run(&self, view: &View, scope: &Scope) -> Read<Finding> {
+        let mut seen = Seen::default();
+        let (keys, from, to) = match self {
+            Self::Span { keys, from, to } => (keys, (*from).max(scope.cutoff()).min(*to), *to),
+            Self::Last { keys, to } => (keys, *to, *to),
+            &Self::Record(position) => {
+                seen.observations.extend(Observation::read(view, &view.log.record(position)?)?);
+                return Ok(Finding::Observed(Box::new(seen)));
+            }
+        };
+        let Some(feed) = Feed::of(view, keys) else { return Ok(Finding::Observed(Box::new(seen))) };
+        let start = view.position_after(from.minus_ms(1))?;
+        let passing = feed.first_past(to)?;
+        let end = passing.as_ref().map_or(view.head.body.end, |lease| lease.position);
+        let logged_by =
+            passing.as_ref().map(|lease| view.log.record(lease.position)).transpose()?;
+        let logged_by = logged_by.map_or(view.head.body.closed, |record| record.time);
+        if let Some(loss) = Loss::during(view, from, logged_by)? {
+            return Ok(Finding::Lost(loss));
+        }
+        match self {
+            Self::Last { .. } => seen.read_last(view, keys, end, to)?,
+            _ => seen.read_span(view, keys, start..end.max(start), (from, to))?,
+        }
+        let last = match passing {
+            Some(passing) => Some(passing),
+            None => feed.before(end).inspect(|last| {
+                seen.behind = Some(last.as_ref().map_or(Time(0), |last| last.until));
+            })?,
+        };
+        let earliest = match (self, seen.observations.last()) {
+            (Self::Last { .. }, Some(last)) => last.stamp.seen.max(scope.cutoff()),
+            _ => from,
+        };
+        seen.holes = last.map(|last| feed.holes(last, earliest)).transpose()?.unwrap_or_default();
+        Ok(Finding::Observed(Box::new(seen)))
+    }
+}
+
+impl Seen {
+    fn read_span(
+        &mut self,
+        view: &View,
+        keys: &Pattern,
+        positions: std::ops::Range<Position>,
+        (from, to): (Time, Time),
+    ) -> Read<()> {
+        let (changes, is_cut) = versions(view, keys, positions.clone(), MAX_CHANGES)?;
+        let first = changes.first().filter(|_| is_cut).map_or(positions.start, |it| it.position);
+        let mut held = HashMap::<Key, usize>::default();
+        let mut all = Vec::<Option<Observation>>::new();
+        let standing = view.indexed(keys, first)?.into_iter().sorted_by_key(|it| it.position);
+        for version in standing.chain(changes) {
+            let record = match version.position < first {
+                true => view.log.standing(version.position, first)?,
+                false => view.log.record(version.position)?,
+            };
+            let Some(mut new) = self.filed(view, &version, &record)? else { continue };
+            let old = held.get(&version.key).and_then(|&at| all.get_mut(at));
+            if let Some(old) = old {
+                new.follow(old.as_ref());
+                old.take_if(|_| new.stamp.seen < from);
+            }
+            held.insert(version.key, all.len());
+            all.push(Some(new));
+        }
+        let is_shown =
+            |it: &Observation| it.stamp.seen <= to && (it.present || it.stamp.seen >= from);
+        (self.observations, self.is_cut) =
+            (all.into_iter().flatten().filter(is_shown).collect(), is_cut);
+        Ok(())
+    }
+
+    fn read_last(&mut self, view: &View, keys: &Pattern, end: Position, to: Time) -> Read<()> {
+        let reach = Reach { snapshots: SNAPSHOTS_FOR_ONE, ..Reach::ALL };
+        let mut limit = if keys.is_exact() { 1 } else { MAX_LAST };
+        loop {
+            let found = under_prefix(view, keys, view.floor.min(end)..end, limit, reach)?;
+            (self.is_cut, self.unsearched) =
+                (found.versions.len() >= MAX_LAST, unsearched(view, found.cut_at)?);
+            for version in found.versions.iter().rev().filter(|it| belongs(keys, it)) {
+                if self.observations.iter().all(|later| later.tuple.key() != &version.key[..]) {
+                    let observation = self.filed(view, version, &view.cause(version.position)?)?;
+                    self.observations.extend(observation.filter(|it| it.stamp.seen <= to));
+                }
+            }
+            if !self.observations.is_empty() || found.versions.len() < limit || self.is_cut {
+                break;
+            }
+            limit = MAX_LAST;
+        }
+        if self.observations.is_empty() && !self.is_cut {
+            for version in view.indexed(keys, end)? {
+                let record = view.log.standing(version.position, end)?;
+                let observation = self.filed(view, &version, &record)?;
+                self.observations.extend(observation.filter(|it| it.stamp.seen <= to));
+            }
+        }
+        self.observations.sort_by_key(|it| (it.stamp.seen, it.position));
+        for last in self.observations.iter_mut().filter(|it| !it.standing) {
+            last.before = before(view, &view.cause(last.position)?)?;
+        }
+        Ok(())
+    }
+
+    /// The record, if it is what the index says.
+    fn filed(
+        &mut self,
+        view: &View,
+        version: &Version,
+        record: &Record,
+    ) -> Read<Option<Observation>> {
+        let claim = match Observation::of(view, record) {
+            _ if record.entry.key() != Some((version.key.clone(), version.live)) => {
+                Claim::Misindexed { key: version.key.clone(), before: version.position + 1 }
+            }
+            None => Claim::DoesNotFollow { position: version.position },
+            sound => return Ok(sound),
+        };
+        self.offence = self.offence.take().or(first_that_holds(view, [claim])?);
+        Ok(None)
+    }
+}
+
+impl Observation {
+    pub fn seen(&self) -> Time {
+        self.stamp.seen
+    }
+
+    /// What it gave or, if it is a drop, what it took away.
+    pub fn subject(&self) -> &Tuple {
+        self.before.as_ref().filter(|_| !self.present).unwrap_or(&self.tuple)
+    }
+
+    fn read(view: &View, record: &Record) -> Read<Option<Self>> {
+        Self::of(view, record)
+            .map(|it| Ok(Self { before: before(view, record)?, ..it }))
+            .transpose()
+    }
+
+    /// Without `before`.
+    fn of(view: &View, record: &Record) -> Option<Self> {
+        let inquest_log::Entry::Event { event, note } = &record.entry else { return None };
+        let program = view.cluster.latest_program();
+        let is_observed =
+            matches!(program.table(event.tuple.table())?.observed?, Observed::From(_));
+        program.validate(&event.tuple, event.present).ok()?;
+        let (who, stamp) = note.as_ref().map_or(("", None), |note| Stamp::split(&note.who));
+        let words = [who, note.as_ref().map_or("", |note| &note.why)];
+        let mut stamp = stamp.unwrap_or(Stamp { seen: record.time, ..Stamp::default() });
+        stamp.seen = stamp.seen.min(record.time);
+        (is_observed && event.cause == Cause::Input).then(|| Self {
+            position: record.position,
+            logged: record.time,
+            stamp,
+            tuple: event.tuple.clone(),
+            present: event.present,
+            before: None,
+            note: Some(words.iter().filter(|it| !it.is_empty()).join(": "))
+                .filter(|it| !it.is_empty()),
+            standing: record.position < view.floor,
+        })
+    }
+
+    /// The changes of one key keep the order of the log, whatever the feed's clock did.
+    fn follow(&mut self, previous: Option<&Self>) {
+        self.before = previous.filter(|it| it.present).map(|it| it.tuple.clone());
+        self.stamp.seen = previous.map_or(self.stamp.seen, |it| it.seen().max(self.seen()));
+    }
+}
+
+fn before(view: &View, record: &Record) -> Read<Option<Tuple>> {
+    record.entry.event().map_or(Ok(None), |event| superseded(view, record.position, event))
+}
+
+impl<'a> Feed<'a> {
+    fn of(view: &'a View<'a>, keys: &Pattern) -> Option<Self> {
+        let program = view.cluster.latest_program();
+        let Observed::From(lease) = program.table(keys.table())?.observed? else { return None };
+        Some(Self { view, lease: program.pattern(lease, &[]).ok()? })
+    }
+
+    /// The lease that stood before a position.
+    fn before(&self, position: Position) -> Read<Option<Lease>> {
+        let Some(record) = self.view.standing(self.lease.prefix(), position)? else {
+            return Ok(None);
+        };
+        let event = record.entry.event().filter(|event| self.lease.matches(&event.tuple));
+        let values = event.map(|event| self.view.cluster.latest_program().values(&event.tuple));
+        Ok(match values.as_deref() {
+            Some(&[Some(Value::Int(since)), Some(Value::Int(until)), _]) => {
+                let until = Time(until).min(record.time);
+                Some(Lease { position: record.position, since: Time(since).min(until), until })
+            }
+            _ => None,
+        })
+    }
+
+    /// The first lease that covers a later time, if one is sealed. Leases never go back.
+    fn first_past(&self, time: Time) -> Read<Option<Lease>> {
+        let closed = self.view.head.body.closed;
+        let (mut low, mut stretch_ms) =
+            (self.view.position_after(time.min(closed))?, FIRST_STRETCH_MS);
+        let mut passing = loop {
+            let until = time.plus_ms(stretch_ms).min(closed);
+            let high = self.view.position_after(until)?;
+            match self.before(high)?.filter(|lease| lease.until > time) {
+                Some(passing) => break passing,
+                None if until == closed => return Ok(None),
+                None => (low, stretch_ms) = (high, stretch_ms.saturating_mul(8)),
+            }
+        };
+        while low < passing.position {
+            let middle = low.midpoint(passing.position) + 1;
+            match self.before(middle)?.filter(|it| it.until > time && it.position < middle) {
+                Some(earlier) => passing = earlier,
+                None => low = middle,
+            }
+        }
+        Ok(Some(passing))
+    }
+
+    /// The times between the feed's runs, from that of `lease` back to `from`.
+    fn holes(&self, mut lease: Lease, from: Time) -> Read<Vec<(Time, Time)>> {
+        let mut holes = Vec::new();
+        for run in 1..=MAX_RUNS {
+            if lease.since <= from {
+                break;
+            }
+            let first = self.first_past(lease.since.minus_ms(1))?;
+            let first = first.map_or(lease.position, |it| it.position.min(lease.position));
+            let earlier = self.before(first)?.filter(|_| run < MAX_RUNS);
+            let ended = earlier.as_ref().map_or(Time(0), |earlier| earlier.until);
+            holes.extend((ended < lease.since).then_some((ended, lease.since)));
+            let Some(earlier) = earlier else { break };
+            lease = earlier;
+        }
+        Ok(holes)
+    }
+}

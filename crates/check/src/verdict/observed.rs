@@ -1,0 +1,261 @@
+//! Questions about observed tables. `docs/observed.md` says what the answers mean.
+//!
+//! An observation is its node's own word, like an input. It is verified once it is read from a
+//! sealed log and linked to the question by the program's `explain` rules. Nothing here accuses a
+//! node for what it saw: what no rule accounts for is marked, and ends the trail.
+
+mod absences;
+mod account;
+mod effects;
+mod reading;
+mod render;
+mod trails;
+
+use foldhash::HashMap;
+use inquest_roster::{NodeId, Time};
+use inquest_rules::{Observed, Pattern, Program};
+use itertools::Itertools;
+
+use self::reading::Sighting;
+use super::gaps::GapReason;
+use super::graph::{Body, Graph, Id, Trust};
+use super::{CHANGES_BESIDE, CHANGES_IN_HISTORY};
+use crate::answer::{Basis, Outcome};
+use crate::queries::{Finding, Observation, ObservedQuery, QUIET_MS};
+use crate::{ChangeKind, LogQuery, Scope, Subject};
+
+/// How far back a burst is followed from its last change.
+const LONGEST_BURST_MS: u64 = 120_000;
+const MAX_VERTICES: usize = 50_000;
+
+struct Inquiry<'g, 'w> {
+    graph: &'g mut Graph<'w>,
+    program: &'w Program,
+    scope: Scope,
+    found: Found<'w>,
+    /// The vertices whose own grounds have yet to be looked for, each with a time at which it stood.
+    conditions: Vec<(usize, Time)>,
+}
+
+/// What an answer says beside its graph.
+#[derive(Default)]
+pub(super) struct Found<'w> {
+    /// By vertex, with the rule that gave it.
+    bases: HashMap<usize, (Basis, Option<&'w str>)>,
+    causes: Vec<usize>,
+    outcome: Option<Outcome>,
+    /// `effects`: the drops that lasted.
+    lost: Vec<usize>,
+    /// The window's, oldest first.
+    changes: Vec<Sighting<'w>>,
+    more_changes: bool,
+    listed_changes: usize,
+    nearest: Vec<Sighting<'w>>,
+    unsearched: Option<Time>,
+    /// Latest first, each with its causes if it is explained.
+    bursts: Vec<(Vec<Sighting<'w>>, Vec<usize>)>,
+    is_burst_cut: bool,
+}
+
+impl<'w> Graph<'w> {
+    /// Builds the graph, unless the question is about another kind of table.
+    pub fn explain_observed(&mut self) -> Option<Found<'w>> {
+        let (program, question) = (self.cluster.latest_program(), self.question);
+        let is_observed =
+            |table: &inquest_rules::Table| matches!(table.observed, Some(Observed::From(_)));
+        let event = match (&question.subject, question.subject.about().1) {
+            (&Subject::Event { node, position }, _) if program.tables().iter().any(is_observed) => {
+                let dated = LogQuery::Dated { position, kept_from: self.verifier.kept_from };
+                let Finding::Dated(Some(_)) = self.query(node, dated, None)? else { return None };
+                let query = LogQuery::Observed(Box::new(ObservedQuery::Record(position)));
+                let Finding::Observed(seen) = self.query(node, query, None)? else { return None };
+                Some(Sighting { node, it: seen.observations.first()? })
+            }
+            (_, Some(pattern)) if program.table(pattern.table()).is_some_and(is_observed) => None,
+            _ => return None,
+        };
+        let (scope, found, conditions) = (question.scope, Found::default(), Vec::new());
+        let mut inquiry = Inquiry { graph: self, program, scope, found, conditions };
+        match event {
+            Some(event) => inquiry.explain_root(event),
+            None => inquiry.start(&question.subject),
+        }
+        inquiry.follow_conditions();
+        Some(inquiry.found)
+    }
+}
+
+impl<'w> Inquiry<'_, 'w> {
+    fn start(&mut self, subject: &'w Subject) {
+        match *subject {
+            Subject::Get { node, ref pattern } => self.list_held(node, pattern),
+            Subject::Find { ref pattern } => {
+                self.graph.fleet().into_iter().for_each(|node| self.list_held(node, pattern));
+            }
+            Subject::History { node, ref pattern } => {
+                self.list_changes(node, pattern, None);
+                self.found.listed_changes = CHANGES_IN_HISTORY.into();
+            }
+            Subject::Why { node, ref pattern, change } => {
+                self.list_changes(node, pattern, change)
+                    .into_iter()
+                    .for_each(|it| self.explain_root(it));
+            }
+            Subject::WhyLate { node, ref pattern } => {
+                self.list_changes(node, pattern, None)
+                    .into_iter()
+                    .for_each(|it| self.explain_root(it));
+            }
+            Subject::Burst { node, ref pattern } => {
+                self.list_changes(node, pattern, None)
+                    .into_iter()
+                    .for_each(|it| self.explain_burst(it));
+            }
+            Subject::Effects { node, pattern: Some(ref pattern) } => {
+                self.list_changes(node, pattern, None)
+                    .into_iter()
+                    .for_each(|it| self.follow_effects(it));
+            }
+            Subject::WhyNot { node, ref pattern } => self.explain_absence(node, pattern),
+            Subject::WhyStill { node, ref pattern } => self.explain_stay(node, pattern),
+            Subject::Effects { pattern: None, .. } | Subject::Event { .. } | Subject::Members => {}
+        }
+    }
+
+    fn list_held(&mut self, node: NodeId, pattern: &Pattern) {
+        let held = self.held(node, pattern, None);
+        self.graph.held.extend(held.iter().map(|held| (node, &held.it.tuple)));
+    }
+
+    /// What matched at the end of the window. Whatever the feed may have missed is a gap.
+    fn held(&mut self, node: NodeId, pattern: &Pattern, under: Option<usize>) -> Vec<Sighting<'w>> {
+        let to = self.scope.to;
+        let Some(pattern) = self.prefixes(node, pattern).pop() else { return Vec::new() };
+        self.doubt(node, &pattern, to, under);
+        let spells = self.covered(node, &pattern.keys_only(), to, to, under);
+        let held = spells.into_iter().filter(|spell| spell.end.is_none()).map(|spell| spell.start);
+        let held = held.filter(|held| pattern.matches(&held.it.tuple));
+        held.sorted_by_key(|held| held.it.tuple.key()).collect()
+    }
+
+    /// For an address, the prefixes that cover it, down to the longest that stood at the end of the window.
+    fn prefixes(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Pattern> {
+        let (mut all, to) = (pattern.covering(), self.scope.to);
+        if all.len() > 1 {
+            let stands = |it: &Pattern| !self.standing(node, &it.keys_only(), to).is_empty();
+            let longest = all.iter().map(stands).collect_vec().iter().position(|&stands| stands);
+            all.truncate(longest.map_or(all.len(), |longest| longest + 1));
+        }
+        all
+    }
+
+    /// Lists the window's changes or, for an instant, the last one. Returns the last.
+    fn list_changes(
+        &mut self,
+        node: NodeId,
+        pattern: &Pattern,
+        kind: Option<ChangeKind>,
+    ) -> Option<Sighting<'w>> {
+        let (Scope { from, to, .. }, mut changes) = (self.scope, Vec::new());
+        let prefixes = self.prefixes(node, pattern);
+        let is_wanted = |change: &Sighting| {
+            let mut sides = std::iter::once(&change.it.tuple).chain(&change.it.before);
+            kind.is_none_or(|kind| kind == change.kind())
+                && sides.any(|side| prefixes.iter().any(|pattern| pattern.matches(side)))
+        };
+        for keys in prefixes.iter().map(Pattern::keys_only) {
+            self.doubt(node, &keys, to, None);
+            let is_plain = kind.is_none() && pattern.keys_only() == *pattern;
+            let seen = match self.scope.is_instant() {
+                true if is_plain => self.last(node, &keys, to, None),
+                true => self.changes(node, &keys, (self.scope.cutoff(), to), to, None),
+                false => self.changes(node, &keys, (from, to), from, None),
+            };
+            changes.extend(seen.into_iter().filter(is_wanted));
+        }
+        changes.sort_by_key(Sighting::order);
+        if self.scope.is_instant() {
+            changes.drain(..changes.len().saturating_sub(1));
+        } else if changes.is_empty() {
+            let earlier = self.quietly(|this| {
+                let keys = prefixes.iter().map(Pattern::keys_only);
+                keys.flat_map(|keys| this.last(node, &keys, to, None)).collect_vec()
+            });
+            self.found
+                .nearest
+                .extend(earlier.0.into_iter().filter(is_wanted).max_by_key(Sighting::order));
+            self.found.unsearched = None;
+        }
+        (self.found.changes, self.found.listed_changes) = (changes, CHANGES_BESIDE.into());
+        self.found.changes.last().copied()
+    }
+
+    fn explain_root(&mut self, change: Sighting<'w>) {
+        let root = self.vertex(change, None);
+        self.graph.root = Some(root);
+        let cause = self.follow_trail(root, change);
+        self.found.causes.extend(cause);
+    }
+
+    /// Explains the last and the first change of the last burst, and of a window that began with another value.
+    fn explain_burst(&mut self, last: Sighting<'w>) {
+        self.explain_root(last);
+        let Some(key) = self.program.pattern_of_key(last.it.tuple.key()) else { return };
+        let from = last.it.seen().minus_ms(LONGEST_BURST_MS).min(self.scope.from);
+        let span = (from, last.it.seen());
+        let (mut changes, _) =
+            self.quietly(|this| this.changes(last.node, &key, span, span.1, None));
+        changes.retain(|change| change.it.position < last.it.position);
+        changes.push(last);
+        let is_near = |a: &Sighting, b: &Sighting| b.it.seen().ms_since(a.it.seen()) < QUIET_MS;
+        let bursts = changes.chunk_by(is_near).rev().enumerate();
+        let is_asked = |(at, burst): &(usize, &[Sighting])| {
+            *at == 0 || burst.last().is_some_and(|it| it.it.seen() >= self.scope.from)
+        };
+        let bursts = bursts.take_while(is_asked).map(|(_, burst)| (burst.to_vec(), Vec::new()));
+        self.found.bursts = bursts.collect();
+        let first = self.found.bursts[0].0[0];
+        self.found.is_burst_cut =
+            first.it.seen().ms_since(from) < QUIET_MS && from < self.scope.from;
+        if !self.scope.is_instant() || first.it.before.is_some() || last.it.present {
+            let start = self.vertex(first, None);
+            self.graph.starts.push(start);
+            let cause = self.follow_trail(start, first);
+            self.found.causes.extend(cause);
+        }
+        self.found.bursts[0].1 = self.found.causes.clone();
+    }
+
+    /// The vertex of an observation, added if it is new.
+    fn vertex(&mut self, Sighting { node, it }: Sighting<'w>, under: Option<usize>) -> usize {
+        let at = self.graph.add(Id::Record(node, it.position), Body::Observed(it), under);
+        let vertex = &mut self.graph.vertices[at];
+        vertex.before = vertex.before.or(it.before.as_ref());
+        vertex.trust.lower_to(Trust::Verified);
+        if let Some(under) = under.filter(|&under| !self.graph.vertices[under].next.contains(&at)) {
+            self.graph.vertices[under].next.push(at);
+        }
+        at
+    }
+
+    fn observation(&self, at: usize) -> Option<Sighting<'w>> {
+        let vertex = &self.graph.vertices[at];
+        let it: &'w Observation =
+            if let Body::Observed(it) = vertex.body { it } else { return None };
+        Some(Sighting { node: vertex.id.node(), it })
+    }
+
+    /// Whether the answer may grow further. If not, that is a gap.
+    fn has_room(&mut self, under: usize) -> bool {
+        let has_room = self.graph.vertices.len() < MAX_VERTICES;
+        if !has_room {
+            let node = self.graph.vertices[under].id.node();
+            self.graph.gap(
+                node,
+                None,
+                GapReason::Limit("the answer has too many observations; narrow the question"),
+            );
+        }
+        has_room
+    }
+}

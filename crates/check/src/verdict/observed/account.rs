@@ -1,0 +1,300 @@
+//! What accounts for one observation: the tuples that it rests on, and the change that set it off.
+//!
+//! Feeds see related things in either order, so the rules run on all that stood near the
+//! observation, and the nearest match wins.
+
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Tuple;
+use inquest_rules::explain::{Branch, Claim, Explanation};
+use itertools::Itertools;
+
+use super::Inquiry;
+use super::reading::{Around, Lookup, Sighting, Spell};
+use crate::answer::Basis;
+use crate::observed::AFTER_MS;
+use crate::verdict::gaps::{Gap, GapReason};
+
+/// Within this time, a feed's order and its clock say little about what came first.
+const PROMPT_MS: u64 = 1_000;
+/// Before an observation is called unexplained, the feeds must have run this long on each side of it.
+const PATIENCE_MS: u64 = 5_000;
+
+pub(super) struct Account<'w> {
+    pub basis: Basis,
+    pub rule: Option<&'w str>,
+    pub grounds: Vec<Sighting<'w>>,
+    pub trigger: Option<Sighting<'w>>,
+}
+
+/// One way in which a rule holds.
+#[derive(Clone)]
+struct Way<'w> {
+    rule: &'w Explanation,
+    /// The rule's place among the others.
+    rank: usize,
+    rows: Vec<Spell<'w>>,
+}
+
+/// A change that may have set the observation off.
+struct Candidate<'w> {
+    change: Sighting<'w>,
+    rule: &'w Explanation,
+}
+
+struct Search<'a, 'g, 'w> {
+    inquiry: &'a mut Inquiry<'g, 'w>,
+    change: Sighting<'w>,
+    at: Time,
+    after_ms: u64,
+    under: usize,
+    lookups: Vec<Lookup<'w>>,
+}
+
+impl Account<'_> {
+    pub fn of(basis: Basis) -> Self {
+        Self { basis, rule: None, grounds: Vec::new(), trigger: None }
+    }
+}
+
+impl<'w> Inquiry<'_, 'w> {
+    /// For a change, with `stood` None; or for a tuple that `stood` at some time, which has no trigger.
+    /// No change on the `trail` that led here is taken for the trigger.
+    pub fn account(
+        &mut self,
+        change: Sighting<'w>,
+        stood: Option<Time>,
+        trail: &[Sighting<'w>],
+        under: usize,
+    ) -> Account<'w> {
+        if !change.it.stamp.cites.is_empty() {
+            return self.cited(change, trail, under);
+        }
+        let at = stood.unwrap_or(change.it.seen());
+        let wanted = self.graph.wanted.len();
+        let mut after_ms = AFTER_MS;
+        loop {
+            let ((mut account, lookups), mut gaps) = self.quietly(|inquiry| {
+                let mut search =
+                    Search { inquiry, change, at, after_ms, under, lookups: Vec::new() };
+                (search.run(stood.is_none(), trail), search.lookups)
+            });
+            if self.graph.wanted.len() > wanted {
+                return Account::of(Basis::Unknown);
+            }
+            gaps.extend(
+                self.quietly(|this| this.note_missed(&account, change, at, &lookups, under)).1,
+            );
+            if account.trigger.is_some_and(|trigger| ends_here(change, trigger)) {
+                gaps.retain(|gap| gap.node == change.node);
+            }
+            if account.basis == Basis::Unexplained && gaps.is_empty() && after_ms < PATIENCE_MS {
+                after_ms = PATIENCE_MS;
+                continue;
+            }
+            // What has yet to be read may hold a nearer explanation.
+            let is_open = gaps.iter().any(|gap| gap.retry() || gap.is_undone_lookup());
+            if is_open || !gaps.is_empty() && account.basis == Basis::Unexplained {
+                account = Account::of(Basis::Unknown);
+            } else if !gaps.is_empty() && account.trigger.is_none() && stood.is_none() {
+                account.basis = Basis::Unknown;
+            }
+            self.graph.gaps.extend(gaps.into_iter().map(|gap| Gap { under: Some(under), ..gap }));
+            return account;
+        }
+    }
+
+    /// Lists what the feeds may have missed, of all that would make for another account.
+    fn note_missed(
+        &mut self,
+        account: &Account,
+        change: Sighting,
+        at: Time,
+        lookups: &[Lookup],
+        under: usize,
+    ) {
+        let rests_on_absence = matches!(account.basis, Basis::Unexplained | Basis::Unprompted);
+        let span = match account.trigger.map(|trigger| trigger.it.seen()) {
+            Some(seen) => (seen.min(at), seen.max(at)),
+            None if rests_on_absence => (at.minus_ms(PATIENCE_MS), at.plus_ms(AFTER_MS)),
+            None => (at, at),
+        };
+        for Lookup { node, keys, seen } in lookups.iter().unique_by(|it| (it.node, &it.keys)) {
+            self.note_unseen(*node, keys, seen, span, Some(under));
+            if rests_on_absence && (*node != change.node || keys.table() != change.it.tuple.table())
+            {
+                self.doubt(*node, keys, at, Some(under));
+            }
+        }
+    }
+
+    /// The feed's own word on what led to a change. The latest of those set it off.
+    fn cited(&mut self, change: Sighting<'w>, trail: &[Sighting], under: usize) -> Account<'w> {
+        let (mut grounds, earlier_gaps) = (Vec::new(), self.graph.gaps.len());
+        for (node, key) in &change.it.stamp.cites {
+            let Some(keys) = self.program.pattern_of_key(key) else { continue };
+            let is_own = *node == change.node && key[..] == *change.it.tuple.key();
+            let to = change.it.seen().minus_ms(u64::from(is_own));
+            grounds.extend(self.last(*node, &keys, to, Some(under)).pop());
+        }
+        if self.graph.gaps[earlier_gaps..].iter().any(Gap::retry) {
+            return Account::of(Basis::Unknown);
+        }
+        grounds.retain(|ground| !trail.iter().any(|it| it.is(ground)));
+        let trigger = grounds.iter().copied().max_by_key(Sighting::order);
+        let basis = if trigger.is_some() { Basis::Cited } else { Basis::Unexplained };
+        Account { basis, rule: None, grounds, trigger }
+    }
+
+    /// The gap of a change that its feed did not see.
+    pub fn note_found(&mut self, Sighting { node, it }: Sighting, under: usize) {
+        let reason = format!("its feed found that at {}, and did not see it happen", it.seen());
+        self.graph.gap(node, Some(under), GapReason::Doubt { reason, retry: false });
+    }
+}
+
+/// Whether a tuple went at once after a change at its own node. No other node can know better.
+fn ends_here(change: Sighting, trigger: Sighting) -> bool {
+    let (at, seen) = (change.it.seen(), trigger.it.seen());
+    !change.it.present
+        && trigger.node == change.node
+        && seen <= at
+        && at.ms_since(seen) < PROMPT_MS / 4
+}
+
+impl<'w> Search<'_, '_, 'w> {
+    fn run(&mut self, wants_trigger: bool, trail: &[Sighting]) -> Account<'w> {
+        let (it, at) = (self.change.it, self.at);
+        let has_rules = self.rules().any(|(_, rule)| rule.claim == Claim::RestsOn);
+        let new = if it.present { self.ways(&it.tuple, Claim::RestsOn) } else { Vec::new() };
+        let way = nearest(new, at, at).pop();
+        if it.present && has_rules && way.is_none() {
+            return Account::of(Basis::Unexplained);
+        }
+        let grounds = way.iter().flat_map(|way| &way.rows).map(|row| row.start).collect_vec();
+        let mut rule = way.as_ref().map(|way| way.rule);
+        let mut trigger = None;
+        if wants_trigger {
+            let previous = self.previous();
+            let old = it.before.iter().flat_map(|old| self.ways(old, Claim::RestsOn)).collect_vec();
+            let old = nearest(old, previous.unwrap_or(Time(0)), at);
+            let mut candidates = self.candidates(way.as_ref(), &old, previous);
+            candidates.retain(|it| !it.rule.in_order || it.change.it.seen() <= at);
+            candidates.retain(|it| !trail.iter().any(|later| later.is(&it.change)));
+            let best = candidates.iter().min_by_key(|it| self.cost(it));
+            trigger = best.map(|best| best.change);
+            rule = rule.filter(|it| !it.is_origin()).or(best.map(|it| it.rule)).or(rule);
+            rule = rule.or(old.first().map(|way| way.rule));
+        }
+        let is_remote = |it: &Sighting| it.node != self.change.node;
+        let is_matched =
+            grounds.iter().any(is_remote) || !it.present && trigger.as_ref().is_some_and(is_remote);
+        let basis = match trigger {
+            _ if is_matched && (trigger.is_some() || !wants_trigger) => Basis::Matched,
+            Some(_) => Basis::Explained,
+            None if !has_rules || rule.is_some_and(Explanation::is_origin) => Basis::Origin,
+            None if wants_trigger => Basis::Unprompted,
+            None => Basis::Explained,
+        };
+        Account { basis, rule: rule.map(|rule| &*rule.name), grounds, trigger }
+    }
+
+    /// What gave the new tuple, what ended the old one, and failing those the rules with `changed`.
+    fn candidates(
+        &mut self,
+        new: Option<&Way<'w>>,
+        old: &[Way<'w>],
+        previous: Option<Time>,
+    ) -> Vec<Candidate<'w>> {
+        let it = self.change.it;
+        let is_since =
+            |change: &Sighting| previous.is_none_or(|at| change.it.seen().plus_ms(PROMPT_MS) > at);
+        let old_rows =
+            || old.iter().flat_map(|way| way.rows.iter().map(move |row| (way.rule, row)));
+        let is_new = |start: &Sighting| {
+            it.before.is_some() && !old_rows().any(|(_, row)| row.start.is(start))
+        };
+        let starts =
+            new.into_iter().flat_map(|way| way.rows.iter().map(|row| (way.rule, row.start)));
+        let starts = starts.filter(|(_, start)| is_since(start) || is_new(start));
+        let ends = old_rows().filter_map(|(rule, row)| Some((rule, row.end.filter(is_since)?)));
+        let mut all =
+            starts.chain(ends).map(|(rule, change)| Candidate { change, rule }).collect_vec();
+        all.retain(|it| self.at.ms_since(it.change.it.seen()) <= it.rule.within_ms);
+        let table = |it: &Sighting| (it.node, it.it.tuple.table());
+        let counts = |it: &&Candidate| {
+            !it.change.it.stamp.is_found && (!it.rule.in_order || it.change.it.seen() <= self.at)
+        };
+        let tables = all.iter().filter(counts).map(|it| table(&it.change)).collect_vec();
+        for Way { rule, rows, .. } in self.ways(it.subject(), Claim::Follows(0)) {
+            let Claim::Follows(changed) = rule.claim else { continue };
+            let change = rows[changed].start;
+            let is_first_sight = change.it.stamp.is_found && change.it.before.is_none();
+            if !is_first_sight && !tables.contains(&table(&change)) {
+                all.push(Candidate { change, rule });
+            }
+        }
+        all
+    }
+
+    /// Lowest for the likeliest trigger. Of those seen at one time, the last that was logged wins.
+    fn cost(&self, Candidate { change, rule }: &Candidate) -> impl Ord + use<> {
+        let seen = change.it.seen();
+        let distance_ms = match seen <= self.at {
+            true => self.at.ms_since(seen),
+            false => PROMPT_MS + seen.ms_since(self.at),
+        };
+        let fallback_ms = if rule.claim == Claim::RestsOn { 0 } else { PROMPT_MS };
+        let is_decisive = rule.within_ms <= AFTER_MS || rule.claim == Claim::RestsOn;
+        (
+            change.it.stamp.is_found,
+            !(is_decisive && ends_here(self.change, *change)),
+            distance_ms + fallback_ms,
+            std::cmp::Reverse(change.it.position),
+        )
+    }
+
+    /// When the key last changed before, if that is within any rule's reach.
+    fn previous(&mut self) -> Option<Time> {
+        let Sighting { node, it } = self.change;
+        let reach_ms = self.rules().map(|(_, rule)| rule.within_ms).max()?;
+        let key = self.inquiry.program.pattern_of_key(it.tuple.key())?;
+        let span = (self.at.minus_ms(reach_ms), self.at);
+        let changes = self.inquiry.changes(node, &key, span, self.at, Some(self.under));
+        changes.iter().rfind(|earlier| earlier.it.position < it.position).map(|it| it.it.seen())
+    }
+
+    /// For the rules with this kind of claim.
+    fn ways(&mut self, tuple: &Tuple, kind: Claim) -> Vec<Way<'w>> {
+        let Some(head) = self.inquiry.program.pattern_of(tuple) else { return Vec::new() };
+        let (node, at, mut ways): (NodeId, _, _) = (self.change.node, self.at, Vec::new());
+        let is_of_kind = |rule: &Explanation| {
+            std::mem::discriminant(&rule.claim) == std::mem::discriminant(&kind)
+        };
+        for (rank, rule) in self.rules().filter(|(_, rule)| is_of_kind(rule)) {
+            let span = (at.minus_ms(rule.within_ms), at.plus_ms(self.after_ms));
+            let (under, lookups) = (Some(self.under), &mut self.lookups);
+            let around = Around { inquiry: self.inquiry, at, span, under, lookups };
+            for branch in
+                around.run(node, |program, around| program.explain(rule, node, &head, around))
+            {
+                if let Branch::Holds { rows, .. } = branch {
+                    ways.push(Way { rule, rank, rows });
+                }
+            }
+        }
+        ways
+    }
+
+    fn rules(&self) -> impl Iterator<Item = (usize, &'w Explanation)> + use<'w> {
+        let (program, table) = (self.inquiry.program, self.change.it.tuple.table());
+        program.explanations().iter().enumerate().filter(move |(_, rule)| rule.table() == table)
+    }
+}
+
+/// The ways that came nearest to holding in a span. Among those that came near, the first rule wins.
+fn nearest(ways: Vec<Way>, from: Time, to: Time) -> Vec<Way> {
+    ways.into_iter().min_set_by_key(|way| {
+        let distance_ms = way.rows.iter().map(|row| row.distance_ms(from, to)).max().unwrap_or(0);
+        (distance_ms.max(PROMPT_MS), way.rank, distance_ms)
+    })
+}

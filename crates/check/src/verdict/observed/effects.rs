@@ -1,0 +1,104 @@
+//! What an observation went on to cause: the changes whose own trails pass through it.
+
+use inquest_roster::NodeId;
+use inquest_rules::Pattern;
+use inquest_rules::explain::{Branch, Claim};
+use itertools::Itertools;
+
+use super::Inquiry;
+use super::reading::{Around, Lookup, Sighting};
+use crate::observed::AFTER_MS;
+use crate::verdict::gaps::GapReason;
+use crate::verdict::graph::Id;
+
+impl<'w> Inquiry<'_, 'w> {
+    pub fn follow_effects(&mut self, change: Sighting<'w>) {
+        self.graph.root = Some(self.vertex(change, None));
+        let (fleet, mut at) = (self.graph.fleet(), 0);
+        while at < self.graph.vertices.len() && self.has_room(at) {
+            let Some(cause) = self.observation(at) else { break };
+            let key = self.program.pattern_of_key(cause.it.tuple.key());
+            let last =
+                key.and_then(|key| self.last(cause.node, &key, self.scope.to, Some(at)).pop());
+            self.graph.vertices[at].live = last.map(|last| last.is(&cause) && cause.it.present);
+            self.found
+                .lost
+                .extend(last.filter(|it| !it.it.present && !cause.it.present).map(|_| at));
+            for effect in self.may_follow(at, cause, &fleet) {
+                if effect.it.stamp.is_found
+                    || self.graph.has(&Id::Record(effect.node, effect.it.position))
+                {
+                    continue;
+                }
+                let account = self.account(effect, None, &[effect], at);
+                if account.trigger.is_some_and(|trigger| trigger.is(&cause)) {
+                    let vertex = self.vertex(effect, Some(at));
+                    self.graph.vertices[vertex].trigger = Some(at);
+                    self.found.bases.insert(vertex, (account.basis, account.rule));
+                }
+            }
+            at += 1;
+        }
+    }
+
+    /// The changes that a rule or a citation may link to `cause`.
+    fn may_follow(
+        &mut self,
+        at: usize,
+        cause: Sighting<'w>,
+        fleet: &[NodeId],
+    ) -> Vec<Sighting<'w>> {
+        let (seen, to, table) = (cause.it.seen(), self.scope.to, cause.it.tuple.table());
+        let mut places: Vec<(NodeId, Pattern, _)> = Vec::new();
+        for rule in self.program.explanations().iter().filter(|rule| rule.claim != Claim::Doubt) {
+            let span = (seen.minus_ms(AFTER_MS), seen.plus_ms(rule.within_ms).min(to));
+            let nodes = fleet.iter().filter(|&&node| rule.reads(table, node != cause.node));
+            let sides = cause.it.before.iter().chain(cause.it.present.then_some(&cause.it.tuple));
+            for (&node, side) in nodes.cartesian_product(sides) {
+                let mut lookups = Vec::new();
+                let around = Around {
+                    inquiry: self,
+                    at: seen,
+                    span,
+                    under: Some(at),
+                    lookups: &mut lookups,
+                };
+                let branches = around.run(node, |program, around| {
+                    program.explained_by(rule, node, (cause.node, side), around)
+                });
+                for Lookup { node, keys, seen: found } in lookups {
+                    self.note_unseen(node, &keys, found, (seen, span.1), Some(at));
+                }
+                for branch in branches {
+                    if let Branch::Holds { head, .. } = branch {
+                        places.push((node, head.keys_only(), span));
+                    }
+                }
+            }
+        }
+        let mut changes = Vec::new();
+        for (node, keys, span) in places.into_iter().unique() {
+            self.doubt(node, &keys, seen, Some(at));
+            changes.extend(self.changes(node, &keys, span, seen, Some(at)));
+        }
+        let citing = self.program.tables().iter().filter(|table| table.cites);
+        let citing =
+            citing.filter_map(|table| self.program.pattern(table.id, &[]).ok()).collect_vec();
+        // One lookup serves every vertex.
+        let since = self.observation(0).map_or(seen, |root| root.it.seen());
+        for (&node, keys) in fleet.iter().cartesian_product(&citing) {
+            let cites = |it: &Sighting| {
+                let mut cited = it.it.stamp.cites.iter();
+                cited.any(|(node, key)| *node == cause.node && key[..] == *cause.it.tuple.key())
+            };
+            changes.extend(
+                self.changes(node, keys, (since, to), since, None).into_iter().filter(cites),
+            );
+        }
+        if std::mem::take(&mut self.found.more_changes) {
+            let reason = "it may have led to too many changes to follow; narrow the window";
+            self.graph.gap(cause.node, Some(at), GapReason::Limit(reason));
+        }
+        changes.into_iter().sorted_by_key(Sighting::order).dedup_by(Sighting::is).collect()
+    }
+}

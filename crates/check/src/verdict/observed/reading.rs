@@ -1,0 +1,302 @@
+//! Reads observed tables, and lists what their feeds may have missed.
+
+use foldhash::HashMap;
+use inquest_roster::{NodeId, Time};
+use inquest_rules::explain::{Branch, Claim, Explanation, Observations};
+use inquest_rules::{Observed, Pattern, Tuple};
+
+use super::Inquiry;
+use crate::queries::{Finding, Observation, ObservedQuery, Seen};
+use crate::verdict::gaps::{Gap, GapReason};
+use crate::{ChangeKind, LogQuery};
+
+const TOO_MANY: &str = "it saw too many changes in that time; narrow the question";
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sighting<'w> {
+    pub node: NodeId,
+    pub it: &'w Observation,
+}
+
+/// The time for which a tuple stood. Under `changed`, `start` is the change, which may be a drop.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Spell<'w> {
+    pub start: Sighting<'w>,
+    pub end: Option<Sighting<'w>>,
+}
+
+/// What one lookup of a rule has found.
+pub(super) struct Lookup<'w> {
+    pub node: NodeId,
+    pub keys: Pattern,
+    pub seen: &'w Seen,
+}
+
+/// The observations around one instant, as rules read them.
+pub(super) struct Around<'a, 'g, 'w> {
+    pub inquiry: &'a mut Inquiry<'g, 'w>,
+    pub at: Time,
+    pub span: (Time, Time),
+    pub under: Option<usize>,
+    pub lookups: &'a mut Vec<Lookup<'w>>,
+}
+
+impl Sighting<'_> {
+    pub fn kind(&self) -> ChangeKind {
+        match (self.it.present, &self.it.before) {
+            (true, None) => ChangeKind::Appear,
+            (true, Some(_)) => ChangeKind::Flip,
+            (false, _) => ChangeKind::Disappear,
+        }
+    }
+
+    pub fn order(&self) -> (Time, NodeId, u64) {
+        (self.it.seen(), self.node, self.it.position)
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        (self.node, self.it.position) == (other.node, other.it.position)
+    }
+}
+
+impl Spell<'_> {
+    /// How far it is from having stood at some time in a span.
+    pub fn distance_ms(&self, from: Time, to: Time) -> u64 {
+        let ended = self.end.map_or(0, |end| from.plus_ms(1).ms_since(end.it.seen()));
+        ended.max(self.start.it.seen().ms_since(to))
+    }
+}
+
+impl<'w> Inquiry<'_, 'w> {
+    /// Keeps the gaps that `look` meets out of the answer, and returns them.
+    pub fn quietly<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> (T, Vec<Gap>) {
+        let earlier = self.graph.gaps.len();
+        (look(self), self.graph.gaps.split_off(earlier))
+    }
+
+    /// Each key's last change. The time since then that the feed did not see is a gap.
+    pub fn last(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        to: Time,
+        under: Option<usize>,
+    ) -> Vec<Sighting<'w>> {
+        let Some(seen) = self.read(node, ObservedQuery::Last { keys: keys.clone(), to }, under)
+        else {
+            return Vec::new();
+        };
+        let since = seen.observations.last().map_or(to, Observation::seen);
+        // What a feed finds when it starts makes up for a change that it missed, unless that was undone.
+        self.note_unseen(
+            node,
+            keys,
+            seen,
+            (if seen.behind.is_some() { since } else { to }, to),
+            under,
+        );
+        if seen.is_cut && seen.observations.is_empty() {
+            self.graph.gap(node, under, GapReason::Limit(TOO_MANY));
+        }
+        let unseen = seen.holes.first().map(|&(_, until)| until).filter(|&until| until > since);
+        let unsearched = seen.unsearched.filter(|_| seen.observations.is_empty()).max(unseen);
+        self.found.unsearched = self.found.unsearched.max(unsearched.filter(|&it| it <= to));
+        seen.observations.iter().map(|it| Sighting { node, it }).collect()
+    }
+
+    /// The changes in a span. What the feed did not see from `covered` on is a gap.
+    pub fn changes(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        (from, to): (Time, Time),
+        covered: Time,
+        under: Option<usize>,
+    ) -> Vec<Sighting<'w>> {
+        let Some(seen) = self.span(node, keys, (from, to), under) else { return Vec::new() };
+        self.note_unseen(node, keys, seen, (covered, to), under);
+        self.found.more_changes |= seen.is_cut;
+        let changes = seen.observations.iter().filter(|it| it.seen() >= from);
+        changes.map(|it| Sighting { node, it }).collect()
+    }
+
+    /// What stood at some time in a span. What the feed did not see of that is a gap.
+    pub fn covered(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        from: Time,
+        to: Time,
+        under: Option<usize>,
+    ) -> Vec<Spell<'w>> {
+        let Some(seen) = self.span(node, keys, (from, to), under) else { return Vec::new() };
+        self.note_unseen(node, keys, seen, (from, to), under);
+        spells(node, seen)
+    }
+
+    pub fn standing(&mut self, node: NodeId, keys: &Pattern, at: Time) -> Vec<Spell<'w>> {
+        let mut spells = self.covered(node, keys, at, at, None);
+        spells.retain(|spell| spell.end.is_none());
+        spells
+    }
+
+    /// Lists a gap for each `doubt` rule that says that the feed could not see all of these keys.
+    pub fn doubt(&mut self, node: NodeId, keys: &Pattern, at: Time, under: Option<usize>) {
+        let rules = self.program.explanations().iter();
+        for rule in rules.filter(|it| it.claim == Claim::Doubt && it.table() == keys.table()) {
+            for branch in self.at_instant(rule, node, keys, at, under) {
+                let Branch::Holds { rows, .. } = branch else { continue };
+                let (roster, tuple) =
+                    (self.graph.cluster.roster(), rows.last().map(|it| &it.start.it.tuple));
+                let said = tuple.map(|it| {
+                    self.program
+                        .sentence(it, roster)
+                        .unwrap_or_else(|| self.program.show(it, roster))
+                });
+                let reason =
+                    said.unwrap_or_else(|| format!("rule `{}` puts it in doubt", rule.name));
+                self.graph.gap(node, under, GapReason::Doubt { reason, retry: false });
+            }
+        }
+    }
+
+    /// Runs a rule on what stood at one instant.
+    pub fn at_instant(
+        &mut self,
+        rule: &Explanation,
+        node: NodeId,
+        head: &Pattern,
+        at: Time,
+        under: Option<usize>,
+    ) -> Vec<Branch<Spell<'w>>> {
+        let mut lookups = Vec::new();
+        let around = Around { inquiry: self, at, span: (at, at), under, lookups: &mut lookups };
+        let branches =
+            around.run(node, |program, around| program.explain(rule, node, head, around));
+        for Lookup { node, keys, seen } in lookups {
+            self.note_unseen(node, &keys, seen, (at, at), under);
+        }
+        branches
+    }
+
+    /// Lists the parts of a span that a feed has not given.
+    pub fn note_unseen(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        seen: &Seen,
+        (from, to): (Time, Time),
+        under: Option<usize>,
+    ) {
+        let lease = match self.program.table(keys.table()).and_then(|table| table.observed) {
+            Some(Observed::From(lease)) => self.program.table(lease),
+            _ => None,
+        };
+        let feed = format!("its feed `{}`", lease.map_or("", |lease| &lease.name));
+        for &(ended, began) in seen.holes.iter().filter(|it| it.0 <= to && from < it.1) {
+            let reason = match ended {
+                Time(0) => format!("{feed} did not run before {began}"),
+                _ => format!("{feed} did not run from {ended} to {began}"),
+            };
+            self.graph.gap(node, under, GapReason::Doubt { reason, retry: false });
+        }
+        if let Some(until) = seen.behind {
+            let reason = match until {
+                Time(0) => format!("{feed} has given nothing"),
+                _ => format!("{feed} has given nothing that it saw after {until}"),
+            };
+            let retry = self.graph.may_seal_more(node);
+            self.graph.gap(node, under, GapReason::Doubt { reason, retry });
+        }
+    }
+
+    fn span(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        (from, to): (Time, Time),
+        under: Option<usize>,
+    ) -> Option<&'w Seen> {
+        self.graph.note_losses_in(node, crate::Scope { from, to, ..self.scope });
+        self.read(node, ObservedQuery::Span { keys: keys.clone(), from, to }, under)
+    }
+
+    fn read(
+        &mut self,
+        node: NodeId,
+        query: ObservedQuery,
+        under: Option<usize>,
+    ) -> Option<&'w Seen> {
+        let query = LogQuery::Observed(Box::new(query));
+        let Finding::Observed(seen) = self.graph.query(node, query, under)? else { return None };
+        if let Some(claim) = &seen.offence {
+            self.graph.convict(node, claim, under);
+            let reason = "its log has a false record under these keys".to_owned();
+            self.graph.gap(node, under, GapReason::Doubt { reason, retry: false });
+        }
+        Some(seen)
+    }
+}
+
+impl<'w> Around<'_, '_, 'w> {
+    /// A search that is given up is a gap at `node`.
+    pub fn run(
+        mut self,
+        node: NodeId,
+        search: impl FnOnce(&'w inquest_rules::Program, &mut Self) -> Vec<Branch<Spell<'w>>>,
+    ) -> Vec<Branch<Spell<'w>>> {
+        let branches = search(self.inquiry.program, &mut self);
+        if matches!(branches.last(), Some(Branch::TooLarge)) {
+            self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
+        }
+        branches
+    }
+
+    fn look_up(&mut self, node: NodeId, keys: &Pattern) -> Option<&'w Seen> {
+        let seen = self.inquiry.span(node, keys, self.span, self.under)?;
+        if seen.is_cut {
+            self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
+        }
+        self.lookups.push(Lookup { node, keys: keys.clone(), seen });
+        Some(seen)
+    }
+}
+
+impl<'w> Observations for Around<'_, '_, 'w> {
+    type Row = Spell<'w>;
+
+    fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Spell<'w>, Tuple)> {
+        let Some(seen) = self.look_up(node, keys) else { return Vec::new() };
+        let mut rows = match changed {
+            false => spells(node, seen),
+            true => {
+                let changes = seen.observations.iter().filter(|it| it.seen() >= self.span.0);
+                changes.map(|it| Spell { start: Sighting { node, it }, end: None }).collect()
+            }
+        };
+        rows.retain(|row| self.span.0 < self.span.1 || row.end.is_none());
+        rows.into_iter().map(|row| (row, row.start.it.subject().clone())).collect()
+    }
+
+    fn stands(&mut self, node: NodeId, pattern: &Pattern) -> bool {
+        let spells = self.look_up(node, &pattern.keys_only()).map(|seen| spells(node, seen));
+        let stood = |it: &Spell| {
+            it.distance_ms(self.at, self.at) == 0 && pattern.matches(&it.start.it.tuple)
+        };
+        spells.iter().flatten().any(stood)
+    }
+}
+
+fn spells(node: NodeId, seen: &Seen) -> Vec<Spell<'_>> {
+    let (mut spells, mut open) = (Vec::<Spell>::new(), HashMap::<&[u8], usize>::default());
+    for it in &seen.observations {
+        if let Some(earlier) = open.remove(it.tuple.key()) {
+            spells[earlier].end = Some(Sighting { node, it });
+        }
+        if it.present {
+            open.insert(it.tuple.key(), spells.len());
+            spells.push(Spell { start: Sighting { node, it }, end: None });
+        }
+    }
+    spells
+}

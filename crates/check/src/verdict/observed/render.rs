@@ -1,0 +1,153 @@
+//! The parts of an answer that only observed tables have.
+
+use std::cmp::Reverse;
+
+use inquest_roster::Roster;
+use inquest_rules::{Program, Tuple};
+use itertools::Itertools;
+
+use super::Found;
+use super::reading::Sighting;
+use crate::answer::{self, Basis, Kind, Observed, Status, Wait, WaitKind, event_id};
+use crate::verdict::graph::{Body, Graph};
+use crate::{Answer, ChangeKind, Subject, Verdict};
+
+const LISTED_BURSTS: usize = 10;
+
+struct Wording<'w> {
+    program: &'w Program,
+    roster: &'w Roster,
+}
+
+impl<'w> Found<'w> {
+    pub fn into_verdict(self, graph: Graph<'w>) -> Verdict {
+        let (question, roster) = (graph.question, graph.cluster.roster());
+        let words = Wording { program: graph.wording, roster };
+        let bodies = graph.vertices.iter().map(|vertex| match vertex.body {
+            Body::Observed(it) => Some(Sighting { node: vertex.id.node(), it }),
+            _ => None,
+        });
+        let bodies = bodies.collect_vec();
+        let triggers = |&at: &usize| graph.vertices[at].trigger;
+        let trail = std::iter::successors(graph.root, triggers).take(bodies.len()).collect_vec();
+        let mut verdict = graph.into_verdict();
+        let answer = &mut verdict.answer;
+        for (at, body) in bodies.iter().enumerate() {
+            let Some(body) = body else { continue };
+            words.describe(*body, self.bases.get(&at).copied(), &mut answer.vertices[at]);
+        }
+        let verified = |answer: &Answer, list: &[usize]| {
+            let vertices = list.iter().unique().map(|&at| &answer.vertices[at]);
+            vertices
+                .filter(|it| it.status == Status::Verified)
+                .map(|it| it.id.clone())
+                .collect_vec()
+        };
+        (answer.root_causes, answer.lost) =
+            (verified(answer, &self.causes), verified(answer, &self.lost));
+        let unexplained = self.bases.iter().filter(|(_, basis)| basis.0 == Basis::Unexplained);
+        answer.unexplained =
+            verified(answer, &unexplained.map(|(&at, _)| at).sorted().collect_vec());
+        answer.outcome = self.outcome;
+        answer.searched_from = self.unsearched.map(|time| time.to_string());
+        let listed = self.changes.iter().tail(self.listed_changes);
+        answer.changes = listed.map(|&change| words.change(change)).collect();
+        (answer.change_count, answer.more_changes) = (self.changes.len() as u64, self.more_changes);
+        answer.nearest = self.nearest.iter().map(|&change| words.change(change)).collect();
+        match question.subject {
+            Subject::Burst { .. } => {
+                let bursts = self.bursts.iter().take(LISTED_BURSTS).enumerate();
+                let bursts = bursts.filter_map(|(at, (changes, causes))| {
+                    words.burst(changes, verified(answer, causes), self.is_burst_cut && at == 0)
+                });
+                answer.bursts = Some(bursts.collect());
+                answer.more_bursts = self.bursts.len() > LISTED_BURSTS;
+            }
+            Subject::WhyLate { .. } => {
+                let steps = trail.iter().filter_map(|&at| bodies[at]).tuple_windows();
+                let waits = steps.filter_map(|(later, earlier)| words.wait(earlier, later));
+                answer.waits = Some(waits.sorted_by_key(|wait| Reverse(wait.ms)).collect());
+                answer.more_waits = !trail.is_empty() && answer.root_causes.is_empty();
+            }
+            _ => {}
+        }
+        answer.digest = answer.digest().to_string();
+        verdict
+    }
+}
+
+impl Wording<'_> {
+    fn describe(
+        &self,
+        sighting: Sighting,
+        basis: Option<(Basis, Option<&str>)>,
+        out: &mut answer::Vertex,
+    ) {
+        let it = sighting.it;
+        out.kind = match sighting.kind() {
+            _ if it.standing => Kind::Standing,
+            ChangeKind::Disappear => Kind::Retract,
+            _ => Kind::Input,
+        };
+        (out.tuple, out.sentence) = (self.show(it.subject()), self.sentence(it.subject()));
+        (out.self_reported, out.note) = (true, it.note.clone());
+        out.rule = basis.and_then(|(_, rule)| rule.map(str::to_owned));
+        let (logged, found) = (it.logged.to_string(), it.stamp.is_found);
+        out.observed = Some(Box::new(Observed { logged, found, basis: basis.map(|it| it.0) }));
+    }
+
+    fn change(&self, sighting @ Sighting { it, .. }: Sighting) -> answer::Change {
+        answer::Change {
+            id: self.id(sighting),
+            time: it.seen().to_string(),
+            change: sighting.kind(),
+            tuple: self.show(it.subject()),
+            before: it.before.as_ref().map(|tuple| self.show(tuple)),
+        }
+    }
+
+    fn burst(&self, changes: &[Sighting], causes: Vec<String>, cut: bool) -> Option<answer::Burst> {
+        let (&first, &last) = changes.first().zip(changes.last())?;
+        let (before, after) = (first.it.before.as_ref(), last.it.present.then_some(&last.it.tuple));
+        Some(answer::Burst {
+            from: first.it.seen().to_string(),
+            to: last.it.seen().to_string(),
+            before: before.map(|tuple| self.show(tuple)),
+            after: after.map(|tuple| self.show(tuple)),
+            sentence_before: before.and_then(|tuple| self.sentence(tuple)),
+            sentence_after: after.and_then(|tuple| self.sentence(tuple)),
+            changes: changes.len() as u64,
+            first: self.id(first),
+            last: self.id(last),
+            cut,
+            causes,
+        })
+    }
+
+    fn wait(&self, earlier: Sighting, later: Sighting) -> Option<Wait> {
+        let (ms, is_local) =
+            (later.it.seen().ms_since(earlier.it.seen()), earlier.node == later.node);
+        (ms > 0).then(|| Wait {
+            node: self.roster.name(later.node),
+            peer: (!is_local).then(|| self.roster.name(earlier.node)),
+            kind: if is_local { WaitKind::Choice } else { WaitKind::InFlight },
+            ms,
+            from: earlier.it.seen().to_string(),
+            vertex: self.id(later),
+            self_reported: true,
+            work: None,
+        })
+    }
+
+    fn id(&self, Sighting { node, it }: Sighting) -> String {
+        event_id(self.roster, node, it.position)
+    }
+
+    fn show(&self, tuple: &Tuple) -> String {
+        self.program.show(tuple, self.roster)
+    }
+
+    fn sentence(&self, tuple: &Tuple) -> Option<String> {
+        self.program.sentence(tuple, self.roster)
+    }
+}

@@ -1,0 +1,399 @@
+//! Routers in a row, as taps report them: `r-0` - `r-1` - `r-2` - `r-3`. A peer's address is its name.
+
+use inquest_check::answer::{Basis, Outcome, Status};
+use inquest_check::observed::Stamp;
+use inquest_check::{Answer, Question, Scope, Subject};
+use inquest_log::{Entry, Note};
+use inquest_roster::Time;
+use inquest_rules::{BGP, Cause, Event};
+
+use crate::stage::{PREFIX, ROUTE, Stage, id};
+
+const ROUTERS: usize = 4;
+
+struct Lab {
+    stage: Stage,
+    /// When each tap began, unless it is dead.
+    taps: Vec<Option<Time>>,
+    /// What the tap of a node that is down has yet to give.
+    spools: Vec<Option<Vec<(Stamp, String)>>>,
+}
+
+impl Lab {
+    fn new() -> Self {
+        let mut lab = Self::under(BGP);
+        for (one, other) in (1..ROUTERS).flat_map(|node| [(node - 1, node), (node, node - 1)]) {
+            lab.find(one, &format!("neighbor(r-{other}, r-{other}, r-{one})"));
+            lab.see(one, &format!("session(r-{other}, up)"));
+        }
+        (0..ROUTERS).for_each(|node| lab.find(node, "config(first)"));
+        lab.wait(20);
+        lab
+    }
+
+    fn under(program: &str) -> Self {
+        let stage = Stage::of(ROUTERS, program, &[]);
+        let mut lab =
+            Self { taps: vec![Some(stage.now); ROUTERS], stage, spools: vec![None; ROUTERS] };
+        lab.wait(1);
+        lab
+    }
+
+    /// `r-0` has announced the prefix, 70 s ago.
+    fn converged() -> Self {
+        let mut lab = Self::new();
+        lab.spread(0, &[], true);
+        lab.wait(70);
+        lab
+    }
+
+    /// A router takes or loses a best path, and the others follow. Each sends before the tap hears of its best path.
+    fn spread(&mut self, from: usize, path: &[u32], is_up: bool) {
+        let mut path = path.to_vec();
+        for node in from..ROUTERS {
+            let best = format!(
+                "{}route({PREFIX}, {})",
+                sign(is_up),
+                values(node.saturating_sub(1), &path)
+            );
+            path.insert(0, 65_000 + node as u32);
+            if node + 1 < ROUTERS {
+                self.send(node, &path, is_up);
+            }
+            self.see(node, &best);
+        }
+    }
+
+    fn send(&mut self, node: usize, path: &[u32], is_up: bool) {
+        let (sign, values, next) = (sign(is_up), values(node, path), node + 1);
+        self.see(node, &format!("{sign}sent({PREFIX}, r-{next}, 0, {values})"));
+        self.see(next, &format!("{sign}heard({PREFIX}, r-{node}, 0, {values})"));
+    }
+
+    /// A tuple, or with `-` its end. It takes 2 ms.
+    fn see(&mut self, node: usize, text: &str) {
+        self.give(node, Stamp { seen: self.stage.now, ..Stamp::default() }, text);
+        self.stage.now = self.stage.now.plus_ms(2);
+    }
+
+    fn find(&mut self, node: usize, text: &str) {
+        self.give(node, Stamp { seen: self.stage.now, is_found: true, ..Stamp::default() }, text);
+    }
+
+    fn give(&mut self, node: usize, stamp: Stamp, text: &str) {
+        let Some(since) = self.taps[node] else { return };
+        if let Some(spool) = &mut self.spools[node] {
+            return spool.push((stamp, text.to_owned()));
+        }
+        self.stage.put(node, &format!("bgp({}, {}, 0)", since.0, stamp.seen.0));
+        if !text.is_empty() {
+            let (tuple, present) =
+                (self.stage.tuple(text.trim_start_matches('-')), !text.starts_with('-'));
+            let tuple = if present { tuple } else { tuple.key_only() };
+            let mut who = String::new();
+            stamp.append_to(&mut who);
+            let (event, note) =
+                (Event { tuple, present, cause: Cause::Input }, Note { who, why: String::new() });
+            let position = self
+                .stage
+                .log(node, Entry::Event { event: event.clone(), note: Some(note.into()) });
+            self.stage.nodes[node].engine.restore(position, &event);
+        }
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.stage.now = self.stage.now.plus_ms(990);
+            (0..ROUTERS).for_each(|node| self.see(node, ""));
+            self.stage.close(1);
+        }
+    }
+
+    fn stop_node(&mut self, node: usize) {
+        (self.spools[node], self.stage.nodes[node].is_dead) = (Some(Vec::new()), true);
+    }
+
+    fn start_node(&mut self, node: usize) {
+        self.stage.nodes[node].is_dead = false;
+        for (stamp, text) in self.spools[node].take().unwrap() {
+            self.give(node, stamp, &text);
+        }
+    }
+
+    /// About now, once 7 s more are sealed.
+    fn ask(&mut self, subject: Subject) -> Answer {
+        let now = self.stage.now;
+        self.wait(7);
+        self.ask_about(subject, now, now)
+    }
+
+    fn ask_about(&self, subject: Subject, from: Time, to: Time) -> Answer {
+        let scope = Scope { from, to, lookback_ms: self.stage.lookback_ms };
+        self.stage.walk(Question { subject, scope }).1.answer
+    }
+
+    fn route_at(&self, node: usize) -> Subject {
+        Subject::Burst { node: id(node), pattern: self.stage.pattern(ROUTE) }
+    }
+
+    fn why(&mut self) -> Answer {
+        self.ask(self.route_at(3))
+    }
+
+    fn why_not(&mut self) -> Answer {
+        self.ask(Subject::WhyNot { node: id(3), pattern: self.stage.pattern(ROUTE) })
+    }
+}
+
+fn sign(is_up: bool) -> &'static str {
+    if is_up { "" } else { "-" }
+}
+
+fn values(next_hop: usize, path: &[u32]) -> String {
+    format!("r-{next_hop}, {path:?}, 0, 0, []")
+}
+
+/// Each as its node and its table.
+fn named(answer: &Answer, ids: &[String]) -> Vec<String> {
+    let vertices = ids.iter().map(|id| answer.vertices.iter().find(|it| it.id == *id).unwrap());
+    vertices.map(|it| format!("{} {}", it.node, it.tuple.split('(').next().unwrap())).collect()
+}
+
+#[track_caller]
+fn assert_causes(answer: &Answer, expected: &[&str]) {
+    assert_eq!(named(answer, &answer.root_causes), expected, "{answer:#?}");
+    assert!(answer.is_clean(), "{answer:#?}");
+}
+
+#[test]
+fn an_announcement_is_followed_to_its_origin_over_links_that_both_ends_signed() {
+    let answer = Lab::converged().why();
+    assert_causes(&answer, &["r-0 route"]);
+    let matched = answer
+        .vertices
+        .iter()
+        .filter(|it| it.observed.as_ref().unwrap().basis == Some(Basis::Matched));
+    assert_eq!((matched.count(), answer.unexplained.len()), (3, 0));
+}
+
+#[test]
+fn a_change_of_the_configuration_is_the_cause_even_if_it_is_seen_after_its_effect() {
+    let mut lab = Lab::converged();
+    lab.spread(0, &[], false);
+    lab.wait(1);
+    lab.see(0, "config(second)");
+    assert_causes(&lab.why(), &["r-0 config"]);
+    let answer = lab.why_not();
+    assert_causes(&answer, &["r-0 config"]);
+    assert_eq!(answer.outcome, Some(Outcome::Withdrawn));
+}
+
+#[test]
+fn a_change_of_the_configuration_does_not_stand_in_for_a_routing_event() {
+    let mut lab = Lab::converged();
+    lab.see(2, "config(second)");
+    lab.wait(1);
+    lab.spread(0, &[], false);
+    assert_causes(&lab.why(), &["r-0 route"]);
+}
+
+#[test]
+fn a_filter_is_seen_as_a_path_that_is_selected_and_not_sent() {
+    let mut lab = Lab::converged();
+    lab.see(1, "config(second)");
+    lab.wait(5);
+    lab.send(1, &[], false);
+    lab.spread(2, &[], false);
+    assert_causes(&lab.why(), &["r-1 config"]);
+    let answer = lab.why_not();
+    assert_causes(&answer, &["r-1 config"]);
+    assert_eq!(answer.outcome, Some(Outcome::Filtered));
+
+    let mut lab = Lab::new();
+    lab.see(0, &format!("route({PREFIX}, {})", values(0, &[])));
+    let answer = lab.why_not();
+    assert_causes(&answer, &["r-0 sent"]);
+    assert_eq!(answer.outcome, Some(Outcome::Filtered));
+    assert_eq!(Lab::new().why_not().outcome, Some(Outcome::NeverOriginated));
+}
+
+#[test]
+fn a_session_that_the_peer_closed_leads_to_the_peer_and_a_dead_peer_hides_nothing() {
+    for is_dead in [false, true] {
+        let mut lab = Lab::converged();
+        if is_dead {
+            lab.stop_node(0);
+        }
+        lab.see(0, r#"session(r-1, "closed here")"#);
+        lab.see(0, &format!("-sent({PREFIX}, r-1, 0, {})", values(0, &[])));
+        lab.see(
+            1,
+            &format!(r#"session(r-0, "closed {}")"#, if is_dead { "here" } else { "by the peer" }),
+        );
+        lab.see(1, &format!("-heard({PREFIX}, r-0, 0, {})", values(0, &[])));
+        lab.spread(1, &[], false);
+        assert_causes(&lab.why(), &[if is_dead { "r-1 session" } else { "r-0 session" }]);
+    }
+}
+
+#[test]
+fn every_flap_is_kept_and_each_leads_to_its_own_cause() {
+    let mut lab = Lab::converged();
+    let from = lab.stage.now;
+    for flap in 0..80 {
+        lab.spread(0, &[], flap % 2 == 1);
+        lab.stage.close(100);
+    }
+    let to = lab.stage.now;
+    lab.wait(7);
+    let history = |node| Subject::History { node: id(node), pattern: lab.stage.pattern(ROUTE) };
+    let [first, last] = [0, 3].map(|node| lab.ask_about(history(node), from, to).changes);
+    assert_eq!((first.len(), last.len()), (80, 80));
+    for (cause, effect) in first.iter().zip(&last).step_by(7) {
+        let position = effect.id.split_once('@').unwrap().1.parse().unwrap();
+        assert_eq!(lab.stage.why_event(3, position).root_causes, [&*cause.id]);
+    }
+}
+
+#[test]
+fn a_path_that_was_never_heard_marks_only_its_router_and_is_no_lie() {
+    let mut lab = Lab::new();
+    lab.spread(1, &[65_000], true);
+    let answer = lab.why();
+    assert_causes(&answer, &["r-1 route"]);
+    assert_eq!(named(&answer, &answer.unexplained), ["r-1 route"]);
+
+    // It is still marked when it only holds up a later change.
+    lab.wait(100);
+    lab.see(3, "config(second)");
+    lab.see(3, &format!("route({PREFIX}, r-2, [65002, 65001, 65000], 200, 0, [])"));
+    let answer = lab.why();
+    assert_causes(&answer, &["r-3 config", "r-1 route"]);
+    assert_eq!(named(&answer, &answer.unexplained), ["r-1 route"]);
+}
+
+#[test]
+fn a_dead_tap_is_a_gap_and_marks_nobody() {
+    let mut lab = Lab::new();
+    lab.taps[1] = None;
+    lab.wait(10);
+    lab.spread(0, &[], true);
+    let at = lab.stage.now;
+    let get = Subject::Get { node: id(1), pattern: lab.stage.pattern(ROUTE) };
+    for may_fill in [true, false] {
+        lab.wait(10);
+        for subject in [lab.route_at(3), get.clone()] {
+            let answer = lab.ask_about(subject, at, at);
+            assert!(
+                answer.unexplained.is_empty() && answer.root_causes.is_empty() && !answer.complete
+            );
+            assert!(
+                answer.missing.iter().all(|gap| gap.node == "r-1" && gap.retry == may_fill),
+                "{answer:#?}"
+            );
+        }
+        lab.taps[1] = lab.taps[1].or(Some(lab.stage.now));
+    }
+    lab.find(1, &format!("route({PREFIX}, {})", values(0, &[65_000])));
+    let answer = lab.ask(get);
+    assert!(answer.complete && answer.tuples.len() == 1);
+    assert!(!lab.ask(lab.route_at(1)).complete);
+}
+
+#[test]
+fn what_a_tap_cannot_see_is_a_gap_and_marks_nobody() {
+    let mut lab = Lab::new();
+    lab.see(1, "blind(heard, r-0, late)");
+    lab.spread(1, &[65_000], true);
+    let answer = lab.why();
+    assert!(answer.unexplained.is_empty() && answer.root_causes.is_empty());
+    assert!(
+        matches!(&answer.missing[..], [gap] if gap.node == "r-1" && gap.reason.ends_with("late"))
+    );
+}
+
+#[test]
+fn what_was_spooled_fills_the_gap_with_its_own_times() {
+    let mut lab = Lab::converged();
+    lab.stop_node(1);
+    lab.wait(5);
+    lab.spread(0, &[], false);
+    let at = lab.stage.now;
+    lab.wait(25);
+    let partial = lab.ask_about(lab.route_at(3), at, at);
+    assert!(
+        partial.root_causes.is_empty()
+            && partial.missing.iter().all(|gap| gap.retry)
+            && !partial.complete
+    );
+    lab.start_node(1);
+    lab.wait(1);
+    let answer = lab.ask_about(lab.route_at(3), at, at);
+    assert_causes(&answer, &["r-0 route"]);
+    assert!(answer.vertices.iter().all(|it| Time::parse(&it.time).unwrap() <= at));
+    assert!(
+        partial.vertices.iter().all(|it| answer.vertices.iter().any(|other| other.id == it.id))
+    );
+    lab.wait(20);
+    assert_eq!(lab.ask_about(lab.route_at(3), at, at).digest, answer.digest);
+    let get = Subject::Get { node: id(1), pattern: lab.stage.pattern("route(10.1.2.3)") };
+    let held = [at.minus_ms(1_000), at].map(|at| lab.ask_about(get.clone(), at, at).tuples.len());
+    assert_eq!(held, [1, 0]);
+}
+
+#[test]
+fn effects_waits_holders_and_stays() {
+    let mut lab = Lab::converged();
+    let pattern = lab.stage.pattern(ROUTE);
+    assert_eq!(lab.ask(Subject::Find { pattern: pattern.clone() }).nodes.len(), ROUTERS);
+    let stay = lab.ask(Subject::WhyStill { node: id(3), pattern: pattern.clone() });
+    assert_eq!(
+        (stay.outcome, &*named(&stay, &stay.root_causes)[0]),
+        (Some(Outcome::NeverRetracted), "r-0 route")
+    );
+
+    lab.see(0, "config(second)");
+    lab.wait(5);
+    lab.spread(0, &[], false);
+    let late = lab.ask(Subject::WhyLate { node: id(3), pattern });
+    let longest = &late.waits.as_ref().unwrap()[0];
+    assert!(longest.node == "r-0" && (5_000..5_100).contains(&longest.ms), "{late:#?}");
+    let effects =
+        lab.ask(Subject::Effects { node: id(0), pattern: Some(lab.stage.pattern("config")) });
+    let lost = named(&effects, &effects.lost);
+    assert!((0..ROUTERS).all(|node| lost.contains(&format!("r-{node} route"))), "{effects:#?}");
+    assert!(effects.is_clean() && lost.len() == 10);
+}
+
+#[test]
+fn a_feed_may_cite_the_causes_itself() {
+    let mut lab = Lab::under(
+        "feed bgp. observed worker(name: text) from bgp. observed task(name: text -> state: text) from bgp cites.",
+    );
+    let cite = |lab: &mut Lab, text: &str, cited: &[(usize, &str)]| {
+        let cites =
+            cited.iter().map(|&(node, key)| (id(node), lab.stage.pattern(key).prefix().into()));
+        let stamp = Stamp { seen: lab.stage.now, is_found: false, cites: cites.collect() };
+        lab.give(0, stamp, text);
+        lab.wait(1);
+    };
+    lab.see(1, "worker(w)");
+    cite(&mut lab, "task(a, running)", &[(1, "worker(w)")]);
+    lab.see(1, "-worker(w)");
+    cite(&mut lab, "task(a, waiting)", &[(0, "task(a)"), (1, "worker(w)")]);
+    cite(&mut lab, "task(a, done)", &[(0, "task(a)")]);
+    let answer = lab.ask(Subject::WhyLate { node: id(0), pattern: lab.stage.pattern("task(a)") });
+    assert_causes(&answer, &["r-1 worker"]);
+    let effects =
+        lab.ask(Subject::Effects { node: id(1), pattern: Some(lab.stage.pattern("worker(w)")) });
+    assert_eq!(effects.vertices.len(), 3, "{effects:#?}");
+}
+
+#[test]
+fn an_observation_that_poses_as_a_message_is_never_shown_as_verified() {
+    let mut lab = Lab::new();
+    let tuple = lab.stage.tuple(&format!("route({PREFIX}, {})", values(0, &[])));
+    lab.stage.forge(3, Event { tuple, present: true, cause: Cause::Receive { sent_at: 1 } });
+    let answer = lab.why();
+    assert!(!answer.is_clean() && answer.vertices.iter().all(|it| it.status != Status::Verified));
+}

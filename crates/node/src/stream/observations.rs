@@ -1,0 +1,93 @@
+//! What a feed's batch says beside its changes: their time, their causes, and its lease.
+
+use inquest_check::observed::Stamp;
+use inquest_net::Change;
+use inquest_roster::Time;
+use inquest_rules::{Observed, Value};
+use serde::Deserialize;
+
+use crate::App;
+
+/// A time may be ahead of the node's clock by this much, and is then taken for now.
+const MAX_AHEAD_MS: u64 = 60_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Cited {
+    /// By default this one.
+    node: Option<String>,
+    key: String,
+}
+
+/// The feed has given all that it saw from `since` until the batch's `seen`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Lease {
+    feed: String,
+    since: u64,
+    /// For the feed's own use, such as its place in a spool.
+    #[serde(default)]
+    sequence: u64,
+}
+
+pub(super) struct Sight {
+    pub seen: Option<u64>,
+    pub found: bool,
+    pub cites: Vec<Cited>,
+    pub lease: Option<Lease>,
+}
+
+impl Sight {
+    /// Adds the stamp to `who`, and puts the lease before the changes. Returns how many it has put there.
+    pub fn stamp(
+        self,
+        changes: &mut Vec<Change>,
+        who: &mut String,
+        app: &App,
+    ) -> Result<usize, String> {
+        if self.seen.is_none() && !self.found && self.cites.is_empty() && self.lease.is_none() {
+            return Ok(0);
+        }
+        let cluster = app.cluster();
+        let (program, roster) = (cluster.latest_program(), cluster.roster());
+        let table_of = |change: &Change| program.table(change.tuple.table());
+        for table in changes.iter().filter_map(table_of) {
+            if !matches!(table.observed, Some(Observed::From(_))) {
+                return Err(format!(
+                    "`{}` is not observed, so it takes no `seen` or `lease`",
+                    table.name
+                ));
+            } else if !table.cites && !self.cites.is_empty() {
+                return Err(format!("`{}` is not declared with `cites`", table.name));
+            }
+        }
+        let (now, offset_ms) = (Time::now(), app.gauges.board.status.borrow().clock_offset_ms);
+        let seen = self.seen.map_or(now, Time);
+        if seen > now.plus_ms(MAX_AHEAD_MS) {
+            return Err("`seen` is in the future; give Unix time in milliseconds".into());
+        }
+        let in_cluster = |time: Time| Time(time.min(now).0.saturating_add_signed(offset_ms));
+        let cited = self.cites.iter().map(|Cited { node, key }| {
+            let node = node.as_ref().map_or(Ok(app.node()), |name| roster.find(name));
+            let node = node.map_err(|unknown| unknown.to_string())?;
+            let tuple = program
+                .parse_exact(key, roster, true)
+                .map_err(|it| format!("`{key}`: {}", it.message))?;
+            match program.table(tuple.table()).and_then(|table| table.observed) {
+                Some(Observed::From(_)) => Ok((node, tuple.key().into())),
+                _ => Err(format!("`{key}` is not observed, so it cannot be cited")),
+            }
+        });
+        let cites = cited.collect::<Result<_, _>>()?;
+        Stamp { seen: in_cluster(seen), is_found: self.found, cites }.append_to(who);
+
+        let Some(Lease { feed, since, sequence }) = self.lease else { return Ok(0) };
+        let table = program.table_named(&feed).filter(|it| it.observed == Some(Observed::Lease));
+        let table = table.ok_or_else(|| format!("the rules have no feed `{feed}`"))?;
+        let values = [in_cluster(Time(since)).0, in_cluster(seen).0, sequence].map(Value::Int);
+        let tuple = program.tuple(table.id, &values).map_err(|invalid| invalid.to_string())?;
+        changes.insert(0, Change { tuple, present: true });
+        app.gauges.board.leases.lock().insert(table.id, seen);
+        Ok(1)
+    }
+}

@@ -1,0 +1,31 @@
+//! What an answer about observed tables must say beside its trail.
+
+use inquest_check::answer::Basis;
+
+use super::{Screen, words};
+
+impl Screen<'_> {
+    pub(super) fn observations(&mut self) {
+        let unexplained = self.answer.unexplained.iter().filter_map(|id| self.vertex(id));
+        let lines = unexplained.map(|it| {
+            (
+                "UNEXPLAINED",
+                format!("{} had {}, and nothing that it saw accounts for that", it.node, it.tuple),
+            )
+        });
+        self.some_of(lines.collect(), "unexplained observations");
+        let causes = self.answer.root_causes.iter().filter_map(|id| self.vertex(id));
+        let unprompted = causes.filter(|it| {
+            it.observed.as_ref().is_some_and(|it| it.basis == Some(Basis::Unprompted))
+        });
+        let lines = unprompted.map(|it| {
+            ("UNSEEN", format!("{} {}, but not what set that off", it.node, words::bare_deed(it)))
+        });
+        self.some_of(lines.collect(), "such changes");
+        if self.answer.vertices.iter().any(|vertex| vertex.observed.is_some()) {
+            let text =
+                "each step is its node's signed word on what it saw; rules and times link them";
+            self.line("OBSERVED", text);
+        }
+    }
+}
