@@ -42,11 +42,9 @@ an era of it. `docs/design.md` has the rules. etcd, CCF and CometBFT also leave 
 ## What it costs
 
 - Founders that sealed alone used to join a sealing fleet quietly. Their seals are a true conflict, so the fleet now halts until `recover`.
-- If every unrestored node missed the last seals, the plan takes the last one that they saw for the end. `--stopped` is the operator's word against that.
+- Every restored log gets a doubt from its head to the era, unless `--stopped` says that the last seal that anybody saw was the last.
 - A lying witness can show a tail to the survey and then withhold it; the simulator met that within 100 seeds. The plan now leaves a lone tail to its
   owner if another keeper has enough. If none has, the operator quarantines that witness and recovers again, naming the owner.
-- An owner that holds back its heads still copies them to its witnesses. A lying witness and a lying leader together can seal one
-  without the loss, until the notaries replace that leader a few seconds later.
 
 ## Survivors that follow the new seals vouch for nothing
 
@@ -57,5 +55,14 @@ A flag in memory, set if a node's first new seal followed the one on its disk, c
 it. It is gone. Once restored nodes have seen new seals, the plan now assumes a second history whenever a quorum could have sealed without the
 survivors. The price is a gap over the restarts of restored nodes, also where the table that turned up really was the last.
 
-If sealing has not resumed, the plan still takes the survivors' last seal for the end. Doubting every restored log from its head to the era would
-close that, at the price of a needless gap in each ordinary restore. That is the next thing to try.
+## The safe side is the default
+
+If sealing had not resumed, the plan took the survivors' last seal for the end, and `--stopped now` was the way to be safe. Survivors that were
+cut off look just like survivors of a fleet that stopped, so the simulator lost a confirmed write with no gap. Now the end is unknown whenever
+a quorum could have sealed without the survivors, and `--stopped` is the way to avoid the gap. It counts only if no further seal was due by then.
+The price is a gap over the outage in each restored log. Logs of survivors stay whole.
+
+| also found by reading | cause | fix |
+|---|---|---|
+| `--trust-tail` took branches that no plan had printed. | Only the latest branch was listed, and a trusting run listed none. | Every branch is listed, by the trusting run too, and one that turns up while the operator reads is asked about again. |
+| A lying witness and leader could seal the head after a loss without its admission. | The owner held back its report, but witnesses get every signed head. | The first block of an incarnation is signed only once the row shows the loss. That costs a seal after `accept-loss`. |

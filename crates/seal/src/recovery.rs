@@ -36,7 +36,7 @@ pub struct Orders {
     /// in a restored log may be that start.
     pub backup: Option<Time>,
     pub restarted: Option<Time>,
-    /// When sealing ended, if that is after the last seal that anybody saw.
+    /// By when sealing had ended. Without it, a quorum may have sealed on after the last seal that anybody saw.
     pub stopped: Option<Time>,
 }
 
@@ -51,6 +51,8 @@ pub struct Plan {
     pub ledger: Arc<Ledger>,
     /// The time of the last seal that anybody saw.
     pub last_seal: Option<Time>,
+    /// Whether some logs are in doubt only for want of [`Orders::stopped`].
+    pub may_end_later: bool,
     /// By node.
     pub logs: Vec<LogPlan>,
 }
@@ -63,8 +65,9 @@ pub struct LogPlan {
     pub keepers: Vec<NodeId>,
     /// Those that the roster does not have yet.
     pub doubts: Vec<Doubt>,
-    /// A keeper, and a tail under a former key that is left out unless it is [trusted](Orders::trusted_tails).
-    pub untrusted: Option<(NodeId, Signed<Head>)>,
+    /// The tails under a former key that are left out unless they are [trusted](Orders::trusted_tails), each
+    /// with a keeper.
+    pub untrusted: Vec<(NodeId, Signed<Head>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,7 +102,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
             head: Some(branch.head()).filter(|head| head.blocks > 0),
             keepers: branch.keepers(),
             doubts: new,
-            untrusted: branch.untrusted().map(|copy| (copy.keeper, copy.tail.clone())),
+            untrusted: branch.untrusted().iter().map(|it| (it.keeper, it.tail.clone())).collect(),
         });
     }
     let era = Era {
@@ -115,5 +118,6 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
             .collect(),
     };
     let ledger = Arc::new(Ledger::of_era(rosters.latest().version + 1, &era, table, peaks));
-    Ok(Plan { era, doubts, notes, ledger, last_seal: history.last_seal, logs })
+    let may_end_later = history.may_end_later && history.knows_end && !history.has_forked;
+    Ok(Plan { era, doubts, notes, ledger, last_seal: history.last_seal, may_end_later, logs })
 }

@@ -130,6 +130,11 @@ impl Reporter {
         }
     }
 
+    /// Whether the row has yet to show a loss that it can take.
+    pub fn awaits_admission(&self) -> bool {
+        self.unsealed_losses().next().is_some()
+    }
+
     /// Asks notaries, until one gives it, for a whole seal at least as new as the last `Sealed`.
     pub fn fetch_seal(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
         self.fetch_at.get_or_insert(now);
@@ -258,7 +263,7 @@ impl Reporter {
             self.carriers.truncate(PAIR);
         }
         let Some(report) = &self.newest else { return };
-        if self.unsealed_losses().next().is_some() {
+        if self.awaits_admission() {
             return self.send_at = Some(now.plus_ms(self.intervals().hedge_ms()));
         }
         let message = Message::Report(report.clone());

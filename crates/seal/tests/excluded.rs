@@ -48,7 +48,7 @@ fn a_log_without_a_saved_row_is_a_doubt_until_its_tail_is_trusted() {
     let plan = scene.fleet.recover(&scene.wiped);
     let log = &plan.logs[scene.node.index()];
     assert!(scene.head().is_none() && log.doubts[0].from.0 == 0);
-    assert_eq!(log.untrusted.as_ref().map(|(_, tail)| tail), Some(&scene.tail.head));
+    assert_eq!(log.untrusted.first().map(|(_, tail)| tail), Some(&scene.tail.head));
 
     let plan =
         scene.fleet.recover_by(&Orders { trusted_tails: [scene.node].into(), ..Orders::default() });
@@ -94,7 +94,7 @@ impl Scene {
     /// Afterwards a lying notary offers the tail in every way.
     fn assert_the_last_row_returns(&mut self) {
         self.fleet.run_until(10_000, Fleet::is_halted);
-        assert_eq!(self.fleet.recover(&self.wiped).doubts, []);
+        assert_eq!(self.fleet.recover_at_the_end(&self.wiped).doubts, []);
         let (notaries, leaders) = (self.fleet.notaries(), self.fleet.promises.proposers.len());
         let tail = || self.tail.clone();
         for offer in

@@ -35,19 +35,22 @@ type Case = (&'static str, fn(&mut Scene), u64, &'static [(u64, u64)]);
 fn a_log_is_whole_only_if_its_end_is_known() {
     check(&[
         ("every disk is restored", |_| {}, 110, &[(110, 200)]),
-        ("a witness and another node kept theirs", |it| it.keep(&[WITNESS, 5], 130), 130, &[]),
-        ("one of two witnesses has more", |it| { it.keep(&[WITNESS], 130); it.nodes[WITNESS].as_mut().unwrap().sealing.seen = None; it.keep(&[2, 5], 128) }, 128, &[]),
-        ("a lone witness may hide later seals", |it| it.keep(&[WITNESS], 130), 130, &[(130, 200)]),
-        ("no keeper kept its disk", |it| it.keep(&OTHERS, 130), 110, &[(110, 200)]),
+        ("a witness and another node kept theirs", |it| it.keep(&[WITNESS, 5], 130), 130, &[(130, 200)]),
+        ("and saw the end, says the operator", |it| it.ended().keep(&[WITNESS, 5], 130), 130, &[]),
+        ("one more seal may have been due by then", |it| { it.keep(&[WITNESS, 5], 130); it.orders.stopped = Some(at(132)) }, 130, &[(130, 200)]),
+        ("so many did that no quorum could seal alone", |it| it.keep(&[WITNESS, 3, 4, 5, 6], 130), 130, &[]),
+        ("one of two witnesses has more", |it| { it.keep(&[WITNESS], 130); it.nodes[WITNESS].as_mut().unwrap().sealing.seen = None; it.keep(&[2, 5], 128); it.orders.stopped = Some(at(128)) }, 128, &[]),
+        ("a lone witness may hide later seals", |it| it.ended().keep(&[WITNESS], 130), 130, &[(130, 200)]),
+        ("no keeper kept its disk", |it| it.ended().keep(&OTHERS, 130), 110, &[(110, 200)]),
         ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
-        ("the owner stopped early", |it| { it.keep(&[0], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
-        ("the witness stopped early", |it| { it.keep(&[WITNESS], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
-        ("no disk is newer than the backup", |it| it.keep(&OTHERS, 110), 110, &[(110, 200)]),
-        ("nor are those of two witnesses", |it| it.keep(&[WITNESS, 2], 110), 110, &[(110, 200)]),
+        ("the owner stopped early", |it| { it.ended().keep(&[0], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
+        ("the witness stopped early", |it| { it.ended().keep(&[WITNESS], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
+        ("no disk is newer than the backup", |it| { it.keep(&OTHERS, 110); it.orders.stopped = Some(at(110)) }, 110, &[(110, 200)]),
+        ("nor are those of two witnesses", |it| { it.keep(&[WITNESS, 2], 110); it.orders.stopped = Some(at(110)) }, 110, &[(110, 200)]),
         ("but no quorum could seal without them", |it| it.keep(&[3, 4, 5, 6, 7], 110), 110, &[]),
         ("the operator knows of later seals", |it| { it.keep(&[WITNESS, 5], 120); it.orders.stopped = Some(at(130)) }, 120, &[(120, 200)]),
-        ("a note on another log shows later seals", |it| { it.keep(&[WITNESS, 5], 120); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 120, &[(120, 200)]),
-        ("such a note shows none", |it| { it.keep(&[WITNESS, 5], 130); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 130, &[]),
+        ("a note on another log shows later seals", |it| { it.keep(&[WITNESS, 5], 120); it.orders.stopped = Some(at(120)); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 120, &[(120, 200)]),
+        ("such a note shows none", |it| { it.ended().keep(&[WITNESS, 5], 130); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 130, &[]),
         ("a table has a row that no keeper has", |it| it.keep_table(5, 130), 110, &[(110, 200)]),
         ("the keepers of a table's row are away", |it| { it.keep_table(5, 130); it.away(0); it.away(WITNESS) }, 130, &[(130, 200)]),
         ("a copy lacks its start", |it| { it.keep(&[WITNESS, 5], 130); it.copy(WITNESS).whole_from = 20 }, 110, &[(110, 200)]),
@@ -58,7 +61,7 @@ fn a_log_is_whole_only_if_its_end_is_known() {
 #[rustfmt::skip]
 fn a_former_key_vouches_for_nothing() {
     fn kept(scene: &mut Scene) -> &mut Scene {
-        scene.keep(&[WITNESS, 5], 130);
+        scene.ended().keep(&[WITNESS, 5], 130);
         changes::rotate(&mut scene.fleet, OWNER);
         scene
     }
@@ -122,6 +125,21 @@ fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
         ("a witness has, and the owner can fetch it", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 110, &[(110, 200)]),
         ("a witness has, and the owner is gone", |it| { it.recover(); it.away(0); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
     ]);
+}
+
+#[test]
+fn every_branch_that_a_trusted_tail_could_bring_is_listed() {
+    let mut scene = Scene::new();
+    let other = scene.first.grown(&scene.founded, 112, &[115..=120]);
+    scene.keep(&[WITNESS, 5], 130);
+    scene.keep(&[2], 125);
+    scene.keep(&[3], 110);
+    scene.nodes[3] =
+        Some(Node { sealing: Sealing::default(), ..scene.node(3, &other, 120, false) });
+    changes::rotate(&mut scene.fleet, OWNER);
+    let plan = scene.plan().unwrap();
+    let tails = plan.logs[0].untrusted.iter().map(|(keeper, tail)| (keeper.0, tail.body.closed));
+    assert_eq!(tails.collect::<Vec<_>>(), [(1, at(130)), (3, at(120))]);
 }
 
 #[test]
@@ -269,6 +287,12 @@ impl Scene {
             self.away(node);
             self.nodes[node] = Some(self.node(node, &self.first, second, false));
         }
+    }
+
+    /// The operator knows that the seal of 130 was the last.
+    fn ended(&mut self) -> &mut Self {
+        self.orders.stopped = Some(at(130));
+        self
     }
 
     fn keep_table(&mut self, node: usize, second: u64) {

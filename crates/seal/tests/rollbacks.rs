@@ -39,7 +39,7 @@ fn restored_or_emptied_notaries_wait_for_an_era_and_lose_no_row() {
                 "{halt:?}"
             );
         }
-        assert_eq!(fleet.recover(&notaries).doubts, [], "seed {seed}");
+        assert_eq!(fleet.recover_at_the_end(&notaries).doubts, [], "seed {seed}");
 
         fleet.machines.iter_mut().for_each(|machine| machine.crash());
         let height = fleet.promises.height();
@@ -332,7 +332,10 @@ fn notaries_on_disks_of_any_age_agree_on_where_to_go_on() {
         // In the largest fleet, a guest has the last table.
         let is_over = |fleet: &Fleet| fleet.promises.height() > lost && fleet.is_healthy();
         fleet.run_until(30_000, |it| is_over(it) || it.machines.len() < 70 && it.is_halted());
-        assert!(is_over(&fleet) || fleet.recover(&notaries).doubts.is_empty(), "seed {seed}");
+        assert!(
+            is_over(&fleet) || fleet.recover_at_the_end(&notaries).doubts.is_empty(),
+            "seed {seed}"
+        );
     }
 }
 

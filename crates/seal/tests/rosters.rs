@@ -54,7 +54,7 @@ fn assert_seals_after_a_rebuild(new_keys: usize, has_backup: bool) {
         fleet.start(node);
     }
     fleet.run_until(10_000, Fleet::is_halted);
-    assert_eq!(fleet.recover(&notaries).doubts, []);
+    assert_eq!(fleet.recover_at_the_end(&notaries).doubts, []);
     assert!(fleet.run(15_000) < 5_000, "the sealing has stopped");
 }
 

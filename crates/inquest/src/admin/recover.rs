@@ -11,9 +11,10 @@ use anyhow::{Result, ensure};
 use inquest_net::Dir;
 use inquest_query::When;
 use inquest_roster::{NodeId, Roster, Time};
-use inquest_seal::recovery::{Orders, Plan, plan};
+use inquest_seal::recovery::{self, Orders, Plan};
 
 use self::report::Report;
+use self::tail::Tail;
 use super::inventory::Inventories;
 use super::survey::Survey;
 use super::{Outcome, Root, inherited, names, spread};
@@ -40,7 +41,7 @@ pub struct Recover {
     /// By when all restored nodes had started. Later restarts are then not in doubt
     #[arg(long, value_name = "TIME", value_parser = when, allow_hyphen_values = true)]
     restarted: Option<When>,
-    /// When sealing ended, if no node that runs now saw that
+    /// By when sealing had ended. Logs that reach that time are then not in doubt
     #[arg(long, value_name = "TIME", value_parser = when, allow_hyphen_values = true)]
     stopped: Option<When>,
 }
@@ -97,9 +98,16 @@ impl Recover {
         );
         let orders = self.orders(roster)?;
         inventories.link(&survey).await;
-        let mut plan = plan(&inventories.found, &orders)?;
+        let mut plan = recovery::plan(&inventories.found, &orders)?;
         plan.doubts.extend(inherited::doubts(&survey, &inventories).await?);
-        let report = Report::of(&plan, &survey, &inventories.answered).await;
+        // What is trusted is printed too, since a keeper can show another tail at each run.
+        let wary = Orders { trusted_tails: BTreeSet::new(), ..orders.clone() };
+        let mut tails = Vec::new();
+        for log in &recovery::plan(&inventories.found, &wary)?.logs {
+            tails
+                .extend(Tail::all_of(log, orders.trusted_tails.contains(&log.node), &survey).await);
+        }
+        let report = Report::of(&plan, tails, &survey, &inventories.answered);
         Ok(Proposal { survey, plan, report })
     }
 

@@ -115,7 +115,7 @@ fn a_write_that_no_disk_knows_of_is_a_gap() {
 
     let command = ["recover", "--restored", &restored.join(",")];
     let plan = site.printed(&command);
-    assert!(plan.contains("`--stopped now`") && plan.contains("DOUBT   r-0"), "{plan}");
+    assert!(plan.contains("DOUBT   r-0"), "{plan}");
     site.recover(&restored);
     all.iter().for_each(|name| site.await_ready(name));
     site.sealed_now();
@@ -210,6 +210,7 @@ fn a_tail_under_an_excluded_key_is_printed_and_taken_only_on_the_operators_word(
     let without = get(&site, "r-0", &at);
     assert!(without["complete"] == false && without["tuples"][0] != WRITE, "{without}");
 
-    site.run(&["recover", "--yes", "--trust-tail", "r-0"]);
+    let plan = site.printed(&["recover", "--yes", "--trust-tail", "r-0"]);
+    assert!(plan.contains(&format!("put {WRITE}")) && plan.contains("They are kept"), "{plan}");
     assert_eq!(get(&site, "r-0", &at)["tuples"], json!([WRITE]));
 }

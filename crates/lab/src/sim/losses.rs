@@ -51,6 +51,9 @@ struct Trial {
     dropped: Vec<String>,
     /// Whether the operator runs `recover` after a restore, without being told to by `status`.
     declares_restores: bool,
+    /// Whether the operator knows when sealing ended, and gives that as `--stopped`.
+    declares_the_stop: bool,
+    stopped: Option<Time>,
     /// The nodes whose former keys the operator knows that no thief had.
     trusted_tails: BTreeSet<NodeId>,
 }
@@ -87,10 +90,12 @@ fn no_confirmed_write_is_lost_in_a_log_whose_first_blocks_have_expired() {
 fn notaries_on_old_or_empty_disks_seal_no_height_twice_and_lose_nothing() {
     for (seed, stop) in [(4, Stop::Restore), (5, Stop::Wipe)] {
         let mut trial = Trial::new(seed);
+        trial.declares_the_stop = true;
         let notaries = trial.world.cluster.rosters().duties().notaries().to_vec();
         trial.back_up_all();
         trial.confirm_writes();
         trial.run(20_300);
+        trial.note_the_stop();
         notaries.iter().for_each(|&notary| trial.world.act(Action::Stop(notary, stop)));
         trial.run(1_000);
         trial.recover();
@@ -156,6 +161,8 @@ impl Trial {
             expired: 0,
             dropped: Vec::new(),
             declares_restores: true,
+            declares_the_stop: false,
+            stopped: None,
             trusted_tails: BTreeSet::new(),
         };
         trial.recover();

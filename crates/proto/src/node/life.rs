@@ -21,6 +21,7 @@ const JOURNAL_FILES: [&str; 2] = ["journal", "journal-2"];
 const RENEWALS_FILE: &str = "renewals";
 /// While sealing has stopped there may be many more, and then there is no hurry.
 const MAX_BLOCKS_AHEAD_OF_ROSTER: usize = 64;
+const UNCLOSED: u64 = u64::MAX;
 
 pub(super) struct Life {
     pub recorder: Recorder,
@@ -29,6 +30,7 @@ pub(super) struct Life {
     pub losses: Losses,
     store: LogStore,
     /// How many blocks must be sealed before the node may record. Zero once they are.
+    /// [`UNCLOSED`] before the incarnation's first block.
     unannounced: u64,
     /// The blocks of the last head that was reported, and of the sealed head at that time.
     reported: (u64, u64),
@@ -48,7 +50,7 @@ pub(super) struct Keeper {
 }
 
 impl Life {
-    /// Closes the first block of a new incarnation, with the journal's records and the resets.
+    /// Prepares the first block of a new incarnation, with the journal's records and the resets.
     /// `operator` has accepted the loss, if there is one, and `remnants` are what is left after a total one.
     pub fn begin(
         identity: Identity,
@@ -72,7 +74,7 @@ impl Life {
         let mut replicator = Replicator::new(rosters, store.clone(), resume, now.steady);
         replicator.reset_reserve(identity.tuning.reserve_bytes);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());
-        let mut keeper = Keeper { replicator, signer, outbox, journal, spare, now: now.steady };
+        let keeper = Keeper { replicator, signer, outbox, journal, spare, now: now.steady };
 
         let log = Log::new(&resume.head, &store);
         assert!(!resume.lost || operator.is_some(), "only an operator can accept a loss");
@@ -90,18 +92,27 @@ impl Life {
         let mut losses = Losses::load(data)?;
         unlogged.into_iter().try_for_each(|span| losses.add(lost_writes(span)))?;
         carry_past_oversize(&store, &resume.head, &mut recorder);
-        recorder.close(now, &mut keeper)?;
-        let unannounced = recorder.head().blocks;
         Ok(Self {
             recorder,
             keeper,
             salvage,
             losses,
             store: store.clone(),
-            unannounced,
+            unannounced: UNCLOSED,
             reported: (0, 0),
             confirmed: 0,
         })
+    }
+
+    /// Closes the first block, unless that is done. Call it once the node's row shows its losses: a lying
+    /// witness and leader can seal any head that is signed.
+    pub fn announce(&mut self, now: Moment) -> io::Result<()> {
+        if self.unannounced == UNCLOSED {
+            self.keeper.now = now.steady;
+            self.recorder.close(now, &mut self.keeper)?;
+            self.unannounced = self.recorder.head().blocks;
+        }
+        Ok(())
     }
 
     pub fn save_renewals(&self, data: &Folder) -> io::Result<()> {
@@ -245,7 +256,8 @@ impl Life {
             None => status.holders = self.keeper.replicator.whole_copies(),
         }
         if self.unannounced > 0 {
-            let awaited = if copied.is_some() { "a seal" } else { "its witnesses" };
+            let needs_seal = copied.is_some() || self.unannounced == UNCLOSED;
+            let awaited = if needs_seal { "a seal" } else { "its witnesses" };
             status.waiting_for = Some(awaited.into());
         }
         if let Some(obstacle) = self.keeper.replicator.obstacle() {

@@ -330,6 +330,12 @@ impl Owner {
         let admitted = self.seal.as_ref().map_or(0, |(header, _)| header.next_roster_version);
         let sealed = self.sealed_head().blocks;
         self.admit_losses(now, out)?;
+        let moment = self.moment(now);
+        if let Stage::Writing(life) = &mut self.stage
+            && !self.reporter.awaits_admission()
+        {
+            life.announce(moment)?;
+        }
         if let Stage::Writing(life) = &mut self.stage
             && let Some((Copied { head, holders }, extension)) =
                 life.confirm(sealed, admitted, out)?

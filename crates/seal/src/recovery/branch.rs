@@ -11,6 +11,7 @@
 //! Of two branches, the one that the owner is writing wins. Then the one that was sealed later does, and
 //! then the one that ends later.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use inquest_check::seal::Row;
@@ -103,14 +104,23 @@ impl<'a> Branch<'a> {
         left.filter(|head| !self.log.noted.contains(head)).max_by_key(|head| rank(&head.body))
     }
 
-    /// The latest copy under a former key that has more than the era gets, or notes.
-    pub fn untrusted(&self) -> Option<&'a KnownCopy> {
+    /// A copy of each branch under a former key that has more than the era gets, or notes. The latest
+    /// comes first.
+    pub fn untrusted(&self) -> Vec<&'a KnownCopy> {
         let is_left_out = |copy: &&'a KnownCopy| {
             !self.is_listed(&copy.tail)
-                && self.has(&copy.tail.body) == Some(false)
+                && !self.has(&copy.tail.body).unwrap_or_else(|| self.has_expired(&copy.tail.body))
                 && self.vouched_in(copy) != Some(&copy.tail)
         };
-        self.log.copies.iter().filter(is_left_out).max_by_key(|copy| rank(&copy.tail.body))
+        let mut copies: Vec<_> = self.log.copies.iter().filter(is_left_out).collect();
+        copies.sort_by_key(|copy| Reverse(rank(&copy.tail.body)));
+        let mut ends: Vec<&KnownCopy> = Vec::new();
+        for copy in copies {
+            if ends.iter().all(|end| end.has(&copy.tail.body) != Some(true)) {
+                ends.push(copy);
+            }
+        }
+        ends
     }
 
     /// The head in each known seal.

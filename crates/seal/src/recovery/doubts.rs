@@ -68,11 +68,19 @@ impl History<'_> {
             self.horizon.max(self.orders.stopped.unwrap_or_default().minus_ms(self.grace_ms));
         // The seals of a second history have the row of a node that is away as the backup had it.
         let may_be_cut = self.has_forked && head.closed < horizon;
+        // The doubt about a restart covers the lost seals of a log that has gone on from its backup.
+        let is_restart_doubted = self.has_forked
+            && self.orders.restored.contains(&node)
+            && !self.restarts(branch).is_empty();
+        let may_end_later = self.may_end_later && !is_restart_doubted;
+        let knows_end = self.knows_end && !may_end_later;
         let mut rows = branch.rows().filter(|(_, row)| row.is_none_or(|it| has(&it.body)));
         let is_in_last_seal = rows.any(|(seal, _)| {
             let is_final = rosters.is_excluded_since(node, seal.header.next_roster_version)
                 && !(self.has_forked && self.may_be_second(seal, branch));
-            let is_latest = self.knows_end && Some(seal.header.time) >= self.last_seal;
+            let is_latest = knows_end
+                && (is_restart_doubted || !self.may_lack_a_seal)
+                && Some(seal.header.time) >= self.last_seal;
             self.survey.is_true(seal) && (is_final || is_latest && !may_be_cut)
         });
         // What a restored node has lost lies before the second history, if that has overtaken the first.
@@ -92,8 +100,9 @@ impl History<'_> {
         self.is_intact
             || is_in_last_seal
             || owner_agrees
-            || self.knows_end && !sound.is_empty() && head.closed >= horizon
+            || knows_end && !sound.is_empty() && head.closed >= horizon
             || !self.ends_at_backup
+                && !may_end_later
                 && witnesses.count() > rosters.duties().max_liars().min(COPIES - 1)
     }
 
@@ -101,7 +110,7 @@ impl History<'_> {
     fn may_be_second(&self, seal: &KnownSeal, branch: &Branch) -> bool {
         let is_lost = self.lost.iter().any(|it| it.header == seal.header);
         let is_noted = branch.log.noted.iter().any(|it| branch.has(&it.body) == Some(true));
-        !is_lost && (branch.untrusted().is_some() || !is_noted)
+        !is_lost && (!branch.untrusted().is_empty() || !is_noted)
     }
 
     /// Where a restored node has gone on from its backup.

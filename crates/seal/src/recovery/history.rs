@@ -27,6 +27,11 @@ pub(super) struct History<'a> {
     pub ends_at_backup: bool,
     /// Whether they have seen more, and one of them is correct.
     pub knows_end: bool,
+    /// Whether a quorum may have sealed on without them. No disk shows whether the seals ended or only
+    /// stopped coming to it, so only the operator can rule that out.
+    pub may_end_later: bool,
+    /// Whether they may have missed even one seal. Keepers would have its blocks all the same.
+    pub may_lack_a_seal: bool,
     /// Whether nobody was restored, and the last table is there.
     pub is_intact: bool,
     /// Whether restored nodes may have sealed a second history.
@@ -43,7 +48,8 @@ impl<'a> History<'a> {
     pub fn of(survey: &'a Survey, orders: &'a Orders) -> Self {
         let rosters = &survey.rosters;
         let era = rosters.era().map(|(_, era)| era);
-        let grace_ms = Intervals::of(rosters.latest()).grace_ms();
+        let intervals = Intervals::of(rosters.latest());
+        let grace_ms = intervals.grace_ms();
         let last_seal = latest(survey, |it| it.time);
         let end = last_seal.max(orders.stopped).max(last_noted(survey));
         let recent = end.unwrap_or_default().minus_ms(grace_ms);
@@ -65,6 +71,8 @@ impl<'a> History<'a> {
         let is_one_correct = survey.backed(current.iter().map(|&node| (node, ()))).is_some()
             || rosters.latest().active().all(|node| current.contains(&node));
         let knows_end = is_one_correct && !ends_at_backup;
+        let unseen_ms = orders.stopped.zip(last_seal).map(|(stop, seen)| stop.ms_since(seen));
+        let may_go_on_for = |ms| may_have_sealed_unseen && unseen_ms.is_none_or(|it| it >= ms);
 
         let mut seals: Vec<_> = survey.seals.values().filter(|it| survey.is_true(it)).collect();
         seals.sort_by_key(|seal| seal.header.rank(rosters));
@@ -102,6 +110,8 @@ impl<'a> History<'a> {
             current,
             ends_at_backup,
             knows_end,
+            may_end_later: may_go_on_for(intervals.seal_ms * 3 / 2),
+            may_lack_a_seal: may_go_on_for(intervals.seal_ms),
             is_intact: orders.restored.is_empty()
                 && !has_forked
                 && last.is_some_and(|it| it.ledger.is_some()),

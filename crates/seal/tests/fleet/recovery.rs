@@ -26,6 +26,12 @@ impl Fleet {
         self.recover_by(&orders(restored))
     }
 
+    /// As an operator would who knows that the latest seal was the last.
+    pub fn recover_at_the_end(&mut self, restored: &[NodeId]) -> Plan {
+        let stopped = Some(self.promises.latest().header.time);
+        self.recover_by(&Orders { stopped, ..orders(restored) })
+    }
+
     /// Returns once the era has three seals.
     pub fn recover_by(&mut self, orders: &Orders) -> Plan {
         let plan = self.begin_era(orders);

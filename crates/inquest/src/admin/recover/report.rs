@@ -15,8 +15,8 @@ use crate::admin::survey::Survey;
 const LISTED: usize = 40;
 /// No disk shows whether the seals ended, or only stopped coming to it.
 const IF_SEALING_WENT_ON: &str = concat!(
-    "        If sealing went on while every surviving disk was down or cut off, later writes\n",
-    "        are lost with no gap. Unless you can rule that out, add `--stopped now`.\n",
+    "        Sealing may have gone on while every surviving disk was down or cut off, so restored\n",
+    "        logs are in doubt from then. If you know that it did not, give that time as `--stopped`.\n",
 );
 
 #[derive(Serialize)]
@@ -24,12 +24,15 @@ pub struct Report {
     /// The active nodes that did not answer.
     silent: Vec<String>,
     last_seal: Option<String>,
+    #[serde(skip)]
+    may_end_later: bool,
     era: String,
     /// How many logs get no new doubt.
     whole: usize,
     /// Those that the roster does not have yet.
     doubts: Vec<NamedDoubt>,
     untrusted: Vec<Tail>,
+    trusted: Vec<Tail>,
 }
 
 #[derive(Serialize)]
@@ -40,7 +43,7 @@ struct NamedDoubt {
 }
 
 impl Report {
-    pub async fn of(plan: &Plan, survey: &Survey, answered: &BTreeSet<NodeId>) -> Self {
+    pub fn of(plan: &Plan, tails: Vec<Tail>, survey: &Survey, answered: &BTreeSet<NodeId>) -> Self {
         let (roster, earlier) = (survey.rosters.latest(), survey.rosters.doubts());
         let is_new = |it: &&Doubt| {
             !earlier
@@ -54,28 +57,28 @@ impl Report {
             from: it.from.to_string(),
             until: it.until.to_string(),
         };
-        let mut untrusted = Vec::new();
-        for log in &plan.logs {
-            untrusted.extend(Tail::left_out_of(log, survey).await);
-        }
+        let (trusted, untrusted) = tails.into_iter().partition(|it| it.is_trusted);
         let silent = roster.active().filter(|it| !answered.contains(it));
         Self {
             silent: silent.map(|node| roster.name(node)).collect(),
             last_seal: plan.last_seal.map(|time| time.to_string()),
+            may_end_later: plan.may_end_later,
             era: plan.era.time.to_string(),
             whole: plan.logs.len().saturating_sub(doubted.len()),
             doubts: new.into_iter().map(named).collect(),
             untrusted,
+            trusted,
         }
     }
 
-    /// Whether it doubts or cuts no log that `other` does not.
+    /// Whether it doubts or cuts no log that `other` does not, and takes no other tail.
     pub fn is_within(&self, other: &Self) -> bool {
         self.doubts.iter().all(|it| other.doubts.iter().any(|known| known.node == it.node))
             && self
                 .untrusted
                 .iter()
                 .all(|it| other.untrusted.iter().any(|known| known.node == it.node))
+            && self.trusted.iter().all(|it| other.trusted.iter().any(|known| known.head == it.head))
     }
 }
 
@@ -87,7 +90,7 @@ impl fmt::Display for Report {
         match &self.last_seal {
             Some(time) => {
                 writeln!(f, "SEALED  until {time}, as far as these nodes have seen")?;
-                if self.whole > 0 {
+                if self.may_end_later {
                     f.write_str(IF_SEALING_WENT_ON)?;
                 }
             }
@@ -99,7 +102,8 @@ impl fmt::Display for Report {
             writeln!(f, "DOUBT   {node} may lack writes from {from} to {until}")?;
         }
         write_rest(f, self.doubts.len())?;
-        for Tail { node, keeper, until, inputs, is_whole } in &self.untrusted {
+        for tail in self.untrusted.iter().chain(&self.trusted) {
+            let Tail { node, keeper, until, inputs, is_whole, is_trusted, .. } = tail;
             writeln!(
                 f,
                 "TAIL    {keeper} has blocks of {node} up to {until}, under a key that a thief may have"
@@ -115,7 +119,10 @@ impl fmt::Display for Report {
                 (true, true) => writeln!(f, "        They have no inputs.")?,
                 (true, false) => {}
             }
-            writeln!(f, "        To keep them, add `--trust-tail {node}`.")?;
+            match is_trusted {
+                true => writeln!(f, "        They are kept, as `--trust-tail {node}` says.")?,
+                false => writeln!(f, "        To keep them, add `--trust-tail {node}`.")?,
+            }
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
-//! The inputs in blocks that a recovery leaves out, so that an operator can tell whether they are real.
+//! The inputs in blocks under a former key, so that an operator can tell whether they are real.
 
 use std::time::{Duration, Instant};
 
 use inquest_log::{Entry, Head, Log, PageSet, Record};
 use inquest_net::{Request, Response};
-use inquest_roster::{NodeId, Roster};
+use inquest_roster::{NodeId, Roster, Signed};
 use inquest_rules::{Cause, Program};
 use inquest_seal::recovery::{Link, LogPlan};
 use serde::Serialize;
@@ -25,11 +25,29 @@ pub struct Tail {
     /// Whether all of its blocks were read.
     #[serde(rename = "complete")]
     pub is_whole: bool,
+    #[serde(skip)]
+    pub is_trusted: bool,
+    #[serde(skip)]
+    pub head: Head,
 }
 
 impl Tail {
-    pub async fn left_out_of(log: &LogPlan, survey: &Survey) -> Option<Self> {
-        let ((keeper, tail), roster) = (log.untrusted.as_ref()?, survey.rosters.latest());
+    /// `log` is of a plan that trusts no tail.
+    pub async fn all_of(log: &LogPlan, is_trusted: bool, survey: &Survey) -> Vec<Self> {
+        let mut tails = Vec::new();
+        for (keeper, tail) in &log.untrusted {
+            tails.extend(Self::read(log, (keeper, tail), is_trusted, survey).await);
+        }
+        tails
+    }
+
+    async fn read(
+        log: &LogPlan,
+        (keeper, tail): (&NodeId, &Signed<Head>),
+        is_trusted: bool,
+        survey: &Survey,
+    ) -> Option<Self> {
+        let roster = survey.rosters.latest();
         let program = Program::parse(&roster.program).ok()?;
         let (pages, mut records, mut is_whole) = (PageSet::new(), Vec::new(), false);
         let (began, mut head) = (Instant::now(), tail.body);
@@ -56,6 +74,8 @@ impl Tail {
             until: tail.body.closed.to_string(),
             inputs: records.iter().rev().filter_map(|it| describe(it, &program, roster)).collect(),
             is_whole,
+            is_trusted,
+            head: tail.body,
         })
     }
 }

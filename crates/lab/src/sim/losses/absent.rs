@@ -109,6 +109,7 @@ fn the_lost_writes_of_a_restored_node_with_a_peer_are_a_gap() {
 #[test]
 fn notaries_on_a_backup_of_the_last_seconds_admit_no_loss() {
     let mut trial = Trial::of_plain_node(38);
+    trial.declares_the_stop = true;
     trial.run(10_000);
     trial.back_up_all();
     trial.run(2_000);
@@ -122,6 +123,7 @@ fn notaries_on_a_backup_of_the_last_seconds_admit_no_loss() {
 #[test]
 fn a_node_whose_log_is_whole_admits_no_loss_if_it_returns_late() {
     let mut trial = Trial::of_plain_node(32);
+    trial.declares_the_stop = true;
     let owner = trial.owner;
     trial.run(10_000);
     trial.back_up_all();

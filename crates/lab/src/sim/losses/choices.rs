@@ -1,6 +1,6 @@
 //! Choices that rest on a peer's word, at a node whose log cannot be rebuilt.
 
-use inquest_proto::{Author, Input};
+use inquest_proto::{Author, Input, Message};
 use inquest_store::SEGMENT_BLOCKS;
 
 use super::{Fault, Trial};
@@ -59,6 +59,44 @@ fn a_choice_that_waits_outlasts_a_second_loss() {
         trial.churn(400);
         trial.lose_the_last_block();
     });
+}
+
+/// Its witnesses get any head that it signs, and a lying leader could seal that.
+#[test]
+fn a_node_signs_no_head_until_its_row_shows_a_loss_that_its_log_does_not() {
+    let mut trial = Trial::of_plain_node(21);
+    let (owner, peer) = (trial.owner, trial.bystander());
+    trial.world.add_rules(RULES);
+    trial.run(5_000);
+    let tuple = format!("willing(r-{})", owner.0);
+    trial.world.act(Action::Write { node: peer, tuple, present: true });
+    trial.run(3_000);
+    trial.confirm("wanted(kept)");
+    trial.confirm(&format!("pick(kept, r-{})", peer.0));
+    let silent = trial.plain_witness();
+    trial.world.act(Action::Stop(silent, Stop::Kill));
+    trial.world.act(Action::Stop(owner, Stop::Wipe));
+    let others = trial.notaries();
+    others.iter().for_each(|&notary| trial.world.act(Action::Stop(notary, Stop::Kill)));
+    trial.run(1_000);
+    others.into_iter().chain([owner]).for_each(|node| trial.world.start(node));
+    trial.await_operator();
+
+    trial.world.meddler = Box::new(|_, _, message| {
+        Some(message).filter(|it| !matches!(it, Message::Seal(inquest_seal::Message::Admit(_))))
+    });
+    let tail = |trial: &mut Trial| {
+        trial.world.host(owner).process.as_ref().unwrap().node.shelf.pages(owner).unwrap().head()
+    };
+    let before = tail(&mut trial);
+    let operator = Author { who: "operator".into(), why: "accepted".into() };
+    trial.world.tell(owner, Input::AcceptLoss(operator));
+    trial.run(10_000);
+    assert_eq!(tail(&mut trial), before);
+
+    trial.world.meddler = Box::new(|_, _, message| Some(message));
+    trial.wait(|world| world.is_recording(owner));
+    assert_eq!(trial.admitted_spans(owner).len(), 1);
 }
 
 fn accept_a_loss_while_the_peer_is_away(meanwhile: Fault) {

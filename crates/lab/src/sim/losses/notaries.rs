@@ -188,6 +188,7 @@ fn an_abandoned_branch_displaces_no_write_if_the_dead_owners_witnesses_are_late(
 fn a_node_that_only_restarted_after_the_backup_admits_no_loss() {
     for (seed, stop) in [(19, Stop::Restore), (20, Stop::Wipe)] {
         let mut trial = Trial::of_plain_node(seed);
+        trial.declares_the_stop = true;
         let restart = |trial: &mut Trial| {
             for node in [trial.owner, trial.notaries()[0]] {
                 trial.world.act(Action::Stop(node, Stop::Kill));
@@ -264,6 +265,7 @@ impl Trial {
 
     /// Those of every roster version, so that no table is left.
     pub(super) fn stop_notaries(&mut self, stop: Stop) {
+        self.note_the_stop();
         let rosters = self.world.cluster.rosters().clone();
         let is_seated = |node| {
             rosters.versions().any(|it| rosters.duties_at(it.version).unwrap().is_notary(node))

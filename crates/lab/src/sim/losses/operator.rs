@@ -35,9 +35,15 @@ impl Trial {
         self.attend(40_000);
     }
 
+    /// Sealing ends now.
+    pub(super) fn note_the_stop(&mut self) {
+        self.stopped = self.world.history.latest_seal().map(|seal| seal.time());
+    }
+
     pub(super) fn orders(&self) -> Orders {
         Orders {
             restored: self.world.history.restored.clone(),
+            stopped: self.stopped.filter(|_| self.declares_the_stop),
             trusted_tails: self.trusted_tails.clone(),
             ..Orders::default()
         }
@@ -69,7 +75,7 @@ impl Trial {
             orders.restored.len(),
             plan.era.time,
             head.map(|it| (it.blocks, it.closed)),
-            untrusted.as_ref().map(|(keeper, tail)| (keeper, tail.body.blocks)),
+            Vec::from_iter(untrusted.iter().map(|(keeper, tail)| (keeper, tail.body.blocks))),
         );
         true
     }

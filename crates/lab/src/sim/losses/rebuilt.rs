@@ -10,6 +10,7 @@ use crate::sim::plan::{Action, Stop};
 fn they_get_their_writes_back_from_running_witnesses() {
     for (seed, rotated) in [(40, 5), (41, 7)] {
         let (mut trial, _) = rebuild(seed, rotated);
+        trial.declares_the_stop = true;
         trial.recover();
         trial.assert_nothing_is_lost();
         assert!(trial.admitted_spans(trial.owner).is_empty());

@@ -456,7 +456,7 @@ impl Trial {
         copy.list().unwrap().iter().for_each(|file| copy.remove(file).unwrap());
     }
 
-    fn await_operator(&mut self) {
+    pub(super) fn await_operator(&mut self) {
         let owner = self.owner;
         self.wait(|world| {
             world.hosts[owner.index()].process.as_ref().unwrap().status.awaits_lost_data

@@ -68,6 +68,7 @@ fn no_other_past_is_sealed_beside_a_running_witness() {
 #[test]
 fn a_witness_that_restarts_after_a_recovery_calls_for_no_other() {
     let mut trial = Trial::of_plain_node(29);
+    trial.declares_the_stop = true;
     trial.confirm_writes();
     trial.back_up_all();
     trial.run(5_000);

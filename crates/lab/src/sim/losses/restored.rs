@@ -138,8 +138,7 @@ fn nodes_that_were_away_since_the_backup_vouch_for_no_restored_log() {
 
 /// The surviving disks are as they would be if the whole fleet had stopped with them.
 #[test]
-#[should_panic(expected = "lost a write")]
-fn known_issue_writes_have_no_gap_if_every_surviving_disk_missed_their_seals() {
+fn writes_whose_seals_every_surviving_disk_missed_are_a_gap() {
     restore_beside_disks_that_stopped_early(false);
 }
 
