@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::calls::{Call, Caller};
 use crate::directory::{Directory, Former, Party};
@@ -38,8 +38,11 @@ pub const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 const CALLERS: usize = 4;
 /// Messages for an unreachable node are dropped at this age; their senders repeat what matters.
 const STALE: Duration = Duration::from_secs(1);
-/// A connection closes after one to two of these with nothing sent or received.
-const IDLE: Duration = Duration::from_secs(60);
+/// A connection closes after this long with nothing but gossip on it.
+const IDLE: Duration = Duration::from_secs(12);
+/// It is kept for longer after a link's message, and between notaries, which all need each other at once
+/// when a leader fails.
+const LONG_IDLE: Duration = Duration::from_secs(120);
 
 /// Takes what arrives. Its methods run on the network thread, so they must not block.
 pub trait Handler: Send + Sync + 'static {
@@ -58,6 +61,7 @@ pub trait Handler: Send + Sync + 'static {
 pub struct Mesh(Arc<Shared>);
 
 struct Shared {
+    key: PublicKey,
     runtime: Handle,
     handler: Arc<dyn Handler>,
     directory: watch::Sender<Arc<Directory>>,
@@ -86,6 +90,19 @@ struct PeerState {
     connections: usize,
     dialing: bool,
     backoff: Duration,
+    /// When the last message went either way, gossip apart, and the last of a link.
+    used: Option<Instant>,
+    linked: Option<Instant>,
+}
+
+impl Peer {
+    fn note_use(&self, lane: Lane) {
+        if lane != Lane::Gossip {
+            let (state, now) = (&mut *self.state.lock(), Some(Instant::now()));
+            (state.used, state.linked) =
+                (now, if lane == Lane::Quick { now } else { state.linked });
+        }
+    }
 }
 
 impl Mesh {
@@ -100,6 +117,7 @@ impl Mesh {
         let dialer = Dialer::new(key.clone(), rosters.cluster());
         let directory = watch::Sender::new(Arc::new(Directory::new(rosters, sealed)));
         Ok(Self(Arc::new(Shared {
+            key: key.public(),
             runtime: Handle::current(),
             handler,
             dialer,
@@ -178,6 +196,7 @@ impl Mesh {
             return tracing::error!("a message of {} bytes is too long to send", message.len());
         }
         let peer = self.peer(to);
+        peer.note_use(lane);
         if !peer.outbox.push(lane, message) {
             self.traffic().dropped.fetch_add(1, Relaxed);
         }
@@ -324,11 +343,11 @@ impl Mesh {
         handler.connected(node);
 
         let (reader, writer) = tokio::io::split(stream);
-        let (opened, heard) = (Instant::now(), AtomicBool::new(false));
+        let opened = Instant::now();
         let mut has_spoken = false;
         let read = wire.read(reader, Lane::limit_between_nodes, |lane, message| {
             has_spoken = true;
-            heard.store(true, Relaxed);
+            peer.note_use(lane);
             let former = directory.borrow().former(node);
             Ok(match former {
                 Some(former) => handler.message_of_former(node, former, lane, message),
@@ -341,11 +360,11 @@ impl Mesh {
         };
         let idle = async {
             loop {
-                let pushed = peer.outbox.pushed();
-                sleep(IDLE).await;
-                if !heard.swap(false, Relaxed) && pushed == peer.outbox.pushed() {
+                let end = self.idle_at(node, peer, opened);
+                if end <= Instant::now() && peer.outbox.is_empty() {
                     return;
                 }
+                sleep_until(end.max(Instant::now() + STALE)).await;
             }
         };
         tokio::select! {
@@ -365,6 +384,18 @@ impl Mesh {
             state.backoff = Duration::ZERO;
         }
         has_spoken
+    }
+
+    /// When a connection to `node` will have been idle for long enough, if nothing more passes.
+    fn idle_at(&self, node: NodeId, peer: &Peer, opened: Instant) -> Instant {
+        let directory = self.0.directory.borrow().clone();
+        let is_notary = |node| directory.rosters.duties().is_notary(node);
+        let are_notaries = is_notary(node)
+            && matches!(directory.party(&self.0.key), Some(&Party::Node(me)) if is_notary(me));
+        let state = peer.state.lock();
+        let used = state.used.map_or(opened, |used| used.max(opened));
+        let end = used + if are_notaries { LONG_IDLE } else { IDLE };
+        state.linked.map_or(end, |linked| end.max(linked + LONG_IDLE))
     }
 
     async fn take_calls(&self, operator: Arc<Operator>, stream: Stream) {

@@ -26,7 +26,6 @@ pub(crate) struct Outbox {
 struct Queue {
     messages: VecDeque<(Instant, Bytes)>,
     bytes: usize,
-    pushed: u64,
 }
 
 impl Outbox {
@@ -38,7 +37,6 @@ impl Outbox {
             return false;
         }
         queue.bytes += message.len() + OVERHEAD_BYTES;
-        queue.pushed += 1;
         queue.messages.push_back((Instant::now(), message));
         drop(lanes);
         self.filled.notify_one();
@@ -47,11 +45,6 @@ impl Outbox {
 
     pub fn pop(&self, lane: Lane) -> Option<Bytes> {
         self.lanes.lock()[lane as usize].pop()
-    }
-
-    /// How many messages it has taken so far.
-    pub fn pushed(&self) -> u64 {
-        self.lanes.lock().iter().map(|queue| queue.pushed).sum()
     }
 
     pub fn is_empty(&self) -> bool {

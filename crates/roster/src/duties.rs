@@ -13,6 +13,10 @@ pub struct Duties {
     /// Every node, dealt out host by host, so that neighbours in the ring fail apart.
     ring: Vec<NodeId>,
     seats: Vec<Seat>,
+    /// How many active nodes each host has, and how many hosts have any.
+    host_sizes: Vec<usize>,
+    active_hosts: usize,
+    active: usize,
     max_liars: usize,
     format: Format,
 }
@@ -48,7 +52,11 @@ impl Duties {
         let mut notaries: Vec<_> = (0..count).map(|i| by_host[i * by_host.len() / count]).collect();
         notaries.sort_unstable();
         let ring = dealt.into_iter().map(|(_, _, node)| node).collect();
-        Self { notaries, ring, seats, max_liars, format }
+        let mut host_sizes = vec![0; hosts.len()];
+        by_host.iter().for_each(|node| host_sizes[usize::from(seats[node.index()].host)] += 1);
+        let (active_hosts, active) =
+            (host_sizes.iter().filter(|&&it| it > 0).count(), by_host.len());
+        Self { notaries, ring, seats, host_sizes, active_hosts, active, max_liars, format }
     }
 
     /// `f`: 5% of the active nodes, and at least one.
@@ -92,7 +100,14 @@ impl Duties {
                     (self.format == Format::First || hosts.insert(host)) == is_first_of_host
                 })
             };
-            part(true).chain(part(false)).chain(active.filter(at_home))
+            // The counts spare each part a search of the whole ring for more.
+            let home = self.host_sizes[usize::from(own.host)];
+            let firsts = match self.format {
+                Format::First => self.active - home,
+                _ => self.active_hosts - usize::from(home > 0),
+            };
+            let others = part(false).take(self.active - home - firsts);
+            part(true).take(firsts).chain(others).chain(active.filter(at_home))
         })
     }
 }

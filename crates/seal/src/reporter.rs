@@ -7,17 +7,18 @@ use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal, SealedLoss};
 use inquest_log::{Extension, Head};
 use inquest_roster::{NodeId, Rosters, Signed, Signer, Time};
 
+use crate::circle::{CIRCLE, Circle};
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, takes_loss};
 use crate::lots::Lots;
 use crate::{Admission, Holding, Message, Report};
 
-/// Reports to two notaries drawn by lot. If seals go by without its head, it reports to many for a
-/// while, so that one of them is correct, and then settles on a pair of them that has answered.
+/// Reports to two notaries drawn by lot. If seals go by without its head, it reports to its whole
+/// [`Circle`] for a while, so that one of them is correct, and then settles on a pair of them that has answered.
 pub struct Reporter {
     signer: Signer,
     rosters: Rosters,
-    lots: Lots,
+    circle: Circle,
     /// The notaries that get the reports, and when to cut them down to a pair.
     carriers: Vec<NodeId>,
     settle_at: Time,
@@ -58,8 +59,6 @@ pub enum ReporterOutput {
 }
 
 const PAIR: usize = 2;
-/// Liars are under a third of the notaries, so they are all of these once in 60,000 draws at most.
-const MANY: usize = 10;
 const SETTLE_MS: u64 = 20_000;
 /// How many are asked for an excerpt when the usual one is silent.
 const INFORMANTS: usize = 4;
@@ -71,7 +70,7 @@ impl Reporter {
     /// The signer's incarnation must be fresh and random; it need not be the recorder's.
     pub fn new(signer: Signer, rosters: Rosters) -> Self {
         Self {
-            lots: Lots::new("reporter", &signer),
+            circle: Circle::new(Lots::new("reporter", &signer), rosters.duties().notaries()),
             signer,
             rosters,
             carriers: Vec::new(),
@@ -163,7 +162,8 @@ impl Reporter {
     pub fn tick(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
         if self.ask_by <= now {
             // Most likely nothing is being sealed, which is no reason to change carriers.
-            self.informants = self.draw(INFORMANTS);
+            self.circle.failed(now, self.rosters.duties().notaries());
+            self.informants = self.circle.some(INFORMANTS);
             // But notaries that are restored from a backup seal lower heights again.
             let ask = Message::AskRow { node: self.signer.node, after: 0 };
             let notary = self.informants.first().filter(|_| self.latest.is_some());
@@ -178,7 +178,7 @@ impl Reporter {
         if self.fetch_at.is_some_and(|at| at <= now) {
             self.fetch_at = Some(now.plus_ms(self.intervals().repeat_ms()));
             let ask = Message::AskSeal { after: self.height().saturating_sub(1) };
-            let notary = self.lots.pick(self.rosters.duties().notaries());
+            let notary = self.circle.some(1).pop();
             out.extend(notary.map(|notary| ReporterOutput::Send(notary, ask)));
         }
     }
@@ -189,6 +189,7 @@ impl Reporter {
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
         self.carriers.retain(|&notary| rosters.duties().is_notary(notary));
+        self.circle.set_notaries(rosters.duties().notaries());
         self.signer.follow(&rosters);
         if rosters.era() != self.rosters.era() {
             (self.latest, self.floor, self.anxious) = (None, Time(0), true);
@@ -227,7 +228,7 @@ impl Reporter {
             self.rosters.is_rotated(latest.node, roster_version, self.signer.roster_version);
         let notaries = match self.admit_at {
             _ if is_rotated => return self.admit_at = None,
-            None => self.draw(MANY),
+            None => self.circle.some(CIRCLE),
             Some(at) if at <= now => self.rosters.duties().notaries().to_vec(),
             Some(_) => return,
         };
@@ -241,10 +242,6 @@ impl Reporter {
         Intervals::of(self.rosters.latest())
     }
 
-    fn draw(&mut self, count: usize) -> Vec<NodeId> {
-        self.lots.some(self.rosters.duties().notaries(), count)
-    }
-
     fn ask(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
         let skipped =
             u64::from(!self.anxious && self.rosters.duties().quorum() > MAX_SIGNATURES_EACH_SEAL);
@@ -256,7 +253,7 @@ impl Reporter {
 
     fn send(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
         if self.carriers.len() < PAIR {
-            self.carriers = self.draw(PAIR);
+            self.carriers = self.circle.some(PAIR);
         } else if self.settle_at <= now {
             // In the order of the draw, so that a liar gains nothing by answering first.
             self.carriers.sort_by_key(|carrier| !self.heard.contains(carrier));
@@ -308,6 +305,9 @@ impl Reporter {
 
         let sealed = excerpt.row.as_ref().map(|row| &row.head);
         let blocks = sealed.map_or(0, |head| head.body.blocks);
+        if self.unsealed.front().is_some_and(|&(_, sent)| sent <= blocks) {
+            self.circle.served();
+        }
         self.unsealed.retain(|&(_, sent)| sent > blocks);
         let newest = self.newest.as_ref().map(|report| &report.head);
         if newest.is_some() && newest == sealed {
@@ -319,9 +319,10 @@ impl Reporter {
         let intervals = self.intervals();
         let patience_ms = intervals.seal_ms + 2 * intervals.batch_ms() + intervals.propose_ms(0);
         // A node that is starting cannot tell old seals from new, so no one notary may pace it.
-        self.informants = if self.anxious { self.draw(INFORMANTS) } else { vec![from] };
+        self.informants = if self.anxious { self.circle.some(INFORMANTS) } else { vec![from] };
         if self.unsealed.front().is_some_and(|&(sent, _)| now.ms_since(sent) > patience_ms) {
-            (self.carriers, self.settle_at) = (self.draw(MANY), now.plus_ms(SETTLE_MS));
+            self.circle.failed(now, self.rosters.duties().notaries());
+            (self.carriers, self.settle_at) = (self.circle.some(CIRCLE), now.plus_ms(SETTLE_MS));
             self.informants = self.carriers.iter().copied().take(INFORMANTS).collect();
             self.anxious = true;
             self.heard.clear();

@@ -140,7 +140,9 @@ impl Notary {
         let nodes: Vec<_> = roster.active().collect();
         keeping.replies.retain(|&node, _| roster.is_active(node));
         if keeping.replies.len() < nodes.len().min(SAMPLE) {
-            let sample = keeping.lots.some(&nodes, SAMPLE);
+            // Those that it canvasses are connected already.
+            let canvassed = self.canvass.as_ref().map(|it| it.sample.clone());
+            let sample = canvassed.unwrap_or_else(|| keeping.lots.some(&nodes, SAMPLE));
             keeping.replies = sample.into_iter().map(|node| (node, None)).collect();
         }
         let due = keeping.replies.iter().filter(|(_, reply)| !doubts || reply.is_none());
