@@ -5,7 +5,7 @@ use std::ops::{Deref, Range};
 use std::sync::OnceLock;
 
 use inquest_log::{BlockInfo, Key, Log, Probe, Reach, Read, Record, Searched, Unread, Version};
-use inquest_roster::{Position, Time};
+use inquest_roster::{NodeId, Position, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
@@ -27,6 +27,7 @@ pub enum Lookup {
     Changes { prefix: Key, positions: Range<Position>, limit: usize, reach: Reach },
     Page(Probe),
     Rules { position: Position },
+    Resets { peer: Option<NodeId>, positions: Range<Position>, limit: usize },
 }
 
 /// A [`Log`] that notes the first call to find it malformed. Every call that a query makes needs a
@@ -58,6 +59,7 @@ impl Lookup {
             Self::Changes { prefix, positions, limit, reach } => {
                 log.changes_within(&prefix, positions, limit, reach).map(drop)
             }
+            Self::Resets { peer, positions, limit } => log.resets(peer, positions, limit).map(drop),
             Self::Page(probe) => log.probe(&probe),
             Self::Rules { position } => view.rules_at(position).map(drop),
         }
@@ -144,6 +146,16 @@ impl<'a> Reader<'a> {
         limit: usize,
     ) -> Read<Vec<Version>> {
         Ok(self.changes_within(prefix, positions, limit, Reach::ALL)?.versions)
+    }
+
+    pub fn resets(
+        &self,
+        peer: Option<NodeId>,
+        positions: Range<Position>,
+        limit: usize,
+    ) -> Read<Vec<Version>> {
+        let read = self.log.resets(peer, positions.clone(), limit);
+        self.note(read, || Lookup::Resets { peer, positions, limit })
     }
 
     pub fn changes_within(

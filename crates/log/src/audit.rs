@@ -8,8 +8,9 @@ use inquest_roster::Position;
 use inquest_roster::short::{order, same};
 
 use crate::block::MAX_BLOCK_RECORDS;
+use crate::directory::recent::Gathered;
 use crate::filing::{space_bit, unfiled};
-use crate::header::{Digest, Part};
+use crate::header::{Digest, Located, Part};
 use crate::index::Index;
 use crate::probe::{Probe, Target};
 use crate::rows::Row;
@@ -23,6 +24,8 @@ use print::Print;
 pub struct IndexAudit {
     index: Index,
     max_bytes: usize,
+    /// The last block with records.
+    previous: Option<Located>,
 }
 
 /// What is wrong with a block whose every page is well formed.
@@ -57,7 +60,9 @@ impl IndexAudit {
     ) -> Read<Self> {
         let one = |record| each(&[record]);
         let index = Index::at_snapshot(print::put_content, log, start, max_bytes, one)?;
-        let (mut next, mut audit) = (index.epoch, Self { index, max_bytes });
+        let last = start.checked_sub(1).filter(|&last| last >= index.origin);
+        let previous = last.map(|last| log.locate(last)).transpose()?.map(|it| (*it).clone());
+        let (mut next, mut audit) = (index.epoch, Self { index, max_bytes, previous });
         while next < start {
             let block = log.open(log.block_at(next)?.number)?;
             audit.follow(&block, &mut each)?;
@@ -68,7 +73,7 @@ impl IndexAudit {
 
     /// Bytes of memory.
     pub fn weight(&self) -> usize {
-        self.index.weight()
+        self.index.weight() + self.index.recent.weight()
     }
 
     /// Reads every page of the next block, and shows its records to `each` on the way. Whatever it
@@ -82,9 +87,14 @@ impl IndexAudit {
         if info.positions.is_empty() {
             return Ok(Findings::default());
         }
+        let previous = self.previous.replace(header.clone());
         let strays = info.origin != info.positions.start
-            && (header.epoch, info.origin) != (self.index.epoch, self.index.origin);
+            && ((header.epoch, info.origin) != (self.index.epoch, self.index.origin)
+                || header.directory().is_some()
+                    && previous.is_some_and(|previous| !header.keeps_lanes_of(&previous)));
         let in_own = self.follow(block, each)?;
+        // Only a true own run shows what the directory should have.
+        let left_out = self.index.recent.left_out(block)?.filter(|_| in_own.is_none());
         let (in_digest, surplus) = match (header.digest, self.index.merged()) {
             (Digest::Snapshot { .. }, _) => self.index.snapshot(info.positions.end, |run| {
                 let in_run = check_digest(run.iter(), block)?;
@@ -103,6 +113,7 @@ impl IndexAudit {
             (Digest::None, _) => (None, None),
         };
         let target = strays.then_some(Target::Succession).or(surplus.map(Target::Copy));
+        let target = target.or(left_out.map(Target::Listed));
         let at_end = |wrong| Discrepancy { before: info.positions.end, ..wrong };
         Ok(Findings {
             flaw: target.map(|target| Probe { block: info.number, target }),
@@ -130,7 +141,7 @@ impl IndexAudit {
             each(records)
         })?;
 
-        let (mut lasts, mut wrong) = (Tape::default(), None);
+        let (mut lasts, mut wrong, mut gathered) = (Tape::default(), None, Gathered::new(start));
         let (room, mask) = (self.max_bytes.saturating_sub(self.weight()), mask(block, Part::Own));
         block.run(Part::Own, |rows, next| {
             for (index, row) in rows.iter().enumerate() {
@@ -141,6 +152,7 @@ impl IndexAudit {
                 } else if mask & space_bit(row.key) == 0 {
                     wrong.get_or_insert_with(|| Discrepancy { before, ..hidden(row) });
                 }
+                gathered.add(row);
                 let following = rows.get(index + 1).map(|row| row.key);
                 if following.or(next.map(|it| &*it.key)).is_none_or(|key| !same(key, row.key)) {
                     let content = if row.live { &print.content[..] } else { &[] };
@@ -149,6 +161,7 @@ impl IndexAudit {
             }
             if lasts.weight() > room { Err(Unread::TooLarge) } else { Ok(()) }
         })?;
+        self.index.recent.push(gathered, block.info.positions.end);
         self.index.add_layer(start, block.info.closed, lasts);
         match prints.iter().position(Print::is_unlisted) {
             Some(index) => unlisted(block, start + index as u64),

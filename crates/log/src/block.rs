@@ -6,6 +6,7 @@ use inquest_roster::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::branch::Child;
+use crate::directory::leaf::Bucket;
 use crate::header::{Located, Part};
 use crate::history::Summary;
 use crate::pages::fetch;
@@ -106,7 +107,13 @@ impl Opened<'_> {
         self.chunks(Part::Records, |_| Ok(()))?;
         self.run(Part::Own, |_, _| Ok(()))?;
         self.run(Part::Digest, |_, _| Ok(()))?;
-        self.chunks(Part::Copies, |_| Ok(()))
+        self.chunks(Part::Copies, |_| Ok(()))?;
+        self.buckets(|_| {})
+    }
+
+    /// Shows each leaf of the directory's table, once it is checked.
+    pub(crate) fn buckets(&self, mut each: impl FnMut(&[Bucket])) -> Read<()> {
+        self.leaves(Part::Directory, |tree, leaf| tree.buckets(leaf).map(&mut each))
     }
 
     /// Shows each chunk of records or of copies, once it is checked.

@@ -72,6 +72,12 @@ pub(crate) fn space(filed: &[u8]) -> Option<u8> {
     Some(filed[place(*filed.first()?, filed.len() - 1)])
 }
 
+/// The bytes of a filed key that come before its space.
+#[inline]
+pub(crate) fn leading(filed: &[u8]) -> &[u8] {
+    filed.first().map_or(filed, |&first| &filed[..place(first, filed.len() - 1)])
+}
+
 /// How many of the `others` bytes of a key come before its space.
 #[inline]
 fn place(first: u8, others: usize) -> usize {

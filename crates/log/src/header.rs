@@ -6,6 +6,7 @@ use std::sync::Arc;
 use inquest_roster::{Hash, Incarnation, Position, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::directory::Directory;
 use crate::page::Kind;
 use crate::pages::require;
 use crate::tree::{Top, Tree};
@@ -48,12 +49,16 @@ pub(crate) struct Header {
 
 /// What follows the header's own fields, in blocks under roster format 3.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Supplement {}
+pub(crate) struct Supplement {
+    /// None in a block without records.
+    pub directory: Option<Directory>,
+}
 
 impl Supplement {
     /// The pages that it points at, in the block with this number.
-    pub fn refs(&self, _block: u64) -> Vec<PageRef> {
-        Vec::new()
+    pub fn refs(&self, block: u64) -> Vec<PageRef> {
+        let table = self.directory.as_ref().and_then(|directory| directory.table);
+        Vec::from_iter(table.map(|top| top.link.within(block)))
     }
 }
 
@@ -97,6 +102,7 @@ pub(crate) enum Part {
     Own,
     Digest,
     Copies,
+    Directory,
 }
 
 impl Header {
@@ -147,6 +153,9 @@ impl Located {
         let from = if let Digest::Merged { from, .. } = digest { from } else { start };
         let ordered = [header.origin, epoch, from, start].is_sorted();
         require(ordered, "a header's spans are out of order")?;
+        let directory = supplement.as_ref().and_then(|it| it.directory.as_ref());
+        let fits = directory.is_none_or(|it| !empty && it.fits(&info.positions, epoch));
+        require(fits, "a directory does not fit its block")?;
         info.has_snapshot = matches!(digest, Digest::Snapshot { .. });
         Ok(Self { info, header, supplement, epoch, digest })
     }
@@ -158,6 +167,16 @@ impl Located {
             (Part::Digest, Digest::Merged { from, .. }) => (Kind::Run, from),
             (Part::Digest, _) => (Kind::Run, self.info.origin),
             (Part::Copies, _) => (Kind::Copies, self.info.origin),
+            (Part::Directory, _) => {
+                let (block, top) = (self.info.number, self.directory()?.table?);
+                return Some(Tree {
+                    pages,
+                    block,
+                    top,
+                    kind: Kind::Buckets,
+                    positions: 0..1 << 32,
+                });
+            }
         };
         let (block, positions) = (self.info.number, start..self.info.positions.end);
         Some(Tree { pages, block, top: self.header.top(part)?, kind, positions })

@@ -4,10 +4,13 @@
 //! run over 8, block 64 over 64, and so on. In memory the runs merge as a binary counter carries.
 
 use std::mem::take;
+use std::ops::Range;
 
 use inquest_roster::{Position, Time};
 
+use crate::directory::recent::{Gathered, Recent};
 use crate::filing::filed;
+use crate::header::Digest;
 use crate::rows::Rows;
 use crate::tape::Tape;
 use crate::{Entry, Log, Read, Record, Unread};
@@ -34,6 +37,7 @@ pub(crate) struct Index {
     /// Oldest first.
     layers: Vec<Layer>,
     open: Rows,
+    pub recent: Recent,
 }
 
 #[derive(Clone, Debug)]
@@ -45,8 +49,8 @@ struct Layer {
 
 impl Index {
     pub fn new(payload: Payload) -> Self {
-        let (base, layers, open) = Default::default();
-        Self { payload, origin: 0, epoch: 0, age: 0, since: Time(0), base, layers, open }
+        let (base, layers, open, recent) = Default::default();
+        Self { payload, origin: 0, epoch: 0, age: 0, since: Time(0), base, layers, open, recent }
     }
 
     /// The index of `log` at `end`, which is the end of a block. Hands on each record it reads.
@@ -62,13 +66,17 @@ impl Index {
         })?;
         let mut next = index.epoch;
         while next < end {
-            let block = log.block_at(next)?;
+            let located = log.locate(next)?;
+            let block = &located.info;
             for record in log.records(block.positions.clone()) {
                 let record = record?;
                 index.push(&record);
                 each(record);
             }
-            index.close(next, block.closed);
+            index.close(block.positions.clone(), block.closed);
+            if let Digest::Merged { from, .. } = located.digest {
+                index.recent.merged_from(from);
+            }
             next = block.positions.end;
         }
         Ok(index)
@@ -122,13 +130,16 @@ impl Index {
     }
 
     /// Ends a block that has records, and gives its own run.
-    pub fn close(&mut self, start: Position, closed: Time) -> Rows {
+    pub fn close(&mut self, positions: Range<Position>, closed: Time) -> Rows {
         // The next block is likely to be of the same size, unless this one had a huge step.
         let next =
             Rows::with_capacity(self.open.len().min(1 << 16), self.open.byte_len().min(4 << 20));
         let mut own = std::mem::replace(&mut self.open, next);
         own.sort_by_key();
-        self.add_layer(start, closed, own.lasts().collect());
+        let mut gathered = Gathered::new(positions.start);
+        own.iter().for_each(|row| gathered.add(row));
+        self.recent.push(gathered, positions.end);
+        self.add_layer(positions.start, closed, own.lasts().collect());
         own
     }
 
@@ -177,6 +188,7 @@ impl Index {
     /// Starts a new epoch at `end`, with what [`Self::flattened`] gave.
     pub fn start_epoch(&mut self, end: Position, run: Tape) {
         self.layers.clear();
+        self.recent = Recent::default();
         (self.epoch, self.age, self.base) = (end, 0, run.without_tombstones());
     }
 

@@ -1,18 +1,21 @@
 //! Lookups by key: walks back over the runs, from a position to the last snapshot or beyond.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use inquest_roster::Position;
 use inquest_roster::short::{order, same};
+use inquest_roster::{NodeId, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::directory::skip::{Advice, At, Skips};
+use crate::directory::topic::Topic;
 use crate::filing::{Stretch, unfiled};
 use crate::header::{Digest, Located, Part};
 use crate::index::MAX_RUNS;
 use crate::pages::require;
 use crate::rows::Row;
 use crate::tree::{Leaf, Tree};
-use crate::{Key, Log, Read, Unread};
+use crate::{Key, LinkKey, Log, Read, Unread};
 
 /// What a visit to a leaf counts for against the limit on entries.
 const LEAF_COST: usize = 64;
@@ -53,15 +56,14 @@ impl Reach {
 impl Log<'_> {
     /// The live keys with this prefix, in key order. For a whole key, `version` is much cheaper.
     pub fn state(&self, prefix: &[u8], before: Position) -> Read<Vec<Version>> {
-        let mut versions =
-            Walk::new(self, Stretch::of_prefix(prefix), before, None)?.last_of_each()?;
+        let mut versions = Walk::new(self, (prefix, false), before, None)?.last_of_each()?;
         versions.retain(|version| version.live);
         Ok(versions)
     }
 
     /// None unless the key is live.
     pub fn version(&self, key: &[u8], before: Position) -> Read<Option<Version>> {
-        Ok(Walk::new(self, Stretch::of_key(key), before, None)?
+        Ok(Walk::new(self, (key, true), before, None)?
             .last_of_key()?
             .filter(|version| version.live))
     }
@@ -73,8 +75,7 @@ impl Log<'_> {
         before: Position,
         not_before: Position,
     ) -> Read<Option<Version>> {
-        let last =
-            Walk::new(self, Stretch::of_key(key), before, Some(not_before))?.last_of_key()?;
+        let last = Walk::new(self, (key, true), before, Some(not_before))?.last_of_key()?;
         Ok(last.filter(|version| version.position >= not_before))
     }
 
@@ -86,8 +87,8 @@ impl Log<'_> {
         before: Position,
         not_before: Position,
     ) -> Read<Vec<Version>> {
-        let mut versions = Walk::new(self, Stretch::of_prefix(prefix), before, Some(not_before))?
-            .last_of_each()?;
+        let mut versions =
+            Walk::new(self, (prefix, false), before, Some(not_before))?.last_of_each()?;
         versions.retain(|version| version.position >= not_before);
         Ok(versions)
     }
@@ -110,21 +111,29 @@ impl Log<'_> {
         limit: usize,
         mut reach: Reach,
     ) -> Read<Searched> {
-        let keys = if reach.whole_key { Stretch::of_key } else { Stretch::of_prefix }(prefix);
+        let keys = (prefix, reach.whole_key);
         let mut walk = Walk::new(self, keys, positions.end, Some(positions.start))?;
         let (mut found, mut is_quiet) = (Vec::new(), true);
         while walk.cursor > walk.floor && found.len() < limit && reach.snapshots > 0 {
             let block = self.locate(walk.cursor - 1)?;
             let (had, wanted) = (found.len(), positions.start..walk.cursor);
             let ((part, from), start) = (walk.widest(&block), block.info.positions.start);
-            let mut next = walk.cursor;
-            if reach.only_last && !reach.whole_key && part == Part::Digest {
+            let (mut next, takes_digests) = (walk.cursor, reach.only_last && !reach.whole_key);
+            let advice = walk.advice(&block, takes_digests.then_some(from))?;
+            if let Advice::Skip(to) = advice {
+                next = to;
+            } else if takes_digests && part == Part::Digest {
                 let covered = from.max(wanted.start)..wanted.end;
                 walk.scan(&block, part, |row| {
                     found.extend(covered.contains(&row.position).then(|| Version::of(row)));
                 })?;
                 next = from;
-            } else if is_quiet && part == Part::Digest && start > walk.floor {
+            } else if is_quiet
+                && advice == Advice::Unknown
+                && part == Part::Digest
+                && start > walk.floor
+            {
+                walk.skips.stops_at_snapshot &= !block.info.has_snapshot;
                 // The digest says where the keys last changed, if they did.
                 let mut latest = None;
                 walk.scan(&block, part, |row| latest = latest.max(Some(row.position + 1)))?;
@@ -137,6 +146,8 @@ impl Log<'_> {
                 })?;
             }
             is_quiet = found.len() == had;
+            walk.skips.has_missed = is_quiet;
+            walk.skips.stops_at_snapshot |= reach.whole_key && !is_quiet;
             reach.snapshots -= usize::from(block.info.has_snapshot);
             walk.step(&block, next.min(start))?;
         }
@@ -144,6 +155,36 @@ impl Log<'_> {
         found.sort_by_key(|version| version.position);
         found.drain(..found.len().saturating_sub(limit));
         Ok(Searched { versions: found, cut_at })
+    }
+
+    /// The newest `limit` resets of the link from `peer`, or of any link, by ascending position.
+    /// Blocks without a directory are all read.
+    pub fn resets(
+        &self,
+        peer: Option<NodeId>,
+        positions: Range<Position>,
+        limit: usize,
+    ) -> Read<Vec<Version>> {
+        let prefix = peer.map_or(LinkKey::Incoming.prefix(), |peer| LinkKey::Incoming.of(peer));
+        let mut walk = Walk::new(self, (&prefix, false), positions.end, Some(positions.start))?;
+        walk.skips = Skips::new(Topic::of_resets(&prefix), false);
+        let mut found = Vec::new();
+        while walk.cursor > walk.floor && found.len() < limit {
+            let block = self.locate(walk.cursor - 1)?;
+            if let Advice::Skip(to) = walk.advice(&block, None)? {
+                walk.step(&block, to)?;
+                continue;
+            }
+            let wanted = positions.start..walk.cursor;
+            walk.scan(&block, Part::Own, |row| {
+                let is_one = !row.live && wanted.contains(&row.position);
+                found.extend(is_one.then(|| Version::of(row)));
+            })?;
+            walk.step(&block, block.info.positions.start)?;
+        }
+        found.sort_by_key(|version| version.position);
+        found.drain(..found.len().saturating_sub(limit));
+        Ok(found)
     }
 }
 
@@ -162,13 +203,14 @@ struct Walk<'a> {
     /// How many more runs may come before a snapshot, if the walk ends at one.
     runs_left: Option<usize>,
     budget: usize,
+    skips: Skips,
 }
 
 impl<'a> Walk<'a> {
     /// Without a `floor`, the walk ends at the first snapshot.
     fn new(
         log: &'a Log<'a>,
-        keys: Stretch,
+        (prefix, is_whole_key): (&[u8], bool),
         cursor: Position,
         floor: Option<Position>,
     ) -> Read<Self> {
@@ -177,13 +219,14 @@ impl<'a> Walk<'a> {
         }
         log.pages.spend(1)?;
         let runs_left = floor.is_none().then_some(MAX_RUNS);
-        Ok(Self { log, keys, cursor, floor: floor.unwrap_or(0), runs_left, budget: log.limit })
+        let keys = if is_whole_key { Stretch::of_key } else { Stretch::of_prefix }(prefix);
+        let skips = Skips::new(Topic::of_prefix(prefix), is_whole_key || floor.is_none());
+        let floor = floor.unwrap_or(0);
+        Ok(Self { log, keys, cursor, floor, runs_left, budget: log.limit, skips })
     }
 
     fn last_of_key(mut self) -> Read<Option<Version>> {
-        while self.cursor > self.floor {
-            let block = self.log.locate(self.cursor - 1)?;
-            let (part, from) = self.widest(&block);
+        while let Some((block, part, from)) = self.next_run()? {
             if let Some(tree) = self.tree(&block, part) {
                 let (key, last) = (&*self.keys.start, self.cursor - 1);
                 let (leaves, run) = (&self.log.leaves, (tree.block, part));
@@ -207,9 +250,7 @@ impl<'a> Walk<'a> {
 
     fn last_of_each(mut self) -> Read<Vec<Version>> {
         let mut found: Vec<Version> = Vec::new();
-        while self.cursor > self.floor {
-            let block = self.log.locate(self.cursor - 1)?;
-            let (part, from) = self.widest(&block);
+        while let Some((block, part, from)) = self.next_run()? {
             let (had, before) = (found.len(), self.cursor);
             self.scan(&block, part, |row| {
                 let version = (row.position < before).then(|| Version::of(row));
@@ -226,6 +267,29 @@ impl<'a> Walk<'a> {
         Ok(found)
     }
 
+    /// The next run that may have the last version of a key, and where it starts.
+    fn next_run(&mut self) -> Read<Option<(Arc<Located>, Part, Position)>> {
+        while self.cursor > self.floor {
+            let block = self.log.locate(self.cursor - 1)?;
+            let (part, from) = self.widest(&block);
+            if let Advice::Skip(to) = self.advice(&block, Some(from))? {
+                self.step(&block, to)?;
+                continue;
+            }
+            self.skips.has_missed = true;
+            self.skips.stops_at_snapshot &= !(block.info.has_snapshot && part == Part::Digest);
+            return Ok(Some((block, part, from)));
+        }
+        Ok(None)
+    }
+
+    /// For a search that would read a run that starts at `widest`, or else the block's own.
+    fn advice(&mut self, block: &Located, widest: Option<Position>) -> Read<Advice> {
+        let from = widest.unwrap_or(block.info.positions.start);
+        let (cursor, floor, takes_digests) = (self.cursor, self.floor, widest.is_some());
+        self.skips.advice(&At { block, cursor, floor, from, takes_digests }, self.log.pages)
+    }
+
     /// The run that covers the most before the cursor, and where it starts.
     fn widest(&self, block: &Located) -> (Part, Position) {
         let whole = self.cursor == block.info.positions.end;
@@ -238,6 +302,7 @@ impl<'a> Walk<'a> {
     }
 
     fn step(&mut self, block: &Located, to: Position) -> Read<()> {
+        let to = self.skips.advance(to);
         self.cursor = if to <= block.info.origin { 0 } else { to };
         if let Some(left) = &mut self.runs_left {
             *left -= 1;

@@ -3,6 +3,7 @@
 use inquest_roster::{Incarnation, Position, Time};
 
 use crate::codec::put_body;
+use crate::directory::Directory;
 use crate::filing::unfiled;
 use crate::header::{Contents, Digest, Header, Supplement};
 use crate::history::{Peaks, Summary, peaks_of};
@@ -24,6 +25,8 @@ const MAX_QUIET_MS: u64 = 3_600_000;
 pub const MAX_PACKED_BYTES: usize = 240 << 20;
 /// A snapshot that did not fit is tried again after this many blocks with records.
 const RETRY_BLOCKS: u64 = 64;
+/// A directory takes at most one part in so many of a block's limit.
+const DIRECTORY_SHARE: usize = 64;
 
 /// The writing end of a log. Its pages depend only on the records and on the calls to `close`, so
 /// a resumed packer goes on exactly as the first would have, unless blocks come near their limit.
@@ -50,6 +53,9 @@ pub struct Packer {
     /// The age from which a snapshot may be tried.
     retry_age: u64,
     is_supplemented: bool,
+    /// That of the last block with records.
+    directory: Option<Directory>,
+    unlisted: Option<bool>,
 }
 
 /// By [`PageWriter::load`]. After a restart they are estimates, on the high side.
@@ -86,6 +92,7 @@ impl Packer {
         if let Some(last) = head.end.checked_sub(1) {
             let block = log.locate(last)?;
             packer.active = block.info.closed;
+            packer.directory = block.directory().cloned();
             packer.is_supplemented = block.supplement.is_some();
             let merged = packer.index.merged().filter(|_| matches!(block.digest, Digest::None));
             packer.owed_merge = merged.map(|(from, _)| from);
@@ -141,7 +148,8 @@ impl Packer {
     /// Whether `close` would write a snapshot, or sort and merge more than this many `rows`.
     pub fn is_slow_to_close(&self, closed: Time, rows: usize) -> bool {
         let records = (self.next - self.head.end) as usize;
-        let is_large = records + self.index.rows_to_merge() > rows || self.owed_merge.is_some();
+        let sorted = self.index.rows_to_merge() + self.index.recent.groups_to_list() / 4;
+        let is_large = records + sorted > rows || self.owed_merge.is_some();
         records > 0 && (is_large || self.snapshot_is_due(closed))
     }
 
@@ -166,6 +174,13 @@ impl Packer {
     pub fn push_miscopied(&mut self, record: &Record, copy: &Record) {
         self.append(record, false);
         self.index.push(copy);
+    }
+
+    /// Keeps the open block's keys out of directories, and with `lanes` its tables too. Only a liar
+    /// has a use for this.
+    #[doc(hidden)]
+    pub fn leave_unlisted(&mut self, lanes: bool) {
+        self.unlisted = Some(lanes);
     }
 
     /// Ends the open block, at the time of the last if that is later than `closed`.
@@ -210,6 +225,8 @@ impl Packer {
             owed_merge: None,
             retry_age: 0,
             is_supplemented: true,
+            directory: None,
+            unlisted: None,
         }
     }
 
@@ -233,18 +250,32 @@ impl Packer {
     fn contents(&mut self, closed: Time) -> Option<Contents> {
         self.loads.live = None;
         let records = self.chunks.finish(&mut self.out)?;
-        let own = self.out.run(self.index.close(self.head.end, closed).iter());
+        let own = self.out.run(self.index.close(self.head.end..self.next, closed).iter());
         let epoch = self.index.epoch;
         self.loads.since += self.out.load(0);
-        let snapshot = self.snapshot_is_due(closed).then(|| self.snapshot()).flatten();
-        let digest = snapshot.unwrap_or_else(|| self.merge());
+        let is_due = self.snapshot_is_due(closed);
+        self.write_directory(is_due);
+        let digest = is_due.then(|| self.snapshot()).flatten().unwrap_or_else(|| self.merge());
+        if let Digest::Merged { from, .. } = digest {
+            self.index.recent.merged_from(from);
+        }
         self.active = closed;
         Some(Contents { epoch, records, own, digest })
     }
 
     /// Call after `contents`.
     fn supplement(&mut self) -> Supplement {
-        Supplement {}
+        Supplement { directory: self.directory.clone().filter(|_| self.next > self.head.end) }
+    }
+
+    fn write_directory(&mut self, is_last: bool) {
+        let previous = self.directory.take().filter(|_| self.index.origin < self.head.end);
+        self.unlisted.take().into_iter().for_each(|lanes| self.index.recent.forget_last(lanes));
+        if self.is_supplemented {
+            let limit = (self.out.load(0) + self.limit / DIRECTORY_SHARE).min(self.limit);
+            let out = (&mut self.out, limit);
+            self.directory = Some(self.index.recent.write(previous.as_ref(), is_last, out));
+        }
     }
 
     /// None if it does not fit in this block.

@@ -21,10 +21,12 @@ pub struct Probe {
 pub(crate) enum Target {
     /// The pages on the way to one leaf are well formed.
     Leaf(Place),
-    /// The header's epoch and origin go on from those of the last block with records.
+    /// The header's epoch, origin and lanes go on from those of the last block with records.
     Succession,
     /// If the snapshot has a copy at this position, its run has that record as live.
     Copy(Position),
+    /// The directory has the record at this position, if it goes back so far.
+    Listed(Position),
 }
 
 /// A place in one of a block's trees.
@@ -44,11 +46,13 @@ impl Log<'_> {
                 let leaf = tree.floor(&place.key, place.position)?;
                 let first = match tree.kind {
                     Kind::Run => tree.rows(&leaf)?.at(0).position,
+                    Kind::Buckets => tree.buckets(&leaf)?[0].0.into(),
                     _ => tree.chunk(&leaf)?.first_position(),
                 };
                 place.check_start(&tree, first)
             }
             Target::Succession => self.check_succession(&block),
+            Target::Listed(position) => self.check_listed(&block, *position),
             Target::Copy(position) => {
                 let Some(copy) = self.find(&block, Part::Copies, *position)? else { return Ok(()) };
                 let key = copy.entry.key().map(|(key, _)| key).unwrap_or_default();
@@ -64,7 +68,11 @@ impl Log<'_> {
         let goes_on = block.info.positions.is_empty()
             || block.info.origin == start
             || self.epoch(start)? == (block.epoch, block.info.origin);
-        require(goes_on, "a header misplaces the last snapshot or loss")
+        require(goes_on, "a header misplaces the last snapshot or loss")?;
+        let keeps_lanes = block.directory().is_none()
+            || block.info.origin == start
+            || block.keeps_lanes_of(&*self.locate(start - 1)?);
+        require(keeps_lanes, "a directory forgets a change that the one before it has")
     }
 }
 

@@ -8,6 +8,7 @@ use inquest_roster::Position;
 use crate::branch::{self, Child};
 use crate::bundle::{Bundle, Bundler};
 use crate::chunk::ChunkWriter;
+use crate::directory::leaf::{self, Bucket, FULL_BUCKETS};
 use crate::header::Run;
 use crate::page::{Kind, hash_of};
 use crate::rows::Row;
@@ -35,6 +36,16 @@ impl PageWriter {
             spaces |= own;
         }
         Some(Run { spaces, top: tree.finish(self)? })
+    }
+
+    /// The table of a directory.
+    pub fn buckets(&mut self, buckets: &[Bucket]) -> Option<Top> {
+        let (mut tree, mut content) = (TreeWriter::default(), Vec::new());
+        let leaves = buckets.len().div_ceil(FULL_BUCKETS).max(1);
+        for buckets in buckets.chunks(buckets.len().div_ceil(leaves).max(1)) {
+            tree.push(leaf::encode(buckets, &mut content), 0, &content, self);
+        }
+        tree.finish(self)
     }
 
     /// What the pages from `first` on count for against the limit on a block, of which it may

@@ -106,8 +106,15 @@ fn records(seconds: u64, file: Option<String>) -> Vec<Record> {
 
 /// Sorts pages by their first byte, and runs by their place in the block.
 fn print_sizes(blocks: &[Block], events: f64) {
-    const NAMES: [&str; 6] =
-        ["history, branches", "records", "own runs", "merged runs", "snapshot runs", "copies"];
+    const NAMES: [&str; 7] = [
+        "history, branches",
+        "records",
+        "own runs",
+        "merged runs",
+        "snapshot runs",
+        "copies",
+        "directories",
+    ];
     let mut sizes = [(0, 0); NAMES.len()];
     for block in blocks {
         let digest = if block.outline().unwrap().info.has_snapshot { 4 } else { 3 };
@@ -116,8 +123,9 @@ fn print_sizes(blocks: &[Block], events: f64) {
             // A bundle's first piece is a leaf.
             let top = Page::unpack(packed).unwrap();
             let kind = top.piece(1).as_ref().unwrap_or(&top).content()[0];
-            run = if previous == 6 && kind != 6 { digest } else { run };
-            let (bytes, pages) = &mut sizes[[0, 0, 0, 0, 1, 5, run][usize::from(kind)]];
+            run = if previous == 6 && kind != 6 || kind == 8 { digest } else { run };
+            let (bytes, pages) =
+                &mut sizes[[0, 0, 0, 0, 1, 5, run, 0, 6][usize::from(kind).min(8)]];
             (*bytes, *pages, previous) = (*bytes + packed.bytes.len(), *pages + 1, kind);
         }
     }

@@ -12,6 +12,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::model::Model;
 
+/// The kind of a directory's leaves.
+const BUCKETS: u8 = 8;
+
 fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     let reach = if rng.random() { bytes.len() } else { bytes.len().min(24) };
@@ -130,6 +133,8 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
         let audit = model.audit(15);
         model.block_of(1_100);
         let victims: Vec<_> = loose(&model.blocks[15].pages).collect();
+        let directory = victims.iter().filter(|page| page.content()[0] == BUCKETS);
+        let directory: Vec<_> = directory.map(|page| page.id().index).collect();
         for _ in 0..500 {
             let victim = &victims[model.rng.random_range(0..victims.len())];
             let content = mutate(victim.content(), &mut model.rng);
@@ -140,10 +145,14 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
             let (head, pages) = rewritten(&model, victim.id(), content);
             let (log, key, at) = (Log::new(&head, &pages), model.key(), model.position());
             ask_everything(&log, &key, at);
+            let audited = log.open(15).and_then(|block| audit.clone().check(&block, |_| Ok(())));
+            // A scan reads no directory's table, so a false one may hide a key from a lookup alone.
+            let is_unlisted = matches!(audited, Ok(Findings { flaw: Some(_), .. }) | Err(_))
+                && (victim.id().index == 1 || directory.contains(&victim.id().index));
             if let (Ok(state), Ok(version)) = (log.state(&key[..2], at), log.version(&key, at)) {
-                assert_eq!(state.into_iter().find(|version| *version.key == key), version);
+                assert!(is_unlisted || state.into_iter().find(|it| *it.key == key) == version);
             }
-            match log.open(15).and_then(|block| audit.clone().check(&block, |_| Ok(()))) {
+            match audited {
                 Err(flaw @ Unread::Malformed(_)) => {
                     malformed += 1;
                     let probed = log.probe(&log.find_flaw(15).unwrap().unwrap());
@@ -167,6 +176,56 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
         malformed > 300 && misindexed > 50 && probed > 0,
         "{malformed}, {misindexed}, {probed}"
     );
+}
+
+/// Whatever a signer makes of a directory, either each lookup from its block is true, or a witness
+/// has a probe that the true log passes.
+#[test]
+fn a_mutated_directory_hides_nothing_or_is_shown_to_be_malformed() {
+    let (mut hid, mut probed) = (0, 0);
+    for (seed, last) in [(0, 5), (1, 15), (2, 63), (3, 40)] {
+        let mut model = Model::new(seed, if last == 40 { 163 } else { 1 << 20 });
+        model.keys = 39;
+        (0..last).for_each(|_| model.block_of(4));
+        let audit = model.audit(last);
+        model.block_of(4);
+        let is_victim = |page: &Page| page.id().index == 1 || page.content()[0] == BUCKETS;
+        let victims = Vec::from_iter(loose(&model.blocks[last as usize].pages).filter(is_victim));
+        let keys = Vec::from_iter(model.records.iter().filter_map(|it| Some(it.entry.key()?.0)));
+        let ask = |log: &Log| -> Read<Vec<_>> {
+            let end = log.head().end;
+            let ask = |key| Ok((log.version(key, end - 1)?, log.changes(key, 0..end, 99)?));
+            keys.iter().map(|key| ask(key)).collect()
+        };
+        let truth = ask(&model.log());
+        for _ in 0..250 {
+            let victim = &victims[model.rng.random_range(0..victims.len())];
+            let content = mutate(victim.content(), &mut model.rng);
+            if Page::unpack(&Packed::new(victim.id(), &content)).is_err() {
+                continue;
+            }
+            let (head, pages) = rewritten(&model, victim.id(), content);
+            let log = Log::new(&head, &pages);
+            let is_true = ask(&log) == truth;
+            match log.open(last).and_then(|block| audit.clone().check(&block, |_| Ok(()))) {
+                Ok(Findings { flaw: Some(probe), .. }) => {
+                    assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
+                    assert_eq!(model.log().probe(&probe), Ok(()));
+                    (hid, probed) = (hid + usize::from(!is_true), probed + 1);
+                }
+                Ok(Findings { discrepancy: None, .. }) => assert!(is_true),
+                Ok(_) | Err(_) => {}
+            }
+        }
+    }
+    assert!(hid > 100 && probed > hid, "{hid} {probed}");
+}
+
+#[test]
+fn a_newer_header_under_an_older_roster_is_malformed() {
+    let model = Model::grown(3, 4, 500);
+    assert!(model.log().with_supplements_from(3).block(2).is_ok());
+    assert!(matches!(model.log().with_supplements_from(4).block(2), Err(Unread::Malformed(_))));
 }
 
 #[test]

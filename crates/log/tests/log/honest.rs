@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use inquest_log::{
-    Count, Entry, Findings, Head, IndexAudit, Log, Opened, Packer, PageSet, Read, Record, Touched,
-    Unread, decode_records, encode_records,
+    Count, Entry, Findings, Head, IndexAudit, LinkKey, Log, Opened, Packer, PageSet, Read, Record,
+    Touched, Unread, decode_records, encode_records,
 };
-use inquest_roster::{Incarnation, Time};
+use inquest_roster::{Incarnation, NodeId, Time};
 use inquest_rules::{Cause, Event, RuleId, Tuple};
 use rand::Rng;
 
@@ -48,6 +48,19 @@ fn compare(model: &mut Model, head: &Head, pages: &PageSet, oldest: u64) {
     let expected = model.last_changes(&prefix, lasts.cut_at.unwrap_or(from)..before);
     let by_key: BTreeMap<_, _> = lasts.versions.into_iter().map(|v| (v.key.clone(), v)).collect();
     assert_eq!(Vec::from_iter(by_key.into_values()), expected);
+    let peer = model.rng.random::<bool>().then(|| NodeId(model.rng.random_range(0..5)));
+    let links = peer.map_or(LinkKey::Incoming.prefix(), |peer| LinkKey::Incoming.of(peer));
+    let mut resets = model.changes(&links, from..before);
+    resets.retain(|version| !version.live);
+    resets.drain(..resets.len().saturating_sub(limit));
+    assert_eq!(log.resets(peer, from..before, limit), Ok(resets));
+    let link = [LinkKey::Incoming, LinkKey::Acks, LinkKey::Outgoing][limit % 3];
+    let link = link.of(peer.unwrap_or(NodeId(0)));
+    assert_eq!(log.version(&link, before), Ok(model.state(&link, before).pop()));
+    assert_eq!(
+        log.changes(&link, from..before, usize::MAX),
+        Ok(model.changes(&link, from..before))
+    );
     for version in state.iter().take(3) {
         let record = &model.records[version.position as usize];
         assert_eq!(log.standing(version.position, before).as_ref(), Ok(record));
@@ -67,6 +80,50 @@ fn lookups_match_the_model_under_any_head() {
             compare(&mut model, &head, &pages, 0);
         }
     }
+}
+
+/// In small blocks most keys and some tables are quiet, so directories have much to skip.
+#[test]
+fn lookups_match_the_model_in_quiet_logs_of_either_format_or_both() {
+    for seed in 0..12 {
+        let mut model = Model::new(seed, [100, 700, 1 << 20][seed as usize % 3]);
+        let (mut audit, switch) = (model.audit(0), [0, 0, 77, 700][seed as usize % 4]);
+        for number in 0..700 {
+            model.packer.set_supplemented(number >= switch);
+            let records = model.rng.random_range(0..5);
+            model.block_of(records);
+            audited(&mut audit, &model.log().open(number).unwrap());
+        }
+        let (head, pages) = (model.head(), model.pages.clone());
+        (0..150).for_each(|_| compare(&mut model, &head, &pages, 0));
+    }
+}
+
+#[test]
+fn what_has_not_changed_costs_the_same_at_any_age() {
+    let mut model = Model::new(1, 200);
+    let input = |key: &[u8]| {
+        let event = Event { tuple: Tuple::new(key, &[]), present: true, cause: Cause::Input };
+        Entry::Event { event, note: None }
+    };
+    let (rare, quiet, peer) = ([8, 0, 1], [2, 3, b'o', b'l', b'd'], NodeId(1));
+    let reset = Entry::Reset { peer, reason: inquest_log::ResetReason::Silent };
+    [input(&rare), input(&quiet), reset].into_iter().for_each(|entry| model.push(entry));
+    model.close();
+    for number in 0..3_000_u32 {
+        model.push(input(&[2, 1, number as u8 % 16]));
+        model.close();
+    }
+    let (head, end) = (model.head(), model.head().end);
+    let headers = |read: &dyn Fn(&Log) -> usize| {
+        let touched = Touched::new(&model.pages);
+        assert_eq!(read(&Log::new(&head, &touched)), 1);
+        touched.pages().iter().filter(|page| page.id().index == 1).count()
+    };
+    assert_eq!(headers(&|log| log.resets(Some(peer), 0..end, 9).unwrap().len()), 2);
+    assert_eq!(headers(&|log| log.changes(&rare[..1], 0..end, 9).unwrap().len()), 2);
+    assert_eq!(headers(&|log| log.state(&rare[..1], end).unwrap().len()), 2);
+    assert!(headers(&|log| log.version(&quiet, end).unwrap().iter().count()) <= 4);
 }
 
 /// The block's records, once the audit has found nothing wrong with it.

@@ -62,6 +62,30 @@ fn a_made_up_roster_version_is_no_hiding_place() {
 }
 
 #[test]
+fn a_directory_that_leaves_a_record_out_is_proven_false_by_a_replay() {
+    Wire::line(2, 0).view(0, |honest| {
+        for (lie, offences) in
+            [(None, &[][..]), (Some(false), &["malformed"]), (Some(true), &["malformed"])]
+        {
+            let (mut packer, mut pages) = (Packer::new(), PageSet::new());
+            for position in 0..12 {
+                let (time, entry) =
+                    (Time(1 + position), Entry::Open { peer: inquest_roster::NodeId(1) });
+                packer.push(&Record { position, time, step: position, entry });
+                lie.filter(|_| position == 11).into_iter().for_each(|it| packer.leave_unlisted(it));
+                pages.extend(packer.close(time, Incarnation::default(), 0).pages);
+            }
+            let (cluster, node) = (honest.cluster, honest.node());
+            let signer = Signer::new(key(0), cluster.rosters(), node, Incarnation::default());
+            let found =
+                Auditor::new(node).read_block(cluster, &signer.sign(packer.head()), &pages, 11);
+            let proven = found.unwrap().into_iter().map(|it| it.verify(cluster).unwrap().offence);
+            assert_eq!(Vec::from_iter(proven), offences);
+        }
+    });
+}
+
+#[test]
 fn a_log_that_goes_back_to_an_older_roster_is_proven_false() {
     let mut wire = Wire::line(2, 0);
     wire.amend(|_| {});
