@@ -17,6 +17,7 @@ pub(crate) struct Chunk {
     pub(super) rows: Vec<Row>,
     /// The stems and values.
     pub(super) bytes: Vec<u8>,
+    pub(super) boxed_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -80,16 +81,19 @@ impl Chunk {
 
     /// About the bytes of memory that it takes.
     pub fn weight(&self) -> usize {
-        const WHOLE_BYTES: usize = 384;
-        let whole = self.rows.iter().filter_map(|row| match &row.entry {
-            Kept::Whole(entry) => Some(WHOLE_BYTES + entry.event().map_or(0, heap_bytes)),
-            Kept::Fields(_) => None,
-        });
-        self.bytes.capacity() + self.rows.capacity() * size_of::<Row>() + whole.sum::<usize>()
+        self.bytes.capacity() + self.rows.capacity() * size_of::<Row>() + self.boxed_bytes
     }
 }
 
 impl Kept {
+    pub fn boxed_bytes(&self) -> usize {
+        const WHOLE_BYTES: usize = 384;
+        match self {
+            Self::Whole(entry) => WHOLE_BYTES + entry.event().map_or(0, heap_bytes),
+            Self::Fields(_) => 0,
+        }
+    }
+
     pub fn opens_step(&self) -> bool {
         match self {
             Self::Fields(fields) => !matches!(fields.shape.kind(), tag::RULE | tag::RESET),

@@ -24,9 +24,11 @@ pub(crate) fn decode(kind: Kind, mut input: Input) -> Option<(Chunk, Extent)> {
     let count = Some(shapes.0.len()).filter(|&count| count <= MAX_RECORDS)?;
     let context = Context::new(position, time, step);
     let mut reader = Reader { kind, columns, context, shape: Shape(0) };
-    let mut rows = Vec::with_capacity(count);
+    let (mut rows, mut boxed_bytes) = (Vec::with_capacity(count), 0);
     for &shape in shapes.0 {
-        rows.push(reader.row(shape.into())?);
+        let row = reader.row(shape.into())?;
+        boxed_bytes += row.entry.boxed_bytes();
+        rows.push(row);
     }
     let &Row { position, time, .. } = rows.first()?;
     let first = Separator { position, time, step, ..Separator::default() };
@@ -35,7 +37,7 @@ pub(crate) fn decode(kind: Kind, mut input: Input) -> Option<(Chunk, Extent)> {
     let spent = [models, lengths, pointers, new_shapes, stems, values, others];
     let Context { position, step, bytes, .. } = reader.context;
     let extent = Extent::of_chunk(first, position - 1, step, count);
-    spent.iter().all(Input::is_empty).then_some((Chunk { rows, bytes }, extent))
+    spent.iter().all(Input::is_empty).then_some((Chunk { rows, bytes, boxed_bytes }, extent))
 }
 
 struct Reader<'a> {
