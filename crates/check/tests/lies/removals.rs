@@ -6,17 +6,49 @@ use inquest_roster::Time;
 
 use crate::stage::{PREFIX, ROUTE, Stage, id};
 
-/// The route is withdrawn, and then both nodes take `snapshots` more. Also gives the time between.
+/// In logs without directories.
 fn withdrawn(snapshots: usize) -> (Stage, Time) {
-    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    withdrawn_in(Stage::in_second_format(&[(0, 1, 1)]), snapshots, |_| {})
+}
+
+/// The route is withdrawn, and then both nodes take `snapshots` more. Also gives the time between.
+fn withdrawn_in(mut stage: Stage, snapshots: usize, meanwhile: fn(&mut Stage)) -> (Stage, Time) {
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.settle();
+    stage.wait(1);
     stage.retract(0, &format!("originate({PREFIX})"));
     stage.wait(1);
     let gone = stage.now;
     for _ in 0..snapshots {
         (0..100).for_each(|tick| stage.flush(tick % 2));
+        meanwhile(&mut stage);
         stage.wait(1);
     }
     (stage, gone)
+}
+
+#[test]
+fn directories_take_a_search_past_any_number_of_snapshots_while_its_tables_are_quiet() {
+    let (recent, old) =
+        [2, 300].map(|it| withdrawn_in(Stage::new(&[(0, 1, 1)]), it, |_| {}).0).into();
+    let (expected, answer) = (recent.why_not(1, ROUTE), old.why_not(1, ROUTE));
+    assert_eq!((answer.outcome, answer.searched_from), (Some(Outcome::Withdrawn), None));
+    assert_eq!(answer.root_causes, expected.root_causes);
+    let why = old.why(1, ROUTE);
+    assert_eq!((why.root, why.searched_from), (recent.why(1, ROUTE).root, None));
+}
+
+#[test]
+fn with_directories_a_search_in_busy_tables_says_where_it_stopped() {
+    let (stage, gone) = withdrawn_in(Stage::new(&[(0, 1, 1)]), 300, |stage| {
+        stage.put(0, "originate(11.0.0.0/8)");
+        stage.settle();
+        stage.retract(0, "originate(11.0.0.0/8)");
+    });
+    let (cut, old) = (stage.why(1, ROUTE), stage.why_not(1, ROUTE));
+    assert!(cut.root.is_none() && cut.searched_from > Some(gone.to_string()));
+    assert!(old.is_clean() && old.searched_from > Some(gone.to_string()));
+    assert_eq!(old.outcome, Some(Outcome::NotOriginated));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use super::leaf::Bucket;
 use super::topic::{Fingerprint, LANES, Lane, Listed, table_lane};
 use super::{Directory, MAX_EARLIER_SPANS};
 use crate::header::Located;
+use crate::index::MAX_AGE;
 use crate::rows::Row;
 use crate::writer::PageWriter;
 use crate::{Opened, Read};
@@ -98,9 +99,10 @@ impl Recent {
         self.lanes.retain(|_| !lanes);
     }
 
-    /// Bytes of memory.
+    /// Bytes of memory, beyond the little that any epoch takes.
     pub fn weight(&self) -> usize {
-        size_of_val(&self.blocks[..]) + size_of_val(&self.groups[..])
+        let surplus = self.blocks.len().saturating_sub(MAX_AGE as usize);
+        surplus * size_of::<Extent>() + size_of_val(&self.groups[..])
     }
 
     /// At least as many groups of earlier blocks as the next directory will sort.

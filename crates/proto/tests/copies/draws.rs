@@ -129,6 +129,8 @@ fn lie_and_go_on(fleet: &mut Fleet) -> u64 {
 fn a_lie_in_an_old_block_that_is_found_damaged_is_proven_after_the_repair() {
     let mut fleet = running(4, 0);
     (fleet.looks_away, fleet.replays_copies) = (vec![0, 2, 3], false);
+    // One draw in three would have this witness replay the log before the damage.
+    fleet.draws = false;
     // A replay that has begun would go on by itself.
     fleet.kill(1);
     fleet.start(1);

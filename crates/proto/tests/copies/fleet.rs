@@ -51,6 +51,8 @@ pub struct Fleet {
     pub without_seals: Vec<u16>,
     /// Whether witnesses replay what they keep.
     pub replays_copies: bool,
+    /// Whether seals draw nodes to replay logs.
+    pub draws: bool,
     /// Nodes that keep what they find to themselves.
     pub looks_away: Vec<u16>,
     /// Nodes that serve nothing to those that are drawn for a log.
@@ -150,6 +152,7 @@ impl Fleet {
             unheard: Vec::new(),
             without_seals: Vec::new(),
             replays_copies: true,
+            draws: true,
             looks_away: Vec::new(),
             withholding: Vec::new(),
             old_seal: None,
@@ -401,7 +404,7 @@ impl Fleet {
         if sealed {
             self.make_seal();
         }
-        if sealed && self.height().is_multiple_of(DRAW_EVERY) {
+        if sealed && self.draws && self.height().is_multiple_of(DRAW_EVERY) {
             let draw = AuditMessage::Draw(self.certified().seal().clone());
             for notary in self.cluster.rosters().duties().notaries().to_vec() {
                 self.tell_auditor(notary, notary, draw.clone());

@@ -126,7 +126,19 @@ fn a_selection_is_not_lost_to_what_was_undone_or_helped_the_loser() {
 
 #[test]
 fn a_search_for_a_cut_link_goes_on_and_says_where_it_stopped() {
-    let mut stage = Stage::new(&chain(3));
+    let (stage, from) = long_after_a_cut(Stage::in_second_format(&chain(3)));
+    assert!(stage.why_not(2, ROUTE).searched_from > Some(from.to_string()));
+    let wide = since(&stage, from, Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) });
+    assert_reason(&wide, Outcome::Withdrawn, "r-1 Retract link(r-0, 1)");
+}
+
+#[test]
+fn with_directories_a_cut_link_is_found_at_any_age() {
+    let (stage, _) = long_after_a_cut(Stage::new(&chain(3)));
+    assert_reason(&stage.why_not(2, ROUTE), Outcome::Withdrawn, "r-1 Retract link(r-0, 1)");
+}
+
+fn long_after_a_cut(mut stage: Stage) -> (Stage, inquest_roster::Time) {
     let from = stage.now;
     play(&mut stage, &[(0, "-link(r-1, 1)"), (1, "-link(r-0, 1)"), (0, "originate(P)")]);
     for second in 0..300 {
@@ -136,9 +148,7 @@ fn a_search_for_a_cut_link_goes_on_and_says_where_it_stopped() {
             assert_reason(&stage.why_not(2, ROUTE), Outcome::Withdrawn, "r-1 Retract link(r-0, 1)");
         }
     }
-    assert!(stage.why_not(2, ROUTE).searched_from > Some(from.to_string()));
-    let wide = since(&stage, from, Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) });
-    assert_reason(&wide, Outcome::Withdrawn, "r-1 Retract link(r-0, 1)");
+    (stage, from)
 }
 
 /// `r-3` keeps a withdrawn route, and has nobody to offer it to.
