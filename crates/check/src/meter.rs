@@ -15,11 +15,14 @@ pub(crate) const PAGE_WORK: usize = 16;
 pub(crate) const FINDING_WORK: usize = 16;
 /// A log adds to the total in pieces of this size, so that cores seldom queue for it.
 const PIECE: u64 = 256;
+const MANY_RECORDS: u64 = 2048;
 
 /// One question's work. Clones count together.
 #[derive(Clone)]
 pub struct Meter {
     total: Arc<AtomicU64>,
+    /// How many records the question has read.
+    records: Arc<AtomicU64>,
     most: u64,
     /// Once half of `most` is spent, a log that has had more than this gets no more. So a few heavy
     /// logs cut only themselves.
@@ -35,12 +38,22 @@ pub(crate) struct LogMeter {
 impl Meter {
     /// For a walk that may read so many logs.
     pub fn for_asker(most: u64, logs: usize) -> Self {
-        Self { total: Arc::default(), most, share: most / 2 / logs.max(1) as u64 }
+        Self {
+            total: Arc::default(),
+            records: Arc::default(),
+            most,
+            share: most / 2 / logs.max(1) as u64,
+        }
     }
 
     /// For the check of a proof, whose asker had `most`. No log is cut before all are.
     pub fn for_proof(most: u64) -> Self {
-        Self { total: Arc::default(), most: most.saturating_mul(2), share: u64::MAX }
+        Self {
+            total: Arc::default(),
+            records: Arc::default(),
+            most: most.saturating_mul(2),
+            share: u64::MAX,
+        }
     }
 
     pub fn spent(&self) -> u64 {
@@ -68,6 +81,15 @@ impl LogMeter {
         if pieces > 0 {
             self.question.total.fetch_add(pieces * PIECE, Relaxed);
         }
+    }
+
+    pub fn count_records(&self, records: u64) {
+        self.question.records.fetch_add(records, Relaxed);
+    }
+
+    /// Whether its question has read many records, in all logs together.
+    pub fn is_large(&self) -> bool {
+        self.question.records.load(Relaxed) > MANY_RECORDS
     }
 
     /// Spends it, and says whether to go on.

@@ -69,7 +69,7 @@ fn unheard_sends(
     prefix: &Pattern,
     address: &Pattern,
 ) -> Option<Vec<(NodeId, Pattern)>> {
-    if replay.is_false || !replay.strangers.is_empty() || !replay.conditions.is_empty() {
+    if replay.is_false || !replay.strangers.is_empty() {
         return None;
     }
     let sends = replay.beliefs.iter().map(|beliefs| {

@@ -10,9 +10,11 @@
 //! | 3. A record is that difference, and its trigger is among those changes.      | [`difference`]        |
 //! | 4. All claims of one answer agree on how far each link had got.              | [`cursors`]           |
 //!
-//! `verdict::confront` settles both ends of every account by signatures, and any doubt between them.
+//! A [`cell`] is one claim about many steps of a block. `verdict::confront` settles both ends of every
+//! account by signatures, and any doubt between them.
 
 mod beliefs;
+mod cell;
 mod cursors;
 mod difference;
 mod replay;
@@ -21,7 +23,9 @@ mod told;
 mod versions;
 
 pub(crate) use beliefs::{Beliefs, Doubts, Moment, Strangers};
+pub(crate) use cell::MAX_CELL_STEPS;
 pub(crate) use cursors::Cursors;
+pub(crate) use difference::{Replayed, is_claim};
 pub(crate) use replay::Replay;
 pub(crate) use timeline::Listings;
 pub(crate) use told::{Later, Progress, Told, earliest_send, first_ack, is_quiet, message_under};

@@ -66,8 +66,8 @@ impl Timeline {
         self.records.get(self.next)
     }
 
-    /// Applies the changes up to the end of a step, and returns them.
-    pub fn advance(&mut self, step: Position) -> &[Record] {
+    /// Applies the changes up to the end of a step, and says where they are among the records.
+    pub fn advance(&mut self, step: Position) -> Range<usize> {
         let first = self.next;
         while let Some(change) = self.records.get(self.next).filter(|it| it.step <= step) {
             let place = self.place_of(event(change).tuple.key());
@@ -88,7 +88,11 @@ impl Timeline {
             }
             self.next += 1;
         }
-        &self.records[first..self.next]
+        first..self.next
+    }
+
+    pub fn record(&self, at: usize) -> &Record {
+        &self.records[at]
     }
 
     /// What stands now under `keys`, which lie within this timeline's.

@@ -1,8 +1,7 @@
 //! The edges of a vertex that is a record: back to its causes, or on to its effects.
 
 use inquest_log::{Message, Unread};
-use inquest_roster::{NodeId, Position, Time};
-use smallvec::SmallVec;
+use inquest_roster::{NodeId, Time};
 
 use super::gaps::GapReason;
 use super::graph::{Body, Graph, Id, Trust};
@@ -14,13 +13,6 @@ use crate::{Claim, LogQuery, Received, Task};
 /// A receive that is logged later than this after its send must show its signed batch, or a liar
 /// could pass off an old message as a new one.
 const PROMPT_MS: u64 = 1_000;
-
-/// The records that one leads to, in one log.
-pub(super) struct Causes {
-    log: NodeId,
-    positions: SmallVec<[Position; 3]>,
-    starts_with_trigger: bool,
-}
 
 /// The record that a receive names as its send.
 #[derive(Clone, Copy)]
@@ -43,10 +35,6 @@ impl<'w> Graph<'w> {
             }
             return self.follow_effects(at, node, step);
         }
-        let surveyed = self.vertices[at].surveyed;
-        if let Some(causes) = surveyed.and_then(|surveyed| surveyed.causes.as_ref()) {
-            return self.follow_causes(at, causes);
-        }
         if let Some(message) = message_in(&step.record).filter(|_| !step.standing) {
             let send = self.send_of(at, node, step, message);
             (self.vertices[at].next, self.vertices[at].trigger) =
@@ -56,45 +44,11 @@ impl<'w> Graph<'w> {
         if step.is_baseless() && self.root != Some(at) {
             return;
         }
-        self.follow_causes(at, &self.local_causes(node, step));
-    }
-
-    /// Where a record leads, if there is nothing to settle on the way.
-    pub fn plain_causes(&mut self, node: NodeId, step: &Step) -> Option<Causes> {
-        let Some(message) = message_in(&step.record).filter(|_| !step.standing) else {
-            return (!step.is_baseless()).then(|| self.local_causes(node, step));
-        };
-        let (log, sent_at) = (message.tuple.peer(), message.sent_at);
-        let send = self.step_of((log, sent_at))?;
-        let is_prompt = delay_ms(send, step).is_some_and(|delay| delay <= PROMPT_MS);
-        if is_prompt && (Received { receiver: node, message }).was_sent_by(&send.record) {
-            let positions = SmallVec::from_slice(&[sent_at]);
-            return Some(Causes { log, positions, starts_with_trigger: true });
-        }
-        // Asked for now, so that the graph need not be built only to learn of it.
-        self.find(node, &Task::Query(LogQuery::Batch { position: step.record.position }));
-        None
-    }
-
-    /// A record, if it has been read.
-    pub fn step_of(&self, (node, position): (NodeId, Position)) -> Option<&'w Step> {
-        match self.peek(node, &Task::Query(LogQuery::step(position)))? {
-            Finding::Step(step) => Some(step),
-            _ => None,
-        }
-    }
-
-    fn local_causes(&self, log: NodeId, step: &Step) -> Causes {
-        let positions = step.local_causes();
-        let starts_with_trigger = positions.first().copied() == step.trigger();
-        Causes { log, positions: positions.into_iter().collect(), starts_with_trigger }
-    }
-
-    fn follow_causes(&mut self, at: usize, causes: &Causes) {
-        for (index, &position) in causes.positions.iter().enumerate() {
-            let cause = self.record(causes.log, position, Some(at));
+        let trigger = step.trigger();
+        for (index, position) in step.local_causes().into_iter().enumerate() {
+            let cause = self.record(node, position, Some(at));
             self.vertices[at].next.extend(cause);
-            if index == 0 && causes.starts_with_trigger {
+            if index == 0 && trigger == Some(position) {
                 self.vertices[at].trigger = cause;
             }
         }
@@ -168,8 +122,12 @@ impl<'w> Graph<'w> {
             return self.record(peer, sent_at, under);
         }
 
-        let receipt =
-            self.receipt(node, LogQuery::Batch { position: receive.record.position }, under);
+        let (position, wanted) = (receive.record.position, self.wanted.len());
+        let receipt = self.receipt(node, LogQuery::Batch { position }, under);
+        // That is mostly right, and then all late receives are asked about at once.
+        if matching.is_some() && self.wanted.len() > wanted {
+            return self.record(peer, sent_at, under);
+        }
         let forged = matches!(receipt, Err(Trust::Faulty(_)));
         // Once the sender has sealed past the receive, no send that it seals later can match.
         let head = self.seal.row(peer).map(|row| row.head.body);

@@ -6,18 +6,17 @@
 use inquest_roster::{NodeId, Position};
 
 use super::graph::Graph;
-use crate::Task;
 use crate::rule::{Beliefs, Moment};
+use crate::{LogQuery, Task};
 
 /// What lacked a finding last time.
 #[derive(Default)]
-pub(crate) struct Retries {
-    pub(super) surveyed: Vec<(NodeId, Position)>,
-    pub(super) in_graph: Vec<Retry>,
-}
+pub(crate) struct Retries(pub(super) Vec<Retry>);
 
 pub(super) enum Retry {
+    /// The replay of one step.
     Record(NodeId, Position),
+    Replays(Vec<(NodeId, LogQuery)>),
     /// The match of a receive with its send.
     Receive(NodeId, Position),
     /// An account that lacks a send, although the one given had arrived by that moment.
@@ -33,7 +32,7 @@ impl<'w> Graph<'w> {
     ) -> T {
         let wanted = self.wanted.len();
         let result = check(self);
-        if self.wanted.len() > wanted && self.is_surveyed() {
+        if self.wanted.len() > wanted && self.vertices.len() >= self.verifier.many_vertices {
             self.retries.push(retry());
         }
         result
@@ -44,10 +43,9 @@ impl<'w> Graph<'w> {
         for retry in retries {
             match *retry {
                 Retry::Record(node, position) => {
-                    let first = self.vertices.len();
-                    self.record(node, position, None);
-                    self.check_records(first);
+                    self.verify_replay(node, LogQuery::Replay { position }, None);
                 }
+                Retry::Replays(ref replays) => self.screen_all(replays),
                 Retry::Receive(node, position) => {
                     self.record(node, position, None).and_then(|at| self.settle_receive(at));
                 }

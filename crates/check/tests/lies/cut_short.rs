@@ -141,21 +141,34 @@ fn a_walk_that_runs_out_of_time_has_its_verdict_at_the_next_try_and_may_be_asked
 #[test]
 fn a_verdict_stops_comparing_at_its_limit_and_at_the_same_place_on_any_number_of_cores() {
     let stage = ring();
+    let [one_core, four_cores] =
+        [1, 4].map(|it| rayon::ThreadPoolBuilder::new().num_threads(it).build().unwrap());
     for question in questions(&stage) {
         let whole = limited(&stage, &question, |_| {});
-        let within = |most, prepare: fn(Walk) -> Walk| {
+        let within = |most, prepare: fn(Walk) -> Walk, cores: &rayon::ThreadPool| {
             let mut walk = prepare(stage.start(question.clone()).comparing_at_most(most));
-            let verdict = walk.drive(|jobs| jobs.iter_mut().for_each(|job| complete(&stage, job)));
+            let verdict = loop {
+                let mut jobs = walk.jobs();
+                if jobs.is_empty()
+                    && let Some(verdict) = cores.install(|| walk.conclude())
+                {
+                    break verdict;
+                }
+                jobs.iter_mut().for_each(|job| complete(&stage, job));
+                jobs.into_iter().for_each(|job| walk.finish(job));
+            };
             Answer { stats: whole.stats, ..verdict.answer }
         };
-        for most in (0..).step_by(3) {
-            let answer = within(most, |walk| walk);
-            assert_only_lacks_what_is_too_large(&answer);
-            assert_eq!(within(most, Walk::as_if_large), answer, "at {most}");
-            if answer.complete {
-                assert!(most > 0);
-                assert_eq!(answer, whole);
-                break;
+        for prepare in [|walk| walk, Walk::as_if_large] {
+            for most in (0..).step_by(3) {
+                let answer = within(most, prepare, &one_core);
+                assert_only_lacks_what_is_too_large(&answer);
+                assert_eq!(within(most, prepare, &four_cores), answer, "at {most}");
+                if answer.complete {
+                    assert!(most > 0);
+                    assert_eq!(answer, whole);
+                    break;
+                }
             }
         }
     }

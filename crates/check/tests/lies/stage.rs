@@ -479,8 +479,17 @@ impl Stage {
         Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap()
     }
 
+    /// Where every page is served, the answer must not depend on which steps share a cell.
     pub fn walk(&self, question: Question) -> (Walk, Verdict) {
-        self.finish(self.start(question))
+        let (walk, verdict) = self.finish(self.start(question.clone()));
+        for prepare in [Walk::as_if_large, Walk::without_cells] {
+            if !verdict.answer.missing.iter().any(|gap| gap.reason.contains("served")) {
+                let mut walk = prepare(self.start(question.clone()));
+                let other = walk.run(|source, request| self.reply(source, request)).answer;
+                assert_eq!(Answer { stats: verdict.answer.stats, ..other }, verdict.answer);
+            }
+        }
+        (walk, verdict)
     }
 
     /// Every answer must also check offline.

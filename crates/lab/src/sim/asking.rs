@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::answer::Status;
-use inquest_check::{Certified, Cluster, FaultKind, KnownLie, Question, Scope, Subject, Verdict};
+use inquest_check::{
+    Answer, Certified, Cluster, Evidence, FaultKind, KnownLie, Question, Scope, Subject, Verdict,
+};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_net::Response;
 use inquest_roster::{NodeId, Position, Signer, Time, decode};
@@ -34,13 +36,47 @@ pub(super) struct Asked {
     pub known: Vec<NodeId>,
     /// Whether checking the answer's proof offline gave the same answer, if that was tried.
     pub checks_offline: Option<bool>,
+    /// Whether it was asked again with its steps grouped into other cells, and had another answer.
+    pub depends_on_cells: bool,
 }
 
 impl Asked {
     pub fn new(number: usize, question: &Question, seal: &Certified, verdict: Verdict) -> Self {
         let sealed = seal.rows().map(|row| (row.head.signer, row.head.body.end)).collect();
         let (question, known) = (question.clone(), Vec::new());
-        Self { number, question, verdict, sealed, calm: false, known, checks_offline: None }
+        Self {
+            number,
+            question,
+            verdict,
+            sealed,
+            calm: false,
+            known,
+            checks_offline: None,
+            depends_on_cells: false,
+        }
+    }
+
+    /// Asks a third of the questions again, with other cells or none, unless a reply decided the answer.
+    pub fn with_other_cells(
+        mut self,
+        cluster: &Arc<Cluster>,
+        seal: &Certified,
+        served: impl Fn(NodeId, &Request) -> Option<Reply>,
+    ) -> Self {
+        let Verdict { answer, evidence } = &self.verdict;
+        let regroup = match self.number % 6 {
+            _ if answer.missing.iter().any(|gap| gap.reason.contains("served its log")) => None,
+            _ if evidence.iter().any(|it| !matches!(it, Evidence::Log { .. })) => None,
+            0 => Some(Walk::as_if_large as fn(Walk) -> Walk),
+            3 => Some(Walk::without_cells as _),
+            _ => None,
+        };
+        let walk =
+            regroup.zip(Walk::new(cluster.clone(), seal.clone(), self.question.clone()).ok());
+        self.depends_on_cells = walk.is_some_and(|(regroup, walk)| {
+            Answer { stats: answer.stats, ..regroup(walk).run(served).answer } != *answer
+        });
+        self
     }
 
     pub fn faulty_vertices(&self) -> usize {
@@ -169,9 +205,11 @@ pub(super) fn ask(
     unreachable: &[NodeId],
     calm: bool,
 ) -> Option<Asked> {
-    ask_through(&world.cluster, seal, number, question, calm, &[], |source, request| {
-        reply(world, source, request).filter(|_| !unreachable.contains(&source))
-    })
+    let asked =
+        ask_through(&world.cluster, seal, number, question, calm, &[], |source, request| {
+            reply(world, source, request).filter(|_| !unreachable.contains(&source))
+        })?;
+    Some(asked.with_other_cells(&world.cluster, seal, |source, it| true_reply(world, source, it)))
 }
 
 /// The same, with every node in reach and with the lies that have been published.
@@ -207,10 +245,6 @@ pub(super) fn ask_through(
             .ok()?;
     }
     let mut walk = Walk::new(cluster.clone(), seal.clone(), question.clone()).ok()?;
-    // The offline check below never does, so the two paths are compared.
-    if number.is_multiple_of(3) {
-        walk = walk.as_if_large();
-    }
     lies.iter().for_each(|lie| _ = walk.know(lie.clone()));
     let liars = lies.iter().filter(|lie| lie.fault().kind == FaultKind::Lied);
     let (verdict, known) = (walk.run(reply), liars.map(|lie| lie.fault().node).collect());
@@ -224,13 +258,16 @@ pub(super) fn ask_through(
     Some(Asked { calm, known, checks_offline, ..Asked::new(number, question, seal, verdict) })
 }
 
-pub(super) fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {
+fn true_reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {
     let host = world.hosts.get(source.index()).filter(|host| host.paused_until <= world.now)?;
     let process = host.process.as_ref()?;
     let signer =
         Signer::new(host.key.clone(), host.cluster.rosters(), source, process.status.incarnation);
-    let honest =
-        serve(&host.cluster, &signer, &process.node.shelf.pages(request.head.signer)?, request);
+    Some(serve(&host.cluster, &signer, &process.node.shelf.pages(request.head.signer)?, request))
+}
+
+pub(super) fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {
+    let (honest, host) = (true_reply(world, source, request)?, &world.hosts[source.index()]);
     let Some(liar) = host.liar.as_ref().and_then(|liar| liar.lives.last()) else {
         return Some(honest);
     };

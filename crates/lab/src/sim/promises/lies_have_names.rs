@@ -41,6 +41,9 @@ pub(super) fn in_answer(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     if asked.checks_offline == Some(false) {
         broken.push(Finding::new("its proof", "gives another answer offline"));
     }
+    if asked.depends_on_cells {
+        broken.push(Finding::new("the answer", "depends on which steps share a cell"));
+    }
     for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Faulty) {
         if answers.node(&vertex.node).is_none_or(|node| !answers.names(answer, node)) {
             broken.push(Finding::new(&vertex.id, "is faulty, and its node is not named"));

@@ -34,6 +34,7 @@ pub fn ask_all(stage: &Stage, script: &Script, cuts: Cuts) -> Vec<Asked> {
                     None => served(source, request),
                 }
             })
+            .map(|asked| asked.with_other_cells(&stage.cluster, &seal, served))
         };
     let tellings = [None, stage.edits.replies].into_iter().dedup();
     let whole =

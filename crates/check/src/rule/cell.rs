@@ -1,0 +1,160 @@
+//! A cell: several steps of one block, checked by one replay.
+//!
+//! The replay follows the keys that those steps read, each once, and gives one account for each
+//! belief. A cell only acquits. A step that rests on anything in doubt is checked again by itself, so
+//! its status and the evidence are those of its own span.
+
+use foldhash::HashMap;
+use inquest_log::{Read, Unread};
+use inquest_roster::{NodeId, Position, Time};
+use smallvec::SmallVec;
+
+use super::difference::Spanned;
+use super::replay::Replayer;
+use super::{Beliefs, Moment, Replay};
+use crate::View;
+use crate::queries::last_reset;
+
+/// More steps of one block go into several cells, which cores can share.
+pub(crate) const MAX_CELL_STEPS: usize = 1024;
+/// A cell follows its keys through its whole span. Past this much work for each step, the steps are
+/// cheaper one by one.
+const WORK_PER_STEP: usize = 1 << 14;
+
+/// What has read a timeline: the rules, for the keys of another, or the check of a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reader {
+    Timeline(u32),
+    Step(u32),
+}
+
+/// Which steps of a cell rest on which of its accounts.
+#[derive(Debug, Default)]
+pub(crate) struct Reads {
+    timelines: Vec<Source>,
+    /// The accounts whose ends do not show that their link was up in between.
+    unsteady: Vec<usize>,
+}
+
+#[derive(Debug)]
+struct Source {
+    readers: SmallVec<[Reader; 4]>,
+    /// Where its accounts and its strangers start among the replay's.
+    first_account: usize,
+    first_strangers: usize,
+}
+
+impl Replay {
+    /// The claim that the records at some positions of one block are what a correct node logs there.
+    pub fn of_cell(view: &View, positions: &[Position], cutoff: Time) -> Read<Self> {
+        let (Some(&first), Some(&last)) = (positions.first(), positions.last()) else {
+            return Ok(Self::default());
+        };
+        if positions.len() > MAX_CELL_STEPS
+            || !positions.is_sorted_by(|one, next| one < next)
+            || first < view.floor.max(view.log.block_at(last)?.positions.start)
+        {
+            return Err(Unread::TooLarge);
+        }
+        let steps = positions.iter().filter_map(|&at| Spanned::read(view, at).transpose());
+        let steps = steps.collect::<Read<Vec<_>>>()?;
+        let Some(start) = steps.iter().map(|step| step.start).min() else {
+            return Ok(Self::default());
+        };
+        let end = Moment { before: view.step_end(last)?, time: view.log.record(last)?.time };
+        let mut replayer = Replayer::new(view, start, end)?;
+        replayer.max_work = replayer.max_work.min(WORK_PER_STEP * steps.len());
+        replayer.result.reads = Some(Box::default());
+        replayer.check_steps(&steps, cutoff)?;
+        let mut cell = replayer.finish(Vec::new())?;
+        // Both ends of an account are settled at their own times, which must enclose each step's.
+        let is_within = |time: Time| (start.time..=end.time).contains(&time);
+        cell.is_false |=
+            !steps.iter().all(|it| is_within(it.start.time) && is_within(it.record.time));
+        let unsteady = unsteady(view, &cell.beliefs)?;
+        cell.reads.iter_mut().for_each(|reads| reads.unsteady.clone_from(&unsteady));
+        Ok(cell)
+    }
+
+    /// For each step, whether it rests on nothing in doubt, given the accounts and strangers that are.
+    pub fn clear_steps(
+        &self,
+        accounts: impl Iterator<Item = usize>,
+        strangers: impl Iterator<Item = usize>,
+    ) -> Vec<bool> {
+        let Some(reads) = self.reads.as_ref().filter(|_| !self.is_false) else {
+            return vec![false; self.steps.len()];
+        };
+        let (mut is_clear, timelines) = (vec![true; self.steps.len()], &reads.timelines);
+        let of_account = |at: usize| timelines.partition_point(|it| it.first_account <= at) - 1;
+        let of_strangers = |at: usize| timelines.partition_point(|it| it.first_strangers <= at) - 1;
+        let mut doubted =
+            Vec::from_iter(accounts.chain(reads.unsteady.iter().copied()).map(of_account));
+        doubted.extend(strangers.map(of_strangers));
+        let mut is_doubted = vec![false; if doubted.is_empty() { 0 } else { timelines.len() }];
+        while let Some(at) = doubted.pop() {
+            if !std::mem::replace(&mut is_doubted[at], true) {
+                for &reader in &timelines[at].readers {
+                    match reader {
+                        Reader::Timeline(index) => doubted.push(index as usize),
+                        Reader::Step(index) => is_clear[index as usize] = false,
+                    }
+                }
+            }
+        }
+        is_clear
+    }
+}
+
+impl Reader {
+    /// A replay's work limit keeps both kinds of index small.
+    pub fn of_timeline(index: usize) -> Self {
+        Self::Timeline(index as u32)
+    }
+
+    pub fn of_step(index: usize) -> Self {
+        Self::Step(index as u32)
+    }
+
+    pub fn timeline(self) -> Option<usize> {
+        match self {
+            Self::Timeline(index) => Some(index as usize),
+            Self::Step(_) => None,
+        }
+    }
+}
+
+impl Reads {
+    /// Call it for each timeline in turn, before its accounts are listed.
+    pub(super) fn add(
+        &mut self,
+        readers: SmallVec<[Reader; 4]>,
+        first_account: usize,
+        first_strangers: usize,
+    ) {
+        self.timelines.push(Source { readers, first_account, first_strangers });
+    }
+}
+
+/// A step's own check shows that its links were up at its moment. An account does that for a whole
+/// cell if its link had no reset, and the first commitment that counts lasts to the end.
+fn unsteady(view: &View, accounts: &[Beliefs]) -> Read<Vec<usize>> {
+    let (mut unsteady, mut known) = (Vec::new(), HashMap::<(NodeId, Position), bool>::default());
+    for (index, Beliefs { peer, span: [start, end], records, .. }) in accounts.iter().enumerate() {
+        let Some(first) = records.first() else { continue };
+        let since = start.before.max(first.at.before + 1);
+        let is_steady = match known.get(&(*peer, since)) {
+            Some(&is_steady) => is_steady,
+            None => {
+                let hold_ms = view.rules_at(end.before - 1)?.1.hold_ms;
+                let hold_ms = hold_ms.min(view.rules_at(since - 1)?.1.hold_ms);
+                let signed = view.link(*peer, since)?.map(|link| link.commitment.body.time);
+                signed.is_some_and(|signed| end.time.ms_since(signed) <= hold_ms)
+                    && last_reset(view, *peer, start.before..end.before)?.is_none()
+            }
+        };
+        known.insert((*peer, since), is_steady);
+        unsteady.extend((!is_steady).then_some(index));
+    }
+    Ok(unsteady)
+}

@@ -1,0 +1,137 @@
+//! Which steps are checked together, and what a [cell](crate::rule) acquits.
+//!
+//! In a small answer, a step shares its cell with the steps of its block that set it off. Where many
+//! vertices are added at once, all those of one block share one. Both follow from the graph alone.
+
+use foldhash::HashMap;
+use inquest_roster::{NodeId, Position};
+use itertools::Itertools;
+
+use super::check::Compared;
+use super::graph::{Graph, Id, Trust};
+use super::retry::Retry;
+use crate::queries::{Finding, Step};
+use crate::rule::{MAX_CELL_STEPS, Replayed};
+use crate::{LogQuery, Task};
+
+/// With this many new vertices, their steps are checked by blocks.
+pub(crate) const MANY_VERTICES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Cells<'w> {
+    steps: HashMap<(NodeId, Position), InCell<'w>>,
+    /// For each cell, the vertices that it has acquitted, each with its step.
+    acquitted: Vec<Vec<(usize, &'w Step)>>,
+}
+
+#[derive(Clone, Copy)]
+enum InCell<'w> {
+    Clear {
+        cell: usize,
+        replayed: &'w Replayed,
+    },
+    /// Its cell lacks a finding, so this try is not the last.
+    Pending,
+    Doubted,
+}
+
+impl<'w> Graph<'w> {
+    /// If the vertices from `first` on are many, opens a cell for each block that has steps of theirs.
+    pub fn open_blocks(&mut self, first: usize) {
+        if self.vertices.len() - first < self.verifier.many_vertices {
+            return;
+        }
+        let place = |at: usize| {
+            let step = self.step_at(at).filter(|step| step.is_in_a_cell())?;
+            let Id::Record(node, position) = self.vertices[at].id else { return None };
+            let is_new = !self.cells.steps.contains_key(&(node, position));
+            is_new.then_some((node, step.block_start, position))
+        };
+        let places = (first..self.vertices.len()).filter_map(place).sorted_unstable().collect_vec();
+        // A graph that is yet to grow would have other cells in the next try.
+        if self.wanted.iter().any(|(_, task)| task.adds_vertices()) {
+            return self
+                .cells
+                .steps
+                .extend(places.iter().map(|it| ((it.0, it.2), InCell::Pending)));
+        }
+        let blocks = places.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1));
+        let parts = blocks.flat_map(|block| {
+            block.chunks(block.len().div_ceil(block.len().div_ceil(MAX_CELL_STEPS)))
+        });
+        let cell = |part: &[(NodeId, _, Position)]| {
+            (part[0].0, LogQuery::Cell(part.iter().map(|it| it.2).collect()))
+        };
+        let (cells, wanted) = (parts.map(cell).collect_vec(), self.wanted.len());
+        self.cells.steps.reserve(places.len());
+        self.screen_all(&cells);
+        cells.iter().for_each(|(node, cell)| self.open_cell(*node, cell));
+        if self.wanted.len() > wanted {
+            self.retries.push(Retry::Replays(cells));
+        }
+    }
+
+    /// The trust due to a step, unless it has to be checked by itself.
+    pub fn verify_in_cell(&mut self, at: usize, step: &'w Step) -> Option<Trust> {
+        let place = (self.vertices[at].id.node(), step.record.position);
+        if !step.is_in_a_cell() || !self.verifier.uses_cells {
+            return None;
+        } else if !self.cells.steps.contains_key(&place) {
+            self.open_cell(place.0, &step.cell()?);
+        }
+        match *self.cells.steps.get(&place)? {
+            InCell::Clear { cell, replayed } => {
+                self.cells.acquitted[cell].push((at, step));
+                self.vertices[at].runner_up = replayed.runner_up.as_deref();
+                Some(self.in_full(|it| it.verify_conditions(place.0, replayed, Some(at))))
+            }
+            InCell::Pending => Some(Trust::listed("the state that it rests on could not be read")),
+            InCell::Doubted => None,
+        }
+    }
+
+    /// Checks the steps of some cells by themselves after all.
+    pub fn reopen_cells(&mut self, cells: &[usize]) {
+        self.compared.retain(|it| it.cell.is_none_or(|cell| cells.binary_search(&cell).is_err()));
+        for state in self.cells.steps.values_mut() {
+            if matches!(state, InCell::Clear { cell, .. } if cells.binary_search(cell).is_ok()) {
+                *state = InCell::Doubted;
+            }
+        }
+        for &cell in cells {
+            for (at, step) in std::mem::take(&mut self.cells.acquitted[cell]) {
+                self.check_alone(at, step);
+            }
+        }
+    }
+
+    /// A cell that cannot be read leaves no gap, since its steps are then checked one by one.
+    fn open_cell(&mut self, node: NodeId, query: &LogQuery) {
+        let LogQuery::Cell(positions) = query else { return };
+        let mut rest = InCell::Doubted;
+        match self.find(node, &Task::Query(query.clone())) {
+            None => rest = InCell::Pending,
+            Some(Ok(Finding::Replay(replay))) => match self.screened(node, query, replay) {
+                Some(screened) if screened.is_pending => rest = InCell::Pending,
+                Some(screened) => {
+                    let cell = self.cells.acquitted.len();
+                    self.cells.acquitted.push(Vec::new());
+                    let accounts = screened.accounts.iter().positions(Option::is_none);
+                    let strangers = screened.strangers.iter().positions(|&passed| !passed);
+                    let is_clear = replay.clear_steps(accounts, strangers);
+                    for (replayed, _) in replay.steps.iter().zip(is_clear).filter(|it| it.1) {
+                        let clear = InCell::Clear { cell, replayed };
+                        self.cells.steps.entry((node, replayed.position)).or_insert(clear);
+                    }
+                    let accounts = replay.beliefs.iter().zip(&screened.accounts);
+                    self.compared.extend(accounts.filter_map(|(beliefs, &passed)| {
+                        Some(Compared { beliefs, waiting: passed?, under: None, cell: Some(cell) })
+                    }));
+                }
+                None => {}
+            },
+            Some(_) => {}
+        }
+        positions.iter().for_each(|&at| _ = self.cells.steps.entry((node, at)).or_insert(rest));
+    }
+}
