@@ -61,6 +61,8 @@ pub struct Seal {
 #[derive(Clone, Debug)]
 pub struct Certified {
     seal: Arc<Seal>,
+    /// The nodes whose rows list a loss.
+    with_losses: Arc<[NodeId]>,
     /// The nodes whose heads have been checked too.
     signed: Arc<Mutex<HashSet<NodeId>>>,
 }
@@ -135,7 +137,9 @@ impl Seal {
         if self.table.tree().root() != self.header.table {
             return Err(Uncertified::Table);
         }
-        Ok(Certified { seal: Arc::new(self), signed: Arc::default() })
+        let with_losses = self.table.rows().filter(|row| !row.lost.is_empty());
+        let with_losses = with_losses.map(|row| row.head.signer).collect();
+        Ok(Certified { seal: Arc::new(self), with_losses, signed: Arc::default() })
     }
 
     /// A seal over `rows`, signed by those of `signers` that are notaries. For tests and tools that
@@ -194,6 +198,11 @@ impl Certified {
     /// In order of node.
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         self.seal.table.rows()
+    }
+
+    /// The nodes whose rows list a loss.
+    pub(crate) fn with_losses(&self) -> &[NodeId] {
+        &self.with_losses
     }
 
     /// Checks that these nodes signed their heads. Correct notaries see to that, but nobody can know

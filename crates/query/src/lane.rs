@@ -4,6 +4,8 @@
 //! piece of work, it goes to a pool that always serves the question that has had least time so far.
 //! Work cannot be interrupted, so long pieces have a pool of their own, which the system interrupts.
 
+mod in_place;
+
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -12,7 +14,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::runtime::{Handle, RuntimeFlavor};
+
+use self::in_place::in_place;
 
 const INLINE_ALLOWANCE: Duration = Duration::from_millis(100);
 /// Work on more than this does not run on an async thread.
@@ -117,18 +120,9 @@ impl Lane {
         } else if size.is_over(1) || Duration::from_micros(used) > INLINE_ALLOWANCE {
             &*PROMPT
         } else {
-            return in_place(run);
+            return in_place(run).await;
         };
         pool.run(used, run).await
-    }
-}
-
-/// Few bytes can still take seconds to check. Meanwhile another thread takes over this one's tasks
-/// and timers, if the runtime has threads to spare.
-fn in_place<T>(work: impl FnOnce() -> T) -> T {
-    match Handle::current().runtime_flavor() {
-        RuntimeFlavor::MultiThread => tokio::task::block_in_place(work),
-        _ => work(),
     }
 }
 
@@ -205,6 +199,27 @@ mod tests {
         begun.await.unwrap();
         tokio::spawn(async move { end.send(()) });
         assert_eq!(long.await.unwrap(), Ok(()));
+    }
+
+    #[test]
+    fn small_work_that_turns_out_long_holds_up_no_timer() {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(4).enable_time().build().unwrap();
+        for pieces in [1, 3, 4, 9] {
+            let (gate, moment) = (Arc::new(RwLock::new(())), Duration::from_millis(20));
+            let (shut, (ring, rung)) = (gate.write(), std::sync::mpsc::channel());
+            for gate in vec![gate.clone(); pieces] {
+                let ring = ring.clone();
+                runtime.spawn(async move {
+                    tokio::time::sleep(moment).await;
+                    let timer = tokio::time::sleep(moment).map(move |()| ring.send(()));
+                    tokio::spawn(timer);
+                    in_lane(Size::Bytes(1), move || drop(gate.read())).await;
+                });
+            }
+            assert!((0..pieces).all(|_| rung.recv_timeout(Duration::from_secs(60)).is_ok()));
+            drop(shut);
+        }
     }
 
     #[tokio::test]

@@ -14,12 +14,17 @@ use super::gaps::GapReason;
 use super::graph::{Body, Graph, Trust};
 use crate::losses::{expired_before, loss_of_page};
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
-use crate::{FaultKind, KnownLie, LogQuery, LostSpan, Scope, Subject, lost_spans};
+use crate::{FaultKind, KnownLie, LogQuery, LostSpan, Scope, Subject, Verifier, lost_spans};
 
 impl<'w> Graph<'w> {
     /// Lists the losses in the window, at the nodes that the question or the answer is about.
     pub fn note_losses(&mut self) {
-        let members = self.cluster.roster().members().map(|(node, _)| node);
+        let Verifier { doubts, lost_seals, .. } = self.verifier;
+        let listed =
+            self.known.iter().map(|it| it.fault().node).chain(lost_seals.iter().map(|it| it.0));
+        let named = doubts.keys().chain(self.seal.with_losses()).copied().chain(listed);
+        let members =
+            named.filter(|&it| self.cluster.roster().member(it).is_some()).sorted().dedup();
         let mut nodes = members.filter(|&node| self.may_have_lost(node)).collect_vec();
         if let Some(asked) = self.question.subject.about().0.filter(|_| !nodes.is_empty()) {
             let owners = self.owners();
