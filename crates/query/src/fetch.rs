@@ -22,7 +22,7 @@ use tracing::debug;
 
 use crate::allowance::Allowance;
 use crate::lane::{Lane, Size};
-use crate::latency::prompt;
+use crate::latency::{Pace, prompt};
 use crate::read::{Served, read};
 use crate::sources::{Call, Reply, Sources};
 
@@ -47,6 +47,7 @@ pub(crate) struct Fetcher {
     allowance: Allowance,
     /// The logs and sources for which this question has waited in vain, and will not wait again.
     dead_ends: Arc<Mutex<HashSet<(NodeId, NodeId)>>>,
+    pace: Arc<Mutex<Pace>>,
     /// The bytes of all replies so far. One job alone can outgrow a question's memory.
     received: watch::Sender<u64>,
     called_off: watch::Sender<()>,
@@ -74,8 +75,8 @@ struct Race<'a> {
 
 impl Fetcher {
     pub fn new(sources: Sources, lane: Lane, allowance: Allowance) -> Self {
-        let (dead_ends, received, called_off) = Default::default();
-        Self { sources, lane, allowance, dead_ends, received, called_off }
+        let (dead_ends, pace, received, called_off) = Default::default();
+        Self { sources, lane, allowance, dead_ends, pace, received, called_off }
     }
 
     /// Changes with each reply that is not small, before that is unpacked.
@@ -213,6 +214,7 @@ impl<'a> Race<'a> {
                 Some(Progress::Full) => {
                     latency.note_win(source, took, due);
                     drop(latency);
+                    self.fetcher.pace.lock().note(took);
                     if let Some(first) = self.calls.first().filter(|it| it.started <= started) {
                         sources.hear_out(first, self.replies);
                     }
@@ -288,7 +290,8 @@ impl<'a> Race<'a> {
     fn start(&mut self, job: &Job, source: NodeId, working: usize) {
         let sources = &self.fetcher.sources;
         let request = inquest_find::Request { can_wait: self.is_large, ..job.request(source) };
-        let call = sources.call(source, request.work(), self.is_large);
+        let mut call = sources.call(source, request.work(), self.is_large);
+        call.due = call.due.max(self.fetcher.pace.lock().due());
         let is_long_shot = self.untried.len() < self.long_shots;
         let growth = if is_long_shot { 0 } else { HEAD_START_GROWTH.pow(working.min(3) as u32) };
         let head_start = growth * call.head_start();

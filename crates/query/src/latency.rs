@@ -1,9 +1,11 @@
 //! What an asker has learned of how fast nodes reply. It only decides who is asked when.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::NodeId;
+use itertools::Itertools;
 use tokio::time::Instant;
 
 /// How long a node is asked last after a useless reply, and after junk. It doubles each time.
@@ -28,6 +30,7 @@ const MARKS: u8 = 3;
 /// than liars account for.
 const FEW_LATE: usize = 8;
 const ONE_LATE_IN: usize = 8;
+const PACE_REPLIES: usize = 7;
 const RECENT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -46,6 +49,10 @@ pub(crate) struct Latency {
     pub ignoring: HashSet<NodeId>,
 }
 
+/// How long one question's latest useful replies took. Its requests may be far heavier than most.
+#[derive(Default)]
+pub(crate) struct Pace(VecDeque<Duration>);
+
 #[derive(Clone, Copy)]
 struct Backoff {
     until: Instant,
@@ -59,6 +66,24 @@ pub(crate) fn prompt(tasks: usize) -> Duration {
 
 pub(crate) fn very_late(due: Duration) -> Duration {
     2 * (due + GRACE)
+}
+
+impl Pace {
+    pub fn note(&mut self, took: Duration) {
+        self.0.truncate(PACE_REPLIES - 1);
+        self.0.push_front(took);
+    }
+
+    /// Twice the median, which a few slow nodes cannot move. Replies that have yet to come count as instant.
+    pub fn due(&self) -> Duration {
+        2 * self
+            .0
+            .iter()
+            .copied()
+            .k_largest(PACE_REPLIES / 2 + 1)
+            .nth(PACE_REPLIES / 2)
+            .unwrap_or_default()
+    }
 }
 
 impl Latency {
@@ -191,6 +216,18 @@ mod tests {
         assert_eq!(after("vv"), Duration::ZERO, "very late");
         assert_eq!(after("ppvplp"), Duration::ZERO, "it drips");
         assert_eq!(after("pppppp"), due + GRACE, "it has recovered");
+    }
+
+    #[test]
+    fn a_questions_pace_follows_most_of_its_replies() {
+        let mut pace = Pace::default();
+        let mut after = |took_ms: &[u64]| {
+            took_ms.iter().for_each(|&ms| pace.note(Duration::from_millis(ms)));
+            pace.due().as_millis()
+        };
+        assert_eq!(after(&[900, 900, 900]), 0);
+        assert_eq!(after(&[2, 2, 2, 2]), 4);
+        assert_eq!(after(&[300, 400, 500, 600]), 600);
     }
 
     #[tokio::test]

@@ -97,3 +97,24 @@ async fn a_log_whose_holders_are_all_busy_is_waited_for_though_they_are_too_few_
     fetcher.complete(first_job(&rosters)).await;
     assert!(has_worked.load(Relaxed), "the job has given up before any holder had replied");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_owner_costs_one_wait_while_hedges_are_spare() {
+    let rosters = busy_fleet(&Arc::default()).await;
+    let sources = Sources::new(Client::new(rosters.clone(), key(OPERATOR)));
+    let fetcher = Fetcher::new(sources, Lane::default(), Deadlines::starting_now().attempt());
+    let job = first_job(&rosters);
+    let asked_once_late = async || {
+        let mut race = Race::new(&fetcher, &job);
+        let owner = race.untried.pop_front().unwrap();
+        race.start(&job, owner, 0);
+        race.hedge(&job);
+        assert_eq!(race.calls.len(), 1);
+        tokio::time::advance(race.calls[0].due).await;
+        race.hedge(&job);
+        race.calls.len()
+    };
+    assert_eq!(asked_once_late().await, usize::from(NODES));
+    while fetcher.sources.latency(false).take_hedges(1) {}
+    assert_eq!(asked_once_late().await, 1);
+}
