@@ -1,7 +1,8 @@
 //! What is allowed in a rule file, but probably not meant.
 
 use crate::plan::{Probe, Step};
-use crate::{Kind, Program};
+use crate::rule::Rule;
+use crate::{Kind, Program, TableId};
 
 impl Program {
     /// One sentence for each doubtful table or rule.
@@ -24,11 +25,7 @@ impl Program {
             }
         }
         for rule in &self.rules {
-            let joins = rule.by_key_in_log.iter().filter_map(Step::probe);
-            let others = rule.body.filters.iter().flat_map(|filter| filter.check.probes());
-            let from_anyone =
-                |probe: &&Probe| probe.atom.is_message && !probe.atom.names_its_peer(probe.given);
-            warnings.extend(joins.chain(others).filter(from_anyone).map(|probe| {
+            warnings.extend(from_anyone(rule).map(|probe| {
                 format!(
                     "rule `{}` takes `{}` from any node, so a question must read every \
                      node's log; join the sender with a table of this node's own",
@@ -39,4 +36,16 @@ impl Program {
         }
         warnings
     }
+
+    /// Whether some rule takes a message of this table from a node that none of its other tuples names.
+    pub fn is_taken_from_anyone(&self, table: TableId) -> bool {
+        self.rules.iter().flat_map(from_anyone).any(|probe| probe.atom.space / 2 == table.0)
+    }
+}
+
+/// Where a rule looks up a message without saying whose.
+fn from_anyone(rule: &Rule) -> impl Iterator<Item = &Probe> {
+    let joins = rule.by_key_in_log.iter().filter_map(Step::probe);
+    let others = rule.body.filters.iter().flat_map(|filter| filter.check.probes());
+    joins.chain(others).filter(|it| it.atom.is_message && !it.atom.names_its_peer(it.given))
 }

@@ -8,6 +8,7 @@ mod holding;
 mod outset;
 mod premises;
 mod severed;
+mod spare;
 mod sweep;
 mod ways;
 
@@ -22,9 +23,11 @@ pub(crate) use self::departed::Left;
 use self::history::{History, replaced_by, row_of};
 pub(crate) use self::holding::Holding;
 pub use self::outset::WhyNotQuery;
-pub(crate) use self::outset::{Fate, Outset, WhyNotFinding};
+pub(crate) use self::outset::{Fate, Outset, WhyNotFinding, covering_inputs};
 pub(crate) use self::premises::{LastChange, Premises};
 pub(crate) use self::severed::Dropped;
+use self::spare::floods_at;
+pub(crate) use self::spare::{SMALL_FLEET, floods};
 use self::sweep::{Instant, Sweep};
 use self::ways::Ways;
 pub(crate) use self::ways::{Contest, Hindrance, Way};
@@ -72,14 +75,16 @@ pub(crate) struct Absence {
     pub ranges: BTreeSet<Pattern>,
     /// False if all of this follows from the node's own inputs and choices, and from `missing`.
     pub needs_replay: bool,
+    /// The messages that it lacks, and that are [followed only if need be](spare).
+    pub spare: BTreeSet<Pattern>,
 }
 
 /// The record that last took a match away, unless there has been one since.
 #[derive(Debug)]
 pub(crate) struct Removal {
     pub position: Option<Position>,
-    /// Whether it would be a match again if that were undone. An earlier attempt at a task, which
-    /// the rules no longer allow, would not.
+    /// Whether there would be a match again if that were undone, with any changes of an input's value
+    /// before it. An earlier attempt at a task, which the rules no longer allow, would be none.
     pub took_a_match: bool,
     /// Set if none was found, and the search stopped at this time, short of the lookback.
     pub unsearched: Option<Time>,
@@ -108,6 +113,9 @@ impl Absence {
         };
         if !absence.held.is_empty() {
             absence.standing = held_before(view, pattern, end)?;
+        }
+        if absence.missing.len() + absence.ways.len() > 0 && floods_at(view, scope, pattern)? {
+            absence.narrow();
         }
         if pattern.is_outgoing() {
             absence.is_unacknowledged =
@@ -229,10 +237,11 @@ impl Absence {
         own.extend(self.needs_replay.then(|| LogQuery::interval(pattern, scope.from, scope.to)));
         own.extend(self.blockers.iter().copied().map(LogQuery::step));
         if !self.is_wide() {
-            own.extend(self.missing.iter().map(absence));
+            own.extend(self.missing.difference(&self.spare).map(absence));
             for hindrance in self.ways.iter().flat_map(|way| &way.hindrances) {
                 if let Hindrance::Missing { pattern, .. } = hindrance {
-                    own.extend((!self.missing.contains(pattern)).then(|| absence(pattern)));
+                    let is_new = !self.missing.contains(pattern) && !self.spare.contains(pattern);
+                    own.extend(is_new.then(|| absence(pattern)));
                 }
             }
         }
@@ -332,6 +341,10 @@ pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Rem
     let program = view.cluster.latest_program();
     let is_choice = program.table(pattern.table()).is_some_and(|it| it.kind == Kind::Choice);
     let mut took_a_match = before.is_some();
+    // An input may have had another value in between.
+    if !took_a_match && !is_choice && is_given(view, pattern) && pattern.is_exact() {
+        took_a_match = !history.last_matches(pattern)?.is_empty();
+    }
     if let Some(choice) = before.filter(|_| is_choice).and_then(|it| program.pattern_of(&it)) {
         let mut state = Instant::new(view, scope, view.position_after(scope.to)?)?;
         took_a_match = state.program.obstacles(view.node(), &choice, &mut state)?.is_empty();

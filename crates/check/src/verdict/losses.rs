@@ -133,7 +133,7 @@ impl<'w> Graph<'w> {
         lost_spans(node, self.verifier.doubts.get(&node).map_or(&[], Vec::as_slice), self.seal)
     }
 
-    fn may_have_lost(&self, node: NodeId) -> bool {
+    pub fn may_have_lost(&self, node: NodeId) -> bool {
         self.lost_spans(node).next().is_some()
             || !self.cluster.seals_losses()
                 && (self.losses_of(node).next().is_some()

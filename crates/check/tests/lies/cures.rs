@@ -1,5 +1,7 @@
 //! A why-not against what would have come of other inputs.
 
+mod fleets;
+
 use std::collections::BTreeMap;
 
 use inquest_check::answer::{Outcome, Vertex};

@@ -11,6 +11,8 @@ mod selections;
 mod standing;
 mod staying;
 
+use std::collections::BTreeSet;
+
 use inquest_check::answer::{Kind, Outcome, Vertex};
 use inquest_check::{Answer, Scope, Subject};
 use inquest_rules::{STANDARD, Value};
@@ -162,9 +164,13 @@ fn a_large_fleet_gives_only_the_withdrawal_that_still_stands() {
     for node in [7, 30, 44] {
         let answer = stage.why_not(node, ROUTE);
         assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
-        // Two for each node, and two for each end of a link.
+        // Only the nodes of one path have absences, and it ends at the origin.
         let absences = answer.vertices.iter().filter(|vertex| vertex.kind == Kind::Absent);
-        assert_eq!((answer.root_causes.len(), absences.count()), (1, 60 * (2 + 2 * 6)));
+        let nodes = BTreeSet::from_iter(absences.map(|vertex| vertex.node.as_str()));
+        assert!(
+            answer.root_causes.len() == 1 && nodes.len() <= 7 && nodes.contains("r-0"),
+            "{nodes:?}"
+        );
         assert!(answer.stats.round_trips <= 14, "{}", answer.stats.round_trips);
     }
 
@@ -206,9 +212,9 @@ fn a_flap_at_the_end_of_a_chase_does_not_hide_the_withdrawal() {
     stage.wait(1);
     let answer = stage.why_not(2, ROUTE);
     assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
-    // Two for each node, and two for each end of a link.
+    // One for each node of the old path, two for each of its links, and the input at each of its ends.
     let absences = answer.vertices.iter().filter(|vertex| vertex.kind == Kind::Absent).count();
-    assert_eq!((answer.root_causes.len(), absences), (1, 40 * 2 + 40 * 2 * 2));
+    assert_eq!((answer.root_causes.len(), absences), (1, 3 + 2 * 2 + 2));
     assert!(answer.vertices.len() - absences < 20, "{}", answer.vertices.len());
 }
 

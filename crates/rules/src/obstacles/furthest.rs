@@ -100,6 +100,11 @@ impl Program {
         reads.any(|(role, atom)| role == Role::Negated && atom.space / 2 == table.0)
     }
 
+    /// Whether some rule takes values from a tuple of this table.
+    pub fn is_joined(&self, table: TableId) -> bool {
+        self.rules.iter().flat_map(|rule| &rule.body.atoms).any(|atom| atom.space / 2 == table.0)
+    }
+
     pub(super) fn keep_furthest<F: Facts>(
         &self,
         me: NodeId,

@@ -14,6 +14,10 @@ use crate::{Scope, View};
 const MAX_CHANGES: usize = 4096;
 /// How many are read where all of their values are wanted.
 const RECENT: usize = 64;
+/// A value that lasted so long was none of the dead paths that a node tries, even behind a link that
+/// stalled. So many values are gone through to find one.
+const STEADY_MS: u64 = 15_000;
+const MAX_UNSTEADY: usize = 256;
 
 pub(super) type Row = (Position, Tuple);
 
@@ -88,6 +92,21 @@ impl<'a> History<'a> {
             Ok(has_lasted.then_some(()))
         })?;
         Ok(found)
+    }
+
+    /// The value that a key held longest, among those of its last spell that came after it last settled.
+    pub fn steadiest(&mut self, key: &Pattern) -> Read<Option<Tuple>> {
+        let (view, mut found, mut came) = (self.view, Vec::new(), None::<Time>);
+        self.find(key, |change| {
+            let time = view.cause(change.position)?.time;
+            let was_gone = !change.live && came.is_some_and(|came| came.ms_since(time) >= PAUSE_MS);
+            came = Some(time);
+            let before = replaced_by(view, change)?.filter(|_| !was_gone);
+            let ms = before.as_ref().map_or(0, |before| time.ms_since(before.time));
+            found.extend(before.as_ref().and_then(row_of).map(|(_, tuple)| (ms, tuple)));
+            Ok((was_gone || ms >= STEADY_MS || found.len() >= MAX_UNSTEADY).then_some(()))
+        })?;
+        Ok(found.into_iter().max_by_key(|it| it.0).map(|it| it.1))
     }
 
     /// The retractions of inputs that match and have not been given again.

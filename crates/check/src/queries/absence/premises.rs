@@ -1,6 +1,7 @@
 //! What it takes to run the rules for some keys again, as of the end of a window.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use inquest_log::{Read, Record};
 use inquest_roster::{NodeId, Position, Time};
@@ -20,7 +21,7 @@ const MAX_EARLIER: usize = 8;
 #[derive(Debug)]
 pub(crate) enum Premises {
     /// Inputs or choices.
-    Given { rows: Vec<Tuple>, changes: Vec<LastChange>, unsearched: Option<Time> },
+    Given { rows: Vec<Tuple>, changes: Vec<Arc<LastChange>>, unsearched: Option<Time> },
     Believed {
         rows: Vec<Tuple>,
         /// Each peer that could have sent one, with the keys as that peer has them.
@@ -85,7 +86,8 @@ impl Premises {
                 }
             }
         }
-        let changes = changes.into_values().map(LastChange::with_each_value_once).collect();
+        let changes =
+            changes.into_values().map(LastChange::with_each_value_once).map(Arc::new).collect();
         Ok(Self::Given { rows, changes, unsearched: history.unsearched })
     }
 

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use super::history::{History, Row, replaced_by, row_of};
 use super::holding::{keys_of, sends_under};
 use super::sweep::Instant;
-use super::{is_given, roster_at};
+use super::{floods_at, is_given, roster_at};
 use crate::queries::changes::SNAPSHOTS_FOR_ALL;
 use crate::{Claim, Scope, View};
 
@@ -215,6 +215,10 @@ impl<'a, 'i> Ways<'a, 'i> {
         let (last, mut is_explained) = (last.transpose()?.unwrap_or_default(), false);
         self.ending = last.first().map(|&(_, ending)| ending);
         for (record, _) in last.iter().rev() {
+            // A value that only passed leads down a dead path, and then down those of each node on it.
+            if is_explained && floods_at(self.view, self.scope, self.pattern)? {
+                break;
+            }
             let first = self.found.len();
             let has_way = self.restore(record)?;
             self.found[first..].iter_mut().for_each(|way| way.is_guess = is_explained);

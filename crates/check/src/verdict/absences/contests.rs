@@ -27,9 +27,12 @@ impl Graph<'_> {
     /// The goal of winning it.
     pub(super) fn selection(&mut self, at: usize, contest: &Contest) -> Goal {
         let node = self.vertices[at].id.node();
+        // In a large fleet, the trials find what has changed for one that used to win.
+        let floods = self.why_not.outset.is_some_and(|it| it.floods && it.others.is_empty());
+        let loser = if floods && contest.has_ever_won { &[] } else { &contest.loser[..] };
         let mut standing = |keys| self.standing_vertex(at, node, keys);
         let winner = standing(&contest.winner);
-        let loser = contest.loser.iter().filter_map(standing).collect();
+        let loser = loser.iter().filter_map(standing).collect();
         self.why_not.selections.push(Selection { winner, loser, contest: contest.clone() });
         Goal::Selection(self.why_not.selections.len() - 1)
     }

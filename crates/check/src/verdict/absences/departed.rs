@@ -6,7 +6,7 @@ use inquest_rules::Pattern;
 
 use super::Reason;
 use super::cures::{Goal, Leaf};
-use super::replica::Replica;
+use super::runner::Runner;
 use crate::WhyNotQuery;
 use crate::queries::{Left, Outset, WhyNotFinding};
 use crate::verdict::gaps::GapReason;
@@ -35,7 +35,7 @@ impl Graph<'_> {
                 belief.peer().filter(|it| departed.contains_key(it) && !named.contains(&leaf));
             let (Some(sender), sent) = (sender, belief.mirrored(*node)) else { continue };
             let (node, keys) = (*node, belief.keys_only());
-            let sends = Replica::readmitted(self, at, sender, &sent, departed.clone()).trial(&[]);
+            let sends = Runner::readmitted(self, at, sender, &sent, departed.clone()).trial(&[]);
             match sends.map(|sends| sends.iter().any(|it| sent.matches(it))) {
                 Ok(true) => _ = held_up.insert(Goal::Vertex(at)),
                 Ok(false) => self.why_not.unmissed.push((node, keys)),

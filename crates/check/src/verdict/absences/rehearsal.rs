@@ -63,10 +63,12 @@ impl Graph<'_> {
         let names = self.cluster.latest_program();
         for &(reason, leaf) in &way.leaves {
             match reason {
-                Reason::Withdrawn => {
-                    return self.vertices[leaf].before.cloned().map(Rehearsal::Gives);
-                }
-                Reason::Replaced => {
+                Reason::Withdrawn | Reason::Replaced => {
+                    if let Some(before) =
+                        self.vertices[leaf].before.filter(|it| pattern.matches(it))
+                    {
+                        return Some(Rehearsal::Gives(before.clone()));
+                    }
                     let values: Option<Vec<_>> =
                         names.pattern_values(&pattern).into_iter().collect();
                     return names.tuple(pattern.table(), &values?).ok().map(Rehearsal::Gives);

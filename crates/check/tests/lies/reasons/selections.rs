@@ -134,18 +134,23 @@ fn a_change_that_cannot_be_tried_leaves_the_answer_complete() {
 
 #[test]
 fn a_filter_on_neither_path_is_tried_before_newer_changes_of_links() {
-    hold_back_a_better_offer(|stage| stage.put(4, &format!("deny(r-2, {PREFIX})")));
+    let answer =
+        hold_back_a_better_offer(8_000, |stage| stage.put(4, &format!("deny(r-2, {PREFIX})")));
+    assert!(answer.limits.iter().any(|it| it.contains("not every change")));
 }
 
 #[test]
-#[should_panic(expected = "the cause is not named")]
-fn known_issue_a_cut_on_neither_path_is_missed_behind_too_many_newer_changes() {
-    hold_back_a_better_offer(|stage| stage.retract(4, "link(r-2, 1)"));
+fn a_cut_on_neither_path_is_found_behind_many_newer_changes() {
+    assert!(
+        hold_back_a_better_offer(30_000, |stage| stage.retract(4, "link(r-2, 1)"))
+            .limits
+            .is_empty()
+    );
 }
 
 /// But for a change at `r-4`, `r-3` would go through `r-2`, and not through `r-1`. Then links further
-/// off change their costs, more than the trials can go through.
-fn hold_back_a_better_offer(change: fn(&mut Stage) -> Position) {
+/// off change their costs. The trials may read so many `rows`.
+fn hold_back_a_better_offer(rows: usize, change: fn(&mut Stage) -> Position) -> Answer {
     let links = [(0, 1, 1), (1, 3, 5), (0, 2, 6), (2, 3, 1), (0, 4, 1), (4, 2, 1)];
     let tail = (5..30).map(|node| (node - 1, node, 1));
     let mut stage = Stage::of(30, STANDARD, &Vec::from_iter(links.into_iter().chain(tail.clone())));
@@ -159,8 +164,8 @@ fn hold_back_a_better_offer(change: fn(&mut Stage) -> Position) {
     let mut question = stage.question(Subject::WhyNot { node: id(3), pattern });
     question.scope.from = from;
     assert!(stage.walk(question.clone()).1.answer.root_causes.contains(&cause));
-    let mut walk = stage.start(question).trying_at_most(30_000);
+    let mut walk = stage.start(question).trying_at_most(rows);
     let answer = walk.run(|source, request| stage.reply(source, request)).answer;
-    assert!(answer.is_clean() && answer.limits.iter().any(|it| it.contains("not every change")));
-    assert!(answer.root_causes.contains(&cause), "the cause is not named");
+    assert!(answer.is_clean() && answer.root_causes.contains(&cause), "the cause is not named");
+    answer
 }

@@ -13,7 +13,7 @@ use itertools::Itertools;
 
 use super::super::Reason;
 use super::super::cures::{Goal, Leaf, Search, Way};
-use super::super::replica::{Difference, Edit, Replica, Stop};
+use super::super::runner::{Difference, Edit, Runner, Stop};
 use super::{Suspect, Values};
 use crate::verdict::graph::Graph;
 
@@ -52,7 +52,7 @@ enum Effect {
 
 /// An absence, and which of its obstacles are to be explained.
 struct DeadEnd<'g, 'w> {
-    replica: Replica<'g, 'w>,
+    runner: Runner<'g, 'w>,
     node: NodeId,
     absent: Pattern,
     before: Stoppage,
@@ -114,7 +114,7 @@ impl<'w> Graph<'w> {
         at: usize,
         awaited: &[usize],
         work: &mut usize,
-    ) -> Option<Vec<Suspect<'w>>> {
+    ) -> Option<Vec<Suspect>> {
         let (node, absent) = (self.vertices[at].id.node(), self.pattern_of(at)?.clone());
         let awaited = awaited.iter().filter_map(|&it| self.pattern_of(it).cloned()).collect_vec();
         // Any other absence tells more than an input that cannot lift its obstacle.
@@ -126,16 +126,16 @@ impl<'w> Graph<'w> {
             && !program.needs_trials(absent.table())
             && !self.is_given(&absent)
             && self.root != Some(at);
-        let mut replica = Replica::of(self, at, &absent, is_recursive);
-        let before = Stoppage::of(&replica.ways(node, &absent, false)?);
-        if !replica.graph.wanted.is_empty() {
+        let mut runner = Runner::of(self, at, &absent, is_recursive);
+        let before = Stoppage::of(&runner.ways(node, &absent, false)?);
+        if !runner.graph.wanted.is_empty() {
             return None;
         }
-        replica.work += *work;
-        let values = Values::met_by(&mut replica, &absent);
-        let (vacancies, mut changes) = (replica.vacancies(), replica.last_changes());
-        changes.sort_by_key(|&(node, change)| Reverse((change.time, change.position, node)));
-        let mut end = DeadEnd { replica, node, absent, before, awaited, is_cut_short: false };
+        runner.work += *work;
+        let values = Values::met_by(&mut runner, &absent);
+        let (vacancies, mut changes) = (runner.vacancies(), runner.last_changes());
+        changes.sort_by_key(|(node, change)| Reverse((change.time, change.position, *node)));
+        let mut end = DeadEnd { runner, node, absent, before, awaited, is_cut_short: false };
         let fills = vacancies
             .iter()
             .filter_map(|(node, key)| Some((key, values.fills(*node, key).next()?)));
@@ -143,12 +143,12 @@ impl<'w> Graph<'w> {
         let mut suspects = fills.filter_map(|(key, edit)| end.raised_by(key, edit)).collect_vec();
         let weakest = if suspects.is_empty() { weakest } else { Effect::Lifts };
         let tried = changes.into_iter().filter_map(|change| {
-            let mut suspect = Suspect::of(change);
+            let mut suspect = Suspect::of(change.clone());
             if is_loop {
                 let is_change = suspect.is_upset(false) || program.is_negated(change.1.key.table());
                 suspect.edits.truncate(is_change.into());
             } else {
-                suspect.edits.extend(values.instead_of(change.0, change.1));
+                suspect.edits.extend(values.instead_of(change.0, &change.1));
             }
             let effects = suspect.edits.iter().filter_map(|edit| end.effect_of(edit));
             let (effect, path) = effects.min_by_key(|it| it.0).filter(|it| it.0 <= weakest)?;
@@ -156,7 +156,7 @@ impl<'w> Graph<'w> {
             Some(((effect, is_remote), Suspect { path, ..suspect }))
         });
         suspects.extend(tried.min_set_by_key(|it| it.0).into_iter().map(|it| it.1));
-        *work = end.replica.work;
+        *work = end.runner.work;
         let limit = end.is_cut_short.then(|| UNEXPLAINED.to_owned());
         self.trails.limits.extend(limit);
         self.wanted.is_empty().then_some(suspects)
@@ -213,23 +213,23 @@ impl<'w> DeadEnd<'_, 'w> {
         } else {
             return None;
         };
-        Some((effect, self.replica.path_from(edit)))
+        Some((effect, self.runner.path_from(edit)))
     }
 
     /// A suspect for a new tuple, if it raises a count that is too low.
-    fn raised_by(&mut self, key: &Pattern, edit: Edit) -> Option<Suspect<'w>> {
+    fn raised_by(&mut self, key: &Pattern, edit: Edit) -> Option<Suspect> {
         let after = self.before.is_short.then(|| self.after(&edit))??;
         self.before.values.iter().find(|it| !after.values.contains(it))?;
-        let path = self.replica.path_from(&edit);
+        let path = self.runner.path_from(&edit);
         let only_adds = path.iter().all(|it| matches!(it, Difference::Comes(..)));
         only_adds.then(|| Suspect::vacant(key.clone(), edit, path))
     }
 
     fn after(&mut self, edit: &Edit) -> Option<Stoppage> {
-        let rows = self.replica.trial(&[edit]);
+        let rows = self.runner.trial(&[edit]);
         self.is_cut_short |= rows.as_ref().is_err_and(|stop| *stop == Stop::TooLong);
         let has_come = rows.ok()?.iter().any(|row| self.absent.matches(row));
-        let mut after = Stoppage::of(&self.replica.ways(self.node, &self.absent, true)?);
+        let mut after = Stoppage::of(&self.runner.ways(self.node, &self.absent, true)?);
         after.ways.extend(has_come.then(BTreeSet::new));
         Some(after)
     }

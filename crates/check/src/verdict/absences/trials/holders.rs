@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::super::Reason;
 use super::super::cures::Leaf;
-use super::super::replica::{Difference, Edit, Replica, Stop};
+use super::super::runner::{Difference, Edit, Runner, Stop};
 use super::{MAX_TOGETHER, Suspect};
 use crate::verdict::graph::{Graph, Id};
 
@@ -18,7 +18,7 @@ const MAX_HOLDERS: usize = 64;
 const UNTRIED: &str = "not all that holds it up could be tried, so there may be more";
 
 struct Holders<'g, 'w> {
-    replica: Replica<'g, 'w>,
+    runner: Runner<'g, 'w>,
     asked: Pattern,
     /// The keys that match.
     keys: HashSet<Tuple>,
@@ -49,8 +49,8 @@ impl Graph<'_> {
         }
         // What stands is read whole, so no search for an earlier change matters here.
         let (subject, unsearched) = (self.subject(), self.unsearched);
-        let replica = Replica::of(self, root, &asked, is_recursive);
-        let Some(mut holders) = Holders::new(replica, asked) else { return proposed };
+        let runner = Runner::of(self, root, &asked, is_recursive);
+        let Some(mut holders) = Holders::new(runner, asked) else { return proposed };
         // Any link of a fleet is on some detour. Only where the thing comes from is worth telling.
         let is_source = |edit: &Edit| {
             let values = program.values(&edit.key).into_iter().flatten().collect_vec();
@@ -65,18 +65,18 @@ impl Graph<'_> {
         let (idle, mut spared) =
             weighed.map_or((idle, HashSet::default()), |it| (Ok(it.holders), it.vertices));
         let mut others = Vec::new();
-        let Holders { mut replica, found, .. } = holders;
+        let Holders { mut runner, found, .. } = holders;
         let named: HashSet<_> = proposed.iter().map(|&(.., at)| at).collect();
         for (place, (edit, path)) in found.into_iter().enumerate() {
             let key = program.pattern_of_key(edit.key.key()).filter(|_| edit.to.is_none());
-            let Some(change) = key.and_then(|key| replica.last_change(edit.node, &key)) else {
+            let Some(change) = key.and_then(|key| runner.last_change(edit.node, &key)) else {
                 continue;
             };
-            let vertex = replica.graph.index_of(&Id::Record(edit.node, change.position));
+            let vertex = runner.graph.index_of(&Id::Record(edit.node, change.1.position));
             if idle.as_ref().is_ok_and(|idle| idle.contains(&place)) {
                 spared.extend(vertex);
             } else if !vertex.is_some_and(|at| named.contains(&at)) {
-                others.push(Suspect { path, ..Suspect::of((edit.node, change)) });
+                others.push(Suspect { path, ..Suspect::of(change) });
             }
         }
         self.unsearched = unsearched;
@@ -106,7 +106,7 @@ impl Graph<'_> {
         }
         let (mut idle, unsearched) = (grounds.clone(), self.unsearched);
         for (at, choice) in choices {
-            let holders = Holders::new(Replica::rebuilt(self, *at, choice), choice.clone());
+            let holders = Holders::new(Runner::caught_up(self, *at, choice), choice.clone());
             let weighed =
                 holders.and_then(|it| Holders { needs_grounds: true, ..it }.weigh(&idle, false));
             idle.retain(|it| {
@@ -119,11 +119,11 @@ impl Graph<'_> {
 }
 
 impl<'g, 'w> Holders<'g, 'w> {
-    fn new(replica: Replica<'g, 'w>, asked: Pattern) -> Option<Self> {
-        let rows = replica.asked().filter(|_| replica.graph.wanted.is_empty())?;
+    fn new(runner: Runner<'g, 'w>, asked: Pattern) -> Option<Self> {
+        let rows = runner.asked().filter(|_| runner.graph.wanted.is_empty())?;
         let keys = rows.iter().filter(|it| asked.matches(it)).map(Tuple::key_only).collect();
         let (needs_grounds, found, index, supports) = Default::default();
-        Some(Self { replica, asked, keys, needs_grounds, found, index, supports })
+        Some(Self { runner, asked, keys, needs_grounds, found, index, supports })
     }
 
     /// Finds all holders, and returns those that make no difference, whichever others are gone.
@@ -164,7 +164,7 @@ impl<'g, 'w> Holders<'g, 'w> {
     /// Whether all matches stand without some holders. Notes what holds them up then.
     fn survives(&mut self, gone: &[usize]) -> Result<bool, Stop> {
         let (left, mut support) = (self.left_without(gone)?, Vec::new());
-        for (edit, path) in self.replica.holders_of(&left) {
+        for (edit, path) in self.runner.holders_of(&left) {
             support.push(self.place_of(edit, path));
         }
         self.supports.push(support);
@@ -181,10 +181,10 @@ impl<'g, 'w> Holders<'g, 'w> {
     fn left_without(&mut self, gone: &[usize]) -> Result<Vec<Tuple>, Stop> {
         let edits = gone.iter().map(|&it| &self.found[it].0).collect_vec();
         if self.needs_grounds {
-            let is_allowed = self.replica.would_allow(&self.asked, &edits)?;
+            let is_allowed = self.runner.would_allow(&self.asked, &edits)?;
             return Ok(self.keys.iter().filter(|_| is_allowed).cloned().collect());
         }
-        let rows = self.replica.trial(&edits)?;
+        let rows = self.runner.trial(&edits)?;
         let is_left = |it: &&Tuple| self.asked.matches(it) && self.keys.contains(&it.key_only());
         Ok(rows.iter().filter(is_left).cloned().collect())
     }

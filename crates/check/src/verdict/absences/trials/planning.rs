@@ -14,18 +14,14 @@ use itertools::Itertools;
 
 use super::super::Reason;
 use super::super::cures::{Goal, Leaf, Search, Toll, Way};
-use super::super::replica::{Edit, Replica, Stop};
+use super::super::runner::{Edit, Runner, Stop};
 use super::{MAX_TOGETHER, Suspect, Values, reason_of};
 use crate::verdict::graph::Graph;
 
-/// A cure is sought among so many sets of edits, in a replica of so many cells, with that part of all work.
+/// A cure is sought among so many sets of edits, in a runner of so many cells, with that part of all work.
 const MAX_PLANS: usize = 200;
 const MAX_CELLS: usize = 1024;
 const WORK_SHARE: usize = 8;
-/// In a loop through more nodes than this, so many inputs are candidates that a search in vain takes
-/// seconds. It gets a smaller part, and a cause that it cannot rule out stays.
-const MAX_LOOP_NODES: usize = 4;
-const WORK_SHARE_IN_A_WIDE_LOOP: usize = 256;
 /// How many of the ways on from one set of edits are taken.
 const MAX_BRANCHES: usize = 6;
 
@@ -43,7 +39,7 @@ enum Move {
 }
 
 struct Planner<'g, 'w> {
-    replica: Replica<'g, 'w>,
+    runner: Runner<'g, 'w>,
     values: Values<'w>,
     asked: Place,
     /// The keys of the causes so far.
@@ -69,7 +65,7 @@ impl<'w> Graph<'w> {
         let Some((idle, rest)) = found.filter(|_| self.wanted.is_empty()) else { return causes };
         let mut more = Vec::new();
         for (suspect, end) in rest.iter().zip(self.follow_paths(root, &rest)) {
-            match (suspect.change, end) {
+            match (&suspect.change, end) {
                 (Some((_, change)), Some(at)) => more.push((reason_of(change), None, at)),
                 (None, Some(at)) => {
                     more.extend(self.own_leaves(at, ways).into_iter().filter(|it| it.2 == at))
@@ -89,7 +85,7 @@ impl<'w> Graph<'w> {
         root: usize,
         causes: &[Leaf],
         confirmed: &HashSet<usize>,
-    ) -> Option<(Vec<usize>, Vec<Suspect<'w>>)> {
+    ) -> Option<(Vec<usize>, Vec<Suspect>)> {
         let is_dead_end = |reason| matches!(reason, Reason::Condition | Reason::Cycle);
         let inputs = causes.iter().filter(|it| !is_dead_end(it.0)).map(|it| it.2).collect_vec();
         let named: Vec<_> = inputs.iter().map(|&at| self.given_keys(at)).collect::<Option<_>>()?;
@@ -100,16 +96,10 @@ impl<'w> Graph<'w> {
         }
         let asked = (self.vertices[root].id.node(), self.pattern_of(root)?.clone());
         let mut idle = Vec::from_iter((!self.is_given(&asked.1)).then_some(root));
-        let is_recursive = self.why_not.outset.is_some_and(|it| it.is_recursive);
-        let replica = Replica::whole(self, root, &asked.1);
-        let is_wide = is_recursive && replica.node_count() > MAX_LOOP_NODES;
-        let share = if is_wide { WORK_SHARE_IN_A_WIDE_LOOP } else { WORK_SHARE };
-        let mut replica = replica.with_share(share);
-        let values = Values::met_by(&mut replica, &asked.1);
-        let (mut planner, mut cures) = (
-            Planner { replica, values, asked, named, known_edits: HashMap::default() },
-            Vec::new(),
-        );
+        let mut runner = Runner::as_logged(self, root, &asked.1).with_share(WORK_SHARE);
+        let values = Values::met_by(&mut runner, &asked.1);
+        let (mut planner, mut cures) =
+            (Planner { runner, values, asked, named, known_edits: HashMap::default() }, Vec::new());
         for (at, keys) in &doubted {
             if !cures.iter().flatten().any(|edit| is_within(edit, keys)) {
                 match planner.plan(Some(keys)) {
@@ -154,7 +144,7 @@ impl<'w> Planner<'_, 'w> {
                 return Ok(Some(vec![edit.clone()]));
             }
         }
-        if self.replica.size() > MAX_CELLS {
+        if self.runner.size() > MAX_CELLS {
             return Err(Stop::TooLong);
         }
         // Each step is a plan that has been tried, and one more edit.
@@ -204,27 +194,27 @@ impl<'w> Planner<'_, 'w> {
     /// Each choice is made only once the rules allow it.
     fn is_cure(&mut self, plan: &[Edit]) -> Result<bool, Stop> {
         // A trial that touches no cell would not notice.
-        if self.replica.work > self.replica.graph.verifier.max_tried {
+        if self.runner.work > self.runner.graph.verifier.max_tried {
             return Err(Stop::TooLong);
         }
         let (mut choices, mut made): (Vec<_>, Vec<_>) =
             plan.iter().partition(|it| self.choice_of(it).is_some());
         loop {
-            let (rows, size) = (self.replica.trial(&made)?, (made.len(), self.replica.size()));
+            let (rows, size) = (self.runner.trial(&made)?, (made.len(), self.runner.size()));
             let allowed = choices.iter().positions(|edit| self.is_allowed(edit)).collect_vec();
             // What the rules have only just read has yet to feel the edits.
-            if self.replica.size() == size.1 {
+            if self.runner.size() == size.1 {
                 made.extend(allowed.into_iter().rev().map(|at| choices.remove(at)));
             }
-            if (made.len(), self.replica.size()) == size {
+            if (made.len(), self.runner.size()) == size {
                 let is_cure = rows.iter().any(|row| self.asked.1.matches(row));
-                return self.replica.is_read().then_some(is_cure).ok_or(Stop::Unread);
+                return self.runner.is_read().then_some(is_cure).ok_or(Stop::Unread);
             }
         }
     }
 
     fn choice_of(&self, edit: &Edit) -> Option<Pattern> {
-        let graph = &*self.replica.graph;
+        let graph = &*self.runner.graph;
         let tuple = graph.cluster.latest_program().pattern_of(edit.to.as_ref()?);
         tuple.filter(|it| graph.kind_of(it) == Some(Kind::Choice))
     }
@@ -232,7 +222,7 @@ impl<'w> Planner<'_, 'w> {
     /// Whether an edit could be made after the last trial.
     fn is_allowed(&mut self, edit: &Edit) -> bool {
         self.choice_of(edit).is_none_or(|choice| {
-            let ways = self.replica.ways(edit.node, &choice, true).unwrap_or_default();
+            let ways = self.runner.ways(edit.node, &choice, true).unwrap_or_default();
             ways.iter().any(|way| way.obstacles.is_empty())
         })
     }
@@ -240,8 +230,8 @@ impl<'w> Planner<'_, 'w> {
     /// What may follow a plan that has just been tried, each with how much is lacking that way.
     fn next_edits(&mut self, plan: &[Edit]) -> Result<Vec<(usize, Edit)>, Stop> {
         let (ways, moves) = loop {
-            let (size, found) = (self.replica.size(), self.lacks()?);
-            if self.replica.size() == size {
+            let (size, found) = (self.runner.size(), self.lacks()?);
+            if self.runner.size() == size {
                 break found;
             }
             self.is_cure(plan)?;
@@ -269,6 +259,9 @@ impl<'w> Planner<'_, 'w> {
         let (mut goals, mut ways, mut moves) = (vec![self.asked.clone()], Vec::new(), Vec::new());
         let (mut index, mut at) = (HashMap::from_iter([(self.asked.clone(), 0)]), 0);
         while let Some(goal @ (node, _)) = goals.get(at).cloned() {
+            if at > MAX_CELLS {
+                return Err(Stop::TooLong);
+            }
             let mut need = |place: Place| {
                 let at = *index.entry(place.clone()).or_insert(goals.len());
                 goals.extend((at == goals.len()).then_some(place));
@@ -280,7 +273,7 @@ impl<'w> Planner<'_, 'w> {
             };
             let (give, stir) = (moves.len(), moves.len() + 1);
             moves.extend([Move::Give(goal.clone()), Move::Stir(goal.clone())]);
-            let table = self.replica.graph.cluster.latest_program().table(goal.1.table());
+            let table = self.runner.graph.cluster.latest_program().table(goal.1.table());
             let table = table.ok_or(Stop::Unread)?;
             let start = match table.kind {
                 // Nothing says which path an application would choose.
@@ -291,13 +284,13 @@ impl<'w> Planner<'_, 'w> {
                 Kind::Derived | Kind::Message => Way::to(at),
             };
             ways.extend((table.kind == Kind::Input).then(|| start.clone()));
-            for sender in self.replica.senders(node, &goal.1) {
+            for sender in self.runner.senders(node, &goal.1) {
                 ways.push(Way {
                     needs: vec![need((sender, goal.1.mirrored(node)))],
                     ..start.clone()
                 });
             }
-            for found in self.replica.ways(node, &goal.1, true).ok_or(Stop::Unread)? {
+            for found in self.runner.ways(node, &goal.1, true).ok_or(Stop::Unread)? {
                 let mut way = start.clone();
                 for obstacle in found.obstacles {
                     match obstacle {
@@ -323,12 +316,12 @@ impl<'w> Planner<'_, 'w> {
                 edits.sorted_by_cached_key(|edit| !self.is_allowed(edit)).collect()
             }
             Move::Stir((node, keys)) => {
-                let given = self.replica.given_under(*node, keys);
-                self.replica.work += self.replica.size();
+                let given = self.runner.given_under(*node, keys);
+                self.runner.work += self.runner.size();
                 given.iter().flat_map(|keys| self.edits_of(keys)).unique().collect()
             }
         };
-        self.replica.work += edits.len();
+        self.runner.work += edits.len();
         edits
     }
 
@@ -337,12 +330,12 @@ impl<'w> Planner<'_, 'w> {
         if let Some(known) = self.known_edits.get(place) {
             return known.clone();
         }
-        let changes = self.replica.changes_of(*node, pattern);
-        let undone = changes.iter().flat_map(|change| Suspect::of((*node, change)).edits);
-        let altered = changes.iter().flat_map(|change| self.values.instead_of(*node, change));
+        let changes = self.runner.changes_of(*node, pattern);
+        let undone = changes.iter().flat_map(|change| Suspect::of(change.clone()).edits);
+        let altered = changes.iter().flat_map(|change| self.values.instead_of(*node, &change.1));
         let edits = undone.chain(self.values.fills(*node, pattern)).chain(altered);
         let is_new =
-            |edit: &Edit| changes.iter().all(|it| (&it.key, &it.now) != (&edit.key, &edit.to));
+            |edit: &Edit| changes.iter().all(|(_, it)| (&it.key, &it.now) != (&edit.key, &edit.to));
         let edits = edits.filter(is_new).unique().collect();
         self.known_edits.entry(place.clone()).or_insert(edits).clone()
     }
@@ -352,16 +345,16 @@ impl<'w> Planner<'_, 'w> {
     }
 
     /// For the edits of a cure that are no causes yet.
-    fn suspects_of(&mut self, cure: &[Edit]) -> Vec<Suspect<'w>> {
+    fn suspects_of(&mut self, cure: &[Edit]) -> Vec<Suspect> {
         let edits = self.is_cure(cure).map(|_| self.unnamed(cure)).unwrap_or_default();
-        let names = self.replica.graph.cluster.latest_program();
+        let names = self.runner.graph.cluster.latest_program();
         let suspects = edits.into_iter().filter_map(|edit| {
-            let (path, key) = (self.replica.path_from(edit), names.pattern_of_key(edit.key.key())?);
-            Some(match self.replica.last_change(edit.node, &key) {
-                Some(change) => Suspect { path, ..Suspect::of((edit.node, change)) },
+            let (path, key) = (self.runner.path_from(edit), names.pattern_of_key(edit.key.key())?);
+            Some(match self.runner.last_change(edit.node, &key) {
+                Some(change) => Suspect { path, ..Suspect::of(change) },
                 None => {
                     let vacancy =
-                        self.replica.vacancies().into_iter().find(|it| is_within(edit, it));
+                        self.runner.vacancies().into_iter().find(|it| is_within(edit, it));
                     Suspect::vacant(vacancy.map_or(key, |it| it.1), edit.clone(), path)
                 }
             })

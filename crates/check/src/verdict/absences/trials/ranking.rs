@@ -4,7 +4,7 @@ use foldhash::HashSet;
 
 use super::super::Reason;
 use super::super::cures::Way;
-use super::super::replica::Difference;
+use super::super::runner::Difference;
 use super::{Part, Suspect};
 use crate::verdict::graph::{Graph, Id};
 
@@ -17,13 +17,14 @@ impl<'w> Graph<'w> {
         is_whole: bool,
         ways: &[Way],
     ) -> impl Fn(&Suspect) -> bool + use<'a, 'w> {
-        let has_ended = self.why_not.ending.is_some();
+        let has_ended = self.ended().is_some();
         let is_cured = suspects.iter().any(|it| it.part < Part::NoneFound);
         let is_short = suspects.iter().any(|it| it.part < Part::InLongCure);
         let is_blocked = suspects.iter().any(Suspect::is_cure_if_undone);
         let did_it =
             |it: &&Suspect| it.has_tipped || (it.is_cure_if_undone() && it.is_upset(has_ended));
-        let changes = Vec::from_iter(suspects.iter().filter(did_it).filter_map(|it| it.change));
+        let changes =
+            Vec::from_iter(suspects.iter().filter(did_it).filter_map(|it| it.change.as_ref()));
         let (is_undone, is_withdrawn) =
             (!changes.is_empty(), changes.iter().any(|it| it.1.now.is_none()));
 
@@ -76,7 +77,7 @@ impl<'w> Graph<'w> {
     pub(super) fn ranking(&self, suspects: &[Suspect]) -> impl Fn(&Suspect) -> (u8, Part) + use<> {
         let proposed = suspects.iter().filter(|it| it.leaf.is_some() && it.part == Part::Alone);
         let latest = proposed.filter_map(Suspect::time).max();
-        let (has_ended, is_staying) = (self.why_not.ending.is_some(), self.is_about_staying());
+        let (has_ended, is_staying) = (self.ended().is_some(), self.is_about_staying());
         let has_sides = self.why_not.has_tried_sides;
         let first = suspects.first().and_then(|it| it.leaf);
         let first = first.filter(|it| matches!(it.0, Reason::Blocked | Reason::NeverWired));

@@ -7,7 +7,7 @@ use inquest_rules::Pattern;
 use itertools::Itertools;
 
 use super::super::cures::{Leaf, Way};
-use super::super::replica::{Candidate, Replica};
+use super::super::runner::{Candidate, Runner};
 use super::{MAX_TOGETHER, Part, Suspect, Trials};
 use crate::answer::Outcome;
 use crate::verdict::graph::Graph;
@@ -20,44 +20,45 @@ impl<'w> Graph<'w> {
         asked: Pattern,
         proposed: &[Leaf],
         ways: &[Way],
-    ) -> Option<(Vec<Suspect<'w>>, bool)> {
+    ) -> Option<(Vec<Suspect>, bool)> {
         // The other prefixes of an address are other keys.
         self.why_not.outset.filter(|it| it.is_recursive && it.others.is_empty())?;
         proposed.iter().find(|it| is_of_selection(it))?;
         let (node, since) = (self.vertices[root].id.node(), self.contested_since()?);
         let program = self.program_at(node, self.question.scope.to, Some(root))?;
-        let mut replica = Replica::rebuilt(self, root, &asked);
-        let winner = replica.candidates(false).into_iter().next();
-        let mut trials = Trials::new(replica, asked);
+        let runner = Runner::caught_up(self, root, &asked);
+        let winner = runner.candidates(false).into_iter().next();
+        let mut trials = Trials::new(runner, asked);
         // Otherwise a message that is on its way is all that is lacking.
-        if !trials.replica.graph.wanted.is_empty() || trials.cures(&[]) {
+        if !trials.runner.graph.wanted.is_empty() || trials.cures(&[]) {
             return None;
         }
         trials.gather_proposed(proposed, ways);
         trials.gather_changes();
         // What was set up before the key had a value is no change, and there is a fleet's worth of it.
         let set_up = trials.suspects.extract_if(.., |it| {
-            let (None, Some((_, change))) = (it.leaf, it.change) else { return false };
+            let (None, Some((_, change))) = (it.leaf, &it.change) else { return false };
             it.edits.truncate(1);
             change.time <= since
                 && change.earlier.iter().all(Option::is_none)
                 && !program.is_negated(change.key.table())
         });
-        let upholders = trials.replica.upholders();
-        let near = set_up.filter(|it| it.change.is_some_and(|(node, _)| upholders.contains(&node)));
+        let upholders = trials.runner.upholders();
+        let near = set_up
+            .filter(|it| it.change.as_ref().is_some_and(|(node, _)| upholders.contains(node)));
         let near = near.collect();
         trials.try_sides(winner.as_ref(), near);
         if trials.suspects.iter().any(|it| it.is_open && !it.edits.is_empty()) {
-            trials.replica.graph.vertices[root].add_note(UNTRIED.to_owned());
+            trials.runner.graph.vertices[root].add_note(UNTRIED.to_owned());
         }
         // The search has found why it lost. The trials only look for more, so to run out is no gap.
-        let from = trials.replica.graph.question.scope.from;
+        let from = trials.runner.graph.question.scope.from;
         if trials.untried.take_if(|untried| *untried >= from).is_some() {
-            let graph = &mut *trials.replica.graph;
+            let graph = &mut *trials.runner.graph;
             graph.trails.limits.insert(UNTRIED_CHANGES.to_owned());
             graph.unsearched = graph.unsearched.max(Some(from));
         }
-        trials.replica.graph.why_not.has_tried_sides = true;
+        trials.runner.graph.why_not.has_tried_sides = true;
         trials.finish(root)
     }
 }
@@ -67,9 +68,9 @@ const UNTRIED_CHANGES: &str = "not every change could be tried, so there may be 
 
 impl<'w> Trials<'_, 'w> {
     /// What was `set_up` along the winner's path is tried only if no change is a cure.
-    fn try_sides(&mut self, winner: Option<&Candidate>, set_up: Vec<Suspect<'w>>) {
+    fn try_sides(&mut self, winner: Option<&Candidate>, set_up: Vec<Suspect>) {
         self.try_each_alone(0);
-        if !self.replica.graph.wanted.is_empty() {
+        if !self.runner.graph.wanted.is_empty() {
             return;
         }
         let left = self.left(|it| it.leaf.is_some());
@@ -96,22 +97,22 @@ impl<'w> Trials<'_, 'w> {
         let mut order = self.order();
         order.retain(|&at| at >= first);
         // Links change all the time. An input about the thing itself is rare, and likelier to matter.
-        let graph = &*self.replica.graph;
+        let graph = &*self.runner.graph;
         let (names, subject) = (graph.cluster.latest_program(), graph.subject());
         let (likely, others): (Vec<_>, Vec<_>) =
             order.into_iter().partition(|&at| match self.suspects[at] {
-                Suspect { leaf: None, change: Some((_, change)), .. } => {
+                Suspect { leaf: None, change: Some((_, ref change)), .. } => {
                     names.values(&change.key).iter().flatten().any(|it| subject.contains(it))
                 }
                 _ => true,
             });
         for mut order in [likely, others] {
             order.iter().for_each(|&at| self.try_alone(at));
-            if self.replica.keep_lag(true) {
+            if self.runner.keep_lag(true) {
                 order.retain(|&at| self.suspects[at].part == Part::NoneFound);
                 order.into_iter().for_each(|at| self.try_alone(at));
             }
-            self.replica.keep_lag(false);
+            self.runner.keep_lag(false);
         }
     }
 
@@ -121,7 +122,7 @@ impl<'w> Trials<'_, 'w> {
         let is_winner = |it: &Candidate| winner.is_some_and(|winner| winner.support == it.support);
         for edit in 0..self.suspects[at].edits.len() {
             self.cures(&[(at, edit)]);
-            let mut candidates = self.replica.candidates(true).into_iter();
+            let mut candidates = self.runner.candidates(true).into_iter();
             let first = candidates.find(|it| self.asked.matches(&it.tuple) || is_winner(it));
             if first.is_some_and(|it| self.asked.matches(&it.tuple)) {
                 return self.suspects[at].part = Part::InPair;
@@ -130,7 +131,7 @@ impl<'w> Trials<'_, 'w> {
     }
 }
 
-impl Suspect<'_> {
+impl Suspect {
     /// Whether it is more than an input that a candidate has always rested on.
     fn is_off_the_sides(&self) -> bool {
         self.is_upset(false) || !self.leaf.as_ref().is_some_and(is_of_selection)

@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::super::Reason;
 use super::super::cures::{Leaf, Way};
-use super::super::replica::Replica;
+use super::super::runner::Runner;
 use super::{Part, Suspect, Trials, reason_of};
 use crate::WhyNotQuery;
 use crate::queries::WhyNotFinding;
@@ -40,7 +40,11 @@ impl<'w> Graph<'w> {
                 let missed = self.missed_by(send, &own, ways, since).unwrap_or_default();
                 for (suspect, end) in missed.iter().zip(self.follow_paths(send, &missed)) {
                     causes.extend(
-                        suspect.change.zip(end).map(|(it, at)| (reason_of(it.1), None, at)),
+                        suspect
+                            .change
+                            .as_ref()
+                            .zip(end)
+                            .map(|(it, at)| (reason_of(&it.1), None, at)),
                     );
                 }
             }
@@ -75,17 +79,17 @@ impl<'w> Graph<'w> {
         obstacles: &[Leaf],
         ways: &[Way],
         since: Time,
-    ) -> Option<Vec<Suspect<'w>>> {
+    ) -> Option<Vec<Suspect>> {
         let asked = self.pattern_of(send)?.clone();
-        let mut trials = Trials::new(Replica::rebuilt(self, send, &asked), asked);
+        let mut trials = Trials::new(Runner::caught_up(self, send, &asked), asked);
         trials.gather_proposed(obstacles, ways);
         trials.granted =
             trials.suspects.iter().filter_map(|it| it.edits.first().cloned()).collect();
-        let is_stale = trials.replica.keep_lag(true) && trials.cures(&[]);
-        trials.replica.keep_lag(false);
+        let is_stale = trials.runner.keep_lag(true) && trials.cures(&[]);
+        trials.runner.keep_lag(false);
         if !is_stale
             || trials.outcome_of(&[]) != Ok(false)
-            || !trials.replica.graph.wanted.is_empty()
+            || !trials.runner.graph.wanted.is_empty()
         {
             return None;
         }

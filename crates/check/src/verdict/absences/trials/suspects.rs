@@ -2,25 +2,24 @@
 
 use std::cmp::Reverse;
 
-use inquest_roster::{NodeId, Time};
+use inquest_roster::Time;
 use inquest_rules::{Pattern, Tuple, Type, Value};
 use itertools::Itertools;
 
 use super::super::Reason;
 use super::super::cures::{Goal, Leaf, Way};
-use super::super::replica::{Difference, Edit};
+use super::super::runner::{Change, Difference, Edit};
 use super::Trials;
 use crate::answer::Outcome;
-use crate::queries::LastChange;
 use crate::verdict::graph::Id;
 use crate::verdict::trust::is_self_reported;
 
 /// Something that may be a cause.
 #[derive(Default)]
-pub(super) struct Suspect<'w> {
+pub(super) struct Suspect {
     /// Set if the search proposed it.
     pub leaf: Option<Leaf>,
-    pub change: Option<(NodeId, &'w LastChange)>,
+    pub change: Option<Change>,
     /// How it could be otherwise. For a change, the first undoes it.
     pub edits: Vec<Edit>,
     /// The values that a rule asks of it, and that it never had.
@@ -53,14 +52,14 @@ impl<'w> Trials<'_, 'w> {
     /// The proposed causes in their order, the beliefs that lag, and the changes, newest first.
     pub(super) fn gather(&mut self, root: usize, proposed: &[Leaf], ways: &[Way]) {
         let (mut undelivered, unmissed) =
-            (self.replica.undelivered(), &self.replica.graph.why_not.unmissed);
+            (self.runner.undelivered(), &self.runner.graph.why_not.unmissed);
         undelivered.retain(|it| {
             !unmissed.iter().any(|(node, keys)| *node == it.node && keys.matches_key(it.key.key()))
         });
         self.gather_proposed(proposed, ways);
         for edit in undelivered {
             // One of the two may be lying, and so hiding a cure.
-            let graph = &mut *self.replica.graph;
+            let graph = &mut *self.runner.graph;
             let (to, peer) = (graph.question.scope.to, edit.key.peer());
             if let Some(belief) = graph.cluster.latest_program().pattern_of_key(edit.key.key()) {
                 graph.verify_span(edit.node, &belief, to, to, Some(root));
@@ -84,18 +83,18 @@ impl<'w> Trials<'_, 'w> {
 
     /// Adds those that have been read and are no suspects yet.
     pub(super) fn gather_changes(&mut self) {
-        let mut changes = self.replica.last_changes();
-        let id = |(node, change): (NodeId, &LastChange)| (node, change.position);
+        let mut changes = self.runner.last_changes();
+        let id = |(node, change): &Change| (*node, change.position);
         let known: foldhash::HashSet<_> =
-            self.suspects.iter().filter_map(|it| it.change).map(id).collect();
-        changes.retain(|&change| !known.contains(&id(change)) && !change.1.earlier.is_empty());
-        changes.sort_by_key(|&(node, change)| Reverse((change.time, change.position, node)));
+            self.suspects.iter().filter_map(|it| it.change.as_ref()).map(id).collect();
+        changes.retain(|change| !known.contains(&id(change)) && !change.1.earlier.is_empty());
+        changes.sort_by_key(|(node, change)| Reverse((change.time, change.position, *node)));
         self.suspects.extend(changes.into_iter().map(Suspect::of));
     }
 
     /// `wanting` are the goals that have the leaf in a way. They may name the value that is needed.
-    fn proposed(&mut self, (reason, _, at): Leaf, wanting: &[Goal]) -> Suspect<'w> {
-        let graph = &*self.replica.graph;
+    fn proposed(&mut self, (reason, _, at): Leaf, wanting: &[Goal]) -> Suspect {
+        let graph = &*self.runner.graph;
         let (node, names) = (graph.vertices[at].id.node(), graph.cluster.latest_program());
         let record = graph.step_at(at).map(|step| &step.record);
         let input = record.filter(|it| is_self_reported(&it.entry)).and_then(|it| it.entry.event());
@@ -114,9 +113,9 @@ impl<'w> Trials<'_, 'w> {
             _ => None,
         });
         let wanted = wanted.chain([key.clone()]).unique().collect_vec();
-        let change = input.and_then(|_| self.replica.last_change(node, &key));
-        let mut suspect = change.map(|it| Suspect::of((node, it))).unwrap_or_default();
-        let now = change.and_then(|it| it.now.as_ref());
+        let change = input.and_then(|_| self.runner.last_change(node, &key));
+        let mut suspect = change.clone().map(Suspect::of).unwrap_or_default();
+        let now = change.as_ref().and_then(|it| it.1.now.as_ref());
         let columns = names.table(key.table()).map_or(&[][..], |table| &table.columns);
         // Comparisons and selections mostly turn one way, so the extremes speak for the rest.
         for (pattern, number) in wanted.iter().cartesian_product([0, 1 << 20]) {
@@ -138,8 +137,8 @@ impl<'w> Trials<'_, 'w> {
     }
 }
 
-impl<'w> Suspect<'w> {
-    pub fn of((node, change): (NodeId, &'w LastChange)) -> Self {
+impl Suspect {
+    pub fn of((node, change): Change) -> Self {
         let edit = |to: &Option<Tuple>| Edit { node, key: change.key.clone(), to: to.clone() };
         let edits = change.earlier.iter().map(edit).collect();
         Self { change: Some((node, change)), edits, ..Self::default() }
@@ -156,11 +155,11 @@ impl<'w> Suspect<'w> {
     /// Whether it is a change to how things were. If the tuple has never stood, the first value of an
     /// input is rather part of how they were set up.
     pub fn is_upset(&self, has_ended: bool) -> bool {
-        self.change.is_some_and(|(_, change)| has_ended || change.earlier[0].is_some())
+        self.change.as_ref().is_some_and(|(_, change)| has_ended || change.earlier[0].is_some())
     }
 
     pub fn time(&self) -> Option<Time> {
-        self.change.map(|(_, change)| change.time)
+        self.change.as_ref().map(|(_, change)| change.time)
     }
 
     /// Whether the search proposed it, and no trial can show that it is no cure.

@@ -31,8 +31,8 @@ impl Trials<'_, '_> {
 
     /// What stood once would stand again without the changes since. Finds those that matter.
     pub(super) fn rewind(&mut self) -> Option<LongCure> {
-        let graph = &*self.replica.graph;
-        let ended = graph.step_at(graph.why_not.ending?)?.record.time;
+        let graph = &*self.runner.graph;
+        let ended = graph.ended()?;
         let mut cure = None;
         for _ in 0..MAX_REWINDS {
             let mut changes = Vec::new();
@@ -66,7 +66,7 @@ impl Trials<'_, '_> {
             return;
         };
         self.note_long(&cure);
-        let changes = cure.needed.iter().filter_map(|&(at, _)| self.suspects[at].change);
+        let changes = cure.needed.iter().filter_map(|&(at, _)| self.suspects[at].change.as_ref());
         if changes.map(|(node, change)| (node, change.key.table())).all_equal() {
             cure.needed.iter().for_each(|&(at, _)| self.suspects[at].has_tipped = true);
         }
@@ -104,6 +104,6 @@ impl Trials<'_, '_> {
     fn note_long(&mut self, LongCure { needed, rest }: &LongCure) {
         _ = self.outcome_of(&[&needed[..], rest].concat());
         self.note(needed, Part::InLongCure);
-        self.replica.graph.trails.limits.extend((!rest.is_empty()).then(|| UNNAMED.to_owned()));
+        self.runner.graph.trails.limits.extend((!rest.is_empty()).then(|| UNNAMED.to_owned()));
     }
 }

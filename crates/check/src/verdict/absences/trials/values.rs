@@ -5,7 +5,7 @@ use inquest_roster::NodeId;
 use inquest_rules::{Column, Pattern, Program, TableId, Type, Value};
 use itertools::Itertools;
 
-use super::super::replica::{Edit, Replica};
+use super::super::runner::{Edit, Runner};
 use crate::queries::LastChange;
 
 /// How many values are taken from the columns of one name, from those of one type, and from the rules.
@@ -24,10 +24,10 @@ pub(super) struct Values<'w> {
 }
 
 impl<'w> Values<'w> {
-    pub fn met_by(replica: &mut Replica<'_, 'w>, asked: &Pattern) -> Self {
-        let program = replica.program_of(0).unwrap_or(replica.graph.cluster.latest_program());
+    pub fn met_by(runner: &mut Runner<'_, 'w>, asked: &Pattern) -> Self {
+        let program = runner.program();
         let mut met = HashMap::<_, Vec<_>>::default();
-        let rows = replica.tuples().map(|row| (row.table(), program.values(row)));
+        let rows = runner.tuples().into_iter().map(|row| (row.table(), program.values(&row)));
         let rows = [(asked.table(), program.pattern_values(asked))].into_iter().chain(rows);
         let cells = rows.flat_map(|(table, values)| columns(program, table).iter().zip(values));
         // A key says what a tuple is about, and is seldom what a value is compared with.
@@ -38,7 +38,7 @@ impl<'w> Values<'w> {
                 known.extend(value.clone().filter(is_new));
             }
         }
-        let fleet = replica.graph.why_not.outset.iter().flat_map(|outset| &outset.fleet);
+        let fleet = runner.graph.why_not.outset.iter().flat_map(|outset| &outset.fleet);
         Self { program, met, nodes: fleet.copied().map(Value::Node).take(MAX_VALUES + 1).collect() }
     }
 

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::super::super::Reason;
 use super::super::super::cures::Leaf;
-use super::super::super::replica::{Edit, Stop};
+use super::super::super::runner::{Edit, Stop};
 use super::super::Values;
 use super::Holders;
 use crate::queries::LastChange;
@@ -24,7 +24,7 @@ pub(super) struct Idle {
 
 impl Holders<'_, '_> {
     /// Tries the holders, the `proposed` causes and every other input that the rules read. None if there
-    /// are too many, or the replica does not have all that the nodes went by.
+    /// are too many, or the runner does not have all that the nodes went by.
     pub(super) fn weigh(&mut self, proposed: &[Leaf], in_pairs: bool) -> Option<Idle> {
         let cited = self.found.len();
         if self.is_cut(&[]).ok()?
@@ -52,29 +52,30 @@ impl Holders<'_, '_> {
     }
 
     fn is_exact(&self) -> bool {
-        let graph = &self.replica.graph;
-        graph.gaps.is_empty() && graph.wanted.is_empty() && self.replica.undelivered().is_empty()
+        let graph = &self.runner.graph;
+        graph.gaps.is_empty() && graph.wanted.is_empty() && self.runner.undelivered().is_empty()
     }
 
     /// The edits that take away each input that has been read.
     fn standing(&self) -> Vec<Edit> {
-        let standing = self.replica.last_changes().into_iter().filter(|it| it.1.now.is_some());
+        let standing = self.runner.last_changes().into_iter().filter(|it| it.1.now.is_some());
         standing.map(|(node, change)| Edit { node, key: change.key.clone(), to: None }).collect()
     }
 
     /// How a proposed input or choice could be otherwise: gone if it stands, and else there.
     fn edits_for(&mut self, (reason, _, at): Leaf) -> Option<Vec<Edit>> {
-        let graph = &*self.replica.graph;
+        let graph = &*self.runner.graph;
         let node = graph.vertices[at].id.node();
         if matches!(reason, Reason::NeverGiven | Reason::NeverWired | Reason::NotChosen) {
             let wanted = graph.pattern_of(at)?.clone();
-            let values = Values::met_by(&mut self.replica, &self.asked);
+            let values = Values::met_by(&mut self.runner, &self.asked);
             return Some(values.fills(node, &wanted).collect_vec()).filter(|it| !it.is_empty());
         }
         let record = Some(&graph.step_at(at)?.record).filter(|it| is_self_reported(&it.entry))?;
         let key =
             graph.cluster.latest_program().pattern_of_key(record.entry.event()?.tuple.key())?;
-        let LastChange { key, now, earlier, .. } = self.replica.last_change(node, &key)?;
+        let (_, change) = self.runner.last_change(node, &key)?;
+        let LastChange { key, now, earlier, .. } = &*change;
         let to = earlier.first().filter(|_| now.is_none()).cloned().flatten();
         Some(vec![Edit { node, key: key.clone(), to }])
     }
@@ -154,7 +155,7 @@ impl Holders<'_, '_> {
         let is_cut = self.is_cut(holders)?;
         for &holder in holders.iter().filter(|_| is_cut) {
             if !self.supports.iter().flatten().contains(&holder) {
-                self.found[holder].1 = self.replica.path_from(&self.found[holder].0);
+                self.found[holder].1 = self.runner.path_from(&self.found[holder].0);
             }
         }
         Ok(is_cut)

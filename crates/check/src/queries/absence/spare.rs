@@ -1,0 +1,51 @@
+//! Which of the messages that a rule lacks are not worth following by themselves.
+//!
+//! Where a table rests on itself, each node that lacks a tuple lacks it from every peer, and so do
+//! those. In a large fleet, a why-not follows only the way that the tuple last came. The other
+//! messages are *spare*, until a trial on the fleet's inputs points to one.
+
+use std::collections::BTreeSet;
+
+use inquest_log::Read;
+use inquest_roster::Roster;
+use inquest_rules::{Pattern, Program};
+use itertools::Itertools;
+
+use super::{Absence, Hindrance, roster_at};
+use crate::{Scope, View};
+
+/// In a fleet of up to this many nodes, the peers of one path are most of it, so all are followed.
+pub(crate) const SMALL_FLEET: usize = 16;
+
+/// Whether the absence of some keys could lead through all of a large fleet.
+pub(crate) fn floods(program: &Program, roster: &Roster, keys: &Pattern) -> bool {
+    roster.active().nth(SMALL_FLEET).is_some()
+        && program.is_recursive(keys.table())
+        && program.is_noted(keys.table())
+}
+
+pub(super) fn floods_at(view: &View, scope: &Scope, keys: &Pattern) -> Read<bool> {
+    Ok(view.cluster.roster().nodes.len() > SMALL_FLEET
+        && floods(view.program_at_time(scope.to)?, roster_at(view, scope.to)?, keys))
+}
+
+impl Absence {
+    /// Leaves out what no way needs at the end of the window, and finds the spare messages.
+    pub(super) fn narrow(&mut self) {
+        let hindrances = self.ways.iter().flat_map(|way| &way.hindrances);
+        let needed = BTreeSet::from_iter(hindrances.filter_map(|it| match it {
+            Hindrance::Missing { pattern, .. } => Some(pattern),
+            _ => None,
+        }));
+        let count = self.missing.len();
+        self.missing.retain(|it| needed.contains(it));
+        // One with values that the rules do not ask for is an earlier message, which the search picked.
+        let is_any = |it: &&Pattern| self.missing.contains(it) || it.keys_only() == **it;
+        let beliefs = needed.iter().copied().filter(|it| it.peer().is_some()).filter(is_any);
+        if !beliefs.clone().map(Pattern::peer).all_equal() {
+            self.spare = beliefs.cloned().collect();
+        }
+        // What is not followed does not vouch for this absence.
+        self.needs_replay |= self.missing.len() < count || !self.spare.is_empty();
+    }
+}

@@ -1,0 +1,200 @@
+//! A large fleet's inputs at the end of the window, from its notes, and a model that runs on them.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use inquest_roster::{NodeId, Roster};
+use inquest_rules::{Model, Pattern, Program, Slice, Tuple, Value};
+use itertools::Itertools;
+
+use crate::LogQuery;
+use crate::notes::{FleetNotes, Note, Noted, NotesQuery, Unknown};
+use crate::queries::{Finding, LastChange, SMALL_FLEET, floods};
+use crate::verdict::graph::Graph;
+
+/// What the nodes have noted of the inputs of a slice.
+pub(super) struct Fleet<'w> {
+    pub roster: &'w Roster,
+    /// Those of one thing, such as a prefix, and those that all questions share, such as the links.
+    pub own: Arc<FleetNotes>,
+    pub shared: Arc<FleetNotes>,
+}
+
+impl<'w> Graph<'w> {
+    /// The roster of a node, if following some of its keys from log to log could lead through all of a
+    /// large fleet.
+    pub(super) fn large_fleet(&mut self, node: NodeId, keys: &Pattern) -> Option<&'w Roster> {
+        let (rosters, to) = (self.cluster.rosters(), self.question.scope.to);
+        rosters.latest().members().nth(SMALL_FLEET)?;
+        let version = match self.query(node, LogQuery::Version(to), self.root)? {
+            Finding::Version(first, covering) => covering.unwrap_or(*first),
+            _ => return None,
+        };
+        let (roster, program) = (rosters.version(version)?, self.cluster.program(version)?);
+        floods(program, roster, keys).then_some(roster)
+    }
+
+    /// What some keys depend on under any of the cluster's rules, with what allows each choice there.
+    pub(super) fn slice(&self, keys: &Pattern) -> Slice<'w> {
+        let versions = self.cluster.rosters().versions();
+        let programs = versions.filter_map(|it| Some(&**self.cluster.program(it.version)?));
+        let programs = programs.unique_by(|&it| std::ptr::from_ref(it)).collect_vec();
+        let mut asked = vec![keys.keys_only()];
+        loop {
+            let slice = Slice::new(&programs, &asked);
+            let mut choices = slice.given();
+            choices.retain(|it| self.is_choice_table(it) && !asked.contains(it));
+            if choices.is_empty() {
+                return slice;
+            }
+            asked.append(&mut choices);
+        }
+    }
+
+    /// What stood under some keys at the end of the window, or had been taken away. None while a
+    /// finding is wanted.
+    pub(super) fn noted(&mut self, keys: Vec<Pattern>) -> Option<Arc<FleetNotes>> {
+        let (since, to) = (self.question.scope.cutoff(), self.question.scope.to);
+        match keys.is_empty() {
+            true => Some(Arc::default()),
+            false => self.fleet_notes(&NotesQuery { keys, since, from: to, to }),
+        }
+    }
+
+    /// The same as each member's tuples, with a gap for each one that may have others.
+    pub(super) fn noted_by_members(
+        &mut self,
+        roster: &Roster,
+        keys: Vec<Pattern>,
+    ) -> Option<Vec<(NodeId, Tuple)>> {
+        let notes = self.noted(keys)?;
+        self.doubt_notes(roster, &[&notes], |_| true);
+        let inputs = notes.earlier.iter().filter_map(|noted| match &noted.what {
+            Note::Input { tuple, .. } if roster.is_active(noted.node) => {
+                Some((noted.node, tuple.clone()))
+            }
+            _ => None,
+        });
+        Some(inputs.collect())
+    }
+
+    /// The inputs of a slice that belong to one thing, and those that do not.
+    pub(super) fn own_and_shared(&self, slice: &Slice) -> (Vec<Pattern>, Vec<Pattern>) {
+        let names = self.cluster.latest_program();
+        slice
+            .given()
+            .into_iter()
+            .partition(|it| names.pattern_values(it).iter().any(Option::is_some))
+    }
+
+    /// Gives a model the inputs of all nodes. One that has not sealed the window runs on its last ones.
+    pub(super) fn load_fleet(
+        &mut self,
+        roster: &'w Roster,
+        model: &mut Model<'w>,
+    ) -> Option<Fleet<'w>> {
+        let (own, shared) = self.own_and_shared(model.slice());
+        let (own, shared) = (self.noted(own), self.noted(shared));
+        let fleet = Fleet { roster, own: own?, shared: shared? };
+        let usual = self.cluster.program(roster.version).map(|it| &**it);
+        let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();
+        for (node, _) in self.cluster.roster().members() {
+            let program = match () {
+                () if !roster.is_active(node) => None,
+                () if unknown.contains(&node) => usual,
+                () => self.program_at(node, self.question.scope.to, self.root),
+            };
+            model.set_rules(node, program);
+        }
+        for noted in fleet.notes() {
+            match &noted.what {
+                Note::Input { tuple, present: true, .. } => model.give(noted.node, tuple),
+                &Note::Reset { peer, .. } => model.set_session(noted.node, peer, false),
+                _ => {}
+            }
+        }
+        Some(fleet)
+    }
+
+    /// Lists the gaps and losses of those members that `matter` and whose notes may lack something.
+    pub(super) fn doubt_notes(
+        &mut self,
+        roster: &Roster,
+        notes: &[&FleetNotes],
+        mut matter: impl FnMut(NodeId) -> bool,
+    ) {
+        let unknown = notes.iter().flat_map(|it| &it.unknown).unique_by(|it| it.0);
+        for (node, unknown) in unknown.filter(|it| roster.is_active(it.0) && matter(it.0)) {
+            self.notes_gap(*node, unknown, self.root);
+        }
+        let searched = crate::Scope { from: self.question.scope.cutoff(), ..self.question.scope };
+        for node in roster.active() {
+            if self.seal.row(node).is_none() && matter(node) {
+                self.unsealed(node, self.root);
+            } else if self.may_have_lost(node) && matter(node) {
+                self.note_losses_in(node, searched);
+            }
+        }
+        self.unsearched = notes.iter().map(|it| it.unsearched).fold(self.unsearched, Ord::max);
+    }
+}
+
+impl Fleet<'_> {
+    pub fn notes(&self) -> impl Iterator<Item = &Noted> {
+        self.own.earlier.iter().chain(&self.shared.earlier)
+    }
+
+    pub fn unknown(&self) -> impl Iterator<Item = &(NodeId, Unknown)> {
+        self.own.unknown.iter().chain(&self.shared.unknown)
+    }
+
+    /// Each receiver with a sender whose link had been reset, and had not come back.
+    pub fn severed(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        let link = |noted: &Noted| match noted.what {
+            Note::Reset { peer, .. } => Some((noted.node, peer)),
+            _ => None,
+        };
+        self.notes().filter_map(link).unique()
+    }
+
+    /// For each node, those whose standing inputs name it. Unless a rule takes a message from anyone,
+    /// no others act on what it sends.
+    pub fn listeners(&self, names: &Program) -> HashMap<NodeId, Vec<NodeId>> {
+        let mut listeners = HashMap::<_, Vec<_>>::default();
+        for noted in self.notes() {
+            let Note::Input { tuple, present: true, .. } = &noted.what else { continue };
+            for value in names.values(tuple) {
+                if let Some(Value::Node(named)) = value {
+                    listeners.entry(named).or_default().push(noted.node);
+                }
+            }
+        }
+        listeners
+    }
+}
+
+/// The change that a note of an input stands for. Only the value just before it is known.
+pub(super) fn change_in(&Noted { position, time, ref what, .. }: &Noted) -> Option<LastChange> {
+    let Note::Input { tuple, present, before } = what else { return None };
+    let now = present.then(|| tuple.clone());
+    let earlier = [before.clone(), None].into_iter().dedup().filter(|it| *it != now).collect();
+    let history = vec![(time, position, before.clone())];
+    Some(LastChange { position, time, key: tuple.key_only(), now, earlier, history })
+}
+
+/// The tuples that one of a model rests on, all the way up and the nearest first. Each comes with its
+/// node, and the place of the one that rests on it.
+pub(super) fn grounds(
+    node: NodeId,
+    tuples: impl IntoIterator<Item = Tuple>,
+    mut support: impl FnMut(NodeId, &Tuple) -> Vec<(NodeId, Tuple)>,
+) -> Vec<(NodeId, Tuple, Option<usize>)> {
+    let mut steps = tuples.into_iter().map(|it| (node, it.key_only(), None)).collect_vec();
+    let (mut seen, mut next) = (HashSet::default(), 0);
+    while let Some((node, key, _)) = steps.get(next) {
+        let new = support(*node, key).into_iter().filter(|it| seen.insert(it.clone()));
+        steps.extend(new.map(|(node, key)| (node, key, Some(next))));
+        next += 1;
+    }
+    steps
+}

@@ -1,0 +1,167 @@
+//! What a runner has read, and so what a trial could edit.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use inquest_roster::NodeId;
+use inquest_rules::{Pattern, Program, Tuple, Way};
+use itertools::Itertools;
+
+use super::super::fleet::change_in;
+use super::{Cell, Edit, Runner};
+use crate::notes::{Note, Noted};
+use crate::queries::{LastChange, Premises};
+
+/// The last change of one key, and its node.
+pub(in super::super) type Change = (NodeId, Arc<LastChange>);
+
+impl<'w> Runner<'_, 'w> {
+    /// How many cells there are so far.
+    pub fn size(&self) -> usize {
+        self.cells.len()
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.unread.is_empty() && (self.fleet.is_none() || self.graph.gaps.is_empty())
+    }
+
+    /// Whether a trial that is no cure proves anything. A change might also have allowed a choice.
+    pub fn is_whole(&self) -> bool {
+        self.is_read() && !self.cells.iter().any(|cell| self.graph.is_choice_table(&cell.keys))
+    }
+
+    /// The rules of the node that was asked.
+    pub fn program(&self) -> &'w Program {
+        self.model.rules(self.cells[0].node).unwrap_or(self.graph.cluster.latest_program())
+    }
+
+    /// What stops a match of a pattern: as it is, or after the last trial.
+    pub fn ways(&mut self, node: NodeId, pattern: &Pattern, is_trial: bool) -> Option<Vec<Way>> {
+        let at = self.cell(node, pattern);
+        Some(self.read(at, is_trial, |program, facts| program.ways(node, pattern, facts))?.0)
+    }
+
+    /// For beliefs, the nodes that could send them.
+    pub fn senders(&mut self, node: NodeId, keys: &Pattern) -> Vec<NodeId> {
+        if !keys.is_message() || keys.is_outgoing() {
+            return Vec::new();
+        }
+        let at = self.loaded_cell(node, keys);
+        let mut senders = match (&self.fleet, keys.peer()) {
+            (None, _) => self.cells[at].reads.iter().map(|&it| self.cells[it].node).collect_vec(),
+            (Some(_), Some(peer)) => vec![peer],
+            (Some(fleet), None) => fleet.roster.active().collect(),
+        };
+        senders.retain(|&sender| sender != node && self.model.rules(sender).is_some());
+        senders
+    }
+
+    /// For each belief that is not what its sender's rules give, the edit that would make it so. A
+    /// sender that cannot say is taken to stand by what was dropped in a reset. Call this before a trial.
+    pub fn undelivered(&self) -> Vec<Edit> {
+        let shown = self.fleet.as_ref().map(|_| self.graph.owners());
+        let is_read = |sender| shown.as_ref().is_none_or(|it| it.contains(&sender));
+        let lagging = self.lagging.iter().filter(|(_, key)| is_read(key.peer()));
+        let edit = |(node, key): &(NodeId, Tuple)| {
+            let sent =
+                self.graph.cluster.latest_program().pattern_of_key(key.mirrored(*node).key());
+            let sent = sent.and_then(|it| self.rows(key.peer(), &it, false).pop());
+            Edit { node: *node, key: key.clone(), to: sent.map(|it| it.mirrored(key.peer())) }
+        };
+        let mut edits = lagging.map(edit).collect_vec();
+        for &Cell { node, premises, .. } in &self.cells {
+            let Some(Premises::Believed { dropped, .. }) = premises else { continue };
+            let unheard = dropped.iter().filter(|it| self.model.rules(it.peer()).is_none());
+            edits.extend(unheard.map(|it| Edit { node, key: it.key_only(), to: Some(it.clone()) }));
+        }
+        edits.into_iter().unique().collect()
+    }
+
+    /// The keys of the inputs and choices that have been read for some keys, the nearest first.
+    pub fn given_under(&mut self, node: NodeId, keys: &Pattern) -> Vec<(NodeId, Pattern)> {
+        let first = self.loaded_cell(node, keys);
+        let (mut under, mut seen, mut next) = (vec![first], HashSet::from_iter([first]), 0);
+        while let Some(&at) = under.get(next) {
+            under.extend(self.cells[at].reads.iter().filter(|&&at| seen.insert(at)));
+            next += 1;
+        }
+        let cells = under.into_iter().map(|at| &self.cells[at]);
+        let given = cells.filter(|cell| self.graph.is_given(&cell.keys));
+        given.map(|cell| (cell.node, cell.keys.clone())).collect()
+    }
+
+    /// The tuples that have been read, as they are, from the question outwards.
+    pub fn tuples(&self) -> Vec<Tuple> {
+        let read = self.cells.iter().flat_map(|cell| self.rows(cell.node, &cell.keys, false));
+        let noted = self.noted_changes().filter_map(|(_, change)| change.now.clone());
+        read.chain(noted).collect()
+    }
+
+    /// The keys of inputs and choices that a rule has looked up in vain.
+    pub fn vacancies(&self) -> Vec<(NodeId, Pattern)> {
+        let is_vacant = |&&Cell { node, ref keys, .. }: &&Cell| {
+            self.graph.is_given(keys)
+                && !self.unread.contains(&node)
+                && self.rows(node, keys, false).is_empty()
+        };
+        self.cells.iter().filter(is_vacant).map(|cell| (cell.node, cell.keys.clone())).collect()
+    }
+
+    /// The last change of each input that has been read. Before any trial, no other can matter by
+    /// itself.
+    pub fn last_changes(&self) -> Vec<Change> {
+        let read = self.cells.iter().flat_map(Cell::changes);
+        read.chain(self.noted_changes()).unique_by(|(node, it)| (*node, it.position)).collect()
+    }
+
+    /// The last change of each of some inputs or choices.
+    pub fn changes_of(&mut self, node: NodeId, keys: &Pattern) -> Vec<Change> {
+        let at = self.loaded_cell(node, keys);
+        let is_meant = |it: &&Noted| {
+            it.node == node
+                && matches!(&it.what, Note::Input { tuple, .. } if keys.matches_key(tuple.key()))
+        };
+        let noted = self.fleet.iter().flat_map(|it| it.notes()).filter(is_meant);
+        let noted = noted.filter_map(|it| Some((node, Arc::new(change_in(it)?))));
+        self.cells[at].changes().chain(noted).collect()
+    }
+
+    pub fn last_change(&mut self, node: NodeId, key: &Pattern) -> Option<Change> {
+        self.changes_of(node, key).into_iter().next()
+    }
+
+    /// A fleet has far too many inputs that all questions share, such as links. So the first value of
+    /// one counts only at the nodes of the answer, unless it forbids something.
+    fn noted_changes(&self) -> impl Iterator<Item = Change> {
+        self.fleet.iter().flat_map(|fleet| {
+            let (shown, program) = (self.graph.owners(), self.program());
+            let negated = program.tables().iter().map(|it| program.is_negated(it.id)).collect_vec();
+            let counts = move |it: &&Noted| match &it.what {
+                Note::Input { tuple, present: true, before: None } => {
+                    shown.contains(&it.node)
+                        || negated.get(usize::from(tuple.table().0)) == Some(&true)
+                }
+                _ => true,
+            };
+            let noted = fleet.own.earlier.iter().chain(fleet.shared.earlier.iter().filter(counts));
+            let noted = noted.filter(|it| fleet.roster.is_active(it.node));
+            noted.filter_map(|it| Some((it.node, Arc::new(change_in(it)?))))
+        })
+    }
+
+    fn loaded_cell(&mut self, node: NodeId, keys: &Pattern) -> usize {
+        let at = self.cell(node, keys);
+        self.read(at, true, |_, _| Ok(()));
+        at
+    }
+}
+
+impl Cell<'_> {
+    fn changes(&self) -> impl Iterator<Item = Change> {
+        let changes = match self.premises {
+            Some(Premises::Given { changes, .. }) => &changes[..],
+            _ => &[],
+        };
+        changes.iter().map(|it| (self.node, it.clone()))
+    }
+}

@@ -1,0 +1,369 @@
+//! Why-nots about routes in fleets of 200 nodes, against shortest paths worked out here.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use inquest_check::answer::{Kind, Outcome, Status};
+use inquest_check::{Answer, Subject};
+use inquest_rules::STANDARD;
+use itertools::Itertools;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
+
+const NODES: usize = 200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Key {
+    Origin(usize),
+    /// Each at the first node, about the second.
+    Link(usize, usize),
+    Deny(usize, usize),
+}
+
+/// Only a link has a number that matters.
+type Inputs = BTreeMap<Key, u64>;
+type Edit = (Key, Option<u64>);
+/// The cost, the length of the path and the next hop.
+type Route = (u64, usize, usize);
+
+struct Fleet {
+    stage: Stage,
+    random: ChaCha8Rng,
+    now: Inputs,
+    /// The vertex of each key's last record, and what the key held before.
+    last: BTreeMap<Key, (String, Option<u64>)>,
+    changed: Vec<Key>,
+    first_routes: Vec<Option<Route>>,
+}
+
+/// A route at a node, perhaps through a certain peer, and perhaps at a certain cost too.
+#[derive(Clone, Copy, Debug)]
+struct Asked(usize, Option<usize>, Option<u64>);
+
+#[test]
+fn in_fleets_of_200_the_causes_are_the_cures() {
+    judge_fleets(0..12);
+}
+
+#[test]
+fn in_further_fleets_of_200_the_causes_are_the_cures() {
+    judge_fleets(12..24);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn sweep() {
+    judge_fleets(1_000..1_400);
+}
+
+#[test]
+fn a_withdrawal_is_explained_from_a_few_logs() {
+    let mut fleet = Fleet::new(1);
+    let withdrawal = fleet.withdraw();
+    for node in [57, 120, 199] {
+        let answer = fleet.stage.why_not(node, ROUTE);
+        let absences = answer.vertices.iter().filter(|it| it.kind == Kind::Absent);
+        let hops = fleet.first_routes[node].unwrap().1;
+        assert!(answer.is_clean() && answer.root_causes == [withdrawal.clone()]);
+        assert!(absences.count() <= 8 * hops && answer.stats.nodes < 60, "{:?}", answer.stats);
+    }
+}
+
+#[test]
+fn a_prefix_that_nobody_had_is_missed_at_the_asked_node_alone() {
+    let answer = Fleet::new(1).stage.why_not(5, "route(10.9.0.0/16)");
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::NeverOriginated));
+    assert_eq!((answer.root_causes.len(), answer.vertices.len()), (1, 2));
+}
+
+#[test]
+fn a_dead_node_is_a_gap_only_where_it_could_have_sent_the_route() {
+    let mut fleet = Fleet::new(1);
+    let (asked, dead) = (199, 150);
+    let peers = fleet.peers(asked);
+    assert!(!peers.contains(&dead));
+    peers.iter().for_each(|&peer| fleet.write((Key::Deny(peer, asked), Some(0))));
+    fleet.stage.wait(1);
+    fleet.stage.nodes[dead].is_dead = true;
+    fleet.stage.nodes[dead].conduct = Conduct::Paused(fleet.stage.now.plus_ms(60_000));
+    fleet.peers(dead).into_iter().for_each(|peer| fleet.stage.reset(peer, dead));
+    fleet.stage.wait(2);
+    let answer = fleet.stage.why_not(asked, ROUTE);
+    assert!(answer.missing.iter().all(|gap| gap.node != "r-150"), "{:?}", answer.missing);
+    assert_eq!(answer.root_causes.len(), peers.len());
+
+    // It may have begun to originate the prefix, behind links that no longer work.
+    let withdrawal = fleet.withdraw();
+    let answer = fleet.stage.why_not(57, ROUTE);
+    assert!(answer.missing.iter().any(|gap| gap.node == "r-150"));
+    assert_eq!(answer.root_causes, [withdrawal]);
+}
+
+#[test]
+fn a_node_that_keeps_the_route_back_is_named_beside_the_filters() {
+    let mut fleet = Fleet::new(1);
+    fleet.withdraw();
+    let peers = fleet.peers(199);
+    fleet.write((Key::Link(199, 100), Some(1)));
+    fleet.write((Key::Link(100, 199), Some(1)));
+    peers.iter().for_each(|&peer| fleet.write((Key::Deny(peer, 199), Some(0))));
+    fleet.stage.wait(1);
+    fleet.stage.nodes[100].conduct = Conduct::Mute;
+    fleet.write((Key::Origin(0), Some(0)));
+    fleet.stage.wait(8);
+    let answer = fleet.stage.why_not(199, ROUTE);
+    assert!(answer.faults.iter().map(|it| &it.node).eq(["r-100"]), "{:?}", answer.faults);
+    for peer in peers {
+        assert!(answer.root_causes.contains(&fleet.last[&Key::Deny(peer, 199)].0));
+    }
+}
+
+#[test]
+fn with_any_log_unread_nothing_is_verified_that_the_complete_answer_lacks() {
+    let mut judged = 0;
+    for seed in 0..6 {
+        let mut fleet = Fleet::played(seed);
+        for asked in fleet.questions().into_iter().take(3) {
+            fleet.stage.meddle = Box::new(|_, _, reply| Some(reply));
+            let whole = fleet.stage.why_not(asked.0, &asked.tuple());
+            let shown = whole.vertices.iter().map(|it| it.node[2..].parse().unwrap()).unique();
+            for hidden in shown.skip(1).take(2).chain([100]) {
+                let is_served = move |signer| signer != id(hidden);
+                fleet.stage.meddle = Box::new(move |_, request, reply| {
+                    is_served(request.head.signer).then_some(reply)
+                });
+                let partial = fleet.stage.why_not(asked.0, &asked.tuple());
+                assert!(
+                    !partial.complete || partial.digest == whole.digest,
+                    "{seed} {asked:?} {hidden}"
+                );
+                for vertex in partial.vertices.iter().filter(|it| it.status == Status::Verified) {
+                    let is_kept = whole.vertices.iter().any(|it| it.id == vertex.id);
+                    assert!(is_kept, "seed {seed}, {asked:?} without r-{hidden}: {vertex:?}");
+                }
+                judged += usize::from(!partial.complete);
+            }
+        }
+    }
+    assert!(judged > 20, "only {judged} were partial");
+}
+
+fn judge_fleets(seeds: std::ops::Range<u64>) {
+    let (mut wrong, mut cured) = (Vec::new(), 0);
+    for seed in seeds.clone() {
+        let mut fleet = Fleet::played(seed);
+        for asked in fleet.questions() {
+            let answer = fleet.stage.why_not(asked.0, &asked.tuple());
+            match fleet.judge(asked, &answer) {
+                Ok(has_cure) => cured += usize::from(has_cure),
+                Err(flaw) => {
+                    wrong.push(format!("seed {seed}, {asked:?}: {flaw}; {}", fleet.show(&answer)))
+                }
+            }
+        }
+        let origins = fleet.now.keys().filter(|key| matches!(key, Key::Origin(_))).collect_vec();
+        for node in routes(&fleet.now).iter().positions(Option::is_some).skip(20).take(1) {
+            let pattern = fleet.stage.pattern(ROUTE);
+            let answer = fleet.stage.ask(Subject::WhyStill { node: id(node), pattern });
+            let holds_up = |key: &&&Key| {
+                let others = origins.iter().filter(|it| it != key).map(|&&it| (it, None));
+                Asked(node, None, None).holds(&fleet.with(&others.collect_vec()))
+            };
+            let mut holders = origins.iter().filter(holds_up);
+            if !answer.is_clean()
+                || holders.any(|it| !answer.root_causes.contains(&fleet.last[it].0))
+            {
+                wrong.push(format!("seed {seed}, r-{node} --gone: {}", fleet.show(&answer)));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} wrong answers:\n{}", wrong.len(), wrong.join("\n"));
+    assert!(cured > 2 * seeds.count(), "only {cured} questions had a cure");
+}
+
+impl Fleet {
+    /// A tree with a few more links, so that one or two changes often cut a part off.
+    fn new(seed: u64) -> Self {
+        let (stage, random) = (Stage::of(NODES, STANDARD, &[]), ChaCha8Rng::seed_from_u64(seed));
+        let (now, last, changed, first_routes) = Default::default();
+        let mut fleet = Self { stage, random, now, last, changed, first_routes };
+        for node in (1..NODES).chain((2..NODES).step_by(8)) {
+            let (peer, cost) =
+                (fleet.random.random_range(0..node), fleet.random.random_range(1..20));
+            if !fleet.now.contains_key(&Key::Link(node, peer)) {
+                fleet.write((Key::Link(node, peer), Some(cost)));
+                fleet.write((Key::Link(peer, node), Some(cost)));
+            }
+        }
+        fleet.write((Key::Origin(0), Some(0)));
+        fleet.stage.wait(2);
+        (fleet.first_routes, fleet.changed) = (routes(&fleet.now), Vec::new());
+        fleet
+    }
+
+    fn played(seed: u64) -> Self {
+        let mut fleet = Self::new(seed);
+        for _ in 0..fleet.random.random_range(2..10) {
+            fleet.change();
+            if fleet.random.random() {
+                fleet.stage.wait(1);
+            }
+        }
+        fleet.stage.wait(1);
+        fleet
+    }
+
+    /// Mostly on the routes of a few nodes, so that changes overlap.
+    fn change(&mut self) {
+        let (start, random) = (NODES - 1 - self.random.random_range(0..3), &mut self.random);
+        let hop = |node: &usize| Some(self.first_routes[*node]?.2).filter(|_| *node != 0);
+        let path = std::iter::successors(Some(start), hop).tuple_windows();
+        let (node, peer) = path.choose(random).unwrap();
+        let origins = self.now.keys().filter(|key| matches!(key, Key::Origin(_)));
+        let edits = match random.random_range(0..12) {
+            0 | 1 => Vec::from_iter(origins.choose(random).map(|&key| (key, None))),
+            2 | 3 => vec![(Key::Origin(random.random_range(0..NODES)), Some(0))],
+            4 | 5 => vec![(Key::Deny(peer, node), Some(0))],
+            6 => vec![(Key::Link(node, peer), None)],
+            7 => vec![(Key::Link(node, peer), None), (Key::Link(peer, node), None)],
+            8 | 9 => vec![(Key::Link(node, peer), Some(random.random_range(1..60)))],
+            10 => Vec::from_iter(self.now.keys().choose(random).map(|&key| (key, None))),
+            _ => Vec::from_iter(self.changed.choose(random).map(|key| (*key, self.last[key].1))),
+        };
+        edits.into_iter().for_each(|edit| self.write(edit));
+    }
+
+    fn withdraw(&mut self) -> String {
+        self.write((Key::Origin(0), None));
+        self.stage.wait(2);
+        self.last[&Key::Origin(0)].0.clone()
+    }
+
+    fn write(&mut self, (key, to): Edit) {
+        let before = self.now.get(&key).copied();
+        let (node, text) = match key {
+            _ if before == to => return,
+            Key::Origin(node) => (node, format!("originate({PREFIX})")),
+            Key::Link(node, peer) => (node, format!("link(r-{peer}, {})", to.or(before).unwrap())),
+            Key::Deny(node, peer) => (node, format!("deny(r-{peer}, {PREFIX})")),
+        };
+        let position =
+            if to.is_some() { Stage::put } else { Stage::retract }(&mut self.stage, node, &text);
+        self.last.insert(key, (format!("r-{node}@{position}"), before));
+        self.now = self.with(&[(key, to)]);
+        self.changed.push(key);
+    }
+
+    fn peers(&self, node: usize) -> Vec<usize> {
+        (0..NODES).filter(|&peer| self.now.contains_key(&Key::Link(node, peer))).collect()
+    }
+
+    /// About routes that have gone, and about the hops and costs that nodes used to have.
+    fn questions(&mut self) -> Vec<Asked> {
+        let (now, mut asked) = (routes(&self.now), Vec::new());
+        let lost =
+            (0..NODES).rev().filter(|&node| now[node] != self.first_routes[node]).collect_vec();
+        for &node in lost.iter().take(2).chain(lost.choose_multiple(&mut self.random, 2)) {
+            let (cost, _, hop) = self.first_routes[node].unwrap();
+            asked.extend(
+                [(None, None), (Some(hop), Some(cost)), (Some(hop), None)]
+                    .map(|it| Asked(node, it.0, it.1)),
+            );
+        }
+        asked.retain(|it| !it.holds(&self.now));
+        asked
+    }
+
+    /// Returns whether one change alone keeps the route away.
+    fn judge(&self, asked: Asked, answer: &Answer) -> Result<bool, String> {
+        let cures = |edits: &[Edit]| asked.holds(&self.with(edits));
+        let is_named = |key: &&Key| answer.root_causes.contains(&self.last[key].0);
+        let alone =
+            self.changed.iter().filter(|key| cures(&[(**key, self.last[key].1)])).collect_vec();
+        let otherwise = |key: &Key| {
+            let values = [self.last[key].1, None, Some(0), Some(1 << 20)].into_iter();
+            let values =
+                values.chain(self.first_cost(*key)).filter(|it| it.as_ref() != self.now.get(key));
+            values.unique().map(|it| (*key, it)).collect_vec()
+        };
+        let named = self.last.keys().filter(is_named).map(otherwise).collect_vec();
+        let decides = |at: usize| {
+            let others =
+                named.iter().enumerate().filter(|it| it.0 != at).map(|it| it.1.iter().copied());
+            let sets = (0..5).flat_map(|size| others.clone().combinations(size));
+            sets.flat_map(|it| it.into_iter().multi_cartesian_product()).any(|set| {
+                named[at].iter().any(|&edit| cures(&[&set[..], &[edit]].concat())) && !cures(&set)
+            })
+        };
+        if !answer.is_clean() || !answer.limits.is_empty() || answer.root_causes.is_empty() {
+            Err("it is not clean and whole".to_owned())
+        } else if let Some(omitted) = alone.iter().find(|it| !is_named(it)) {
+            Err(format!("it omits {omitted:?}"))
+        } else if let Some(idle) = (0..named.len()).find(|&at| named.len() <= 5 && !decides(at)) {
+            Err(format!("{:?} is a bystander", named[idle][0].0))
+        } else {
+            Ok(!alone.is_empty())
+        }
+    }
+
+    /// What a link cost before the story.
+    fn first_cost(&self, key: Key) -> Option<Option<u64>> {
+        let Key::Link(node, peer) = key else { return None };
+        let (own, peers) = (self.first_routes[node]?, self.first_routes[peer]?);
+        (own.2 == peer).then(|| Some(own.0 - peers.0))
+    }
+
+    fn with(&self, edits: &[Edit]) -> Inputs {
+        let mut inputs = self.now.clone();
+        for &(key, to) in edits {
+            _ = to.map_or_else(|| inputs.remove(&key), |_| None);
+            inputs.extend(to.map(|to| (key, to)));
+        }
+        inputs
+    }
+
+    fn show(&self, answer: &Answer) -> String {
+        let causes = answer.vertices.iter().filter(|it| answer.root_causes.contains(&it.id));
+        let causes = causes.map(|it| format!("{} {:?} {}", it.node, it.kind, it.tuple)).join(", ");
+        let changes =
+            self.changed.iter().map(|key| format!("{key:?} {:?}", self.now.get(key))).join(", ");
+        format!("{:?} {:?} by {causes}, after {changes}", answer.outcome, answer.limits)
+    }
+}
+
+impl Asked {
+    fn holds(self, inputs: &Inputs) -> bool {
+        routes(inputs)[self.0].is_some_and(|(cost, _, hop)| {
+            self.1.is_none_or(|it| it == hop) && self.2.is_none_or(|it| it == cost)
+        })
+    }
+
+    fn tuple(self) -> String {
+        let [hop, cost] = [self.1.map(|it| format!("r-{it}")), self.2.map(|it| it.to_string())];
+        format!("route({PREFIX}, {}, {})", hop.unwrap_or("_".into()), cost.unwrap_or("_".into()))
+    }
+}
+
+fn routes(inputs: &Inputs) -> Vec<Option<Route>> {
+    let origins = (0..NODES).filter(|&node| inputs.contains_key(&Key::Origin(node)));
+    let mut offers: BinaryHeap<_> = origins.map(|node| Reverse(((0, 1, node), node))).collect();
+    let mut routes = vec![None; NODES];
+    while let Some(Reverse((route @ (cost, length, _), node))) = offers.pop() {
+        if routes[node].is_some() {
+            continue;
+        }
+        routes[node] = Some(route);
+        for (&key, _) in inputs.range(Key::Link(node, 0)..Key::Link(node + 1, 0)) {
+            if let Key::Link(_, peer) = key
+                && let Some(more) = inputs.get(&Key::Link(peer, node))
+                && !inputs.contains_key(&Key::Deny(node, peer))
+            {
+                offers.push(Reverse(((cost + more, length + 1, node), peer)));
+            }
+        }
+    }
+    routes
+}
