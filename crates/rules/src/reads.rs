@@ -33,13 +33,22 @@ impl Program {
     /// The inputs and received messages that the rules read for these keys, directly or through
     /// derived tuples and choices. An input or a received message reads itself.
     pub fn sources(&self, me: NodeId, keys: &Pattern) -> Vec<Pattern> {
+        self.sources_among(me, keys, &[Kind::Input])
+    }
+
+    /// The same, with each choice in place of what allows it.
+    pub fn sources_and_choices(&self, me: NodeId, keys: &Pattern) -> Vec<Pattern> {
+        self.sources_among(me, keys, &[Kind::Input, Kind::Choice])
+    }
+
+    fn sources_among(&self, me: NodeId, keys: &Pattern, given: &[Kind]) -> Vec<Pattern> {
         let (mut seen, mut sources) = (BTreeSet::new(), BTreeSet::new());
         let (mut queue, env) = (vec![keys.keys_only()], &mut Env::default());
         while let Some(keys) = queue.pop() {
             let Some(table) = self.table_of(&keys).filter(|_| seen.insert(keys.clone())) else {
                 continue;
             };
-            if table.kind == Kind::Input || (table.kind == Kind::Message && !keys.is_outgoing()) {
+            if given.contains(&table.kind) || (table.kind == Kind::Message && !keys.is_outgoing()) {
                 sources.insert(keys);
                 continue;
             }

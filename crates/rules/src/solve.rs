@@ -35,7 +35,7 @@ pub(crate) struct Row<'a> {
 }
 
 /// Memory that outlasts one solution. It never affects a result.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Scratch {
     pub env: Env,
     /// The record of each plain atom, or `UNMATCHED`.

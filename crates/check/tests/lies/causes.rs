@@ -297,10 +297,10 @@ fn a_search_that_skips_passing_offers_says_so() {
 }
 
 #[test]
-fn a_rerun_of_too_many_changes_says_so() {
+fn a_rerun_weighs_hundreds_of_changes() {
     let rules = "input on(k: text). input item(i: int). derived size(k: text -> n: int).
         rule add: size(K, N) :- on(K), N = count item(_).";
-    for (items, limits) in [(128, 0), (129, 1)] {
+    for items in [128, 129, 500] {
         let mut stage = Stage::of(1, rules, &[]);
         stage.put(0, "on(k)");
         stage.wait(7);
@@ -308,7 +308,7 @@ fn a_rerun_of_too_many_changes_says_so() {
         stage.wait(1);
         let answer = burst(&stage, 0, "size(k)");
         assert!(answer.is_clean() && answer.root_causes.len() == items, "{:?}", answer.root_causes);
-        assert_eq!(answer.limits.len(), limits, "{:?}", answer.limits);
+        assert!(answer.limits.is_empty(), "{:?}", answer.limits);
     }
 }
 

@@ -49,8 +49,7 @@ fn changes_that_take_over_together_from_an_undone_cause_are_named() {
 
 /// `r-0` counts anyone's vote, and nothing in its log points to `r-1`.
 #[test]
-#[should_panic(expected = "what kept the vote back is not named")]
-fn known_issue_a_cause_at_a_stranger_that_never_sent_anything_is_missed() {
+fn a_cause_at_a_stranger_that_never_sent_anything_is_named() {
     let mut stage = voters(1, 0);
     let cause = format!("r-1@{}", stage.retract(1, "down(r-0)"));
     stage.put(1, "yes(other)");
@@ -69,7 +68,11 @@ fn a_threshold_on_a_large_table_is_explained_whole() {
 
 #[test]
 fn a_rerun_that_reads_too_much_stops_and_says_so() {
-    let answer = burst(&items(40_000, 110), 0, "size(k)");
+    let stage = items(3_000, 110);
+    assert!(burst(&stage, 0, "size(k)").limits.is_empty());
+    let subject = Subject::Burst { node: id(0), pattern: stage.pattern("size(k)") };
+    let mut walk = stage.start(stage.question(subject)).trying_at_most(100_000);
+    let answer = walk.run(|source, request| stage.reply(source, request)).answer;
     assert!(answer.is_clean(), "{:?}", answer.missing);
     assert_eq!(answer.root_causes.len(), 110);
     assert!(matches!(&answer.limits[..], [it] if it.starts_with("too much changed")));
@@ -180,75 +183,44 @@ fn a_dead_node_beyond_what_changed_leaves_no_gap() {
 }
 
 #[test]
-fn a_rerun_of_too_many_nodes_says_so_and_keeps_the_cause() {
-    for (nodes, limits) in [(128, 0), (129, 1)] {
-        let links: Vec<_> = (1..nodes).map(|node| ((node - 1) / 4, node, 1)).collect();
-        let mut stage = Stage::of(nodes, STANDARD, &links);
-        stage.put(0, ORIGIN);
+fn a_large_fleet_has_no_limit() {
+    let links: Vec<_> = (1..200).map(|node| ((node - 1) / 4, node, 1)).collect();
+    let mut stage = Stage::of(200, STANDARD, &links);
+    stage.wait(7);
+    for (write, node) in [(Stage::put as fn(&mut Stage, usize, &str) -> _, 4), (Stage::retract, 1)]
+    {
+        let cause = format!("r-199@{}", write(&mut stage, 199, ORIGIN));
         stage.wait(7);
-        let cause = format!("r-0@{}", stage.retract(0, ORIGIN));
-        stage.wait(1);
-        let why = burst(&stage, 1, ROUTE);
+        let why = burst(&stage, node, ROUTE);
         assert!(why.is_clean() && why.root_causes == [cause], "{:?}", why.root_causes);
-        assert_eq!(why.limits.len(), limits, "{:?}", why.limits);
+        assert!(why.limits.is_empty(), "{:?}", why.limits);
     }
 }
 
-/// Each log of a busy fleet would add as much to read as that of `r-1`.
 #[test]
-fn a_busy_node_has_a_smaller_region() {
-    let mut stage = long_line(10_000);
-    let cause = format!("r-0@{}", stage.retract(0, ORIGIN));
-    stage.wait(1);
-    let why = burst(&stage, 1, ROUTE);
-    assert!(why.is_clean() && why.root_causes == [cause], "{:?}", why.root_causes);
-    let is_small =
-        |it: &String| (8..15).any(|nodes| it.contains(&format!("nearest {nodes} nodes")));
-    assert!(matches!(&why.limits[..], [it] if is_small(it)), "{:?}", why.limits);
+fn a_far_fallback_is_shown_however_busy_the_fleet_is() {
+    [0, 10_000].into_iter().for_each(withdraw_both_ends);
 }
 
+/// The last prefix takes the detour because of the cut, and does not cite that.
 #[test]
-fn a_far_fallback_is_shown_in_a_quiet_fleet() {
-    withdraw_both_ends(0);
-}
-
-#[test]
-#[should_panic(expected = "the withdrawal of the fallback is not shown")]
-fn known_issue_a_change_beyond_a_full_region_is_missed() {
-    withdraw_both_ends(10_000);
-}
-
-/// The origin is the last to be taken in, so its offer is one that the region does not account for.
-#[test]
-fn a_message_from_beyond_the_region_is_not_said_not_to_follow() {
-    let links: Vec<_> = (1..129).map(|node| ((node - 1) / 4, node, 1)).collect();
-    let mut stage = Stage::of(129, STANDARD, &links);
-    stage.wait(7);
-    let cause = format!("r-128@{}", stage.put(128, ORIGIN));
-    stage.wait(1);
-    let why = burst(&stage, 4, ROUTE);
-    assert!(why.is_clean() && why.root_causes == [cause], "{:?}", why.root_causes);
-    assert!(matches!(&why.limits[..], [it] if it.contains("nearest 128")), "{:?}", why.limits);
-}
-
-#[test]
-fn a_very_large_answer_reruns_no_loop_and_says_so() {
-    for (prefixes, limit) in [(100, "it has over 128 keys"), (1_100, "it has over 10000 events")] {
-        let mut stage = quiet(&LINE);
+fn a_very_large_answer_has_the_effects_that_only_a_trial_finds() {
+    for prefixes in [100, 1_100] {
+        let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (0, 3, 9)]);
         for prefix in 0..prefixes {
             stage.put(0, &format!("originate(20.{}.{}.0/24)", prefix / 256, prefix % 256));
         }
         stage.wait(7);
         stage.retract(1, "link(r-0, 1)");
+        stage.wait(1);
+        stage.put(0, "originate(30.0.0.0/8)");
         stage.wait(2);
         let pattern = Some(stage.pattern("link(r-0)"));
         let effects = stage.ask(Subject::Effects { node: id(1), pattern });
         assert!(effects.is_clean() && effects.vertices.len() > 10 * prefixes);
-        assert!(
-            matches!(&effects.limits[..], [it] if it.starts_with(limit)),
-            "{:?}",
-            effects.limits
-        );
+        assert!(effects.limits.is_empty(), "{:?}", effects.limits);
+        let detour = "route(30.0.0.0/8, r-2, 11, [r-1, r-2, r-3, r-0])";
+        assert!(effects.vertices.iter().any(|it| it.tuple == detour));
     }
 }
 

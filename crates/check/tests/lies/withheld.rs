@@ -81,7 +81,8 @@ pub fn without_each_page(stage: &Stage, log: usize, question: Question) -> Vec<A
     let whole =
         |node: usize| Excerpt { pages: stage.nodes[node].pages.packed(), ..Excerpt::default() };
     let without = |page| {
-        let mut excerpts: Vec<_> = (0..4).map(|node| (id(node), whole(node))).collect();
+        let mut excerpts: Vec<_> =
+            (0..stage.nodes.len()).map(|node| (id(node), whole(node))).collect();
         excerpts[log].1.pages.remove(page);
         Proof::new(&verifier, excerpts).check(&stage.cluster).unwrap().answer
     };

@@ -9,6 +9,7 @@
 //! It keeps no causes and no times, and gives the state in which every message has arrived. Where
 //! the rules have several such states, pins choose among them.
 
+mod keys;
 mod settle;
 mod slice;
 mod tables;
@@ -16,10 +17,12 @@ mod tables;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
 
+pub use self::keys::KeySet;
 use self::settle::{Mark, Offer, Rank};
 pub use self::slice::Slice;
 use self::tables::Tables;
@@ -33,8 +36,9 @@ const WORK_IN_EDITS: u64 = 1 << 25;
 ///
 /// An edit is ignored if it names no node of the fleet, or a tuple that is invalid, of the wrong
 /// kind or outside the slice. The results depend only on the calls and their order.
+#[derive(Clone)]
 pub struct Model<'p> {
-    slice: Slice<'p>,
+    slice: Arc<Slice<'p>>,
     tables: Tables,
     nodes: Vec<Node>,
     /// The nodes that have marks, or are stale.
@@ -91,7 +95,7 @@ pub struct ModelFacts<'a, 'p> {
     read: Vec<&'a Tuple>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Node {
     /// Its place among the slice's versions.
     version: Option<usize>,
@@ -101,11 +105,14 @@ struct Node {
     is_stale: bool,
     /// The senders with which it has no session.
     is_deaf_to: Vec<NodeId>,
+    /// All that it may send, if that is not the whole slice.
+    sends: Option<Arc<KeySet>>,
     /// By key.
     pins: BTreeMap<Tuple, Pin>,
 }
 
 /// What stood before a change.
+#[derive(Clone)]
 enum Undo {
     Row(NodeId, Tuple, bool),
     Version(NodeId, Option<usize>),
@@ -123,7 +130,7 @@ impl<'p> Model<'p> {
         let (offers, turns, journal, scratch, taken) = Default::default();
         let due = (0..=u16::MAX).take(nodes).map(NodeId).collect();
         let nodes = std::iter::repeat_with(node).take(nodes).collect();
-        Self { slice, tables, nodes, due, offers, turns, journal, scratch, taken }
+        Self { slice: Arc::new(slice), tables, nodes, due, offers, turns, journal, scratch, taken }
     }
 
     pub fn slice(&self) -> &Slice<'p> {
@@ -155,6 +162,14 @@ impl<'p> Model<'p> {
             state.is_stale = true;
             self.make_due(node);
             self.record(Undo::Version(node, before));
+        }
+    }
+
+    /// Has a node send only these keys, such as those for which it has been given all inputs. Call
+    /// this before the model is first settled.
+    pub fn limit_sends(&mut self, node: NodeId, keys: Arc<KeySet>) {
+        if let Some(state) = self.nodes.get_mut(node.index()) {
+            state.sends = Some(keys);
         }
     }
 
@@ -196,6 +211,11 @@ impl<'p> Model<'p> {
     /// Take one only when the model is settled.
     pub fn checkpoint(&mut self) -> Checkpoint {
         Checkpoint(self.journal.get_or_insert_default().len())
+    }
+
+    /// Keeps all that has happened, and ends the use of every checkpoint.
+    pub fn commit(&mut self) {
+        self.journal = None;
     }
 
     /// The keys that have other values than at a checkpoint, in the order of their first changes.

@@ -19,6 +19,7 @@ use crate::{Table, Tuple};
 const WORK_PER_CHANGE: u64 = 4;
 
 /// News about the candidates for a key.
+#[derive(Clone)]
 pub(super) struct Mark {
     tuple: Tuple,
     news: News,
@@ -34,6 +35,7 @@ enum News {
 }
 
 /// A value that waits for its turn. No candidate for its key is better.
+#[derive(Clone)]
 pub(super) struct Offer {
     tuple: Tuple,
     rank: Rank,
@@ -68,7 +70,9 @@ impl Model<'_> {
     /// Makes a key of the slice have `tuple`, or nothing.
     pub(super) fn set(&mut self, node: NodeId, tuple: Tuple, is_present: bool) {
         let state = &self.nodes[node.index()];
-        if tuple.is_outgoing() || state.is_stale || state.version.is_none() {
+        if tuple.is_outgoing() && state.sends.as_ref().is_some_and(|it| !it.contains(tuple.key())) {
+            return;
+        } else if tuple.is_outgoing() || state.is_stale || state.version.is_none() {
             let before = self.tables.set(node, tuple.clone(), is_present);
             if before.as_ref() != is_present.then_some(&tuple) {
                 self.note(node, &tuple, before);

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use inquest_roster::NodeId;
 
+use super::keys::covers;
 use crate::expr::{Env, ME};
 use crate::plan::{Goal, Plan, Start};
-use crate::rule::Rule;
-use crate::{Kind, Pattern, Program, Table};
+use crate::rule::{Atom, Check, Rule};
+use crate::{Kind, Pattern, Program, Table, TableId, Type};
 
 /// The level of the sends, which come after every derived table.
 const SENDS: u8 = u8::MAX;
@@ -80,6 +81,37 @@ impl<'p> Slice<'p> {
         self.of_kinds(&[Kind::Message])
     }
 
+    /// Whether two programs have other rules for some of its tables.
+    pub fn differs_between(&self, one: &Program, other: &Program) -> bool {
+        self.worked_out().any(|space| !one.derives_alike(other, TableId(space / 2)))
+    }
+
+    /// Whether a change can matter at a node that no input names, and that has never sent anything.
+    ///
+    /// That takes a rule which accepts a message from anyone, and an input or choice that can name a
+    /// node without that node being told.
+    pub fn may_hear_strangers(&self) -> bool {
+        self.versions.iter().any(|Version { program, rules, .. }| {
+            let is_given = |atom: &&Atom| {
+                matches!(program.table_at(atom.space).kind, Kind::Input | Kind::Choice)
+            };
+            let takes_from_anyone = |rule: &Rule| {
+                let given = rule.body.atoms.iter().filter(is_given);
+                let named = given.fold(rule.body.known, |slots, atom| slots | atom.slots());
+                let mut reads = rule.body.reads().map(|(_, atom)| atom);
+                reads.any(|atom| atom.is_message && !atom.names_its_peer(atom.given(named)))
+            };
+            let is_untold = |table: &Table| {
+                table.types.iter().enumerate().any(|(column, ty)| {
+                    matches!(ty, Type::Node | Type::Path)
+                        && !rules.iter().any(|(rule, _)| always_tells(rule, table, column))
+                })
+            };
+            rules.iter().any(|(rule, _)| takes_from_anyone(rule))
+                && self.given().iter().filter_map(|it| program.table(it.table())).any(is_untold)
+        })
+    }
+
     pub(super) fn has_space(&self, space: u8) -> bool {
         !self.keys[usize::from(space)].is_empty()
     }
@@ -101,9 +133,6 @@ impl<'p> Slice<'p> {
     }
 
     fn add(&mut self, keys: Pattern) {
-        let covers = |wide: &Pattern, narrow: &Pattern| {
-            wide.given().zip(narrow.given()).all(|(wide, narrow)| wide.is_none() || wide == narrow)
-        };
         let known = &mut self.keys[usize::from(keys.space())];
         if !known.iter().any(|it| covers(it, &keys)) {
             known.retain(|it| !covers(&keys, it));
@@ -149,4 +178,20 @@ fn reads<'a>(
             atom.pattern(program.table_at(atom.space), atom.given(bound) & atom.key_mask(), env)
         })
     })
+}
+
+/// Whether a rule makes of every tuple of a table a message to the node in one of its columns.
+fn always_tells(rule: &Rule, table: &Table, column: usize) -> bool {
+    let (head, body) = (&rule.head, &rule.body);
+    let [atom] = &body.atoms[..] else { return false };
+    let variables = atom.terms.iter().filter(|(_, slot)| slot.is_some()).count();
+    let may_fail = body.filters.iter().filter(|filter| {
+        !matches!(filter.check, Check::Count { .. }) || filter.check.gives() & atom.slots() != 0
+    });
+    head.is_message
+        && atom.space == table.space()
+        && atom.terms[column].1 == head.terms[head.key_columns - 1].1
+        && (atom.slots() & !body.known).count_ones() as usize == variables
+        // The one is the test that the peer is another node.
+        && may_fail.count() == 1
 }

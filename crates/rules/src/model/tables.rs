@@ -13,6 +13,7 @@ use crate::expr::Env;
 use crate::plan::Probe;
 use crate::solve::{Row, Rows, Source};
 
+#[derive(Clone)]
 pub(super) struct Tables {
     /// By node, and then by the place of a space. Place 0 stays empty, for spaces outside the slice.
     rows: Vec<BTreeSet<ByKey>>,
@@ -36,6 +37,7 @@ enum Found<'a> {
     From(btree_set::Range<'a, ByKey>, ByKey),
 }
 
+#[derive(Clone)]
 struct ByKey(Tuple);
 
 impl Tables {

@@ -93,6 +93,8 @@ pub(crate) struct Transition {
     pub to: Time,
     /// Its two values are those at the window's ends, so any change in the window can be a cause.
     pub spans_window: bool,
+    /// Its key rests on a loop, where the fleet's notes mostly make the comparison needless.
+    is_in_loop: bool,
 }
 
 struct Comparison<'a> {
@@ -107,7 +109,7 @@ struct Comparison<'a> {
 
 impl Transition {
     pub(super) fn queries(&self) -> impl Iterator<Item = LogQuery> {
-        self.old.iter().chain([&self.new]).map(Difference::query)
+        self.old.iter().chain([&self.new]).filter(|_| !self.is_in_loop).map(Difference::query)
     }
 
     pub(super) fn read(
@@ -145,6 +147,7 @@ impl Transition {
             from: first.time,
             to: last.time,
             spans_window: false,
+            is_in_loop: view.program_at(last.position)?.is_recursive(event.tuple.table()),
         }))
     }
 }

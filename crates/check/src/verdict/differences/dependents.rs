@@ -1,16 +1,17 @@
 //! The mirror for `effects`: changes that depend on an input, although they do not cite it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use foldhash::HashSet;
 use inquest_log::Record;
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Cause, Event, Kind, Pattern, Tuple};
+use inquest_rules::{Cause, Event, Kind, Pattern, Program, Tuple};
 use itertools::Itertools;
 
-use super::rerun::{Keys, Rerun, Unfit};
+use super::past::{Keys, Past, Unfit};
 use super::search::Place;
+use super::trials::End;
 use crate::queries::{Period, QUIET_MS, SETTLED_MS};
 use crate::verdict::graph::{Graph, Id, Trust};
 
@@ -23,6 +24,9 @@ const BESIDE_A_GAP: &str =
 /// A record, and while its value stood.
 type Passing = (Place, RangeInclusive<Time>);
 
+/// Keys, by node and bytes.
+type Changed = BTreeMap<(NodeId, Vec<u8>), Tuple>;
+
 #[derive(Default)]
 struct Found {
     /// Each with the nearest one through which it depends on the input, which comes before it.
@@ -31,13 +35,14 @@ struct Found {
     passing: Vec<Passing>,
 }
 
-/// Follows the difference that one input makes.
-struct Spread<'a, 'g, 'w> {
-    rerun: &'a mut Rerun<'g, 'w>,
-    /// The nodes that are known to have an effect.
-    reached: &'a [NodeId],
+/// Follows the difference that one input makes. Only the keys that it reaches are read, and
+/// messages from elsewhere stay as they were logged.
+struct Spread<'a, 'w> {
+    graph: &'a mut Graph<'w>,
+    past: &'a mut Past<'w>,
+    names: &'w Program,
     input: (NodeId, &'a Record),
-    /// It came to a link that the runs did not follow, so they have to start again.
+    /// It came to keys that the trial lacked, so that has to run again.
     has_grown: bool,
 }
 
@@ -85,12 +90,16 @@ impl Graph<'_> {
         let input = (self.vertices[root].id.node(), &self.step_at(root)?.record);
         let program = self.program_at(input.0, input.1.time, Some(root))?;
         let since = input.1.time.minus_ms(QUIET_MS).max(self.question.scope.cutoff());
-        let is_timely = |&at: &usize| self.step_at(at).is_some_and(|it| it.record.time <= until);
-        let reached = (0..self.vertices.len()).filter(is_timely);
-        let reached = reached.map(|at| self.vertices[at].id.node()).unique().collect_vec();
-        let found = self.rerun(program, Period { since, until }, root, |rerun| {
-            Spread { rerun, reached: &reached, input, has_grown: false }.run()
+        let effects = (0..self.vertices.len()).filter_map(|at| {
+            let record = &self.step_at(at).filter(|it| it.record.time <= until)?.record;
+            Some((self.vertices[at].id.node(), record.entry.event()?.tuple.key_only()))
         });
+        let (effects, names) = (effects.unique().collect(), &**self.cluster.latest_program());
+        let tables = names.tables().iter().filter_map(|it| names.pattern(it.id, &[]).ok());
+        let mut past = Past::new(self, root, program, tables.collect(), Period { since, until });
+        let found =
+            Spread { graph: self, past: &mut past, names, input, has_grown: false }.run(effects);
+        let found = past.finish(self, found);
         let Found { dependents, passing } = found.map_err(|_| self.could_not_rerun()).ok()??;
         // An unread sender's messages stayed as they came, which can make up a difference.
         let is_settled = !self.gaps.iter().any(|gap| gap.retry());
@@ -117,14 +126,23 @@ impl Graph<'_> {
     }
 }
 
-impl Spread<'_, '_, '_> {
-    fn run(&mut self) -> Result<Found, Unfit> {
+impl Spread<'_, '_> {
+    /// `effects` are the keys that the input is known to have changed.
+    fn run(&mut self, effects: Vec<(NodeId, Tuple)>) -> Result<Found, Unfit> {
+        for (node, key) in effects {
+            for keys in self.readers(node, &key)? {
+                self.take_in(keys)?;
+            }
+        }
         loop {
+            if !self.graph.wanted.is_empty() {
+                return Err(Unfit::Unread);
+            }
+            self.has_grown = false;
             let found = self.follow()?;
-            if !std::mem::take(&mut self.has_grown) || !self.rerun.has_read_all() {
+            if !self.has_grown {
                 return Ok(found);
             }
-            self.rerun.forget_links();
         }
     }
 
@@ -132,15 +150,19 @@ impl Spread<'_, '_, '_> {
         let (node, input) = self.input;
         let (place, tuple) =
             ((node, input.position), &input.entry.event().ok_or(Unfit::Unlike)?.tuple);
+        let (changed, is_undoing) = self.changed(place)?;
         let mut queue: VecDeque<_> =
             self.readers(node, tuple)?.into_iter().map(|it| (it, place)).collect();
         let (mut found, mut seen) = (Found::default(), HashSet::default());
         while let Some((keys, above)) = queue.pop_front() {
-            let changed = match self.changed(&keys, place) {
+            if !seen.insert(keys.clone()) || !self.take_in(keys.clone())? {
+                continue;
+            }
+            let courses = match self.past.courses(self.graph, &keys) {
                 Err(Unfit::Unread) => continue,
-                changed => changed?,
+                courses => courses?,
             };
-            for course in self.rerun.courses(&keys)?.into_iter().flat_map(|it| it.values()) {
+            for course in courses.values() {
                 let stood = course.turns.array_windows().filter(|[turn, next]| {
                     turn.time >= input.time && next.time.ms_since(turn.time) >= SETTLED_MS
                 });
@@ -148,70 +170,73 @@ impl Spread<'_, '_, '_> {
                     ((keys.0, turn.position), turn.time..=next.time.minus_ms(1))
                 }));
             }
-            for tuple in changed {
-                let key = self.rerun.names.pattern_of_key(tuple.key()).map(|key| (keys.0, key));
-                let Some(key) = key.filter(|key| seen.insert(key.clone())) else { continue };
-                let is_undoing =
-                    self.rerun.changes.iter().any(|it| it.place == Some(place) && it.is_undoing);
-                let course = self.rerun.courses(&key)?.and_then(|it| it.values().next());
-                let last = course.and_then(|course| {
+            let under = changed.range((keys.0, keys.1.prefix().to_vec())..);
+            let under = under
+                .take_while(|((node, key), _)| *node == keys.0 && key.starts_with(keys.1.prefix()));
+            for (_, key) in under.filter(|((_, key), _)| keys.1.matches_key(key)) {
+                let last = courses.get(key.key()).and_then(|course| {
                     let is_new = !is_undoing && course.last() != course.first.as_ref();
                     course.turns.last().filter(|turn| is_new || turn.time >= input.time)
                 });
                 let last = last.map(|turn| (keys.0, turn.position));
                 found.dependents.extend(last.map(|last| (last, above)));
-                let readers = self.readers(keys.0, &tuple)?;
+                let readers = self.readers(keys.0, key)?;
                 queue.extend(readers.into_iter().map(|it| (it, last.unwrap_or(above))));
             }
         }
         Ok(found)
     }
 
-    /// The tuples that stand only with the input, or only without it.
-    fn changed(&mut self, keys: &Keys, input: Place) -> Result<Vec<Tuple>, Unfit> {
-        if !self.rerun.is_layered(&keys.1) {
-            if !self.rerun.can_afford_loops() || !self.rerun.make_room(keys, false)? {
-                return Ok(Vec::new());
-            }
-            let reached = std::mem::take(&mut self.reached).iter().chain([&keys.0]);
-            if reached.filter(|&&node| self.rerun.take_in(node)).count() > 0 {
-                self.has_grown = true;
-                return Ok(Vec::new());
-            } else if !self.rerun.has_taken_in(keys.0) {
-                return Ok(Vec::new());
-            }
-        }
-        let actual = self.rerun.without(keys, 0)?;
-        let Some(bit) = self.rerun.bit_of(input) else { return Ok(Vec::new()) };
-        let other = self.rerun.without(keys, bit)?;
-        let [in_actual, in_other] = [&actual, &other].map(|it| HashSet::from_iter(it.iter()));
-        let differs = |tuple: &&Tuple| !in_actual.contains(tuple) || !in_other.contains(tuple);
-        Ok(actual.iter().chain(other.iter()).filter(differs).cloned().collect())
+    /// The keys that would have other values without the input, and whether that only undid a change.
+    fn changed(&mut self, input: Place) -> Result<(Changed, bool), Unfit> {
+        let mut trials = self.past.trials(self.graph, End::Last)?;
+        let Some(own) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
+            return Ok(Default::default());
+        };
+        let changed = trials.differences(&trials.set_of([own]));
+        self.graph.spend(input.0, trials.spent() as usize);
+        let changed = changed?.into_iter().map(|(node, key)| ((node, key.key().to_vec()), key));
+        Ok((changed.collect(), trials.changes()[own].is_undoing))
     }
 
-    fn readers(&mut self, node: NodeId, tuple: &Tuple) -> Result<Vec<Keys>, Unfit> {
-        if !tuple.is_outgoing() {
-            let event = Event { tuple: tuple.key_only(), present: false, cause: Cause::Input };
-            let affected = match self.rerun.under_any_rules(node, |it| it.affected(node, &event)) {
+    /// Whether the last trial had these keys. If not, the next has them, and with an exact one what
+    /// reads it at its node.
+    fn take_in(&mut self, keys: Keys) -> Result<bool, Unfit> {
+        if self.past.has_read(&keys) {
+            return Ok(true);
+        }
+        let mut queue = vec![keys];
+        while let Some(keys) = queue.pop() {
+            if self.past.has_read(&keys) {
+                continue;
+            }
+            match self.past.read(self.graph, &keys) {
+                Err(Unfit::Unread) => {}
+                read => self.has_grown |= read.map(|_| true)?,
+            }
+            if let Some(key) = keys.1.exact_key().filter(|_| !keys.1.is_outgoing()) {
+                queue.extend(self.readers(keys.0, &Tuple::new(key, &[]))?);
+            }
+        }
+        Ok(false)
+    }
+
+    fn readers(&mut self, node: NodeId, key: &Tuple) -> Result<Vec<Keys>, Unfit> {
+        if !key.is_outgoing() {
+            let event = Event { tuple: key.key_only(), present: false, cause: Cause::Input };
+            let affected = |program: &Program| program.affected(node, &event);
+            let affected = match self.past.under_any_rules(self.graph, node, affected) {
                 Err(Unfit::Unread) => Vec::new().into_iter(),
                 affected => affected?.into_iter(),
             };
             let is_choice = |keys: &Pattern| {
-                self.rerun.names.table(keys.table()).is_some_and(|it| it.kind == Kind::Choice)
+                self.names.table(keys.table()).is_some_and(|it| it.kind == Kind::Choice)
             };
             return Ok(affected.filter(|it| !is_choice(it)).map(|keys| (node, keys)).collect());
-        } else if tuple.peer() == node || self.rerun.has_ended(tuple.peer()) {
+        } else if key.peer() == node || self.past.has_ended(self.graph, key.peer()) {
             return Ok(Vec::new());
         }
-        match self.rerun.introduce(tuple.peer(), node) {
-            Ok(false) => {
-                let keys = self.rerun.names.pattern_of_key(tuple.mirrored(node).key());
-                return Ok(Vec::from_iter(keys.map(|keys| (tuple.peer(), keys))));
-            }
-            Ok(true) => self.has_grown = true,
-            Err(Unfit::TooLarge) => return Err(Unfit::TooLarge),
-            Err(_) => {}
-        }
-        Ok(Vec::new())
+        let keys = self.names.pattern_of_key(key.mirrored(node).key());
+        Ok(Vec::from_iter(keys.map(|keys| (key.peer(), keys))))
     }
 }

@@ -1,0 +1,357 @@
+//! What the trials of one period start from: the nodes' inputs, and what some of them believed.
+//!
+//! Inputs and choices are a node's own word, so a liar gains nothing here that it could not gain by
+//! really giving them. Where a change anywhere can matter, they come from the whole fleet's notes.
+//! Otherwise they come from the logs of the nodes upstream. `links` says who could be heard, and
+//! `fit` makes a model agree with what the logs have.
+
+mod fit;
+mod links;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use inquest_log::{Key, Unread};
+use inquest_roster::NodeId;
+use inquest_rules::{KeySet, Pattern, Program, Slice, TableId};
+use itertools::Itertools;
+
+use self::links::Link;
+use crate::notes::{FleetNotes, NotesQuery, Unknown};
+use crate::queries::{Course, Finding, Loss, Period, TrailFinding, Upgrades};
+use crate::verdict::gaps::GapReason;
+use crate::verdict::graph::Graph;
+use crate::{Scope, Task, TrailQuery};
+
+const TOO_LARGE: &str =
+    "too much changed to rerun the rules, so changes were weighed one key at a time";
+
+pub(super) type Keys = (NodeId, Pattern);
+pub(super) type Courses = BTreeMap<Key, Course>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Unfit {
+    /// The rules do not account for what a node held.
+    Unlike,
+    /// A finding is wanted, or a log could not be read, which will be listed as a gap.
+    Unread,
+    TooLarge,
+}
+
+pub(super) struct Past<'w> {
+    /// The node that is asked, and the vertex that gaps are listed under.
+    node: NodeId,
+    under: usize,
+    pub period: Period,
+    /// The part of it that the question is most about. A peer that was given up at another time is
+    /// not asked, and a key that only came and went at another time is left out.
+    pub focus: Period,
+    /// The keys whose slice the trials run.
+    asked: Vec<Pattern>,
+    /// Those that its nodes were under. The first is the asked node's.
+    programs: Vec<&'w Program>,
+    upgrades: BTreeMap<NodeId, &'w Upgrades>,
+    /// The whole fleet's inputs, in parts that questions share. Empty if only logs are read.
+    notes: Vec<Arc<FleetNotes>>,
+    /// The nodes whose notes end early, or are missing.
+    unknown: BTreeMap<NodeId, Unknown>,
+    /// From the logs: inputs and choices, and beliefs.
+    given: BTreeMap<Keys, &'w Courses>,
+    heard: BTreeMap<Keys, &'w Courses>,
+    /// By node: the keys for which all that its rules read has been read from its log.
+    read: BTreeMap<NodeId, Arc<KeySet>>,
+    /// By receiver and sender.
+    links: BTreeMap<(NodeId, NodeId), Link<'w>>,
+    /// The logs that it has asked for, each with what first kept it from being read.
+    logs: BTreeMap<NodeId, Option<Lack>>,
+    layered: HashMap<TableId, bool>,
+    /// Sentences for the searches that stopped early.
+    pub limits: BTreeSet<String>,
+}
+
+enum Lack {
+    Unread(Task, Unread),
+    Lost(Loss),
+}
+
+impl<'w> Past<'w> {
+    /// It has read nothing yet. `program` is that of the node of the vertex `under`.
+    pub fn new(
+        graph: &Graph,
+        under: usize,
+        program: &'w Program,
+        asked: Vec<Pattern>,
+        period: Period,
+    ) -> Self {
+        let (upgrades, notes, unknown, given, heard) = Default::default();
+        let (read, links, logs, layered, limits) = Default::default();
+        Self {
+            node: graph.vertices[under].id.node(),
+            under,
+            period,
+            focus: period,
+            asked,
+            programs: vec![program],
+            upgrades,
+            notes,
+            unknown,
+            given,
+            heard,
+            read,
+            links,
+            logs,
+            layered,
+            limits,
+        }
+    }
+
+    /// Takes the whole fleet's inputs if a change at any node can matter, and says whether it did.
+    pub fn take_notes(&mut self, graph: &mut Graph<'w>) -> Result<bool, Unfit> {
+        let slice = self.slice();
+        if self.asked.clone().iter().all(|keys| self.is_layered(keys))
+            && !slice.may_hear_strangers()
+        {
+            return Ok(false);
+        }
+        let programs =
+            (0..=graph.cluster.roster().version).filter_map(|it| graph.cluster.program(it));
+        let mut programs = programs.dedup_by(|one, next| Arc::ptr_eq(one, next));
+        if programs.any(|it| slice.differs_between(self.programs[0], it)) {
+            graph.seal.rows().for_each(|row| self.peek_at_upgrades(graph, row.head.signer));
+        }
+        let (Period { since: from, until: to }, since) =
+            (self.period, graph.question.scope.cutoff());
+        // Whole tables, such as the links, are the same for many questions.
+        let (whole, parts): (Vec<_>, Vec<_>) =
+            self.slice().given().into_iter().partition(|keys| keys.prefix().len() == 1);
+        let queries = [whole, parts].into_iter().filter(|keys| !keys.is_empty());
+        let notes = queries.map(|keys| graph.fleet_notes(&NotesQuery { keys, since, from, to }));
+        let notes: Option<Vec<_>> = notes.collect_vec().into_iter().collect();
+        self.notes = notes.filter(|_| graph.wanted.is_empty()).ok_or(Unfit::Unread)?;
+        self.unknown = self.notes.iter().flat_map(|it| it.unknown.iter().copied()).collect();
+        Ok(self.has_notes())
+    }
+
+    pub fn has_notes(&self) -> bool {
+        !self.notes.is_empty()
+    }
+
+    /// Whether a node's notes may lack a change of the period.
+    pub fn is_unknown(&self, graph: &Graph, node: NodeId) -> bool {
+        self.unknown.contains_key(&node) || graph.seal.row(node).is_none()
+    }
+
+    pub fn has_read(&self, (node, keys): &Keys) -> bool {
+        self.read.get(node).is_some_and(|read| read.covers(keys))
+    }
+
+    /// Reads from a node's log all that its rules read for some keys. Returns the beliefs among that
+    /// which had not been read before, with all the nodes that those sources name.
+    pub fn read(
+        &mut self,
+        graph: &mut Graph<'w>,
+        (node, keys): &Keys,
+    ) -> Result<(Vec<Pattern>, BTreeSet<NodeId>), Unfit> {
+        let sources =
+            self.under_any_rules(graph, *node, |it| it.sources_and_choices(*node, keys))?;
+        let (mut beliefs, mut named, mut lack) = (Vec::new(), BTreeSet::new(), Ok(()));
+        for source in sources.into_iter().map(|source| (*node, source)) {
+            let Ok(courses) = self.courses(graph, &source).inspect_err(|&it| lack = Err(it)) else {
+                continue;
+            };
+            let tuples = courses.values().flat_map(|course| {
+                course.turns.iter().map(|turn| &turn.tuple).chain([&course.first]).flatten()
+            });
+            let is_belief = source.1.is_message();
+            if !is_belief || self.is_layered(&source.1) {
+                named.extend(tuples.flat_map(|tuple| graph.nodes_in(tuple)));
+            }
+            let known = if is_belief { &mut self.heard } else { &mut self.given };
+            if known.insert(source.clone(), courses).is_none() && is_belief {
+                beliefs.push(source.1);
+            }
+        }
+        lack?;
+        Arc::make_mut(self.read.entry(*node).or_default()).insert(keys);
+        Ok((beliefs, named))
+    }
+
+    /// Reads what some keys rest on, at their node and at all senders upstream, short of a loop.
+    pub fn read_upstream(&mut self, graph: &mut Graph<'w>, keys: Keys) -> Result<(), Unfit> {
+        let mut queue = VecDeque::from([keys]);
+        while let Some(keys) = queue.pop_front() {
+            if self.has_read(&keys) {
+                continue;
+            }
+            let (node, (beliefs, named)) = match self.read(graph, &keys) {
+                Ok(read) => (keys.0, read),
+                Err(Unfit::Unlike) if keys.0 != self.node => {
+                    let sender = graph.cluster.roster().name(keys.0);
+                    self.limits.insert(format!("the rules of {sender} could not be rerun, so its messages were taken as they came"));
+                    continue;
+                }
+                Err(Unfit::Unread) if keys.0 != self.node => continue,
+                Err(unfit) => return Err(unfit),
+            };
+            for beliefs in beliefs {
+                if !self.is_layered(&beliefs) {
+                    continue;
+                }
+                let named = named.iter().copied().chain(keys.1.peer());
+                let senders = beliefs.peer().map_or_else(|| named.collect(), |peer| vec![peer]);
+                for sender in senders.into_iter().filter(|&sender| sender != node) {
+                    if self.hears(graph, node, sender)? {
+                        queue.push_back((sender, beliefs.mirrored(node)));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn courses(
+        &mut self,
+        graph: &mut Graph<'w>,
+        (node, keys): &Keys,
+    ) -> Result<&'w Courses, Unfit> {
+        let query = TrailQuery::Courses(Box::new((keys.clone(), self.period)));
+        match self.finding(graph, *node, query)? {
+            TrailFinding::Courses(courses) => Ok(courses),
+            _ => Err(Unfit::Unlike),
+        }
+    }
+
+    /// The patterns that `of` gives for any of the programs that a node was under.
+    pub fn under_any_rules(
+        &mut self,
+        graph: &mut Graph<'w>,
+        node: NodeId,
+        of: impl Fn(&Program) -> Vec<Pattern>,
+    ) -> Result<Vec<Pattern>, Unfit> {
+        if graph.cluster.only_program().is_some() {
+            return Ok(of(self.programs[0]));
+        }
+        let found = self.finding(graph, node, TrailQuery::Upgrades(self.period))?;
+        let programs = self.note_upgrades(graph, node, found).ok_or(Unfit::Unlike)?;
+        Ok(programs.into_iter().flat_map(of).sorted().dedup().collect())
+    }
+
+    /// Programs that have no loop can make one together.
+    pub fn is_layered(&mut self, keys: &Pattern) -> bool {
+        let is_layered = || !Program::is_recursive_among(&self.programs, keys.table());
+        *self.layered.entry(keys.table()).or_insert_with(is_layered)
+    }
+
+    /// Lists its gaps and limits, and passes on what the trials `found`. None if a finding is wanted,
+    /// or if a gap or a limit stands in its place.
+    pub fn finish<T>(
+        mut self,
+        graph: &mut Graph<'w>,
+        found: Result<T, Unfit>,
+    ) -> Result<Option<T>, Unfit> {
+        if !graph.wanted.is_empty() {
+            return Ok(None);
+        }
+        let (Period { since: from, until: to }, under) = (self.period, Some(self.under));
+        let scope = Scope { from, to, ..graph.question.scope };
+        self.logs.keys().for_each(|&node| graph.note_losses_in(node, scope));
+        // An unsealed node is a gap only where it matters, since there is always one in a large fleet.
+        self.unknown.retain(|_, it| !matches!(it, Unknown::Unsealed { .. }));
+        match found {
+            Err(Unfit::Unlike) if self.logs.values().all(Option::is_none) => {
+                return Err(Unfit::Unlike);
+            }
+            Err(Unfit::TooLarge) => self.limits = [TOO_LARGE.to_owned()].into(),
+            _ => {}
+        }
+        graph.trails.limits.extend(self.limits);
+        self.unknown.iter().for_each(|(&node, unknown)| graph.notes_gap(node, unknown, under));
+        for (node, lack) in self.logs {
+            match lack {
+                Some(Lack::Unread(_, Unread::Unsealed)) => graph.unsealed(node, under),
+                Some(Lack::Unread(task, error)) => graph.unread(node, task, error, under),
+                Some(Lack::Lost(loss)) => graph.gap(node, under, GapReason::LoggedLoss(loss)),
+                None => {}
+            }
+        }
+        Ok(found.ok())
+    }
+
+    fn slice(&self) -> Slice<'w> {
+        Slice::new(&self.programs, &self.asked)
+    }
+
+    /// A node that cannot say is taken to be under the asked node's rules.
+    fn peek_at_upgrades(&mut self, graph: &mut Graph<'w>, node: NodeId) {
+        let task = Task::Query(TrailQuery::Upgrades(self.period).into());
+        if let Some(Ok(Finding::Trail(found))) = graph.find(node, &task) {
+            self.note_upgrades(graph, node, found);
+        }
+    }
+
+    /// Returns the programs that the node was under.
+    fn note_upgrades(
+        &mut self,
+        graph: &Graph<'w>,
+        node: NodeId,
+        found: &'w TrailFinding,
+    ) -> Option<Vec<&'w Program>> {
+        let TrailFinding::Upgrades(upgrades) = found else { return None };
+        let versions = upgrades.later.iter().map(|it| it.version).chain([upgrades.first]);
+        let programs = versions.map(|version| Some(&**graph.cluster.program(version)?));
+        let programs = programs.collect::<Option<Vec<_>>>()?;
+        for &program in &programs {
+            if !self.programs.iter().any(|&known| std::ptr::eq(known, program)) {
+                self.programs.push(program);
+                self.layered.clear();
+            }
+        }
+        self.upgrades.insert(node, upgrades);
+        Some(programs)
+    }
+
+    fn finding(
+        &mut self,
+        graph: &mut Graph<'w>,
+        node: NodeId,
+        query: TrailQuery,
+    ) -> Result<&'w TrailFinding, Unfit> {
+        let (task, until) = (Task::Query(query.into()), self.period.until);
+        let found = match graph.end_before_return(node) {
+            Some(end) if end < until => Err(Unread::Unsealed),
+            _ => graph.find(node, &task).ok_or(Unfit::Unread)?,
+        };
+        let lack = match found {
+            Ok(Finding::Trail(found)) => {
+                self.logs.entry(node).or_default();
+                return Ok(found);
+            }
+            Ok(&Finding::Lost(loss)) => Lack::Lost(loss),
+            Ok(_) => return Err(Unfit::Unlike),
+            // Where an asker ran out of time or memory is no fact about the past, so that is a gap.
+            Err(Unread::TooLarge) if graph.cut_before(node, &task).is_none() => {
+                return Err(Unfit::TooLarge);
+            }
+            // What a node logs once it is out is no cause. Effects have a gap for it anyway.
+            Err(Unread::Unsealed)
+                if !graph.forward
+                    && graph.is_out(node)
+                    && graph.is_excluding(self.node, node, until) =>
+            {
+                return Err(Unfit::Unlike);
+            }
+            Err(error) => Lack::Unread(task, error),
+        };
+        self.logs.entry(node).or_default().get_or_insert(lack);
+        Err(Unfit::Unread)
+    }
+}
+
+impl Graph<'_> {
+    /// Says that every attempt at trials ended as [`Unfit::Unlike`].
+    pub(super) fn could_not_rerun(&mut self) {
+        let limit = "the rules do not account for what the nodes held, so changes were weighed one key at a time";
+        self.trails.limits.insert(limit.to_owned());
+    }
+}

@@ -1,0 +1,290 @@
+//! Makes a model that ends as the logs do.
+//!
+//! A belief follows its sender's rules if it really did. Otherwise it is pinned to what the receiver
+//! logged, so a liar, a reset or a late message spoils no more than its own link.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Kind, Model, Pin, Program, Tuple};
+use itertools::Itertools;
+
+use super::{Past, Unfit};
+use crate::notes::{Note, Noted};
+use crate::queries::Course;
+use crate::verdict::differences::trials::{Edit, End, Group, Script, Trials, Untaken};
+use crate::verdict::graph::Graph;
+
+/// How many turns of one key are weighed from before the focus, if it has another value at the end.
+const MAX_EARLY_TURNS: usize = 8;
+
+/// A key of some node.
+type At = (NodeId, Tuple);
+/// By receiver and sender, those that were down at some time.
+type Sessions = BTreeMap<(NodeId, NodeId), Session>;
+type Turns = Vec<(Position, Time, Option<Tuple>)>;
+
+#[derive(Clone, Copy)]
+struct Session {
+    was_up: bool,
+    is_up: bool,
+    /// The last reset of the period.
+    reset: Option<(Position, Time)>,
+}
+
+/// One belief at both ends of the period.
+#[derive(Default)]
+struct Belief<'w> {
+    /// If a reset ended its link, the second is from just before that.
+    logged: [Option<&'w Tuple>; 2],
+    has_turned: bool,
+    /// What its sender's rules give, as the receiver would have it.
+    sent: [Option<Tuple>; 2],
+}
+
+impl<'w> Past<'w> {
+    /// The changes of the period, as far as it has read them. Inputs that stood throughout are left
+    /// for [`Self::trials`].
+    fn script(&self, graph: &Graph<'w>, sessions: &Sessions) -> Script<'w> {
+        let mut script = Script::default();
+        for ((node, key), (first, turns)) in self.changed_keys() {
+            let table = graph.cluster.latest_program().table(key.table());
+            let is_choice = table.is_some_and(|it| it.kind == Kind::Choice);
+            let early = turns.partition_point(|&(_, time, _)| time <= self.focus.since);
+            let is_net = turns.last().is_some_and(|(.., last)| *last != first);
+            if is_net || early < turns.len() {
+                let left_out = early.saturating_sub(MAX_EARLY_TURNS);
+                let edit = |tuple| Edit::Given(key.clone(), tuple);
+                let turns = turns.into_iter().skip(left_out);
+                let turns = turns.map(|(position, time, tuple)| (position, time, edit(tuple)));
+                script.add(node, edit(first), turns, is_choice);
+            }
+        }
+        for (&(receiver, sender), &session) in sessions {
+            let edit = |is_up| Edit::Session(sender, is_up);
+            match session {
+                Session { is_up: false, reset: Some((position, time)), .. } => {
+                    script.add(receiver, edit(true), [(position, time, edit(false))], false);
+                }
+                Session { was_up: false, is_up: true, .. } => {
+                    script.add_to(Group::CaughtUp, receiver, edit(false), edit(true));
+                }
+                Session { is_up: false, .. } => script.add(receiver, edit(false), [], false),
+                _ => {}
+            }
+        }
+        let slice = (!self.upgrades.is_empty()).then(|| self.slice());
+        for (&node, upgrades) in &self.upgrades {
+            let program = |version| graph.cluster.program(version).map(|it| &**it);
+            let Some(first) = program(upgrades.first) else { continue };
+            let mut in_force = first;
+            let later = upgrades.later.iter().filter_map(|it| {
+                let (program, position) = (program(it.version)?, it.position?);
+                let old = std::mem::replace(&mut in_force, program);
+                let differs = slice.as_ref().is_some_and(|it| it.differs_between(old, program));
+                differs.then_some((position, it.time, Edit::Rules(program)))
+            });
+            script.add(node, Edit::Rules(first), later, false);
+        }
+        script
+    }
+
+    /// `start` is the end of the period from which each trial sets out. That matters only if a loop
+    /// can keep itself going.
+    pub fn trials(&self, graph: &mut Graph<'w>, start: End) -> Result<Trials<'w>, Unfit> {
+        let (sessions, budget) = (self.sessions(), graph.verifier.max_tried as u64);
+        let (mut script, mut work) = (self.script(graph, &sessions), budget);
+        let mut beliefs = BTreeMap::<At, Belief>::new();
+        for ((node, _), courses) in &self.heard {
+            for (key, Course { first, turns }) in *courses {
+                let key = Tuple::new(key, &[]);
+                let down = sessions.get(&(*node, key.peer())).filter(|it| !it.is_up);
+                let reset = down.and_then(|it| it.reset).map_or(Position::MAX, |it| it.0);
+                let last = turns.iter().rfind(|turn| turn.position < reset);
+                let logged = [first.as_ref(), last.map_or(first, |turn| &turn.tuple).as_ref()];
+                let belief = Belief { logged, has_turned: !turns.is_empty(), ..Belief::default() };
+                beliefs.insert((*node, key), belief);
+            }
+        }
+        let blank = self.unchanging(graph);
+        let mut models = Vec::new();
+        if !self.heard.is_empty() {
+            for end in [End::First, End::Last] {
+                let mut model = blank.clone();
+                script.set_up(&mut model, end);
+                self.pin_to_logs(&mut model, &mut beliefs, end, &mut work)?;
+                models.push(model);
+            }
+        }
+        for ((node, key), belief) in &mut beliefs {
+            let send = key.mirrored(*node);
+            for (sent, model) in belief.sent.iter_mut().zip(&models) {
+                *sent = model.get(key.peer(), send.key()).map(|it| it.mirrored(key.peer()));
+            }
+        }
+        let mut model = models.into_iter().nth(start as usize).unwrap_or(blank);
+        let mut untaken = Vec::new();
+        for ((node, key), belief) in beliefs {
+            model.pin(node, &key, None);
+            let is_down = sessions.get(&(node, key.peer())).is_some_and(|it| !it.is_up);
+            untaken.extend(self.account_for(&mut script, (node, key), belief, is_down));
+        }
+        Trials::new(model, script, start, untaken, (work, budget))
+    }
+
+    /// A model that has all which is the same throughout the period.
+    fn unchanging(&self, graph: &mut Graph<'w>) -> Model<'w> {
+        let nodes = graph.cluster.roster().nodes.len();
+        let mut model = Model::new(self.slice(), nodes);
+        for noted in self.notes.iter().flat_map(|notes| &notes.earlier) {
+            if let Note::Input { tuple, present: true, .. } = &noted.what {
+                model.give(noted.node, tuple);
+            }
+        }
+        let nothing = Arc::default();
+        if self.has_notes() {
+            // What a node sent that is out, or cannot be read, is known only from its peers.
+            let unread = self.logs.iter().filter(|(_, lack)| lack.is_some()).map(|(&node, _)| node);
+            let unfollowed = self.links.iter().filter(|(_, link)| !link.is_followed);
+            let unfollowed = unfollowed.filter(|(_, link)| link.reset.is_some());
+            let unfollowed = unfollowed.map(|(&(_, sender), _)| sender);
+            let mut silent = unfollowed.filter(|&it| self.is_unknown(graph, it)).collect_vec();
+            silent.extend(self.unknown.keys().filter(|&&node| {
+                graph.is_out(node) && graph.sealed_until(node) < Some(self.period.since)
+            }));
+            unread.chain(silent).for_each(|node| model.limit_sends(node, Arc::clone(&nothing)));
+            return model;
+        }
+        for node in (0..=u16::MAX).take(nodes).map(NodeId) {
+            model.limit_sends(node, self.read.get(&node).unwrap_or(&nothing).clone());
+        }
+        for ((node, _), courses) in &self.given {
+            courses.values().flat_map(|it| &it.first).for_each(|it| model.give(*node, it));
+        }
+        model
+    }
+
+    /// The inputs and choices that changed, each with its first value.
+    fn changed_keys(&self) -> BTreeMap<At, (Option<Tuple>, Turns)> {
+        let mut keys = BTreeMap::<At, (Option<Tuple>, Turns)>::new();
+        for Noted { node, position, time, what } in self.notes.iter().flat_map(|it| &it.changes) {
+            let Note::Input { tuple, present, before } = what else { continue };
+            let entry = keys.entry((*node, tuple.key_only()));
+            let (first, turns) = entry.or_insert_with(|| (before.clone(), Vec::new()));
+            let (last, tuple) =
+                (turns.last().map_or(&*first, |it| &it.2), present.then_some(tuple));
+            if last.as_ref() != tuple && turns.last().is_none_or(|it| it.0 < *position) {
+                turns.push((*position, *time, tuple.cloned()));
+            }
+        }
+        for ((node, _), courses) in self.given.iter().filter(|_| !self.has_notes()) {
+            for (key, Course { first, turns }) in courses.iter().filter(|it| !it.1.turns.is_empty())
+            {
+                let turns = turns.iter().map(|it| (it.position, it.time, it.tuple.clone()));
+                keys.insert((*node, Tuple::new(key, &[])), (first.clone(), turns.collect()));
+            }
+        }
+        keys
+    }
+
+    fn sessions(&self) -> Sessions {
+        const UP: Session = Session { was_up: true, is_up: true, reset: None };
+        const DOWN: Session = Session { was_up: false, is_up: false, reset: None };
+        let mut sessions = BTreeMap::new();
+        // Each part has the same resets.
+        for notes in self.notes.iter().take(1) {
+            for noted in &notes.earlier {
+                if let Note::Reset { peer, .. } = noted.what {
+                    sessions.insert((noted.node, peer), DOWN);
+                }
+            }
+            for &Noted { node, position, time, ref what } in &notes.changes {
+                if let &(Note::Reset { peer, .. } | Note::Opened { peer }) = what {
+                    let session = sessions.entry((node, peer)).or_insert(UP);
+                    session.is_up = matches!(what, Note::Opened { .. });
+                    session.reset = Some((position, time));
+                }
+            }
+        }
+        for (&ends, link) in &self.links {
+            match link.reset {
+                Some(reset) => {
+                    let reset = Some((reset.position, reset.time));
+                    sessions.insert(ends, Session { is_up: false, reset, ..UP });
+                }
+                None if !link.is_followed => _ = sessions.insert(ends, DOWN),
+                None => {}
+            }
+        }
+        sessions
+    }
+
+    /// Settles a model with each belief that has been read as its log has it at one end. Adds to
+    /// `beliefs` those that only the model has.
+    fn pin_to_logs(
+        &self,
+        model: &mut Model,
+        beliefs: &mut BTreeMap<At, Belief<'w>>,
+        end: End,
+        work: &mut u64,
+    ) -> Result<(), Unfit> {
+        for ((node, key), belief) in &*beliefs {
+            let logged = belief.logged[end as usize].cloned();
+            model.pin(*node, key, Some(Pin::Always(logged)));
+        }
+        loop {
+            model.settle(work).map_err(|_| Unfit::TooLarge)?;
+            let held = self.heard.keys().flat_map(|(node, keys)| {
+                model.select(*node, keys).map(|tuple| (*node, tuple.key_only()))
+            });
+            let others = held.filter(|at| !beliefs.contains_key(at)).collect_vec();
+            if others.is_empty() {
+                return Ok(());
+            }
+            for (node, key) in others {
+                model.pin(node, &key, Some(Pin::Always(None)));
+                beliefs.insert((node, key), Belief::default());
+            }
+        }
+    }
+
+    /// Adds the pins that a belief needs. Returns it if its sender gave something else at the end.
+    fn account_for(
+        &self,
+        script: &mut Script<'w>,
+        (node, key): At,
+        belief: Belief<'w>,
+        is_down: bool,
+    ) -> Option<Untaken> {
+        let ([first, last], sender) = (belief.logged, key.peer());
+        let [sent_first, sent_last] = belief.sent;
+        let link = self.links.get(&(node, sender));
+        let is_read =
+            self.read.get(&sender).is_some_and(|it| it.contains(key.mirrored(node).key()));
+        let is_followed = (is_read || self.has_notes()) && link.is_none_or(|it| it.is_followed);
+        let pin = |tuple: Option<&Tuple>| Edit::Pin(key.clone(), Some(Pin::Always(tuple.cloned())));
+        let is_untaken = is_followed && sent_last.as_ref() != last && !is_down;
+        let began_alike = sent_first.as_ref() == first;
+        if is_untaken && is_read {
+            let [first, last] = [first, last].map(Option::<&Tuple>::cloned);
+            let may_be_late =
+                began_alike && !Program::is_recursive_among(&self.programs, key.table());
+            return Some(Untaken {
+                node,
+                key,
+                believed: [first, last],
+                sent: sent_last,
+                may_be_late,
+            });
+        } else if is_followed && !is_untaken && began_alike {
+            return None;
+        }
+        if is_followed && !is_untaken && belief.has_turned {
+            script.add_to(Group::CaughtUp, node, pin(first), Edit::Pin(key.clone(), None));
+        } else {
+            script.add_to(Group::Unexplained, node, pin(first), pin(last));
+        }
+        None
+    }
+}

@@ -1,0 +1,146 @@
+//! Whether a node could hear a peer, by its own log.
+
+use inquest_log::{Key, Record};
+use inquest_roster::NodeId;
+use inquest_rules::{Pattern, Tuple};
+
+use super::{Keys, Past, Unfit};
+use crate::TrailQuery;
+use crate::notes::{Note, Unknown};
+use crate::queries::{Period, TrailFinding, is_exclusion};
+use crate::verdict::graph::Graph;
+
+/// How long after the end of its sealed log a node may have stopped.
+const UNSEALED_MS: u64 = 2_000;
+
+pub(super) struct Link<'w> {
+    /// The reset of the period that left it without a session, unless that can make no difference.
+    pub reset: Option<&'w Record>,
+    /// Whether the receiver would have taken what the sender's rules give.
+    pub is_followed: bool,
+}
+
+impl<'w> Past<'w> {
+    /// Whether a receiver follows a sender's rules. False also while that is not known.
+    pub fn hears(
+        &mut self,
+        graph: &mut Graph<'w>,
+        receiver: NodeId,
+        sender: NodeId,
+    ) -> Result<bool, Unfit> {
+        if !self.links.contains_key(&(receiver, sender)) {
+            match self.link(graph, receiver, sender) {
+                Ok(link) => _ = self.links.insert((receiver, sender), link),
+                Err(Unfit::TooLarge) => return Err(Unfit::TooLarge),
+                Err(_) => return Ok(false),
+            }
+        }
+        Ok(self.links[&(receiver, sender)].is_followed)
+    }
+
+    /// Holds against the logs the links on which a trial's value rested, each given as a receiver's
+    /// key. Returns whether that has read anything new.
+    pub fn check(&mut self, graph: &mut Graph<'w>, beliefs: &[Keys]) -> Result<bool, Unfit> {
+        let known = |it: &Self| (it.heard.len(), it.given.len(), it.links.len(), it.read.len());
+        let before = known(self);
+        for (receiver, key) in beliefs {
+            let Some(sender) = key.peer() else { continue };
+            // Behind a link that is down, a node that cannot be read is no gap.
+            if self.is_unknown(graph, *receiver) {
+                continue;
+            }
+            let is_heard = self.hears(graph, *receiver, sender)?;
+            if is_heard || !self.is_unknown(graph, sender) {
+                self.read_upstream(graph, (sender, key.mirrored(*receiver)))?;
+            }
+        }
+        Ok(known(self) != before)
+    }
+
+    /// The peers that the asked node's inputs name, and whose logs end before the period. Nothing
+    /// tells what they held.
+    pub fn unsealed_neighbours(&self, graph: &Graph) -> Vec<Keys> {
+        let is_unsealed = |&peer: &NodeId| match self.unknown.get(&peer) {
+            Some(&Unknown::Unsealed { end }) => end < self.period.since,
+            _ => graph.seal.row(peer).is_none(),
+        };
+        let mut neighbours = Vec::new();
+        for notes in &self.notes {
+            let first = notes.earlier.partition_point(|it| it.node < self.node);
+            let earlier = notes.earlier[first..].iter().take_while(|it| it.node == self.node);
+            for noted in earlier.chain(notes.changes.iter().filter(|it| it.node == self.node)) {
+                if let Note::Input { tuple, present: true, .. } = &noted.what {
+                    neighbours.extend(graph.nodes_in(tuple).into_iter().filter(is_unsealed));
+                }
+            }
+        }
+        let messages = if neighbours.is_empty() { Vec::new() } else { self.slice().messages() };
+        let from = |peer| messages.iter().map(move |keys| (self.node, keys.with_peer(peer)));
+        neighbours.into_iter().flat_map(from).collect()
+    }
+
+    /// Whether a node's log ends before the period, so that it can have had no part in it.
+    pub fn has_ended(&self, graph: &mut Graph, node: NodeId) -> bool {
+        let alive_at = if graph.is_out(node) { self.period.until } else { self.period.since };
+        graph.sealed_until(node).is_none_or(|closed| closed < alive_at)
+    }
+
+    fn link(
+        &mut self,
+        graph: &mut Graph<'w>,
+        node: NodeId,
+        peer: NodeId,
+    ) -> Result<Link<'w>, Unfit> {
+        let sessions = self.finding(graph, node, TrailQuery::Sessions(self.period.until))?;
+        if matches!(sessions, TrailFinding::Senders(it, _) if it.binary_search(&peer).is_ok()) {
+            return Ok(Link { reset: None, is_followed: true });
+        }
+        let queries = [
+            TrailQuery::LastReset(Box::new((peer, self.period))),
+            TrailQuery::GivenUp(peer, self.period.until),
+        ];
+        let [reset, given_up] = queries.map(|query| self.finding(graph, node, query));
+        let (TrailFinding::Record(reset), TrailFinding::Record(given_up)) = (reset?, given_up?)
+        else {
+            return Err(Unfit::Unlike);
+        };
+        let was_heard = self.was_heard(graph, node, peer);
+        let is_followed = !reset.as_ref().is_some_and(is_exclusion)
+            && !given_up.as_ref().is_some_and(|it| self.was_down(graph, node, it, was_heard))
+            && (was_heard || self.was_running(graph, peer));
+        Ok(Link { reset: reset.as_ref().filter(|_| is_followed || was_heard), is_followed })
+    }
+
+    /// Whether a peer that the node gave up with `reset` was silent for all of the focus. One that was
+    /// cut off is sealed only once it is back, so the node's own log must say that it does not count.
+    fn was_down(&self, graph: &mut Graph, node: NodeId, reset: &Record, was_heard: bool) -> bool {
+        let Period { since, until } = self.focus;
+        graph.silent_from(node, reset.time, None).is_none_or(|silent| {
+            until < silent || (if was_heard { reset.time } else { silent }) < since
+        })
+    }
+
+    /// Whether a node believed anything that matters from a peer in the period.
+    fn was_heard(&mut self, graph: &mut Graph<'w>, node: NodeId, peer: NodeId) -> bool {
+        let is_from_peer = |key: &Key| Tuple::new(key, &[]).peer() == peer;
+        let beliefs: Vec<Pattern> = match self.has_notes() {
+            true => self.slice().messages(),
+            false => self.heard.keys().filter(|it| it.0 == node).map(|it| it.1.clone()).collect(),
+        };
+        beliefs.into_iter().any(|keys| {
+            self.courses(graph, &(node, keys)).is_ok_and(|it| it.keys().any(is_from_peer))
+        })
+    }
+
+    /// A node that was down must count the same before and after it has come back and sealed more.
+    /// Until then nothing tells it from one that is cut off, so it is a gap.
+    fn was_running(&mut self, graph: &mut Graph<'w>, node: NodeId) -> bool {
+        let Period { since, until: end } = self.focus;
+        let time = since.plus_ms(UNSEALED_MS).min(end);
+        !(graph.is_out(node) && self.has_ended(graph, node))
+            && matches!(
+                self.finding(graph, node, TrailQuery::Stall(time)),
+                Ok(&TrailFinding::Stall { until, had_begun }) if !had_begun || until < end
+            )
+    }
+}

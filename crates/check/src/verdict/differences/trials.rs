@@ -1,0 +1,428 @@
+//! Runs a [`Model`] with any of a period's changes undone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Changed, Checkpoint, Model, Pin, Program, Tuple};
+use itertools::Itertools;
+
+use super::past::Unfit;
+use super::search::Place;
+
+/// The outcome of a trial that took more work than this is kept, for others to set out from.
+const HEAVY_WORK: u64 = 1 << 16;
+const MAX_BASES: usize = 4;
+/// Among how many of the last changes those are sought that a late message had not brought yet.
+const MAX_LATE: usize = 256;
+
+/// A bit for each of [`Trials::changes`].
+pub(super) type Set = FixedBitSet;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    First,
+    Last,
+}
+
+/// Messages that changed, although no change of the period accounts for that. They count as one change.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Group {
+    /// They follow their senders, but did not at the start.
+    CaughtUp,
+    /// They have one value at the start and one at the end, whatever their senders do.
+    Unexplained,
+}
+
+/// An input, a choice, a reset or an upgrade, or else a [`Group`].
+pub(super) struct Change {
+    pub origin: Origin,
+    pub time: Time,
+    /// It left its key as that was at the start of the period.
+    pub is_undoing: bool,
+    pub is_choice: bool,
+    /// One for a record.
+    pub tracks: Vec<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Origin {
+    Record(Place),
+    Group(Group),
+}
+
+#[derive(Clone)]
+pub(super) enum Edit<'w> {
+    /// A key, and its tuple.
+    Given(Tuple, Option<Tuple>),
+    /// Whether the session from a sender is up.
+    Session(NodeId, bool),
+    Rules(&'w Program),
+    Pin(Tuple, Option<Pin>),
+}
+
+/// The changes of a period.
+#[derive(Default)]
+pub(super) struct Script<'w> {
+    tracks: Vec<Track<'w>>,
+    /// By time, once trials have begun. The groups come last.
+    pub changes: Vec<Change>,
+}
+
+/// The values of one thing at one node.
+struct Track<'w> {
+    node: NodeId,
+    first: Edit<'w>,
+    /// Each with the change that makes it.
+    turns: Vec<(usize, Edit<'w>)>,
+    /// The most work that a change to it seems to have taken.
+    weight: u64,
+}
+
+/// A belief that was not what its sender's rules gave at the end.
+pub(super) struct Untaken {
+    pub node: NodeId,
+    pub key: Tuple,
+    /// At both ends.
+    pub believed: [Option<Tuple>; 2],
+    pub sent: Option<Tuple>,
+    /// Whether it may just be what the sender gave a little earlier.
+    pub may_be_late: bool,
+}
+
+pub(super) struct Trials<'w> {
+    script: Script<'w>,
+    bases: Vec<Base<'w>>,
+    pub untaken: Vec<Untaken>,
+    /// By a change: those of `untaken` that are what their senders gave just before it.
+    late: BTreeMap<usize, Vec<usize>>,
+    /// What their senders give, by the changes that are undone.
+    late_sends: HashMap<Set, Vec<Option<Tuple>>>,
+    work_left: u64,
+    budget: u64,
+    reported: u64,
+}
+
+/// A settled model, with some changes undone.
+#[derive(Clone)]
+struct Base<'w> {
+    undone: Set,
+    model: Model<'w>,
+    checkpoint: Checkpoint,
+}
+
+impl Change {
+    pub fn place(&self) -> Option<Place> {
+        match self.origin {
+            Origin::Record(place) => Some(place),
+            Origin::Group(_) => None,
+        }
+    }
+}
+
+impl<'w> Edit<'w> {
+    fn apply(&self, model: &mut Model, node: NodeId) {
+        match self {
+            Self::Given(_, Some(tuple)) => model.give(node, tuple),
+            Self::Given(key, None) => model.take(node, key),
+            &Self::Session(sender, is_up) => model.set_session(node, sender, is_up),
+            Self::Rules(program) => model.set_rules(node, Some(program)),
+            Self::Pin(key, pin) => model.pin(node, key, pin.clone()),
+        }
+    }
+
+    /// For two of one track.
+    fn is_like(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Given(_, one), Self::Given(_, other)) => one == other,
+            (Self::Session(_, one), Self::Session(_, other)) => one == other,
+            (Self::Rules(one), Self::Rules(other)) => std::ptr::eq(*one, *other),
+            (Self::Pin(_, one), Self::Pin(_, other)) => one == other,
+            _ => false,
+        }
+    }
+}
+
+impl<'w> Script<'w> {
+    /// Adds a key, a session or a node's rules, with the records that changed it, oldest first.
+    pub fn add(
+        &mut self,
+        node: NodeId,
+        first: Edit<'w>,
+        records: impl IntoIterator<Item = (Position, Time, Edit<'w>)>,
+        is_choice: bool,
+    ) {
+        let mut turns = Vec::new();
+        for (position, time, edit) in records {
+            let (origin, is_undoing) = (Origin::Record((node, position)), edit.is_like(&first));
+            turns.push((self.changes.len(), edit));
+            let tracks = vec![self.tracks.len()];
+            self.changes.push(Change { origin, time, is_undoing, is_choice, tracks });
+        }
+        self.tracks.push(Track { node, first, turns, weight: 1 });
+    }
+
+    pub fn add_to(&mut self, group: Group, node: NodeId, first: Edit<'w>, last: Edit<'w>) {
+        let (origin, mut turns) = (Origin::Group(group), Vec::new());
+        if !first.is_like(&last) {
+            let at = self.changes.iter().rposition(|it| it.origin == origin).unwrap_or_else(|| {
+                let (time, is_undoing, is_choice) = (Time(u64::MAX), false, false);
+                self.changes.push(Change { origin, time, is_undoing, is_choice, tracks: vec![] });
+                self.changes.len() - 1
+            });
+            self.changes[at].tracks.push(self.tracks.len());
+            turns.push((at, last));
+        }
+        self.tracks.push(Track { node, first, turns, weight: 1 });
+    }
+
+    pub fn set_up(&self, model: &mut Model, end: End) {
+        for Track { node, first, turns, .. } in &self.tracks {
+            let last = turns.last().filter(|_| end == End::Last);
+            last.map_or(first, |(_, edit)| edit).apply(model, *node);
+        }
+    }
+
+    fn sort(&mut self) {
+        let changes = std::mem::take(&mut self.changes).into_iter().enumerate();
+        let mut places = vec![0; changes.len()];
+        for (old, change) in changes.sorted_by_key(|(_, it)| (it.time, it.origin)) {
+            places[old] = self.changes.len();
+            self.changes.push(change);
+        }
+        self.tracks.iter_mut().flat_map(|it| &mut it.turns).for_each(|it| it.0 = places[it.0]);
+    }
+
+    /// The tracks that have other values with one set undone than with another.
+    fn between<'a>(&'a self, one: &'a Set, other: &'a Set) -> impl Iterator<Item = usize> + 'a {
+        let tracks = one.symmetric_difference(other).flat_map(|at| &self.changes[at].tracks);
+        tracks
+            .copied()
+            .sorted_unstable()
+            .dedup()
+            .filter(|&at| !self.tracks[at].without(one).is_like(self.tracks[at].without(other)))
+    }
+}
+
+impl<'w> Track<'w> {
+    fn without(&self, undone: &Set) -> &Edit<'w> {
+        self.turns.iter().rfind(|it| !undone.contains(it.0)).map_or(&self.first, |it| &it.1)
+    }
+}
+
+impl<'w> Trials<'w> {
+    /// `model` has all that is not in `script`, and has left so much of the budget.
+    pub fn new(
+        model: Model<'w>,
+        script: Script<'w>,
+        start: End,
+        untaken: Vec<Untaken>,
+        (work_left, budget): (u64, u64),
+    ) -> Result<Self, Unfit> {
+        let (bases, late, late_sends) = Default::default();
+        let mut trials =
+            Self { script, bases, untaken, late, late_sends, work_left, budget, reported: budget };
+        let pin = |it: &Untaken, end: End| {
+            Edit::Pin(it.key.clone(), Some(Pin::Always(it.believed[end as usize].clone())))
+        };
+        if trials.untaken.iter().any(|it| it.may_be_late) {
+            trials.find_late(model.clone())?;
+        }
+        let late: BTreeSet<_> = trials.late.values().flatten().collect();
+        for (_, it) in trials.untaken.iter().enumerate().filter(|(at, _)| !late.contains(at)) {
+            trials.script.add_to(
+                Group::Unexplained,
+                it.node,
+                pin(it, End::First),
+                pin(it, End::Last),
+            );
+        }
+        trials.set_out(model, start)?;
+        Ok(trials)
+    }
+
+    pub fn changes(&self) -> &[Change] {
+        &self.script.changes
+    }
+
+    pub fn none(&self) -> Set {
+        Set::with_capacity(self.changes().len())
+    }
+
+    pub fn set_of(&self, members: impl IntoIterator<Item = usize>) -> Set {
+        let mut set = self.none();
+        set.extend(members);
+        set
+    }
+
+    /// All changes to the key of one, oldest first.
+    pub fn of_its_key(&self, change: usize) -> impl DoubleEndedIterator<Item = usize> + '_ {
+        self.script.tracks[self.changes()[change].tracks[0]].turns.iter().map(|it| it.0)
+    }
+
+    /// The resets with which its peers gave a node up.
+    pub fn resets_of(&self, node: NodeId) -> Set {
+        let is_its = |it: &&Track| matches!(it.first, Edit::Session(peer, true) if peer == node);
+        self.set_of(
+            self.script.tracks.iter().filter(is_its).flat_map(|it| &it.turns).map(|it| it.0),
+        )
+    }
+
+    /// The work since this was last called.
+    pub fn spent(&mut self) -> u64 {
+        std::mem::replace(&mut self.reported, self.work_left) - self.work_left
+    }
+
+    pub fn is_half_spent(&self) -> bool {
+        self.work_left < self.budget / 2
+    }
+
+    pub fn spend(&mut self, work: usize) -> Result<(), Unfit> {
+        self.work_left = self.work_left.checked_sub(work as u64).ok_or(Unfit::TooLarge)?;
+        Ok(())
+    }
+
+    /// What `read` sees once the fleet has settled without some changes. The checkpoint is that of
+    /// the state from which the trial set out.
+    pub fn without<T>(
+        &mut self,
+        undone: &Set,
+        read: impl FnOnce(&Model<'w>, Checkpoint) -> T,
+    ) -> Result<T, Unfit> {
+        self.with_edits(undone, &[], read)
+    }
+
+    /// The keys that would have other values without some changes.
+    pub fn differences(&mut self, undone: &Set) -> Result<Vec<(NodeId, Tuple)>, Unfit> {
+        // Both trials must set out from the same state.
+        let [actual, other] = [&self.none(), undone].map(|undone| {
+            self.bases.truncate(1);
+            self.without(undone, |model, checkpoint| model.changes_since(checkpoint))
+        });
+        let mut values = BTreeMap::new();
+        for (end, changes) in [actual?, other?].into_iter().enumerate() {
+            for Changed { node, key, before, after } in changes {
+                values.entry((node, key)).or_insert([before.clone(), before])[end] = after;
+            }
+        }
+        Ok(values.into_iter().filter(|(_, [one, other])| one != other).map(|it| it.0).collect())
+    }
+
+    /// The same as [`Self::without`], with further edits.
+    pub fn with_edits<T>(
+        &mut self,
+        undone: &Set,
+        edits: &[(NodeId, Edit<'w>)],
+        read: impl FnOnce(&Model<'w>, Checkpoint) -> T,
+    ) -> Result<T, Unfit> {
+        let pins = self.late_pins(undone)?;
+        let script = &self.script;
+        let routes =
+            self.bases.iter().map(|base| script.between(&base.undone, undone).collect_vec());
+        let weight = |tracks: &[usize]| tracks.iter().map(|&at| script.tracks[at].weight).sum();
+        let nearest = routes.enumerate().min_by_key(|(_, tracks)| -> u64 { weight(tracks) });
+        let (nearest, tracks) = nearest.ok_or(Unfit::Unlike)?;
+        self.spend(1 + undone.len() / 64 + tracks.len())?;
+
+        let (Base { model, checkpoint, .. }, work) = (&mut self.bases[nearest], self.work_left);
+        for track in tracks.iter().map(|&at| &self.script.tracks[at]) {
+            track.without(undone).apply(model, track.node);
+        }
+        pins.iter().chain(edits).for_each(|(node, edit)| edit.apply(model, *node));
+        let seen = model.settle(&mut self.work_left).map(|()| read(model, *checkpoint));
+        let work = work - self.work_left;
+        if work > HEAVY_WORK && seen.is_ok() && pins.is_empty() && edits.is_empty() {
+            for &at in &tracks {
+                let weight = &mut self.script.tracks[at].weight;
+                *weight = (*weight).max(work / tracks.len() as u64);
+            }
+            if self.bases.len() < MAX_BASES {
+                self.bases.push(Base::new(undone.clone(), self.bases[nearest].model.clone()));
+            }
+        }
+        let Base { model, checkpoint, .. } = &mut self.bases[nearest];
+        model.roll_back(*checkpoint);
+        seen.map_err(|_| Unfit::TooLarge)
+    }
+
+    fn set_out(&mut self, mut model: Model<'w>, start: End) -> Result<(), Unfit> {
+        self.script.sort();
+        self.script.set_up(&mut model, start);
+        model.settle(&mut self.work_left).map_err(|_| Unfit::TooLarge)?;
+        let mut undone = self.none();
+        undone.set_range(.., start == End::First);
+        self.bases = vec![Base::new(undone, model)];
+        self.late_sends.clear();
+        Ok(())
+    }
+
+    /// Finds for each untaken message the latest changes without which its sender gives what the
+    /// receiver believes. One that is late upstream of another is among those that are found first.
+    fn find_late(&mut self, model: Model<'w>) -> Result<(), Unfit> {
+        self.set_out(model, End::Last)?;
+        let (mut undone, mut late) = (self.none(), BTreeMap::<_, Vec<_>>::new());
+        let mut open = self.untaken.iter().positions(|it| it.may_be_late).collect_vec();
+        let records = self.changes().iter().positions(|it| it.place().is_some()).collect_vec();
+        for first in records.into_iter().rev().take(MAX_LATE) {
+            undone.insert(first);
+            let sends = self.sends(&undone)?;
+            let is_found = |at: &mut usize| sends[*at] == self.untaken[*at].believed[1];
+            open.extract_if(.., is_found).for_each(|at| late.entry(first).or_default().push(at));
+            if open.is_empty() {
+                break;
+            }
+        }
+        self.late = late;
+        Ok(())
+    }
+
+    /// Each late belief has what its sender gives with its last changes undone too.
+    fn late_pins(&mut self, undone: &Set) -> Result<Vec<(NodeId, Edit<'w>)>, Unfit> {
+        let (mut pins, records) =
+            (Vec::new(), self.changes().partition_point(|it| it.place().is_some()));
+        for (first, late) in self.late.clone() {
+            let mut earlier = undone.clone();
+            earlier.insert_range(first..records);
+            if earlier != *undone {
+                let sends = self.sends(&earlier)?;
+                pins.extend(late.into_iter().map(|at| {
+                    let Untaken { node, key, .. } = &self.untaken[at];
+                    (*node, Edit::Pin(key.clone(), Some(Pin::Always(sends[at].clone()))))
+                }));
+            }
+        }
+        Ok(pins)
+    }
+
+    /// What the sender of each untaken message gives.
+    fn sends(&mut self, undone: &Set) -> Result<Vec<Option<Tuple>>, Unfit> {
+        if !self.late_sends.contains_key(undone) {
+            self.spend(self.untaken.len())?;
+            let keys = self.untaken.iter().map(|it| (it.key.peer(), it.key.mirrored(it.node)));
+            let keys = keys.collect_vec();
+            let sends = self.without(undone, |model, _| {
+                let sent = |(sender, key): &(NodeId, Tuple)| {
+                    model.get(*sender, key.key()).map(|it| it.mirrored(*sender))
+                };
+                keys.iter().map(sent).collect()
+            })?;
+            self.late_sends.insert(undone.clone(), sends);
+        }
+        Ok(self.late_sends[undone].clone())
+    }
+}
+
+impl<'w> Base<'w> {
+    fn new(undone: Set, mut model: Model<'w>) -> Self {
+        model.commit();
+        Self { undone, checkpoint: model.checkpoint(), model }
+    }
+}
+
+/// The members of `set` that are not in `others`.
+pub(super) fn minus(set: &Set, others: &Set) -> Set {
+    let mut rest = set.clone();
+    rest.difference_with(others);
+    rest
+}

@@ -1,0 +1,244 @@
+//! Which period the trials of a burst cover, and when logs have to check them.
+//!
+//! Trials on the fleet's notes only nominate. Where they add a cause, drop one or end otherwise than
+//! the asked node did, the links that their values rest on are read from the logs, and they run again.
+
+use foldhash::HashSet;
+use inquest_roster::{NodeId, Time};
+use inquest_rules::{Kind, Program, Tuple};
+use itertools::Itertools;
+
+use super::past::{Past, Unfit};
+use super::search::Place;
+use super::trial::{Trial, Tried};
+use super::trials::End;
+use crate::queries::{Period, QUIET_MS, Transition};
+use crate::verdict::graph::{Graph, Trust};
+
+const ONLY_NEAR: &str = "the rules could not be rerun over the whole window, so only changes within 5 s of the key's own were weighed";
+
+/// A send that would have given another value, and that its receiver's log lacks.
+pub(super) struct Missed {
+    pub send: Place,
+    pub receiver: NodeId,
+    /// Whether that log agrees with the sender's, and with what the receiver acknowledged.
+    pub is_true: bool,
+}
+
+/// The trials for one change of one key.
+pub(super) struct Undoing<'w> {
+    node: NodeId,
+    /// The vertex of the burst's last change.
+    under: usize,
+    change: &'w Transition,
+    program: &'w Program,
+    /// From when the causes on its trails were under way.
+    since: Time,
+    /// The whole window, if that is to be tried first.
+    window: Option<Period>,
+    /// Each is tried if the rules do not account for the one before.
+    near: Vec<Period>,
+    /// The first attempt, once it has begun.
+    begun: Option<(Past<'w>, Trial<'w>)>,
+}
+
+impl<'w> Undoing<'w> {
+    /// None if no rules give the key.
+    pub fn new(
+        graph: &mut Graph<'w>,
+        under: usize,
+        change: &'w Transition,
+        period: Period,
+    ) -> Option<Self> {
+        let node = graph.vertices[under].id.node();
+        let program = graph.program_at(node, change.to, Some(under))?;
+        if matches!(program.table(change.keys.table())?.kind, Kind::Input | Kind::Choice) {
+            return None;
+        }
+        let (scope, since) = (graph.question.scope, period.since);
+        let opened = scope.from.minus_ms(1).max(scope.cutoff());
+        let quiet = change.new.period.since;
+        let start = since.min(if scope.is_instant() { quiet } else { quiet.max(opened) });
+        // Until the burst is over, another change can take the place of a cause that is undone.
+        let ends = [change.to.plus_ms(QUIET_MS).min(scope.to), period.until, change.to];
+        let near =
+            ends.into_iter().dedup().map(|until| Period { since: start, until }).collect_vec();
+        let window = Period { since: start.min(opened), until: scope.to };
+        let window = Some(window).filter(|it| change.spans_window && *it != near[0]);
+        Some(Self { node, under, change, program, since, window, near, begun: None })
+    }
+
+    /// Whether the fleet's notes show that the `named` changes are the causes, and no others. Then no
+    /// further log need be read.
+    pub fn is_plain(&mut self, graph: &mut Graph<'w>, named: &HashSet<Place>) -> bool {
+        let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
+        if past.take_notes(graph) != Ok(true) {
+            return false;
+        }
+        let Ok(mut trial) = self.trial(graph, &mut past, End::Last) else { return false };
+        let is_plain = trial.is_plain(named) == Ok(true) && !is_in_doubt(graph, &past, &trial);
+        graph.spend(self.node, trial.trials.spent() as usize);
+        if is_plain {
+            _ = past.finish(graph, Ok(()));
+        } else {
+            self.begun = Some((past, trial));
+        }
+        is_plain
+    }
+
+    /// `named` are the root causes so far. None where the rules cannot be rerun.
+    pub fn weigh(
+        mut self,
+        graph: &mut Graph<'w>,
+        named: &HashSet<Place>,
+    ) -> Option<(Tried, Vec<Missed>)> {
+        if self.change.before == self.change.after {
+            // What could not be read has kept the notes from settling it.
+            self.begun.and_then(|(past, _)| past.finish(graph, Ok(())).ok());
+            return None;
+        }
+        if let Some(window) = self.window {
+            let tried = self.attempt(graph, window, named).ok().flatten();
+            if tried.is_some() || !graph.wanted.is_empty() {
+                return tried;
+            }
+        }
+        let tried =
+            self.near.clone().into_iter().find_map(|it| self.attempt(graph, it, named).ok());
+        match tried {
+            None => graph.could_not_rerun(),
+            Some(Some(_)) if self.window.is_some() => {
+                _ = graph.trails.limits.insert(ONLY_NEAR.into())
+            }
+            Some(_) => {}
+        }
+        tried?
+    }
+
+    fn past(&self, graph: &Graph, period: Period) -> Past<'w> {
+        let mut past =
+            Past::new(graph, self.under, self.program, vec![self.change.keys.clone()], period);
+        if self.change.spans_window {
+            let Period { since, until } = self.near[0];
+            past.focus = Period { since: since.max(self.change.to.minus_ms(QUIET_MS)), until };
+        }
+        past
+    }
+
+    fn trial(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &mut Past<'w>,
+        start: End,
+    ) -> Result<Trial<'w>, Unfit> {
+        if !graph.wanted.is_empty() {
+            return Err(Unfit::Unread);
+        }
+        let names = graph.cluster.latest_program();
+        Trial::new(past.trials(graph, start)?, names, self.node, self.change)
+    }
+
+    fn attempt(
+        &mut self,
+        graph: &mut Graph<'w>,
+        period: Period,
+        named: &HashSet<Place>,
+    ) -> Result<Option<(Tried, Vec<Missed>)>, Unfit> {
+        let (past, trial) = self.begun.take().unzip();
+        let mut past = past.unwrap_or_else(|| self.past(graph, period));
+        let found = self.run(graph, &mut past, trial, named).and_then(|tried| {
+            past.limits.extend(tried.limits.iter().map(|&it| it.to_owned()));
+            let missed = tried.untaken.iter().map(|it| self.missed(graph, &mut past, it));
+            let missed = missed.flatten_ok().try_collect()?;
+            Ok((tried, missed))
+        });
+        past.finish(graph, found)
+    }
+
+    fn run(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &mut Past<'w>,
+        mut begun: Option<Trial<'w>>,
+        named: &HashSet<Place>,
+    ) -> Result<Tried, Unfit> {
+        let asked = (self.node, self.change.keys.clone());
+        if begun.is_none() && !past.take_notes(graph)? {
+            past.read_upstream(graph, asked.clone())?;
+            // A node under other rules can close a loop.
+            past.take_notes(graph)?;
+        }
+        let mut start = End::Last;
+        loop {
+            let mut trial = begun.take().map_or_else(|| self.trial(graph, past, start), Ok)?;
+            let tried = self.judge(graph, past, &mut trial, named);
+            graph.spend(self.node, trial.trials.spent() as usize);
+            let is_news = |it: &Tried| !it.unnamed.is_empty() || !it.bystanders.is_empty();
+            match &tried {
+                Ok(tried) if !is_news(tried) && !is_in_doubt(graph, past, &trial) => {}
+                Ok(_) | Err(Unfit::Unlike) if past.has_notes() => {
+                    let is_first = !past.has_read(&asked);
+                    past.read_upstream(graph, asked.clone())?;
+                    trial.upholders.extend(past.unsealed_neighbours(graph));
+                    if past.check(graph, &trial.upholders)? || is_first {
+                        continue;
+                    }
+                }
+                _ => {}
+            }
+            match tried {
+                Err(Unfit::Unlike) if start == End::Last && !past.is_layered(&asked.1) => {
+                    start = End::First;
+                }
+                tried => return tried,
+            }
+        }
+    }
+
+    fn judge(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &mut Past<'w>,
+        trial: &mut Trial<'w>,
+        named: &HashSet<Place>,
+    ) -> Result<Tried, Unfit> {
+        let [actual, undone] = trial.ends()?;
+        if actual != self.change.after {
+            return Err(Unfit::Unlike);
+        } else if undone != self.change.before {
+            // If a pause held some of the changes up, the others may have given the old value.
+            let courses = past.courses(graph, &(self.node, self.change.keys.clone()))?;
+            if undone.as_ref() != courses.values().next().and_then(|it| it.first.as_ref()) {
+                return Err(Unfit::Unlike);
+            }
+        }
+        trial.weigh(named, self.since)
+    }
+
+    /// Only the receiver says that it had not taken a message, so its log is held against the sender's.
+    fn missed(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &mut Past<'w>,
+        &(receiver, ref key, ref sent): &(NodeId, Tuple, Option<Tuple>),
+    ) -> Result<Option<Missed>, Unfit> {
+        let (sender, until) = (key.peer(), past.period.until);
+        let key = graph.cluster.latest_program().pattern_of_key(key.key()).ok_or(Unfit::Unlike)?;
+        let sends = past.courses(graph, &(sender, key.mirrored(receiver)))?;
+        let last = sends.values().next().and_then(|it| it.turns.last());
+        let last = last.filter(|it| it.tuple.as_ref().map(|it| it.mirrored(sender)) == *sent);
+        let trust = graph.verify_span(receiver, &key, until, until, Some(self.under));
+        let Some(send) = last else { return Ok(None) };
+        let mut receives = past.courses(graph, &(receiver, key))?.values().flat_map(|it| &it.turns);
+        let is_taken = receives.any(|it| it.time >= send.time && it.sent_at >= Some(send.position));
+        let (send, is_true) = ((sender, send.position), trust == Trust::Verified);
+        Ok((!is_taken).then_some(Missed { send, receiver, is_true }))
+    }
+}
+
+/// Whether a node whose notes are missing could alter what the trials gave.
+fn is_in_doubt(graph: &Graph, past: &Past, trial: &Trial) -> bool {
+    let mut senders = trial.upholders.iter().filter_map(|(_, key)| key.peer());
+    senders.any(|sender| past.is_unknown(graph, sender))
+        || !past.unsealed_neighbours(graph).is_empty()
+}
