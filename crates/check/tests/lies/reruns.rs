@@ -121,7 +121,7 @@ fn a_rerun_goes_on_past_a_liar_a_reset_and_a_message_in_flight() {
 }
 
 #[test]
-fn a_message_that_no_rules_account_for_limits_the_rerun_and_says_so() {
+fn a_message_that_no_rules_account_for_stays_as_it_was_logged() {
     let mut stage = voters(2, 1);
     let yes = stage.put(2, "yes(other)");
     stage.wait(7);
@@ -132,7 +132,7 @@ fn a_message_that_no_rules_account_for_limits_the_rerun_and_says_so() {
     stage.wait(2);
     let why = burst(&stage, 0, "won(k)");
     assert_eq!(why.root_causes, [vote]);
-    assert!(matches!(&why.limits[..], [it] if it.starts_with("some messages do not follow")));
+    assert!(why.limits.is_empty() && why.faults.iter().any(|it| it.node == "r-2"), "{why:#?}");
 }
 
 /// By the end, the vote follows from what its sender holds.

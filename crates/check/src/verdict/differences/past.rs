@@ -18,6 +18,7 @@ use inquest_rules::{KeySet, Pattern, Program, Slice, TableId};
 use itertools::Itertools;
 
 use self::links::Link;
+pub(super) use self::links::Upholder;
 use crate::notes::{FleetNotes, NotesQuery, Unknown};
 use crate::queries::{Course, Finding, Loss, Period, TrailFinding, Upgrades};
 use crate::verdict::gaps::GapReason;
@@ -56,9 +57,10 @@ pub(super) struct Past<'w> {
     notes: Vec<Arc<FleetNotes>>,
     /// The nodes whose notes end early, or are missing.
     unknown: BTreeMap<NodeId, Unknown>,
-    /// From the logs: inputs and choices, and beliefs.
+    /// From the logs: inputs and choices, unless it has notes.
     given: BTreeMap<Keys, &'w Courses>,
-    heard: BTreeMap<Keys, &'w Courses>,
+    /// Beliefs, in courses that have the start of the period and its end.
+    heard: BTreeMap<Keys, [&'w Courses; 2]>,
     /// By node: the keys for which all that its rules read has been read from its log.
     read: BTreeMap<NodeId, Arc<KeySet>>,
     /// By receiver and sender.
@@ -126,7 +128,10 @@ impl<'w> Past<'w> {
         let (whole, parts): (Vec<_>, Vec<_>) =
             self.slice().given().into_iter().partition(|keys| keys.prefix().len() == 1);
         let queries = [whole, parts].into_iter().filter(|keys| !keys.is_empty());
-        let notes = queries.map(|keys| graph.fleet_notes(&NotesQuery { keys, since, from, to }));
+        // The first part tells which links were down already.
+        let queries = queries.zip([since, from]);
+        let notes =
+            queries.map(|(keys, since)| graph.fleet_notes(&NotesQuery { keys, since, from, to }));
         let notes: Option<Vec<_>> = notes.collect_vec().into_iter().collect();
         self.notes = notes.filter(|_| graph.wanted.is_empty()).ok_or(Unfit::Unread)?;
         self.unknown = self.notes.iter().flat_map(|it| it.unknown.iter().copied()).collect();
@@ -157,18 +162,28 @@ impl<'w> Past<'w> {
             self.under_any_rules(graph, *node, |it| it.sources_and_choices(*node, keys))?;
         let (mut beliefs, mut named, mut lack) = (Vec::new(), BTreeSet::new(), Ok(()));
         for source in sources.into_iter().map(|source| (*node, source)) {
-            let Ok(courses) = self.courses(graph, &source).inspect_err(|&it| lack = Err(it)) else {
+            let is_belief = source.1.is_message();
+            let is_named_by = !is_belief || self.is_layered(&source.1);
+            if !is_belief && self.has_notes() && !self.is_layered(keys) {
+                continue;
+            }
+            // All that lies between the ends of a hunt is left unread.
+            let Period { since, until } = self.period;
+            let ends = [since, until].map(|time| match is_named_by {
+                true => self.courses(graph, &source),
+                false => self.courses_in(graph, &source, Period { since: time, until: time }),
+            });
+            let [Ok(first), Ok(last)] = ends else {
+                lack = ends[0].and(ends[1]).map(drop);
                 continue;
             };
-            let tuples = courses.values().flat_map(|course| {
-                course.turns.iter().map(|turn| &turn.tuple).chain([&course.first]).flatten()
-            });
-            let is_belief = source.1.is_message();
-            if !is_belief || self.is_layered(&source.1) {
-                named.extend(tuples.flat_map(|tuple| graph.nodes_in(tuple)));
+            for course in last.values().filter(|_| is_named_by) {
+                let tuples = course.turns.iter().map(|turn| &turn.tuple).chain([&course.first]);
+                named.extend(tuples.flatten().flat_map(|tuple| graph.nodes_in(tuple)));
             }
-            let known = if is_belief { &mut self.heard } else { &mut self.given };
-            if known.insert(source.clone(), courses).is_none() && is_belief {
+            if !is_belief {
+                self.given.insert(source, last);
+            } else if self.heard.insert(source.clone(), [first, last]).is_none() {
                 beliefs.push(source.1);
             }
         }
@@ -210,12 +225,17 @@ impl<'w> Past<'w> {
         Ok(())
     }
 
-    pub fn courses(
+    pub fn courses(&mut self, graph: &mut Graph<'w>, keys: &Keys) -> Result<&'w Courses, Unfit> {
+        self.courses_in(graph, keys, self.period)
+    }
+
+    fn courses_in(
         &mut self,
         graph: &mut Graph<'w>,
         (node, keys): &Keys,
+        period: Period,
     ) -> Result<&'w Courses, Unfit> {
-        let query = TrailQuery::Courses(Box::new((keys.clone(), self.period)));
+        let query = TrailQuery::Courses(Box::new((keys.clone(), period)));
         match self.finding(graph, *node, query)? {
             TrailFinding::Courses(courses) => Ok(courses),
             _ => Err(Unfit::Unlike),

@@ -86,9 +86,10 @@ pub(super) struct Untaken {
     pub key: Tuple,
     /// At both ends.
     pub believed: [Option<Tuple>; 2],
-    pub sent: Option<Tuple>,
-    /// Whether it may just be what the sender gave a little earlier.
-    pub may_be_late: bool,
+    pub sent: [Option<Tuple>; 2],
+    pub is_layered: bool,
+    /// One of its two ends is a proven liar.
+    pub is_suspect: bool,
 }
 
 pub(super) struct Trials<'w> {
@@ -117,6 +118,31 @@ impl Change {
         match self.origin {
             Origin::Record(place) => Some(place),
             Origin::Group(_) => None,
+        }
+    }
+}
+
+impl Untaken {
+    /// Whether it may just be what the sender gave a little earlier. Under a loop, that is mostly a
+    /// value that no settled state has.
+    fn may_be_late(&self) -> bool {
+        self.is_layered && self.sent[0] == self.believed[0]
+    }
+
+    fn add_pins(&self, script: &mut Script) {
+        let Self { node, key, believed: [first, last], sent, .. } = self;
+        let pin = |pin| Edit::Pin(key.clone(), pin);
+        if self.is_layered || self.is_suspect || first == last {
+            let [first, last] = [first, last].map(|it| pin(Some(Pin::Always(it.clone()))));
+            return script.add_to(Group::Unexplained, *node, first, last);
+        }
+        // A correct node keeps up with its sender, so it has this only on the way to what that gave.
+        let [at_first, at_last] = [(&sent[0], first), (&sent[1], last)].map(|(sent, believed)| {
+            pin(Some(Pin::While { sent: sent.clone(), believed: believed.clone() }))
+        });
+        match sent[0] == *first && sent[0] != sent[1] {
+            true => script.add(*node, at_last, [], false),
+            false => script.add_to(Group::Unexplained, *node, at_first, at_last),
         }
     }
 }
@@ -223,20 +249,12 @@ impl<'w> Trials<'w> {
         let (bases, late, late_sends) = Default::default();
         let mut trials =
             Self { script, bases, untaken, late, late_sends, work_left, budget, reported: budget };
-        let pin = |it: &Untaken, end: End| {
-            Edit::Pin(it.key.clone(), Some(Pin::Always(it.believed[end as usize].clone())))
-        };
-        if trials.untaken.iter().any(|it| it.may_be_late) {
+        if trials.untaken.iter().any(Untaken::may_be_late) {
             trials.find_late(model.clone())?;
         }
         let late: BTreeSet<_> = trials.late.values().flatten().collect();
         for (_, it) in trials.untaken.iter().enumerate().filter(|(at, _)| !late.contains(at)) {
-            trials.script.add_to(
-                Group::Unexplained,
-                it.node,
-                pin(it, End::First),
-                pin(it, End::Last),
-            );
+            it.add_pins(&mut trials.script);
         }
         trials.set_out(model, start)?;
         Ok(trials)
@@ -259,6 +277,10 @@ impl<'w> Trials<'w> {
     /// All changes to the key of one, oldest first.
     pub fn of_its_key(&self, change: usize) -> impl DoubleEndedIterator<Item = usize> + '_ {
         self.script.tracks[self.changes()[change].tracks[0]].turns.iter().map(|it| it.0)
+    }
+
+    pub fn is_reset(&self, change: usize) -> bool {
+        matches!(self.script.tracks[self.changes()[change].tracks[0]].first, Edit::Session(..))
     }
 
     /// The resets with which its peers gave a node up.
@@ -362,7 +384,7 @@ impl<'w> Trials<'w> {
     fn find_late(&mut self, model: Model<'w>) -> Result<(), Unfit> {
         self.set_out(model, End::Last)?;
         let (mut undone, mut late) = (self.none(), BTreeMap::<_, Vec<_>>::new());
-        let mut open = self.untaken.iter().positions(|it| it.may_be_late).collect_vec();
+        let mut open = self.untaken.iter().positions(Untaken::may_be_late).collect_vec();
         let records = self.changes().iter().positions(|it| it.place().is_some()).collect_vec();
         for first in records.into_iter().rev().take(MAX_LATE) {
             undone.insert(first);

@@ -25,6 +25,9 @@ pub(super) struct Missed {
     pub is_true: bool,
 }
 
+/// What trials add to the causes that are named.
+pub(super) type Outcome = (Tried, Vec<Missed>);
+
 /// The trials for one change of one key.
 pub(super) struct Undoing<'w> {
     node: NodeId,
@@ -39,7 +42,7 @@ pub(super) struct Undoing<'w> {
     /// Each is tried if the rules do not account for the one before.
     near: Vec<Period>,
     /// The first attempt, once it has begun.
-    begun: Option<(Past<'w>, Trial<'w>)>,
+    begun: Option<(Past<'w>, Option<Trial<'w>>)>,
 }
 
 impl<'w> Undoing<'w> {
@@ -68,32 +71,27 @@ impl<'w> Undoing<'w> {
         Some(Self { node, under, change, program, since, window, near, begun: None })
     }
 
-    /// Whether the fleet's notes show that the `named` changes are the causes, and no others. Then no
-    /// further log need be read.
-    pub fn is_plain(&mut self, graph: &mut Graph<'w>, named: &HashSet<Place>) -> bool {
+    /// None unless the fleet's notes show that the `named` changes are the causes, and no others. Then
+    /// no other cause need be sought in the logs.
+    pub fn confirm(&mut self, graph: &mut Graph<'w>, named: &HashSet<Place>) -> Option<Outcome> {
         let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
-        if past.take_notes(graph) != Ok(true) {
-            return false;
+        past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;
+        match self.run(graph, &mut past, None, |trial| trial.confirm(named)) {
+            Ok((_, Some(tried))) => return self.finish(graph, past, Ok(tried)).ok()?,
+            ran => self.begun = Some((past, ran.ok().map(|(trial, _)| trial))),
         }
-        let Ok(mut trial) = self.trial(graph, &mut past, End::Last) else { return false };
-        let is_plain = trial.is_plain(named) == Ok(true) && !is_in_doubt(graph, &past, &trial);
-        graph.spend(self.node, trial.trials.spent() as usize);
-        if is_plain {
-            _ = past.finish(graph, Ok(()));
-        } else {
-            self.begun = Some((past, trial));
-        }
-        is_plain
+        None
+    }
+
+    /// Whether its trials account for the change, and cover every input of the fleet.
+    pub fn covers_fleet(&self) -> bool {
+        matches!(self.begun, Some((_, Some(_)))) && self.change.before != self.change.after
     }
 
     /// `named` are the root causes so far. None where the rules cannot be rerun.
-    pub fn weigh(
-        mut self,
-        graph: &mut Graph<'w>,
-        named: &HashSet<Place>,
-    ) -> Option<(Tried, Vec<Missed>)> {
+    pub fn weigh(mut self, graph: &mut Graph<'w>, named: &HashSet<Place>) -> Option<Outcome> {
         if self.change.before == self.change.after {
-            // What could not be read has kept the notes from settling it.
+            // What could not be read may have kept the notes from settling it.
             self.begun.and_then(|(past, _)| past.finish(graph, Ok(())).ok());
             return None;
         }
@@ -143,76 +141,89 @@ impl<'w> Undoing<'w> {
         graph: &mut Graph<'w>,
         period: Period,
         named: &HashSet<Place>,
-    ) -> Result<Option<(Tried, Vec<Missed>)>, Unfit> {
-        let (past, trial) = self.begun.take().unzip();
-        let mut past = past.unwrap_or_else(|| self.past(graph, period));
-        let found = self.run(graph, &mut past, trial, named).and_then(|tried| {
-            past.limits.extend(tried.limits.iter().map(|&it| it.to_owned()));
-            let missed = tried.untaken.iter().map(|it| self.missed(graph, &mut past, it));
-            let missed = missed.flatten_ok().try_collect()?;
-            Ok((tried, missed))
-        });
-        past.finish(graph, found)
+    ) -> Result<Option<Outcome>, Unfit> {
+        let (mut past, trial) =
+            self.begun.take().unwrap_or_else(|| (self.past(graph, period), None));
+        let weigh = |trial: &mut Trial| trial.weigh(named, self.since).map(Some);
+        let ran =
+            self.read(graph, &mut past).and_then(|()| self.run(graph, &mut past, trial, weigh));
+        self.finish(graph, past, ran.and_then(|(_, tried)| tried.ok_or(Unfit::Unlike)))
     }
 
+    fn read(&self, graph: &mut Graph<'w>, past: &mut Past<'w>) -> Result<(), Unfit> {
+        if !past.has_notes() && !past.take_notes(graph)? {
+            past.read_upstream(graph, (self.node, self.change.keys.clone()))?;
+            // A node under other rules can close a loop.
+            past.take_notes(graph)?;
+        }
+        Ok(())
+    }
+
+    /// What `weigh` makes of trials that end as the asked node did, once logs have checked all that
+    /// they need to.
     fn run(
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
         mut begun: Option<Trial<'w>>,
-        named: &HashSet<Place>,
-    ) -> Result<Tried, Unfit> {
-        let asked = (self.node, self.change.keys.clone());
-        if begun.is_none() && !past.take_notes(graph)? {
-            past.read_upstream(graph, asked.clone())?;
-            // A node under other rules can close a loop.
-            past.take_notes(graph)?;
-        }
-        let mut start = End::Last;
+        weigh: impl Fn(&mut Trial) -> Result<Option<Tried>, Unfit>,
+    ) -> Result<(Trial<'w>, Option<Tried>), Unfit> {
+        let (asked, mut start) = ((self.node, self.change.keys.clone()), End::Last);
         loop {
             let mut trial = begun.take().map_or_else(|| self.trial(graph, past, start), Ok)?;
-            let tried = self.judge(graph, past, &mut trial, named);
+            let tried = self.compare_ends(graph, past, &mut trial).and_then(|()| weigh(&mut trial));
             graph.spend(self.node, trial.trials.spent() as usize);
             let is_news = |it: &Tried| !it.unnamed.is_empty() || !it.bystanders.is_empty();
-            match &tried {
-                Ok(tried) if !is_news(tried) && !is_in_doubt(graph, past, &trial) => {}
-                Ok(_) | Err(Unfit::Unlike) if past.has_notes() => {
-                    let is_first = !past.has_read(&asked);
-                    past.read_upstream(graph, asked.clone())?;
-                    trial.upholders.extend(past.unsealed_neighbours(graph));
-                    if past.check(graph, &trial.upholders)? || is_first {
-                        continue;
-                    }
-                }
-                _ => {}
+            let needs_logs = match &tried {
+                Ok(Some(tried)) => is_news(tried) || is_in_doubt(graph, past, &trial),
+                Ok(None) => false,
+                Err(unfit) => *unfit == Unfit::Unlike,
+            };
+            if needs_logs && past.has_notes() && past.check(graph, &asked, &trial.upholders)? {
+                continue;
             }
             match tried {
                 Err(Unfit::Unlike) if start == End::Last && !past.is_layered(&asked.1) => {
                     start = End::First;
                 }
-                tried => return tried,
+                tried => return Ok((trial, tried?)),
             }
         }
     }
 
-    fn judge(
+    fn compare_ends(
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
         trial: &mut Trial<'w>,
-        named: &HashSet<Place>,
-    ) -> Result<Tried, Unfit> {
-        let [actual, undone] = trial.ends()?;
+    ) -> Result<(), Unfit> {
+        let ([actual, undone], asked) = (trial.ends()?, (self.node, self.change.keys.clone()));
         if actual != self.change.after {
             return Err(Unfit::Unlike);
-        } else if undone != self.change.before {
-            // If a pause held some of the changes up, the others may have given the old value.
-            let courses = past.courses(graph, &(self.node, self.change.keys.clone()))?;
-            if undone.as_ref() != courses.values().next().and_then(|it| it.first.as_ref()) {
-                return Err(Unfit::Unlike);
-            }
+        } else if undone == self.change.before {
+            return Ok(());
+        } else if !past.has_read(&asked) {
+            return Err(Unfit::Unlike);
         }
-        trial.weigh(named, self.since)
+        // If a pause held some of the changes up, the others may have given the old value.
+        let at_start =
+            past.courses(graph, &asked)?.values().next().and_then(|it| it.first.as_ref());
+        (undone.as_ref() == at_start).then_some(()).ok_or(Unfit::Unlike)
+    }
+
+    fn finish(
+        &self,
+        graph: &mut Graph<'w>,
+        mut past: Past<'w>,
+        tried: Result<Tried, Unfit>,
+    ) -> Result<Option<Outcome>, Unfit> {
+        let outcome = tried.and_then(|tried| {
+            past.limits.extend(tried.limits.iter().map(|&it| it.to_owned()));
+            let missed = tried.untaken.iter().map(|it| self.missed(graph, &mut past, it));
+            let missed = missed.collect_vec().into_iter().flatten_ok().try_collect()?;
+            Ok((tried, missed))
+        });
+        past.finish(graph, outcome)
     }
 
     /// Only the receiver says that it had not taken a message, so its log is held against the sender's.
@@ -238,7 +249,7 @@ impl<'w> Undoing<'w> {
 
 /// Whether a node whose notes are missing could alter what the trials gave.
 fn is_in_doubt(graph: &Graph, past: &Past, trial: &Trial) -> bool {
-    let mut senders = trial.upholders.iter().filter_map(|(_, key)| key.peer());
+    let mut senders = trial.upholders.iter().map(|it| it.belief.peer());
     senders.any(|sender| past.is_unknown(graph, sender))
         || !past.unsealed_neighbours(graph).is_empty()
 }

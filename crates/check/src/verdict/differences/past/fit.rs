@@ -96,14 +96,19 @@ impl<'w> Past<'w> {
         let (sessions, budget) = (self.sessions(), graph.verifier.max_tried as u64);
         let (mut script, mut work) = (self.script(graph, &sessions), budget);
         let mut beliefs = BTreeMap::<At, Belief>::new();
-        for ((node, _), courses) in &self.heard {
-            for (key, Course { first, turns }) in *courses {
+        for ((node, _), [at_first, at_last]) in &self.heard {
+            for key in at_first.keys().merge(at_last.keys()).dedup() {
+                let (first, course) = (at_first.get(key), at_last.get(key));
                 let key = Tuple::new(key, &[]);
                 let down = sessions.get(&(*node, key.peer())).filter(|it| !it.is_up);
                 let reset = down.and_then(|it| it.reset).map_or(Position::MAX, |it| it.0);
-                let last = turns.iter().rfind(|turn| turn.position < reset);
-                let logged = [first.as_ref(), last.map_or(first, |turn| &turn.tuple).as_ref()];
-                let belief = Belief { logged, has_turned: !turns.is_empty(), ..Belief::default() };
+                let last = course.and_then(|Course { first, turns }| {
+                    let last = turns.iter().rfind(|turn| turn.position < reset);
+                    last.map_or(first, |turn| &turn.tuple).as_ref()
+                });
+                let logged = [first.and_then(|it| it.first.as_ref()), last];
+                let has_turned = logged[0] != last || course.is_some_and(|it| !it.turns.is_empty());
+                let belief = Belief { logged, has_turned, ..Belief::default() };
                 beliefs.insert((*node, key), belief);
             }
         }
@@ -128,7 +133,7 @@ impl<'w> Past<'w> {
         for ((node, key), belief) in beliefs {
             model.pin(node, &key, None);
             let is_down = sessions.get(&(node, key.peer())).is_some_and(|it| !it.is_up);
-            untaken.extend(self.account_for(&mut script, (node, key), belief, is_down));
+            untaken.extend(self.account_for(graph, &mut script, (node, key), belief, is_down));
         }
         Trials::new(model, script, start, untaken, (work, budget))
     }
@@ -192,7 +197,6 @@ impl<'w> Past<'w> {
         const UP: Session = Session { was_up: true, is_up: true, reset: None };
         const DOWN: Session = Session { was_up: false, is_up: false, reset: None };
         let mut sessions = BTreeMap::new();
-        // Each part has the same resets.
         for notes in self.notes.iter().take(1) {
             for noted in &notes.earlier {
                 if let Note::Reset { peer, .. } = noted.what {
@@ -252,13 +256,14 @@ impl<'w> Past<'w> {
     /// Adds the pins that a belief needs. Returns it if its sender gave something else at the end.
     fn account_for(
         &self,
+        graph: &Graph,
         script: &mut Script<'w>,
         (node, key): At,
         belief: Belief<'w>,
         is_down: bool,
     ) -> Option<Untaken> {
         let ([first, last], sender) = (belief.logged, key.peer());
-        let [sent_first, sent_last] = belief.sent;
+        let [sent_first, sent_last] = &belief.sent;
         let link = self.links.get(&(node, sender));
         let is_read =
             self.read.get(&sender).is_some_and(|it| it.contains(key.mirrored(node).key()));
@@ -267,15 +272,13 @@ impl<'w> Past<'w> {
         let is_untaken = is_followed && sent_last.as_ref() != last && !is_down;
         let began_alike = sent_first.as_ref() == first;
         if is_untaken && is_read {
-            let [first, last] = [first, last].map(Option::<&Tuple>::cloned);
-            let may_be_late =
-                began_alike && !Program::is_recursive_among(&self.programs, key.table());
             return Some(Untaken {
+                believed: [first.cloned(), last.cloned()],
+                sent: belief.sent,
+                is_layered: !Program::is_recursive_among(&self.programs, key.table()),
+                is_suspect: graph.has_lied(node) || graph.has_lied(sender),
                 node,
                 key,
-                believed: [first, last],
-                sent: sent_last,
-                may_be_late,
             });
         } else if is_followed && !is_untaken && began_alike {
             return None;

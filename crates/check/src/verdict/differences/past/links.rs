@@ -2,7 +2,8 @@
 
 use inquest_log::{Key, Record};
 use inquest_roster::NodeId;
-use inquest_rules::{Pattern, Tuple};
+use inquest_rules::Tuple;
+use itertools::Itertools;
 
 use super::{Keys, Past, Unfit};
 use crate::TrailQuery;
@@ -12,6 +13,14 @@ use crate::verdict::graph::Graph;
 
 /// How long after the end of its sealed log a node may have stopped.
 const UNSEALED_MS: u64 = 2_000;
+
+/// A belief on which the value of some trial rested.
+pub(in crate::verdict::differences) struct Upholder {
+    pub receiver: NodeId,
+    pub belief: Tuple,
+    /// Its sender gave something else.
+    pub is_pinned: bool,
+}
 
 pub(super) struct Link<'w> {
     /// The reset of the period that left it without a session, unless that can make no difference.
@@ -38,23 +47,37 @@ impl<'w> Past<'w> {
         Ok(self.links[&(receiver, sender)].is_followed)
     }
 
-    /// Holds against the logs the links on which a trial's value rested, each given as a receiver's
-    /// key. Returns whether that has read anything new.
-    pub fn check(&mut self, graph: &mut Graph<'w>, beliefs: &[Keys]) -> Result<bool, Unfit> {
+    /// Reads from the logs what the `asked` keys rest on at their node, and at both ends of the links
+    /// that have upheld them. Returns whether any of that is new.
+    pub fn check(
+        &mut self,
+        graph: &mut Graph<'w>,
+        asked: &Keys,
+        upholders: &[Upholder],
+    ) -> Result<bool, Unfit> {
         let known = |it: &Self| (it.heard.len(), it.given.len(), it.links.len(), it.read.len());
-        let before = known(self);
-        for (receiver, key) in beliefs {
-            let Some(sender) = key.peer() else { continue };
-            // Behind a link that is down, a node that cannot be read is no gap.
-            if self.is_unknown(graph, *receiver) {
-                continue;
+        let (before, names) = (known(self), graph.cluster.latest_program());
+        let has_read = self.read_upstream(graph, asked.clone());
+        let mut beliefs = self.unsealed_neighbours(graph);
+        for Upholder { receiver, belief, is_pinned } in upholders {
+            let Some(key) = names.pattern_of_key(belief.key()) else { continue };
+            // A message with a path tells where to look next, which saves a trial for each hop.
+            let path = if *is_pinned { graph.nodes_in(belief) } else { Vec::new() };
+            for node in path.into_iter().filter(|&it| !self.is_unknown(graph, it)).collect_vec() {
+                self.read_upstream(graph, (node, key.mirrored(*receiver))).ok();
             }
-            let is_heard = self.hears(graph, *receiver, sender)?;
-            if is_heard || !self.is_unknown(graph, sender) {
-                self.read_upstream(graph, (sender, key.mirrored(*receiver)))?;
+            beliefs.push((*receiver, key));
+        }
+        for (receiver, key) in beliefs {
+            let Some(sender) = key.peer().filter(|_| !self.is_unknown(graph, receiver)) else {
+                continue;
+            };
+            // Behind a link that is down, a node that cannot be read is no gap.
+            if self.hears(graph, receiver, sender)? || !self.is_unknown(graph, sender) {
+                self.read_upstream(graph, (sender, key.mirrored(receiver)))?;
             }
         }
-        Ok(known(self) != before)
+        has_read.map(|()| known(self) != before || !graph.wanted.is_empty())
     }
 
     /// The peers that the asked node's inputs name, and whose logs end before the period. Nothing
@@ -122,14 +145,20 @@ impl<'w> Past<'w> {
 
     /// Whether a node believed anything that matters from a peer in the period.
     fn was_heard(&mut self, graph: &mut Graph<'w>, node: NodeId, peer: NodeId) -> bool {
-        let is_from_peer = |key: &Key| Tuple::new(key, &[]).peer() == peer;
-        let beliefs: Vec<Pattern> = match self.has_notes() {
-            true => self.slice().messages(),
-            false => self.heard.keys().filter(|it| it.0 == node).map(|it| it.1.clone()).collect(),
-        };
-        beliefs.into_iter().any(|keys| {
-            self.courses(graph, &(node, keys)).is_ok_and(|it| it.keys().any(is_from_peer))
-        })
+        if !self.has_notes() {
+            let is_from_peer = |key: &Key| Tuple::new(key, &[]).peer() == peer;
+            let mut heard = self.heard.iter().filter(|(keys, _)| keys.0 == node);
+            return heard.any(|(_, [_, courses])| courses.keys().any(is_from_peer));
+        }
+        let mut was_heard = false;
+        for keys in self.slice().messages().iter().map(|it| (node, it.with_peer(peer))) {
+            if let Some(courses) = self.courses(graph, &keys).ok().filter(|it| !it.is_empty()) {
+                // It also has what stood just before a reset.
+                self.heard.insert(keys, [courses; 2]);
+                was_heard = true;
+            }
+        }
+        was_heard
     }
 
     /// A node that was down must count the same before and after it has come back and sealed more.
