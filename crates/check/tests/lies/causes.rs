@@ -281,18 +281,17 @@ fn a_change_that_only_echoes_round_a_loop_is_no_cause() {
 }
 
 #[test]
-fn a_search_that_skips_passing_offers_says_so() {
-    for (offers, limits) in [(10, 0), (70, 1)] {
-        let mut stage = quiet(&LINE);
+fn many_passing_offers_hide_no_cause() {
+    for offers in [10, 70] {
+        let (mut stage, mut last) = (quiet(&LINE), 0);
         for cost in 2..offers {
-            stage.put(1, &format!("link(r-0, {cost})"));
+            last = stage.put(1, &format!("link(r-0, {cost})"));
             stage.settle();
         }
         stage.wait(1);
         let answer = burst(&stage, 2, ROUTE);
-        assert!(answer.is_clean(), "{answer:#?}");
-        assert_eq!(answer.limits.len(), limits, "{:?}", answer.limits);
-        assert!(answer.limits.iter().all(|it| it.starts_with("r-2 heard over 64 passing offers")));
+        assert!(answer.is_clean() && answer.limits.is_empty(), "{answer:#?}");
+        assert_eq!(answer.root_causes[0], format!("r-1@{last}"));
     }
 }
 
