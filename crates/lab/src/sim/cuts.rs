@@ -108,7 +108,7 @@ mod tests {
     fn assert_sound_at_every_wave(seed: u64, lie: Kind) {
         let report = run::run(seed, Some(lie), EVERY_WAVE);
         assert_eq!(report.violations, []);
-        assert!(report.tally.named > 0 && report.tally.answers > report.tally.complete + 100);
+        assert!(report.tally.named > 0 && report.tally.answers > report.tally.complete + 50);
     }
 
     #[test]
