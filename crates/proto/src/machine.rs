@@ -85,7 +85,7 @@ pub enum Input {
     WantSeal,
     /// From the owner machine, for the witness.
     Seal(Certified),
-    /// From the owner machine, for the witness: a seal has this incarnation, so the node records.
+    /// From the owner machine, for the witness and the notary: a seal has this incarnation, so the node records.
     Announced(inquest_roster::Incarnation),
     /// From the notary, for the owner: the log has left a branch of this time that the node saw sealed.
     RolledBack(LostSpan),
@@ -102,7 +102,8 @@ impl Input {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
             Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
-            Self::Seal(_) | Self::Announced(_) | Self::OwnRow(_) => &[Role::Witness],
+            Self::Seal(_) | Self::OwnRow(_) => &[Role::Witness],
+            Self::Announced(_) => &[Role::Witness, Role::Notary],
             Self::Grown(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),
         }

@@ -39,6 +39,10 @@ impl Circle {
         self.lots.some(self.members.make_contiguous(), count)
     }
 
+    pub fn nonce(&mut self) -> u64 {
+        self.lots.draw()
+    }
+
     /// The members have not given what the node waits for.
     pub fn failed(&mut self, now: Time, notaries: &[NodeId]) {
         if *self.turn_at.get_or_insert(now.plus_ms(TURN_MS)) <= now {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal, SealedLoss};
 use inquest_log::{Extension, Head};
-use inquest_roster::{NodeId, Rosters, Signed, Signer, Time};
+use inquest_roster::{Incarnation, NodeId, Rosters, Signed, Signer, Time};
 
 use crate::circle::{CIRCLE, Circle};
+use crate::continuity::Inquiry;
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, takes_loss};
 use crate::lots::Lots;
-use crate::{Admission, Holding, Message, Report};
+use crate::{Admission, Holding, Message, Milestone, Report};
 
 /// Reports to two notaries drawn by lot. If seals go by without its head, it reports to its whole
 /// [`Circle`] for a while, so that one of them is correct, and then settles on a pair of them that has answered.
@@ -45,6 +46,9 @@ pub struct Reporter {
     losses: Vec<SealedLoss>,
     /// When to tell the notaries again of those that the row lacks.
     admit_at: Option<Time>,
+    /// The last one, with the incarnation that marked it if that was of this process.
+    milestone: Option<(Milestone, Option<Incarnation>)>,
+    inquiry: Option<Inquiry>,
 }
 
 #[derive(Debug)]
@@ -63,6 +67,8 @@ const SETTLE_MS: u64 = 20_000;
 /// How many are asked for an excerpt when the usual one is silent.
 const INFORMANTS: usize = 4;
 const MAX_UNSEALED: usize = 64;
+/// In seals. Each costs a write.
+const MILESTONE_EVERY: u64 = 2;
 /// A certificate of more signatures than this is checked only for every second seal.
 const MAX_SIGNATURES_EACH_SEAL: usize = 100;
 
@@ -88,6 +94,8 @@ impl Reporter {
             fetch_at: None,
             losses: Vec::new(),
             admit_at: None,
+            milestone: None,
+            inquiry: None,
         }
     }
 
@@ -134,6 +142,32 @@ impl Reporter {
         self.unsealed_losses().next().is_some()
     }
 
+    /// Takes the last head that the node has signed, while it records. See [`Milestone`].
+    pub fn mark(&mut self, tail: &Signed<Head>, out: &mut Vec<ReporterOutput>) {
+        let Some(seen) = self.latest.as_ref().map(|it| &it.header) else { return };
+        let is_recent = self.milestone.is_some_and(|(last, by)| {
+            by == Some(tail.incarnation) && last.height.abs_diff(seen.height) < MILESTONE_EVERY
+        });
+        if !is_recent {
+            let milestone = Milestone::new(seen, tail.body);
+            self.milestone = Some((milestone, Some(tail.incarnation)));
+            out.push(ReporterOutput::Send(self.signer.node, Message::Mark(Box::new(milestone))));
+        }
+    }
+
+    /// Whether a starting node's log is known to have every confirmed write. `has` says which heads are
+    /// in it. The first call begins to ask the notaries.
+    pub fn clears(&mut self, now: Time, has: impl Fn(&Head) -> bool) -> bool {
+        let Some((milestone, _)) = self.milestone else { return false };
+        let begin = || Inquiry::new(milestone, self.circle.nonce(), now);
+        self.inquiry.get_or_insert_with(begin).clears(&self.rosters, has)
+    }
+
+    /// Its answers hold only for the start that asked.
+    pub fn end_inquiry(&mut self) {
+        self.inquiry = None;
+    }
+
     /// Asks notaries, until one gives it, for a whole seal at least as new as the last `Sealed`.
     pub fn fetch_seal(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
         self.fetch_at.get_or_insert(now);
@@ -154,6 +188,14 @@ impl Reporter {
             }
             Message::Seal(seal) if self.rosters.duties().is_notary(from) => self.seal(seal, out),
             Message::Floor(time) if from == self.signer.node => self.floor = time,
+            Message::Marked(milestone) if from == self.signer.node => {
+                self.milestone.get_or_insert((*milestone, None));
+            }
+            Message::Longest { nonce, roster_version, head } => {
+                if let Some(inquiry) = &mut self.inquiry {
+                    inquiry.hear(now, from, nonce, (roster_version, head));
+                }
+            }
             _ => {}
         }
         self.tick(now, out);
@@ -172,6 +214,12 @@ impl Reporter {
             self.ask_by = now.plus_ms(self.intervals().repeat_ms());
         }
         self.send_admission(now, out);
+        let repeat_ms = self.intervals().repeat_ms();
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.ask_at <= now) {
+            inquiry.ask_at = now.plus_ms(repeat_ms);
+            let questions = inquiry.questions(self.circle.some(CIRCLE), &self.rosters);
+            out.extend(questions.into_iter().map(|(to, ask)| ReporterOutput::Send(to, ask)));
+        }
         if self.send_at.is_some_and(|at| at <= now) {
             self.send(now, out);
         }
@@ -184,7 +232,9 @@ impl Reporter {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        [Some(self.ask_by), self.send_at, self.fetch_at, self.admit_at].into_iter().flatten().min()
+        let inquiry = self.inquiry.as_ref().map(|it| it.ask_at);
+        let timers = [Some(self.ask_by), self.send_at, self.fetch_at, self.admit_at, inquiry];
+        timers.into_iter().flatten().min()
     }
 
     pub fn set_rosters(&mut self, rosters: Rosters) {

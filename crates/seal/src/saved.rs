@@ -12,7 +12,7 @@ use inquest_roster::{Rosters, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Changes, Ledger, Tip, hash_changes};
-use crate::{Conflict, Quorum, Rollback};
+use crate::{Conflict, Milestone, Quorum, Rollback};
 
 /// What a notary has saved: the last [`Save::Base`], and each [`Save::Append`] since.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +45,7 @@ pub(crate) enum Entry {
     Conflict(Arc<Conflict>),
     /// An era, and a seal that its survey has missed.
     Late(u32, Arc<Excerpt>),
+    Milestone(Milestone),
 }
 
 pub(crate) struct Loaded {
@@ -102,6 +103,7 @@ impl Loaded {
             Entry::Seen(_) | Entry::Rollback(_) | Entry::Conflict(_) | Entry::Late(..) => {
                 self.remembered.push(entry)
             }
+            Entry::Milestone(_) => self.remembered.push(entry),
             Entry::LastRow(_) => {}
             _ if !follows_tip => {}
             Entry::Skipped(to) => self.skipped = Some(to),

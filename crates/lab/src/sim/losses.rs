@@ -15,6 +15,7 @@ mod rebuilt;
 mod remnants;
 mod replaced;
 mod restored;
+mod silent;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

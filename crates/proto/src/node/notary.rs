@@ -121,6 +121,7 @@ impl NotaryMachine {
                 running.notary.receive(now, from, message, &mut said)
             }
             Input::Cluster(cluster) => running.notary.set_rosters(cluster.rosters().clone()),
+            Input::Announced(incarnation) => running.notary.note_incarnation(incarnation),
             Input::Timer => {
                 running.notary.tick(now, &mut said);
                 while running.advance_write(now, self.aside, self.boot, &mut said)? {}

@@ -305,6 +305,11 @@ impl Owner {
     /// Passes on what each part has to say to the others.
     fn settle(&mut self, now: Now, out: &mut Vec<Output>) -> io::Result<()> {
         self.hear_reporter(now, out);
+        match &mut self.stage {
+            Stage::CatchingUp(recovery) => recovery
+                .excuse_silent_witnesses(now.steady, |has| self.reporter.clears(now.steady, has)),
+            _ => self.reporter.end_inquiry(),
+        }
         if let Some((resume, remnants)) = self.finish_recovery(now)? {
             let (signer, cluster) =
                 (self.credentials.fresh_signer(), self.credentials.cluster.clone());
@@ -418,6 +423,9 @@ impl Owner {
                     }
                     self.sealed(now, header.time, row.as_ref(), out);
                     self.seal = Some((*header, row));
+                    if let Some(tail) = self.stage.recorder().and_then(|_| self.store.head()) {
+                        self.reporter.mark(&tail, &mut self.reporter_outputs);
+                    }
                 }
             }
         }

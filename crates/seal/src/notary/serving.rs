@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_roster::{NodeId, Signed};
 
 use super::Notary;
-use crate::{Admission, Message, Report};
+use crate::{Admission, Message, Milestone, Report};
 
 const MAX_REPORTS_PER_MESSAGE: usize = 64;
 
@@ -61,6 +61,13 @@ impl Notary {
     pub(super) fn on_ask_seal(&mut self, from: NodeId, after: u64) {
         if let Some(seal) = self.latest().filter(|seal| seal.header.height > after) {
             self.send(from, Message::Seal(seal.clone()));
+        }
+    }
+
+    pub(super) fn on_ask_longest(&mut self, from: NodeId, nonce: u64, since: &Milestone) {
+        if let Some(head) = self.recollection.longest_since(from, since) {
+            let roster_version = self.rosters.latest().version;
+            self.send(from, Message::Longest { nonce, roster_version, head });
         }
     }
 

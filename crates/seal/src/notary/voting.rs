@@ -214,6 +214,11 @@ impl Notary {
                 continue;
             };
             let (height, round) = (&self.height, &self.height.round);
+            match height.checked.as_ref().filter(|(checked, _)| *checked == header) {
+                _ if phase == Phase::Prevote => {}
+                Some((_, draft)) => self.recollection.precommitted(height.number, &draft.table),
+                None => self.recollection.forget(),
+            }
             self.halting.first_vote.get_or_insert(height.number);
             let signer = Signer { roster_version: height.roster_version, ..self.signer.clone() };
             let vote = Vote { height: height.number, round: round.number, phase, header };

@@ -1,0 +1,210 @@
+//! Shows a starting node that the notaries have forgotten no seal of its log, so that it need not hear
+//! every witness.
+//!
+//! A node that records saves a [`Milestone`] every few seals: a seal that it has seen, and its log's head
+//! at that moment. After a start it asks the notaries about the last one on its disk, however old that is.
+//! A notary answers only from the memory of its process, and only if:
+//!
+//! - it has followed that seal, and the seal had a head of the notary's own present process. So the
+//!   process is older than the seal, whatever the clocks say and whoever repeats old messages;
+//! - every table that it has precommitted or followed since has the same incarnation of the node.
+//!
+//! It then gives the longest head of that incarnation in any of those tables.
+//!
+//! Every confirmed write is in the milestone's head, or was signed after the milestone's seal existed. In
+//! the second case a quorum has precommitted it since. If more notaries answer than a quorum leaves out,
+//! plus the liars, one of them is correct and was in that quorum. So a log that has the milestone's head
+//! and all of theirs has every confirmed write. No disk and no clock is trusted.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use inquest_check::seal::{Header, Table};
+use inquest_log::Head;
+use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::Message;
+
+/// About 18 hours of seals.
+const MAX_HEADERS: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    pub(crate) height: u64,
+    header: Hash,
+    /// Whose notaries sign the seal after it.
+    roster_version: u32,
+    /// All that the node had signed when it saw that seal.
+    head: Head,
+}
+
+/// What one process of a notary has seen of the seals. It is never saved.
+#[derive(Default)]
+pub(crate) struct Recollection {
+    /// Under which this process writes its own log.
+    pub incarnation: Option<Incarnation>,
+    /// The seals that are younger than this process, by ascending height.
+    headers: VecDeque<(u64, Hash)>,
+    runs: BTreeMap<NodeId, Run>,
+}
+
+/// The incarnation that a node's row had last.
+struct Run {
+    incarnation: Incarnation,
+    /// No table from this height on had another.
+    since: u64,
+    longest: Head,
+}
+
+/// A starting node's questions to the notaries, and their answers.
+pub(crate) struct Inquiry {
+    milestone: Milestone,
+    nonce: u64,
+    /// With the latest roster version of each notary.
+    answers: BTreeMap<NodeId, (u32, Head)>,
+    pub ask_at: Time,
+}
+
+impl Milestone {
+    pub(crate) fn new(seen: &Header, head: Head) -> Self {
+        let (height, roster_version) = (seen.height, seen.next_roster_version);
+        Self { height, header: seen.hash(), roster_version, head }
+    }
+}
+
+impl Recollection {
+    pub fn precommitted(&mut self, height: u64, table: &Table) {
+        for head in table.rows().map(|row| &row.head) {
+            let new = Run { incarnation: head.incarnation, since: height, longest: head.body };
+            let run = self.runs.entry(head.signer).or_insert(Run { ..new });
+            if run.incarnation != head.incarnation {
+                *run = Run { since: height.max(run.since.saturating_add(1)), ..new };
+            } else if run.longest.blocks < head.body.blocks {
+                run.longest = head.body;
+            }
+        }
+    }
+
+    pub fn followed(&mut self, me: NodeId, header: &Header, table: &Table) {
+        self.precommitted(header.height, table);
+        if table.row(me).is_some_and(|row| Some(row.head.incarnation) == self.incarnation) {
+            self.headers.push_back((header.height, header.hash()));
+            self.headers.drain(..self.headers.len().saturating_sub(MAX_HEADERS));
+        }
+    }
+
+    /// The notary no longer knows all that it has precommitted.
+    pub fn forget(&mut self) {
+        *self = Self { incarnation: self.incarnation, ..Self::default() };
+    }
+
+    pub fn longest_since(&self, node: NodeId, milestone: &Milestone) -> Option<Head> {
+        self.headers.binary_search(&(milestone.height, milestone.header)).ok()?;
+        self.runs.get(&node).filter(|run| run.since <= milestone.height).map(|run| run.longest)
+    }
+}
+
+impl Inquiry {
+    pub fn new(milestone: Milestone, nonce: u64, now: Time) -> Self {
+        Self { milestone, nonce, answers: BTreeMap::new(), ask_at: now }
+    }
+
+    /// After a cold start nobody can answer, so the rest are asked only once one of `first` has.
+    pub fn questions(&self, first: Vec<NodeId>, rosters: &Rosters) -> Vec<(NodeId, Message)> {
+        let mut asked = first;
+        if !self.answers.is_empty() {
+            asked = rosters.duties().notaries().to_vec();
+        }
+        asked.retain(|notary| !self.answers.contains_key(notary));
+        let ask = Message::AskLongest { nonce: self.nonce, since: Box::new(self.milestone) };
+        asked.into_iter().map(|notary| (notary, ask.clone())).collect()
+    }
+
+    pub fn hear(&mut self, now: Time, notary: NodeId, nonce: u64, answer: (u32, Head)) {
+        if nonce == self.nonce {
+            if self.answers.is_empty() {
+                self.ask_at = now;
+            }
+            self.answers.insert(notary, answer);
+        }
+    }
+
+    /// Whether a log has every confirmed write. `has` says which heads are in it.
+    pub fn clears(&self, rosters: &Rosters, has: impl Fn(&Head) -> bool) -> bool {
+        let (first, latest) = (self.milestone.roster_version, rosters.latest().version);
+        // A notary that has a later version may have handed over to others, which sealed more.
+        let backs = |notary: &&NodeId| {
+            self.answers.get(notary).is_some_and(|(version, head)| *version <= latest && has(head))
+        };
+        let is_backed_under = |version| {
+            rosters.duties_at(version).is_some_and(|duties| {
+                let spare = duties.notaries().len() - duties.quorum() + duties.max_liars();
+                self.answers.len() > spare && duties.notaries().iter().filter(backs).count() > spare
+            })
+        };
+        (rosters.era_of(latest)..=latest).contains(&first)
+            && (first..=latest).all(is_backed_under)
+            && has(&self.milestone.head)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_check::seal::Row;
+    use inquest_roster::{Signature, Signed};
+
+    use super::*;
+
+    const NOTARY: NodeId = NodeId(0);
+    const NODE: NodeId = NodeId(1);
+
+    /// Each of the two nodes has an incarnation and a number of blocks.
+    fn table(rows: [(u8, u64); 2]) -> Table {
+        let row = |(signer, (incarnation, blocks))| {
+            let (incarnation, body) =
+                (Incarnation([incarnation; 8]), Head { blocks, ..Head::EMPTY });
+            let signature = Signature::default();
+            Row::new(Signed { signer, roster_version: 0, incarnation, body, signature }, Vec::new())
+        };
+        [NOTARY, NODE].into_iter().zip(rows).map(row).collect()
+    }
+
+    fn header(height: u64) -> Header {
+        let (time, hash) = (Time(height), Hash::default());
+        Header {
+            height,
+            time,
+            horizon: time,
+            roster_version: 0,
+            next_roster_version: 0,
+            table: hash,
+            changes: hash,
+            round: 0,
+            leader: NOTARY,
+            lot: hash,
+            passed_over: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn a_notary_answers_only_for_seals_that_are_younger_than_its_process_and_for_one_incarnation() {
+        let mut memory =
+            Recollection { incarnation: Some(Incarnation([2; 8])), ..Default::default() };
+        let since = |memory: &Recollection, header: &Header| {
+            memory.longest_since(NODE, &Milestone::new(header, Head::EMPTY)).map(|it| it.blocks)
+        };
+        memory.followed(NOTARY, &header(1), &table([(1, 1), (7, 10)]));
+        memory.followed(NOTARY, &header(2), &table([(2, 2), (7, 11)]));
+        assert_eq!([1, 2, 3].map(|it| since(&memory, &header(it))), [None, Some(11), None]);
+        assert_eq!(since(&memory, &Header { round: 1, ..header(2) }), None);
+
+        // A head that it voted for counts, even if the seals that it then follows lack it.
+        memory.precommitted(3, &table([(2, 3), (7, 13)]));
+        memory.followed(NOTARY, &header(3), &table([(2, 3), (7, 11)]));
+        assert_eq!(since(&memory, &header(2)), Some(13));
+
+        memory.precommitted(4, &table([(2, 4), (8, 12)]));
+        memory.followed(NOTARY, &header(4), &table([(2, 4), (7, 11)]));
+        assert_eq!([2, 3, 4].map(|it| since(&memory, &header(it))), [None; 3]);
+    }
+}
