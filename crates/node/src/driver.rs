@@ -11,7 +11,7 @@ use bytes::Bytes;
 use inquest_check::Certified;
 use inquest_net::{Lane, Mesh};
 use inquest_proto::{Input, Machine, Message, NEVER, Output, Role};
-use inquest_roster::Time;
+use inquest_roster::{Time, encode_about};
 
 use crate::app::Writes;
 use crate::board::Board;
@@ -240,9 +240,8 @@ fn lane(message: &Message) -> Lane {
 }
 
 fn framed(message: &Message) -> Bytes {
-    let mut framed = Vec::with_capacity(1024);
-    framed.push(message.roles().iter().fold(0, |bits, &role| bits | 1 << role as u8));
-    postcard::to_io(message, framed).expect("our types always serialize").into()
+    let roles = message.roles().iter().fold(0_u8, |bits, &role| bits | 1 << role as u8);
+    encode_about(&(roles, message), 1024).into()
 }
 
 #[cfg(test)]

@@ -67,7 +67,12 @@ impl Intervals {
 
     /// How often to repeat a message to all notaries while nothing moves.
     pub fn repeat_ms(self) -> u64 {
-        300 + self.nodes / 2
+        self.backoff_ms(0)
+    }
+
+    /// The same after so many repeats. In a large fleet they would soon be all that there is time for.
+    pub fn backoff_ms(self, repeats: u32) -> u64 {
+        300 + self.nodes / 2 + (self.nodes.saturating_sub(SMALL_FLEET) * u64::from(repeats.min(4)))
     }
 }
 

@@ -33,13 +33,15 @@ pub struct Reporter {
     floor: Time,
     /// When to give up on the notaries that were asked for the next excerpt.
     ask_by: Time,
+    /// How often that has happened since the last one came.
+    repeats: u32,
     /// Whether the next excerpt is wanted at once, because the row is not known to be moving.
     anxious: bool,
     newest: Option<Arc<Report>>,
     send_at: Option<Time>,
     sent_at: Time,
-    /// When each head that is not known to be sealed was first sent, and its number of blocks.
-    unsealed: VecDeque<(Time, u64)>,
+    /// When each head that is not known to be sealed was first sent, the height then, and its number of blocks.
+    unsealed: VecDeque<(Time, u64, u64)>,
     /// When to ask another notary for a whole seal.
     fetch_at: Option<Time>,
     /// All that the node has admitted. An era can take them out of its row again.
@@ -86,6 +88,7 @@ impl Reporter {
             latest: None,
             floor: Time(0),
             ask_by: Time(0),
+            repeats: 0,
             anxious: true,
             newest: None,
             send_at: None,
@@ -211,7 +214,8 @@ impl Reporter {
             let notary = self.informants.first().filter(|_| self.latest.is_some());
             out.extend(notary.map(|&notary| ReporterOutput::Send(notary, ask)));
             self.ask(now, out);
-            self.ask_by = now.plus_ms(self.intervals().repeat_ms());
+            self.repeats = self.repeats.saturating_add(1);
+            self.ask_by = now.plus_ms(self.intervals().backoff_ms(self.repeats));
         }
         self.send_admission(now, out);
         let repeat_ms = self.intervals().repeat_ms();
@@ -224,7 +228,7 @@ impl Reporter {
             self.send(now, out);
         }
         if self.fetch_at.is_some_and(|at| at <= now) {
-            self.fetch_at = Some(now.plus_ms(self.intervals().repeat_ms()));
+            self.fetch_at = Some(now.plus_ms(self.intervals().backoff_ms(2)));
             let ask = Message::AskSeal { after: self.height().saturating_sub(1) };
             let notary = self.circle.some(1).pop();
             out.extend(notary.map(|notary| ReporterOutput::Send(notary, ask)));
@@ -316,7 +320,7 @@ impl Reporter {
         let message = Message::Report(report.clone());
         out.extend(self.carriers.iter().map(|&to| ReporterOutput::Send(to, message.clone())));
         if self.unsealed.len() < MAX_UNSEALED {
-            self.unsealed.push_back((now, report.head.body.blocks));
+            self.unsealed.push_back((now, self.height(), report.head.body.blocks));
         }
         self.sent_at = now;
         // Usually a newer head comes first. A node that waits for its first seal has none.
@@ -347,7 +351,7 @@ impl Reporter {
             return;
         }
         out.push(ReporterOutput::Send(self.signer.node, Message::Seen(Some(excerpt.clone()))));
-        self.latest = Some(excerpt.clone());
+        (self.latest, self.repeats) = (Some(excerpt.clone()), 0);
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),
             row: excerpt.row.clone(),
@@ -355,10 +359,10 @@ impl Reporter {
 
         let sealed = excerpt.row.as_ref().map(|row| &row.head);
         let blocks = sealed.map_or(0, |head| head.body.blocks);
-        if self.unsealed.front().is_some_and(|&(_, sent)| sent <= blocks) {
+        if self.unsealed.front().is_some_and(|&(.., sent)| sent <= blocks) {
             self.circle.served();
         }
-        self.unsealed.retain(|&(_, sent)| sent > blocks);
+        self.unsealed.retain(|&(.., sent)| sent > blocks);
         let newest = self.newest.as_ref().map(|report| &report.head);
         if newest.is_some() && newest == sealed {
             self.send_at = None;
@@ -370,7 +374,11 @@ impl Reporter {
         let patience_ms = intervals.seal_ms + 2 * intervals.batch_ms() + intervals.propose_ms(0);
         // A node that is starting cannot tell old seals from new, so no one notary may pace it.
         self.informants = if self.anxious { self.circle.some(INFORMANTS) } else { vec![from] };
-        if self.unsealed.front().is_some_and(|&(sent, _)| now.ms_since(sent) > patience_ms) {
+        // A seal that took long was proposed before the head came, and is no sign against the carriers.
+        let is_overlooked = |&(sent, then, _): &(Time, u64, u64)| {
+            now.ms_since(sent) > patience_ms && height.abs_diff(then) > 1
+        };
+        if self.unsealed.front().is_some_and(is_overlooked) {
             self.circle.failed(now, self.rosters.duties().notaries());
             (self.carriers, self.settle_at) = (self.circle.some(CIRCLE), now.plus_ms(SETTLE_MS));
             self.informants = self.carriers.iter().copied().take(INFORMANTS).collect();

@@ -37,7 +37,9 @@ use unreadable::Unreadable;
 const UPKEEP_MS: u64 = 1_000;
 /// A seal this old is replaced even if nothing calls for it, so that expiry goes on.
 const IDLE_SEAL_MS: u64 = 600_000;
+/// The least time between two whole seals, which every node of a fleet that starts or lags would like.
 const SEAL_RETRY_MS: u64 = 1_000;
+const SEAL_MS_PER_ROW: u64 = 5;
 const SLOW_LINK_BYTES_PER_MS: usize = 2_000;
 
 pub struct Witness {
@@ -219,7 +221,7 @@ impl Witness {
 
     pub(crate) fn note_announced(&mut self, incarnation: Incarnation) {
         self.refill.announced(incarnation);
-        self.next_upkeep = Time(0);
+        (self.next_upkeep, self.next_seal_request) = (Time(0), Time(0));
     }
 
     pub(crate) fn note_own_row(&mut self, excerpt: Arc<Excerpt>) {
@@ -394,7 +396,8 @@ impl Witness {
 
     fn request_seal(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
         if now >= self.next_seal_request {
-            self.next_seal_request = now.plus_ms(SEAL_RETRY_MS);
+            let rows = self.cluster.roster().nodes.len() as u64;
+            self.next_seal_request = now.plus_ms(SEAL_RETRY_MS.max(SEAL_MS_PER_ROW * rows));
             out.push(WitnessOutput::FetchSeal);
         }
     }

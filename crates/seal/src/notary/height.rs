@@ -46,6 +46,8 @@ pub(super) struct Round {
     pub give_up_at: Time,
     /// The latest that a proposal can put that off.
     pub ends_at: Time,
+    /// How often the wish for a later round has been repeated.
+    pub repeats: u32,
     /// At the leader, until it has proposed.
     pub propose_at: Option<Time>,
     /// The proposal, when it came, and the cluster's time then.
@@ -160,6 +162,7 @@ impl Round {
             began: now,
             give_up_at: now.plus_ms(due_ms + intervals.propose_ms(number)),
             ends_at: now.plus_ms(length_ms),
+            repeats: 0,
             propose_at: None,
             proposal: None,
             changes: None,

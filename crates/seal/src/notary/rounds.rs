@@ -67,7 +67,8 @@ impl Notary {
     pub(super) fn give_up_at(&self) -> Time {
         let Height { wished, round, .. } = &self.height;
         let is_voting = round.proposal.is_some() && *wished == round.number;
-        round.give_up_at.plus_ms(if is_voting { self.slow_disks.allowance_ms } else { 0 })
+        let disks_ms = if is_voting { self.slow_disks.allowance_ms } else { 0 };
+        round.give_up_at.plus_ms(disks_ms + self.congestion.allowance_ms)
     }
 
     pub(super) fn keep_time(&mut self) {
@@ -75,7 +76,8 @@ impl Notary {
             return;
         }
         let Height { wished, round, intervals, .. } = &mut self.height;
-        round.give_up_at = self.now.steady.plus_ms(intervals.repeat_ms());
+        round.give_up_at = self.now.steady.plus_ms(intervals.backoff_ms(round.repeats));
+        round.repeats = round.repeats.saturating_add(1);
         if *wished > round.number {
             self.tell_wish();
             self.suspect_behind();
@@ -156,7 +158,8 @@ impl Notary {
     fn time_leader(&mut self, before: &Header) {
         let (now, intervals, header) =
             (self.cluster_time(), self.height.intervals, self.tip.header());
-        let (round, allowance_ms) = (&mut self.height.round, self.slow_disks.allowance_ms);
+        let allowance_ms = self.slow_disks.allowance_ms + self.congestion.allowance_ms;
+        let round = &mut self.height.round;
         let now = now.minus_ms(allowance_ms);
         round.ends_at = round.ends_at.minus_ms(now.ms_since(header.time));
         round.give_up_at = round.give_up_at.min(round.ends_at);

@@ -118,8 +118,8 @@ impl Notary {
         let now = self.now.steady;
         let due = self.height.fetches.iter().filter(|(_, (at, _))| *at <= now);
         for (item, tries) in due.map(|(&item, &(_, tries))| (item, tries)).collect::<Vec<_>>() {
-            let wait_ms =
-                self.height.intervals.hedge_ms() * (1 + (tries / RELAY_TRIES).min(8) as u64);
+            let hedge_ms = self.height.intervals.hedge_ms() + self.congestion.allowance_ms / 4;
+            let wait_ms = hedge_ms * (1 + (tries / RELAY_TRIES).min(8) as u64);
             self.height.fetches.insert(item, (now.plus_ms(wait_ms), tries + 1));
             if let Some(source) = self.source(tries).filter(|&source| source != self.me()) {
                 self.send(source, Message::Want { height: self.height.number, item });

@@ -139,6 +139,7 @@ impl Notary {
             return;
         }
         self.height.round.verdict = Verdict::Closed;
+        self.congestion.begin_work(self.now.steady);
         let Some(proposed) = Changes::decode(&changes) else { return self.give_up() };
         if !self.is_valid(&proposal, &proposed) {
             return self.give_up();
@@ -192,11 +193,12 @@ impl Notary {
         let tolerance_ms = intervals.tolerance_ms(header.round);
         // If the last seal was dated ahead, seal time creeps until the clocks catch up.
         let latest = cluster_time.plus_ms(tolerance_ms).max(self.tip.header().time.plus_ms(1));
-        if !(cluster_time.minus_ms(tolerance_ms)..=latest).contains(&header.time) {
+        let busy_ms = self.congestion.allowance_ms;
+        if !(cluster_time.minus_ms(tolerance_ms + busy_ms)..=latest).contains(&header.time) {
             self.doubt_clocks();
             return true;
         }
-        let told_by = came.minus_ms(intervals.propose_ms(0));
+        let told_by = came.minus_ms(intervals.propose_ms(0) + busy_ms);
         // An admission goes to the leader again with each seal, in case it came a seal too soon.
         let told_twice_by = told_by.minus_ms(2 * intervals.seal_ms);
         let is_amiss = |(_, draft): &(_, Draft)| {
