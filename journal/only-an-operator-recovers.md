@@ -66,3 +66,7 @@ The price is a gap over the outage in each restored log. Logs of survivors stay 
 |---|---|---|
 | `--trust-tail` took branches that no plan had printed. | Only the latest branch was listed, and a trusting run listed none. | Every branch is listed, by the trusting run too, and one that turns up while the operator reads is asked about again. |
 | A lying witness and leader could seal the head after a loss without its admission. | The owner held back its report, but witnesses get every signed head. | The first block of an incarnation is signed only once the row shows the loss. That costs a seal after `accept-loss`. |
+
+A simulator seed then found an era that began a restored log at a head whose only copy lacked three blocks in the middle. The copy was taken because
+it linked to a sealed head, which nobody had either. The owner waited for good. A keeper now says whether its part has a snapshot, and a restored owner
+is given only a head that it can rebuild.

@@ -40,13 +40,16 @@ pub fn inventory(
         let expired = expired_blocks(&store, &tail.head.body);
         let unexpired = |first| if first <= expired { 0 } else { first };
         let (whole_from, restarts) = (unexpired(store.whole_from()), restarts(&store, &tail));
-        copies.push(LogCopy { tail: tail.head, whole_from, rows, noted, restarts });
+        let has_snapshot = reaches_snapshot(&store, &tail.head.body, whole_from);
+        copies.push(LogCopy { tail: tail.head, whole_from, has_snapshot, rows, noted, restarts });
 
         let mut ends: Vec<_> = ends_below_gaps(&store).chain(store.ends_aside()).collect();
         ends.sort_by_key(|end| Reverse(end.body.closed));
         copies.extend(ends.into_iter().take(MAX_BRANCHES).map(|tail| {
             let whole_from = unexpired(store.branch_start(&tail.body));
-            LogCopy { tail, whole_from, rows: Vec::new(), noted: Vec::new(), restarts: Vec::new() }
+            let has_snapshot = reaches_snapshot(&store, &tail.body, whole_from);
+            let (rows, noted, restarts) = Default::default();
+            LogCopy { tail, whole_from, has_snapshot, rows, noted, restarts }
         }));
     }
     Inventory { clock, sealing, copies }
@@ -58,6 +61,10 @@ pub fn links(shelf: &Shelf, links: &[Link]) -> Vec<Option<Extension>> {
         Log::new(&link.head, &shelf.pages(link.owner)?.in_passing()).extension(link.from).ok()
     };
     links.iter().map(prove).collect()
+}
+
+fn reaches_snapshot(store: &LogStore, tail: &Head, whole_from: u64) -> bool {
+    Log::new(tail, &store.in_passing()).oldest_needed(tail.closed).is_ok_and(|it| it >= whole_from)
 }
 
 /// A node that has just started has yet to learn that from a seal. But expiry removes whole files, and

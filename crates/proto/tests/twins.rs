@@ -117,12 +117,36 @@ fn a_replaced_node_whose_old_self_returns_loses_no_confirmed_write() {
 }
 
 /// The original is cut off with one, two or all three of its witnesses.
+const CUTS: [([usize; 4], &str); 3] =
+    [([0, 1, 2, 9], "r-1, r-2"), ([0, 1, 2, 3], "r-1, r-2, r-3"), ([0, 1, 8, 9], "r-1")];
+
+/// It looks like a restart. The notaries show that it has every confirmed write.
+#[test]
+fn a_twin_on_a_copy_of_the_disk_takes_over_beyond_a_partition() {
+    for (seed, (apart, _)) in (0..).zip(CUTS) {
+        let mut site = Site::running(seed);
+        site.apart = apart.to_vec();
+        let copy = site.disks[&0].backup();
+        site.run(2_000);
+        site.start(NODES, &copy);
+        site.write_every_ms = 500;
+        site.run(36_000);
+        assert!(site.recording().contains(&NODES), "seed {seed}");
+        (site.apart, site.write_every_ms) = (Vec::new(), 50);
+        site.run(6_000);
+        site.assert_one_goes_on_with_all_that_was_confirmed();
+    }
+}
+
+/// Its disk has no milestone.
 #[test]
 fn a_twin_waits_for_witnesses_that_are_beyond_a_partition() {
-    let cuts = [([0, 1, 2, 9], "r-1, r-2"), ([0, 1, 2, 3], "r-1, r-2, r-3"), ([0, 1, 8, 9], "r-1")];
-    for (seed, (apart, witnesses)) in (0..).zip(cuts) {
+    for (seed, (apart, witnesses)) in (0..).zip(CUTS) {
         let mut site = Site::running(seed);
         let copy = site.disks[&0].backup();
+        let notary = copy.folder().subfolder("notary").unwrap();
+        notary.list().unwrap().iter().for_each(|file| notary.remove(file).unwrap());
+        drop(notary);
         site.apart = apart.to_vec();
         site.run(2_000);
         site.start(NODES, &copy);

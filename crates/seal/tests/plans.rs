@@ -54,6 +54,9 @@ fn a_log_is_whole_only_if_its_end_is_known() {
         ("a table has a row that no keeper has", |it| it.keep_table(5, 130), 110, &[(110, 200)]),
         ("the keepers of a table's row are away", |it| { it.keep_table(5, 130); it.away(0); it.away(WITNESS) }, 130, &[(130, 200)]),
         ("a copy lacks its start", |it| { it.keep(&[WITNESS, 5], 130); it.copy(WITNESS).whole_from = 20 }, 110, &[(110, 200)]),
+        ("and begins at a sealed head", |it| { it.keep(&[WITNESS, 5], 130); it.save_row(WITNESS, 120); it.copy(WITNESS).whole_from = 20 }, 110, &[(110, 200)]),
+        ("but has a snapshot", |it| { it.keep(&[WITNESS, 5], 130); it.save_row(WITNESS, 120); it.copy(WITNESS).whole_from = 20; it.copy(WITNESS).has_snapshot = true }, 130, &[(130, 200)]),
+        ("or another has the rest", |it| { it.keep(&[WITNESS, 5], 130); it.keep(&[2], 120); it.copy(WITNESS).whole_from = 20 }, 130, &[(130, 200)]),
     ]);
 }
 
@@ -270,7 +273,14 @@ impl Scene {
                 .then(|| Arc::new(Ledger { seal, peaks: [(OWNER, peaks.into())].into() })),
             ..Sealing::default()
         };
-        let copy = LogCopy { tail, whole_from: 0, rows: Vec::new(), noted: Vec::new(), restarts };
+        let copy = LogCopy {
+            tail,
+            whole_from: 0,
+            has_snapshot: false,
+            rows: Vec::new(),
+            noted: Vec::new(),
+            restarts,
+        };
         Node { sealing, copy: (node < 4).then_some(copy), pages: branch.pages.clone(), expired: 0 }
     }
 

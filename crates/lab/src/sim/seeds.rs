@@ -93,3 +93,8 @@ fn a_send_is_not_verified_behind_a_reset_that_is_a_lead() {
 fn a_cut_link_that_a_job_needs_is_a_lead_although_it_took_only_routes() {
     assert_eq!(run(3_284_420_589, None).violations, []);
 }
+
+#[test]
+fn an_era_begins_no_restored_log_at_a_head_that_its_owner_cannot_rebuild() {
+    assert_eq!(run(5_000_000_030, None).violations, []);
+}

@@ -207,7 +207,8 @@ impl<'a> Branch<'a> {
         let (rosters, node) = (&self.survey.rosters, self.log.node);
         let era = rosters.era_of(rosters.latest().version);
         let written = self.seen_by_owner().filter(|_| rosters.latest().is_active(node));
-        let offers = self.log.copies.iter().filter_map(|copy| {
+        let offers = self.log.copies.iter().filter(|it| !self.would_strand_owner(it));
+        let offers = offers.filter_map(|copy| {
             let tail = self.may_take_tail(copy).then_some(&copy.tail);
             let head = tail.or_else(|| self.sealed_in(copy).max_by_key(|it| it.body.blocks))?;
             let (peaks, _) = copy.starts.get(&head.body.blocks)?.as_ref()?;
@@ -223,6 +224,26 @@ impl<'a> Branch<'a> {
             end.peaks.ending_at(&end.head.body).is_some() && !self.is_late_and_lone(end.head)
         });
         offers.max_by_key(|(rank, _)| *rank).map(|(_, end)| end)
+    }
+
+    /// Whether a restored owner could not rebuild its state from this copy and the others. It would wait
+    /// for good, and then give up its whole past. From an earlier head it takes these writes back.
+    fn would_strand_owner(&self, copy: &KnownCopy) -> bool {
+        let (rosters, node) = (&self.survey.rosters, self.log.node);
+        let mut part = copy;
+        while part.whole_from > 0 && !part.has_snapshot {
+            let lower = self.log.copies.iter().filter(|it| {
+                let shared = it.tail.body.blocks.min(part.tail.body.blocks);
+                it.whole_from < part.whole_from
+                    && shared >= part.whole_from
+                    && it.head_at(shared).is_some_and(|head| part.head_at(shared) == Some(head))
+            });
+            let Some(lower) = lower.min_by_key(|it| (!it.has_snapshot, it.whole_from)) else {
+                return self.orders.restored.contains(&node) && rosters.latest().is_active(node);
+            };
+            part = lower;
+        }
+        false
     }
 
     /// A copy that lacks its start may have nothing that its owner could go on from.

@@ -37,6 +37,8 @@ pub struct LogCopy {
     pub tail: Signed<Head>,
     /// It has every block from this one on. Zero if it lacks only blocks that have expired.
     pub whole_from: u64,
+    /// Whether one of those blocks has a snapshot, so that its owner needs no earlier one.
+    pub has_snapshot: bool,
     /// The owner's row in seals that the keeper has saved or seen.
     pub rows: Vec<Arc<Excerpt>>,
     /// Its heads that the roster has noted.
@@ -95,6 +97,7 @@ pub(super) struct KnownCopy {
     pub keeper: NodeId,
     pub tail: Signed<Head>,
     pub whole_from: u64,
+    pub has_snapshot: bool,
     pub restarts: Vec<LostSpan>,
     /// For each length that was asked about: the peaks and the head there, if the keeper proved them.
     pub starts: BTreeMap<u64, Option<(Extension, Head)>>,
@@ -250,7 +253,7 @@ impl Survey {
     }
 
     fn add_copy(&mut self, keeper: NodeId, copy: LogCopy) {
-        let LogCopy { tail, whole_from, rows, noted, mut restarts } = copy;
+        let LogCopy { tail, whole_from, has_snapshot, rows, noted, mut restarts } = copy;
         let owner = tail.signer;
         if tail.body.blocks == 0 || tail.verify(&self.rosters).is_err() {
             return;
@@ -271,7 +274,8 @@ impl Survey {
             }
         }
         restarts.truncate(LogCopy::MAX_RESTARTS);
-        log.copies.push(KnownCopy { keeper, tail, whole_from, restarts, starts: BTreeMap::new() });
+        let starts = BTreeMap::new();
+        log.copies.push(KnownCopy { keeper, tail, whole_from, has_snapshot, restarts, starts });
     }
 }
 

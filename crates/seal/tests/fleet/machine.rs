@@ -129,7 +129,14 @@ impl Machine {
 
     pub fn copy(&self) -> Option<LogCopy> {
         let (tail, rows) = (self.tail.clone()?, Vec::from_iter(self.last_row.clone()));
-        Some(LogCopy { tail, whole_from: 0, rows, noted: Vec::new(), restarts: Vec::new() })
+        Some(LogCopy {
+            tail,
+            whole_from: 0,
+            has_snapshot: false,
+            rows,
+            noted: Vec::new(),
+            restarts: Vec::new(),
+        })
     }
 
     pub fn link(&self, link: &Link) -> Option<Extension> {

@@ -178,6 +178,7 @@ fn a_spare_gives_back_writes_after_another_loss_was_accepted() {
     trial.confirm(overwritten);
     trial.restore_all_but(spare);
     trial.confirm(kept);
+    trial.withhold_the_notaries_word();
     for node in [trial.plain_witness(), trial.owner] {
         trial.world.act(Action::Stop(node, Stop::Kill));
     }

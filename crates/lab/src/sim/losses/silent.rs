@@ -76,14 +76,18 @@ fn too_few_notaries_excuse_no_witness() {
     let (owner, speakers) = (trial.owner, trial.notaries()[..3].to_vec());
     trial.confirm_writes();
     trial.world.meddler = Box::new(move |from, _, message| {
-        let is_answer = matches!(message, Message::Seal(inquest_seal::Message::Longest { .. }));
-        (!is_answer || speakers.contains(&from)).then_some(message)
+        (!is_answer(&message) || speakers.contains(&from)).then_some(message)
     });
     trial.stop_with_a_witness(Stop::Kill);
     assert!(!trial.world.run_while_waiting(20_000, |world| world.is_recording(owner)));
 }
 
 impl Trial {
+    /// A starting node then waits for every witness, as after a cold start.
+    pub(super) fn withhold_the_notaries_word(&mut self) {
+        self.world.meddler = Box::new(|_, _, message| (!is_answer(&message)).then_some(message));
+    }
+
     fn restart_beside_a_silent_witness(&mut self, stop: Stop, limit_ms: u64) {
         let (owner, silent) = (self.owner, self.stop_with_a_witness(stop));
         let began = self.world.now;
@@ -106,4 +110,8 @@ impl Trial {
         self.world.start(self.owner);
         silent
     }
+}
+
+fn is_answer(message: &Message) -> bool {
+    matches!(message, Message::Seal(inquest_seal::Message::Longest { .. }))
 }
