@@ -5,6 +5,8 @@
 //! Unpacking one computes those again. Its top has the bundle's own id, and the other pages are its
 //! *pieces*. They are ordinary pages, and each goes into a proof alone.
 
+pub(crate) mod columns;
+
 use std::ops::Range;
 
 use bytes::Bytes;

@@ -211,26 +211,80 @@ pub(crate) fn seek(
     level: u32,
     reached: impl Fn(u64, &Summary) -> bool,
 ) -> Read<(Peaks, Subtree)> {
-    let root = root_reaching(head, pages, &reached)?;
-    let blocks = root.blocks - root.since_loss();
-    let mut before = Peaks { lost: root.lost, blocks, peaks: Vec::with_capacity(16) };
-    let mut pick = |subtrees: &mut dyn Iterator<Item = Subtree>| {
-        for subtree in subtrees {
-            require(before.last().precedes(&subtree.summary), "history runs backwards")?;
-            if reached(subtree.blocks, &subtree.summary) {
-                return Ok(subtree);
+    let mut descent = Descent::default();
+    let (_, found) = descent.go(head, pages, level, reached)?;
+    Ok((descent.peaks(), found))
+}
+
+/// A way down from a root. The blocks of one lookup lie close together, so the next descent starts
+/// from the last fork that they share, and costs the same in a log of any length.
+#[derive(Default)]
+pub(crate) struct Descent {
+    /// The root's peaks before the one that it enters.
+    left: Peaks,
+    /// Each subtree, with where the block before it ends.
+    path: Vec<(Summary, Subtree)>,
+}
+
+impl Descent {
+    /// As [`seek`], but gives only where the block before the subtree ends. Always give the same
+    /// `head` and `level`.
+    pub fn go(
+        &mut self,
+        head: &Head,
+        pages: &dyn Pages,
+        level: u32,
+        reached: impl Fn(u64, &Summary) -> bool,
+    ) -> Read<(Summary, Subtree)> {
+        let has_goal = |(before, it): &(Summary, Subtree)| {
+            !reached(it.blocks - (1 << it.level), before) && reached(it.blocks, &it.summary)
+        };
+        self.path.truncate(self.path.iter().rposition(has_goal).map_or(0, |last| last + 1));
+        let (mut before, mut at) = match self.path.last() {
+            Some(&last) => last,
+            None => self.enter(&root_reaching(head, pages, &reached)?, &reached)?,
+        };
+        while at.level > level {
+            let page = fetch(pages, &at.reference())?;
+            let Body::Fork(fork) = page.body()? else { return Err(WRONG_KIND) };
+            let fits = fork.0.precedes(&fork.1) && fork.1.ends_with(&at.summary);
+            require(fits, "a fork disagrees with its parent")?;
+            let [left, right] = fork.halves(page.id()).ok_or(Unread::Unsealed)?;
+            require(before.precedes(&left.summary), "history runs backwards")?;
+            let is_left = reached(left.blocks, &left.summary);
+            (before, at) = if is_left { (before, left) } else { (left.summary, right) };
+            self.path.push((before, at));
+        }
+        Ok((before, at))
+    }
+
+    /// The peaks of everything before the subtree that it has come to.
+    pub fn peaks(&self) -> Peaks {
+        let mut peaks = self.left.clone();
+        for ((_, parent), &(before, half)) in self.path.iter().zip(self.path.iter().skip(1)) {
+            if half.blocks == parent.blocks {
+                let blocks = half.blocks - (1 << half.level);
+                peaks.keep(&Subtree { blocks, summary: before, ..half });
             }
-            before.keep(&subtree);
+        }
+        peaks
+    }
+
+    fn enter(
+        &mut self,
+        root: &Peaks,
+        reached: impl Fn(u64, &Summary) -> bool,
+    ) -> Read<(Summary, Subtree)> {
+        (self.left.lost, self.left.blocks) = (root.lost, root.blocks - root.since_loss());
+        self.left.peaks.clear();
+        for peak in root.subtrees() {
+            if reached(peak.blocks, &peak.summary) {
+                self.path.reserve(1 + peak.level as usize);
+                self.path.push((self.left.last(), peak));
+                return Ok((self.left.last(), peak));
+            }
+            self.left.keep(&peak);
         }
         Err(Unread::Unsealed)
-    };
-    let mut at = pick(&mut root.subtrees())?;
-    while at.level > level {
-        let page = fetch(pages, &at.reference())?;
-        let Body::Fork(fork) = page.body()? else { return Err(WRONG_KIND) };
-        let fits = fork.0.precedes(&fork.1) && fork.1.ends_with(&at.summary);
-        require(fits, "a fork disagrees with its parent")?;
-        at = pick(&mut fork.halves(page.id()).into_iter().flatten())?;
     }
-    Ok((before, at))
 }

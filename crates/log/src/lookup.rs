@@ -287,7 +287,7 @@ impl<'a> Walk<'a> {
     fn advice(&mut self, block: &Located, widest: Option<Position>) -> Read<Advice> {
         let from = widest.unwrap_or(block.info.positions.start);
         let (cursor, floor, takes_digests) = (self.cursor, self.floor, widest.is_some());
-        self.skips.advice(&At { block, cursor, floor, from, takes_digests }, self.log.pages)
+        self.skips.advice(&At { block, cursor, floor, from, takes_digests }, self.log)
     }
 
     /// The run that covers the most before the cursor, and where it starts.

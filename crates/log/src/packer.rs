@@ -239,6 +239,7 @@ impl Packer {
         if position == self.head.end {
             self.index.begin(record);
         }
+        self.out.is_supplemented = self.is_supplemented;
         self.chunks.push(record, self.step, &mut self.out);
         if indexed {
             self.index.push(record);
@@ -248,7 +249,7 @@ impl Packer {
     }
 
     fn contents(&mut self, closed: Time) -> Option<Contents> {
-        self.loads.live = None;
+        (self.loads.live, self.out.is_supplemented) = (None, self.is_supplemented);
         let records = self.chunks.finish(&mut self.out)?;
         let own = self.out.run(self.index.close(self.head.end..self.next, closed).iter());
         let epoch = self.index.epoch;
@@ -345,7 +346,7 @@ fn write_snapshot(run: &Tape, out: &mut PageWriter, loads: &mut Loads) -> Digest
 /// For the block after `peaks`: its root, header and forks come first.
 fn page_writer(peaks: &Peaks) -> PageWriter {
     let next = PageId::new(peaks.blocks, 2 + peaks.since_loss().trailing_ones());
-    PageWriter { next, pages: Vec::new() }
+    PageWriter { next, pages: Vec::new(), is_supplemented: false }
 }
 
 #[cfg(test)]

@@ -96,17 +96,27 @@ impl Rows {
 
     /// Sorts by key, keeping the order of the rows of one key.
     pub fn sort_by_key(&mut self) {
-        // Integers sort several times faster than slices: 12 bytes of key, then the row's index.
-        let mut order: Vec<u128> = (self.iter().zip(0u32..))
-            .map(|(row, index)| leading_bytes(row.key) >> 32 << 32 | u128::from(index))
-            .collect();
-        order.sort_unstable();
-        let slot = |entry: &u128| self.slots[*entry as u32 as usize];
-        for tied in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|tied| tied.len() > 1) {
-            let key = |entry: &u128| self.row(&slot(entry)).key;
-            tied.sort_by(|a, b| short::order(key(a), key(b)));
+        let mut order: Vec<u128> = (0..self.slots.len() as u128).collect();
+        self.sort_past(0, &mut order);
+        self.slots = order.iter().map(|&entry| self.slots[entry as u32 as usize]).collect();
+    }
+
+    /// Sorts rows whose keys start with the same `shared` bytes, once they are padded with zeros.
+    /// Integers sort several times faster than slices: the next bytes of key, then the row's index.
+    fn sort_past(&self, shared: usize, order: &mut [u128]) {
+        const STRIDE: usize = 12;
+        let key = |entry: &u128| self.at(*entry as u32 as usize).key;
+        if shared >= 4 * STRIDE || order.iter().all(|entry| key(entry).len() <= shared) {
+            return order.sort_by(|a, b| short::order(key(a), key(b)));
         }
-        self.slots = order.iter().map(slot).collect();
+        for entry in order.iter_mut() {
+            let next = leading_bytes(key(entry).get(shared..).unwrap_or_default());
+            *entry = next >> 32 << 32 | u128::from(*entry as u32);
+        }
+        order.sort_unstable();
+        for tied in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|tied| tied.len() > 1) {
+            self.sort_past(shared + STRIDE, tied);
+        }
     }
 
     /// The last row of each key, from rows sorted by key.

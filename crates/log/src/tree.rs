@@ -61,10 +61,6 @@ impl Separator {
         Self { key: Short::new(), position: record.position, time: record.time, step }
     }
 
-    pub fn order(&self) -> (&[u8], Position) {
-        (&self.key, self.position)
-    }
-
     #[inline]
     pub fn is_at_most(&self, key: &[u8], position: Position) -> bool {
         short::order(&self.key, key).then(self.position.cmp(&position)).is_le()
@@ -110,6 +106,14 @@ pub(crate) struct Leaf {
     pub next: Option<Separator>,
 }
 
+/// A page on the way to one, which borrows those promises.
+struct Node<'p> {
+    page: Arc<Page>,
+    first: Option<(&'p Separator, u64)>,
+    is_first: bool,
+    next: Option<&'p Separator>,
+}
+
 type Enters<'a> = &'a mut dyn FnMut(&[Child], usize) -> bool;
 
 impl Tree<'_> {
@@ -120,12 +124,19 @@ impl Tree<'_> {
 
     /// `before` says how many of a branch's children start at or before the goal.
     pub fn descend(&self, before: impl Fn(&[Child]) -> usize) -> Read<Leaf> {
-        let mut at = self.top()?;
-        for _ in 0..self.top.height {
-            let branch = at.branch()?;
-            at = self.child(&at, branch, before(branch).saturating_sub(1))?;
-        }
-        Ok(at)
+        self.descend_under(self.top()?, self.top.height, &before)
+    }
+
+    fn descend_under(
+        &self,
+        at: Node,
+        height: u8,
+        before: &impl Fn(&[Child]) -> usize,
+    ) -> Read<Leaf> {
+        let Some(lower) = height.checked_sub(1) else { return Ok(at.into_leaf()) };
+        let branch = at.branch()?;
+        let child = self.child(&at, branch, before(branch).saturating_sub(1))?;
+        self.descend_under(child, lower, before)
     }
 
     /// Visits, in order, the leaves that can have keys of the stretch.
@@ -163,12 +174,12 @@ impl Tree<'_> {
 
     fn walk_under(
         &self,
-        at: Leaf,
+        at: Node,
         height: u8,
         enters: Enters,
         visit: &mut dyn FnMut(Leaf) -> Read<()>,
     ) -> Read<()> {
-        let Some(lower) = height.checked_sub(1) else { return visit(at) };
+        let Some(lower) = height.checked_sub(1) else { return visit(at.into_leaf()) };
         let branch = at.branch()?;
         for index in 0..branch.len() {
             if enters(branch, index) {
@@ -178,19 +189,19 @@ impl Tree<'_> {
         Ok(())
     }
 
-    fn top(&self) -> Read<Leaf> {
+    fn top(&self) -> Read<Node<'static>> {
         require(self.top.height <= MAX_HEIGHT, "a tree is too tall")?;
         let page = fetch(self.pages, &self.top.link.within(self.block))?;
-        Ok(Leaf { page, first: None, is_first: true, next: None })
+        Ok(Node { page, first: None, is_first: true, next: None })
     }
 
-    fn child(&self, parent: &Leaf, branch: &[Child], index: usize) -> Read<Leaf> {
+    fn child<'p>(&self, parent: &Node<'p>, branch: &'p [Child], index: usize) -> Read<Node<'p>> {
         let Child { first, spaces, link } = &branch[index];
-        Ok(Leaf {
+        Ok(Node {
             page: fetch(self.pages, &link.within(self.block))?,
-            first: Some((first.clone(), *spaces)),
+            first: Some((first, *spaces)),
             is_first: parent.is_first && index == 0,
-            next: branch.get(index + 1).map(|next| &next.first).or(parent.next.as_ref()).cloned(),
+            next: branch.get(index + 1).map(|next| &next.first).or(parent.next),
         })
     }
 
@@ -216,7 +227,9 @@ impl Tree<'_> {
 
     pub fn check(&self, leaf: &Leaf, extent: &Extent) -> Read<()> {
         let Range { start, end } = self.positions;
-        leaf.admits(&extent.first, &extent.last, extent.spaces)?;
+        let promised =
+            (leaf.first.as_ref().map(|(first, spaces)| (first, *spaces)), leaf.next.as_ref());
+        admits(promised, &extent.first, &extent.last, extent.spaces)?;
         require(start <= extent.least && extent.most < end, "an entry is outside its tree's span")?;
         if self.kind == Kind::Records {
             let dense = extent.most - extent.least == extent.count as u64 - 1;
@@ -262,16 +275,30 @@ impl Leaf {
         let Body::Run(rows, _) = self.page.body()? else { return Err(WRONG_KIND) };
         Ok(rows)
     }
+}
+
+impl Node<'_> {
+    fn into_leaf(self) -> Leaf {
+        let Self { page, first, is_first, next } = self;
+        let first = first.map(|(first, spaces)| (first.clone(), spaces));
+        Leaf { page, first, is_first, next: next.cloned() }
+    }
 
     fn branch(&self) -> Read<&[Child]> {
         let Body::Branch(branch) = self.page.body()? else { return Err(WRONG_KIND) };
         let (first, last) = (&branch[0].first, &branch[branch.len() - 1].first);
-        self.admits(first, last, branch::spaces(branch)).map(|()| &branch[..])
+        admits((self.first, self.next), first, last, branch::spaces(branch)).map(|()| &branch[..])
     }
+}
 
-    fn admits(&self, first: &Separator, last: &Separator, spaces: u64) -> Read<()> {
-        let starts = self.first.as_ref().is_none_or(|own| own.0 == *first && own.1 == spaces);
-        let ends = self.next.as_ref().is_none_or(|next| last.order() < next.order());
-        require(starts && ends, "a page is not within its separators")
-    }
+/// Whether a page's entries are within what was promised: its own first, and the next page's.
+fn admits(
+    (own, next): (Option<(&Separator, u64)>, Option<&Separator>),
+    first: &Separator,
+    last: &Separator,
+    spaces: u64,
+) -> Read<()> {
+    let starts = own.is_none_or(|own| own == (first, spaces));
+    let ends = next.is_none_or(|next| !next.is_at_most(&last.key, last.position));
+    require(starts && ends, "a page is not within its separators")
 }

@@ -13,18 +13,22 @@ use crate::header::Run;
 use crate::page::{Kind, hash_of};
 use crate::rows::Row;
 use crate::tree::{Link, Separator, Top};
-use crate::{Packed, PageId, Record, run};
+use crate::{Entry, Packed, PageId, Record, run};
 
 const FANOUT: usize = 6;
 /// A bundle is a subtree of this height. It takes no leaf that would bring it past these bytes.
 const BUNDLE_HEIGHT: u8 = 2;
 const FULL_BUNDLE_BYTES: usize = 64 << 10;
+/// Each takes 130 bytes that do not compress. On a quiet node they are most of the records.
+const FINE_COMMITMENTS: usize = 3;
 
 /// The trees' pages of one block, which come after those of the history tree.
 #[derive(Clone, Debug)]
 pub(crate) struct PageWriter {
     pub next: PageId,
     pub pages: Vec<Packed>,
+    /// Whether it writes for roster format 3: bundles by column, and fewer commitments in a chunk.
+    pub is_supplemented: bool,
 }
 
 impl PageWriter {
@@ -75,7 +79,8 @@ impl PageWriter {
     fn store(&mut self, content: &[u8]) -> PageId {
         let id = self.next;
         self.next.index += 1;
-        self.pages.push(Packed::new(id, content));
+        let by_column = self.is_supplemented && content.first() == Some(&(Kind::Bundle as u8));
+        self.pages.push(if by_column { Packed::by_column } else { Packed::new }(id, content));
         id
     }
 }
@@ -85,16 +90,18 @@ impl PageWriter {
 pub(crate) struct ChunkTree {
     chunk: ChunkWriter,
     tree: TreeWriter,
+    commitments: usize,
 }
 
 impl ChunkTree {
     pub fn new(kind: Kind) -> Self {
-        Self { chunk: ChunkWriter::new(kind), tree: TreeWriter::default() }
+        Self { chunk: ChunkWriter::new(kind), tree: TreeWriter::default(), commitments: 0 }
     }
 
     pub fn push(&mut self, record: &Record, open_step: Position, out: &mut PageWriter) {
         self.chunk.push(record, open_step);
-        if self.chunk.is_full() {
+        self.commitments += usize::from(matches!(record.entry, Entry::Batch(_) | Entry::Ack(_)));
+        if self.chunk.is_full() || out.is_supplemented && self.commitments >= FINE_COMMITMENTS {
             self.cut(out);
         }
     }
@@ -106,6 +113,7 @@ impl ChunkTree {
     }
 
     fn cut(&mut self, out: &mut PageWriter) {
+        self.commitments = 0;
         if let Some((first, content)) = self.chunk.take() {
             self.tree.push(first, 0, content, out);
         }

@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::topic::Topic;
 use crate::header::Located;
-use crate::{Pages, Read};
+use crate::{Log, Read};
 
 pub(crate) struct Skips {
     topic: Topic,
@@ -56,7 +56,7 @@ impl Skips {
     }
 
     /// A skip goes at least to `at.from`.
-    pub fn advice(&mut self, at: &At, pages: &dyn Pages) -> Read<Advice> {
+    pub fn advice(&mut self, at: &At, log: &Log) -> Read<Advice> {
         let (block, positions) = (at.block, &at.block.info.positions);
         let Some(directory) = block.directory() else { return Ok(Advice::Unknown) };
         let lane_end = self.topic.lane.map_or(positions.end, |lane| block.lane_end(lane));
@@ -83,7 +83,7 @@ impl Skips {
         if is_listed && at.from <= open.start {
             return Ok(Advice::Listed);
         }
-        let (mask, below) = (block.spans_with(group, pages)?, self.open.len() - 1);
+        let (mask, below) = (log.leaves.spans_with(block, group, log.pages)?, self.open.len() - 1);
         self.open.pop();
         let mut oldest = positions.start;
         for (span, bit) in directory.spans(positions).zip(0..) {

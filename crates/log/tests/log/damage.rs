@@ -276,7 +276,12 @@ fn a_probe_shows_a_copy_of_a_record_that_does_not_stand() {
 
 #[test]
 fn a_mutated_bundle_has_another_hash_or_the_same_pages() {
+    [false, true].into_iter().for_each(mutate_a_bundle);
+}
+
+fn mutate_a_bundle(by_column: bool) {
     let mut model = Model::new(6, 1 << 20);
+    model.packer.set_supplemented(by_column);
     model.block_of(600);
     let stored =
         model.blocks[0].pages.iter().find(|page| page.bytes.len() > 1_000).unwrap().clone();
@@ -284,7 +289,7 @@ fn a_mutated_bundle_has_another_hash_or_the_same_pages() {
     let content = zstd::bulk::decompress(&stored.bytes[frame..], 1 << 20).unwrap();
     let pages = |packed| loose(&[packed]).map(|page| page.packed().clone()).collect::<Vec<_>>();
     let (true_hash, true_pages) = (Page::unpack(&stored).unwrap().hash(), pages(stored.clone()));
-    assert!(true_pages.len() > 10);
+    assert!(true_pages.len() > 10 && content.starts_with(&[7, 0, 0]) == by_column);
     let mut refused = 0;
     for _ in 0..1_000 {
         let mutated = Packed::new(stored.id, &mutate(&content, &mut model.rng));

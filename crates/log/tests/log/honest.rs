@@ -1,10 +1,12 @@
 //! An honest log answers as the model does.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use inquest_log::{
-    Count, Entry, Findings, Head, IndexAudit, LinkKey, Log, Opened, Packer, PageSet, Read, Record,
-    Touched, Unread, decode_records, encode_records,
+    Count, Entry, Findings, Head, IndexAudit, LinkKey, Log, Opened, Packer, Page, PageRef, PageSet,
+    Pages, Read, Record, Touched, Unread, decode_records, encode_records,
 };
 use inquest_roster::{Incarnation, NodeId, Time};
 use inquest_rules::{Cause, Event, RuleId, Tuple};
@@ -124,6 +126,27 @@ fn what_has_not_changed_costs_the_same_at_any_age() {
     assert_eq!(headers(&|log| log.changes(&rare[..1], 0..end, 9).unwrap().len()), 2);
     assert_eq!(headers(&|log| log.state(&rare[..1], end).unwrap().len()), 2);
     assert!(headers(&|log| log.version(&quiet, end).unwrap().iter().count()) <= 4);
+}
+
+#[test]
+fn a_second_block_nearby_costs_few_pages_in_a_long_log() {
+    let mut model = Model::new(1, u64::MAX);
+    (0..4_096).for_each(|_| model.block_of(1));
+    let visits = Visits(&model.pages, 0.into());
+    let log = Log::new(&model.head(), &visits);
+    for (position, pages) in [(1_001, 14), (1_000, 2), (1_003, 3), (3_000, 13)] {
+        assert_eq!(log.block_at(position).unwrap(), model.log().block(position).unwrap());
+        assert_eq!(visits.1.swap(0, Relaxed), pages);
+    }
+}
+
+struct Visits<'a>(&'a PageSet, AtomicUsize);
+
+impl Pages for Visits<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.page(reference)
+    }
 }
 
 /// The block's records, once the audit has found nothing wrong with it.

@@ -79,7 +79,9 @@ impl Scribe {
             Some(records) => packer.with_snapshot_floor(records),
             None => packer,
         };
-        let (closed, packer) = (packer.head().closed, packer.with_limit(tuning.block_bytes));
+        let (closed, mut packer) = (packer.head().closed, packer.with_limit(tuning.block_bytes));
+        packer
+            .set_supplemented(cluster.rosters().has_format(version, inquest_roster::Format::Third));
         let nodes = (0..=u16::MAX).map(NodeId).take(cluster.roster().nodes.len());
         let peers: Vec<_> = nodes.filter(|&peer| engine.has_beliefs(peer)).collect();
         let room = Room::new(tuning.state_bytes, tuning.block_bytes, &engine, &peers);
