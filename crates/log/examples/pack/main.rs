@@ -1,10 +1,11 @@
 //! What a log costs to write, store and read, on the records of real engines.
 //!
-//! `cargo run --release -p inquest-log --example pack -- [SECONDS] [FILE]`
+//! `cargo run --release -p inquest-log --example pack -- [SECONDS] [FILE] [ROSTER_FORMAT]`
 //!
 //! `FILE` keeps the records between runs, since making them takes about two minutes.
 
 mod fleet;
+mod minutes;
 mod questions;
 
 use std::time::Duration;
@@ -25,6 +26,7 @@ fn main() {
     println!("{events} events in {} records", records.len());
 
     let (mut packer, mut blocks) = (Packer::new(), Vec::new());
+    packer.set_supplemented(arguments.next().is_none_or(|format| format == "3"));
     let (started, mut longest) = (cpu(), Duration::ZERO);
     for second in records.chunk_by(|a, b| a.time.0 / 1_000 == b.time.0 / 1_000) {
         second.iter().for_each(|record| packer.push(record));
@@ -51,19 +53,23 @@ fn main() {
     println!("resume: {:.0?}", cpu() - started);
     questions::measure(&head, &pages, &records);
 
-    age(packer, &pages);
+    minutes::measure(&head, &pages.packed(), &records);
+
+    let head = age(packer, &pages);
+    minutes::measure(&head, &pages.packed(), &records);
 }
 
 /// Adds an idle block a second for 30 days, and reads one old record as history grows.
-fn age(mut packer: Packer, pages: &PageSet) {
-    let position = packer.head().end / 2;
+fn age(mut packer: Packer, pages: &PageSet) -> Head {
+    let (position, recorded) = (packer.head().end / 2, packer.head().blocks.next_power_of_two());
     for blocks in [25_920, 259_200, 2_592_000] {
         let (count, started, mut bytes) = (blocks - packer.head().blocks, cpu(), 0);
         for _ in 0..count {
             let block = packer.close(packer.head().closed.plus_ms(1_000), Incarnation([1; 8]), 0);
             bytes += block.packed_bytes() as u64;
-            // The way to the record passes through no other of these blocks.
-            if block.head.blocks.is_power_of_two() || block.head.blocks == blocks {
+            // The way to a record passes through no other of these blocks.
+            let end = block.head.blocks;
+            if end < recorded || end.is_power_of_two() || end == blocks {
                 block.pages.into_iter().for_each(|page| _ = pages.insert(page));
             }
         }
@@ -74,6 +80,7 @@ fn age(mut packer: Packer, pages: &PageSet) {
         println!("{blocks} blocks: an old record's proof is {proof} bytes in {pages} pages");
         println!("  an idle block is {bytes} bytes and takes {spent:.1?}");
     }
+    packer.head()
 }
 
 /// This thread's CPU time, which a busy machine distorts less than it does the clock.
