@@ -1,6 +1,7 @@
 //! Whoever fetches the pages can leave any of them out, and must get no more than a gap for it.
 
 use inquest_check::{Answer, Excerpt, Proof, Question, Subject, Verifier};
+use inquest_log::{Packed, Page, PageSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -61,7 +62,7 @@ fn a_page_that_nobody_serves_costs_no_other_page() {
     question.scope.from = question.scope.to.minus_ms(1_500);
     for log in 0..4 {
         let (whole, best) =
-            (stage.nodes[log].pages.packed(), without_each_page(&stage, log, question.clone()));
+            (loose(&stage.nodes[log].pages), without_each_page(&stage, log, question.clone()));
         for (lost, best) in best.into_iter().enumerate() {
             let others = whole.iter().filter(|page| **page != whole[lost]);
             stage.nodes[log].pages = others.cloned().collect();
@@ -73,13 +74,23 @@ fn a_page_that_nobody_serves_costs_no_other_page() {
     }
 }
 
+/// Each page by itself, as in a proof, with the pieces of bundles.
+fn loose(stored: &PageSet) -> Vec<Packed> {
+    let tops = stored.packed().into_iter().map(|packed| Page::unpack(&packed).unwrap());
+    let with_pieces = |top: Page| {
+        let pieces = Vec::from_iter((1..).map_while(|piece| top.piece(piece)));
+        [top].into_iter().chain(pieces)
+    };
+    tops.flat_map(with_pieces).map(|page| page.packed().clone()).collect()
+}
+
 /// The answers from all pages but one of a node's log.
 pub fn without_each_page(stage: &Stage, log: usize, question: Question) -> Vec<Answer> {
     let walk = stage.start(question.clone());
     let seal = walk.proof().seal.as_ref().clone().certify(stage.cluster.rosters()).unwrap();
     let verifier = Verifier::new(stage.cluster.clone(), seal, question).unwrap();
     let whole =
-        |node: usize| Excerpt { pages: stage.nodes[node].pages.packed(), ..Excerpt::default() };
+        |node: usize| Excerpt { pages: loose(&stage.nodes[node].pages), ..Excerpt::default() };
     let without = |page| {
         let mut excerpts: Vec<_> =
             (0..stage.nodes.len()).map(|node| (id(node), whole(node))).collect();
