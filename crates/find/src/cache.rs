@@ -1,8 +1,8 @@
 //! What walks share.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use inquest_check::{Finished, Task};
+use inquest_check::{Basis, Finished, Task};
 use inquest_log::{Page, PageId};
 use inquest_roster::{Hash, NodeId};
 
@@ -16,15 +16,15 @@ pub trait Cache: Send + Sync {
     fn is_new(&self, what: Hash) -> bool;
 
     /// What is known of a task on some `basis`.
-    fn get(&self, basis: Hash, task: &Task) -> Option<Kept>;
+    fn get(&self, basis: Basis, task: &Task) -> Option<Kept>;
 
     /// `bytes` is about the memory that this takes.
-    fn keep(&self, basis: Hash, task: Task, kept: Kept, bytes: usize);
+    fn keep(&self, basis: Basis, task: Task, kept: Kept, bytes: usize);
 }
 
 #[derive(Clone)]
 pub struct Kept {
     pub finished: Arc<Finished>,
-    /// The pages that a proof needs for it, and perhaps a few more.
-    pub pages: Arc<[Arc<Page>]>,
+    /// The pages that a proof needs for it, and perhaps a few more. It is of no use once one is gone.
+    pub pages: Arc<[Weak<Page>]>,
 }

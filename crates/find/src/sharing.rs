@@ -1,11 +1,12 @@
-//! How a job takes over the work of earlier walks, and leaves its own for later ones.
+//! How a walk takes over the work of earlier ones, and leaves its own for later ones.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use inquest_check::{AtHand, Cut, Finished, LogCheck, Task};
+use foldhash::HashMap;
+use inquest_check::{AtHand, Basis, Cut, Finished, LogCheck, Task};
 use inquest_log::{Page, PageRef, Pages, Read, Touched, Unread};
-use inquest_roster::{Hash, NodeId};
+use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
 use crate::{Cache, Job, Kept};
@@ -13,9 +14,8 @@ use crate::{Cache, Job, Kept};
 /// More than this many at a time would weigh down the proofs of other questions.
 const MAX_TASKS: usize = 64;
 const MAX_FINDINGS: usize = 512;
-/// About the memory that a finding takes, and each task that it leads to.
-const FINDING_BYTES: usize = 1 << 10;
-const FOLLOW_UP_BYTES: usize = 512;
+/// About the memory that it takes to name a page.
+const PAGE_BYTES: usize = 64;
 
 /// What a walk can give a try at the verdict without a request.
 pub(crate) struct Shelf<'a> {
@@ -23,35 +23,45 @@ pub(crate) struct Shelf<'a> {
     pub cache: Option<&'a dyn Cache>,
     /// Whether new findings are kept for other walks.
     pub is_shared: bool,
-    /// What it has given, with the pages that a proof needs for that.
-    pub needed: Mutex<Vec<(NodeId, Kept)>>,
+    pub needed: Mutex<HashMap<NodeId, Vouched>>,
+}
+
+/// The pages that a proof needs for findings that no job of its walk has run. Each is under its address.
+#[derive(Default)]
+pub(crate) struct Vouched {
+    pages: HashMap<usize, Arc<Page>>,
+    /// Findings of one run share a list.
+    last: Option<Arc<[Weak<Page>]>>,
 }
 
 /// The cache's pages of one log.
 struct Cached<'a>(&'a dyn Cache, NodeId);
 
 impl AtHand for Shelf<'_> {
-    fn finish(&self, log: LogCheck, task: &Task) -> Option<Arc<Finished>> {
-        let (node, basis) = (log.node(), log.basis());
-        let job = self.jobs.get(&node);
-        // A page that came now could fill one of its gaps in the proof.
-        let cache = self.cache.filter(|_| job.is_none_or(|job| job.pages.cache().is_some()));
-        let run = || {
-            let cached = cache.map(|cache| Cached(cache, node));
-            let touched = Touched::new(match job {
-                Some(job) => &job.pages as &dyn Pages,
-                None => cached.as_ref()?,
-            });
-            let finished = log.run_alone(task, &touched)?.into();
-            let kept = Kept { finished, pages: touched.pages().into() };
-            if let Some(cache) = cache.filter(|_| self.is_shared) {
-                kept.clone().share(cache, basis, 1);
-            }
-            Some(kept)
-        };
-        let kept = cache.and_then(|it| it.get(basis, task)).or_else(run)?;
-        self.needed.lock().push((node, kept.clone()));
-        Some(kept.finished)
+    fn kept(&self, basis: Basis, task: &Task) -> Option<Arc<Finished>> {
+        let kept = self.cache_for(basis.node())?.get(basis, task)?;
+        self.needed.lock().entry(basis.node()).or_default().take(kept)
+    }
+
+    fn run(&self, log: LogCheck, task: &Task) -> Option<Arc<Finished>> {
+        let (node, cache) = (log.node(), self.cache_for(log.node()));
+        let cached = cache.map(|cache| Cached(cache, node));
+        let touched = Touched::new(match self.jobs.get(&node) {
+            Some(job) => &job.pages as &dyn Pages,
+            None => cached.as_ref()?,
+        });
+        let kept = Kept { finished: log.run_alone(task, &touched)?.into(), pages: list(&touched) };
+        if let Some(cache) = cache.filter(|_| self.is_shared) {
+            kept.clone().share(cache, 1);
+        }
+        self.needed.lock().entry(node).or_default().take(kept)
+    }
+}
+
+impl Shelf<'_> {
+    /// None for a log that was given up, since a page that came now could fill its gap in the proof.
+    fn cache_for(&self, node: NodeId) -> Option<&dyn Cache> {
+        self.cache.filter(|_| self.jobs.get(&node).is_none_or(|job| job.pages.cache().is_some()))
     }
 }
 
@@ -61,25 +71,39 @@ impl Pages for Cached<'_> {
     }
 }
 
+impl Vouched {
+    pub fn pages(&self) -> impl Iterator<Item = &Arc<Page>> {
+        self.pages.values()
+    }
+
+    pub fn append(&mut self, other: Self) {
+        self.pages.extend(other.pages);
+    }
+
+    /// The finding, unless one of its pages is gone.
+    fn take(&mut self, Kept { finished, pages }: Kept) -> Option<Arc<Finished>> {
+        if self.last.as_ref().is_none_or(|last| !Arc::ptr_eq(last, &pages)) {
+            let new = pages.iter().filter(|page| !self.pages.contains_key(&page.as_ptr().addr()));
+            let new = new.map(|page| Some((page.as_ptr().addr(), page.upgrade()?)));
+            self.pages.extend(new.collect::<Option<Vec<_>>>()?);
+            self.last = Some(pages);
+        }
+        Some(finished)
+    }
+}
+
 impl Kept {
     /// Its pages are those of so many findings.
-    fn share(self, cache: &dyn Cache, basis: Hash, findings: usize) {
-        let pages = self.pages.iter().map(|page| page.weight()).sum::<usize>() / findings;
-        let bytes = pages + FINDING_BYTES + FOLLOW_UP_BYTES * self.finished.fan_out();
-        cache.keep(basis, self.finished.task().clone(), self, bytes);
+    fn share(self, cache: &dyn Cache, findings: usize) {
+        let bytes = self.finished.bytes() + PAGE_BYTES * self.pages.len() / findings;
+        cache.keep(self.finished.basis(), self.finished.task().clone(), self, bytes);
     }
 }
 
 impl Job {
     pub(crate) fn recall(&mut self) {
         let Some(cache) = self.pages.cache().cloned() else { return };
-        let mut needed = Vec::new();
-        self.check.adopt(|basis, task| {
-            let Kept { finished, pages } = cache.get(basis, task)?;
-            needed.push(pages);
-            Some(finished)
-        });
-        needed.into_iter().for_each(|pages| self.pages.vouch(pages));
+        self.check.adopt(|basis, task| self.pages.vouched.take(cache.get(basis, task)?));
     }
 
     /// Runs the check, and keeps what it finds if that is little.
@@ -96,12 +120,14 @@ impl Job {
         self.check.run(&touched, &limit);
         let collected = self.check.collected.take().unwrap_or_default();
         if (1..=MAX_FINDINGS).contains(&collected.len()) {
-            let (basis, pages): (_, Arc<[Arc<Page>]>) =
-                (self.check.basis(), touched.pages().into());
-            let findings = collected.len();
+            let (pages, findings) = (list(&touched), collected.len());
             for finished in collected.into_iter().map(Arc::new) {
-                Kept { finished, pages: pages.clone() }.share(&**cache, basis, findings);
+                Kept { finished, pages: pages.clone() }.share(&**cache, findings);
             }
         }
     }
+}
+
+fn list(touched: &Touched<impl Pages>) -> Arc<[Weak<Page>]> {
+    touched.pages().iter().map(Arc::downgrade).collect()
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::Task;
+use inquest_check::{Basis, Task};
 use inquest_find::Kept;
 use inquest_log::{Page, PageId};
 use inquest_roster::{Hash, NodeId};
@@ -17,7 +17,7 @@ const EXPECTED_ITEMS: usize = 1 << 16;
 pub struct Shared {
     pages: Cache<(NodeId, PageId), Arc<Page>, ByMemory>,
     /// With their weights.
-    findings: Cache<(Hash, Task), (Kept, usize), ByMemory>,
+    findings: Cache<(Basis, Task), (Kept, usize), ByMemory>,
     seen: Cache<Hash, ()>,
 }
 
@@ -26,10 +26,10 @@ struct ByMemory;
 
 /// A key that need not be cloned to look it up.
 #[derive(Hash)]
-struct Borrowed<'a>(Hash, &'a Task);
+struct Borrowed<'a>(Basis, &'a Task);
 
-impl Equivalent<(Hash, Task)> for Borrowed<'_> {
-    fn equivalent(&self, (basis, task): &(Hash, Task)) -> bool {
+impl Equivalent<(Basis, Task)> for Borrowed<'_> {
+    fn equivalent(&self, (basis, task): &(Basis, Task)) -> bool {
         (self.0, self.1) == (*basis, task)
     }
 }
@@ -69,11 +69,11 @@ impl inquest_find::Cache for Shared {
         self.seen.get(&what).is_none().then(|| self.seen.insert(what, ())).is_some()
     }
 
-    fn get(&self, basis: Hash, task: &Task) -> Option<Kept> {
+    fn get(&self, basis: Basis, task: &Task) -> Option<Kept> {
         Some(self.findings.get(&Borrowed(basis, task))?.0)
     }
 
-    fn keep(&self, basis: Hash, task: Task, kept: Kept, bytes: usize) {
+    fn keep(&self, basis: Basis, task: Task, kept: Kept, bytes: usize) {
         self.findings.insert((basis, task), (kept, bytes));
     }
 }

@@ -7,12 +7,25 @@ use inquest_roster::{Hash, NodeId};
 
 use super::{LogCheck, messages_listed};
 use crate::queries::Found;
-use crate::{LogQuery, Task};
+use crate::{Frame, LogQuery, Task};
 
-/// A task that was run on a sealed log's own pages. Its result holds for any question with the same
-/// head, frame and rosters.
+/// About the memory for each record that a task checks, each task that it leads to, and each message that it lists.
+const RECORD_BYTES: usize = 1 << 10;
+const FOLLOW_UP_BYTES: usize = 512;
+const LISTED_BYTES: usize = 128;
+
+/// All that a result depends on, but for its task.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Basis {
+    /// Names the seal's table and the rosters.
+    fleet: Hash,
+    node: NodeId,
+    frame: Option<Frame>,
+}
+
+/// A task that was run on a sealed log's own pages. Its result holds for any question with the same basis.
 pub struct Finished {
-    pub(crate) basis: Hash,
+    pub(crate) basis: Basis,
     pub(crate) task: Task,
     pub(crate) found: Found,
     pub(super) follow_ups: Vec<(NodeId, LogQuery)>,
@@ -20,14 +33,32 @@ pub struct Finished {
     pub(super) work: usize,
 }
 
+impl Basis {
+    /// A confirmation has its own times, so questions with any window share it.
+    pub(crate) fn of(task: &Task, fleet: Hash, node: NodeId, frame: Frame) -> Self {
+        Self { fleet, node, frame: (!task.only_confirms()).then_some(frame) }
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+}
+
 impl Finished {
+    pub fn basis(&self) -> Basis {
+        self.basis
+    }
+
     pub fn task(&self) -> &Task {
         &self.task
     }
 
-    /// How many other tasks it leads to, which is a measure of its size.
-    pub fn fan_out(&self) -> usize {
-        self.follow_ups.len()
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let listed = self.found.as_deref().map_or(0, messages_listed);
+        RECORD_BYTES * self.task.size()
+            + FOLLOW_UP_BYTES * self.follow_ups.len()
+            + LISTED_BYTES * listed
     }
 
     /// Whether a result says something of the log, and not of the pages or the time that were at hand.
@@ -37,9 +68,8 @@ impl Finished {
 }
 
 impl LogCheck {
-    /// All that a finding depends on, but for its task.
-    pub fn basis(&self) -> Hash {
-        Hash::of_value("basis", &(&self.head, self.frame, self.cluster.rosters().fingerprint()))
+    pub(crate) fn basis(&self, task: &Task) -> Basis {
+        Basis::of(task, self.fleet, self.node(), self.frame)
     }
 
     /// Runs one task on a new check. None if `pages` or its meter do not suffice.
@@ -51,10 +81,11 @@ impl LogCheck {
     }
 
     /// Takes over what `lookup` has for the pending tasks, and for all that they lead to in this log.
-    pub fn adopt(&mut self, mut lookup: impl FnMut(Hash, &Task) -> Option<Arc<Finished>>) {
+    pub fn adopt(&mut self, mut lookup: impl FnMut(Basis, &Task) -> Option<Arc<Finished>>) {
         self.accept_added();
-        let (basis, mut tasks) = (self.basis(), std::mem::take(&mut self.pending));
+        let mut tasks = std::mem::take(&mut self.pending);
         while let Some(task) = tasks.pop() {
+            let basis = self.basis(&task);
             let known = self.is_open().then(|| lookup(basis, &task)).flatten();
             let Some(known) = known.filter(|it| it.basis == basis && it.task == task) else {
                 self.pending.push(task);
@@ -74,10 +105,11 @@ impl LogCheck {
 
     /// Takes over what a verdict has used. That has asked for all that they lead to.
     pub fn adopt_used(&mut self, used: impl IntoIterator<Item = Arc<Finished>>) {
-        let basis = self.basis();
-        for known in used.into_iter().filter(|it| it.basis == basis) {
-            self.seen.insert(known.task.clone());
-            self.keep(known.task.clone(), &known);
+        for known in used {
+            if known.basis == self.basis(&known.task) {
+                self.seen.insert(known.task.clone());
+                self.keep(known.task.clone(), &known);
+            }
         }
     }
 

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
 use crate::queries::{Finding, Found};
-use crate::{Finished, LogCheck, LogQuery, Meter, Task, Verifier};
+use crate::{Basis, Finished, LogCheck, LogQuery, Meter, Task, Verifier};
 
 /// How much work one try does itself: some milliseconds. More is better spread over cores.
 const WORK_AT_ONCE: u64 = 1 << 20;
@@ -22,8 +23,15 @@ const MAX_NOTED: usize = 1 << 15;
 
 /// Results that can be had without a wait. It is not trusted: only a [`LogCheck`] makes a [`Finished`].
 pub trait AtHand: Sync {
-    /// The result of a task on a log, kept from earlier or made now with [`LogCheck::run_alone`].
-    fn finish(&self, log: LogCheck, task: &Task) -> Option<Arc<Finished>>;
+    /// The result of an earlier run.
+    fn kept(&self, _: Basis, _: &Task) -> Option<Arc<Finished>> {
+        None
+    }
+
+    /// The result of [`LogCheck::run_alone`].
+    fn run(&self, _: LogCheck, _: &Task) -> Option<Arc<Finished>> {
+        None
+    }
 }
 
 /// What a try has taken from [`AtHand`]. Give these to [`LogCheck::adopt_used`].
@@ -43,6 +51,8 @@ pub(crate) struct Findings<'w> {
     pub logs: BTreeMap<NodeId, &'w LogCheck>,
     at_hand: &'w dyn AtHand,
     meter: Meter,
+    /// Whether some task was not at hand.
+    is_lost: AtomicBool,
     taken: boxcar::Vec<(NodeId, Arc<Finished>)>,
     /// Where each is among those, or None if it was not at hand.
     places: Mutex<HashMap<NodeId, HashMap<Task, Option<usize>>>>,
@@ -50,11 +60,7 @@ pub(crate) struct Findings<'w> {
     used: Option<Mutex<Vec<usize>>>,
 }
 
-impl AtHand for () {
-    fn finish(&self, _: LogCheck, _: &Task) -> Option<Arc<Finished>> {
-        None
-    }
-}
+impl AtHand for () {}
 
 impl<'w> Findings<'w> {
     pub fn new(
@@ -70,6 +76,7 @@ impl<'w> Findings<'w> {
             logs,
             at_hand,
             meter: Meter::for_proof(WORK_AT_ONCE / 2),
+            is_lost: false.into(),
             taken,
             places,
             used,
@@ -94,10 +101,14 @@ impl<'w> Findings<'w> {
             return None;
         }
         let log = self.verifier.open_under(node, &self.meter)?;
-        let basis = log.basis();
-        let finished = self.at_hand.finish(log, task);
+        // A confirmation leads to nothing new, so a try that is lost leaves it to other cores.
+        let is_due = !(self.meter.is_spent() || task.only_confirms() && self.is_lost.load(Relaxed));
+        let basis = log.basis(task);
+        let run = || is_due.then(|| self.at_hand.run(log, task))?;
+        let finished = self.at_hand.kept(basis, task).or_else(run);
         let finished = finished.filter(|it| it.basis == basis && it.task == *task);
         finished.iter().for_each(|finished| self.note(&finished.found));
+        self.is_lost.fetch_or(finished.is_none(), Relaxed);
         let place = finished.map(|finished| self.taken.push((node, finished)));
         self.places.lock().entry(node).or_default().insert(task.clone(), place);
         self.taken_at(place?)

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use inquest_check::{Answer, Subject, Task};
+use inquest_check::{Answer, Basis, Subject, Task};
 use inquest_find::{Cache, Kept, serve};
 use inquest_log::{Page, PageId};
 use inquest_roster::{Hash, NodeId};
@@ -13,26 +13,28 @@ use rand_chacha::ChaCha8Rng;
 use crate::sources::random_run;
 use crate::stage::{ROUTE, id};
 
-/// Keeps findings, and has always just evicted the pages behind them.
+/// Keeps findings, and has always just evicted the pages behind them, which another walk still holds.
 #[derive(Default)]
-struct FindingsOnly(Mutex<HashMap<(Hash, Task), Kept>>);
+struct FindingsOnly(Mutex<HashMap<(Basis, Task), Kept>>, Mutex<Vec<Arc<Page>>>);
 
 impl Cache for FindingsOnly {
     fn page(&self, _: NodeId, _: PageId) -> Option<Arc<Page>> {
         None
     }
 
-    fn keep_page(&self, _: NodeId, _: Arc<Page>) {}
+    fn keep_page(&self, _: NodeId, page: Arc<Page>) {
+        self.1.lock().unwrap().push(page);
+    }
 
     fn is_new(&self, _: Hash) -> bool {
         true
     }
 
-    fn get(&self, basis: Hash, task: &Task) -> Option<Kept> {
+    fn get(&self, basis: Basis, task: &Task) -> Option<Kept> {
         self.0.lock().unwrap().get(&(basis, task.clone())).cloned()
     }
 
-    fn keep(&self, basis: Hash, task: Task, kept: Kept, _: usize) {
+    fn keep(&self, basis: Basis, task: Task, kept: Kept, _: usize) {
         self.0.lock().unwrap().insert((basis, task), kept);
     }
 }
@@ -57,4 +59,27 @@ fn a_walk_that_gives_up_has_read_all_that_its_proof_holds() {
         ask(case % 4, &cache, None);
         ask(case / 4 % 4, &cache, Some(id(case / 16)));
     }
+}
+
+#[test]
+fn a_finding_whose_pages_are_gone_is_run_again() {
+    let (stage, cache) =
+        (random_run(&mut ChaCha8Rng::seed_from_u64(1)), Arc::<FindingsOnly>::default());
+    let requests = || {
+        let subject = Subject::Why { node: id(3), pattern: stage.pattern(ROUTE), change: None };
+        let (mut walk, mut requests) =
+            (stage.start(stage.question(subject)).with_cache(cache.clone()), 0);
+        let live = walk.run(|source, request| {
+            requests += 1;
+            let node = &stage.nodes[source.index()];
+            Some(serve(&stage.cluster, &node.signer, &node.pages, request))
+        });
+        let (offline, _) = walk.proof().check_knowing(&stage.cluster, None, walk.hints()).unwrap();
+        assert_eq!(Answer { stats: live.answer.stats, ..offline.answer }, live.answer);
+        requests
+    };
+    let cold = requests();
+    assert!(cold > 0 && requests() == 0);
+    cache.1.lock().unwrap().clear();
+    assert_eq!(requests(), cold);
 }
