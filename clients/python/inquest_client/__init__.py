@@ -7,12 +7,15 @@ with Node("/run/inquest/app.sock") as node:
         print(update.changes)
 """
 
-from .messages import Change, Edit, InquestError, Logged, Update, Value, drop, put
+from .feed import Feed
+from .messages import Change, Column, Edit, InquestError, Logged, Update, Value, drop, fact, put
 from .node import Node, Ticket, Watch
 
 __all__ = [
     "Change",
+    "Column",
     "Edit",
+    "Feed",
     "InquestError",
     "Logged",
     "Node",
@@ -21,5 +24,6 @@ __all__ = [
     "Value",
     "Watch",
     "drop",
+    "fact",
     "put",
 ]

@@ -1,10 +1,15 @@
 """What goes to a node, and what comes back."""
 
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
-Value: TypeAlias = int | str | list[str] | None
-"""A number; a node, prefix or text; a path; or None for the value of a tuple that went away."""
+Value: TypeAlias = int | str | list[str] | list[int] | None
+"""A number; a node, prefix or text; a path or communities; an AS path; or None for the value of a
+tuple that went away."""
+
+Column: TypeAlias = int | str | Sequence[str] | Sequence[int]
+"""The same, as `fact` takes it."""
 
 
 class InquestError(Exception):
@@ -17,6 +22,24 @@ class Edit:
 
     tuple: str
     present: bool
+
+
+def fact(table: str, *columns: Column) -> str:
+    """The text of a tuple or a key, with each value quoted as it needs: `fact("job", name)`."""
+
+    def written(value: Column) -> str:
+        if isinstance(value, str):
+            return '"' + value.replace("\\", "\\\\").replace('"', '\\"') + '"'
+        if isinstance(value, int):
+            return str(int(value))
+        return f"[{', '.join(map(str, value))}]"
+
+    return f"{table}({', '.join(map(written, columns))})"
+
+
+def wire(edits: Iterable[Edit]) -> list[dict[str, str]]:
+    """As the socket takes them."""
+    return [{"put" if edit.present else "drop": edit.tuple} for edit in edits]
 
 
 def put(text: str) -> Edit:

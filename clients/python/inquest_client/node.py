@@ -1,20 +1,19 @@
 """The connection to a node."""
 
 import contextlib
-import json
 import os
 import queue
-import socket
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from concurrent.futures import TimeoutError as FutureTimeout
 from typing import Any, TypeVar
 
-from .messages import Change, Edit, InquestError, Logged, Update, drop, put
+from .connection import Connection
+from .messages import Change, Edit, InquestError, Logged, Update, drop, put, wire
 
-PROTOCOL = 1
-MAX_LINE_BYTES = 4 << 20
+REDIAL_EVERY = 0.25
 
 T = TypeVar("T")
 
@@ -48,11 +47,12 @@ class Watch:
     reader that has fallen far behind the whole state again, so neither side piles up changes.
     """
 
-    def __init__(self, path: str, tables: Iterable[str]) -> None:
-        self._connection = _Connection(path)
+    def __init__(self, path: str, tables: Iterable[str], *, reconnect: bool = False) -> None:
+        self._path, self._request, self._reconnects = path, {"watch": list(tables)}, reconnect
+        self._connection = Connection(path)
         self._updates: queue.Queue[Update | InquestError] = queue.Queue(maxsize=1)
         self._closed = False
-        self._connection.send({"watch": list(tables)})
+        self._connection.send(self._request)
         threading.Thread(target=self._read, name="inquest-watch", daemon=True).start()
 
     def next(self, timeout: float | None = None) -> Update:
@@ -80,32 +80,53 @@ class Watch:
         self._connection.close()
 
     def _read(self) -> None:
-        reason = "the connection to the node has ended"
+        while not (refusal := self._pass_on()) and self._reconnects and not self._closed:
+            self._connection.close()
+            self._redial()
+        self._connection.close()
+        self._updates.put(InquestError(refusal or "the connection to the node has ended"))
+
+    def _redial(self) -> None:
+        while not self._closed:
+            time.sleep(REDIAL_EVERY)
+            with contextlib.suppress(InquestError):
+                self._connection = Connection(self._path)
+                self._connection.send(self._request)
+                break
+        if self._closed:
+            self._connection.close()
+
+    def _pass_on(self) -> str | None:
+        """Until the connection ends, or the node gives this reason to refuse."""
         changes: list[Change] = []
         for line in self._connection.lines():
             if line["type"] == "error":
-                reason = line["message"]
-                break
+                return str(line["message"])
             changes.extend(Change(**change) for change in line["changes"])
             if not line.get("more"):
                 self._updates.put(Update(changes, is_state=line["type"] == "state"))
                 changes = []
-        self._connection.close()
-        self._updates.put(InquestError(reason))
+        return None
 
 
 class Node:
-    """A connection to the node on this machine. Any thread may use it."""
+    """A connection to the node on this machine. Any thread may use it.
+
+    If the node restarts, the tickets that were open fail, and the next batch connects again.
+    """
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._path = os.fspath(path)
-        self._connection = _Connection(self._path)
         self._lock = threading.Lock()
         self._last_id = 0
         self._tickets: dict[int, Ticket] = {}
         self._watches: list[Watch] = []
-        self._ended: InquestError | None = None
+        self._is_closed = False
+        self._connect()
         self.name = self._connection.node
+
+    def _connect(self) -> None:
+        self._connection, self._has_ended = Connection(self._path), False
         threading.Thread(target=self._read, name="inquest-node", daemon=True).start()
 
     # `urgent` confirms sooner: `lab bench record`, whose writes are urgent, had a median of about
@@ -119,15 +140,16 @@ class Node:
 
         `urgent` makes the node copy the batch to its witnesses at once, not within a second.
         """
-        changes = [{"put" if edit.present else "drop": edit.tuple} for edit in edits]
-        ticket = Ticket()
+        changes, ticket = wire(edits), Ticket()
         with self._lock:
-            if self._ended:
-                raise self._ended
+            if self._is_closed:
+                raise InquestError("the connection to the node has ended")
+            if self._has_ended:
+                self._connect()
             self._last_id += 1
-            number = self._last_id
+            number, connection = self._last_id, self._connection
             self._tickets[number] = ticket
-        self._connection.send(
+        connection.send(
             {"id": number, "changes": changes, "who": who, "why": why, "urgent": urgent}
         )
         return ticket
@@ -138,14 +160,19 @@ class Node:
     def drop(self, *tuples: str, who: str = "", why: str = "", urgent: bool = False) -> Ticket:
         return self.submit(map(drop, tuples), who=who, why=why, urgent=urgent)
 
-    def watch(self, *tables: str) -> Watch:
-        """Follows tables until the watch or this connection is closed."""
-        watch = Watch(self._path, tables)
+    def watch(self, *tables: str, reconnect: bool = False) -> Watch:
+        """Follows tables until the watch or this connection is closed.
+
+        If the node goes away, the watch raises. With `reconnect` it waits for a new state.
+        """
+        watch = Watch(self._path, tables, reconnect=reconnect)
         self._watches.append(watch)
         return watch
 
     def close(self) -> None:
         """Batches that were sent may still be logged, but their tickets fail."""
+        with self._lock:
+            self._is_closed = True
         for watch in self._watches:
             watch.close()
         self._connection.close()
@@ -162,9 +189,10 @@ class Node:
             # An error without an id is about an interrupted line, whose ticket nobody has.
             if line["id"] is not None:
                 self._settle(line)
+        self._connection.close()
         with self._lock:
-            self._ended = ended
-        for ticket in self._tickets.values():
+            tickets, self._tickets, self._has_ended = self._tickets, {}, True
+        for ticket in tickets.values():
             ticket._fail(ended)
 
     def _settle(self, line: dict[str, Any]) -> None:
@@ -178,60 +206,6 @@ class Node:
             ticket._confirmed.set_result(None)
         else:
             ticket._fail(InquestError(line["message"]))
-
-
-class _Connection:
-    """JSON lines on the node's socket."""
-
-    def __init__(self, path: str) -> None:
-        self._socket = socket.socket(socket.AF_UNIX)
-        self._socket.settimeout(None)
-        try:
-            self._socket.connect(path)
-        except OSError as error:
-            self._socket.close()
-            raise InquestError(
-                f"cannot reach a node at {path}: {error.strerror or error}; "
-                "check that it runs, and the `socket` in its config"
-            ) from None
-        self._reader = self._socket.makefile("rb")
-        self._sending = threading.Lock()
-        self._is_mid_line = False
-        hello = json.loads(self._reader.readline() or "{}")
-        if hello.get("protocol") != PROTOCOL:
-            self.close()
-            other = f"{path} does not speak stream protocol {PROTOCOL}"
-            raise InquestError(hello.get("message", other))
-        self.node: str = hello["node"]
-
-    def send(self, line: dict[str, Any]) -> None:
-        try:
-            written = json.dumps(line, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
-            text = written.encode() + b"\n"
-        except ValueError as error:
-            raise InquestError(f"cannot send that as JSON in UTF-8: {error}") from None
-        if len(text) > MAX_LINE_BYTES:
-            raise InquestError(f"a line holds at most {MAX_LINE_BYTES} bytes; split the batch")
-        try:
-            with self._sending:
-                # What an interrupted send has left must not spoil the next line.
-                start = b"\n" if self._is_mid_line else b""
-                self._is_mid_line = True
-                self._socket.sendall(start + text)
-                self._is_mid_line = False
-        except OSError as error:
-            raise InquestError(f"cannot send to the node: {error.strerror}") from None
-
-    def lines(self) -> Iterator[dict[str, Any]]:
-        with self._reader, contextlib.suppress(OSError):
-            for text in self._reader:
-                if text.endswith(b"\n"):
-                    yield json.loads(text)
-
-    def close(self) -> None:
-        with contextlib.suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)
-        self._socket.close()
 
 
 def _wait(future: Future[T], timeout: float | None) -> T:

@@ -2,6 +2,8 @@
 //!
 //! Each step runs this same executable, so what is shown is what the commands really print.
 
+mod routers;
+
 use std::io::IsTerminal;
 use std::path::Path;
 use std::process::Stdio;
@@ -40,6 +42,17 @@ pub struct Args {
     /// Where the web page listens [default: a free port on loopback]
     #[arg(long, value_name = "ADDR")]
     listen: Option<String>,
+    /// Play incidents on real FRR, GoBGP and BIRD, in network namespaces; needs root
+    // Off because it needs root and the daemons. journal/a-passive-tap.md has the design.
+    #[arg(long, conflicts_with = "listen")]
+    routers: bool,
+}
+
+impl Args {
+    fn stays(&self) -> bool {
+        let in_terminal = std::io::stdin().is_terminal() && std::io::stdout().is_terminal();
+        self.stay || in_terminal || self.listen.is_some()
+    }
 }
 
 pub async fn run(args: Args, dir: &Dir) -> Result<()> {
@@ -47,6 +60,9 @@ pub async fn run(args: Args, dir: &Dir) -> Result<()> {
     let blueprint = Blueprint::standard(Topology::parse(&(CORE.to_owned() + &spurs))?, 0);
     let parent =
         if dir.path() == Path::new(".") { std::env::temp_dir() } else { dir.path().into() };
+    if args.routers {
+        return routers::run(parent, args.stays()).await;
+    }
     say(&format!(
         "Starting {NODES} nodes that run routing and batch jobs, each in its own process."
     ));
@@ -115,8 +131,7 @@ impl Stage {
     }
 
     async fn offer_web_page(&self, args: &Args) -> Result<()> {
-        let in_terminal = std::io::stdin().is_terminal() && std::io::stdout().is_terminal();
-        if !(args.stay || in_terminal || args.listen.is_some()) {
+        if !args.stays() {
             heading("Run `inquest demo --stay` to ask your own questions, here or on a web page.");
             return Ok(());
         }
@@ -138,9 +153,7 @@ impl Stage {
 
     /// Prints a command as a user would type it, and runs it.
     async fn show(&self, args: &[&str]) -> Result<()> {
-        let quoted =
-            |arg: &&str| if arg.contains('(') { format!("'{arg}'") } else { (*arg).into() };
-        say(&format!("\n$ inquest {}", args.iter().map(quoted).collect::<Vec<_>>().join(" ")));
+        say(&typed(args));
         exit::print(&self.quietly(args).await?);
         Ok(())
     }
@@ -173,6 +186,11 @@ impl Stage {
         command.stdin(Stdio::null()).kill_on_drop(true);
         Ok(command)
     }
+}
+
+fn typed(args: &[&str]) -> String {
+    let quoted = |arg: &&str| if arg.contains('(') { format!("'{arg}'") } else { (*arg).into() };
+    format!("\n$ inquest {}", args.iter().map(quoted).collect::<Vec<_>>().join(" "))
 }
 
 fn heading(text: &str) {

@@ -9,9 +9,11 @@ use toml::de::{DeTable, DeValue};
 
 /// The longest path that a Unix socket can have on every system.
 const MAX_SOCKET_PATH_BYTES: usize = 103;
+/// Four times the default. A state may double between two snapshots, which measure it.
+const MAX_STATE_MIB: usize = 768;
 
 /// Each setting, with a value of the right form.
-const SETTINGS: [(&str, &str); 7] = [
+const SETTINGS: [(&str, &str); 8] = [
     ("name", "r-0"),
     ("roster", "/etc/inquest/roster.json"),
     ("key", "/etc/inquest/node.key"),
@@ -19,6 +21,7 @@ const SETTINGS: [(&str, &str); 7] = [
     ("listen", "0.0.0.0:7400"),
     ("socket", "/run/inquest/app.sock"),
     ("metrics", "127.0.0.1:9400"),
+    ("state_limit", "512 MiB"),
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +43,10 @@ pub struct Config {
     // authentication. Set it in production, on a private address. The gain was not measured, and it
     // has no journal entry.
     pub metrics: Option<SocketAddr>,
+    /// The most that the live tuples may come to, in bytes.
+    // Lets a router hold full tables. Unset, it is what fits a snapshot even if nothing compresses.
+    // Raise it when `inquest_state_percent` nears 87. journal/a-passive-tap.md has the figures.
+    pub state_limit: Option<usize>,
 }
 
 impl Config {
@@ -54,6 +61,7 @@ impl Config {
             socket: Some(dir.socket_path(name))
                 .filter(|path| path.as_os_str().len() <= MAX_SOCKET_PATH_BYTES),
             metrics: None,
+            state_limit: None,
         }
     }
 
@@ -81,6 +89,7 @@ impl Config {
             listen: settings.address("listen")?,
             socket,
             metrics: settings.address("metrics")?,
+            state_limit: settings.size("state_limit")?,
         })
     }
 }
@@ -123,6 +132,18 @@ impl Settings {
     fn required(&self, name: &str) -> anyhow::Result<&str> {
         let found = self.optional(name).map(|(_, value)| value);
         found.ok_or_else(|| anyhow!("`{name}` is missing; {}", example(name)))
+    }
+
+    fn size(&self, name: &str) -> anyhow::Result<Option<usize>> {
+        let parsed = self.optional(name).map(|(line, value)| {
+            let mib = value.strip_suffix("MiB").and_then(|number| number.trim().parse().ok());
+            let bytes =
+                mib.filter(|mib| (1..=MAX_STATE_MIB).contains(mib)).map(|mib: usize| mib << 20);
+            bytes.ok_or_else(|| {
+                anyhow!("line {line}: `{name}` is from 1 to {MAX_STATE_MIB} MiB; {}", example(name))
+            })
+        });
+        parsed.transpose()
     }
 
     fn address(&self, name: &str) -> anyhow::Result<Option<SocketAddr>> {

@@ -89,7 +89,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         cluster: cluster.clone(),
         seed,
         conduct,
-        tuning: tuning(),
+        tuning: Tuning { state_limit: config.state_limit, ..tuning() },
         boot,
     };
     let machines = proto::Node::start(setup, &folder, clock.now())?;

@@ -28,8 +28,9 @@ const FIRST_STRETCH_MS: u64 = 1_000;
 pub enum ObservedQuery {
     /// What stood at `from`, and each change from then until `to`.
     Span { keys: Pattern, from: Time, to: Time },
-    /// The last change of each key by then, within the lookback, or else what stands.
-    Last { keys: Pattern, to: Time },
+    /// The last change of each key by then, within the lookback, or else what stands. Only records
+    /// `before` a position count.
+    Last { keys: Pattern, to: Time, before: Position },
     /// The record, if it is an observation.
     Record(Position),
 }
@@ -79,7 +80,7 @@ impl ObservedQuery {
         let mut seen = Seen::default();
         let (keys, from, to) = match self {
             Self::Span { keys, from, to } => (keys, (*from).max(scope.cutoff()).min(*to), *to),
-            Self::Last { keys, to } => (keys, *to, *to),
+            Self::Last { keys, to, .. } => (keys, *to, *to),
             &Self::Record(position) => {
                 seen.observations.extend(Observation::read(view, &view.log.record(position)?)?);
                 return Ok(Finding::Observed(Box::new(seen)));
@@ -96,7 +97,7 @@ impl ObservedQuery {
             return Ok(Finding::Lost(loss));
         }
         match self {
-            Self::Last { .. } => seen.read_last(view, keys, end, to)?,
+            Self::Last { before, .. } => seen.read_last(view, keys, end.min(*before), to)?,
             _ => seen.read_span(view, keys, start..end.max(start), (from, to))?,
         }
         let last = match passing {

@@ -198,6 +198,39 @@ fn a_change_of_the_configuration_does_not_stand_in_for_a_routing_event() {
 }
 
 #[test]
+fn the_echo_of_a_change_is_not_its_cause_although_it_is_seen_first() {
+    let mut lab = Lab::new();
+    let both = |lab: &mut Lab, sign: &str, from: usize, to: usize, path: &[u32]| {
+        lab.see(from, &format!("{sign}sent({PREFIX}, r-{to}, 0, {})", values(from, path)));
+        lab.see(to, &format!("{sign}heard({PREFIX}, r-{from}, 0, {})", values(from, path)));
+    };
+    let best = |from: usize, path: &[u32]| format!("route({PREFIX}, {})", values(from, path));
+    for origin in [0, 3] {
+        lab.see(origin, &best(origin, &[]));
+    }
+    both(&mut lab, "", 0, 1, &[65_000]);
+    both(&mut lab, "", 3, 2, &[65_003]);
+    lab.see(2, &best(3, &[65_003]));
+    both(&mut lab, "", 2, 1, &[65_002, 65_003]);
+    lab.see(1, &best(2, &[65_002, 65_003]));
+    lab.wait(70);
+
+    // r-1 turns to r-0 and tells r-2, which follows it and takes back its own offer.
+    lab.see(1, "config(second)");
+    lab.wait(5);
+    both(&mut lab, "", 1, 2, &[65_001, 65_000]);
+    lab.see(2, &best(1, &[65_001, 65_000]));
+    both(&mut lab, "-", 2, 1, &[]);
+    lab.see(1, &best(0, &[65_000]));
+    for node in [1, 2] {
+        assert_causes(&lab.ask(lab.route_at(node)), &["r-1 config"]);
+    }
+    let effects =
+        lab.ask(Subject::Effects { node: id(1), pattern: Some(lab.stage.pattern("config")) });
+    assert_eq!(effects.vertices.len(), 7, "{effects:#?}");
+}
+
+#[test]
 fn a_filter_is_seen_as_a_path_that_is_selected_and_not_sent() {
     let mut lab = Lab::converged();
     lab.see(1, "config(second)");

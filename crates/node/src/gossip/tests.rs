@@ -49,8 +49,16 @@ fn node_with_a_loss(listeners: &[TcpListener; 2]) -> Handles {
     let signer = Signer::new(key(0), &rosters, ME, Incarnation([1; 8]));
 
     let (roster, key_path, data, listen, socket, metrics) = Default::default();
-    let config =
-        Config { name: "r-0".into(), roster, key: key_path, data, listen, socket, metrics };
+    let config = Config {
+        name: "r-0".into(),
+        roster,
+        key: key_path,
+        data,
+        listen,
+        socket,
+        metrics,
+        state_limit: None,
+    };
     let folder = MemoryDisk::new(1).folder();
     let (cluster, me, progress) =
         roster::load(&config, rosters.clone(), &folder, key(0).public()).unwrap();

@@ -101,6 +101,8 @@ pub struct Tuning {
     pub reserve_bytes: usize,
     /// What the node's own state may take, with the step that is adding to it.
     pub state_bytes: usize,
+    /// What the live tuples may come to by the engine's estimate, in place of four fifths of a block.
+    pub state_limit: Option<usize>,
     /// What a block may take, packed.
     pub block_bytes: usize,
     /// How long a fleet that starts cold listens for nodes that its roster lacks.
@@ -117,6 +119,7 @@ impl Default for Tuning {
             replay_bytes: 1 << 30,
             reserve_bytes: 16 << 20,
             state_bytes: 1 << 31,
+            state_limit: None,
             block_bytes: MAX_PACKED_BYTES,
             listen_ms: 0,
         }

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use inquest_roster::NodeId;
 use inquest_rules::Engine;
 
+use super::Tuning;
+
 /// How full the heaviest source may make the state.
 pub(super) const CROWDED: f64 = 7.0 / 8.0;
 /// After a restart, a peer is taken to have added at most this many times its own messages.
@@ -20,12 +22,15 @@ pub(super) enum Source {
 }
 
 pub(super) struct Room {
-    /// See [`Tuning::state_bytes`](super::Tuning::state_bytes).
+    /// See [`Tuning::state_bytes`].
     pub memory: usize,
-    /// See [`Tuning::block_bytes`](super::Tuning::block_bytes).
+    /// See [`Tuning::block_bytes`].
     block: usize,
-    /// How many times the engine's estimate the last snapshot took, if more. Notes can cause that.
+    /// How many times the engine's estimate the last snapshot took, or else `least_density`. Notes
+    /// can make it more.
     density: f64,
+    /// What makes the state full at its limit. Only a raised limit trusts that data compresses.
+    least_density: f64,
     /// Of the peer that has most.
     beliefs: usize,
     /// What each source's steps have added to the fullness. A route outlasts the peer that brought
@@ -35,8 +40,10 @@ pub(super) struct Room {
 
 impl Room {
     /// The log does not say who added what, so a restored state is split by the tuples that each gave.
-    pub fn new(memory: usize, block: usize, engine: &Engine, peers: &[NodeId]) -> Self {
-        let mut room = Self { memory, block, density: 1.0, beliefs: 0, shares: BTreeMap::new() };
+    pub fn new(tuning: &Tuning, engine: &Engine, peers: &[NodeId]) -> Self {
+        let (memory, block, shares) = (tuning.state_bytes, tuning.block_bytes, BTreeMap::new());
+        let density = tuning.state_limit.map_or(1.0, |limit| (block / 5 * 4) as f64 / limit as f64);
+        let mut room = Self { memory, block, density, least_density: density, beliefs: 0, shares };
         peers.iter().for_each(|&peer| room.count_beliefs(engine, peer));
         let given = |&peer: &NodeId| engine.weight_of_beliefs(peer) as f64;
         let all = peers.iter().map(given).sum::<f64>() + engine.weight_of_inputs() as f64;
@@ -110,7 +117,7 @@ impl Room {
     /// A snapshot took `packed` bytes, when the engine put it at `stored`.
     pub fn measure(&mut self, packed: usize, stored: usize) {
         let ratio = packed as f64 / stored.max(1) as f64;
-        self.density = if packed > self.block / 16 { ratio.max(1.0) } else { 1.0 };
+        self.density = self.least_density.max(if packed > self.block / 16 { ratio } else { 0.0 });
     }
 }
 

@@ -84,7 +84,7 @@ impl Scribe {
             .set_supplemented(cluster.rosters().has_format(version, inquest_roster::Format::Third));
         let nodes = (0..=u16::MAX).map(NodeId).take(cluster.roster().nodes.len());
         let peers: Vec<_> = nodes.filter(|&peer| engine.has_beliefs(peer)).collect();
-        let room = Room::new(tuning.state_bytes, tuning.block_bytes, &engine, &peers);
+        let room = Room::new(&tuning, &engine, &peers);
         Self {
             cluster,
             signer,

@@ -3,7 +3,7 @@
 //! Feeds see related things in either order, so the rules run on all that stood near the
 //! observation, and the nearest match wins.
 
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Tuple;
 use inquest_rules::explain::{Branch, Claim, Explanation};
 use itertools::Itertools;
@@ -24,6 +24,8 @@ pub(super) struct Account<'w> {
     pub rule: Option<&'w str>,
     pub grounds: Vec<Sighting<'w>>,
     pub trigger: Option<Sighting<'w>>,
+    /// Whether another change might have been the trigger.
+    pub has_rivals: bool,
 }
 
 /// One way in which a rule holds.
@@ -52,31 +54,44 @@ struct Search<'a, 'g, 'w> {
 
 impl Account<'_> {
     pub fn of(basis: Basis) -> Self {
-        Self { basis, rule: None, grounds: Vec::new(), trigger: None }
+        Self { basis, rule: None, grounds: Vec::new(), trigger: None, has_rivals: false }
     }
 }
 
 impl<'w> Inquiry<'_, 'w> {
-    /// For a change, with `stood` None; or for a tuple that `stood` at some time, which has no trigger.
-    /// No change on the `trail` that led here is taken for the trigger.
-    pub fn account(
+    /// For a change that was made by `at`. None of the `barred` is taken for its trigger.
+    pub fn account_for_change(
         &mut self,
         change: Sighting<'w>,
-        stood: Option<Time>,
-        trail: &[Sighting<'w>],
+        at: Time,
+        barred: &[Sighting<'w>],
+        under: usize,
+    ) -> Account<'w> {
+        self.account(change, at, Some(barred), under)
+    }
+
+    /// For a tuple that stood `at` some time. It has no trigger.
+    pub fn account_for_state(&mut self, held: Sighting<'w>, at: Time, under: usize) -> Account<'w> {
+        Account { trigger: None, ..self.account(held, at, None, under) }
+    }
+
+    fn account(
+        &mut self,
+        change: Sighting<'w>,
+        at: Time,
+        barred: Option<&[Sighting<'w>]>,
         under: usize,
     ) -> Account<'w> {
         if !change.it.stamp.cites.is_empty() {
-            return self.cited(change, trail, under);
+            return self.cited(change, barred.unwrap_or_default(), under);
         }
-        let at = stood.unwrap_or(change.it.seen());
         let wanted = self.graph.wanted.len();
         let mut after_ms = AFTER_MS;
         loop {
             let ((mut account, lookups), mut gaps) = self.quietly(|inquiry| {
                 let mut search =
                     Search { inquiry, change, at, after_ms, under, lookups: Vec::new() };
-                (search.run(stood.is_none(), trail), search.lookups)
+                (search.run(barred), search.lookups)
             });
             if self.graph.wanted.len() > wanted {
                 return Account::of(Basis::Unknown);
@@ -95,7 +110,7 @@ impl<'w> Inquiry<'_, 'w> {
             let is_open = gaps.iter().any(|gap| gap.retry() || gap.is_undone_lookup());
             if is_open || !gaps.is_empty() && account.basis == Basis::Unexplained {
                 account = Account::of(Basis::Unknown);
-            } else if !gaps.is_empty() && account.trigger.is_none() && stood.is_none() {
+            } else if !gaps.is_empty() && account.trigger.is_none() && barred.is_some() {
                 account.basis = Basis::Unknown;
             }
             self.graph.gaps.extend(gaps.into_iter().map(|gap| Gap { under: Some(under), ..gap }));
@@ -128,21 +143,22 @@ impl<'w> Inquiry<'_, 'w> {
     }
 
     /// The feed's own word on what led to a change. The latest of those set it off.
-    fn cited(&mut self, change: Sighting<'w>, trail: &[Sighting], under: usize) -> Account<'w> {
+    fn cited(&mut self, change: Sighting<'w>, barred: &[Sighting], under: usize) -> Account<'w> {
         let (mut grounds, earlier_gaps) = (Vec::new(), self.graph.gaps.len());
         for (node, key) in &change.it.stamp.cites {
             let Some(keys) = self.program.pattern_of_key(key) else { continue };
-            let is_own = *node == change.node && key[..] == *change.it.tuple.key();
-            let to = change.it.seen().minus_ms(u64::from(is_own));
-            grounds.extend(self.last(*node, &keys, to, Some(under)).pop());
+            let before = if *node == change.node { change.it.position } else { Position::MAX };
+            grounds.extend(
+                self.last_before(*node, &keys, (change.it.seen(), before), Some(under)).pop(),
+            );
         }
         if self.graph.gaps[earlier_gaps..].iter().any(Gap::retry) {
             return Account::of(Basis::Unknown);
         }
-        grounds.retain(|ground| !trail.iter().any(|it| it.is(ground)));
+        grounds.retain(|ground| !barred.iter().any(|it| it.is(ground)));
         let trigger = grounds.iter().copied().max_by_key(Sighting::order);
         let basis = if trigger.is_some() { Basis::Cited } else { Basis::Unexplained };
-        Account { basis, rule: None, grounds, trigger }
+        Account { grounds, trigger, ..Account::of(basis) }
     }
 
     /// The gap of a change that its feed did not see.
@@ -162,7 +178,7 @@ fn ends_here(change: Sighting, trigger: Sighting) -> bool {
 }
 
 impl<'w> Search<'_, '_, 'w> {
-    fn run(&mut self, wants_trigger: bool, trail: &[Sighting]) -> Account<'w> {
+    fn run(&mut self, barred: Option<&[Sighting]>) -> Account<'w> {
         let (it, at) = (self.change.it, self.at);
         let has_rules = self.rules().any(|(_, rule)| rule.claim == Claim::RestsOn);
         let new = if it.present { self.ways(&it.tuple, Claim::RestsOn) } else { Vec::new() };
@@ -172,16 +188,18 @@ impl<'w> Search<'_, '_, 'w> {
         }
         let grounds = way.iter().flat_map(|way| &way.rows).map(|row| row.start).collect_vec();
         let mut rule = way.as_ref().map(|way| way.rule);
-        let mut trigger = None;
-        if wants_trigger {
+        let (mut trigger, mut has_rivals, wants_trigger) = (None, false, barred.is_some());
+        if let Some(barred) = barred {
             let previous = self.previous();
             let old = it.before.iter().flat_map(|old| self.ways(old, Claim::RestsOn)).collect_vec();
             let old = nearest(old, previous.unwrap_or(Time(0)), at);
             let mut candidates = self.candidates(way.as_ref(), &old, previous);
             candidates.retain(|it| !it.rule.in_order || it.change.it.seen() <= at);
-            candidates.retain(|it| !trail.iter().any(|later| later.is(&it.change)));
+            candidates.retain(|it| !barred.iter().any(|barred| barred.is(&it.change)));
             let best = candidates.iter().min_by_key(|it| self.cost(it));
             trigger = best.map(|best| best.change);
+            has_rivals =
+                candidates.iter().any(|it| trigger.is_some_and(|best| !best.is(&it.change)));
             rule = rule.filter(|it| !it.is_origin()).or(best.map(|it| it.rule)).or(rule);
             rule = rule.or(old.first().map(|way| way.rule));
         }
@@ -195,7 +213,7 @@ impl<'w> Search<'_, '_, 'w> {
             None if wants_trigger => Basis::Unprompted,
             None => Basis::Explained,
         };
-        Account { basis, rule: rule.map(|rule| &*rule.name), grounds, trigger }
+        Account { basis, rule: rule.map(|rule| &*rule.name), grounds, trigger, has_rivals }
     }
 
     /// What gave the new tuple, what ended the old one, and failing those the rules with `changed`.
@@ -258,8 +276,8 @@ impl<'w> Search<'_, '_, 'w> {
         let Sighting { node, it } = self.change;
         let reach_ms = self.rules().map(|(_, rule)| rule.within_ms).max()?;
         let key = self.inquiry.program.pattern_of_key(it.tuple.key())?;
-        let span = (self.at.minus_ms(reach_ms), self.at);
-        let changes = self.inquiry.changes(node, &key, span, self.at, Some(self.under));
+        let span = (self.at.minus_ms(reach_ms), it.seen());
+        let changes = self.inquiry.changes(node, &key, span, span.1, Some(self.under));
         changes.iter().rfind(|earlier| earlier.it.position < it.position).map(|it| it.it.seen())
     }
 

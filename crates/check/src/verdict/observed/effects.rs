@@ -30,7 +30,10 @@ impl<'w> Inquiry<'_, 'w> {
                 {
                     continue;
                 }
-                let account = self.account(effect, None, &[effect], at);
+                let mut account = self.account_for_change(effect, effect.it.seen(), &[effect], at);
+                if account.has_rivals {
+                    account = self.trace(effect, at).swap_remove(0).account;
+                }
                 if account.trigger.is_some_and(|trigger| trigger.is(&cause)) {
                     let vertex = self.vertex(effect, Some(at));
                     self.graph.vertices[vertex].trigger = Some(at);

@@ -1,7 +1,7 @@
 //! Reads observed tables, and lists what their feeds may have missed.
 
 use foldhash::HashMap;
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::explain::{Branch, Claim, Explanation, Observations};
 use inquest_rules::{Observed, Pattern, Tuple};
 
@@ -82,10 +82,18 @@ impl<'w> Inquiry<'_, 'w> {
         to: Time,
         under: Option<usize>,
     ) -> Vec<Sighting<'w>> {
-        let Some(seen) = self.read(node, ObservedQuery::Last { keys: keys.clone(), to }, under)
-        else {
-            return Vec::new();
-        };
+        self.last_before(node, keys, (to, Position::MAX), under)
+    }
+
+    pub fn last_before(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        (to, before): (Time, Position),
+        under: Option<usize>,
+    ) -> Vec<Sighting<'w>> {
+        let query = ObservedQuery::Last { keys: keys.clone(), to, before };
+        let Some(seen) = self.read(node, query, under) else { return Vec::new() };
         let since = seen.observations.last().map_or(to, Observation::seen);
         // What a feed finds when it starts makes up for a change that it missed, unless that was undone.
         self.note_unseen(

@@ -112,6 +112,24 @@ fn inputs_are_refused_before_their_snapshot_outgrows_a_block_and_a_drop_makes_ro
 }
 
 #[test]
+fn a_raised_limit_takes_more_only_of_what_a_snapshot_can_hold() {
+    for compresses in [true, false] {
+        let mut wire = small(2);
+        wire.state_limit = Some(3 * BLOCK_BYTES);
+        shrink_blocks(&mut wire, 1);
+        for start in (0..3_000).step_by(100) {
+            let alike = |n| format!("note({n}, \"{}\", \"{}\")", text(0), text(1));
+            let both = (start..start + 100).map(alike).zip(notes(start..start + 100));
+            wire.write(1, both.map(|it| if compresses { it.0 } else { it.1 }), true);
+            wire.run(500);
+        }
+        assert_eq!(has_note(&wire, 2_999), compresses);
+        assert!(takes_a_snapshot(&mut wire));
+        assert_copyable(&mut wire);
+    }
+}
+
+#[test]
 fn long_reasons_count_once_a_snapshot_has_measured_them() {
     let mut wire = small(2);
     for n in 0..3_000 {

@@ -1,0 +1,308 @@
+//! Decodes BGP messages, as far as IPv4 and IPv6 unicast go.
+//!
+//! `bgpkit-parser` reads all but the lists of prefixes. It has one ADD-PATH setting for all
+//! families, and takes a list that starts with the default route for one with path identifiers.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use bgpkit_parser::models::capabilities::AddPathSendReceive;
+use bgpkit_parser::models::{
+    self, AsnLength, AttributeValue, BgpError, CapabilityValue, ParamValue,
+};
+use bgpkit_parser::parser::bgp::attributes::parse_attributes;
+use bgpkit_parser::parser::bgp::messages::{
+    parse_bgp_notification_message, parse_bgp_open_message, parse_bgp_route_refresh_message,
+};
+use bytes::Bytes;
+use inquest_rules::{Community, IpNet, MAX_WORDS};
+
+use crate::sighting::{Attributes, Destination, Family};
+
+pub const MARKER: [u8; 16] = [0xff; 16];
+pub const HEADER_BYTES: usize = 19;
+pub const OPEN: u8 = 1;
+pub const KEEPALIVE: u8 = 4;
+const UPDATE: u8 = 2;
+const NOTIFICATION: u8 = 3;
+pub const ROUTE_REFRESH: u8 = 5;
+
+const AS_PATH: u8 = 2;
+const MP_REACH: u8 = 14;
+const MP_UNREACH: u8 = 15;
+/// AS_PATH, NEXT_HOP, MED, LOCAL_PREF, COMMUNITIES, AS4_PATH and LARGE_COMMUNITY.
+const KEPT: [u8; 7] = [AS_PATH, 3, 4, 5, 8, 17, 32];
+const EXTENDED_LENGTH: u8 = 0x10;
+
+#[derive(Debug, PartialEq)]
+pub enum Message {
+    Open(Open),
+    Update(Update),
+    /// In words.
+    Notification(String),
+    Keepalive,
+    /// RFC 7313.
+    StartOfTable(Family),
+    EndOfTable(Family),
+    Other,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Open {
+    pub asn: u32,
+    pub has_long_asns: bool,
+    /// Whether it ends its first table with an End-of-RIB marker.
+    pub marks_end: bool,
+    pub families: BTreeSet<Family>,
+    pub sends_ids: BTreeSet<Family>,
+    pub takes_ids: BTreeSet<Family>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Update {
+    pub withdrawn: Vec<Destination>,
+    pub announced: Vec<(Vec<Destination>, Attributes)>,
+    pub end_of_rib: Option<Family>,
+    /// Whether a path or a set of communities was too long to keep whole.
+    pub is_shortened: bool,
+}
+
+/// How one direction of a session is encoded. It has to be guessed if the OPENs were not seen.
+#[derive(Clone, Debug)]
+pub struct Encoding {
+    has_long_asns: bool,
+    with_ids: BTreeSet<Family>,
+}
+
+impl Encoding {
+    pub fn between(sender: &Open, receiver: &Open) -> Self {
+        let has_long_asns = sender.has_long_asns && receiver.has_long_asns;
+        Self { has_long_asns, with_ids: &sender.sends_ids & &receiver.takes_ids }
+    }
+}
+
+pub fn encode(kind: u8, body: &[u8]) -> Vec<u8> {
+    [&MARKER[..], &((HEADER_BYTES + body.len()) as u16).to_be_bytes(), &[kind], body].concat()
+}
+
+/// None if it is malformed.
+pub fn decode(kind: u8, mut body: Bytes, encoding: Option<&Encoding>) -> Option<Message> {
+    Some(match kind {
+        OPEN => Message::Open(open(&parse_bgp_open_message(&mut body).ok()?)),
+        UPDATE => Message::Update(update(&body, encoding)?),
+        NOTIFICATION => Message::Notification(notification(body)),
+        KEEPALIVE => Message::Keepalive,
+        ROUTE_REFRESH => {
+            let refresh = parse_bgp_route_refresh_message(&mut body).ok()?;
+            match (refresh.subtype, Family::of(refresh.afi, refresh.safi)) {
+                (1, Some(family)) => Message::StartOfTable(family),
+                (2, Some(family)) => Message::EndOfTable(family),
+                _ => Message::Other,
+            }
+        }
+        _ => Message::Other,
+    })
+}
+
+fn open(message: &models::BgpOpenMessage) -> Open {
+    let mut open = Open { asn: message.asn.into(), ..Open::default() };
+    let capabilities = message.opt_params.iter().flat_map(|it| match &it.param_value {
+        ParamValue::Capacities(capabilities) => &capabilities[..],
+        ParamValue::Raw(_) => &[],
+    });
+    let mut is_multiprotocol = false;
+    for capability in capabilities {
+        match &capability.value {
+            CapabilityValue::FourOctetAs(long) => (open.asn, open.has_long_asns) = (long.asn, true),
+            CapabilityValue::GracefulRestart(_) => open.marks_end = true,
+            CapabilityValue::MultiprotocolExtensions(it) => {
+                is_multiprotocol = true;
+                open.families.extend(Family::of(it.afi.into(), it.safi.into()));
+            }
+            CapabilityValue::AddPath(add_path) => {
+                for it in &add_path.address_families {
+                    let family = Family::of(it.afi.into(), it.safi.into());
+                    open.sends_ids
+                        .extend(family.filter(|_| it.send_receive != AddPathSendReceive::Receive));
+                    open.takes_ids
+                        .extend(family.filter(|_| it.send_receive != AddPathSendReceive::Send));
+                }
+            }
+            _ => {}
+        }
+    }
+    open.families.extend((!is_multiprotocol).then_some(Family::V4));
+    open
+}
+
+fn notification(body: Bytes) -> String {
+    let Ok(message) = parse_bgp_notification_message(body) else { return "NOTIFICATION".into() };
+    let (code, subcode) = message.error.get_codes();
+    let name = match message.error {
+        BgpError::CeaseNotification(cease) => format!("{cease:?}").to_lowercase().replace('_', " "),
+        BgpError::HoldTimerExpired(_) => "hold timer expired".into(),
+        BgpError::OpenError(_) => "bad OPEN".into(),
+        BgpError::UpdateError(_) => "bad UPDATE".into(),
+        _ => "protocol error".into(),
+    };
+    // RFC 9003: the operator's own words.
+    let words = message
+        .data
+        .get(1..)
+        .filter(|words| code == 6 && matches!(subcode, 2 | 4) && !words.is_empty());
+    let words =
+        words.map(|words| format!(": {}", String::from_utf8_lossy(&words[..words.len().min(255)])));
+    format!("NOTIFICATION {code}/{subcode}, {name}{}", words.unwrap_or_default())
+}
+
+fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
+    let (withdrawn, mut attributes) = (sized(&mut rest, true)?, sized(&mut rest, true)?);
+    let list = |bytes, family| {
+        destinations(bytes, family, encoding.map(|it| it.with_ids.contains(&family)))
+    };
+    let is_empty = withdrawn.is_empty() && attributes.is_empty() && rest.is_empty();
+    let mut update = Update { withdrawn: list(withdrawn, Family::V4)?, ..Update::default() };
+    update.end_of_rib = is_empty.then_some(Family::V4);
+    let (mut kept, mut reached) = (Vec::new(), vec![(list(rest, Family::V4)?, None)]);
+    while !attributes.is_empty() {
+        let whole = attributes;
+        let [flags, kind] = take(&mut attributes)?;
+        let mut value = sized(&mut attributes, flags & EXTENDED_LENGTH != 0)?;
+        if KEPT.contains(&kind) {
+            kept.extend(&whole[..whole.len() - attributes.len()]);
+        } else if kind == MP_REACH || kind == MP_UNREACH {
+            let [high, low, safi] = take(&mut value)?;
+            let Some(family) = Family::of(u16::from_be_bytes([high, low]), safi) else { continue };
+            if kind == MP_UNREACH {
+                update.end_of_rib = value.is_empty().then_some(family);
+                update.withdrawn.extend(list(value, family)?);
+            } else {
+                let next_hop = next_hop(sized(&mut value, false)?)?;
+                reached.push((list(value.get(1..)?, family)?, Some(next_hop)));
+            }
+        }
+    }
+    reached.retain(|(destinations, _)| !destinations.is_empty());
+    if !reached.is_empty() {
+        let read = |length| path_attributes(Bytes::copy_from_slice(&kept), &length);
+        let mut shared = match encoding.map(|it| it.has_long_asns) {
+            Some(false) => read(AsnLength::Bits16),
+            Some(true) => read(AsnLength::Bits32),
+            None => read(AsnLength::Bits32).or_else(|| read(AsnLength::Bits16)),
+        }?;
+        update.is_shortened = shorten(&mut shared);
+        update.announced.extend(reached.into_iter().map(|(destinations, next_hop)| {
+            (
+                destinations,
+                Attributes { next_hop: next_hop.unwrap_or(shared.next_hop), ..shared.clone() },
+            )
+        }));
+    }
+    Some(update)
+}
+
+/// A set counts as its members in order, and a confederation's segments are left out.
+fn path_attributes(bytes: Bytes, length: &AsnLength) -> Option<Attributes> {
+    let parsed = parse_attributes(bytes, length, false, None, None, None).ok()?;
+    let mut kept = Attributes {
+        local_pref: parsed.local_preference().unwrap_or(0),
+        med: parsed.multi_exit_discriminator().unwrap_or(0),
+        ..Attributes::default()
+    };
+    kept.next_hop = parsed.next_hop().unwrap_or(kept.next_hop);
+    for segment in parsed
+        .as_path()
+        .and(parsed.effective_as_path())?
+        .iter_segments()
+        .filter(|it| !it.is_confed())
+    {
+        let start = kept.path.len();
+        kept.path.extend(segment.iter().map(|&asn| u32::from(asn)));
+        if matches!(segment, models::AsPathSegment::AsSet(_)) {
+            kept.path[start..].sort_unstable();
+        }
+    }
+    for attribute in parsed.iter() {
+        match attribute {
+            AttributeValue::Communities(all) => kept.communities.extend(all.iter().map(|it| {
+                Community::Standard(match *it {
+                    models::Community::NoExport => 0xffff_ff01,
+                    models::Community::NoAdvertise => 0xffff_ff02,
+                    models::Community::NoExportSubConfed => 0xffff_ff03,
+                    models::Community::Custom(asn, value) => {
+                        u32::from(asn) << 16 | u32::from(value)
+                    }
+                })
+            })),
+            AttributeValue::LargeCommunities(all) => {
+                kept.communities.extend(all.iter().map(|it| {
+                    Community::Large([it.global_admin, it.local_data[0], it.local_data[1]])
+                }))
+            }
+            _ => {}
+        }
+    }
+    Some(kept)
+}
+
+/// Cuts what no column holds. A long path loses its prepends first, and keeps its origin.
+fn shorten(Attributes { path, communities, .. }: &mut Attributes) -> bool {
+    let lengths = (path.len(), communities.len());
+    if path.len() > MAX_WORDS {
+        path.dedup();
+        path.drain((MAX_WORDS - 1).min(path.len() - 1)..path.len() - 1);
+    }
+    let mut words = 1;
+    communities.retain(|community| {
+        words += community.words().len();
+        words <= MAX_WORDS
+    });
+    lengths != (path.len(), communities.len())
+}
+
+/// Read without identifiers, a list that has small ones is full of default routes.
+fn destinations(
+    mut rest: &[u8],
+    family: Family,
+    has_ids: Option<bool>,
+) -> Option<Vec<Destination>> {
+    let Some(has_ids) = has_ids else {
+        let is_likely =
+            |list: &Vec<Destination>| list.iter().filter(|it| it.0.prefix_len() == 0).count() < 2;
+        let plain = destinations(rest, family, Some(false)).filter(is_likely);
+        return plain.or_else(|| destinations(rest, family, Some(true)));
+    };
+    let mut list = Vec::new();
+    while !rest.is_empty() {
+        let id = if has_ids { u32::from_be_bytes(take(&mut rest)?) } else { 0 };
+        let ([bits], mut octets) = (take(&mut rest)?, [0; 16]);
+        let length = usize::from(bits.div_ceil(8));
+        octets.get_mut(..length)?.copy_from_slice(rest.split_off(..length)?);
+        let address = match family {
+            Family::V4 => IpAddr::from(*octets.first_chunk::<4>()?),
+            Family::V6 => IpAddr::from(octets),
+        };
+        list.push((IpNet::new(address, bits).ok()?.trunc(), id));
+    }
+    Some(list)
+}
+
+/// Of a global and a link-local address, the first.
+fn next_hop(bytes: &[u8]) -> Option<IpAddr> {
+    match bytes.len() {
+        4 => bytes.first_chunk::<4>().copied().map(IpAddr::from),
+        _ => bytes.first_chunk::<16>().copied().map(IpAddr::from),
+    }
+}
+
+fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+    rest.split_off(..N)?.try_into().ok()
+}
+
+fn sized<'a>(rest: &mut &'a [u8], has_two_bytes: bool) -> Option<&'a [u8]> {
+    let length = match has_two_bytes {
+        true => u16::from_be_bytes(take(rest)?),
+        false => u8::from_be_bytes(take(rest)?).into(),
+    };
+    rest.split_off(..usize::from(length))
+}

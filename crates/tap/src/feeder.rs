@@ -1,0 +1,233 @@
+//! Gives the spool to the node, each record once, through any restart of either.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use inquest_roster::Time;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::RETRY;
+use crate::mirror::{Change, Changes, Mirror, TABLES};
+use crate::sighting::Record;
+use crate::spool::{Reader, Spool};
+
+const FEED: &str = "bgp";
+/// The longest tuple has about 3 KB, and a line may have 4 MiB.
+const CHANGES_PER_LINE: usize = 1_024;
+/// A lease is renewed no more often than this, unless there are changes.
+const RENEWAL_MS: u64 = 200;
+/// After a refusal, the node is left alone for this long.
+const PAUSE: Duration = Duration::from_secs(5);
+
+#[derive(Serialize)]
+struct Batch<'a> {
+    id: u64,
+    changes: &'a [Change],
+    seen: u64,
+    found: bool,
+    why: &'a str,
+    lease: Lease,
+}
+
+#[derive(Serialize)]
+struct Lease {
+    feed: &'static str,
+    since: u64,
+    sequence: u64,
+}
+
+#[derive(Deserialize)]
+struct Reply {
+    #[serde(rename = "type")]
+    kind: String,
+    id: Option<u64>,
+    message: Option<String>,
+    #[serde(default)]
+    rejected: Vec<Value>,
+    #[serde(default)]
+    changes: Vec<Held>,
+    #[serde(default)]
+    more: bool,
+}
+
+#[derive(Deserialize)]
+struct Held {
+    table: String,
+    values: Vec<Value>,
+}
+
+struct Feeder<'a> {
+    spool: &'a Spool,
+    /// The offset of the first record that the node has turned down.
+    refused: Option<u64>,
+    /// The records before this offset are of a run that was given up.
+    void_until: u64,
+    /// For each batch that is not confirmed, by id: its record's offset, and its lease's.
+    open: Mutex<BTreeMap<u64, (u64, u64)>>,
+}
+
+pub fn feed(socket: &Path, spool: &Spool) -> ! {
+    let mut feeder = Feeder { spool, refused: None, void_until: 0, open: Mutex::default() };
+    let mut last = String::new();
+    loop {
+        let Err(error) = feeder
+            .connect(socket, &mut last)
+            .with_context(|| format!("the node at {}", socket.display()));
+        if std::mem::replace(&mut last, format!("{error:#}")) != last {
+            tracing::warn!("spooling until the node takes more: {last}");
+        }
+        thread::sleep(RETRY);
+    }
+}
+
+impl Feeder<'_> {
+    fn connect(
+        &mut self,
+        socket: &Path,
+        last_error: &mut String,
+    ) -> Result<std::convert::Infallible> {
+        let stream = UnixStream::connect(socket)?;
+        let mut replies = BufReader::new(&stream);
+        let (mirror, logged) = state(&stream, &mut replies)?;
+        // A lease that has passed a refused record would go on vouching for what the node lacks.
+        let is_broken = self.refused.take().is_some_and(|refused| refused < logged);
+        if is_broken {
+            self.void_until = self.spool.abandon_run();
+            thread::sleep(PAUSE);
+        }
+        last_error.clear();
+        tracing::info!("feeding the node");
+        self.open.lock().clear();
+        let records = self.spool.read_from(logged.max(self.void_until));
+        let (error, refused) = thread::scope(|scope| {
+            let listener = scope.spawn(|| {
+                let outcome = self.listen(&mut replies);
+                let _already_closed = stream.shutdown(Shutdown::Both);
+                outcome
+            });
+            let given = self.give(&stream, mirror, records, || listener.is_finished());
+            let _already_closed = stream.shutdown(Shutdown::Both);
+            let (error, refused) =
+                listener.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            (given.err().filter(|_| refused.is_none()).unwrap_or(error), refused)
+        });
+        self.refused = refused;
+        Err(error)
+    }
+
+    fn give(
+        &self,
+        stream: &UnixStream,
+        mut mirror: Mirror,
+        mut records: Reader,
+        is_over: impl Fn() -> bool,
+    ) -> Result<()> {
+        let (mut lines, mut id, mut renewed) =
+            (BufWriter::with_capacity(1 << 16, stream), 0, Time(0));
+        while !is_over() {
+            let record = match records.next_record(Duration::ZERO) {
+                None => lines.flush().map(|()| records.next_record(RETRY))?,
+                ready => ready,
+            };
+            let Some((start, Record { since, seen, sightings })) = record else { continue };
+            let mut groups = mirror.apply(sightings);
+            if std::mem::take(&mut mirror.needs_new_run) {
+                self.spool.abandon_run();
+            }
+            groups.extend(
+                (groups.is_empty() && seen.ms_since(renewed) >= RENEWAL_MS).then(Changes::default),
+            );
+            let mut parts = Vec::from_iter(groups.iter().flat_map(|group| {
+                let parts = group
+                    .changes
+                    .chunks(CHANGES_PER_LINE)
+                    .chain(group.changes.is_empty().then_some(&[][..]));
+                parts.map(move |part| (group, part))
+            }))
+            .into_iter();
+            while let Some((Changes { found, why, .. }, changes)) = parts.next() {
+                let sequence = if parts.len() == 0 { records.offset } else { start };
+                (id, renewed) = (id + 1, seen);
+                self.open.lock().insert(id, (start, sequence));
+                let lease = Lease { feed: FEED, since: since.0, sequence };
+                serde_json::to_writer(
+                    &mut lines,
+                    &Batch { id, changes, seen: seen.0, found: *found, why, lease },
+                )?;
+                lines.write_all(b"\n")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Until the connection ends or the node turns a record down. Returns why, and that record's offset.
+    fn listen(&self, replies: &mut impl BufRead) -> (anyhow::Error, Option<u64>) {
+        loop {
+            let reply = match next_reply(replies) {
+                Ok(reply) => reply,
+                Err(error) => return (error, None),
+            };
+            let mut open = self.open.lock();
+            let offsets = reply.id.and_then(|id| open.get(&id).copied());
+            match (&*reply.kind, reply.rejected.first()) {
+                ("error", _) => {
+                    return (
+                        anyhow::anyhow!(reply.message.unwrap_or_default()),
+                        offsets.map(|it| it.0),
+                    );
+                }
+                (_, Some(rejected)) => {
+                    return (anyhow::anyhow!("it refused {rejected}"), offsets.map(|it| it.0));
+                }
+                ("confirmed" | "unconfirmed", _) => {
+                    open.remove(&reply.id.unwrap_or(0));
+                    let confirmed = offsets.filter(|_| reply.kind == "confirmed");
+                    confirmed.into_iter().for_each(|(_, sequence)| self.spool.release(sequence));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// What the node holds once all earlier batches are logged, and the offset of its lease.
+fn state(mut stream: &UnixStream, replies: &mut impl BufRead) -> Result<(Mirror, u64)> {
+    let mut ask = |line: Value| writeln!(stream, "{line}");
+    let (mut mirror, mut logged) = (Mirror::default(), 0);
+    ask(json!({"id": 0, "changes": []}))?;
+    loop {
+        let reply = next_reply(replies)?;
+        match &*reply.kind {
+            "error" => bail!("{}", reply.message.unwrap_or_default()),
+            "logged" => ask(json!({"watch": ([&[FEED][..], &TABLES].concat())}))?,
+            "state" => {
+                for Held { table, values } in reply.changes {
+                    match (&*table, &values[..]) {
+                        (FEED, [_, _, sequence]) => logged = sequence.as_u64().unwrap_or(0),
+                        _ => _ = mirror.restore(&table, &values),
+                    }
+                }
+                if !reply.more {
+                    return Ok(ask(json!({"watch": []})).map(|()| (mirror, logged))?);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn next_reply(replies: &mut impl BufRead) -> Result<Reply> {
+    let mut line = String::new();
+    if replies.read_line(&mut line)? == 0 {
+        bail!("it closed the connection");
+    }
+    Ok(serde_json::from_str(&line)?)
+}

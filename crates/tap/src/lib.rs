@@ -1,0 +1,101 @@
+//! `inquest tap bgp`: what a routing daemon heard, chose and sent, as observations for its node.
+//!
+//! ```text
+//! packets, sockets ─┐
+//! best paths ───────┼─▶ Observer ─▶ spool ─▶ mirror of the node's tables ─▶ the node's socket
+//! configuration ────┘
+//! ```
+//!
+//! The tap sends the daemon nothing but an OPEN and KEEPALIVEs, on a session of its own.
+//! `programs/bgp.rules` declares the tables, and `docs/routers.md` has the set-up.
+
+#![cfg(target_os = "linux")]
+
+mod bgp;
+mod capture;
+mod config;
+mod daemon_config;
+mod feeder;
+mod mirror;
+mod monitor;
+mod observer;
+mod sighting;
+mod sockets;
+mod spool;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use inquest_roster::Time;
+
+pub use self::config::Config;
+pub use self::observer::{Counters, Input, Observer};
+use self::sighting::Record;
+use self::spool::Spool;
+
+/// How many packets may wait to be decoded. After that the kernel drops them, which is a gap.
+const MAX_QUEUED: usize = 8_192;
+const RETRY: Duration = Duration::from_millis(250);
+const REPORT_MS: u64 = 60_000;
+
+/// Runs until the process is ended, or capture fails.
+pub fn run(config: &Config) -> Result<()> {
+    drop(capture::open(config.port)?);
+    let spool = Spool::open(&config.spool, config.spool_bytes);
+    let spool = Arc::new(
+        spool.with_context(|| format!("cannot use the spool {}", config.spool.display()))?,
+    );
+    let (socket, fed) = (config.socket.clone(), spool.clone());
+    thread::Builder::new().name("feeder".into()).spawn(move || feeder::feed(&socket, &fed))?;
+    loop {
+        while !spool.has_room() {
+            thread::sleep(RETRY);
+        }
+        let (inputs, received) = sync_channel(MAX_QUEUED);
+        let packets = capture::open(config.port)?;
+        thread::scope(|scope| {
+            let for_config = inputs.clone();
+            scope.spawn(move || daemon_config::watch(config, &for_config));
+            let listener = scope.spawn(move || capture::listen(config, &packets, &inputs));
+            if let Err(error) = observe(config, received, &spool) {
+                tracing::warn!("starting afresh, which leaves a gap: {error}");
+                thread::sleep(RETRY);
+            }
+            listener.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })?;
+    }
+}
+
+/// One unbroken run of the feed.
+fn observe(config: &Config, inputs: Receiver<(Time, Input)>, spool: &Spool) -> std::io::Result<()> {
+    let (mut writer, mut observer) =
+        (spool.begin_run()?, Observer::new(config.port, config.peers.clone()));
+    let (mut open, mut since) = (None::<Record>, None);
+    let (mut reported, mut report_at) = (Counters::default(), Time(0));
+    for (time, input) in inputs {
+        let seen = open.as_ref().map_or(time, |open| open.seen.max(time));
+        let renews = matches!(input, Input::Sockets { .. });
+        let ends_run = matches!(input, Input::Failed);
+        let sightings = observer.take(seen, input);
+        if ends_run {
+            return Ok(());
+        } else if observer.has_begun() && (renews || !sightings.is_empty()) {
+            let since = *since.get_or_insert(seen);
+            let mut record = Record { since, seen, sightings };
+            writer.append(&record)?;
+            record.sightings.clear();
+            open = Some(record);
+        }
+        if observer.counters() != reported && seen >= report_at {
+            (reported, report_at) = (observer.counters(), seen.plus_ms(REPORT_MS));
+            tracing::warn!("skipped so far: {reported}");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,312 @@
+//! What the node holds, so that a sighting becomes just the changes that it makes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::net::IpAddr;
+
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use itertools::Itertools;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::sighting::{Attributes, Destination, Family, Rib, Sighting};
+
+pub const TABLES: [&str; 7] = ["route", "heard", "sent", "session", "neighbor", "config", "blind"];
+const MAX_TEXT_BYTES: usize = 255;
+
+/// Changes that go to the node together.
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub struct Changes {
+    pub changes: Vec<Change>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub found: bool,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub why: String,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    Put(String),
+    Drop(String),
+}
+
+#[derive(Default)]
+pub struct Mirror {
+    ribs: BTreeMap<Rib, Table>,
+    /// The tuples of the small tables, by the text of their keys.
+    facts: BTreeMap<String, String>,
+    /// The peers whose sessions are up.
+    up: BTreeSet<IpAddr>,
+    hasher: RandomState,
+    out: Vec<Changes>,
+    /// Set if only a new run can make the best paths whole.
+    pub needs_new_run: bool,
+}
+
+#[derive(Default)]
+struct Table {
+    /// The hash of each one's attributes, and whether a whole table has yet to confirm it.
+    routes: HashMap<Destination, (u64, bool)>,
+    /// The families whose whole table is on its way.
+    refreshing: BTreeSet<Family>,
+    /// A whole table began before the mirror was made, so it is not known what that left out.
+    has_missed_start: bool,
+}
+
+impl Mirror {
+    /// Takes a tuple of the node's state, as the socket gives its columns. None if it is not the tap's.
+    pub fn restore(&mut self, table: &str, values: &[Value]) -> Option<()> {
+        let text = |at: usize| values.get(at)?.as_str();
+        let (rib, id, rest) = match table {
+            "route" => (Rib::Best, 0, values.get(1..)?),
+            "heard" => {
+                (Rib::Heard(text(1)?.parse().ok()?), number(values.get(2)?)?, values.get(3..)?)
+            }
+            "sent" => {
+                (Rib::Sent(text(1)?.parse().ok()?), number(values.get(2)?)?, values.get(3..)?)
+            }
+            _ => {
+                let columns: Vec<_> = values.iter().map(Value::as_str).collect::<Option<_>>()?;
+                if let ("session", [peer, "up"]) = (table, &columns[..]) {
+                    self.up.extend(peer.parse::<IpAddr>());
+                }
+                let keys = columns.len().checked_sub(if table == "neighbor" { 2 } else { 1 })?;
+                self.facts.insert(tuple(table, &columns[..keys]), tuple(table, &columns));
+                return Some(());
+            }
+        };
+        let [next_hop, path, local_pref, med, communities] = rest else { return None };
+        let attributes = Attributes {
+            next_hop: next_hop.as_str()?.parse().ok()?,
+            path: path.as_array()?.iter().map(number).collect::<Option<_>>()?,
+            local_pref: number(local_pref)?,
+            med: number(med)?,
+            communities: communities
+                .as_array()?
+                .iter()
+                .map(|it| it.as_str()?.parse().ok())
+                .collect::<Option<_>>()?,
+        };
+        let (destination, hash) = ((text(0)?.parse().ok()?, id), self.hasher.hash_one(attributes));
+        self.ribs.entry(rib).or_default().routes.insert(destination, (hash, false));
+        Some(())
+    }
+
+    fn is_blind(&self, rib: Rib) -> bool {
+        self.facts.contains_key(&tuple("blind", &[rib.table(), &rib.peer()]))
+    }
+
+    pub fn apply(&mut self, sightings: Vec<Sighting>) -> Vec<Changes> {
+        sightings.into_iter().for_each(|sighting| self.apply_one(sighting));
+        std::mem::take(&mut self.out)
+    }
+
+    fn apply_one(&mut self, sighting: Sighting) {
+        match sighting {
+            Sighting::Began(up) => {
+                self.set_blind(Rib::Best, Some("the tap has just started"));
+                for peer in &self.up - &up.into_iter().collect() {
+                    self.close(peer, "closed", true, "");
+                }
+            }
+            Sighting::Announced(rib, destinations, attributes) => {
+                self.announce(rib, &destinations, &attributes, false)
+            }
+            Sighting::Withdrawn(rib, destinations) => {
+                // What the tap never saw announced must stand for a moment, or its end leaves no record.
+                if rib != Rib::Best && self.is_blind(rib) {
+                    let routes = &self.ribs.entry(rib).or_default().routes;
+                    let unknown = destinations
+                        .iter()
+                        .filter(|it| !routes.contains_key(it))
+                        .copied()
+                        .collect_vec();
+                    self.announce(rib, &unknown, &Attributes::default(), true);
+                }
+                self.withdraw(rib, destinations, false);
+            }
+            Sighting::StartOfTable(rib, family) if self.is_blind(rib) => {
+                let table = self.ribs.entry(rib).or_default();
+                table.refreshing.insert(family);
+                table.has_missed_start = false;
+                table
+                    .routes
+                    .iter_mut()
+                    .filter(|(it, _)| family.has(&it.0))
+                    .for_each(|(_, it)| it.1 = true);
+            }
+            Sighting::StartOfTable(..) => {}
+            Sighting::EndOfTable(rib, family) => {
+                let table = self.ribs.entry(rib).or_default();
+                let stale = table.routes.iter().filter(|(it, held)| held.1 && family.has(&it.0));
+                let stale = stale.map(|(&destination, _)| destination).sorted().collect();
+                table.has_missed_start |= !table.refreshing.remove(&family);
+                self.withdraw(rib, stale, true);
+            }
+            Sighting::Blind(rib, None)
+                if self.ribs.get(&rib).is_some_and(|it| it.has_missed_start) =>
+            {
+                self.needs_new_run |= rib == Rib::Best;
+            }
+            Sighting::Blind(rib, reason) => self.set_blind(rib, reason.as_deref()),
+            Sighting::Up { peer, local, node, is_found } => {
+                let (address, local) = (peer.to_string(), local.to_string());
+                let neighbor = node.as_deref().map(|node| [node, &local]);
+                self.set("neighbor", &[&address], neighbor.as_ref().map(|it| &it[..]), true, "");
+                self.set("session", &[&address], Some(&["up"]), is_found, "");
+                self.up.insert(peer);
+                if !is_found {
+                    self.clear(peer, true);
+                }
+            }
+            Sighting::Down { peer, by_peer, reason } => {
+                self.close(
+                    peer,
+                    if by_peer { "closed by the peer" } else { "closed here" },
+                    false,
+                    &reason,
+                );
+            }
+            Sighting::Config { digest, difference, is_found } => {
+                self.set("config", &[], Some(&[&digest]), is_found, &difference)
+            }
+            Sighting::ConfigUnread(reason) => {
+                let reason = reason.as_deref().map(|reason| [reason]);
+                self.set(
+                    "blind",
+                    &["config", "this router"],
+                    reason.as_ref().map(|it| &it[..]),
+                    false,
+                    "",
+                );
+            }
+        }
+    }
+
+    fn close(&mut self, peer: IpAddr, state: &str, is_found: bool, why: &str) {
+        self.up.remove(&peer);
+        self.set("session", &[&peer.to_string()], Some(&[state]), is_found, why);
+        self.clear(peer, is_found);
+    }
+
+    fn clear(&mut self, peer: IpAddr, is_found: bool) {
+        for rib in [Rib::Heard(peer), Rib::Sent(peer)] {
+            let all = self.ribs.get(&rib).into_iter().flat_map(|table| table.routes.keys());
+            self.withdraw(rib, all.copied().sorted().collect(), is_found);
+            self.ribs.remove(&rib);
+            self.set_blind(rib, None);
+        }
+    }
+
+    fn announce(
+        &mut self,
+        rib: Rib,
+        destinations: &[Destination],
+        attributes: &Attributes,
+        is_found: bool,
+    ) {
+        let (hash, Attributes { next_hop, path, local_pref, med, communities }) =
+            (self.hasher.hash_one(attributes), attributes);
+        let (path, communities) = (path.iter().format(","), communities.iter().format(","));
+        let values = format!("{next_hop},[{path}],{local_pref},{med},[{communities}]");
+        for &destination in destinations {
+            let table = self.ribs.entry(rib).or_default();
+            let is_found =
+                is_found || table.refreshing.iter().any(|family| family.has(&destination.0));
+            if table.routes.insert(destination, (hash, false)).is_none_or(|held| held.0 != hash) {
+                self.push(Change::Put(format!("{},{values})", rib.key(destination))), is_found, "");
+            }
+        }
+    }
+
+    fn withdraw(&mut self, rib: Rib, destinations: Vec<Destination>, is_found: bool) {
+        for destination in destinations {
+            if self.ribs.entry(rib).or_default().routes.remove(&destination).is_some() {
+                self.push(Change::Drop(rib.key(destination) + ")"), is_found, "");
+            }
+        }
+    }
+
+    fn set_blind(&mut self, rib: Rib, reason: Option<&str>) {
+        let reason = reason.map(|reason| [reason]);
+        self.set(
+            "blind",
+            &[rib.table(), &rib.peer()],
+            reason.as_ref().map(|it| &it[..]),
+            false,
+            "",
+        );
+    }
+
+    fn set(
+        &mut self,
+        table: &str,
+        key: &[&str],
+        values: Option<&[&str]>,
+        is_found: bool,
+        why: &str,
+    ) {
+        let (whole, key) =
+            (values.map(|values| tuple(table, &[key, values].concat())), tuple(table, key));
+        match whole {
+            Some(whole)
+                if self.facts.insert(key.clone(), whole.clone()).as_ref() != Some(&whole) =>
+            {
+                self.push(Change::Put(whole), is_found, why);
+            }
+            None if self.facts.remove(&key).is_some() => {
+                self.push(Change::Drop(key), is_found, why)
+            }
+            _ => {}
+        }
+    }
+
+    fn push(&mut self, change: Change, found: bool, why: &str) {
+        match self.out.last_mut().filter(|last| last.found == found && last.why == why) {
+            Some(last) => last.changes.push(change),
+            None => self.out.push(Changes { changes: vec![change], found, why: why.to_owned() }),
+        }
+    }
+}
+
+impl Rib {
+    fn table(self) -> &'static str {
+        match self {
+            Self::Best => "route",
+            Self::Heard(_) => "heard",
+            Self::Sent(_) => "sent",
+        }
+    }
+
+    fn peer(self) -> String {
+        match self {
+            Self::Best => "this router".to_owned(),
+            Self::Heard(peer) | Self::Sent(peer) => peer.to_string(),
+        }
+    }
+
+    /// The start of a tuple, up to the end of its key.
+    fn key(self, (prefix, id): Destination) -> String {
+        match self {
+            Self::Best => format!("route({prefix}"),
+            Self::Heard(peer) | Self::Sent(peer) => {
+                format!("{}({prefix},{peer},{id}", self.table())
+            }
+        }
+    }
+}
+
+fn tuple(table: &str, columns: &[&str]) -> String {
+    let quoted = columns.iter().map(|text| {
+        let text = text.replace(char::is_control, " ");
+        let text = &text[..text.floor_char_boundary(MAX_TEXT_BYTES)];
+        format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+    });
+    format!("{table}({})", quoted.format(","))
+}
+
+fn number(value: &Value) -> Option<u32> {
+    value.as_u64()?.try_into().ok()
+}

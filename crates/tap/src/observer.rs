@@ -1,0 +1,226 @@
+//! From packets and the daemon's best paths to sightings. It has no I/O and no clock.
+
+mod best;
+mod connection;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+
+use etherparse::{LaxNetSlice, LaxSlicedPacket, TransportSlice};
+use inquest_roster::Time;
+
+use self::best::Best;
+use self::connection::{Connection, Happening, Side};
+use crate::sighting::{Rib, Sighting};
+
+/// Anyone can make the daemon's port see packets, so those of no session are forgotten beyond this many.
+const MAX_CONNECTIONS: usize = 16_384;
+
+/// The local end of a connection, and then the peer's.
+pub type Ends = (SocketAddr, SocketAddr);
+
+pub enum Input {
+    /// An IP packet.
+    Packet(Vec<u8>),
+    /// The machine's addresses, and its established connections on the BGP port. Those were read
+    /// after `read_at`, and every packet from before then has been given.
+    Sockets {
+        read_at: Time,
+        addresses: BTreeSet<IpAddr>,
+        established: BTreeSet<Ends>,
+    },
+    /// What the daemon has told the tap's own session.
+    Best(Vec<u8>),
+    /// That session is down, for this reason.
+    BestLost(String),
+    Config(Sighting),
+    /// Capture has ended.
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub malformed_packets: u64,
+    pub malformed_messages: u64,
+    /// Runs of a session's bytes that the tap missed, or that were no message.
+    pub holes: u64,
+    /// UPDATEs whose AS path or communities did not fit a column.
+    pub shortened: u64,
+}
+
+pub struct Observer {
+    port: u16,
+    peers: BTreeMap<IpAddr, String>,
+    /// None until the first [`Input::Sockets`].
+    addresses: Option<BTreeSet<IpAddr>>,
+    connections: BTreeMap<Ends, Connection>,
+    /// For each peer, the connection that carries its session, and since when.
+    sessions: BTreeMap<IpAddr, (Ends, Time)>,
+    best: Best,
+    counters: Counters,
+    sightings: Vec<Sighting>,
+}
+
+impl Observer {
+    pub fn new(port: u16, peers: BTreeMap<IpAddr, String>) -> Self {
+        let (addresses, connections, sessions, best, counters, sightings) = Default::default();
+        Self { port, peers, addresses, connections, sessions, best, counters, sightings }
+    }
+
+    pub fn take(&mut self, now: Time, input: Input) -> Vec<Sighting> {
+        match input {
+            Input::Packet(packet) => {
+                self.counters.malformed_packets += u64::from(self.packet(now, &packet).is_none())
+            }
+            Input::Sockets { read_at, addresses, established } => {
+                self.sockets(now, read_at, addresses, established);
+                self.best.tick(now, &mut self.sightings);
+            }
+            Input::Best(bytes) => {
+                self.best.take(now, &bytes, &mut self.counters, &mut self.sightings)
+            }
+            Input::BestLost(reason) => self.best.lose(reason, &mut self.sightings),
+            Input::Config(sighting) => self.sightings.push(sighting),
+            Input::Failed => {}
+        }
+        if self.has_begun() { std::mem::take(&mut self.sightings) } else { Vec::new() }
+    }
+
+    /// Whether it knows which sessions were up at its start.
+    pub fn has_begun(&self) -> bool {
+        self.addresses.is_some()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    fn sockets(
+        &mut self,
+        now: Time,
+        read_at: Time,
+        addresses: BTreeSet<IpAddr>,
+        mut established: BTreeSet<Ends>,
+    ) {
+        established.retain(|(_, peer)| !is_local(&addresses, peer.ip()));
+        if self.addresses.replace(addresses).is_none() {
+            let peers = established.iter().map(|(_, peer)| peer.ip()).collect();
+            self.sightings.insert(0, Sighting::Began(peers));
+            for &ends in &established {
+                self.connections.entry(ends).or_insert_with(|| Connection::new(ends.1.ip()));
+                self.open(now, ends, true);
+            }
+        }
+        // When a link goes down, the daemon's last words never reach the wire.
+        let is_gone =
+            |(ends, since): &&(Ends, Time)| *since < read_at && !established.contains(ends);
+        for (ends, _) in Vec::from_iter(self.sessions.values().filter(is_gone).copied()) {
+            self.close(
+                ends,
+                false,
+                "its socket closed with no packet, as when a link goes down".into(),
+            );
+        }
+        self.connections.retain(|ends, it| established.contains(ends) || it.is_recent(read_at));
+    }
+
+    /// None if it is malformed.
+    fn packet(&mut self, now: Time, packet: &[u8]) -> Option<()> {
+        let packet = LaxSlicedPacket::from_ip(packet).ok()?;
+        let (from, to): (IpAddr, IpAddr) = match packet.net? {
+            LaxNetSlice::Ipv4(ip) => {
+                (ip.header().source_addr().into(), ip.header().destination_addr().into())
+            }
+            LaxNetSlice::Ipv6(ip) => {
+                (ip.header().source_addr().into(), ip.header().destination_addr().into())
+            }
+            _ => return None,
+        };
+        let TransportSlice::Tcp(segment) = packet.transport? else { return Some(()) };
+        let (from, to) = (
+            SocketAddr::new(from, segment.source_port()),
+            SocketAddr::new(to, segment.destination_port()),
+        );
+        let Some(addresses) = &self.addresses else { return Some(()) };
+        let (side, ends) = match [from, to].map(|end| is_local(addresses, end.ip())) {
+            _ if from.port() != self.port && to.port() != self.port => return Some(()),
+            [true, false] => (Side::Local, (from, to)),
+            [false, true] => (Side::Peer, (to, from)),
+            // The tap's own session, or one that only passes through.
+            _ => return Some(()),
+        };
+        let is_new = segment.syn() || !segment.payload().is_empty() && side == Side::Local;
+        if !self.connections.contains_key(&ends)
+            && (!is_new || self.connections.len() >= MAX_CONNECTIONS)
+        {
+            return Some(());
+        }
+        let connection =
+            self.connections.entry(ends).or_insert_with(|| Connection::new(ends.1.ip()));
+        for happening in connection.take(now, side, &segment, &mut self.counters) {
+            self.apply(now, ends, happening);
+        }
+        Some(())
+    }
+
+    fn apply(&mut self, now: Time, ends: Ends, happening: Happening) {
+        let peer = ends.1.ip();
+        let current = self.sessions.get(&peer).map(|&(ends, _)| ends);
+        match happening {
+            Happening::Closed { side, reason } => self.close(ends, side == Side::Peer, reason),
+            // Of two connections that collide, only one ever carries routes.
+            Happening::Established { is_sure, .. }
+                if current == Some(ends) || current.is_some() && !is_sure => {}
+            Happening::Established { is_found, .. } => {
+                current.into_iter().for_each(|old| {
+                    self.close(old, true, "a new connection took its place".into())
+                });
+                self.open(now, ends, is_found);
+            }
+            Happening::Seen(sighting) => {
+                self.sightings.extend((current == Some(ends)).then_some(sighting))
+            }
+        }
+    }
+
+    fn open(&mut self, now: Time, ends: Ends, is_found: bool) {
+        let (local, peer) = (ends.0.ip(), ends.1.ip());
+        self.sessions.insert(peer, (ends, now));
+        self.sightings.push(Sighting::Up {
+            peer,
+            local,
+            node: self.peers.get(&peer).cloned(),
+            is_found,
+        });
+        let reason =
+            is_found.then(|| "the session was up before the tap; refresh its routes".to_owned());
+        self.sightings.extend(
+            [Rib::Heard(peer), Rib::Sent(peer)].map(|rib| Sighting::Blind(rib, reason.clone())),
+        );
+    }
+
+    fn close(&mut self, ends: Ends, by_peer: bool, reason: String) {
+        let peer = ends.1.ip();
+        self.connections.entry(ends).or_insert_with(|| Connection::new(ends.1.ip())).close();
+        if self.sessions.get(&peer).is_some_and(|it| it.0 == ends) {
+            self.sessions.remove(&peer);
+            self.sightings.push(Sighting::Down { peer, by_peer, reason });
+        }
+    }
+}
+
+impl fmt::Display for Counters {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { malformed_packets, malformed_messages, holes, shortened } = self;
+        write!(
+            f,
+            "{malformed_packets} malformed packets, {malformed_messages} malformed messages, \
+             {holes} holes in sessions, and parts of {shortened} long UPDATEs"
+        )
+    }
+}
+
+fn is_local(addresses: &BTreeSet<IpAddr>, address: IpAddr) -> bool {
+    address.is_loopback() || addresses.contains(&address)
+}

@@ -1,0 +1,97 @@
+//! The daemon's best paths, as it tells them to the tap's own session.
+
+use std::collections::BTreeSet;
+
+use inquest_roster::Time;
+
+use super::Counters;
+use super::connection::sightings;
+use crate::bgp::{Encoding, Message, decode};
+use crate::monitor;
+use crate::sighting::{Family, Rib, Sighting};
+use crate::stream::Framer;
+
+/// A daemon that marks no end of its first table has sent it all after this long without an UPDATE.
+const QUIET_MS: u64 = 1_000;
+/// The same for one that should have marked it. A family with nothing to send may have no marker.
+const UNMARKED_MS: u64 = 30_000;
+
+#[derive(Default)]
+pub struct Best {
+    messages: Framer,
+    encoding: Option<Encoding>,
+    /// Set until the first table is whole.
+    loading: Option<Loading>,
+}
+
+struct Loading {
+    /// Those whose End-of-RIB has yet to come.
+    families: BTreeSet<Family>,
+    quiet_ms: u64,
+    /// None until the daemon has accepted the session.
+    last_news: Option<Time>,
+}
+
+impl Best {
+    pub fn take(
+        &mut self,
+        now: Time,
+        bytes: &[u8],
+        counters: &mut Counters,
+        out: &mut Vec<Sighting>,
+    ) {
+        self.messages.add(bytes);
+        while let Some((kind, body)) = self.messages.next_message() {
+            match decode(kind, body, self.encoding.as_ref()) {
+                Some(Message::Open(open)) => {
+                    self.encoding = Some(Encoding::between(&open, &monitor::capabilities()));
+                    let quiet_ms = if open.marks_end { UNMARKED_MS } else { QUIET_MS };
+                    self.loading =
+                        Some(Loading { families: open.families, quiet_ms, last_news: None });
+                    out.push(Sighting::Blind(
+                        Rib::Best,
+                        Some("the daemon is sending its table".into()),
+                    ));
+                    out.extend(Family::ALL.map(|family| Sighting::StartOfTable(Rib::Best, family)));
+                }
+                Some(Message::Keepalive) => {
+                    self.loading.iter_mut().for_each(|it| _ = it.last_news.get_or_insert(now))
+                }
+                Some(Message::Update(update)) => {
+                    counters.shortened += u64::from(update.is_shortened);
+                    if let Some(loading) = &mut self.loading {
+                        loading.families.retain(|&family| Some(family) != update.end_of_rib);
+                        loading.last_news = Some(now);
+                    }
+                    out.extend(sightings(Rib::Best, update));
+                    self.tick(now, out);
+                }
+                Some(_) => {}
+                None => {
+                    counters.malformed_messages += 1;
+                    self.loading = None;
+                    out.push(Sighting::Blind(
+                        Rib::Best,
+                        Some("it skipped a malformed message".into()),
+                    ));
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, out: &mut Vec<Sighting>) {
+        let is_whole = |it: &mut Loading| {
+            it.last_news
+                .is_some_and(|last| it.families.is_empty() || now.ms_since(last) >= it.quiet_ms)
+        };
+        if self.loading.take_if(is_whole).is_some() {
+            out.extend(Family::ALL.map(|family| Sighting::EndOfTable(Rib::Best, family)));
+            out.push(Sighting::Blind(Rib::Best, None));
+        }
+    }
+
+    pub fn lose(&mut self, reason: String, out: &mut Vec<Sighting>) {
+        *self = Self::default();
+        out.push(Sighting::Blind(Rib::Best, Some(reason)));
+    }
+}

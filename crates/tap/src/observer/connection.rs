@@ -1,0 +1,206 @@
+//! One TCP connection between the daemon and a peer.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use etherparse::TcpSlice;
+use inquest_roster::Time;
+
+use super::Counters;
+use crate::bgp::{Encoding, Message, Open, Update, decode};
+use crate::sighting::{Family, Rib, Sighting};
+use crate::stream::Stream;
+
+/// A connection that the kernel does not list is forgotten after this long without a packet.
+const IDLE_MS: u64 = 10_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    Local,
+    Peer,
+}
+
+pub enum Happening {
+    /// `is_sure` once it carries routes. `is_found` if its start was not seen.
+    Established {
+        is_sure: bool,
+        is_found: bool,
+    },
+    Closed {
+        side: Side,
+        reason: String,
+    },
+    Seen(Sighting),
+}
+
+pub struct Connection {
+    peer: IpAddr,
+    /// By sender.
+    directions: [Direction; 2],
+    is_closed: bool,
+    last_packet: Time,
+}
+
+#[derive(Default)]
+struct Direction {
+    stream: Stream,
+    open: Option<Open>,
+    has_kept_alive: bool,
+    /// The families of which it has sent routes, and not the whole table since the tap last missed any.
+    unrefreshed: BTreeSet<Family>,
+    refreshing: BTreeSet<Family>,
+    refreshed: BTreeSet<Family>,
+}
+
+impl Connection {
+    pub fn new(peer: IpAddr) -> Self {
+        Self { peer, directions: Default::default(), is_closed: false, last_packet: Time(0) }
+    }
+
+    pub fn take(
+        &mut self,
+        now: Time,
+        side: Side,
+        segment: &TcpSlice,
+        counters: &mut Counters,
+    ) -> Vec<Happening> {
+        let (mut out, sequence, other) = (Vec::new(), segment.sequence_number(), side.other());
+        if segment.syn() && self.is_closed {
+            *self = Self::new(self.peer);
+        } else if self.is_closed {
+            return out;
+        }
+        self.last_packet = now;
+        let start = sequence.wrapping_add(segment.syn().into());
+        let end = start.wrapping_add(segment.payload().len() as u32);
+        if !self.stream(side).is_in_window(end) {
+            return out;
+        }
+        while segment.ack() && self.stream(other).skip_acknowledged(segment.acknowledgment_number())
+        {
+            self.read(other, counters, &mut out);
+        }
+        if !segment.rst() {
+            self.stream(side).add(start, segment.payload());
+            self.read(side, counters, &mut out);
+        }
+        // Any other FIN or RST may be forged. If it is not, the socket goes.
+        if (segment.fin() || segment.rst()) && self.stream(side).has_reached(end) {
+            let reason = if segment.rst() { "TCP reset" } else { "TCP close" };
+            out.push(Happening::Closed { side, reason: reason.into() });
+        }
+        out
+    }
+
+    pub fn close(&mut self) {
+        *self = Self { is_closed: true, last_packet: self.last_packet, ..Self::new(self.peer) };
+    }
+
+    pub fn is_recent(&self, now: Time) -> bool {
+        now.ms_since(self.last_packet) < IDLE_MS
+    }
+
+    fn stream(&mut self, side: Side) -> &mut Stream {
+        &mut self.directions[side as usize].stream
+    }
+
+    fn read(&mut self, side: Side, counters: &mut Counters, out: &mut Vec<Happening>) {
+        loop {
+            let messages = &mut self.stream(side).messages;
+            let next = messages.next_message();
+            if std::mem::take(&mut messages.has_skipped) {
+                counters.holes += 1;
+                self.go_blind(side, "it missed a part of the session", out);
+            }
+            let Some((kind, body)) = next else { return };
+            match decode(kind, body, self.encoding(side).as_ref()) {
+                Some(message) => self.apply(side, message, counters, out),
+                None => {
+                    counters.malformed_messages += 1;
+                    self.go_blind(side, "it skipped a malformed message", out);
+                }
+            }
+        }
+    }
+
+    fn apply(
+        &mut self,
+        side: Side,
+        message: Message,
+        counters: &mut Counters,
+        out: &mut Vec<Happening>,
+    ) {
+        let (rib, is_found) = (self.rib(side), self.encoding(side).is_none());
+        let is_answered = self.directions[side.other() as usize].has_kept_alive;
+        let direction = &mut self.directions[side as usize];
+        match message {
+            Message::Open(open) => direction.open = Some(open),
+            Message::Keepalive => {
+                direction.has_kept_alive = true;
+                out.extend(
+                    is_answered.then_some(Happening::Established { is_sure: false, is_found }),
+                );
+            }
+            Message::Notification(reason) => out.push(Happening::Closed { side, reason }),
+            Message::Update(update) => {
+                counters.shortened += u64::from(update.is_shortened);
+                let prefixes = || update.announced.iter().filter_map(|(list, _)| list.first());
+                let families =
+                    Family::ALL.into_iter().filter(|it| prefixes().any(|first| it.has(&first.0)));
+                direction
+                    .unrefreshed
+                    .extend(families.filter(|it| !direction.refreshed.contains(it)));
+                out.push(Happening::Established { is_sure: true, is_found });
+                out.extend(sightings(rib, update).map(Happening::Seen));
+            }
+            Message::StartOfTable(family) => {
+                direction.refreshing.insert(family);
+                out.push(Happening::Seen(Sighting::StartOfTable(rib, family)));
+            }
+            Message::EndOfTable(family) if direction.refreshing.remove(&family) => {
+                direction.refreshed.insert(family);
+                direction.unrefreshed.remove(&family);
+                out.push(Happening::Seen(Sighting::EndOfTable(rib, family)));
+                let is_whole = direction.refreshing.is_empty() && direction.unrefreshed.is_empty();
+                out.extend(is_whole.then_some(Happening::Seen(Sighting::Blind(rib, None))));
+            }
+            Message::EndOfTable(_) | Message::Other => {}
+        }
+    }
+
+    fn go_blind(&mut self, side: Side, reason: &str, out: &mut Vec<Happening>) {
+        let direction = &mut self.directions[side as usize];
+        direction.unrefreshed.append(&mut direction.refreshed);
+        direction.unrefreshed.append(&mut direction.refreshing);
+        let reason = format!("{reason}; refresh its routes");
+        out.push(Happening::Established { is_sure: false, is_found: true });
+        out.push(Happening::Seen(Sighting::Blind(self.rib(side), Some(reason))));
+    }
+
+    fn encoding(&self, side: Side) -> Option<Encoding> {
+        let [sender, receiver] =
+            [side, side.other()].map(|it| self.directions[it as usize].open.as_ref());
+        Some(Encoding::between(sender?, receiver?))
+    }
+
+    fn rib(&self, sender: Side) -> Rib {
+        if sender == Side::Peer { Rib::Heard(self.peer) } else { Rib::Sent(self.peer) }
+    }
+}
+
+impl Side {
+    fn other(self) -> Self {
+        if self == Self::Local { Self::Peer } else { Self::Local }
+    }
+}
+
+pub fn sightings(
+    rib: Rib,
+    Update { withdrawn, announced, .. }: Update,
+) -> impl Iterator<Item = Sighting> {
+    let withdrawn = (!withdrawn.is_empty()).then_some(Sighting::Withdrawn(rib, withdrawn));
+    let announced = announced
+        .into_iter()
+        .map(move |(list, attributes)| Sighting::Announced(rib, list, attributes));
+    withdrawn.into_iter().chain(announced)
+}

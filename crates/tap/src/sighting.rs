@@ -1,0 +1,97 @@
+//! What the tap has seen, as it is spooled. It does not depend on what the node holds.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr};
+
+use inquest_roster::Time;
+use inquest_rules::{Community, IpNet};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// When this run of the tap began.
+    pub since: Time,
+    pub seen: Time,
+    pub sightings: Vec<Sighting>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Sighting {
+    /// A run begins, with only these sessions up.
+    Began(Vec<IpAddr>),
+    Announced(Rib, Vec<Destination>, Attributes),
+    Withdrawn(Rib, Vec<Destination>),
+    /// The whole table of a family follows, until `EndOfTable`.
+    StartOfTable(Rib, Family),
+    EndOfTable(Rib, Family),
+    /// With a reason, the tap cannot see all of it from now on. Without, it can again.
+    Blind(Rib, Option<String>),
+    /// `node` is the peer's name in the roster. `is_found` if it was up before the tap saw it.
+    Up {
+        peer: IpAddr,
+        local: IpAddr,
+        node: Option<String>,
+        is_found: bool,
+    },
+    Down {
+        peer: IpAddr,
+        by_peer: bool,
+        reason: String,
+    },
+    Config {
+        digest: String,
+        difference: String,
+        is_found: bool,
+    },
+    /// The configuration cannot be read for this reason, or can again.
+    ConfigUnread(Option<String>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Rib {
+    Best,
+    Heard(IpAddr),
+    Sent(IpAddr),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Family {
+    V4,
+    V6,
+}
+
+/// A prefix, and its ADD-PATH identifier or 0.
+pub type Destination = (IpNet, u32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attributes {
+    pub next_hop: IpAddr,
+    pub path: Vec<u32>,
+    pub local_pref: u32,
+    pub med: u32,
+    pub communities: BTreeSet<Community>,
+}
+
+impl Default for Attributes {
+    fn default() -> Self {
+        let (path, communities) = Default::default();
+        Self { next_hop: Ipv4Addr::UNSPECIFIED.into(), path, local_pref: 0, med: 0, communities }
+    }
+}
+
+impl Family {
+    pub const ALL: [Self; 2] = [Self::V4, Self::V6];
+
+    /// None unless it is IPv4 or IPv6 unicast.
+    pub fn of(afi: u16, safi: u8) -> Option<Self> {
+        match (afi, safi) {
+            (1, 1) => Some(Self::V4),
+            (2, 1) => Some(Self::V6),
+            _ => None,
+        }
+    }
+
+    pub fn has(self, prefix: &IpNet) -> bool {
+        matches!(prefix, IpNet::V4(_)) == (self == Self::V4)
+    }
+}

@@ -1,0 +1,102 @@
+//! The machine's addresses and its connections, as the kernel lists them.
+//!
+//! The connections come from `sock_diag(7)`, since `/proc/net/tcp` takes ten times as long to read.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+use std::net::{IpAddr, SocketAddr};
+
+use nix::libc::{AF_INET, AF_INET6, AF_NETLINK, IPPROTO_TCP, NETLINK_SOCK_DIAG};
+use nix::libc::{NLM_F_DUMP, NLM_F_REQUEST, NLMSG_DONE, NLMSG_ERROR};
+use nix::sys::socket::SockaddrStorage;
+use socket2::{Socket, Type};
+
+use crate::observer::Ends;
+
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const TCP_ESTABLISHED: u32 = 1;
+const HEADER_BYTES: usize = 16;
+const REQUEST_BYTES: usize = HEADER_BYTES + 56;
+
+pub fn addresses() -> io::Result<BTreeSet<IpAddr>> {
+    let all = nix::ifaddrs::getifaddrs()?.filter_map(|interface| interface.address);
+    let v6 = |it: &SockaddrStorage| it.as_sockaddr_in6().map(|it| it.ip().into());
+    Ok(all
+        .filter_map(|it| it.as_sockaddr_in().map(|it| it.ip().into()).or_else(|| v6(&it)))
+        .collect())
+}
+
+/// Those with `port` at either end. A list can skip one while others change, so it is read again
+/// if it lacks one of `before`.
+pub fn established(port: u16, before: &BTreeSet<Ends>) -> io::Result<BTreeSet<Ends>> {
+    let read = || {
+        let mut all = [list(AF_INET)?, list(AF_INET6)?].concat();
+        all.retain(|(local, remote)| local.port() == port || remote.port() == port);
+        io::Result::Ok(BTreeSet::from_iter(all))
+    };
+    let first = read()?;
+    Ok(if first.is_superset(before) { first } else { &first | &read()? })
+}
+
+fn list(family: i32) -> io::Result<Vec<Ends>> {
+    let mut socket = Socket::new(AF_NETLINK.into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
+    let mut request = [
+        &(REQUEST_BYTES as u32).to_ne_bytes()[..],
+        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
+        &((NLM_F_REQUEST | NLM_F_DUMP) as u16).to_ne_bytes(),
+        &[0; 8],
+        &[family as u8, IPPROTO_TCP as u8, 0, 0],
+        &(1_u32 << TCP_ESTABLISHED).to_ne_bytes(),
+    ]
+    .concat();
+    request.resize(REQUEST_BYTES, 0);
+    socket.send(&request)?;
+    let (mut all, mut buffer) = (Vec::new(), vec![0; 1 << 15]);
+    loop {
+        let length = socket.read(&mut buffer)?;
+        let mut rest = &buffer[..length];
+        while let Some(&[a, b, c, d, low, high, ..]) = rest.first_chunk::<HEADER_BYTES>() {
+            let length =
+                (u32::from_ne_bytes([a, b, c, d]) as usize).next_multiple_of(4).max(HEADER_BYTES);
+            let body = &rest.split_off(..length).ok_or(io::ErrorKind::InvalidData)?[HEADER_BYTES..];
+            let code = body.first_chunk().map_or(0, |&code| i32::from_ne_bytes(code));
+            match i32::from(u16::from_ne_bytes([low, high])) {
+                NLMSG_DONE | NLMSG_ERROR if code < 0 => {
+                    return Err(io::Error::from_raw_os_error(-code));
+                }
+                NLMSG_DONE => return Ok(all),
+                _ => all.extend(end(body, 4, 8).zip(end(body, 6, 24))),
+            }
+        }
+    }
+}
+
+/// From an `inet_diag_msg`, with its port and its address at these offsets.
+fn end(message: &[u8], port: usize, address: usize) -> Option<SocketAddr> {
+    let octets = *message.get(address..)?.first_chunk::<16>()?;
+    let address = match i32::from(message[0]) {
+        AF_INET => IpAddr::from(*octets.first_chunk::<4>()?),
+        _ => IpAddr::from(octets).to_canonical(),
+    };
+    Some(SocketAddr::new(address, u16::from_be_bytes(*message.get(port..)?.first_chunk()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn both_ends_of_a_connection_are_listed_until_it_closes() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = listener.local_addr().unwrap();
+        let (client, (mut accepted, from)) =
+            (TcpStream::connect(server).unwrap(), listener.accept().unwrap());
+        let both = BTreeSet::from([(server, from), (from, server)]);
+        assert_eq!(established(server.port(), &both).unwrap(), both);
+        drop(client);
+        assert_eq!(accepted.read(&mut [0]).unwrap(), 0);
+        assert_eq!(established(server.port(), &both).unwrap(), BTreeSet::new());
+    }
+}

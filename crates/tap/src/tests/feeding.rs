@@ -1,0 +1,125 @@
+//! The spool, and the feeder against a node that is only a socket.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use inquest_roster::Time;
+use serde_json::{Value, json};
+
+use crate::sighting::{Record, Sighting};
+use crate::spool::Spool;
+
+/// The first of a run if `number` is 0, and else a configuration with that digest.
+fn record(number: u64) -> Record {
+    let config = Sighting::Config {
+        digest: number.to_string(),
+        difference: "x".repeat(100),
+        is_found: false,
+    };
+    let sightings = vec![if number == 0 { Sighting::Began(Vec::new()) } else { config }];
+    Record { since: Time(0), seen: Time(number), sightings }
+}
+
+fn numbers(spool: &Spool, from: u64) -> Vec<u64> {
+    let mut reader = spool.read_from(from);
+    std::iter::from_fn(|| reader.next_record(Duration::ZERO))
+        .map(|(_, record)| record.seen.0)
+        .collect()
+}
+
+fn segments(folder: &std::path::Path) -> Vec<std::path::PathBuf> {
+    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    itertools::sorted(paths.filter(|path| path.extension().is_some())).collect()
+}
+
+#[test]
+fn a_torn_tail_ends_its_run_and_a_missing_segment_ends_all_of_the_run_after_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |count| {
+        let spool = Spool::open(folder.path(), 2_400).unwrap();
+        assert!(Spool::open(folder.path(), 2_400).is_err());
+        let mut writer = spool.begin_run().unwrap();
+        (0..count).for_each(|number| writer.append(&record(number)).unwrap());
+    };
+    write(3);
+    let torn = std::fs::File::options().write(true).open(&segments(folder.path())[0]).unwrap();
+    torn.set_len(torn.metadata().unwrap().len() - 5).unwrap();
+    write(9);
+    assert_eq!(
+        numbers(&Spool::open(folder.path(), 2_400).unwrap(), 0),
+        [0, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8]
+    );
+    std::fs::remove_file(&segments(folder.path())[2]).unwrap();
+    write(2);
+    assert_eq!(numbers(&Spool::open(folder.path(), 2_400).unwrap(), 0), [0, 1, 0, 1, 2, 3, 0, 1]);
+}
+
+#[test]
+fn a_full_spool_ends_the_run_and_has_room_once_the_node_has_confirmed_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let spool = Spool::open(folder.path(), 1_000).unwrap();
+    let mut writer = spool.begin_run().unwrap();
+    let kept = (0..).take_while(|&number| writer.append(&record(number)).is_ok()).count();
+    assert!(!spool.has_room() && numbers(&spool, 0).len() == kept && kept > 5);
+    spool.release(u64::MAX);
+    assert!(spool.has_room() && segments(folder.path()).len() == 1);
+}
+
+/// One connection. The node holds a lease with this `sequence`.
+struct Node(BufReader<UnixStream>);
+
+impl Node {
+    fn accept(listener: &UnixListener, sequence: &Value) -> Self {
+        let mut node = Self(BufReader::new(listener.accept().unwrap().0));
+        assert_eq!(node.read()["id"], 0);
+        node.write(&json!({"type": "logged", "id": 0}));
+        assert!(node.read()["watch"].is_array());
+        node.write(
+            &json!({"type": "state", "changes": [{"table": "bgp", "values": [0, 0, sequence]}]}),
+        );
+        assert_eq!(node.read(), json!({"watch": []}));
+        node
+    }
+
+    fn read(&mut self) -> Value {
+        let mut line = String::new();
+        self.0.read_line(&mut line).unwrap();
+        serde_json::from_str(&line).unwrap()
+    }
+
+    fn write(&mut self, line: &Value) {
+        writeln!(self.0.get_ref(), "{line}").unwrap();
+    }
+}
+
+#[test]
+fn the_feeder_goes_on_after_the_nodes_lease_and_gives_up_a_run_with_a_refused_record() {
+    let folder = tempfile::tempdir().unwrap();
+    let (socket, spool) =
+        (folder.path().join("socket"), Arc::new(Spool::open(folder.path(), 1 << 20).unwrap()));
+    let listener = UnixListener::bind(&socket).unwrap();
+    let mut writer = spool.begin_run().unwrap();
+    (0..5).for_each(|number| writer.append(&record(number)).unwrap());
+    let fed = spool.clone();
+    std::thread::spawn(move || crate::feeder::feed(&socket, &fed));
+
+    let mut node = Node::accept(&listener, &json!(0));
+    let batches = [(); 5].map(|()| node.read());
+    drop(node);
+    let mut node = Node::accept(&listener, &batches[2]["lease"]["sequence"]);
+    let refused = node.read();
+    assert_eq!(
+        (&refused["changes"], &refused["seen"]),
+        (&json!([{"put": "config(\"3\")"}]), &json!(3))
+    );
+    node.write(&json!({"type": "logged", "id": refused["id"], "rejected": [{"index": 0, "reason": "full"}]}));
+
+    let mut node = Node::accept(&listener, &batches[4]["lease"]["sequence"]);
+    while writer.append(&record(5)).is_ok() {
+        std::thread::yield_now();
+    }
+    spool.begin_run().unwrap().append(&record(0)).unwrap();
+    assert_eq!(node.read()["seen"], 0);
+}
