@@ -1,10 +1,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use inquest_log::notes::{NoteShelf, Plan};
 use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
 use crate::Memo;
+
+/// The most pages of notes that an asker keeps. Once they are read, they take about four times as much.
+const NOTES_BYTES: usize = 256 << 20;
 
 /// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -12,6 +16,7 @@ pub struct Cluster {
     rosters: Rosters,
     programs: Vec<Arc<Program>>,
     memo: Memo,
+    notes: Arc<NoteShelf>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -33,7 +38,8 @@ impl Cluster {
             }
             programs.push(parsed[text.as_str()].clone());
         }
-        Ok(Self { rosters, programs, memo: Memo::default() })
+        let notes = Arc::new(NoteShelf::new(NOTES_BYTES / rosters.latest().nodes.len().max(1)));
+        Ok(Self { rosters, programs, memo: Memo::default(), notes })
     }
 
     /// For an asker: the same cluster, which remembers the signatures that have passed.
@@ -46,6 +52,11 @@ impl Cluster {
         &self.memo
     }
 
+    /// The pages of notes that they have fetched.
+    pub fn notes(&self) -> &NoteShelf {
+        &self.notes
+    }
+
     pub fn rosters(&self) -> &Rosters {
         &self.rosters
     }
@@ -53,7 +64,12 @@ impl Cluster {
     /// The cluster as it was at a roster version.
     pub fn up_to(&self, version: u32) -> Option<Self> {
         let programs = self.programs.get(..=version as usize)?.to_vec();
-        Some(Self { rosters: self.rosters.up_to(version)?, programs, memo: self.memo.clone() })
+        Some(Self {
+            rosters: self.rosters.up_to(version)?,
+            programs,
+            memo: self.memo.clone(),
+            notes: self.notes.clone(),
+        })
     }
 
     /// The latest roster.
@@ -73,6 +89,12 @@ impl Cluster {
 
     pub fn rules(&self, version: u32) -> Option<(&Program, Timing)> {
         Some((self.program(version)?, self.rosters.version(version)?.timing))
+    }
+
+    /// What a block under this roster version notes. None before format 3.
+    pub fn plan_for_notes(&self, version: u32) -> Option<Plan> {
+        let plan = Plan::of(self.program(version)?, self.rosters.version(version)?);
+        self.rosters.has_format(version, Format::Third).then_some(plan)
     }
 
     /// The hold time may change with the roster, so a node is held to the longest that it knew.

@@ -1,10 +1,18 @@
 //! The whole fleet's inputs and resets over a period, as each node has noted its own.
 
+mod chains;
+mod fetch;
+mod read;
+
 use inquest_log::Unread;
 pub use inquest_log::notes::Note;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
+
+pub(crate) use self::chains::Chain;
+pub use self::chains::{Chains, Span};
+pub use self::fetch::{NotesReply, NotesRequest, Wanted};
 
 /// It costs each change after `from` and up to `to`, and one for each key before that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,7 +50,8 @@ pub struct Noted {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unknown {
-    /// Its log is sealed only up to `end`. Its notes are listed as far as that.
+    /// Its log is sealed only up to `end`. Its notes are listed as far as that, unless it is
+    /// before both `since` and the lookback.
     Unsealed {
         end: Time,
     },

@@ -9,6 +9,7 @@ use axum::middleware::from_fn;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
+use inquest_check::notes::NotesRequest;
 use inquest_check::{Question, save_evidence};
 use inquest_query::{Fleet, Query, Source, Typed, Verb, ask_changes};
 use inquest_roster::decode;
@@ -38,6 +39,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/tables", get(tables))
         .route("/api/horizon", get(horizon))
         .route("/api/proof", post(proof))
+        .route("/api/notes", post(notes))
         .route("/api/progress", post(progress))
         .route("/api/present", post(present))
         .route("/api/leads", post(leads))
@@ -146,11 +148,31 @@ async fn horizon(State(gateway): Shared) -> Result<Response, Problem> {
 async fn proof(
     State(gateway): Shared,
     Extension(asked): Extension<Asked>,
+    RawQuery(options): RawQuery,
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
+    let has_notes = options.as_deref() == Some("notes=apart");
     let (question, known_seals): (Question, Vec<_>) = decoded(body, "question").await?;
     asked.set(&question, &gateway.asker.cluster());
-    gateway.answer(question, move |_, inquiry| format::proven(inquiry, &known_seals)).await
+    gateway
+        .answer(question, move |_, inquiry| format::proven(inquiry, &known_seals, has_notes))
+        .await
+}
+
+async fn notes(
+    State(gateway): Shared,
+    Extension(uploads): Extension<Room>,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    let fix = "use the same version of inquest as the gateway";
+    let request: NotesRequest = decode(&uploads.read(body, fix).await?.bytes).map_err(|_| {
+        Problem::new(Cause::Usage, "the body is not an encoded request for notes", fix)
+    })?;
+    let cluster = gateway.asker.cluster();
+    let serve = move || {
+        inquest_roster::encode(&request.serve(|node, page| cluster.notes().get(node, page)))
+    };
+    Ok(inquest_query::in_front(serve).await)
 }
 
 async fn progress(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {

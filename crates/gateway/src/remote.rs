@@ -13,6 +13,7 @@ use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use inquest_check::notes::{Chains, NotesRequest};
 use inquest_check::seal::Uncertified;
 use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
 use inquest_net::Lead;
@@ -33,6 +34,7 @@ const REPLY_WAIT: Duration = Duration::from_secs(300);
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// A gateway uses several seals at a time, for windows of different ages.
 const KEPT_SEALS: usize = 8;
+const MAX_NOTES_REQUESTS: usize = 16;
 
 /// A gateway as its client sees it. Clones share connections.
 #[derive(Clone)]
@@ -43,6 +45,14 @@ pub struct Remote {
     cluster: Arc<Mutex<Arc<Cluster>>>,
     /// The last few that proofs came with, latest first.
     seals: Arc<Mutex<Vec<Certified>>>,
+}
+
+/// A gateway's reply, of which only the seal has been checked.
+struct Reply {
+    proven: Proven,
+    /// As of the proof's roster version.
+    then: Arc<Cluster>,
+    seal: Certified,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -158,36 +168,41 @@ impl Remote {
     }
 
     pub async fn ask(&self, question: &Question) -> Result<(Answer, Proof), RemoteError> {
+        let mut reply = self.prove(question, "/api/proof?notes=apart").await?;
+        if !self.put_back_notes(&mut reply).await? {
+            reply = self.prove(question, "/api/proof").await?;
+        }
+        let remote = self.clone();
+        in_front(move || remote.check(reply)).await
+    }
+
+    async fn prove(&self, question: &Question, path: &str) -> Result<Reply, RemoteError> {
         let known = self.seals.lock().clone();
         let body =
             encode(&(question, known.iter().map(|it| it.seal().header.hash()).collect_vec()));
-        let reply = self.call(Method::POST, "/api/proof", body).await?;
-        match self.check(question, reply.clone(), known.clone()).await {
+        let reply = self.call(Method::POST, path, body).await?;
+        let open = || {
+            let (remote, question, reply, known) =
+                (self.clone(), question.clone(), reply.clone(), known.clone());
+            in_front(move || remote.open(&question, &reply, known))
+        };
+        match open().await {
             Err(RemoteError::Rejected(Rejected::OldRoster(_))) => {
                 self.refresh_roster().await?;
-                self.check(question, reply, known).await
+                open().await
             }
-            checked => checked,
+            opened => opened,
         }
     }
 
-    async fn check(
-        &self,
-        question: &Question,
-        reply: Bytes,
-        known: Vec<Certified>,
-    ) -> Result<(Answer, Proof), RemoteError> {
-        let (remote, question) = (self.clone(), question.clone());
-        in_front(move || remote.check_here(&question, &reply, known)).await
-    }
-
-    fn check_here(
+    fn open(
         &self,
         question: &Question,
         reply: &Bytes,
         known: Vec<Certified>,
-    ) -> Result<(Answer, Proof), RemoteError> {
-        let Proven { mut proof, hints, stats } = decode(reply).map_err(|_| self.garbled())?;
+    ) -> Result<Reply, RemoteError> {
+        let mut proven: Proven = decode(reply).map_err(|_| self.garbled())?;
+        let proof = &mut proven.proof;
         let known = known.into_iter().find(|known| known.seal().header == proof.seal.header);
         if let Some(known) = &known {
             proof.seal = known.seal().clone();
@@ -199,7 +214,51 @@ impl Remote {
         if proof.has_former_notaries(cluster.rosters()) {
             return Err(RemoteError::Rejected(Uncertified::Former.into()));
         }
-        let checked = proof.check_knowing(&cluster, known, hints);
+        let (then, seal) = proof.certify(&cluster, known).map_err(RemoteError::Rejected)?;
+        proof.seal = seal.seal().clone();
+        Ok(Reply { proven, then: Arc::new(then), seal })
+    }
+
+    /// Fetches the pages of notes that earlier questions have not brought. False if the gateway no
+    /// longer has all that it used.
+    async fn put_back_notes(&self, reply: &mut Reply) -> Result<bool, RemoteError> {
+        let (spans, lacked): (Vec<_>, Vec<_>) =
+            reply.proven.proof.notes_left_out().into_iter().unzip();
+        let mut fetched: Option<(NotesRequest, Bytes)> = None;
+        for _ in (0..MAX_NOTES_REQUESTS).take_while(|_| !spans.is_empty()) {
+            let (then, seal, spans, last) =
+                (reply.then.clone(), reply.seal.clone(), spans.clone(), fetched.take());
+            let (chains, is_stuck) = in_front(move || {
+                let accept = |(request, pages): (NotesRequest, Bytes)| {
+                    request.accept(&decode(&pages).unwrap_or_default(), then.notes())
+                };
+                let is_stuck = last.map(accept) == Some(0);
+                (
+                    spans.iter().map(|&span| Chains::on_shelf(&then, &seal, span)).collect_vec(),
+                    is_stuck,
+                )
+            })
+            .await;
+            let lacks_more =
+                chains.iter().zip(&lacked).any(|(chains, &lacked)| chains.lacking() > lacked);
+            match Chains::request(&chains).filter(|_| lacks_more) {
+                None => {
+                    reply.proven.proof.put_back_notes(chains);
+                    return Ok(true);
+                }
+                Some(_) if is_stuck => break,
+                Some(request) => {
+                    let pages = self.call(Method::POST, "/api/notes", encode(&request)).await?;
+                    fetched = Some((request, pages));
+                }
+            }
+        }
+        Ok(spans.is_empty())
+    }
+
+    fn check(&self, reply: Reply) -> Result<(Answer, Proof), RemoteError> {
+        let Reply { proven: Proven { proof, hints, stats }, seal, .. } = reply;
+        let checked = proof.check_knowing(&self.cluster(), Some(seal), hints);
         let (Verdict { mut answer, .. }, seal) = checked.map_err(RemoteError::Rejected)?;
         let seals = &mut *self.seals.lock();
         seals.retain(|other| other.seal().header != seal.seal().header);

@@ -22,7 +22,7 @@ use print::Print;
 /// is of no use.
 #[derive(Clone, Debug)]
 pub struct IndexAudit {
-    index: Index,
+    pub(crate) index: Index,
     max_bytes: usize,
     /// The last block with records.
     previous: Option<Located>,

@@ -1,5 +1,6 @@
 //! Proof that a head extends an earlier one, for a notary that keeps nothing but heads.
 
+use inquest_roster::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{Fork, Peaks, Summary, peaks_of, seek};
@@ -114,6 +115,20 @@ impl Extension {
     pub fn abridged(self, known: Option<&Self>) -> Abridged {
         let base = Some(self.base).filter(|base| known.is_none_or(|known| known.base != *base));
         Abridged { base, steps: self.steps }
+    }
+
+    /// The hash of the last block's header, if its last step is that block alone.
+    pub(crate) fn last_header(&self) -> Option<Hash> {
+        self.steps.last().filter(|(level, _)| *level == 0).map(|(_, header)| header.hash)
+    }
+
+    /// As [`Self::narrowed`], but it still shows the last block's header.
+    pub fn narrowed_to_last_block(&self, old: Option<&Head>) -> Self {
+        let mut earlier = self.clone();
+        let last = earlier.steps.pop();
+        let mut narrow = earlier.narrowed(old);
+        narrow.steps.extend(last);
+        narrow
     }
 
     /// The number of blocks in the base.

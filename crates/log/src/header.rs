@@ -48,17 +48,20 @@ pub(crate) struct Header {
 }
 
 /// What follows the header's own fields, in blocks under roster format 3.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Supplement {
     /// None in a block without records.
     pub directory: Option<Directory>,
+    /// The latest page of notes, or [`PageRef::NONE`]. It must come last: see [`hash_of`](crate::page::hash_of).
+    pub notes: PageRef,
 }
 
 impl Supplement {
     /// The pages that it points at, in the block with this number.
     pub fn refs(&self, block: u64) -> Vec<PageRef> {
         let table = self.directory.as_ref().and_then(|directory| directory.table);
-        Vec::from_iter(table.map(|top| top.link.within(block)))
+        let notes = Some(self.notes).filter(|notes| notes.id.block == block);
+        table.map(|top| top.link.within(block)).into_iter().chain(notes).collect()
     }
 }
 
@@ -158,6 +161,10 @@ impl Located {
         require(fits, "a directory does not fit its block")?;
         info.has_snapshot = matches!(digest, Digest::Snapshot { .. });
         Ok(Self { info, header, supplement, epoch, digest })
+    }
+
+    pub fn last_notes(&self) -> Option<PageRef> {
+        Some(self.supplement.as_ref()?.notes).filter(|notes| *notes != PageRef::NONE)
     }
 
     pub fn tree<'a>(&self, part: Part, pages: &'a dyn Pages) -> Option<Tree<'a>> {

@@ -11,7 +11,7 @@ use inquest_roster::{Position, Time};
 use crate::directory::recent::{Gathered, Recent};
 use crate::filing::filed;
 use crate::header::Digest;
-use crate::rows::Rows;
+use crate::rows::{Row, Rows};
 use crate::tape::Tape;
 use crate::{Entry, Log, Read, Record, Unread};
 
@@ -175,6 +175,12 @@ impl Index {
     /// The live keys, and the tombstones since `epoch`.
     pub fn flattened(&self) -> Tape {
         flatten(self.base.clone(), self.layers.clone())
+    }
+
+    /// Shows each live key. Right after a snapshot, that takes no copy.
+    pub fn each_live(&self, each: impl FnMut(Row)) {
+        let merged = (!self.layers.is_empty()).then(|| self.flattened());
+        merged.as_ref().unwrap_or(&self.base).iter().filter(|row| row.live).for_each(each);
     }
 
     /// Starts a new epoch at `end`, and lends the snapshot's run to `read`.

@@ -8,11 +8,12 @@ use crate::filing::unfiled;
 use crate::header::{Contents, Digest, Header, Supplement};
 use crate::history::{Peaks, Summary, peaks_of};
 use crate::index::{Index, MAX_AGE};
+use crate::notes::{self, Plan};
 use crate::page::{Kind, content_of, hash_of};
 use crate::rows::Row;
 use crate::tape::Tape;
 use crate::writer::{ChunkTree, PageWriter};
-use crate::{Block, Extension, Head, Log, Packed, PageId, Read, Record};
+use crate::{Block, Extension, Head, Log, Packed, PageId, PageRef, Read, Record};
 
 /// A snapshot is due after this many records for each key that was live at the last one.
 const RECORDS_PER_LIVE_KEY: u64 = 8;
@@ -56,6 +57,7 @@ pub struct Packer {
     /// That of the last block with records.
     directory: Option<Directory>,
     unlisted: Option<bool>,
+    notes: notes::Writer,
 }
 
 /// By [`PageWriter::load`]. After a restart they are estimates, on the high side.
@@ -85,10 +87,19 @@ impl Packer {
     }
 
     /// Also gives `each` the snapshot's records, and then all later ones.
-    pub fn resume_with(log: &Log, each: impl FnMut(Record)) -> Read<Self> {
+    pub fn resume_with(log: &Log, mut each: impl FnMut(Record)) -> Read<Self> {
         let head = log.head();
+        let (mut notes, (epoch, _)) =
+            (notes::Writer::before(log, head.blocks), log.epoch(head.end)?);
+        let each = |record: Record| {
+            if record.position >= epoch {
+                notes.recall(&record);
+            }
+            each(record)
+        };
         let index = Index::resume(put_body, log, head.end, each)?;
         let mut packer = Self::at(head, peaks_of(head, log.pages)?, index);
+        packer.notes = notes;
         if let Some(last) = head.end.checked_sub(1) {
             let block = log.locate(last)?;
             packer.active = block.info.closed;
@@ -123,6 +134,11 @@ impl Packer {
     /// unless this goes on from a block that is not.
     pub fn set_supplemented(&mut self, is_supplemented: bool) {
         self.is_supplemented = is_supplemented;
+    }
+
+    /// What blocks note, from the next that closes. Without a plan they have no notes.
+    pub fn plan_notes(&mut self, plan: Option<Plan>) {
+        self.notes.plan = plan;
     }
 
     /// What a snapshot takes without its tombstones, if the last block had one or tried one.
@@ -187,6 +203,10 @@ impl Packer {
     pub fn close(&mut self, closed: Time, incarnation: Incarnation, roster_version: u32) -> Block {
         let (number, closed) = (self.head.blocks, closed.max(self.head.closed));
         let contents = self.contents(closed);
+        let has_snapshot = contents.is_some_and(|it| matches!(it.digest, Digest::Snapshot { .. }));
+        self.notes.plan.take_if(|_| !self.is_supplemented);
+        let block = ([self.head.closed, closed], roster_version);
+        self.notes.close(block, has_snapshot, &self.index, &mut self.out);
         let (events_before, origin) = (self.head.events, self.index.origin);
         let header = Header { incarnation, roster_version, events_before, origin, contents };
         let header = match self.is_supplemented {
@@ -227,6 +247,7 @@ impl Packer {
             is_supplemented: true,
             directory: None,
             unlisted: None,
+            notes: notes::Writer::new(),
         }
     }
 
@@ -241,6 +262,7 @@ impl Packer {
         }
         self.out.is_supplemented = self.is_supplemented;
         self.chunks.push(record, self.step, &mut self.out);
+        self.notes.push(record);
         if indexed {
             self.index.push(record);
         }
@@ -266,7 +288,8 @@ impl Packer {
 
     /// Call after `contents`.
     fn supplement(&mut self) -> Supplement {
-        Supplement { directory: self.directory.clone().filter(|_| self.next > self.head.end) }
+        let directory = self.directory.clone().filter(|_| self.next > self.head.end);
+        Supplement { directory, notes: self.notes.last().unwrap_or(PageRef::NONE) }
     }
 
     fn write_directory(&mut self, is_last: bool) {

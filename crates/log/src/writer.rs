@@ -78,10 +78,15 @@ impl PageWriter {
 
     fn store(&mut self, content: &[u8]) -> PageId {
         let id = self.next;
-        self.next.index += 1;
         let by_column = self.is_supplemented && content.first() == Some(&(Kind::Bundle as u8));
-        self.pages.push(if by_column { Packed::by_column } else { Packed::new }(id, content));
+        self.keep(if by_column { Packed::by_column } else { Packed::new }(id, content));
         id
+    }
+
+    /// Adds a page that has the id `next`.
+    pub fn keep(&mut self, page: Packed) {
+        self.next.index += 1;
+        self.pages.push(page);
     }
 }
 

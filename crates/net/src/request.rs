@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use inquest_check::notes::{NotesReply, NotesRequest};
 use inquest_check::seal::Excerpt;
 use inquest_check::{Evidence, Seal};
 use inquest_log::{Extension, Head, Packed};
@@ -109,6 +110,8 @@ pub enum Request {
         owner: NodeId,
         head: Head,
     },
+    /// Recent pages of any nodes' notes, which a notary has. Gives [`Response::Notes`].
+    Notes(NotesRequest),
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -155,6 +158,7 @@ pub enum Response {
     Inventory(Box<Inventory>),
     /// The proof of each link in turn, if the node has it.
     Links(Vec<Option<Extension>>),
+    Notes(NotesReply),
 }
 
 /// A node's own word on what is on its disk.

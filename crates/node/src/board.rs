@@ -15,6 +15,7 @@ use inquest_seal::Sealing;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::notes::KeptNotes;
 use crate::shifts::ShiftLog;
 use crate::waking::Waking;
 
@@ -27,6 +28,7 @@ pub(crate) struct Board {
     pub refilling: Mutex<Option<Vec<NodeId>>>,
     /// The latest whole seal that any machine has put out.
     pub seal: watch::Sender<Option<Certified>>,
+    pub notes: KeptNotes,
     /// The node's row in the latest seal that it has seen, in this run or an earlier one.
     pub seen: Mutex<Option<Arc<Excerpt>>>,
     /// None until the notary has read its disk.
@@ -41,7 +43,13 @@ pub(crate) struct Board {
 }
 
 impl Board {
-    pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32, shifts: ShiftLog) -> Self {
+    pub fn new(
+        me: NodeId,
+        cluster: Arc<Cluster>,
+        sealed_version: u32,
+        shifts: ShiftLog,
+        notes: KeptNotes,
+    ) -> Self {
         let (status, replays, refilling, seal, seen, sealing) = Default::default();
         let (cluster, sealed_version) = (watch::Sender::new(cluster), sealed_version.into());
         let (shifts, waking) = (shifts.into(), Waking::new(Instant::now()).into());
@@ -52,6 +60,7 @@ impl Board {
             replays,
             refilling,
             seal,
+            notes,
             seen,
             sealing,
             sealed_version,
@@ -128,7 +137,13 @@ mod tests {
         let changed = founded.extended(&root, Roster { version: 1, program, ..first }).unwrap();
 
         let shifts = ShiftLog::open(MemoryDisk::new(0).folder(), Hash::default(), None);
-        let board = Board::new(NodeId(0), Arc::new(Cluster::new(founded).unwrap()), 0, shifts);
+        let board = Board::new(
+            NodeId(0),
+            Arc::new(Cluster::new(founded).unwrap()),
+            0,
+            shifts,
+            KeptNotes::open(MemoryDisk::new(0).folder(), 1),
+        );
         board.status.send_modify(|status| status.phase = Phase::Recording);
         *board.refilling.lock() = Some(Vec::new());
         assert_eq!(board.unreadiness(), None);

@@ -209,6 +209,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
                 }
                 newer
             })),
+            Output::Notes(pages) => node.board.notes.keep(pages),
             Output::Seen(seen) => *node.board.seen.lock() = Some(seen),
             Output::Sealing(sealing) => *node.board.sealing.lock() = Some(sealing),
             Output::Local(input) => node.inboxes.tell(&input),

@@ -87,6 +87,7 @@ pub(crate) fn gossip(node: &Handles) {
         if next_review <= Instant::now() {
             next_review = Instant::now() + REVIEW_PERIOD;
             gossiper.review_roster();
+            node.rosters.board.notes.save_if_due();
             if node.faults.retry() {
                 gossiper.take(GossipJob::Spread);
             }
@@ -98,6 +99,7 @@ pub(crate) fn gossip(node: &Handles) {
             gossiper.offer();
         }
     }
+    node.rosters.board.notes.save();
 }
 
 /// Verifies `evidence`, and saves and spreads it if it is news.

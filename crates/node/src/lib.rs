@@ -26,6 +26,7 @@ mod inboxes;
 mod loss;
 mod metrics;
 pub mod monitor;
+mod notes;
 mod queue;
 mod recovery;
 mod roster;

@@ -136,7 +136,7 @@ impl<'a> Crew<'a> {
                 return refuse(call, Refusal::ReadOnly);
             }
             (Request::Read(_) | Request::Blocks { .. } | Request::Count(_), _)
-            | (Request::Losses { .. } | Request::BlockOf { .. }, _)
+            | (Request::Notes(_) | Request::Losses { .. } | Request::BlockOf { .. }, _)
             | (Request::Write { .. } | Request::AcceptLoss { .. } | Request::Liars, _)
                 if may_be_behind(handler) =>
             {

@@ -25,6 +25,7 @@ use crate::clock::Clock;
 use crate::faults::Faults;
 use crate::gauges::Gauges;
 use crate::inboxes::Inboxes;
+use crate::notes::KeptNotes;
 use crate::shifts::ShiftLog;
 use crate::stop::Stopper;
 use crate::{
@@ -96,7 +97,8 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     let shelf = machines.shelf.clone();
     let log_end = shelf.log(me)?.head().map(|head| head.body.closed);
     let shifts = ShiftLog::open(folder.clone(), boot.id, log_end);
-    let board = Arc::new(Board::new(me, cluster, sealed, shifts));
+    let notes = KeptNotes::open(folder.clone(), cluster.roster().nodes.len());
+    let board = Arc::new(Board::new(me, cluster, sealed, shifts, notes));
     let faults = Faults::open(folder.subfolder("evidence")?)?;
     let driving =
         driver::Handles { clock, mesh, inboxes, writes, subscribers: Arc::default(), board };

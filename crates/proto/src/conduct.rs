@@ -51,6 +51,11 @@ pub trait Conduct: Send + Sync {
         true
     }
 
+    /// What changes the next block's page of notes, if it has one.
+    fn edits_notes(&self, scene: &Scene) -> Option<fn(&mut inquest_log::notes::Body)> {
+        None
+    }
+
     /// Sees the messages of a span before they are counted and hashed. `span` is `from..until`.
     fn messages(&self, scene: &Scene, to: NodeId, span: &Span, messages: &mut Vec<Message>) {}
 

@@ -129,6 +129,8 @@ pub enum Output {
     Refilling(Vec<NodeId>),
     /// A whole seal: each new one at a notary, and otherwise on [request](Input::WantSeal).
     Seal(Certified),
+    /// At a notary: the pages of notes that came with a seal, before that seal.
+    Notes(inquest_seal::NewNotes),
     /// The node's row in the latest seal that it has seen, at a start and with each later one.
     Seen(Arc<inquest_check::seal::Excerpt>),
     /// What the node knows of the seals, at a start and whenever that changes.

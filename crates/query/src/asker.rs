@@ -116,7 +116,11 @@ impl Asker {
     pub async fn seal_for(&self, time: Time) -> Result<Certified, AskError> {
         if self.0.seals.take_refresh() {
             let asker = self.clone();
-            tokio::spawn(async move { asker.seal().await });
+            tokio::spawn(async move {
+                if let Ok(seal) = asker.seal().await {
+                    asker.walker().notes.follow(&asker.cluster(), &seal).await;
+                }
+            });
         }
         self.0.seals.covering(self.client(), time, SEAL_WAIT).await
     }

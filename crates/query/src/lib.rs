@@ -23,6 +23,7 @@ mod latency;
 mod leads;
 mod liveness;
 mod memory;
+mod notes;
 mod own_reports;
 mod pinned;
 mod present;

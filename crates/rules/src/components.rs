@@ -23,13 +23,17 @@ impl Program {
         }
     }
 
-    /// Whether nodes list a table's inputs in their notes, or the resets that take its messages away.
-    /// Those are the tables that are joined with a message and with no choice, since what a fleet
-    /// settles on there follows from its inputs.
+    /// The tables that are joined with a message and with no choice. What a fleet settles on there
+    /// follows from its inputs and resets, which nodes therefore list in their notes.
+    pub fn noted_tables(&self) -> BTreeSet<TableId> {
+        let joined_with = |kind| {
+            self.joined_with(self.tables.iter().filter(|it| it.kind == kind).map(|it| it.id))
+        };
+        &joined_with(Kind::Message) - &joined_with(Kind::Choice)
+    }
+
     pub fn is_noted(&self, table: TableId) -> bool {
-        let joined = self.joined_with([table]);
-        let has = |kind| joined.iter().any(|&it| self.table(it).is_some_and(|it| it.kind == kind));
-        has(Kind::Message) && !has(Kind::Choice)
+        self.noted_tables().contains(&table)
     }
 }
 
@@ -40,8 +44,8 @@ mod tests {
     #[test]
     fn routing_is_noted_and_jobs_are_not() {
         let program = Program::parse(STANDARD).unwrap();
-        let noted = program.tables().iter().filter(|table| program.is_noted(table.id));
-        let names = Vec::from_iter(noted.map(|table| table.name.as_str()));
+        let name = |table| program.table(table).unwrap().name.as_str();
+        let names = Vec::from_iter(program.noted_tables().into_iter().map(name));
         assert_eq!(names, ["link", "originate", "deny", "advert", "route"]);
     }
 }

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use inquest_check::seal::{Certificate, Excerpt, Header, Row, Seal, SealedLoss, Table, Tree};
+use inquest_log::notes::{NotesPage, NotesProof, report_bytes};
 use inquest_log::{Abridged, Extension, Head};
 use inquest_roster::{
     Era, Format, Hash, NodeId, Roster, Rosters, Signed, Standing, Time, decode, encode,
@@ -38,7 +39,12 @@ pub(crate) struct Tip {
     pub tree: Tree,
     /// Has the version whose notaries sign the next seal.
     pub rosters: Rosters,
+    /// The pages that came with the seal, until they are handed on.
+    pub notes: NewNotes,
 }
+
+/// Pages of notes, each with the node that wrote it.
+pub type NewNotes = Vec<(NodeId, Arc<NotesPage>)>;
 
 /// What a leader adds to the table. Each list is by ascending signer.
 pub(crate) struct Changes {
@@ -47,6 +53,8 @@ pub(crate) struct Changes {
     /// Empty while the leader and the roster stay the same.
     pub lot_proof: Vec<u8>,
     pub admissions: Vec<Signed<Admission>>,
+    /// For some of the heads. One that does not hold changes nothing.
+    pub notes: Vec<(NodeId, NotesProof)>,
 }
 
 /// The table with a leader's changes in it.
@@ -54,6 +62,7 @@ pub(crate) struct Draft {
     pub table: Table,
     pub tree: Tree,
     peaks: Peaks,
+    notes: NewNotes,
     /// Whether a change is under a key that is [no longer listed](Tip::lists). No correct notary
     /// votes for that, but it can follow a seal of notaries that run an earlier release.
     pub has_former_key: bool,
@@ -83,7 +92,13 @@ impl Tip {
         let header =
             Header { changes: rosters.cluster(), lot: rosters.cluster(), ..era_header(0, &era) };
         let table = Table::default();
-        let draft = Draft { tree: table.tree(), table, peaks: Peaks::new(), has_former_key: false };
+        let draft = Draft {
+            tree: table.tree(),
+            table,
+            peaks: Peaks::new(),
+            notes: Vec::new(),
+            has_former_key: false,
+        };
         Self::drafted(header, Certificate::default(), draft, rosters)
     }
 
@@ -101,7 +116,7 @@ impl Tip {
         let whole = tree.root() == seal.header.table
             && peaks.len() == seal.table.rows().count()
             && seal.table.rows().all(fits);
-        whole.then(|| Self { tree, ledger, rosters: rosters.clone() })
+        whole.then(|| Self { tree, ledger, rosters: rosters.clone(), notes: Vec::new() })
     }
 
     pub fn drafted(
@@ -112,7 +127,7 @@ impl Tip {
     ) -> Self {
         let seal = Arc::new(Seal { header, certificate, table: draft.table });
         let ledger = Arc::new(Ledger { seal, peaks: draft.peaks });
-        Self { ledger, tree: draft.tree, rosters: rosters.clone() }
+        Self { ledger, tree: draft.tree, rosters: rosters.clone(), notes: draft.notes }
     }
 
     /// Whether notaries have signed it.
@@ -147,16 +162,42 @@ impl Tip {
     }
 
     /// The least that proves an admitted head to a notary with this tip.
-    pub fn abridge(&self, head: &Signed<Head>, extension: &Extension) -> Abridged {
+    pub fn abridge(&self, Report { head, extension, notes, .. }: &Report) -> Abridged {
         let old = self.table().row(head.signer).map(|row| &row.head.body);
         // One head that failed its proof would void the whole proposal, and a liar chose this one.
-        let narrow = Some(extension.narrowed(old)).filter(|narrow| narrow.proves(old, &head.body));
+        let narrow = match notes {
+            Some(_) => extension.narrowed_to_last_block(old),
+            None => extension.narrowed(old),
+        };
+        let narrow = Some(narrow).filter(|narrow| narrow.proves(old, &head.body));
         narrow.unwrap_or_else(|| extension.clone()).abridged(self.peaks_of(head.signer))
+    }
+
+    /// The part of a report's notes that the next seal needs, unless that is too much.
+    pub fn abridge_notes(&self, report: &Report) -> Option<(NodeId, NotesProof)> {
+        let node = report.head.signer;
+        let notes =
+            report.notes.as_ref()?.since(self.table().row(node).and_then(|it| it.notes.as_ref()));
+        (notes.bytes() <= self.max_notes_bytes()?).then_some((node, notes))
+    }
+
+    /// None while the roster is in a format that has no notes.
+    fn max_notes_bytes(&self) -> Option<usize> {
+        let version = self.header().next_roster_version;
+        let roster = self.rosters.version(version)?;
+        self.rosters.has_format(version, Format::Third).then(|| report_bytes(roster))
+    }
+
+    /// A node may be under a roster with fewer nodes, which gives each more room.
+    pub fn has_room_for_notes(&self, report: &Report) -> bool {
+        let fits =
+            |notes: &NotesProof| self.max_notes_bytes().is_some_and(|max| notes.bytes() <= 2 * max);
+        report.notes.as_ref().is_none_or(fits)
     }
 
     /// Whether the report is well formed, and the next seal could take something from it.
     pub fn lacks(&self, report: &Report) -> bool {
-        let Report { head, extension, holding } = report;
+        let Report { head, extension, holding, .. } = report;
         let holding_fits = holding.iter().all(|holding| {
             (holding.signer, holding.roster_version, holding.body.blocks)
                 == (head.signer, head.roster_version, head.body.blocks)
@@ -166,7 +207,10 @@ impl Tip {
         // A report that only names holders is kept whole too, so its extension must be a real one.
         let only_holders =
             || lacks_holding(self.table(), report) && extension.ending_at(&head.body).is_some();
-        self.lists(head) && holding_fits && (self.admits(head, extension) || only_holders())
+        self.lists(head)
+            && holding_fits
+            && self.has_room_for_notes(report)
+            && (self.admits(head, extension) || only_holders())
     }
 
     /// Whether the next seal may have this statement. Its signature is not checked.
@@ -187,24 +231,36 @@ impl Tip {
 
     /// The table of a seal at `time`, if every change is admitted. Signatures are not checked.
     pub fn draft(&self, changes: &Changes, time: Time) -> Option<Draft> {
-        let Changes { heads, holdings, lot_proof, admissions } = changes;
+        let Changes { heads, holdings, lot_proof, admissions, notes } = changes;
         let sound = lot_proof.len() <= LOT_PROOF_BYTES
             && heads.is_sorted_by(|(a, _), (b, _)| a.signer < b.signer)
             && holdings.is_sorted_by(|a, b| a.signer < b.signer)
             && holdings.iter().all(|holding| self.admits_holding(holding))
+            && notes.is_sorted_by(|(a, _), (b, _)| a < b)
+            && notes
+                .iter()
+                .all(|(_, it)| self.max_notes_bytes().is_some_and(|max| it.bytes() <= max))
             && admissions.is_sorted_by(|a, b| a.signer < b.signer)
             && admissions.iter().all(|admission| self.lacks_admission(admission));
         let (mut table, mut peaks) =
             sound.then(|| (self.table().clone(), self.ledger.peaks.clone()))?;
         // Time that the horizon has not passed is nobody's delay: no quorum was there to seal it.
         let late_until = time.minus_ms(Row::LATE_MS).min(self.header().horizon);
+        let mut pages = Vec::new();
         for (head, abridged) in heads {
             let extension = abridged.clone().restored(self.peaks_of(head.signer))?;
             peaks.insert(head.signer, Arc::new(self.peaks_after(head, &extension)?));
-            let row = match table.row(head.signer) {
+            let mut row = match table.row(head.signer) {
                 Some(old) => advanced(old, head, late_until),
                 None => Row::new(head.clone(), Vec::new()),
             };
+            if let Ok(at) = notes.binary_search_by_key(&head.signer, |(node, _)| *node)
+                && let Some((sealed, new)) =
+                    notes[at].1.check(row.notes.as_ref(), &head.body, &extension)
+            {
+                row.notes = Some(sealed);
+                pages.extend(new.into_iter().map(|page| (head.signer, page)));
+            }
             table.insert(row);
         }
         for holding in holdings {
@@ -219,7 +275,7 @@ impl Tip {
         }
         let all_listed = heads.iter().all(|(head, _)| self.lists(head))
             && holdings.iter().all(|holding| self.lists(holding));
-        Some(Draft { tree: table.tree(), table, peaks, has_former_key: !all_listed })
+        Some(Draft { tree: table.tree(), table, peaks, notes: pages, has_former_key: !all_listed })
     }
 
     /// The least time that an active node has closed, unless it is overdue.
@@ -258,16 +314,22 @@ impl Tip {
 }
 
 impl Changes {
-    /// Admissions come last, and only if there are any.
+    /// Admissions and then notes come last, and only as far as there are any.
     pub fn encode(&self) -> Vec<u8> {
         let rest = (&self.heads, &self.holdings, &self.lot_proof);
-        if self.admissions.is_empty() { encode(&rest) } else { encode(&(rest, &self.admissions)) }
+        match (self.admissions.is_empty(), self.notes.is_empty()) {
+            (true, true) => encode(&rest),
+            (false, true) => encode(&(rest, &self.admissions)),
+            (_, false) => encode(&((rest, &self.admissions), &self.notes)),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let parts = decode(bytes).map(|rest| (rest, Vec::new())).or_else(|_| decode(bytes));
-        let ((heads, holdings, lot_proof), admissions) = parts.ok()?;
-        Some(Self { heads, holdings, lot_proof, admissions })
+        let without_notes =
+            || decode(bytes).map(|rest| (rest, Vec::new())).or_else(|_| decode(bytes));
+        let parts = decode(bytes).or_else(|_| without_notes().map(|rest| (rest, Vec::new())));
+        let (((heads, holdings, lot_proof), admissions), notes) = parts.ok()?;
+        Some(Self { heads, holdings, lot_proof, admissions, notes })
     }
 
     pub fn are_signed(&self, rosters: &Rosters) -> bool {

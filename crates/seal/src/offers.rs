@@ -69,11 +69,10 @@ impl Offers {
         lot_proof: Vec<u8>,
         admissions: Vec<Signed<Admission>>,
     ) -> Changes {
-        let heads = self.heads.values().map(|report| &**report);
-        let heads = heads
-            .map(|Report { head, extension, .. }| (head.clone(), tip.abridge(head, extension)));
+        let heads = self.heads.values().map(|report| (report.head.clone(), tip.abridge(report)));
+        let notes = self.heads.values().filter_map(|report| tip.abridge_notes(report)).collect();
         let holdings = self.holdings.values().cloned().collect();
-        Changes { heads: heads.collect(), holdings, lot_proof, admissions }
+        Changes { heads: heads.collect(), holdings, lot_proof, admissions, notes }
     }
 
     /// Forgets what the new `tip` has settled or ruled out.

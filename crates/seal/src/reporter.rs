@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal, SealedLoss};
+use inquest_log::notes::NotesProof;
 use inquest_log::{Extension, Head};
 use inquest_roster::{Incarnation, NodeId, Rosters, Signed, Signer, Time};
 
@@ -108,7 +109,7 @@ impl Reporter {
         &mut self,
         now: Time,
         head: Signed<Head>,
-        extension: Extension,
+        (extension, notes): (Extension, Option<NotesProof>),
         mut holders: Vec<NodeId>,
         out: &mut Vec<ReporterOutput>,
     ) {
@@ -125,7 +126,7 @@ impl Reporter {
                 self.ask(now, out);
             }
         }
-        self.newest = Some(Arc::new(Report { head, extension, holding }));
+        self.newest = Some(Arc::new(Report { head, extension, holding, notes }));
         self.send_at = Some(self.sent_at.plus_ms(self.intervals().batch_ms()));
         self.tick(now, out);
     }

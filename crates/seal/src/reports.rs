@@ -48,6 +48,7 @@ impl Reports {
         if report.extension.base() > sealed_blocks(tip.table(), head.signer) && !tip.lacks(&report)
         {
             let small = report.extension.ending_at(&head.body).is_some()
+                && tip.has_room_for_notes(&report)
                 && report.holding.iter().all(|holding| holding.body.holders.len() <= MAX_HOLDERS);
             self.premature.extend(small.then_some((head.signer, report)));
             return false;

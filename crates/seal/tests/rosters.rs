@@ -170,7 +170,8 @@ fn a_replaced_or_quarantined_key_adds_nothing_to_its_nodes_row() {
             let mut extension = log.extension();
             let block = log.close(fleet.now(), thief.incarnation, thief.roster_version);
             extension.push(&block);
-            let report = Report { head: thief.sign(block.head), extension, holding: None };
+            let report =
+                Report { head: thief.sign(block.head), extension, holding: None, notes: None };
             let (leader, now_us) = (fleet.leader(), fleet.now().0 * 1_000);
             fleet.machine(leader).deliver(now_us, liar, Message::Forward(vec![Arc::new(report)]));
             fleet.run(2_000);

@@ -62,6 +62,9 @@ pub enum Claim {
     Downgraded { block: u64 },
     /// The log says that the node had long been away at the date of a commitment that it signed.
     FalseAbsence { commitment: Box<Signed<Commitment>> },
+    /// The notes as of the end of `block` leave out the record at `position`, list something else
+    /// there, or do not go on from those before.
+    Misnoted { block: u64, position: Position },
 }
 
 impl std::hash::Hash for Claim {
@@ -97,6 +100,7 @@ impl Claim {
             Self::FalseAck { .. } => "false-ack",
             Self::Unreached { .. } => "unreached",
             Self::Disallowed { .. } => "disallowed",
+            Self::Misnoted { .. } => "misnoted",
             Self::Lost { .. } => "lost-log",
             Self::Downgraded { .. } => "downgraded",
             Self::FalseAbsence { .. } => "false-absence",
@@ -152,6 +156,7 @@ impl Claim {
             Self::FalseAck { commitment } => told::false_ack(view, commitment),
             Self::Unreached { commitment } => told::unreached(view, commitment),
             Self::Disallowed { position } => state::disallowed(view, *position),
+            Self::Misnoted { block, position } => index::misnoted(view, *block, *position),
             Self::Lost { position } => index::lost(view, *position),
             Self::Downgraded { block } => steps::downgraded(view, *block),
             Self::FalseAbsence { commitment } => away::false_absence(view, commitment),

@@ -1,5 +1,6 @@
 //! Claims that the runs and snapshots of a log disagree with its records.
 
+use inquest_log::notes::Misnoted;
 use inquest_log::{Entry, Read, Record, Version};
 use inquest_roster::Position;
 
@@ -97,6 +98,22 @@ fn false_entry(view: &View, entry: &Version, before: Position) -> Read<Option<St
     Ok((!same(&copy, &original)).then(|| {
         format!("in its snapshot, {}; in its log, {}", words.record(&copy), words.record(&original))
     }))
+}
+
+pub(super) fn misnoted(view: &View, block: u64, position: Position) -> Found {
+    let Some(misnoted) = view.log.misnoted(block, position)? else { return Ok(None) };
+    let end = view.log.block(block)?.positions.end;
+    let record = match misnoted == Misnoted::Detached || position >= end {
+        true => format!("its block {block} ends before position {end}"),
+        false => Words::new(view.cluster).record(&view.log.standing(position, end)?),
+    };
+    let notes = match misnoted {
+        Misnoted::Detached => "do not go on from those before".to_owned(),
+        Misnoted::False => format!("list something else at position {position}"),
+        Misnoted::Omitted => "leave that out".to_owned(),
+    };
+    let statements = [record, format!("its notes as of block {block} {notes}")];
+    Ok(Some(Finding::lie("committed to notes that its log does not give", statements)))
 }
 
 pub(super) fn lost(view: &View, position: Position) -> Found {

@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use inquest_log::{Entry, LinkKey, Reach, Read, Record, Unread};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, TableId};
 use itertools::Itertools;
 
 use super::all_versions;
@@ -92,7 +91,9 @@ impl Search<'_> {
             let record = log.record(version.position)?;
             match record.entry {
                 Entry::Batch(ref batch) => self.add(&record, Note::Opened { peer: batch.signer }),
-                Entry::Reset { peer, reason } if self.takes_belief(record.position, &tables)? => {
+                Entry::Reset { peer, reason }
+                    if log.reset_takes(record.position, |it| tables.contains(&it))? =>
+                {
                     down.insert(&version.key);
                     self.add(&record, Note::Reset { peer, reason });
                 }
@@ -100,18 +101,6 @@ impl Search<'_> {
             }
         }
         Ok(())
-    }
-
-    fn takes_belief(&self, reset: Position, tables: &BTreeSet<TableId>) -> Read<bool> {
-        let log = &self.view.log;
-        for record in log.records(reset + 1..log.block_at(reset)?.positions.end) {
-            match record?.entry.event().filter(|it| matches!(it.cause, Cause::Reset { .. })) {
-                Some(event) if tables.contains(&event.tuple.table()) => return Ok(true),
-                Some(_) => {}
-                None => break,
-            }
-        }
-        Ok(false)
     }
 
     fn add(&mut self, &Record { position, time, .. }: &Record, what: Note) {

@@ -1,11 +1,13 @@
 //! What is sealed of one node.
 //!
 //! A row without losses is encoded as its first four fields. Any other has [`HAS_LOSSES`] as its last
-//! late span, and then the losses. So rows from before there were losses keep their hashes.
+//! late span, and then the losses. So rows from before there were losses keep their hashes. A row
+//! with notes has [`HAS_NOTES`] there, and then its losses, if any, and its notes.
 
 use std::fmt;
 
 use inquest_log::Head;
+use inquest_log::notes::SealedNotes;
 use inquest_roster::{NodeId, Signed, Time};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -14,6 +16,7 @@ use super::SealedLoss;
 
 /// No late span is empty.
 const HAS_LOSSES: (Time, Time) = (Time(0), Time(0));
+const HAS_NOTES: (Time, Time) = (Time(1), Time(0));
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
@@ -26,6 +29,7 @@ pub struct Row {
     pub late: Vec<(Time, Time)>,
     /// By kind, and then by time. It only grows.
     pub lost: Vec<SealedLoss>,
+    pub notes: Option<SealedNotes>,
 }
 
 impl Row {
@@ -33,7 +37,7 @@ impl Row {
     pub const LATE_MS: u64 = 10_000;
 
     pub fn new(head: Signed<Head>, holders: Vec<NodeId>) -> Self {
-        Self { head, holders, holders_since: 0, late: Vec::new(), lost: Vec::new() }
+        Self { head, holders, holders_since: 0, late: Vec::new(), lost: Vec::new(), notes: None }
     }
 
     /// Whether any of the time from `from` to `to` was sealed late.
@@ -52,7 +56,11 @@ impl Row {
 
 impl Serialize for Row {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { head, holders, holders_since, late, lost } = self;
+        let Self { head, holders, holders_since, late, lost, notes } = self;
+        if let Some(notes) = notes {
+            let late = [late, &[HAS_NOTES][..]].concat();
+            return (head, holders, holders_since, late, lost, notes).serialize(serializer);
+        }
         if lost.is_empty() {
             return (head, holders, holders_since, late).serialize(serializer);
         }
@@ -63,7 +71,7 @@ impl Serialize for Row {
 
 impl<'de> Deserialize<'de> for Row {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(5, Fields)
+        deserializer.deserialize_tuple(6, Fields)
     }
 }
 
@@ -79,7 +87,9 @@ impl<'de> Visitor<'de> for Fields {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Row, A::Error> {
         let mut row = Row::new(next(&mut fields)?, next(&mut fields)?);
         (row.holders_since, row.late) = (next(&mut fields)?, next(&mut fields)?);
-        if row.late.pop_if(|last| *last == HAS_LOSSES).is_some() {
+        if row.late.pop_if(|last| *last == HAS_NOTES).is_some() {
+            (row.lost, row.notes) = (next(&mut fields)?, Some(next(&mut fields)?));
+        } else if row.late.pop_if(|last| *last == HAS_LOSSES).is_some() {
             row.lost = next(&mut fields)?;
             if row.lost.is_empty() {
                 return Err(A::Error::custom("a row announces losses and has none"));

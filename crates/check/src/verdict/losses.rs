@@ -55,7 +55,9 @@ impl<'w> Graph<'w> {
             false => verifier.unknown_losses.clone(),
         };
         for node in nodes {
-            let matters = asked.is_none_or(|asked| asked == node) || self.read.contains(&node);
+            let matters = asked.is_none_or(|asked| asked == node)
+                || self.has_asked_fleet
+                || self.read.contains(&node);
             let is_gap = || self.gaps.iter().any(|gap| gap.node == node && gap.retry());
             if matters && !is_gap() && self.seal.row(node).is_some() {
                 let reason = if verifier.is_rolled_back {

@@ -256,10 +256,12 @@ impl<'w> Graph<'w> {
 
     fn votes(&mut self, time: Time) -> Option<BTreeMap<NodeId, Vote>> {
         let (task, wanted) = (Task::Query(LogQuery::Version(time)), self.wanted.len());
-        let mut votes = BTreeMap::new();
+        let (mut votes, chains) = (BTreeMap::new(), self.chains_at(time)?);
         for head in self.seal.rows().map(|row| &row.head) {
             let vote = if head.body.closed < time {
                 Vote::AtLeast(head.roster_version)
+            } else if let Some(version) = chains.roster_version(head.signer) {
+                Vote::Under(version)
             } else {
                 match self.find(head.signer, &task) {
                     Some(Ok(&Finding::Version(_, Some(version)))) => Vote::Under(version),

@@ -1,49 +1,180 @@
 //! What every node has noted. Notes make no vertex, and a node whose notes are unknown is no gap
 //! until a caller says that it matters.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use inquest_log::Unread;
-use inquest_roster::NodeId;
+use foldhash::HashMap;
+use inquest_log::notes::NoteShelf;
+use inquest_log::{PageRef, Unread};
+use inquest_roster::{Hash, NodeId, Time};
+use parking_lot::Mutex;
 
 use super::gaps::GapReason;
 use super::graph::Graph;
-use crate::notes::{FleetNotes, NotesQuery, Unknown};
+use crate::notes::{Chain, Chains, FleetNotes, Noted, NotesQuery, Span, Unknown};
 use crate::queries::Finding;
-use crate::{LogQuery, Task};
+use crate::{LogQuery, Scope, Task, lost_spans};
+
+/// What one question has read of the notes. It outlasts a try at the verdict.
+#[derive(Default)]
+pub(crate) struct NotesRead {
+    /// The pages of a proof, which then stand in for the cluster's shelf.
+    pub offered: Option<NoteShelf>,
+    pub chains: Mutex<BTreeMap<Span, Arc<Chains>>>,
+    found: Mutex<HashMap<NotesQuery, Arc<FleetNotes>>>,
+}
+
+/// The nodes whose pages nobody has served, in order.
+type Unserved = Vec<(NodeId, Unread)>;
 
 impl Graph<'_> {
     /// None while a finding is wanted.
     pub fn fleet_notes(&mut self, query: &NotesQuery) -> Option<Arc<FleetNotes>> {
-        if let Some(known) = self.verifier.fleet_notes.lock().get(query) {
+        if let Some(known) = self.verifier.notes.found.lock().get(query) {
             return Some(known.clone());
         }
-        let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
-        let mut fleet = FleetNotes::default();
-        for row in self.seal.rows() {
-            let (node, end) = (row.head.signer, row.head.body.closed);
-            let task = Task::Query(LogQuery::Notes(Box::new(query.until(end))));
-            let unknown = match self.find(node, &task) {
-                Some(Ok(Finding::Notes(notes))) => {
-                    fleet.earlier.extend_from_slice(&notes.earlier);
-                    fleet.changes.extend_from_slice(&notes.changes);
-                    fleet.unsearched = fleet.unsearched.max(notes.unsearched);
-                    (end < query.to).then_some(Unknown::Unsealed { end })
+        let ended_by = query.since.min(self.question.scope.cutoff());
+        let span = Span::under(self.seal, [query.from, query.to], ended_by);
+        let (chains, unserved) = self.chains(span)?;
+        let (memo, rosters) = (self.cluster.memo(), self.cluster.rosters().fingerprint());
+        let doubts = BTreeMap::from_iter(&self.verifier.doubts);
+        let key =
+            Hash::of_value("notes", &(self.seal.seal().header.table, rosters, doubts, span, query));
+        let fleet = match memo.get(key).filter(|_| unserved.is_empty()) {
+            Some(known) => known,
+            None => match self.gather(query, &chains, &unserved)? {
+                (fleet, true) => {
+                    let bytes = (fleet.earlier.len() + fleet.changes.len()) * size_of::<Noted>();
+                    memo.keep(key, fleet, bytes)
                 }
-                Some(Ok(_)) => Some(Unknown::Lost),
-                Some(Err(error)) => Some(Unknown::Unread(error)),
-                None => None,
+                (fleet, false) => Arc::new(fleet),
+            },
+        };
+        // A page that nobody has served may yet come for another task.
+        if !fleet.unknown.iter().any(|(_, unknown)| matches!(unknown, Unknown::Unread(_))) {
+            self.verifier.notes.found.lock().insert(query.clone(), fleet.clone());
+        }
+        Some(fleet)
+    }
+
+    /// Also says whether the pages of notes had it all, so that no log was read.
+    fn gather(
+        &mut self,
+        query: &NotesQuery,
+        chains: &Chains,
+        unserved: &Unserved,
+    ) -> Option<(FleetNotes, bool)> {
+        let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
+        let filter = query.filter(self.cluster.latest_program());
+        let period = Scope { from: query.from, to: query.to, lookback_ms: 0 };
+        let (mut fleet, mut is_noted) = (FleetNotes::default(), unserved.is_empty());
+        for (row, &(node, ref chain)) in self.seal.rows().zip(&chains.nodes) {
+            let end = row.head.body.closed;
+            let unknown = match chain {
+                Chain::Ended => None,
+                Chain::Read(pages) if filter.add(node, pages, &mut fleet) => None,
+                Chain::Lacking(_) => {
+                    let at = unserved.binary_search_by_key(&node, |&(node, _)| node).ok();
+                    at.map(|at| Unknown::Unread(unserved[at].1))
+                }
+                Chain::Read(_) | Chain::InLog => {
+                    is_noted = false;
+                    self.add_from_log(node, query.until(end), &mut fleet)
+                }
             };
+            let doubts = self.verifier.doubts.get(&node).map_or(&[][..], Vec::as_slice);
+            let may_lack = !(doubts.is_empty() && row.lost.is_empty())
+                && lost_spans(node, doubts, self.seal).any(|span| span.bears_on(&period));
+            let unknown = unknown
+                .or(may_lack.then_some(Unknown::Lost))
+                .or((end < query.to).then_some(Unknown::Unsealed { end }));
             fleet.unknown.extend(unknown.map(|unknown| (node, unknown)));
         }
         self.read = read;
         fleet.changes.sort_by_key(|it| (it.time, it.node, it.position));
-        let fleet = (self.wanted.len() == wanted).then(|| Arc::new(fleet))?;
-        // A page that nobody has served may yet come for another task.
-        if !fleet.unknown.iter().any(|(_, unknown)| matches!(unknown, Unknown::Unread(_))) {
-            self.verifier.fleet_notes.lock().insert(query.clone(), fleet.clone());
+        (self.wanted.len() == wanted).then_some((fleet, is_noted))
+    }
+
+    fn add_from_log(
+        &mut self,
+        node: NodeId,
+        query: NotesQuery,
+        fleet: &mut FleetNotes,
+    ) -> Option<Unknown> {
+        match self.find(node, &Task::Query(LogQuery::Notes(Box::new(query))))? {
+            Ok(Finding::Notes(notes)) => {
+                fleet.earlier.extend_from_slice(&notes.earlier);
+                fleet.changes.extend_from_slice(&notes.changes);
+                fleet.unsearched = fleet.unsearched.max(notes.unsearched);
+                None
+            }
+            Ok(_) => Some(Unknown::Lost),
+            Err(error) => Some(Unknown::Unread(error)),
         }
-        Some(fleet)
+    }
+
+    /// Every node's pages for one instant.
+    pub(super) fn chains_at(&mut self, time: Time) -> Option<Arc<Chains>> {
+        let ended_by = self.question.scope.cutoff().min(time);
+        Some(self.chains(Span::under(self.seal, [time; 2], ended_by))?.0)
+    }
+
+    /// Every node's pages for a span. What is not at hand is asked of that node's log, and it is None
+    /// until that has been done.
+    pub(super) fn chains(&mut self, span: Span) -> Option<(Arc<Chains>, Unserved)> {
+        let (cluster, seal, notes) = (self.cluster, self.seal, &self.verifier.notes);
+        let known = notes.chains.lock().get(&span).cloned();
+        if let Some(whole) = known.as_ref().filter(|known| known.lacking() == 0) {
+            return Some((whole.clone(), Vec::new()));
+        }
+        let shelf = notes.offered.as_ref().unwrap_or(cluster.notes());
+        let walk = |known: &Option<Arc<Chains>>, fetched: &NoteShelf| {
+            let get = |node, page: &PageRef| {
+                let passed = known.as_ref().and_then(|known| known.page(node, page));
+                passed
+                    .map_or_else(|| shelf.get(node, page).or_else(|_| fetched.get(node, page)), Ok)
+            };
+            Arc::new(Chains::walk(cluster, seal, span, get))
+        };
+        let fetched = NoteShelf::new(usize::MAX);
+        let mut chains = match (&known, &notes.offered) {
+            (None, None) => Chains::on_shelf(cluster, seal, span),
+            _ => walk(&known, &fetched),
+        };
+        let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
+        let (mut unserved, mut is_new) = (Vec::new(), false);
+        for (node, lacking) in chains.wanted() {
+            // The task starts at the row, so that it is the same whatever was at hand.
+            let whole = seal.row(node).and_then(|row| span.of(row, cluster.roster()));
+            let task = Task::Query(LogQuery::NotePages(Box::new(whole.unwrap_or(lacking))));
+            let error = match self.find(node, &task) {
+                Some(Ok(Finding::NotePages(pages))) => {
+                    for page in pages.iter().rev() {
+                        is_new |= fetched.insert(node, page.clone());
+                        shelf.insert(node, page.clone());
+                    }
+                    Unread::Malformed("a page of its notes does not decode")
+                }
+                Some(Ok(_)) => Unread::Missing(lacking.page),
+                Some(Err(error)) => error,
+                None => continue,
+            };
+            unserved.push((node, error));
+        }
+        self.read = read;
+        if is_new {
+            chains = walk(&Some(chains), &fetched);
+        }
+        let is_lacking = |node| {
+            chains
+                .nodes
+                .binary_search_by_key(&node, |it| it.0)
+                .is_ok_and(|at| matches!(chains.nodes[at].1, Chain::Lacking(_)))
+        };
+        unserved.retain(|&(node, _)| is_lacking(node));
+        notes.chains.lock().insert(span, chains.clone());
+        (self.wanted.len() == wanted).then_some((chains, unserved))
     }
 
     /// Lists a node of [`FleetNotes::unknown`] as a gap.

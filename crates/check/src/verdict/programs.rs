@@ -30,4 +30,23 @@ impl<'w> Graph<'w> {
         }
         program
     }
+
+    /// The same for each of many nodes, from their notes where those tell.
+    pub fn programs_at(
+        &mut self,
+        nodes: &[NodeId],
+        time: Time,
+        under: Option<usize>,
+    ) -> Vec<Option<&'w Program>> {
+        let cluster = self.cluster;
+        if let Some(program) = cluster.only_program() {
+            return vec![Some(program); nodes.len()];
+        }
+        let Some(chains) = self.chains_at(time) else { return vec![None; nodes.len()] };
+        let program = |&node: &NodeId| {
+            let noted = chains.roster_version(node).and_then(|version| cluster.rules(version));
+            noted.map(|(program, _)| program).or_else(|| self.program_at(node, time, under))
+        };
+        nodes.iter().map(program).collect()
+    }
 }

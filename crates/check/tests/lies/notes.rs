@@ -1,10 +1,16 @@
 //! The fleet's notes: what they list, and who is unknown.
 
+mod scale;
+
 use std::sync::Arc;
 
 use inquest_check::Subject;
-use inquest_check::notes::{FleetNotes, Note, Noted, NotesQuery, Unknown};
-use inquest_roster::Time;
+use inquest_check::notes::{Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
+use inquest_check::{Claim, Evidence};
+use inquest_log::Log;
+use inquest_log::notes::NotesPage;
+use inquest_roster::{Standing, Time, decode, encode};
+use rand::{Rng, SeedableRng};
 
 use crate::stage::{PREFIX, Stage, id};
 
@@ -14,15 +20,41 @@ impl Stage {
     fn notes(&self, keys: &[&str], since: Time, from: Time) -> Arc<FleetNotes> {
         let keys = keys.iter().map(|text| self.pattern(text)).collect();
         let query = NotesQuery { keys, since, from, to: self.now.minus_ms(1) };
-        let mut walk = self.start(self.question(Subject::Members));
+        self.notes_for(&query).0
+    }
+
+    /// Also how many requests that took.
+    fn notes_for(&self, query: &NotesQuery) -> (Arc<FleetNotes>, usize) {
+        let (mut walk, mut requests) = (self.start(self.question(Subject::Members)), 0);
         loop {
-            if let Some(notes) = walk.fleet_notes(&query) {
-                return notes;
+            if let Some(notes) = walk.fleet_notes(query) {
+                return (notes, requests);
             }
             for mut job in walk.jobs() {
-                job.complete(|source, request| self.reply(source, request));
+                job.complete(|source, request| {
+                    requests += 1;
+                    self.reply(source, request)
+                });
                 walk.finish(job);
             }
+        }
+    }
+
+    /// Puts every node's pages on the asker's shelf, as following a notary does.
+    fn follow_notes(&self) {
+        let seal = self.start(self.question(Subject::Members)).seal().clone();
+        let from = self
+            .nodes
+            .iter()
+            .map(|it| Log::new(&it.packer.head(), &it.pages).block(0).unwrap().closed)
+            .max()
+            .unwrap();
+        let chains =
+            Chains::on_shelf(&self.cluster, &seal, Span::under(&seal, [from, self.now], Time(0)));
+        if let Some(request) = Chains::request(&[chains]) {
+            let reply =
+                request.serve(|node, page| NotesPage::read(&self.nodes[node.index()].pages, page));
+            request.accept(&reply, self.cluster.notes());
         }
     }
 
@@ -89,4 +121,138 @@ fn an_unsealed_node_is_unknown_and_keeps_its_last_inputs() {
     let notes = stage.notes(&["link(r-1)"], Time(0), stage.now.minus_ms(1));
     assert_eq!(stage.words(&notes.earlier), ["r-0 +link(r-1, 1)", "r-2 +link(r-1, 1)"]);
     assert_eq!(notes.unknown, [(id(2), Unknown::Unsealed { end: stage.head(2).body.closed })]);
+}
+
+#[test]
+fn pages_of_notes_give_what_the_logs_give_and_take_no_request() {
+    for seed in 0..20 {
+        let (mut rng, mut stage) =
+            (rand_chacha::ChaCha8Rng::seed_from_u64(seed), Stage::converged(&CHAIN));
+        let mut times = vec![stage.now];
+        for _ in 0..40 {
+            let (node, number) = (rng.random_range(0..3), rng.random_range(1..4));
+            let peer = [1, 2 * (number % 2), 1][node];
+            let text = match rng.random_range(0..3) {
+                0 => format!("link(r-{peer}, {number})"),
+                1 => format!("originate(1{number}.0.0.0/8)"),
+                _ => format!("deny(r-{peer}, 1{number}.0.0.0/8)"),
+            };
+            match rng.random_range(0..8) {
+                0 if stage.nodes[node].incoming[peer].is_some() => {
+                    stage.reset(node, peer);
+                    stage.nodes[peer].outgoing[node] = None;
+                }
+                1 | 2 => stage.wait(1),
+                3 | 4 => _ = stage.retract(node, &text),
+                _ => _ = stage.put(node, &text),
+            }
+            stage.settle();
+            times.push(stage.now);
+        }
+        stage.wait(1);
+        stage.follow_notes();
+        for _ in 0..10 {
+            let mut at = [(); 3].map(|()| times[rng.random_range(0..times.len())]);
+            at.sort();
+            let keys = ["link(_)", "originate(11.1.1.1)", "deny(_, 12.0.0.0/8)"]
+                .map(|it| stage.pattern(it));
+            let query = NotesQuery { keys: keys.into(), since: at[0], from: at[1], to: at[2] };
+            let (noted, requests) = stage.notes_for(&query);
+            let rows = Vec::from_iter(stage.nodes.iter_mut().map(|node| node.notes.take()));
+            let logged = stage.notes_for(&query).0;
+            for (one, other) in
+                [(&noted.earlier, &logged.earlier), (&noted.changes, &logged.changes)]
+            {
+                assert_eq!(stage.words(one), stage.words(other), "seed {seed}");
+            }
+            assert_eq!((noted, requests), (logged, 0), "seed {seed}");
+            stage.nodes.iter_mut().zip(rows).for_each(|(node, row)| node.notes = row);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_hides_its_log_is_known_by_the_pages_that_notaries_have() {
+    let mut stage = Stage::converged(&CHAIN);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
+    let (keys, now) = (["originate(_)"], stage.now.minus_ms(1));
+    assert!(
+        matches!(stage.notes(&keys, now, now).unknown[..], [(node, Unknown::Unread(_))] if node == id(0))
+    );
+    stage.follow_notes();
+    let notes = stage.notes(&keys, now, now);
+    assert_eq!(
+        (stage.words(&notes.earlier), &notes.unknown[..]),
+        (vec![format!("r-0 +originate({PREFIX})")], &[][..])
+    );
+}
+
+#[test]
+fn a_withdrawal_that_the_notes_leave_out_is_an_offence() {
+    let mut stage = Stage::converged(&CHAIN);
+    stage.nodes[0].misnotes = Some(|body| body.changes.iter_mut().for_each(|it| it.notes.clear()));
+    let position = stage.retract(0, &format!("originate({PREFIX})"));
+    stage.wait(1);
+    let prove = |node: usize| {
+        let claim = Claim::Misnoted { block: stage.head(node).body.blocks - 1, position };
+        Evidence::prove(&stage.cluster, &stage.head(node), &stage.nodes[node].pages, claim).unwrap()
+    };
+    let evidence: Evidence = decode(&encode(&prove(0).unwrap())).unwrap();
+    let fault = evidence.verify(&stage.cluster).unwrap();
+    assert_eq!((fault.node, fault.offence), (id(0), "misnoted"));
+    assert!(prove(1).is_none());
+}
+
+/// `r-0` places a task on `r-1`, after a while in which nothing happens.
+fn job_among(nodes: usize) -> Stage {
+    let mut stage = Stage::of(nodes, inquest_rules::STANDARD, &[]);
+    stage.wait(60);
+    for input in ["task(j, t)", "job(j)", "place(j, t, r-1, 1)"] {
+        stage.put(0, input);
+    }
+    stage.wait(1);
+    stage
+}
+
+#[test]
+fn a_job_reads_only_the_logs_that_took_part_and_its_saved_proof_has_the_notes() {
+    let mut stage = job_among(12);
+    stage.follow_notes();
+    stage.meddle = Box::new(|_, request, reply| {
+        assert!(request.head.signer <= id(1), "{request:?}");
+        Some(reply)
+    });
+    let subject = Subject::Why { node: id(1), pattern: stage.pattern("ready(j, t)"), change: None };
+    let (walk, verdict) = stage.walk(stage.question(subject));
+    assert!(verdict.answer.complete, "{:?}", verdict.answer.missing);
+
+    let check = |proof: &inquest_check::Proof| {
+        decode::<inquest_check::Proof>(&encode(proof))
+            .unwrap()
+            .check(&stage.cluster)
+            .unwrap()
+            .answer
+    };
+    let mut proof = walk.proof();
+    assert_eq!(check(&proof).digest, verdict.answer.digest);
+    proof.leave_out_notes();
+    assert!(!check(&proof).complete, "pages on the checker's shelf are no part of a proof");
+}
+
+#[test]
+fn the_members_of_a_time_are_known_without_reading_a_log() {
+    let mut stage = Stage::converged(&CHAIN);
+    let before = stage.now.minus_ms(1);
+    stage.amend(|roster| roster.nodes[4].standing = Standing::Retired);
+    stage.nodes[4].is_dead = true;
+    (0..4).for_each(|node| stage.upgrade(node));
+    stage.wait(2);
+    stage.follow_notes();
+    stage.meddle = Box::new(|_, request, _| panic!("{request:?}"));
+    let members_at = |time| {
+        let mut question = stage.question(Subject::Members);
+        (question.scope.from, question.scope.to) = (time, time);
+        stage.walk(question).1.answer.nodes.len()
+    };
+    assert_eq!([before, stage.now.minus_ms(1)].map(members_at), [5, 4]);
 }

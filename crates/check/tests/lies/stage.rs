@@ -7,7 +7,10 @@ use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_check::seal::SealedLoss;
 use inquest_check::{Answer, Cluster, Question, Row, Scope, Seal, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
-use inquest_log::{Batch, Commitment, Cursor, Entry, Head, Message, Packer, PageSet, Record, Span};
+use inquest_log::notes::{Body, Plan, SealedNotes};
+use inquest_log::{
+    Batch, Commitment, Cursor, Entry, Head, Log, Message, Packer, PageSet, Record, Span,
+};
 use inquest_roster::{
     Format, Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer,
     Standing, Time, Timing,
@@ -42,6 +45,9 @@ pub struct Node {
     pub extra_records: u64,
     /// What its row admits.
     pub lost: Vec<SealedLoss>,
+    pub notes: Option<SealedNotes>,
+    /// Changes its pages of notes.
+    pub misnotes: Option<fn(&mut Body)>,
     /// A dead node ends no more blocks.
     pub is_dead: bool,
     pub conduct: Conduct,
@@ -93,6 +99,8 @@ impl Node {
             skew_ms: 0,
             extra_records: 0,
             lost: Vec::new(),
+            notes: None,
+            misnotes: None,
             is_dead: false,
             conduct: Conduct::Correct,
             outgoing: vec![None; cluster.roster().nodes.len()],
@@ -422,10 +430,13 @@ impl Stage {
 
     pub fn close_block(&mut self, node: usize, closed: Time) {
         if !self.nodes[node].is_dead && self.is_awake(node) {
-            let Node { packer, pages, signer, .. } = &mut self.nodes[node];
-            let rosters = self.cluster.rosters();
-            packer.set_supplemented(rosters.has_format(signer.roster_version, Format::Third));
+            let Node { packer, pages, signer, notes, misnotes, .. } = &mut self.nodes[node];
+            let plan = self.cluster.plan_for_notes(signer.roster_version);
+            packer.set_supplemented(plan.is_some());
+            packer.plan_notes(plan.map(|plan| Plan { edit: *misnotes, ..plan }));
             pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
+            *notes =
+                SealedNotes::after(*notes, &Log::new(&packer.head(), pages), self.cluster.roster());
         }
     }
 
@@ -472,6 +483,7 @@ impl Stage {
             (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
         let rows = (0..self.nodes.len()).map(|node| Row {
             lost: self.nodes[node].lost.clone(),
+            notes: self.nodes[node].notes,
             ..Row::new(self.head(node), Vec::new())
         });
         let seal = Seal::signed_by(signers, rosters, 1, self.now.minus_ms(1), rows);

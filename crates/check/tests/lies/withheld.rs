@@ -1,6 +1,6 @@
 //! Whoever fetches the pages can leave any of them out, and must get no more than a gap for it.
 
-use inquest_check::{Answer, Excerpt, Proof, Question, Subject, Verifier};
+use inquest_check::{Answer, Cluster, Excerpt, Proof, Question, Subject, Verifier};
 use inquest_log::{Packed, Page, PageSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -66,6 +66,8 @@ fn a_page_that_nobody_serves_costs_no_other_page() {
         for (lost, best) in best.into_iter().enumerate() {
             let others = whole.iter().filter(|page| **page != whole[lost]);
             stage.nodes[log].pages = others.cloned().collect();
+            // An asker that has kept no pages of notes from the last walk.
+            stage.cluster = Cluster::new(stage.cluster.rosters().clone()).unwrap().into();
             let answer = stage.walk(question.clone()).1.answer;
             assert_eq!(answer.vertices.len(), best.vertices.len(), "log {log}, page {lost}");
             assert_eq!(answer.missing.len(), best.missing.len(), "log {log}, page {lost}");

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use inquest_check::Cluster;
+use inquest_log::notes::Body;
 use inquest_log::{Batch, Commitment, Message, Record};
 use inquest_net::{Request, Response};
 use inquest_node::{Reply, RequestHandler, Serving};
@@ -173,6 +174,12 @@ impl Conduct for Liar {
 
     fn record(&self, scene: &Scene, record: &mut Record) {
         self.each(Some(scene), |story, plot| story.record(plot, record));
+    }
+
+    fn edits_notes(&self, scene: &Scene) -> Option<fn(&mut Body)> {
+        let mut edit = None;
+        self.each(Some(scene), |story, _| edit = edit.or(story.edits_notes()));
+        edit
     }
 
     fn indexes(&self, scene: &Scene, record: &Record) -> bool {

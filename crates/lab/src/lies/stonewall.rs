@@ -23,6 +23,7 @@ pub(super) fn is_question(request: &Request) -> bool {
         request,
         Request::Read(_)
             | Request::Count(_)
+            | Request::Notes(_)
             | Request::Blocks { .. }
             | Request::Seal { .. }
             | Request::Faults { .. }

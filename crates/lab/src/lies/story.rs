@@ -1,6 +1,7 @@
 //! What one kind of lie implements, and what it has at hand.
 
 use inquest_check::Cluster;
+use inquest_log::notes::Body;
 use inquest_log::{Batch, Commitment, Key, Message, Record};
 use inquest_net::Request;
 use inquest_node::Reply;
@@ -59,6 +60,10 @@ pub(super) trait Story: Send {
 
     fn indexes(&mut self, plot: &mut Plot, record: &Record) -> bool {
         true
+    }
+
+    fn edits_notes(&mut self) -> Option<fn(&mut Body)> {
+        None
     }
 
     fn messages(&mut self, plot: &mut Plot, to: NodeId, span: &Span, messages: &mut Vec<Message>) {}

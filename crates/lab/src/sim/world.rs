@@ -262,7 +262,7 @@ impl World {
             Output::Sealing(sealing) => {
                 host.process.iter_mut().for_each(|process| process.sealing = sealing.clone())
             }
-            Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) => {}
+            Output::Notes(_) | Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) => {}
             Output::Interrupted => {
                 let greeting = host.application.greeting();
                 self.tell(node, greeting);

@@ -66,7 +66,13 @@ fn node_with_a_loss(listeners: &[TcpListener; 2]) -> Handles {
     let mesh = Mesh::new(key(0), rosters, 0, inboxes.clone()).unwrap();
     let shifts = ShiftLog::open(folder.clone(), Hash::default(), None);
     let rosters = Adopter {
-        board: Arc::new(Board::new(me, cluster, 0, shifts)),
+        board: Arc::new(Board::new(
+            me,
+            cluster,
+            0,
+            shifts,
+            crate::notes::KeptNotes::open(folder.clone(), 1),
+        )),
         key: key(0).public(),
         folder: folder.clone(),
         mesh: mesh.clone(),

@@ -227,6 +227,16 @@ impl<'a> Prover<'a> {
         }
     }
 
+    /// For claims that are mostly false of a correct log too, and so explain no departure.
+    fn first_that_holds(&self, claims: impl Iterator<Item = Claim>) -> Option<Claim> {
+        let limit = if self.auditor.has_proven_lie() {
+            MAX_CLAIMS_ONCE_PROVEN
+        } else {
+            MAX_CLAIMS_PER_BLOCK
+        };
+        claims.take(limit).find(|claim| claim.holds(self.view) == Ok(true))
+    }
+
     /// Whether the claim holds, and there is evidence of its kind of offence.
     fn prove(&mut self, claim: Claim) -> Read<bool> {
         let offence = claim.offence();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::{Claim, Lookup, View};
+use inquest_log::notes::NotesAudit;
 use inquest_log::{Absence, BlockInfo, Entry, Findings, IndexAudit, Opened, Read, Record, Unread};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Budget, Cause, Engine, Event, Kind, PREFETCHED_KEYS, Program};
@@ -19,6 +20,7 @@ const MAX_UNDONE_KEYS: usize = 4_096;
 pub(super) struct Replay {
     steps: Steps,
     index: IndexAudit,
+    notes: NotesAudit,
 }
 
 /// Takes records one at a time, so that no block or step is too long for it.
@@ -68,7 +70,7 @@ impl Replay {
         let start = block.positions.start;
         let index = IndexAudit::resume(&view.log, start, max_bytes, |it| steps.restore(it))?;
         steps.engine.restore_flush();
-        Ok(Self { steps, index })
+        Ok(Self { steps, index, notes: NotesAudit::before(&view.log, block.number) })
     }
 
     pub fn weight(&self) -> usize {
@@ -82,7 +84,7 @@ impl Replay {
 
     /// After an error the state is of no use.
     pub fn block(&mut self, block: &Opened, prover: &mut Prover) -> Read<()> {
-        let (Self { steps, index }, info) = (self, &block.info);
+        let (Self { steps, index, notes }, info) = (self, &block.info);
         let program = program(prover.view, info.roster_version)?;
         steps.links.start_block(prover.view, info);
         steps.last_flush = None;
@@ -90,8 +92,10 @@ impl Replay {
         if info.positions.is_empty() {
             steps.adopt_program(&program);
         }
-        let Findings { flaw, discrepancy } =
-            index.check(block, |records| steps.take(records, info, &program, prover))?;
+        let Findings { flaw, discrepancy } = index.check(block, |records| {
+            notes.take(records);
+            steps.take(records, info, &program, prover)
+        })?;
         steps.end_step(prover)?;
         steps.links.end_block(prover);
         if let Some(probe) = flaw {
@@ -99,6 +103,12 @@ impl Replay {
         }
         if let Some(discrepancy) = discrepancy {
             prover.try_claims(diagnose::index(discrepancy));
+        }
+        let misnoted = |position| Claim::Misnoted { block: info.number, position };
+        let suspects = notes.end_block(block, index, &program).into_iter().map(misnoted);
+        // Most suspects are only notes that a checkpoint has rightly dropped.
+        if let Some(claim) = prover.first_that_holds(suspects) {
+            prover.try_claims([claim]);
         }
         steps.end_block(info, prover)
     }

@@ -1,6 +1,9 @@
 //! Proofs that one head extends another.
 
+use inquest_check::Row;
+use inquest_log::notes::{NotesProof, report_bytes};
 use inquest_log::{Extension, Head, Log, Pages, Read};
+use inquest_roster::Roster;
 use inquest_store::LogStore;
 
 /// Proves `head` against a row of `sealed` blocks. Any head replaces a row that is missing, and the
@@ -14,4 +17,15 @@ pub(crate) fn extension(store: &LogStore, head: &Head, sealed: u64) -> Read<Exte
 pub(crate) fn leads_to(earlier: &Head, later: &Head, pages: &dyn Pages) -> bool {
     let extension = Log::new(later, pages).extension(earlier.blocks);
     extension.is_ok_and(|it| it.proves(Some(earlier), later))
+}
+
+/// Proves the notes of `head` against `row`. Without that the head is sealed all the same.
+pub(crate) fn notes_proof(
+    store: &LogStore,
+    head: &Head,
+    row: Option<&Row>,
+    roster: &Roster,
+) -> Option<NotesProof> {
+    let sealed = row.and_then(|row| row.notes.as_ref());
+    NotesProof::of(&Log::new(head, &store.in_passing()), sealed, report_bytes(roster)).ok()?
 }

@@ -132,6 +132,7 @@ impl NotaryMachine {
         out.extend(said.sends.into_iter().map(send));
         let accuse = |votes| Output::Evidence(Box::new(Evidence::TwoVotes(Box::new(votes))));
         out.extend(said.double_votes.into_iter().map(accuse));
+        out.extend((!said.notes.is_empty()).then_some(Output::Notes(said.notes)));
         let cluster = self.credentials.cluster.clone();
         spans.extend(self.abandoned.see(running.notary.seen()));
         if let Some(seen) = running.notary.seen().filter(|it| it.header.time != self.seen) {

@@ -19,7 +19,7 @@ use super::life::Life;
 use super::losses::lost_writes;
 use super::{Credentials, RETRY_MS};
 use crate::clock::Clock;
-use crate::copies::{Copied, CopyMessage, Loss, Outbox, Recovery, Resume};
+use crate::copies::{Copied, CopyMessage, Loss, Outbox, Recovery, Resume, notes_proof};
 use crate::recorder::{Identity, Moment, Recorder};
 use crate::salvage::Gathering;
 use crate::{
@@ -345,7 +345,16 @@ impl Owner {
             && let Some((Copied { head, holders }, extension)) =
                 life.confirm(sealed, admitted, out)?
         {
-            self.reporter.report(now.steady, head, extension, holders, &mut self.reporter_outputs);
+            let row = self.seal.as_ref().and_then(|(_, row)| row.as_ref());
+            let notes =
+                notes_proof(&self.store, &head.body, row, self.credentials.cluster.roster());
+            self.reporter.report(
+                now.steady,
+                head,
+                (extension, notes),
+                holders,
+                &mut self.reporter_outputs,
+            );
         }
         self.hear_reporter(now, out);
         if let Some(recorder) = self.stage.recorder() {

@@ -8,6 +8,7 @@ use std::io;
 use std::mem::take;
 use std::sync::Arc;
 
+use inquest_log::notes::Plan;
 use inquest_log::{Block, Encoded, Head, Packer, Record};
 use inquest_roster::{Incarnation, Position, Time};
 use parking_lot::{Condvar, Mutex};
@@ -57,7 +58,7 @@ enum Task {
         known: usize,
         unindexed: Vec<Position>,
     },
-    Close(Time, Incarnation, u32, bool),
+    Close(Time, Incarnation, u32, Option<Plan>),
 }
 
 /// Works until there are no tasks. If it is dropped before that, the packer is lost.
@@ -128,16 +129,17 @@ impl Packing {
     }
 
     /// Starts to close the open block. Every record has been fed, and no block is being closed.
+    /// It has a plan for its `notes` exactly if it is under roster format 3.
     pub fn close_aside(
         &mut self,
         closed: Time,
         incarnation: Incarnation,
         version: u32,
-        is_supplemented: bool,
+        notes: Option<Plan>,
     ) {
         self.send_away();
         self.after = Some(Encoded::default());
-        self.order(Task::Close(closed, incarnation, version, is_supplemented));
+        self.order(Task::Close(closed, incarnation, version, notes));
     }
 
     /// The block that was being closed, once it is ready, and the records that were fed after it.
@@ -200,8 +202,9 @@ impl Shift {
                     push_all(&mut packer, &records, known, &unindexed);
                     self.away.queue.lock().backlog_bytes -= records.bytes().len();
                 }
-                Task::Close(closed, incarnation, version, is_supplemented) => {
-                    packer.set_supplemented(is_supplemented);
+                Task::Close(closed, incarnation, version, notes) => {
+                    packer.set_supplemented(notes.is_some());
+                    packer.plan_notes(notes);
                     let block = packer.close(closed, incarnation, version);
                     let mut queue = self.away.queue.lock();
                     (queue.closed, queue.snapshot_bytes) = (Some(block), packer.snapshot_bytes());
@@ -241,6 +244,8 @@ mod tests {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (mut plain, incarnation) = (Packer::new(), Incarnation::default());
         let mut packing = Packing::new(Packer::new(), |job| drop(std::thread::spawn(job)));
+        let plan = Plan { tables: <_>::default(), keep_ms: 0, max_bytes: 1 << 10, edit: None };
+        plain.plan_notes(Some(plan));
         let mut closing = None;
         for time in (1..400).map(Time) {
             let mut tick = Encoded::default();
@@ -275,7 +280,7 @@ mod tests {
                 );
                 assert_eq!((packing.head(), block), (plain.head(), expected));
             } else {
-                packing.close_aside(time, incarnation, 0, true);
+                packing.close_aside(time, incarnation, 0, Some(plan));
                 closing = Some(plain.close(time, incarnation, 0));
             }
         }
@@ -284,7 +289,7 @@ mod tests {
     #[test]
     fn a_job_that_never_runs_is_an_error_and_no_hang() {
         let mut packing = Packing::new(Packer::new(), drop);
-        packing.close_aside(Time(1), Incarnation::default(), 0, true);
+        packing.close_aside(Time(1), Incarnation::default(), 0, None);
         assert!(packing.wait_until_idle().is_err() && packing.take_block().is_err());
     }
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
+use inquest_log::notes::Plan;
 use inquest_log::{Batch, Block, Encoded, Entry, Note, Packer, Record, ResetReason};
 use inquest_roster::{NodeId, Position, Signer, Time};
 use inquest_rules::{Budget, Engine, Event, PREFETCHED_KEYS, Refused, TableId};
@@ -304,9 +305,10 @@ impl Scribe {
     pub fn close(&mut self) -> Block {
         self.end_block();
         self.unsynced.clear();
-        let is_supplemented = self.is_supplemented();
+        let notes = self.plan_for_notes();
         let packer = self.packer.here().expect("the caller has taken back the last block");
-        packer.set_supplemented(is_supplemented);
+        packer.set_supplemented(notes.is_some());
+        packer.plan_notes(notes);
         let block = packer.close(self.closed, self.signer.incarnation, self.version);
         let snapshot_bytes = packer.snapshot_bytes();
         self.measure(snapshot_bytes);
@@ -316,12 +318,14 @@ impl Scribe {
     /// As `close`, but the block comes later, from [`Packing::take_block`].
     pub fn close_aside(&mut self) {
         self.end_block();
-        let (incarnation, is_supplemented) = (self.signer.incarnation, self.is_supplemented());
-        self.packer.close_aside(self.closed, incarnation, self.version, is_supplemented);
+        let (incarnation, notes) = (self.signer.incarnation, self.plan_for_notes());
+        self.packer.close_aside(self.closed, incarnation, self.version, notes);
     }
 
-    fn is_supplemented(&self) -> bool {
-        self.cluster.rosters().has_format(self.version, inquest_roster::Format::Third)
+    /// None under a roster format before 3.
+    fn plan_for_notes(&self) -> Option<Plan> {
+        let plan = self.cluster.plan_for_notes(self.version)?;
+        Some(Plan { edit: self.conduct.edits_notes(scene!(self)), ..plan })
     }
 }
 

@@ -122,7 +122,8 @@ impl Notary {
         self.take_tip(tip, Some(changes));
     }
 
-    pub(super) fn take_tip(&mut self, tip: Tip, changes: Option<Bytes>) {
+    pub(super) fn take_tip(&mut self, mut tip: Tip, changes: Option<Bytes>) {
+        self.out.notes.append(&mut tip.notes);
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
         let followed = changes.is_some();

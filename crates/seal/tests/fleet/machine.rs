@@ -194,7 +194,7 @@ impl Machine {
         let (head, extension) = (signer.sign(block.head), self.extension.clone());
         self.pages.extend(block.pages);
         self.tail = Some(head.clone());
-        Arc::new(Report { head, extension, holding: None })
+        Arc::new(Report { head, extension, holding: None, notes: None })
     }
 
     /// Goes on from `sealed` with none of its pages.
@@ -284,7 +284,7 @@ impl Machine {
         let before_us = cpu_us();
         if let Some(head) = head {
             let (extension, holders) = (self.extension.clone(), vec![self.witness]);
-            process.reporter.report(now.steady, head, extension, holders, &mut reported);
+            process.reporter.report(now.steady, head, (extension, None), holders, &mut reported);
         }
         let arrived = process.inbox.first_entry().filter(|entry| entry.key().0 <= at_us);
         match arrived.map(|entry| entry.remove()) {

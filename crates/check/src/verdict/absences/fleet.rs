@@ -99,13 +99,11 @@ impl<'w> Graph<'w> {
         let usual = self.cluster.program(roster.version).map(|it| &**it);
         let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();
         for (node, _) in self.cluster.roster().members() {
-            let program = match () {
-                () if !roster.is_active(node) => None,
-                () if unknown.contains(&node) => usual,
-                () => self.program_at(node, self.question.scope.to, self.root),
-            };
-            model.set_rules(node, program);
+            model.set_rules(node, usual.filter(|_| roster.is_active(node)));
         }
+        let known = roster.active().filter(|node| !unknown.contains(node)).collect_vec();
+        let programs = self.programs_at(&known, self.question.scope.to, self.root);
+        known.into_iter().zip(programs).for_each(|(node, program)| model.set_rules(node, program));
         for noted in fleet.notes() {
             match &noted.what {
                 Note::Input { tuple, present: true, .. } => model.give(noted.node, tuple),

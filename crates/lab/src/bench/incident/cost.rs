@@ -8,11 +8,14 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{Context, Result};
+use inquest_check::notes::{Chains, Span};
 use inquest_check::{Certified, Cluster, Proof, Question, Seal};
 use inquest_find::{Reply, Request, Walk, serve};
+use inquest_log::Unread;
+use inquest_log::notes::NotesPage;
 use inquest_net::read_key;
 use inquest_query::SharedCache;
-use inquest_roster::{Incarnation, NodeId, Signer, decode, encode};
+use inquest_roster::{Incarnation, NodeId, Signer, Time, decode, encode};
 use inquest_store::{Folder, Shelf};
 use rustix::time::ClockId;
 
@@ -21,6 +24,9 @@ use crate::bench::Bench;
 use crate::bench::ask::{Asked, Score, kind};
 use crate::bench::figures::quantile;
 use crate::cluster::Lab;
+
+/// For how long before a window the gateway has been following the notes.
+const FOLLOWED_MS: u64 = 600_000;
 
 /// The nodes of a stopped cluster.
 struct Stopped {
@@ -117,6 +123,7 @@ impl Stopped {
         let at_gateway =
             if self.cache.is_some() { self.at_gateway.clone() } else { cold()?.into() };
         let at_client = cold()?;
+        self.follow_notes(&at_gateway, question);
         let (mut cost, started) = (Cost::default(), cpu());
         let mut walk = Walk::new(at_gateway, self.seal.clone(), question.clone())?;
         if let Some(cache) = &self.cache {
@@ -140,6 +147,21 @@ impl Stopped {
         checked.answer.stats = verdict.answer.stats;
         let wait_ms = ms(cpu() - started);
         Ok((Asked { wait_ms, answer: Ok(checked.answer), proof: Some(proof) }, cost))
+    }
+
+    /// As a gateway does in the background, from notaries.
+    fn follow_notes(&self, cluster: &Cluster, question: &Question) {
+        let from = question.scope.from.minus_ms(FOLLOWED_MS);
+        let since = |node| self.seal.row(node).and_then(|row| Some(row.notes?.since));
+        let from = cluster.roster().active().filter_map(since).fold(from, Time::max);
+        let span = Span::under(&self.seal, [from, self.seal.time()], Time(0));
+        if let Some(request) = Chains::request(&[Chains::on_shelf(cluster, &self.seal, span)]) {
+            let reply = request.serve(|node, page| {
+                let pages = self.nodes[node.index()].1.pages(node);
+                NotesPage::read(&pages.ok_or(Unread::Missing(*page))?, page)
+            });
+            request.accept(&reply, cluster.notes());
+        }
     }
 
     fn serve(&self, source: NodeId, request: &Request) -> Option<Vec<u8>> {

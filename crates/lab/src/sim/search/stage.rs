@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::{Certified, Cluster, Row, Seal};
+use inquest_log::notes::SealedNotes;
 use inquest_log::{
-    Batch, Commitment, Cursor, Entry, Message, Packer, PageSet, Record, ResetReason, Span,
+    Batch, Commitment, Cursor, Entry, Log, Message, Packer, PageSet, Record, ResetReason, Span,
 };
 use inquest_proto::Step;
 use inquest_roster::{Format, Incarnation, NodeId, Position, SecretKey, Signer, Time};
@@ -38,6 +39,7 @@ pub struct Node {
     pub engine: Engine,
     pub packer: Packer,
     pub pages: PageSet,
+    notes: Option<SealedNotes>,
     pub records: Vec<Record>,
     pub links: BTreeMap<NodeId, Link>,
 }
@@ -75,6 +77,7 @@ impl Stage {
             engine: Engine::new(cluster.latest_program().clone(), me),
             packer: Packer::new().with_snapshot_floor(8),
             pages: PageSet::new(),
+            notes: None,
             records: Vec::new(),
             links: BTreeMap::new(),
         };
@@ -100,8 +103,8 @@ impl Stage {
     /// A seal of every node's latest head.
     pub fn seal(&self) -> Certified {
         let (rosters, signers) = (self.cluster.rosters(), self.nodes.iter().map(|it| &it.signer));
-        let heads = self.nodes.iter().map(|node| node.signer.sign(node.packer.head()));
-        let rows = heads.map(|head| Row::new(head, Vec::new()));
+        let row = |node: &Node| Row::new(node.signer.sign(node.packer.head()), Vec::new());
+        let rows = self.nodes.iter().map(|node| Row { notes: node.notes, ..row(node) });
         let seal = Seal::signed_by(signers, rosters, 1, self.now.minus_ms(1), rows);
         seal.certify(rosters).expect("every node has signed")
     }
@@ -232,8 +235,11 @@ impl Stage {
         }
         self.settle();
         let closed = self.now;
-        for Node { packer, pages, signer, .. } in &mut self.nodes {
+        for Node { packer, pages, signer, notes, .. } in &mut self.nodes {
+            packer.plan_notes(self.cluster.plan_for_notes(signer.roster_version));
             pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
+            *notes =
+                SealedNotes::after(*notes, &Log::new(&packer.head(), pages), self.cluster.roster());
         }
         self.advance(1);
     }

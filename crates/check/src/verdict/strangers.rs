@@ -1,0 +1,71 @@
+//! Who may have sent a node a message that its rules take from anyone.
+//!
+//! The node's own log is no guide, since it can leave out a whole link. The senders' notes say whom
+//! they have sent to, so only the logs of those are read, and of nodes whose notes do not tell.
+
+use std::sync::Arc;
+
+use inquest_roster::{NodeId, Time};
+use itertools::Itertools;
+
+use super::graph::Graph;
+use crate::notes::{Chains, Span};
+use crate::queries::Finding;
+use crate::rule::Strangers;
+use crate::{LogQuery, Task, Window};
+
+/// What the fleet says to one question about who was quiet. Many steps ask the same.
+pub(super) struct Unquiet {
+    chains: Option<Arc<Chains>>,
+    /// Among those whose notes do not tell.
+    nodes: Vec<NodeId>,
+    /// One of the findings that it lacks.
+    pending: Option<(NodeId, Task)>,
+}
+
+impl Graph<'_> {
+    /// The nodes that it has not heard from, and that are not known to have been quiet.
+    pub(super) fn unquiet_among(&mut self, strangers: &Strangers) -> Vec<NodeId> {
+        let window = strangers.window(self.cluster, &self.question.scope);
+        let question = Task::Query(LogQuery::Quiet(Box::new(window.clone())));
+        self.has_asked_fleet = true;
+        if !self.unquiet.contains_key(&question) {
+            let unquiet = self.ask_fleet(&question, &window);
+            self.unquiet.insert(question.clone(), unquiet);
+        }
+        let Unquiet { chains, nodes, pending } = &self.unquiet[&question];
+        let is_stranger = |node: &NodeId| strangers.heard.binary_search(node).is_err();
+        let mut nodes = nodes.iter().copied().filter(is_stranger).collect_vec();
+        self.wanted.extend(pending.clone());
+        let senders = chains.iter().flat_map(|it| it.senders(strangers.node, window.keys.table()));
+        for sender in senders.dedup().filter(is_stranger).collect_vec() {
+            nodes.extend(self.is_unquiet(sender, &question, window.from).then_some(sender));
+        }
+        nodes.sort_unstable();
+        nodes
+    }
+
+    fn ask_fleet(&mut self, question: &Task, window: &Window) -> Unquiet {
+        let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
+        let silent_by = window.from.minus_ms(self.cluster.longest_hold_ms(u32::MAX));
+        let chains = self.chains(Span::under(self.seal, [window.from, window.to], silent_by));
+        let chains = chains.map(|(chains, _)| chains);
+        let unnoted = chains.iter().flat_map(|chains| chains.unnoted()).copied();
+        let nodes = unnoted.filter(|&node| self.is_unquiet(node, question, window.from)).collect();
+        // They are counted once, at the end.
+        self.read = read;
+        Unquiet { chains, nodes, pending: self.wanted.get(wanted).cloned() }
+    }
+
+    /// False also while the finding is wanted.
+    fn is_unquiet(&mut self, node: NodeId, question: &Task, from: Time) -> bool {
+        !self.was_silent(node, from)
+            && self.find(node, question).is_some_and(|it| !matches!(it, Ok(Finding::Quiet(true))))
+    }
+
+    /// The logs that a question to the fleet has read for lack of their notes.
+    pub(super) fn unnoted_logs(&self) -> Vec<NodeId> {
+        let chains = self.verifier.chains();
+        chains.iter().flat_map(|chains| chains.unnoted()).copied().collect()
+    }
+}

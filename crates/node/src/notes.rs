@@ -1,0 +1,74 @@
+//! The fleet's recent notes, as a notary has seen them sealed.
+//!
+//! An asker gets them all from here in one request, even those of a node that hides its log. They are
+//! only copies: each is also in its node's log, and the seal has their hashes. So they are saved
+//! now and then, and a failure to save them stops nothing.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use inquest_check::notes::{NotesReply, NotesRequest};
+use inquest_log::Packed;
+use inquest_log::notes::{NoteShelf, NotesPage};
+use inquest_roster::{NodeId, decode, encode};
+use inquest_seal::NewNotes;
+use inquest_store::Folder;
+use parking_lot::Mutex;
+
+const FILE: &str = "notes";
+/// For all nodes, in equal shares.
+const BYTES: usize = 64 << 20;
+const MAX_BYTES_PER_NODE: usize = 512 << 10;
+/// A save takes at most a byte for each of so many microseconds since the last, and at least so long.
+const MICROS_PER_BYTE: u64 = 20;
+const SAVE_EVERY: Duration = Duration::from_secs(10);
+
+pub(crate) struct KeptNotes {
+    shelf: NoteShelf,
+    folder: Folder,
+    /// When a save is next allowed, and whether there is anything new to save.
+    unsaved: Mutex<(Instant, bool)>,
+}
+
+impl KeptNotes {
+    pub fn open(folder: Folder, nodes: usize) -> Self {
+        let shelf = NoteShelf::new((BYTES / nodes.max(1)).min(MAX_BYTES_PER_NODE));
+        let saved = folder.load(FILE).ok().flatten();
+        let saved = saved.and_then(|bytes| decode::<Vec<(NodeId, Packed)>>(&bytes).ok());
+        for (node, page) in saved.unwrap_or_default() {
+            NotesPage::unpack(&page)
+                .into_iter()
+                .for_each(|page| _ = shelf.insert(node, Arc::new(page)));
+        }
+        Self { shelf, folder, unsaved: Mutex::new((Instant::now(), false)) }
+    }
+
+    pub fn keep(&self, pages: NewNotes) {
+        let new = pages.into_iter().filter(|(node, page)| self.shelf.insert(*node, page.clone()));
+        self.unsaved.lock().1 |= new.count() > 0;
+    }
+
+    pub fn serve(&self, request: &NotesRequest) -> NotesReply {
+        request.serve(|node, page| self.shelf.get(node, page))
+    }
+
+    pub fn save_if_due(&self) {
+        if self.unsaved.lock().0 <= Instant::now() {
+            self.save();
+        }
+    }
+
+    /// Unless nothing is new.
+    pub fn save(&self) {
+        if !std::mem::take(&mut self.unsaved.lock().1) {
+            return;
+        }
+        let pages = self.shelf.pages();
+        let bytes = encode(&Vec::from_iter(pages.iter().map(|(node, page)| (node, page.packed()))));
+        if let Err(error) = self.folder.save(FILE, &bytes) {
+            tracing::debug!("cannot save the fleet's notes: {error}");
+        }
+        let pause = Duration::from_micros(bytes.len() as u64 * MICROS_PER_BYTE).max(SAVE_EVERY);
+        self.unsaved.lock().0 = Instant::now() + pause;
+    }
+}

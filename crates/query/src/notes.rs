@@ -1,0 +1,120 @@
+//! Fetching the fleet's notes from notaries, which have the recent ones of every node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use inquest_check::notes::{Chains, NotesRequest, Span};
+use inquest_check::{Certified, Cluster};
+use inquest_net::{Client, Request, Response};
+use inquest_roster::{NodeId, Time};
+use rand::seq::SliceRandom;
+
+use crate::hedge::{Race, Turn};
+use crate::lane::{Size, in_lane};
+use crate::liveness::is_down;
+
+/// A notary has this long before the next is asked, and so much more for each walk in the request.
+const HEAD_START: Duration = Duration::from_millis(40);
+const PER_WALK: Duration = Duration::from_micros(40);
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Liars are under a third of the notaries.
+const MAX_ASKED: usize = 8;
+/// After so many replies that bring nothing, the pages are taken to be too old for any notary.
+const MAX_FRUITLESS: usize = 3;
+/// Following starts with this much of the past, which most questions are about.
+const FOLLOWED_MS: u64 = 120_000;
+
+pub(crate) struct Notes {
+    client: Client,
+    /// Held during a fetch, so that many questions share one.
+    turn: tokio::sync::Mutex<Followed>,
+}
+
+#[derive(Default)]
+struct Followed {
+    until: Time,
+    /// The notary that last had all that was asked for.
+    helpful: Option<NodeId>,
+}
+
+/// What a fetch took.
+#[derive(Default)]
+pub(crate) struct Fetched {
+    pub round_trips: u32,
+    pub bytes: usize,
+}
+
+impl Notes {
+    pub fn new(client: Client) -> Self {
+        Self { client, turn: <_>::default() }
+    }
+
+    /// Puts the pages of some spans on the cluster's shelf, as far as notaries have them.
+    pub async fn fetch(
+        &self,
+        cluster: &Arc<Cluster>,
+        seal: &Certified,
+        spans: Vec<Span>,
+    ) -> Fetched {
+        self.fetch_in_turn(&mut *self.turn.lock().await, cluster, seal, spans).await
+    }
+
+    /// Fetches what has come with the seals up to this one, before any question needs it.
+    pub async fn follow(&self, cluster: &Arc<Cluster>, seal: &Certified) {
+        let followed = &mut *self.turn.lock().await;
+        let (from, to) = (followed.until.max(seal.time().minus_ms(FOLLOWED_MS)), seal.horizon());
+        if from < to {
+            let span = Span::under(seal, [from, seal.time()], from);
+            self.fetch_in_turn(followed, cluster, seal, vec![span]).await;
+            followed.until = to;
+        }
+    }
+
+    async fn fetch_in_turn(
+        &self,
+        followed: &mut Followed,
+        cluster: &Arc<Cluster>,
+        seal: &Certified,
+        spans: Vec<Span>,
+    ) -> Fetched {
+        let lacking = |accepted: Option<(Arc<NotesRequest>, _)>| {
+            let (cluster, seal, spans) = (cluster.clone(), seal.clone(), spans.clone());
+            in_lane(Size::Findings(cluster.roster().nodes.len() / 16), move || {
+                let new =
+                    accepted.map_or(0, |(request, reply)| request.accept(&reply, cluster.notes()));
+                let chains = spans.iter().map(|&span| Chains::on_shelf(&cluster, &seal, span));
+                (Chains::request(&Vec::from_iter(chains)).map(Arc::new), new)
+            })
+        };
+        let (mut request, _) = lacking(None).await;
+        let mut notaries = cluster.rosters().duties().notaries().to_vec();
+        notaries.shuffle(&mut rand::rng());
+        notaries
+            .sort_by_cached_key(|&it| (is_down(&self.client, it), Some(it) != followed.helpful));
+        notaries.truncate(MAX_ASKED);
+        notaries.reverse();
+        let call = async |notary, request: Arc<NotesRequest>| {
+            (notary, self.client.call(notary, &Request::Notes((*request).clone())).await, request)
+        };
+        let (mut race, mut fetched, mut fruitless) = (Race::new(), Fetched::default(), 0);
+        while let Some(wanted) = request.clone().filter(|_| fruitless < MAX_FRUITLESS) {
+            match race.turn(!notaries.is_empty()).await {
+                Turn::Start => notaries.pop().into_iter().for_each(|notary| {
+                    let head_start = HEAD_START + PER_WALK * wanted.walks() as u32;
+                    race.start(call(notary, wanted.clone()), head_start, PATIENCE + head_start);
+                }),
+                Turn::Reply((notary, Ok(Response::Notes(reply)), asked)) => {
+                    (fetched.round_trips, fetched.bytes) =
+                        (fetched.round_trips + 1, fetched.bytes + reply.bytes());
+                    let new;
+                    (request, new) = lacking(Some((asked, reply))).await;
+                    fruitless += usize::from(new == 0);
+                    followed.helpful = request.is_none().then_some(notary);
+                }
+                Turn::Reply(_) => {}
+                Turn::Over => break,
+            }
+        }
+        fetched
+    }
+}
