@@ -23,9 +23,9 @@ libfuzzer_sys::fuzz_target!(|parts: Vec<(u8, Vec<u8>)>| {
         packet[24..28].copy_from_slice(&next.wrapping_add(u32::from(how & 16)).to_be_bytes());
         next = next.wrapping_add(u32::from(total) - 40);
         let input = match how >> 6 {
-            0 => Input::Packet(bytes),
+            0 => Input::Received(bytes),
             1 => Input::Best(message),
-            _ => Input::Packet(packet),
+            _ => Input::Received(packet),
         };
         observer.take(Time(2), input);
     }

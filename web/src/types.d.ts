@@ -105,6 +105,7 @@ export interface Answer {
   checked_from?: string;
   searched_from?: string;
   limits?: string[];
+  unexplained?: string[];
   nearest: Change[];
   vertices: Vertex[];
   missing: Gap[];

@@ -44,6 +44,7 @@ export function verdict(graph, select) {
         steps(graph, answer.root_causes, select) ??
           (unproven && "Not established: the trail ends at a fault or a gap."),
       ],
+      ["Unexplained", steps(graph, answer.unexplained ?? [], select)],
       ["Still lost", steps(graph, answer.lost ?? [], select)],
       ["Lead", leads(graph, select)],
       ["In flight", inFlight(graph)],

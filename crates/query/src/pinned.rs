@@ -45,6 +45,9 @@ impl Pinned {
     ) -> bool {
         let mut gaps =
             answer.missing.iter().filter_map(|gap| cluster.roster().find(&gap.node).ok());
+        // A feed can be behind although its node is not.
+        let has_feeds = cluster.latest_program().tables().iter().any(|table| table.is_observed());
+        let awaits_feed = has_feeds && answer.missing.iter().any(|gap| gap.retry);
         let has_news = gaps.any(|node| {
             let (then, now) = (used.row(node), newest.row(node));
             let moved = then.zip(now).is_none_or(|(then, now)| {
@@ -52,7 +55,7 @@ impl Pinned {
                     || then.lost != now.lost
                     || then.head.incarnation != now.head.incarnation
             });
-            then != now && (moved || used.is_overdue(node))
+            then != now && (moved || awaits_feed || used.is_overdue(node))
         });
         if has_news {
             self.0.lock().retain(|(seal, _)| seal.time() > used.time());

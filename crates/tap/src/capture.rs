@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use inquest_roster::Time;
 use nix::errno::Errno;
+use nix::libc::PACKET_OUTGOING;
 use nix::poll::{PollFd, PollFlags, poll};
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::socket::{ControlMessageOwned, LinkAddr, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::TimeVal;
 use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
@@ -147,20 +148,22 @@ impl Listener<'_> {
         let mut control = nix::cmsg_space!(TimeVal);
         loop {
             let mut parts = [IoSliceMut::new(&mut self.buffer)];
-            let (length, time) = match recvmsg::<()>(
+            let (length, is_sent, time) = match recvmsg::<LinkAddr>(
                 self.packets.as_raw_fd(),
                 &mut parts,
                 Some(&mut control),
                 MsgFlags::MSG_DONTWAIT,
             ) {
                 Ok(packet) => {
-                    (packet.bytes, packet.cmsgs()?.find_map(captured_at).unwrap_or(until))
+                    let is_sent = packet.address.is_some_and(|it| it.pkttype() == PACKET_OUTGOING);
+                    (packet.bytes, is_sent, packet.cmsgs()?.find_map(captured_at).unwrap_or(until))
                 }
                 Err(Errno::EAGAIN) => return Ok(()),
                 Err(Errno::EINTR | Errno::ENETDOWN) => continue,
                 Err(error) => return Err(error.into()),
             };
-            self.give(time, Input::Packet(self.buffer[..length].to_vec()))?;
+            let packet = self.buffer[..length].to_vec();
+            self.give(time, if is_sent { Input::Sent(packet) } else { Input::Received(packet) })?;
             if time > until {
                 return Ok(());
             }

@@ -14,15 +14,16 @@ use self::best::Best;
 use self::connection::{Connection, Happening, Side};
 use crate::sighting::{Rib, Sighting};
 
-/// Anyone can make the daemon's port see packets, so those of no session are forgotten beyond this many.
-const MAX_CONNECTIONS: usize = 16_384;
+/// Anyone can make the daemon's port see packets, so beyond this many only the daemon's own words count.
+const MAX_CONNECTIONS: usize = 4_096;
 
 /// The local end of a connection, and then the peer's.
 pub type Ends = (SocketAddr, SocketAddr);
 
 pub enum Input {
-    /// An IP packet.
-    Packet(Vec<u8>),
+    /// An IP packet that the machine got.
+    Received(Vec<u8>),
+    Sent(Vec<u8>),
     /// The machine's addresses, and its established connections on the BGP port. Those were read
     /// after `read_at`, and every packet from before then has been given.
     Sockets {
@@ -70,9 +71,8 @@ impl Observer {
 
     pub fn take(&mut self, now: Time, input: Input) -> Vec<Sighting> {
         match input {
-            Input::Packet(packet) => {
-                self.counters.malformed_packets += u64::from(self.packet(now, &packet).is_none())
-            }
+            Input::Received(packet) => self.packet(now, Side::Peer, &packet),
+            Input::Sent(packet) => self.packet(now, Side::Local, &packet),
             Input::Sockets { read_at, addresses, established } => {
                 self.sockets(now, read_at, addresses, established);
                 self.best.tick(now, &mut self.sightings);
@@ -108,7 +108,7 @@ impl Observer {
             let peers = established.iter().map(|(_, peer)| peer.ip()).collect();
             self.sightings.insert(0, Sighting::Began(peers));
             for &ends in &established {
-                self.connections.entry(ends).or_insert_with(|| Connection::new(ends.1.ip()));
+                self.connections.insert(ends, Connection::joined(ends.1.ip()));
                 self.open(now, ends, true);
             }
         }
@@ -125,8 +125,12 @@ impl Observer {
         self.connections.retain(|ends, it| established.contains(ends) || it.is_recent(read_at));
     }
 
+    fn packet(&mut self, now: Time, side: Side, packet: &[u8]) {
+        self.counters.malformed_packets += u64::from(self.segment(now, side, packet).is_none());
+    }
+
     /// None if it is malformed.
-    fn packet(&mut self, now: Time, packet: &[u8]) -> Option<()> {
+    fn segment(&mut self, now: Time, side: Side, packet: &[u8]) -> Option<()> {
         let packet = LaxSlicedPacket::from_ip(packet).ok()?;
         let (from, to): (IpAddr, IpAddr) = match packet.net? {
             LaxNetSlice::Ipv4(ip) => {
@@ -143,17 +147,16 @@ impl Observer {
             SocketAddr::new(to, segment.destination_port()),
         );
         let Some(addresses) = &self.addresses else { return Some(()) };
-        let (side, ends) = match [from, to].map(|end| is_local(addresses, end.ip())) {
+        let ends = match [from, to].map(|end| is_local(addresses, end.ip())) {
             _ if from.port() != self.port && to.port() != self.port => return Some(()),
-            [true, false] => (Side::Local, (from, to)),
-            [false, true] => (Side::Peer, (to, from)),
-            // The tap's own session, or one that only passes through.
+            [true, false] if side == Side::Local => (from, to),
+            [false, true] if side == Side::Peer => (to, from),
+            // The tap's own session, one that only passes through, or a forged source.
             _ => return Some(()),
         };
-        let is_new = segment.syn() || !segment.payload().is_empty() && side == Side::Local;
-        if !self.connections.contains_key(&ends)
-            && (!is_new || self.connections.len() >= MAX_CONNECTIONS)
-        {
+        let is_new = segment.syn() && self.connections.len() < MAX_CONNECTIONS
+            || side == Side::Local && !segment.payload().is_empty();
+        if !is_new && !self.connections.contains_key(&ends) {
             return Some(());
         }
         let connection =

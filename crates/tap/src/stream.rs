@@ -35,6 +35,11 @@ impl Stream {
         self.next.is_none_or(|next| (next..next + MAX_WINDOW).contains(&unwrapped(sequence, next)))
     }
 
+    /// Whether a segment that starts here would have to wait for an earlier one.
+    pub fn is_early(&self, sequence: u32) -> bool {
+        self.next.is_some_and(|next| unwrapped(sequence, next) > next)
+    }
+
     /// Whether all up to this number has been passed on.
     pub fn has_reached(&self, sequence: u32) -> bool {
         self.next.is_some_and(|next| unwrapped(sequence, next) == next)

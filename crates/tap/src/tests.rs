@@ -58,6 +58,10 @@ fn heard(prefix: &str, id: u32) -> String {
     format!("heard({prefix},192.0.2.2,{id},192.0.2.2,[65002,3356],0,0,[65002:1,1:2:3])")
 }
 
+fn on_the_wire(packet: Vec<u8>) -> Input {
+    if packet[12..16] == [192, 0, 2, 1] { Input::Sent(packet) } else { Input::Received(packet) }
+}
+
 impl Wire {
     fn new(is_up: bool) -> Self {
         let peers = BTreeMap::from([("192.0.2.2".parse().unwrap(), "r2".to_owned())]);
@@ -72,7 +76,7 @@ impl Wire {
     fn established(open: &[u8]) -> Self {
         let mut wire = Self::new(false);
         for is_peer in [true, false] {
-            wire.give(Input::Packet(wire.packet(is_peer, FIRST - 1, &[], "S")));
+            wire.give(on_the_wire(wire.packet(is_peer, FIRST - 1, &[], "S")));
         }
         wire.send(true, open);
         wire.send(false, &captured(FRR_OPEN));
@@ -123,7 +127,7 @@ impl Wire {
     fn send(&mut self, is_peer: bool, bytes: &[u8]) {
         self.cut(is_peer, bytes, 1_400)
             .into_iter()
-            .for_each(|packet| self.give(Input::Packet(packet)));
+            .for_each(|packet| self.give(on_the_wire(packet)));
     }
 
     /// What was found has `?` before it, and a drop `-`.
@@ -188,7 +192,7 @@ fn segments_may_come_in_any_order_and_twice() {
         wire.next[1] = start;
         packets.extend(wire.cut(true, &bytes, rng.random_range(1..200)));
         packets.shuffle(&mut rng);
-        packets.into_iter().for_each(|packet| wire.give(Input::Packet(packet)));
+        packets.into_iter().for_each(|packet| wire.give(on_the_wire(packet)));
         assert_eq!(
             wire.take(),
             (0..40).map(|at| heard(&format!("10.{at}.0.0/16"), 0)).collect_vec()
@@ -202,7 +206,7 @@ fn a_lost_packet_blinds_one_direction_until_its_table_is_refreshed() {
     wire.send(true, &update("", "100a01100a02"));
     let lost = [update("100a01", ""), update("", "100a03"), update("", "100a04")].concat();
     let packets = wire.cut(true, &lost, 40);
-    packets.into_iter().skip(1).for_each(|packet| wire.give(Input::Packet(packet)));
+    packets.into_iter().skip(1).for_each(|packet| wire.give(on_the_wire(packet)));
     assert_eq!(wire.take().len(), 2);
     wire.send(false, &captured(KEEPALIVE));
     let changes = wire.take();
@@ -255,7 +259,7 @@ fn a_session_ends_with_its_reason_and_its_routes_but_not_by_a_blind_reset() {
             r#""closed by the peer") NOTIFICATION 6/2, administrative shutdown: CHG1"#,
         ),
         (
-            |wire| wire.give(Input::Packet(wire.packet(false, wire.next[0], &[], "R"))),
+            |wire| wire.give(on_the_wire(wire.packet(false, wire.next[0], &[], "R"))),
             r#""closed here") TCP reset"#,
         ),
         (|wire| wire.sockets(false), r#""closed here") its socket closed"#),
@@ -263,7 +267,7 @@ fn a_session_ends_with_its_reason_and_its_routes_but_not_by_a_blind_reset() {
     for (end, expected) in ends {
         let mut wire = Wire::established(&captured(BIRD_OPEN));
         wire.send(true, &update("", "100a01"));
-        wire.give(Input::Packet(wire.packet(true, wire.next[1].wrapping_add(9), &[], "R")));
+        wire.give(on_the_wire(wire.packet(true, wire.next[1].wrapping_add(9), &[], "R")));
         wire.sockets(true);
         assert_eq!(wire.take().len(), 1);
         end(&mut wire);
@@ -273,6 +277,20 @@ fn a_session_ends_with_its_reason_and_its_routes_but_not_by_a_blind_reset() {
             "{changes:?}"
         );
     }
+}
+
+#[test]
+fn packets_that_the_daemon_never_answered_make_no_session() {
+    let mut wire = Wire::new(false);
+    wire.take();
+    wire.give(on_the_wire(wire.packet(true, FIRST - 1, &[], "S")));
+    let forged = wire.cut(false, &captured(KEEPALIVE), 1_400).remove(0);
+    wire.give(Input::Received(forged));
+    wire.send(
+        true,
+        &[captured(BIRD_OPEN), captured(KEEPALIVE), update("", "100a01"), vec![7; 40]].concat(),
+    );
+    assert_eq!(wire.take(), [""; 0]);
 }
 
 #[test]
@@ -352,7 +370,7 @@ fn no_damage_to_a_packet_makes_a_panic_or_a_tuple_that_the_node_would_refuse() {
         }
         wire.take();
         let best = wire.observer.take(wire.now, Input::Best(packet[40..].to_vec()));
-        let seen = wire.observer.take(wire.now, Input::Packet(packet));
+        let seen = wire.observer.take(wire.now, Input::Received(packet));
         for change in wire.mirror.apply([best, seen].concat()).into_iter().flat_map(|it| it.changes)
         {
             let (Change::Put(text) | Change::Drop(text)) = &change;

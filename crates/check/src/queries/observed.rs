@@ -28,6 +28,8 @@ const FIRST_STRETCH_MS: u64 = 1_000;
 pub enum ObservedQuery {
     /// What stood at `from`, and each change from then until `to`.
     Span { keys: Pattern, from: Time, to: Time },
+    /// The same for just the keys that changed.
+    Changes { keys: Pattern, from: Time, to: Time },
     /// The last change of each key by then, within the lookback, or else what stands. Only records
     /// `before` a position count.
     Last { keys: Pattern, to: Time, before: Position },
@@ -79,7 +81,9 @@ impl ObservedQuery {
     pub(super) fn run(&self, view: &View, scope: &Scope) -> Read<Finding> {
         let mut seen = Seen::default();
         let (keys, from, to) = match self {
-            Self::Span { keys, from, to } => (keys, (*from).max(scope.cutoff()).min(*to), *to),
+            Self::Span { keys, from, to } | Self::Changes { keys, from, to } => {
+                (keys, (*from).max(scope.cutoff()).min(*to), *to)
+            }
             Self::Last { keys, to, .. } => (keys, *to, *to),
             &Self::Record(position) => {
                 seen.observations.extend(Observation::read(view, &view.log.record(position)?)?);
@@ -98,7 +102,10 @@ impl ObservedQuery {
         }
         match self {
             Self::Last { before, .. } => seen.read_last(view, keys, end.min(*before), to)?,
-            _ => seen.read_span(view, keys, start..end.max(start), (from, to))?,
+            _ => {
+                let is_whole = matches!(self, Self::Span { .. });
+                seen.read_span(view, keys, start..end.max(start), (from, to), is_whole)?
+            }
         }
         let last = match passing {
             Some(passing) => Some(passing),
@@ -122,13 +129,20 @@ impl Seen {
         keys: &Pattern,
         positions: std::ops::Range<Position>,
         (from, to): (Time, Time),
+        is_whole: bool,
     ) -> Read<()> {
         let (changes, is_cut) = versions(view, keys, positions.clone(), MAX_CHANGES)?;
         let first = changes.first().filter(|_| is_cut).map_or(positions.start, |it| it.position);
         let mut held = HashMap::<Key, usize>::default();
         let mut all = Vec::<Option<Observation>>::new();
-        let standing = view.indexed(keys, first)?.into_iter().sorted_by_key(|it| it.position);
-        for version in standing.chain(changes) {
+        let changed = changes.iter().map(|version| &version.key).unique();
+        let standing = match is_whole {
+            true => view.indexed(keys, first)?,
+            false => {
+                changed.filter_map(|key| view.log.version(key, first).transpose()).try_collect()?
+            }
+        };
+        for version in standing.into_iter().sorted_by_key(|it| it.position).chain(changes) {
             let record = match version.position < first {
                 true => view.log.standing(version.position, first)?,
                 false => view.log.record(version.position)?,

@@ -37,6 +37,8 @@ pub struct Connection {
     peer: IpAddr,
     /// By sender.
     directions: [Direction; 2],
+    /// Whether the daemon has taken it for a session. Until then, anyone may be at the other end.
+    is_accepted: bool,
     is_closed: bool,
     last_packet: Time,
 }
@@ -54,7 +56,18 @@ struct Direction {
 
 impl Connection {
     pub fn new(peer: IpAddr) -> Self {
-        Self { peer, directions: Default::default(), is_closed: false, last_packet: Time(0) }
+        Self {
+            peer,
+            directions: Default::default(),
+            is_accepted: false,
+            is_closed: false,
+            last_packet: Time(0),
+        }
+    }
+
+    /// One that was established before the tap began.
+    pub fn joined(peer: IpAddr) -> Self {
+        Self { is_accepted: true, ..Self::new(peer) }
     }
 
     pub fn take(
@@ -80,7 +93,7 @@ impl Connection {
         {
             self.read(other, counters, &mut out);
         }
-        if !segment.rst() {
+        if !segment.rst() && (self.is_accepted || !self.stream(side).is_early(start)) {
             self.stream(side).add(start, segment.payload());
             self.read(side, counters, &mut out);
         }
@@ -89,6 +102,7 @@ impl Connection {
             let reason = if segment.rst() { "TCP reset" } else { "TCP close" };
             out.push(Happening::Closed { side, reason: reason.into() });
         }
+        out.retain(|happening| self.is_accepted || matches!(happening, Happening::Closed { .. }));
         out
     }
 
@@ -131,6 +145,8 @@ impl Connection {
         out: &mut Vec<Happening>,
     ) {
         let (rib, is_found) = (self.rib(side), self.encoding(side).is_none());
+        self.is_accepted |=
+            side == Side::Local && matches!(message, Message::Keepalive | Message::Update(_));
         let is_answered = self.directions[side.other() as usize].has_kept_alive;
         let direction = &mut self.directions[side as usize];
         match message {

@@ -121,7 +121,7 @@ impl<'w> Inquiry<'_, 'w> {
         covered: Time,
         under: Option<usize>,
     ) -> Vec<Sighting<'w>> {
-        let Some(seen) = self.span(node, keys, (from, to), under) else { return Vec::new() };
+        let Some(seen) = self.span(node, keys, (from, to), true, under) else { return Vec::new() };
         self.note_unseen(node, keys, seen, (covered, to), under);
         self.found.more_changes |= seen.is_cut;
         let changes = seen.observations.iter().filter(|it| it.seen() >= from);
@@ -137,7 +137,7 @@ impl<'w> Inquiry<'_, 'w> {
         to: Time,
         under: Option<usize>,
     ) -> Vec<Spell<'w>> {
-        let Some(seen) = self.span(node, keys, (from, to), under) else { return Vec::new() };
+        let Some(seen) = self.span(node, keys, (from, to), false, under) else { return Vec::new() };
         self.note_unseen(node, keys, seen, (from, to), under);
         spells(node, seen)
     }
@@ -223,10 +223,15 @@ impl<'w> Inquiry<'_, 'w> {
         node: NodeId,
         keys: &Pattern,
         (from, to): (Time, Time),
+        only_changes: bool,
         under: Option<usize>,
     ) -> Option<&'w Seen> {
         self.graph.note_losses_in(node, crate::Scope { from, to, ..self.scope });
-        self.read(node, ObservedQuery::Span { keys: keys.clone(), from, to }, under)
+        let query = match keys.clone() {
+            keys if only_changes && !keys.is_exact() => ObservedQuery::Changes { keys, from, to },
+            keys => ObservedQuery::Span { keys, from, to },
+        };
+        self.read(node, query, under)
     }
 
     fn read(
@@ -260,8 +265,8 @@ impl<'w> Around<'_, '_, 'w> {
         branches
     }
 
-    fn look_up(&mut self, node: NodeId, keys: &Pattern) -> Option<&'w Seen> {
-        let seen = self.inquiry.span(node, keys, self.span, self.under)?;
+    fn look_up(&mut self, node: NodeId, keys: &Pattern, only_changes: bool) -> Option<&'w Seen> {
+        let seen = self.inquiry.span(node, keys, self.span, only_changes, self.under)?;
         if seen.is_cut {
             self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
         }
@@ -274,7 +279,7 @@ impl<'w> Observations for Around<'_, '_, 'w> {
     type Row = Spell<'w>;
 
     fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Spell<'w>, Tuple)> {
-        let Some(seen) = self.look_up(node, keys) else { return Vec::new() };
+        let Some(seen) = self.look_up(node, keys, changed) else { return Vec::new() };
         let mut rows = match changed {
             false => spells(node, seen),
             true => {
@@ -287,7 +292,7 @@ impl<'w> Observations for Around<'_, '_, 'w> {
     }
 
     fn stands(&mut self, node: NodeId, pattern: &Pattern) -> bool {
-        let spells = self.look_up(node, &pattern.keys_only()).map(|seen| spells(node, seen));
+        let spells = self.look_up(node, &pattern.keys_only(), false).map(|seen| spells(node, seen));
         let stood = |it: &Spell| {
             it.distance_ms(self.at, self.at) == 0 && pattern.matches(&it.start.it.tuple)
         };
