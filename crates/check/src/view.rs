@@ -1,7 +1,7 @@
 //! One node's log, read with the roster at hand.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use inquest_log::{
@@ -45,7 +45,7 @@ type Logged = (Arc<Batch>, Arc<[Position]>);
 type Remembered<K, V> = RwLock<HashMap<K, V>>;
 
 /// An open session, as its receiver's log has it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Link {
     /// Where the last batch was logged.
     pub position: Position,
@@ -53,9 +53,18 @@ pub struct Link {
     pub commitment: Box<Signed<Commitment>>,
     /// Short of the batch's end while its receives are still being logged.
     pub cursor: Cursor,
+    is_genuine: OnceLock<bool>,
 }
 
 impl Link {
+    /// Whether its sender signed the commitment for `node`, whose log has it.
+    pub(crate) fn is_genuine(&self, node: NodeId, cluster: &Cluster) -> bool {
+        let commitment = &self.commitment;
+        *self.is_genuine.get_or_init(|| {
+            commitment.body.to == node && commitment.verify(cluster.rosters()).is_ok()
+        })
+    }
+
     /// Its cursor, and the date of its commitment.
     pub(crate) fn held(&self) -> (Cursor, Time) {
         (self.cursor, self.commitment.body.time)
@@ -245,7 +254,7 @@ impl<'a> View<'a> {
                 }
             }
         }
-        Ok(Some(Link { position, commitment, cursor }))
+        Ok(Some(Link { position, commitment, cursor, is_genuine: OnceLock::new() }))
     }
 
     /// Whether the next step receives from `peer`.

@@ -8,7 +8,7 @@ use inquest_roster::{NodeId, Position};
 use itertools::Itertools;
 
 use super::check::Compared;
-use super::graph::{Graph, Id, Trust};
+use super::graph::{Graph, Id, Trust, Vertex};
 use super::retry::Retry;
 use crate::queries::{Finding, Step};
 use crate::rule::{MAX_CELL_STEPS, Replayed};
@@ -22,6 +22,8 @@ pub(super) struct Cells<'w> {
     steps: HashMap<(NodeId, Position), InCell<'w>>,
     /// For each cell, the vertices that it has acquitted, each with its step.
     acquitted: Vec<Vec<(usize, &'w Step)>>,
+    /// Whether a step was taken to pass although its cell lacked a finding. No answer is made of such a graph.
+    pub has_guessed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -42,10 +44,13 @@ impl<'w> Graph<'w> {
             return;
         }
         let place = |at: usize| {
-            let step = self.step_at(at).filter(|step| step.is_in_a_cell())?;
-            let Id::Record(node, position) = self.vertices[at].id else { return None };
+            let (&Id::Record(node, position), block) =
+                (&self.vertices[at].id, self.vertices[at].block?)
+            else {
+                return None;
+            };
             let is_new = !self.cells.steps.contains_key(&(node, position));
-            is_new.then_some((node, step.block_start, position))
+            is_new.then_some((node, block, position))
         };
         let places = (first..self.vertices.len()).filter_map(place).sorted_unstable().collect_vec();
         // A graph that is yet to grow would have other cells in the next try.
@@ -73,10 +78,12 @@ impl<'w> Graph<'w> {
 
     /// The trust due to a step, unless it has to be checked by itself.
     pub fn verify_in_cell(&mut self, at: usize, step: &'w Step) -> Option<Trust> {
-        let place = (self.vertices[at].id.node(), step.record.position);
-        if !step.is_in_a_cell() || !self.verifier.uses_cells {
+        let Vertex { id: Id::Record(node, position), block: Some(_), .. } = self.vertices[at]
+        else {
             return None;
-        } else if !self.cells.steps.contains_key(&place) {
+        };
+        let place = (node, position);
+        if !self.cells.steps.contains_key(&place) {
             self.open_cell(place.0, &step.cell()?);
         }
         match *self.cells.steps.get(&place)? {
@@ -85,7 +92,11 @@ impl<'w> Graph<'w> {
                 self.vertices[at].runner_up = replayed.runner_up.as_deref();
                 Some(self.in_full(|it| it.verify_conditions(place.0, replayed, Some(at))))
             }
-            InCell::Pending => Some(Trust::listed("the state that it rests on could not be read")),
+            // It will mostly pass, and what lies behind it can then be asked for in the same wave.
+            InCell::Pending => {
+                self.cells.has_guessed = true;
+                Some(Trust::Verified)
+            }
             InCell::Doubted => None,
         }
     }

@@ -110,18 +110,18 @@ impl<'w> Graph<'w> {
         self.screen_all(&conditions.concat());
     }
 
-    /// Whether a screening ends at this task, which only a dispute needs.
+    /// Whether a screening has ended, by this task or an earlier one that only a dispute needs.
     pub fn stops_screening(&mut self, task: &Task) -> bool {
-        use LogQuery::{Away, LastSent, Missed, Settle};
-        let is_stopped = self.screening != Screening::No
-            && matches!(
-                task.query(),
-                None | Some(Away { .. } | LastSent { .. } | Missed { .. } | Settle { .. })
-            );
-        if is_stopped {
+        use LogQuery::{Away, Batches, LastSent, Missed, Settle};
+        if self.screening == Screening::Plain
+            && let None
+            | Some(
+                Away { .. } | Batches { .. } | LastSent { .. } | Missed { .. } | Settle { .. },
+            ) = task.query()
+        {
             self.screening = Screening::Disputed;
         }
-        is_stopped
+        self.screening == Screening::Disputed
     }
 
     fn blank_for_screening(&self) -> Self {
