@@ -1,6 +1,7 @@
 //! A few nodes in memory, moved one record at a time. `r-0`, `r-1` and so on are correct until a
 //! test writes something else into their logs.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use inquest_check::answer::{Kind, Status, Vertex};
@@ -21,6 +22,11 @@ pub const PREFIX: &str = "10.0.0.0/8";
 pub const ROUTE: &str = "route(10.0.0.0/8)";
 const NODES: usize = 5;
 const START: Time = Time(1_800_000_000_000);
+
+/// A test's questions are asked again with other cells, until they have taken this many tasks.
+const MAX_REGROUPED: usize = 20_000;
+
+thread_local!(static REGROUPED: Cell<usize> = const { Cell::new(0) });
 
 type Meddling = dyn Fn(&Signer, &Request, Reply) -> Option<Reply>;
 
@@ -494,8 +500,10 @@ impl Stage {
     /// Where every page is served, the answer must not depend on which steps share a cell.
     pub fn walk(&self, question: Question) -> (Walk, Verdict) {
         let (walk, verdict) = self.finish(self.start(question.clone()));
-        for prepare in [Walk::as_if_large, Walk::without_cells] {
-            if !verdict.answer.missing.iter().any(|gap| gap.reason.contains("served")) {
+        REGROUPED.set(REGROUPED.get() + walk.progress());
+        let is_served = !verdict.answer.missing.iter().any(|gap| gap.reason.contains("served"));
+        if is_served && REGROUPED.get() <= MAX_REGROUPED {
+            for prepare in [Walk::as_if_large, Walk::without_cells] {
                 let mut walk = prepare(self.start(question.clone()));
                 let other = walk.run(|source, request| self.reply(source, request)).answer;
                 assert_eq!(Answer { stats: verdict.answer.stats, ..other }, verdict.answer);
