@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use inquest_roster::NodeId;
 
 use crate::expr::{Env, ME, Slots};
-use crate::rule::{Check, Role, Rule};
-use crate::{Kind, Pattern, Program, Table, Tuple};
+use crate::rule::{Atom, Check, Role, Rule};
+use crate::{Cause, Event, Kind, Pattern, Program, Table, Tuple};
 
 impl Program {
     /// Whether rules join these tuples with those of `table` at one node, with no message between.
@@ -80,6 +80,19 @@ impl Program {
         let kept = whole.given().enumerate().map(|(at, it)| it.filter(|_| columns >> at & 1 == 1));
         let part = Pattern::new(self.table_of(&whole)?.shape, read.space(), kept);
         Some(if columns == 0 { whole.keys_only() } else { part })
+    }
+
+    /// Whether a tuple came although another stood, and not because of it: all that its rule does with
+    /// the other is to demand a partner for it, in an `every`.
+    pub fn only_demands(&self, member: &Event, derived: &Event) -> bool {
+        let Cause::Rule { rule, .. } = derived.cause else { return false };
+        let Some(Rule { body, .. }) = self.rule(rule) else { return false };
+        let is_read = |atom: &Atom| atom.space == member.tuple.space();
+        let ranges = body.filters.iter().filter(
+            |filter| matches!(&filter.check, Check::Every { rows, .. } if is_read(&rows.atom)),
+        );
+        let reads = body.reads().filter(|(_, atom)| is_read(atom)).count();
+        member.present && derived.present && reads > 0 && reads == ranges.count()
     }
 
     /// Whether a rule for `derived` has the table of `read` under a `count` or an `every`.

@@ -187,6 +187,9 @@ impl<'w> Graph<'w> {
             self.vertices[at].live = Some(effects.live);
             self.add_forestalled(at, &effects.forestalled);
             for &effect in &effects.records {
+                if self.trails.inevitable.contains(&(node, effect)) {
+                    continue;
+                }
                 let Some(effect) = self.record(node, effect, under) else { continue };
                 self.vertices[at].next.push(effect);
                 if let Body::Step(later) = self.vertices[effect].body

@@ -17,24 +17,6 @@ fn known_issue_a_value_that_cures_alone_is_named_beside_a_pair() {
 
 #[test]
 #[should_panic(expected = "wrong answers")]
-fn known_issue_a_member_that_every_demands_has_no_effects() {
-    judge(include_str!("known_issues/a_member_that_every_demands_has_no_effects.case"));
-}
-
-#[test]
-#[should_panic(expected = "wrong answers")]
-fn known_issue_a_loss_that_would_have_come_anyway_is_no_effect() {
-    judge(include_str!("known_issues/a_loss_that_would_have_come_anyway_is_no_effect.case"));
-}
-
-#[test]
-#[should_panic(expected = "wrong answers")]
-fn known_issue_a_member_of_an_every_that_always_holds_is_no_cause() {
-    judge(include_str!("known_issues/a_member_of_an_every_that_always_holds_is_no_cause.case"));
-}
-
-#[test]
-#[should_panic(expected = "wrong answers")]
 fn known_issue_a_path_that_no_peer_could_give_blames_no_peer() {
     judge(include_str!("known_issues/a_path_that_no_peer_could_give_blames_no_peer.case"));
 }

@@ -33,6 +33,8 @@ struct Found {
     dependents: Vec<(Place, Place)>,
     /// The values after the input, of the keys that it could affect, that did not last.
     passing: Vec<Passing>,
+    /// The removals among those keys that would have come anyway.
+    inevitable: Vec<Place>,
 }
 
 /// Follows the difference that one input makes. Only the keys that it reaches are read, and
@@ -100,7 +102,9 @@ impl Graph<'_> {
         let found =
             Spread { graph: self, past: &mut past, names, input, has_grown: false }.run(effects);
         let found = past.finish(self, found);
-        let Found { dependents, passing } = found.map_err(|_| self.could_not_rerun()).ok()??;
+        let Found { dependents, passing, inevitable } =
+            found.map_err(|_| self.could_not_rerun()).ok()??;
+        self.trails.inevitable.extend(inevitable);
         // An unread sender's messages stayed as they came, which can make up a difference.
         let is_settled = !self.gaps.iter().any(|gap| gap.retry());
         for (place, above) in dependents {
@@ -112,6 +116,7 @@ impl Graph<'_> {
             }
             self.expand_from(known);
         }
+        self.trails.inevitable.clear();
         Some(passing)
     }
 
@@ -162,7 +167,10 @@ impl Spread<'_, '_> {
                 Err(Unfit::Unread) => continue,
                 courses => courses?,
             };
-            for course in courses.values() {
+            for (key, course) in courses {
+                let is_same = !changed.contains_key(&(keys.0, key.to_vec()));
+                let removal = course.turns.last().filter(|turn| is_same && turn.tuple.is_none());
+                found.inevitable.extend(removal.map(|turn| (keys.0, turn.position)));
                 let stood = course.turns.array_windows().filter(|[turn, next]| {
                     turn.time >= input.time && next.time.ms_since(turn.time) >= SETTLED_MS
                 });

@@ -28,6 +28,15 @@ pub(super) struct Missed {
 /// What trials add to the causes that are named.
 pub(super) type Outcome = (Tried, Vec<Missed>);
 
+/// Trials with no message pinned, which began as the asked node did and ended with another value.
+pub(in crate::verdict) struct Lawful<'w> {
+    trial: Trial<'w>,
+    /// The records on the burst's sound trails.
+    named: HashSet<Place>,
+    pub since: Time,
+    pub spans_window: bool,
+}
+
 /// The trials for one change of one key.
 pub(super) struct Undoing<'w> {
     node: NodeId,
@@ -35,7 +44,8 @@ pub(super) struct Undoing<'w> {
     under: usize,
     change: &'w Transition,
     program: &'w Program,
-    /// From when the causes on its trails were under way.
+    /// The causes on its trails, and from when they were under way.
+    on_trails: HashSet<Place>,
     since: Time,
     /// The whole window, if that is to be tried first.
     window: Option<Period>,
@@ -45,6 +55,14 @@ pub(super) struct Undoing<'w> {
     begun: Option<(Past<'w>, Option<Trial<'w>>)>,
 }
 
+impl Lawful<'_> {
+    /// Whether the causes on the trails and some `leads` are all that its last value takes.
+    pub fn is_explained_by(&mut self, leads: &[Place]) -> bool {
+        self.named.extend(leads);
+        self.trial.suffice(&self.named) == Ok(true)
+    }
+}
+
 impl<'w> Undoing<'w> {
     /// None if no rules give the key.
     pub fn new(
@@ -52,6 +70,7 @@ impl<'w> Undoing<'w> {
         under: usize,
         change: &'w Transition,
         period: Period,
+        on_trails: HashSet<Place>,
     ) -> Option<Self> {
         let node = graph.vertices[under].id.node();
         let program = graph.program_at(node, change.to, Some(under))?;
@@ -68,19 +87,34 @@ impl<'w> Undoing<'w> {
             ends.into_iter().dedup().map(|until| Period { since: start, until }).collect_vec();
         let window = Period { since: start.min(opened), until: scope.to };
         let window = Some(window).filter(|it| change.spans_window && *it != near[0]);
-        Some(Self { node, under, change, program, since, window, near, begun: None })
+        Some(Self { node, under, change, program, on_trails, since, window, near, begun: None })
     }
 
-    /// None unless the fleet's notes show that the `named` changes are the causes, and no others. Then
+    /// None unless the fleet's notes show that the causes are those on the trails, and no others. Then
     /// no other cause need be sought in the logs.
-    pub fn confirm(&mut self, graph: &mut Graph<'w>, named: &HashSet<Place>) -> Option<Outcome> {
+    pub fn confirm(&mut self, graph: &mut Graph<'w>) -> Option<Outcome> {
         let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
         past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;
-        match self.run(graph, &mut past, None, |trial| trial.confirm(named)) {
+        match self.run(graph, &mut past, None, |trial| trial.confirm(&self.on_trails)) {
             Ok((_, Some(tried))) => return self.finish(graph, past, Ok(tried)).ok()?,
             ran => self.begun = Some((past, ran.ok().map(|(trial, _)| trial))),
         }
         None
+    }
+
+    pub fn lawful(self, graph: &mut Graph<'w>) -> Option<Lawful<'w>> {
+        let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
+        past.take_notes(graph).ok().filter(|&has_notes| has_notes && past.has_all_notes())?;
+        let mut trial = self.trial(graph, &mut past, End::Last).ok()?;
+        let [last, first] = trial.ends().ok()?;
+        let is_telling = first == self.change.before && first != last;
+        let spans_window = self.change.spans_window;
+        is_telling.then_some(Lawful {
+            trial,
+            named: self.on_trails,
+            since: past.period.since,
+            spans_window,
+        })
     }
 
     /// Whether its trials account for the change, and cover every input of the fleet.
@@ -144,7 +178,7 @@ impl<'w> Undoing<'w> {
     ) -> Result<Option<Outcome>, Unfit> {
         let (mut past, trial) =
             self.begun.take().unwrap_or_else(|| (self.past(graph, period), None));
-        let weigh = |trial: &mut Trial| trial.weigh(named, self.since).map(Some);
+        let weigh = |trial: &mut Trial| trial.weigh(named, &self.on_trails, self.since).map(Some);
         let ran =
             self.read(graph, &mut past).and_then(|()| self.run(graph, &mut past, trial, weigh));
         self.finish(graph, past, ran.and_then(|(_, tried)| tried.ok_or(Unfit::Unlike)))
