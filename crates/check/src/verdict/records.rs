@@ -179,6 +179,17 @@ impl<'w> Graph<'w> {
         Some(send)
     }
 
+    /// `effect` is a record of the vertex's own node.
+    pub fn add_effect(&mut self, at: usize, effect: Position) -> Option<()> {
+        let position = self.step_at(at)?.record.position;
+        let effect = self.record(self.vertices[at].id.node(), effect, Some(at))?;
+        self.vertices[at].next.push(effect);
+        if self.step_at(effect)?.local_causes().first() == Some(&position) {
+            self.vertices[effect].trigger = Some(at);
+        }
+        Some(())
+    }
+
     fn follow_effects(&mut self, at: usize, node: NodeId, step: &'w Step) {
         let (position, under) = (step.record.position, Some(at));
         if let Some(Finding::Effects(effects)) =
@@ -187,15 +198,10 @@ impl<'w> Graph<'w> {
             self.vertices[at].live = Some(effects.live);
             self.add_forestalled(at, &effects.forestalled);
             for &effect in &effects.records {
-                if self.trails.inevitable.contains(&(node, effect)) {
-                    continue;
-                }
-                let Some(effect) = self.record(node, effect, under) else { continue };
-                self.vertices[at].next.push(effect);
-                if let Body::Step(later) = self.vertices[effect].body
-                    && later.local_causes().first() == Some(&position)
-                {
-                    self.vertices[effect].trigger = under;
+                if effects.removals.binary_search(&effect).is_ok() && !self.is_set_off_by_root(at) {
+                    self.trails.removals.push((at, effect));
+                } else {
+                    self.add_effect(at, effect);
                 }
             }
         }

@@ -25,7 +25,7 @@ use inquest_roster::{NodeId, Position};
 pub use self::keys::KeySet;
 use self::settle::{Mark, Offer, Rank};
 pub use self::slice::Slice;
-use self::tables::Tables;
+use self::tables::{NodeRows, Tables};
 use crate::solve::Scratch;
 use crate::{Facts, Kind, Pattern, Program, RuleId, Tuple};
 
@@ -51,6 +51,12 @@ pub struct Model<'p> {
     journal: Option<Vec<Undo>>,
     scratch: Scratch,
     taken: Vec<Mark>,
+}
+
+/// The state of a settled [`Model`], without its programs.
+pub struct Settled {
+    rows: Vec<NodeRows>,
+    nodes: Vec<Node>,
 }
 
 /// What a node believes under one key, in place of what its sender gives. Tuples are as received.
@@ -133,6 +139,18 @@ impl<'p> Model<'p> {
         Self { slice: Arc::new(slice), tables, nodes, due, offers, turns, journal, scratch, taken }
     }
 
+    /// Goes on from a state that was saved under the same slice. It copies only what it changes.
+    pub fn resume(slice: Slice<'p>, saved: &Settled) -> Self {
+        let mut model = Self::new(slice, 0);
+        (model.tables.nodes, model.nodes) = (saved.rows.clone(), saved.nodes.clone());
+        model
+    }
+
+    /// Call this only when the model is settled.
+    pub fn save(&self) -> Settled {
+        Settled { rows: self.tables.nodes.clone(), nodes: self.nodes.clone() }
+    }
+
     pub fn slice(&self) -> &Slice<'p> {
         &self.slice
     }
@@ -165,11 +183,13 @@ impl<'p> Model<'p> {
         }
     }
 
-    /// Has a node send only these keys, such as those for which it has been given all inputs. Call
-    /// this before the model is first settled.
+    /// Has a node send only these keys from now on, such as those for which it has been given all
+    /// inputs. Call this before any checkpoint.
     pub fn limit_sends(&mut self, node: NodeId, keys: Arc<KeySet>) {
-        if let Some(state) = self.nodes.get_mut(node.index()) {
-            state.sends = Some(keys);
+        let Some(state) = self.nodes.get_mut(node.index()) else { return };
+        state.sends = Some(keys);
+        if !state.is_stale {
+            self.sends_of(node).into_iter().for_each(|sent| self.set(node, sent, true));
         }
     }
 
@@ -185,11 +205,8 @@ impl<'p> Model<'p> {
         }
         let mut keys = Vec::from_iter(state.pins.keys().filter(|it| it.peer() == sender).cloned());
         self.record(Undo::Session { receiver, sender, was_up: !is_up });
-        for space in self.slice.worked_out().filter(|space| space % 2 == 1) {
-            let sent =
-                self.tables.starting_with(sender, &[space]).inspect(|_| self.tables.spend(1));
-            keys.extend(sent.filter(|it| it.peer() == receiver).map(|it| it.mirrored(sender)));
-        }
+        let sends = self.sends_of(sender).into_iter().filter(|it| it.peer() == receiver);
+        keys.extend(sends.map(|it| it.mirrored(sender)));
         keys.into_iter().for_each(|key| self.redeliver(receiver, key.key_only()));
     }
 
@@ -298,6 +315,12 @@ impl<'p> Model<'p> {
             && names.validate(tuple, is_whole).is_ok()
     }
 
+    fn sends_of(&self, node: NodeId) -> Vec<Tuple> {
+        let spaces = self.slice.worked_out().filter(|space| space % 2 == 1);
+        let sends = spaces.flat_map(|space| self.tables.starting_with(node, &[space]));
+        sends.inspect(|_| self.tables.spend(1)).cloned().collect()
+    }
+
     fn redeliver(&mut self, node: NodeId, key: Tuple) {
         match self.get(key.peer(), key.mirrored(node).key()) {
             Some(sent) => self.deliver(node, sent.mirrored(key.peer()), true),
@@ -309,6 +332,15 @@ impl<'p> Model<'p> {
         if let Some(journal) = &mut self.journal {
             journal.push(undo);
         }
+    }
+}
+
+impl Settled {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let tables = self.rows.iter().flat_map(|it| it.iter());
+        let rows = tables.map(|it| it.len().next_multiple_of(8)).sum::<usize>();
+        2 * rows * size_of::<Tuple>() + self.nodes.len() * size_of::<Node>()
     }
 }
 

@@ -5,12 +5,13 @@
 //! value, and what rested on a lost one is gone before any node can fall back on it.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use inquest_roster::NodeId;
 use inquest_roster::short::{order, same};
 
 use super::tables::At;
-use super::{Model, Pin, Undo, Unsettled};
+use super::{KeySet, Model, Pin, Undo, Unsettled};
 use crate::rule::Role;
 use crate::solve::Solver;
 use crate::{Table, Tuple};
@@ -70,9 +71,9 @@ impl Model<'_> {
     /// Makes a key of the slice have `tuple`, or nothing.
     pub(super) fn set(&mut self, node: NodeId, tuple: Tuple, is_present: bool) {
         let state = &self.nodes[node.index()];
-        if tuple.is_outgoing() && state.sends.as_ref().is_some_and(|it| !it.contains(tuple.key())) {
-            return;
-        } else if tuple.is_outgoing() || state.is_stale || state.version.is_none() {
+        let may_send = |keys: &Arc<KeySet>| !tuple.is_outgoing() || keys.contains(tuple.key());
+        let is_present = is_present && state.sends.as_ref().is_none_or(may_send);
+        if tuple.is_outgoing() || state.is_stale || state.version.is_none() {
             let before = self.tables.set(node, tuple.clone(), is_present);
             if before.as_ref() != is_present.then_some(&tuple) {
                 self.note(node, &tuple, before);

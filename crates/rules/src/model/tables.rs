@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, btree_set};
+use std::sync::Arc;
 
 use inquest_roster::NodeId;
-use inquest_roster::short::{order, same};
+use inquest_roster::short::{copy, order, same};
 
 use super::Slice;
 use crate::Tuple;
@@ -13,12 +14,14 @@ use crate::expr::Env;
 use crate::plan::Probe;
 use crate::solve::{Row, Rows, Source};
 
+/// By the place of a space. Clones of a model share it until one of them writes.
+pub(super) type NodeRows = Arc<[BTreeSet<ByKey>]>;
+
 #[derive(Clone)]
 pub(super) struct Tables {
-    /// By node, and then by the place of a space. Place 0 stays empty, for spaces outside the slice.
-    rows: Vec<BTreeSet<ByKey>>,
+    pub nodes: Vec<NodeRows>,
+    /// By space. Place 0 stays empty, for spaces outside the slice.
     places: [u8; 256],
-    width: usize,
     /// How many more lookups and rows may be read. At zero, the rules are given no more rows.
     pub work_left: Cell<u64>,
 }
@@ -37,8 +40,9 @@ enum Found<'a> {
     From(btree_set::Range<'a, ByKey>, ByKey),
 }
 
+/// With the first bytes of its key after the space, which mostly decide the order.
 #[derive(Clone)]
-struct ByKey(Tuple);
+pub(super) struct ByKey(Tuple, u64);
 
 impl Tables {
     pub fn new(slice: &Slice, nodes: usize) -> Self {
@@ -47,15 +51,14 @@ impl Tables {
             last += 1;
             places[usize::from(space)] = last;
         }
-        let width = usize::from(last) + 1;
-        let rows = std::iter::repeat_with(BTreeSet::new).take(nodes * width).collect();
-        Self { rows, places, width, work_left: Cell::new(0) }
+        let empty = NodeRows::from(vec![BTreeSet::new(); usize::from(last) + 1]);
+        Self { nodes: vec![empty; nodes], places, work_left: Cell::new(0) }
     }
 
     #[inline]
     pub fn get(&self, node: NodeId, key: &[u8]) -> Option<&Tuple> {
-        let rows = self.rows.get(self.place(node, *key.first()?))?;
-        rows.get(&ByKey(Tuple::new(key, &[]))).map(|row| &row.0)
+        let rows = self.rows(node, *key.first()?).filter(|rows| !rows.is_empty())?;
+        rows.get(&ByKey::new(Tuple::new(key, &[]))).map(|row| &row.0)
     }
 
     /// The tuples whose keys start with `prefix`, which has at least the space.
@@ -64,21 +67,22 @@ impl Tables {
         node: NodeId,
         prefix: &[u8],
     ) -> impl Iterator<Item = &'a Tuple> + use<'a> {
-        let rows = prefix.first().and_then(|&space| self.rows.get(self.place(node, space)));
-        let first = ByKey(Tuple::new(prefix, &[]));
+        let rows = prefix.first().and_then(|&space| self.rows(node, space));
+        let first = ByKey::new(Tuple::new(prefix, &[]));
         rows.map(|rows| Found::From(rows.range(&first..), first)).into_iter().flatten()
     }
 
     #[inline]
     pub fn is_empty(&self, node: NodeId, space: u8) -> bool {
-        self.rows[self.place(node, space)].is_empty()
+        self.rows(node, space).is_none_or(BTreeSet::is_empty)
     }
 
     /// For a node and a key that the model has. Returns what stood there.
     #[inline]
     pub fn set(&mut self, node: NodeId, tuple: Tuple, is_present: bool) -> Option<Tuple> {
-        let place = self.place(node, tuple.space());
-        let (rows, row) = (&mut self.rows[place], ByKey(tuple));
+        let place = usize::from(self.places[usize::from(tuple.space())]);
+        let (rows, row) =
+            (&mut Arc::make_mut(&mut self.nodes[node.index()])[place], ByKey::new(tuple));
         if is_present { rows.replace(row) } else { rows.take(&row) }.map(|row| row.0)
     }
 
@@ -88,8 +92,8 @@ impl Tables {
     }
 
     #[inline]
-    fn place(&self, node: NodeId, space: u8) -> usize {
-        node.index() * self.width + usize::from(self.places[usize::from(space)])
+    fn rows(&self, node: NodeId, space: u8) -> Option<&BTreeSet<ByKey>> {
+        self.nodes.get(node.index())?.get(usize::from(self.places[usize::from(space)]))
     }
 }
 
@@ -102,19 +106,18 @@ impl Source for At<'_> {
     #[inline]
     fn rows(&self, probe: &Probe, env: &Env) -> Listed<'_> {
         let Self(tables, node) = *self;
-        let rows = &tables.rows[tables.place(node, probe.atom.space)];
-        let found = if rows.is_empty() {
-            Found::One(None)
-        } else {
+        let rows = tables.rows(node, probe.atom.space).filter(|rows| !rows.is_empty());
+        let found = rows.map_or(Found::One(None), |rows| {
             let leading = ((1 << probe.given.trailing_ones()) - 1) & probe.atom.key_mask();
-            let mut first = ByKey(Tuple::EMPTY);
-            probe.atom.project(leading, env, first.0.bytes_mut());
-            first.0.end_key();
+            let mut first = Tuple::EMPTY;
+            probe.atom.project(leading, env, first.bytes_mut());
+            first.end_key();
+            let first = ByKey::new(first);
             match leading == probe.atom.key_mask() {
                 true => Found::One(rows.get(&first).map(|row| &row.0)),
                 false => Found::From(rows.range(&first..), first),
             }
-        };
+        });
         Listed { rows: found, work_left: &tables.work_left }
     }
 }
@@ -134,17 +137,27 @@ impl<'a> Iterator for Found<'a> {
     fn next(&mut self) -> Option<&'a Tuple> {
         match self {
             Self::One(row) => row.take(),
-            Self::From(rows, ByKey(first)) => rows.next().map(|row| &row.0).filter(|row| {
+            Self::From(rows, ByKey(first, _)) => rows.next().map(|row| &row.0).filter(|row| {
                 row.key().get(..first.key().len()).is_some_and(|start| same(start, first.key()))
             }),
         }
     }
 }
 
-impl Ord for ByKey {
+impl ByKey {
     #[inline]
+    fn new(tuple: Tuple) -> Self {
+        let columns = tuple.key().get(1..).unwrap_or_default();
+        let mut word = [0; 8];
+        copy(&mut word, &columns[..columns.len().min(8)]);
+        Self(tuple, u64::from_be_bytes(word))
+    }
+}
+
+impl Ord for ByKey {
+    #[inline(always)]
     fn cmp(&self, other: &Self) -> Ordering {
-        order(self.0.key(), other.0.key())
+        self.1.cmp(&other.1).then_with(|| order(self.0.key(), other.0.key()))
     }
 }
 

@@ -309,6 +309,21 @@ fn pins_resets_and_stopped_nodes_decide_what_is_believed() {
 }
 
 #[test]
+fn a_resumed_model_leaves_the_saved_state_as_it_was() {
+    let routers = Routers::line(3);
+    let mut model = routers.model(&routers.link_tuples());
+    settle(&mut model);
+    let saved = model.save();
+    let resume =
+        || Model::resume(Slice::new(&[&routers.program], &model.slice().messages()), &saved);
+    let mut resumed = resume();
+    resumed.limit_sends(NodeId(1), Default::default());
+    settle(&mut resumed);
+    assert_eq!(routers.costs(&resumed), [Some(0), Some(1), None]);
+    assert_eq!([routers.costs(&model), routers.costs(&resume())], [[0, 1, 2].map(Some); 2]);
+}
+
+#[test]
 fn rules_that_never_settle_run_out_of_work() {
     let mut network = Network::new(
         "input peer(peer: node). message on(peer: node).
@@ -373,8 +388,11 @@ fn measure_one_prefix_on_2400_nodes() {
         lap("4 withdraw");
         model.roll_back(checkpoint);
         lap("5 roll that back");
+        let slice = Slice::new(&[&routers.program], &model.slice().messages());
+        drop(Model::resume(slice, &model.save()));
+        lap("6 save and resume");
         drop(model);
-        lap("6 free");
+        lap("7 free");
     }
     for (name, mut times) in times {
         times.sort();

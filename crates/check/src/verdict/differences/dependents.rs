@@ -58,9 +58,40 @@ impl Graph<'_> {
         }
     }
 
+    /// Whether a chain of triggers leads from the root to a vertex, or no trial covers its time.
+    pub fn is_set_off_by_root(&self, at: usize) -> bool {
+        let time = |at| self.step_at(at).map(|it| it.record.time);
+        let Some(root) = self.root else { return true };
+        let triggers = std::iter::successors(Some(at), |&it| self.vertices[it].trigger);
+        time(at) > time(root).map(|it| it.plus_ms(QUIET_MS))
+            || triggers.take(self.vertices.len()).contains(&root)
+    }
+
+    /// The effects that only trials can tell.
+    pub fn add_dependents(&mut self) {
+        self.add_dependents_in_turn();
+        if self.wanted.is_empty() {
+            self.add_removals();
+        }
+    }
+
+    /// Adds those that have waited, unless they would have come anyway.
+    fn add_removals(&mut self) {
+        while !self.trails.removals.is_empty() {
+            let known = self.vertices.len();
+            for (at, removal) in std::mem::take(&mut self.trails.removals) {
+                let place = (self.vertices[at].id.node(), removal);
+                if !self.trails.inevitable.contains(&place) || self.is_set_off_by_root(at) {
+                    self.add_effect(at, removal);
+                }
+            }
+            self.expand_from(known);
+        }
+    }
+
     /// The changes of the quiet time around the root whose keys would have other values without it,
     /// at the end of that time or while they stood.
-    pub fn add_dependents(&mut self) -> Option<()> {
+    fn add_dependents_in_turn(&mut self) -> Option<()> {
         let (root, scope) = (self.root?, self.question.scope);
         let record = &self.step_at(root)?.record;
         let is_given = matches!(record.entry.event()?.cause, Cause::Input | Cause::Choice { .. });
@@ -105,6 +136,7 @@ impl Graph<'_> {
         let Found { dependents, passing, inevitable } =
             found.map_err(|_| self.could_not_rerun()).ok()??;
         self.trails.inevitable.extend(inevitable);
+        self.add_removals();
         // An unread sender's messages stayed as they came, which can make up a difference.
         let is_settled = !self.gaps.iter().any(|gap| gap.retry());
         for (place, above) in dependents {
@@ -116,7 +148,7 @@ impl Graph<'_> {
             }
             self.expand_from(known);
         }
-        self.trails.inevitable.clear();
+        self.add_removals();
         Some(passing)
     }
 

@@ -2,11 +2,12 @@
 //!
 //! Inputs and choices are a node's own word, so a liar gains nothing here that it could not gain by
 //! really giving them. Where a change anywhere can matter, they come from the whole fleet's notes.
-//! Otherwise they come from the logs of the nodes upstream. `links` says who could be heard, and
-//! `fit` makes a model agree with what the logs have.
+//! Otherwise they come from the logs of the nodes upstream. `settled` runs the notes, `links` says
+//! who could be heard, and `fit` makes a model agree with what the logs have.
 
 mod fit;
 mod links;
+mod settled;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,8 +18,10 @@ use inquest_roster::NodeId;
 use inquest_rules::{KeySet, Pattern, Program, Slice, TableId};
 use itertools::Itertools;
 
+use self::fit::Pinned;
 use self::links::Link;
 pub(super) use self::links::Upholder;
+use super::trial::MAX_CHANGES;
 use crate::notes::{FleetNotes, NotesQuery, Unknown};
 use crate::queries::{Course, Finding, Loss, Period, TrailFinding, Upgrades};
 use crate::verdict::gaps::GapReason;
@@ -67,6 +70,8 @@ pub(super) struct Past<'w> {
     links: BTreeMap<(NodeId, NodeId), Link<'w>>,
     /// The logs that it has asked for, each with what first kept it from being read.
     logs: BTreeMap<NodeId, Option<Lack>>,
+    /// The models that were last pinned to the logs, to go on from.
+    pinned: Option<Pinned<'w>>,
     layered: HashMap<TableId, bool>,
     /// Sentences for the searches that stopped early.
     pub limits: BTreeSet<String>,
@@ -103,6 +108,7 @@ impl<'w> Past<'w> {
             read,
             links,
             logs,
+            pinned: None,
             layered,
             limits,
         }
@@ -187,6 +193,11 @@ impl<'w> Past<'w> {
                 named.extend(tuples.flatten().flat_map(|tuple| graph.nodes_in(tuple)));
             }
             if !is_belief {
+                let changed = last.values().filter(|it| it.last() != it.first.as_ref()).count();
+                // No more need be read to tell that they are too many.
+                if changed > MAX_CHANGES && !graph.forward {
+                    return Err(Unfit::TooLarge);
+                }
                 self.given.insert(source, last);
             } else if self.heard.insert(source.clone(), [first, last]).is_none() {
                 beliefs.push(source.1);
@@ -330,6 +341,7 @@ impl<'w> Past<'w> {
             if !self.programs.iter().any(|&known| std::ptr::eq(known, program)) {
                 self.programs.push(program);
                 self.layered.clear();
+                self.pinned = None;
             }
         }
         self.upgrades.insert(node, upgrades);

@@ -12,8 +12,8 @@ use super::past::Unfit;
 use super::search::Place;
 
 /// The outcome of a trial that took more work than this is kept, for others to set out from.
-const HEAVY_WORK: u64 = 1 << 16;
-const MAX_BASES: usize = 4;
+const HEAVY_WORK: u64 = 1 << 13;
+const MAX_BASES: usize = 8;
 /// Among how many of the last changes those are sought that a late message had not brought yet.
 const MAX_LATE: usize = 256;
 
@@ -189,6 +189,11 @@ impl<'w> Script<'w> {
         self.tracks.push(Track { node, first, turns, weight: 1 });
     }
 
+    /// Says that a change to what was last added is likely to take much work.
+    pub fn expect_heavy(&mut self) {
+        self.tracks.last_mut().into_iter().for_each(|track| track.weight = HEAVY_WORK);
+    }
+
     pub fn add_to(&mut self, group: Group, node: NodeId, first: Edit<'w>, last: Edit<'w>) {
         let (origin, mut turns) = (Origin::Group(group), Vec::new());
         if !first.is_like(&last) {
@@ -238,9 +243,9 @@ impl<'w> Track<'w> {
 }
 
 impl<'w> Trials<'w> {
-    /// `model` has all that is not in `script`, and has left so much of the budget.
+    /// `models` are those of both ends, which have left so much of the budget.
     pub fn new(
-        model: Model<'w>,
+        [first, last]: [Model<'w>; 2],
         script: Script<'w>,
         start: End,
         untaken: Vec<Untaken>,
@@ -250,13 +255,21 @@ impl<'w> Trials<'w> {
         let mut trials =
             Self { script, bases, untaken, late, late_sends, work_left, budget, reported: budget };
         if trials.untaken.iter().any(Untaken::may_be_late) {
-            trials.find_late(model.clone())?;
+            trials.find_late(last.clone())?;
         }
         let late: BTreeSet<_> = trials.late.values().flatten().collect();
         for (_, it) in trials.untaken.iter().enumerate().filter(|(at, _)| !late.contains(at)) {
             it.add_pins(&mut trials.script);
         }
-        trials.set_out(model, start)?;
+        let mut ends = [(first, End::First), (last, End::Last)];
+        ends.rotate_left(start as usize);
+        trials.bases.clear();
+        // Where all trials are cheap they set out from one state, so that their order cannot matter.
+        for (model, end) in
+            ends.into_iter().take(if budget - work_left > HEAVY_WORK { 2 } else { 1 })
+        {
+            trials.set_out(model, end)?;
+        }
         Ok(trials)
     }
 
@@ -374,7 +387,7 @@ impl<'w> Trials<'w> {
         model.settle(&mut self.work_left).map_err(|_| Unfit::TooLarge)?;
         let mut undone = self.none();
         undone.set_range(.., start == End::First);
-        self.bases = vec![Base::new(undone, model)];
+        self.bases.push(Base::new(undone, model));
         self.late_sends.clear();
         Ok(())
     }

@@ -19,6 +19,8 @@ use crate::verdict::graph::Graph;
 /// How many turns of one key are weighed from before the focus, if it has another value at the end.
 const MAX_EARLY_TURNS: usize = 8;
 
+const ENDS: [End; 2] = [End::First, End::Last];
+
 /// A key of some node.
 type At = (NodeId, Tuple);
 /// By receiver and sender, those that were down at some time.
@@ -32,6 +34,9 @@ struct Session {
     /// The last reset of the period.
     reset: Option<(Position, Time)>,
 }
+
+/// At both ends, with the keys of their pins.
+pub(super) struct Pinned<'w>([Model<'w>; 2], Vec<At>);
 
 /// One belief at both ends of the period.
 #[derive(Default)]
@@ -47,7 +52,10 @@ impl<'w> Past<'w> {
     /// The changes of the period, as far as it has read them. Inputs that stood throughout are left
     /// for [`Self::trials`].
     fn script(&self, graph: &Graph<'w>, sessions: &Sessions) -> Script<'w> {
-        let mut script = Script::default();
+        let (mut script, slice) = (Script::default(), self.slice());
+        // An input that is there for the asked key alone is the likeliest to change it everywhere.
+        let whole = slice.given().into_iter().filter(|keys| keys.prefix().len() == 1);
+        let whole = whole.map(|keys| keys.table()).collect_vec();
         for ((node, key), (first, turns)) in self.changed_keys() {
             let table = graph.cluster.latest_program().table(key.table());
             let is_choice = table.is_some_and(|it| it.kind == Kind::Choice);
@@ -59,6 +67,9 @@ impl<'w> Past<'w> {
                 let turns = turns.into_iter().skip(left_out);
                 let turns = turns.map(|(position, time, tuple)| (position, time, edit(tuple)));
                 script.add(node, edit(first), turns, is_choice);
+                if !whole.contains(&key.table()) {
+                    script.expect_heavy();
+                }
             }
         }
         for (&(receiver, sender), &session) in sessions {
@@ -74,7 +85,6 @@ impl<'w> Past<'w> {
                 _ => {}
             }
         }
-        let slice = (!self.upgrades.is_empty()).then(|| self.slice());
         for (&node, upgrades) in &self.upgrades {
             let program = |version| graph.cluster.program(version).map(|it| &**it);
             let Some(first) = program(upgrades.first) else { continue };
@@ -82,7 +92,7 @@ impl<'w> Past<'w> {
             let later = upgrades.later.iter().filter_map(|it| {
                 let (program, position) = (program(it.version)?, it.position?);
                 let old = std::mem::replace(&mut in_force, program);
-                let differs = slice.as_ref().is_some_and(|it| it.differs_between(old, program));
+                let differs = slice.differs_between(old, program);
                 differs.then_some((position, it.time, Edit::Rules(program)))
             });
             script.add(node, Edit::Rules(first), later, false);
@@ -92,7 +102,7 @@ impl<'w> Past<'w> {
 
     /// `start` is the end of the period from which each trial sets out. That matters only if a loop
     /// can keep itself going.
-    pub fn trials(&self, graph: &mut Graph<'w>, start: End) -> Result<Trials<'w>, Unfit> {
+    pub fn trials(&mut self, graph: &mut Graph<'w>, start: End) -> Result<Trials<'w>, Unfit> {
         let (sessions, budget) = (self.sessions(), graph.verifier.max_tried as u64);
         let (mut script, mut work) = (self.script(graph, &sessions), budget);
         let mut beliefs = BTreeMap::<At, Belief>::new();
@@ -112,55 +122,41 @@ impl<'w> Past<'w> {
                 beliefs.insert((*node, key), belief);
             }
         }
-        let blank = self.unchanging(graph);
-        let mut models = Vec::new();
-        if !self.heard.is_empty() {
-            for end in [End::First, End::Last] {
-                let mut model = blank.clone();
-                script.set_up(&mut model, end);
-                self.pin_to_logs(&mut model, &mut beliefs, end, &mut work)?;
-                models.push(model);
+        let Pinned(mut models, pins) = match self.pinned.take().filter(|_| start == End::Last) {
+            Some(pinned) => pinned,
+            None if self.has_notes() => {
+                Pinned(self.settled_ends(graph, &script, start, &mut work)?, Vec::new())
             }
+            None => Pinned(ENDS.map(|_| self.as_read(graph)), Vec::new()),
+        };
+        let (silent, nothing) = (self.silent(graph), Arc::default());
+        for (model, end) in models.iter_mut().zip(ENDS) {
+            silent.iter().for_each(|&node| model.limit_sends(node, Arc::clone(&nothing)));
+            pins.iter().for_each(|(node, key)| model.pin(*node, key, None));
+            script.set_up(model, end);
+            self.pin_to_logs(model, &mut beliefs, end, &mut work)?;
         }
+        let pinned = || Pinned(models.clone(), beliefs.keys().cloned().collect());
+        self.pinned = self.has_notes().then(pinned);
         for ((node, key), belief) in &mut beliefs {
             let send = key.mirrored(*node);
             for (sent, model) in belief.sent.iter_mut().zip(&models) {
                 *sent = model.get(key.peer(), send.key()).map(|it| it.mirrored(key.peer()));
             }
         }
-        let mut model = models.into_iter().nth(start as usize).unwrap_or(blank);
         let mut untaken = Vec::new();
         for ((node, key), belief) in beliefs {
-            model.pin(node, &key, None);
+            models.iter_mut().for_each(|model| model.pin(node, &key, None));
             let is_down = sessions.get(&(node, key.peer())).is_some_and(|it| !it.is_up);
             untaken.extend(self.account_for(graph, &mut script, (node, key), belief, is_down));
         }
-        Trials::new(model, script, start, untaken, (work, budget))
+        Trials::new(models, script, start, untaken, (work, budget))
     }
 
-    /// A model that has all which is the same throughout the period.
-    fn unchanging(&self, graph: &mut Graph<'w>) -> Model<'w> {
-        let nodes = graph.cluster.roster().nodes.len();
+    /// A model with the inputs at the start, in which a node sends only what they are enough for.
+    fn as_read(&self, graph: &Graph<'w>) -> Model<'w> {
+        let (nodes, nothing) = (graph.cluster.roster().nodes.len(), Arc::default());
         let mut model = Model::new(self.slice(), nodes);
-        for noted in self.notes.iter().flat_map(|notes| &notes.earlier) {
-            if let Note::Input { tuple, present: true, .. } = &noted.what {
-                model.give(noted.node, tuple);
-            }
-        }
-        let nothing = Arc::default();
-        if self.has_notes() {
-            // What a node sent that is out, or cannot be read, is known only from its peers.
-            let unread = self.logs.iter().filter(|(_, lack)| lack.is_some()).map(|(&node, _)| node);
-            let unfollowed = self.links.iter().filter(|(_, link)| !link.is_followed);
-            let unfollowed = unfollowed.filter(|(_, link)| link.reset.is_some());
-            let unfollowed = unfollowed.map(|(&(_, sender), _)| sender);
-            let mut silent = unfollowed.filter(|&it| self.is_unknown(graph, it)).collect_vec();
-            silent.extend(self.unknown.keys().filter(|&&node| {
-                graph.is_out(node) && graph.sealed_until(node) < Some(self.period.since)
-            }));
-            unread.chain(silent).for_each(|node| model.limit_sends(node, Arc::clone(&nothing)));
-            return model;
-        }
         for node in (0..=u16::MAX).take(nodes).map(NodeId) {
             model.limit_sends(node, self.read.get(&node).unwrap_or(&nothing).clone());
         }
@@ -168,6 +164,18 @@ impl<'w> Past<'w> {
             courses.values().flat_map(|it| &it.first).for_each(|it| model.give(*node, it));
         }
         model
+    }
+
+    /// The nodes that are out, or cannot be read. What they sent is known only from their peers.
+    fn silent(&self, graph: &mut Graph<'w>) -> Vec<NodeId> {
+        let unread = self.logs.iter().filter(|(_, lack)| lack.is_some() && self.has_notes());
+        let unfollowed = self.links.iter().filter(|(_, it)| !it.is_followed && it.reset.is_some());
+        let unfollowed = unfollowed.map(|(&(_, sender), _)| sender);
+        let mut silent = unfollowed.filter(|it| self.unknown.contains_key(it)).collect_vec();
+        silent.extend(unread.map(|(node, _)| node).chain(self.unknown.keys().filter(|&&node| {
+            graph.is_out(node) && graph.sealed_until(node) < Some(self.period.since)
+        })));
+        silent
     }
 
     /// The inputs and choices that changed, each with its first value.
