@@ -1,7 +1,7 @@
 //! The edges of a vertex that is a record: back to its causes, or on to its effects.
 
 use inquest_log::{Message, Unread};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
 
 use super::gaps::GapReason;
 use super::graph::{Body, Graph, Id, Trust};

@@ -182,6 +182,29 @@ fn a_dead_node_beyond_what_changed_leaves_no_gap() {
     assert!(why.vertices.iter().any(|it| it.id == change));
 }
 
+/// `r-3` gives and drops a dearer origin while it is not being sealed.
+#[test]
+fn an_unsealed_node_is_a_gap_only_if_what_it_sent_could_have_mattered() {
+    for is_fallback in [false, true] {
+        let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 9)]);
+        stage.nodes[3].is_dead = true;
+        stage.wait(7);
+        let origin = if is_fallback { ORIGIN } else { "originate(11.0.0.0/8)" };
+        stage.put(3, origin);
+        stage.wait(7);
+        stage.retract(3, origin);
+        stage.wait(1);
+        let cause = format!("r-0@{}", stage.retract(0, ORIGIN));
+        stage.wait(1);
+        let why = burst(&stage, 0, ROUTE);
+        let gaps = Vec::from_iter(why.missing.iter().map(|gap| &*gap.node));
+        assert!(
+            why.root_causes == [cause] && gaps == ["r-3"][..usize::from(is_fallback)],
+            "{why:#?}"
+        );
+    }
+}
+
 #[test]
 fn a_large_fleet_has_no_limit() {
     let links: Vec<_> = (1..200).map(|node| ((node - 1) / 4, node, 1)).collect();

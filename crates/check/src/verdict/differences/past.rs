@@ -141,6 +141,7 @@ impl<'w> Past<'w> {
         let notes: Option<Vec<_>> = notes.collect_vec().into_iter().collect();
         self.notes = notes.filter(|_| graph.wanted.is_empty()).ok_or(Unfit::Unread)?;
         self.unknown = self.notes.iter().flat_map(|it| it.unknown.iter().copied()).collect();
+        self.hear_unsealed(graph);
         Ok(self.has_notes())
     }
 
@@ -178,16 +179,11 @@ impl<'w> Past<'w> {
             if !is_belief && self.has_notes() && !self.is_layered(keys) {
                 continue;
             }
-            // All that lies between the ends of a hunt is left unread.
-            let Period { since, until } = self.period;
-            let ends = [since, until].map(|time| match is_named_by {
-                true => self.courses(graph, &source),
-                false => self.courses_in(graph, &source, Period { since: time, until: time }),
-            });
-            let [Ok(first), Ok(last)] = ends else {
-                lack = ends[0].and(ends[1]).map(drop);
-                continue;
+            let ends = match is_named_by {
+                true => self.courses(graph, &source).map(|courses| [courses; 2]),
+                false => self.ends(graph, &source),
             };
+            let Ok([first, last]) = ends.inspect_err(|&unfit| lack = Err(unfit)) else { continue };
             for course in last.values().filter(|_| is_named_by) {
                 let tuples = course.turns.iter().map(|turn| &turn.tuple).chain([&course.first]);
                 named.extend(tuples.flatten().flat_map(|tuple| graph.nodes_in(tuple)));
@@ -243,6 +239,13 @@ impl<'w> Past<'w> {
 
     pub fn courses(&mut self, graph: &mut Graph<'w>, keys: &Keys) -> Result<&'w Courses, Unfit> {
         self.courses_in(graph, keys, self.period)
+    }
+
+    /// What stood at both ends of the period. A hunt between them is left unread.
+    fn ends(&mut self, graph: &mut Graph<'w>, keys: &Keys) -> Result<[&'w Courses; 2], Unfit> {
+        let [first, last] = [self.period.since, self.period.until]
+            .map(|time| self.courses_in(graph, keys, Period { since: time, until: time }));
+        Ok([first?, last?])
     }
 
     fn courses_in(

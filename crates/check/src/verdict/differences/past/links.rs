@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::{Keys, Past, Unfit};
 use crate::TrailQuery;
-use crate::notes::{Note, Unknown};
+use crate::notes::{FleetNotes, Note, Noted, Unknown};
 use crate::queries::{Period, TrailFinding, is_exclusion};
 use crate::verdict::graph::Graph;
 
@@ -87,19 +87,56 @@ impl<'w> Past<'w> {
             Some(&Unknown::Unsealed { end }) => end < self.period.since,
             _ => graph.seal.row(peer).is_none(),
         };
-        let mut neighbours = Vec::new();
-        for notes in &self.notes {
-            let first = notes.earlier.partition_point(|it| it.node < self.node);
-            let earlier = notes.earlier[first..].iter().take_while(|it| it.node == self.node);
-            for noted in earlier.chain(notes.changes.iter().filter(|it| it.node == self.node)) {
-                if let Note::Input { tuple, present: true, .. } = &noted.what {
-                    neighbours.extend(graph.nodes_in(tuple).into_iter().filter(is_unsealed));
-                }
-            }
-        }
+        let neighbours =
+            self.named_by(graph, self.node).into_iter().filter(is_unsealed).collect_vec();
         let messages = if neighbours.is_empty() { Vec::new() } else { self.slice().messages() };
         let from = |peer| messages.iter().map(move |keys| (self.node, keys.with_peer(peer)));
         neighbours.into_iter().flat_map(from).collect()
+    }
+
+    /// Reads from their peers' logs what the nodes sent whose own logs end before the period.
+    pub(super) fn hear_unsealed(&mut self, graph: &mut Graph<'w>) {
+        let since = self.period.since;
+        let is_unsealed = |it: &Unknown| matches!(*it, Unknown::Unsealed { end } if end < since);
+        let senders =
+            self.unknown.iter().filter(|it| is_unsealed(it.1)).map(|it| *it.0).collect_vec();
+        let messages = if senders.is_empty() { Vec::new() } else { self.slice().messages() };
+        for sender in senders {
+            for peer in self.named_by(graph, sender) {
+                let is_down = self.noted_by(peer).rfind(|it| {
+                    matches!(it.what, Note::Reset { peer, .. } | Note::Opened { peer } if peer == sender)
+                });
+                let is_down = is_down
+                    .is_some_and(|it| it.time <= since && matches!(it.what, Note::Reset { .. }));
+                if is_down || self.is_unknown(graph, peer) || graph.is_out(sender) {
+                    continue;
+                }
+                for keys in messages.iter().map(|it| (peer, it.with_peer(sender))) {
+                    if let Ok(ends) = self.ends(graph, &keys) {
+                        self.heard.insert(keys, ends);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The nodes in a node's inputs.
+    fn named_by(&self, graph: &Graph, node: NodeId) -> Vec<NodeId> {
+        let named = self.noted_by(node).flat_map(|noted| match &noted.what {
+            Note::Input { tuple, present: true, .. } => graph.nodes_in(tuple),
+            _ => Vec::new(),
+        });
+        named.sorted().dedup().collect()
+    }
+
+    fn noted_by(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Noted> {
+        self.notes.iter().map(|it| &**it).flat_map(
+            move |FleetNotes { earlier, changes, .. }: &FleetNotes| {
+                let [first, end] = [node.0.into(), u32::from(node.0) + 1]
+                    .map(|bound| earlier.partition_point(|it| u32::from(it.node.0) < bound));
+                earlier[first..end].iter().chain(changes.iter().filter(move |it| it.node == node))
+            },
+        )
     }
 
     /// Whether a node's log ends before the period, so that it can have had no part in it.
