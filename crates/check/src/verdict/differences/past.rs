@@ -122,12 +122,7 @@ impl<'w> Past<'w> {
         {
             return Ok(false);
         }
-        let programs =
-            (0..=graph.cluster.roster().version).filter_map(|it| graph.cluster.program(it));
-        let mut programs = programs.dedup_by(|one, next| Arc::ptr_eq(one, next));
-        if programs.any(|it| slice.differs_between(self.programs[0], it)) {
-            graph.seal.rows().for_each(|row| self.peek_at_upgrades(graph, row.head.signer));
-        }
+        self.find_other_rules(graph, &slice);
         let (Period { since: from, until: to }, since) =
             (self.period, graph.question.scope.cutoff());
         // Whole tables, such as the links, are the same for many questions.
@@ -321,12 +316,28 @@ impl<'w> Past<'w> {
         Slice::new(&self.programs, &self.asked)
     }
 
-    /// A node that cannot say is taken to be under the asked node's rules.
-    fn peek_at_upgrades(&mut self, graph: &mut Graph<'w>, node: NodeId) {
-        let task = Task::Query(TrailQuery::Upgrades(self.period).into());
-        if let Some(Ok(Finding::Trail(found))) = graph.find(node, &task) {
-            self.note_upgrades(graph, node, found);
+    /// Asks the nodes that may have been under other rules than the asked one. A node that cannot say is
+    /// taken not to have been.
+    fn find_other_rules(&mut self, graph: &mut Graph<'w>, slice: &Slice) -> Option<()> {
+        let (cluster, own) = (graph.cluster, self.programs[0]);
+        let programs = (0..).map_while(|version| cluster.program(version));
+        let differs =
+            programs.map(|it| !std::ptr::eq(&**it, own) && slice.differs_between(own, it));
+        let differs = Some(differs.collect_vec()).filter(|differs| differs.contains(&true))?;
+        let [first, last] = [self.period.since, self.period.until].map(|it| graph.chains_at(it));
+        let (first, last) = first.zip(last)?;
+        for node in graph.seal.rows().map(|row| row.head.signer) {
+            let versions = first.roster_version(node).zip(last.roster_version(node));
+            let differs =
+                versions.and_then(|(first, last)| differs.get(first as usize..=last as usize));
+            let task = Task::Query(TrailQuery::Upgrades(self.period).into());
+            if differs.is_none_or(|it| it.contains(&true))
+                && let Some(Ok(Finding::Trail(found))) = graph.find(node, &task)
+            {
+                self.note_upgrades(graph, node, found);
+            }
         }
+        Some(())
     }
 
     /// Returns the programs that the node was under.
