@@ -4,6 +4,8 @@ use inquest_roster::{Incarnation, Position, Time};
 
 use crate::codec::put_body;
 use crate::directory::Directory;
+use crate::directory::recent::Unlisted;
+use crate::directory::topic::Listed;
 use crate::filing::unfiled;
 use crate::header::{Contents, Digest, Header, Supplement};
 use crate::history::{Peaks, Summary, peaks_of};
@@ -56,8 +58,8 @@ pub struct Packer {
     is_supplemented: bool,
     /// That of the last block with records.
     directory: Option<Directory>,
-    unlisted: Option<bool>,
     notes: notes::Writer,
+    unlisted: Vec<(Listed, Unlisted)>,
 }
 
 /// By [`PageWriter::load`]. After a restart they are estimates, on the high side.
@@ -192,11 +194,13 @@ impl Packer {
         self.index.push(copy);
     }
 
-    /// Keeps the open block's keys out of directories, and with `lanes` its tables too. Only a liar
-    /// has a use for this.
+    /// Appends a record that its block's run has, and that directories pass over. Only a liar has a
+    /// use for this.
     #[doc(hidden)]
-    pub fn leave_unlisted(&mut self, lanes: bool) {
-        self.unlisted = Some(lanes);
+    pub fn push_unlisted(&mut self, record: &Record, how: Unlisted) {
+        self.push(record);
+        self.unlisted
+            .extend(record.entry.key().map(|(key, live)| (Listed::under(&key, live), how)));
     }
 
     /// Ends the open block, at the time of the last if that is later than `closed`.
@@ -246,8 +250,8 @@ impl Packer {
             retry_age: 0,
             is_supplemented: true,
             directory: None,
-            unlisted: None,
             notes: notes::Writer::new(),
+            unlisted: Vec::new(),
         }
     }
 
@@ -294,11 +298,16 @@ impl Packer {
 
     fn write_directory(&mut self, is_last: bool) {
         let previous = self.directory.take().filter(|_| self.index.origin < self.head.end);
-        self.unlisted.take().into_iter().for_each(|lanes| self.index.recent.forget_last(lanes));
+        let unlisted = std::mem::take(&mut self.unlisted);
+        let false_one = (!unlisted.is_empty()).then(|| self.index.recent.falsify(&unlisted));
         if self.is_supplemented {
             let limit = (self.out.load(0) + self.limit / DIRECTORY_SHARE).min(self.limit);
             let out = (&mut self.out, limit);
-            self.directory = Some(self.index.recent.write(previous.as_ref(), is_last, out));
+            self.directory = Some(false_one.as_ref().unwrap_or(&self.index.recent).write(
+                previous.as_ref(),
+                is_last,
+                out,
+            ));
         }
     }
 

@@ -16,6 +16,8 @@ use crate::tree::{Link, Separator, Top};
 use crate::{Entry, Packed, PageId, Record, run};
 
 const FANOUT: usize = 6;
+/// Each branch above the bundles is a read of its own for the node that serves it.
+const UPPER_FANOUT: usize = 12;
 /// A bundle is a subtree of this height. It takes no leaf that would bring it past these bytes.
 const BUNDLE_HEIGHT: u8 = 2;
 const FULL_BUNDLE_BYTES: usize = 64 << 10;
@@ -27,7 +29,7 @@ const FINE_COMMITMENTS: usize = 3;
 pub(crate) struct PageWriter {
     pub next: PageId,
     pub pages: Vec<Packed>,
-    /// Whether it writes for roster format 3: bundles by column, and fewer commitments in a chunk.
+    /// Whether it writes for roster format 3: bundles by column, finer chunks and wider tops.
     pub is_supplemented: bool,
 }
 
@@ -151,8 +153,9 @@ impl TreeWriter {
         let mut height = lower.unwrap_or(BUNDLE_HEIGHT);
         self.close(height, out);
         let mut level = take(&mut self.bundles);
+        let fanout = if out.is_supplemented { UPPER_FANOUT } else { FANOUT };
         while level.len() > 1 {
-            level = parents(&level, |children| {
+            level = parents(&level, fanout, |children| {
                 let (links, mut content) = (children.iter().map(|child| child.link), Vec::new());
                 out.page(branch::assemble(links, &branch::separators(children), &mut content))
             });
@@ -165,7 +168,7 @@ impl TreeWriter {
     fn close(&mut self, height: u8, out: &mut PageWriter) {
         let mut level = take(&mut self.leaves);
         for _ in 0..height {
-            level = parents(&level, |children| {
+            level = parents(&level, FANOUT, |children| {
                 self.open.push(children.len(), &branch::separators(children));
                 Link::default()
             });
@@ -178,8 +181,8 @@ impl TreeWriter {
 }
 
 /// Even branches keep proofs smaller than full ones and a remainder do.
-fn parents(level: &[Child], mut write: impl FnMut(&[Child]) -> Link) -> Vec<Child> {
-    let width = level.len().div_ceil(level.len().div_ceil(FANOUT).max(1)).max(1);
+fn parents(level: &[Child], fanout: usize, mut write: impl FnMut(&[Child]) -> Link) -> Vec<Child> {
+    let width = level.len().div_ceil(level.len().div_ceil(fanout).max(1)).max(1);
     let parent = |children: &[Child]| Child {
         first: children[0].first.clone(),
         spaces: branch::spaces(children),

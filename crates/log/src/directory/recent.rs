@@ -41,6 +41,22 @@ struct Extent {
 /// With the place in its block of one of its records.
 type Group = (Fingerprint, u32);
 
+/// Where a liar leaves a record out.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Unlisted {
+    /// Of the table of each directory, of its block's alone, or of all but that.
+    Always,
+    AtFirst,
+    Later,
+    /// Of the lanes.
+    Lane,
+}
+
+impl Unlisted {
+    pub const ALL: [Self; 4] = [Self::Always, Self::AtFirst, Self::Later, Self::Lane];
+}
+
 /// Gathers what the rows of one block's own run are listed under.
 pub(crate) struct Gathered {
     start: Position,
@@ -93,10 +109,18 @@ impl Recent {
         self.blocks.last_mut().into_iter().for_each(|last| last.from = from);
     }
 
-    /// Drops the last block's groups, and perhaps its lanes.
-    pub fn forget_last(&mut self, lanes: bool) {
-        self.groups.truncate(self.blocks.last().map_or(0, |last| last.first_group));
-        self.lanes.retain(|_| !lanes);
+    /// Leaves things out of the last block. Gives what its own directory is to be made of.
+    pub fn falsify(&mut self, unlisted: &[(Listed, Unlisted)]) -> Self {
+        let (mut own, first) = (self.clone(), self.blocks.last().map_or(0, |it| it.first_group));
+        for (Listed { lanes, groups }, how) in unlisted {
+            let in_own = matches!(how, Unlisted::Always | Unlisted::AtFirst).then_some(&mut own);
+            let in_later = matches!(how, Unlisted::Always | Unlisted::Later).then_some(&mut *self);
+            for recent in in_own.into_iter().chain(in_later) {
+                recent.groups.extract_if(first.., |it| groups.contains(&it.0)).for_each(drop);
+            }
+            own.lanes.retain(|it| *how != Unlisted::Lane || !lanes.contains(&it.0));
+        }
+        own
     }
 
     /// Bytes of memory, beyond the little that any epoch takes.

@@ -26,7 +26,7 @@ pub(crate) struct Topic {
 }
 
 /// All that one record is listed under.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Listed {
     pub lanes: SmallVec<[Lane; 2]>,
     pub groups: SmallVec<[Fingerprint; 2]>,

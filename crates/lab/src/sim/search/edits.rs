@@ -2,7 +2,7 @@
 //!
 //! The chances are numbered as they come up. A case is the numbers of those that the liar takes.
 
-use inquest_log::{Batch, Commitment, Cursor, Entry, Message, Record, ResetReason};
+use inquest_log::{Batch, Commitment, Cursor, Entry, Message, Record, ResetReason, Unlisted};
 use inquest_proto::Step;
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Support, Tuple};
@@ -31,6 +31,9 @@ pub struct Edits {
     /// Applies to each record and step until the batch at hand is done.
     denies_batch: bool,
     hides_next: bool,
+    /// Set if what it keeps out of the index is in its runs, and only directories leave it out.
+    pub unlisted: Option<Unlisted>,
+    pub has_hidden: bool,
 }
 
 impl Edits {

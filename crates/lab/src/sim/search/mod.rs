@@ -16,6 +16,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
+use inquest_log::Unlisted;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -29,11 +30,13 @@ use super::promises::Answers;
 use super::truth::{SealedLog, Truth};
 use super::{Violation, on_every_core};
 
-/// A script, and the chances that the liar takes in it. Written as `cut:12,40`.
+/// A script, and the chances that the liar takes in it. Written as `cut:12,40`, or as `cut:12,40/2`
+/// with the number of the way in which it hides records from directories.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Case {
     script: usize,
     edits: Vec<usize>,
+    unlisted: Option<Unlisted>,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -66,8 +69,9 @@ pub fn search(most: usize, reach: usize) -> Findings {
 pub(super) fn search_cutting(most: usize, reach: usize, cuts: Cuts) -> Findings {
     let findings = Mutex::default();
     let clusters = SCRIPTS.each_ref().map(stage::cluster);
-    let mut cases: Vec<_> =
-        (0..SCRIPTS.len()).map(|script| Case { script, edits: Vec::new() }).collect();
+    let ways = [None].into_iter().chain(Unlisted::ALL.map(Some));
+    let first = |(script, unlisted)| Case { script, edits: Vec::new(), unlisted };
+    let mut cases: Vec<_> = (0..SCRIPTS.len()).cartesian_product(ways).map(first).collect();
     while !cases.is_empty() {
         let next = Mutex::new(Vec::new());
         on_every_core(cases.len() as u64, |index| {
@@ -100,7 +104,12 @@ impl Case {
     /// Returns how many chances the liar had.
     fn judge(&self, cluster: &Arc<Cluster>, cuts: Cuts, findings: &Mutex<Findings>) -> usize {
         let script = &SCRIPTS[self.script];
-        let stage = Stage::play(cluster, script, Edits::of(&self.edits));
+        let mut edits = Edits::of(&self.edits);
+        edits.unlisted = self.unlisted;
+        let stage = Stage::play(cluster, script, edits);
+        if self.unlisted.is_some() && !stage.edits.has_hidden {
+            return stage.edits.chances;
+        }
         let judged = catch_unwind(AssertUnwindSafe(|| judge(&stage, script, cuts)));
         let (violations, [answers, touched, named]) = judged.unwrap_or_else(|_| {
             (vec![Violation::of_the_fleet("progress", "the asker panicked")], [0; 3])
@@ -155,10 +164,13 @@ impl FromStr for Case {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        let (text, way) = text.split_once('/').unwrap_or((text, ""));
+        let unlisted = way.parse().ok().and_then(|way: usize| Unlisted::ALL.get(way).copied());
         let (name, edits) = text.split_once(':').unwrap_or((text, ""));
         let script = SCRIPTS.iter().position(|script| script.name == name);
         let edits = edits.split_terminator(',').map(|edit| edit.parse().ok()).collect();
-        script.zip(edits).map(|(script, edits)| Self { script, edits }).ok_or_else(|| {
+        let case = script.zip(edits).filter(|_| way.is_empty() || unlisted.is_some());
+        case.map(|(script, edits)| Self { script, edits, unlisted }).ok_or_else(|| {
             let names = SCRIPTS.iter().map(|script| script.name).join(", ");
             format!("give a script and the numbers of its edits, as in cut:12,40; the scripts are {names}")
         })
@@ -167,7 +179,8 @@ impl FromStr for Case {
 
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", SCRIPTS[self.script].name, self.edits.iter().join(","))
+        write!(f, "{}:{}", SCRIPTS[self.script].name, self.edits.iter().join(","))?;
+        self.unlisted.map_or(Ok(()), |way| write!(f, "/{}", way as usize))
     }
 }
 

@@ -149,11 +149,13 @@ impl Stage {
         let position = self.node(node).packer.next_position();
         let mut record = Record { position, time: self.now, step: position, entry };
         let is_indexed = node != LIAR || self.edit_record(&mut record);
+        self.edits.has_hidden |= !is_indexed;
+        let unlisted = self.edits.unlisted;
         let Node { packer, records, .. } = self.node(node);
-        if is_indexed {
-            packer.push(&record)
-        } else {
-            packer.push_unindexed(&record)
+        match unlisted {
+            _ if is_indexed => packer.push(&record),
+            Some(how) => packer.push_unlisted(&record, how),
+            None => packer.push_unindexed(&record),
         }
         records.push(record);
         position

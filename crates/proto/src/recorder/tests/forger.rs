@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use inquest_check::{FaultKind, View};
-use inquest_log::{BlockInfo, Entry, Packer, PageSet, Record};
+use inquest_log::{BlockInfo, Entry, Packer, PageSet, Record, Unlisted};
 use inquest_roster::{Incarnation, Signer, Time, decode, encode};
 use inquest_rules::{Cause, Event};
 use rand::seq::IteratorRandom;
@@ -64,17 +64,18 @@ fn a_made_up_roster_version_is_no_hiding_place() {
 #[test]
 fn a_directory_that_leaves_a_record_out_is_proven_false_by_a_replay() {
     Wire::line(2, 0).view(0, |honest| {
-        for (lie, offences) in
-            [(None, &[][..]), (Some(false), &["malformed"]), (Some(true), &["malformed"])]
-        {
+        for lie in Unlisted::ALL.map(Some).into_iter().chain([None]) {
             let (mut packer, mut pages) = (Packer::new(), PageSet::new());
             for position in 0..12 {
-                let (time, entry) =
-                    (Time(1 + position), Entry::Open { peer: inquest_roster::NodeId(1) });
-                packer.push(&Record { position, time, step: position, entry });
-                lie.filter(|_| position == 11).into_iter().for_each(|it| packer.leave_unlisted(it));
+                let (time, peer) = (Time(1 + position), inquest_roster::NodeId(1));
+                let record = Record { position, time, step: position, entry: Entry::Open { peer } };
+                match lie.filter(|&it| position == 11 - u64::from(it == Unlisted::Later)) {
+                    Some(how) => packer.push_unlisted(&record, how),
+                    None => packer.push(&record),
+                }
                 pages.extend(packer.close(time, Incarnation::default(), 0).pages);
             }
+            let offences = Vec::from_iter(lie.map(|_| "malformed"));
             let (cluster, node) = (honest.cluster, honest.node());
             let signer = Signer::new(key(0), cluster.rosters(), node, Incarnation::default());
             let found =
