@@ -63,7 +63,8 @@ impl Skips {
         if lane_end <= at.floor.max(block.info.origin) {
             return Ok(Advice::Skip(0));
         }
-        let stops = self.stops_at_snapshot && at.floor <= block.epoch;
+        // A list of changes that ends within the epoch has no use for what stood before.
+        let stops = self.stops_at_snapshot && at.floor < block.epoch + u64::from(at.takes_digests);
         if stops && block.info.has_snapshot && at.cursor == positions.end {
             return Ok(Advice::Unknown);
         }

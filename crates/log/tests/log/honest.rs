@@ -332,3 +332,24 @@ fn the_format_is_pinned() {
         "a9f4d4f4969542ce79c4350abf96098459715dcc4d3d1951c9c1901fd24222df"
     );
 }
+
+/// The same for blocks under roster format 3. The stored bytes include how bundles are packed.
+#[test]
+fn the_supplemented_format_is_pinned() {
+    let model = Model::grown(10, 40, 1_500);
+    let stored = model.pages.packed().into_iter().map(|page| match page.bytes[0] {
+        0 => page.bytes[1..].to_vec(),
+        _ => {
+            let frames = page.bytes.iter().position(|&byte| byte < 0x80).unwrap() + 1;
+            zstd::bulk::decompress(&page.bytes[frames..], 1 << 20).unwrap()
+        }
+    });
+    let stored = inquest_roster::Hash::of_value("stored", &Vec::from_iter(stored));
+    assert_eq!(
+        [model.head().root, stored].map(|hash| hash.to_string()),
+        [
+            "12a662fd842983d48b2ba6c96d18550737557cb5234c09edc53cbecb28b228a4",
+            "5c4dcaf4efd053bc4b52664de2cbce6bdf846a0b358c43940c7e74f12620fdf1"
+        ]
+    );
+}
