@@ -24,4 +24,5 @@ pub use family::{Family, Wanted};
 pub use job::{Job, Progress, keepers};
 pub use path::Hop;
 pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve, serve_until};
+pub use sharing::Fetch;
 pub use walk::Walk;

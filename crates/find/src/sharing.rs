@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
-use inquest_check::{AtHand, Basis, Cut, Finished, LogCheck, Task};
+use inquest_check::{AtHand, Basis, Cut, Finished, LogCheck, Task, Verifier};
 use inquest_log::{Page, PageRef, Pages, Read, Touched, Unread};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
+use crate::fetched::Unpacked;
 use crate::{Cache, Job, Kept};
 
 /// More than this many at a time would weigh down the proofs of other questions.
@@ -20,11 +21,19 @@ const PAGE_BYTES: usize = 64;
 /// What a walk can give a try at the verdict without a request.
 pub(crate) struct Shelf<'a> {
     pub jobs: &'a BTreeMap<NodeId, Job>,
-    pub cache: Option<&'a dyn Cache>,
+    pub cache: Option<&'a Arc<dyn Cache>>,
     /// Whether new findings are kept for other walks.
     pub is_shared: bool,
     pub needed: Mutex<HashMap<NodeId, Vouched>>,
+    pub verifier: &'a Verifier,
+    pub unpacked: &'a Unpacked,
+    pub fetch: Option<Fetch<'a>>,
+    /// The jobs that have fetched for this try. The walk's own are lent to the verdict.
+    pub errands: Mutex<Vec<Job>>,
 }
+
+/// Gets a job done while the verdict waits, or drops it.
+pub type Fetch<'a> = &'a (dyn Fn(Job) -> Option<Job> + Sync);
 
 /// The pages that a proof needs for findings that no job of its walk has run. Each is under its address.
 #[derive(Default)]
@@ -45,22 +54,42 @@ impl AtHand for Shelf<'_> {
 
     fn run(&self, log: LogCheck, task: &Task) -> Option<Arc<Finished>> {
         let (node, cache) = (log.node(), self.cache_for(log.node()));
-        let cached = cache.map(|cache| Cached(cache, node));
+        let cached = cache.map(|cache| Cached(&**cache, node));
         let touched = Touched::new(match self.jobs.get(&node) {
             Some(job) => &job.pages as &dyn Pages,
             None => cached.as_ref()?,
         });
         let kept = Kept { finished: log.run_alone(task, &touched)?.into(), pages: list(&touched) };
         if let Some(cache) = cache.filter(|_| self.is_shared) {
-            kept.clone().share(cache, 1);
+            kept.clone().share(&**cache, 1);
         }
         self.needed.lock().entry(node).or_default().take(kept)
+    }
+
+    fn fetch(&self, node: NodeId, task: &Task) -> Option<Arc<Finished>> {
+        let is_heard = self.jobs.get(&node).is_none_or(|job| job.check.unheard().is_none());
+        let (fetch, cache) = (self.fetch.filter(|_| is_heard)?, self.cache_for(node).cloned());
+        let earlier = self.errands.lock().extract_if(.., |job| job.node() == node).next();
+        let opened = || Job::new(self.verifier, node, cache, self.unpacked.clone());
+        let mut job = earlier.or_else(opened)?;
+        job.is_shared = false;
+        job.check.follow_nothing();
+        self.verifier.assign(&mut job.check, vec![task.clone()]);
+        let job = fetch(job)?;
+        let touched = Touched::new(&job.pages);
+        let finished = self.verifier.open(node).filter(|_| job.check.is_open());
+        let finished = finished.and_then(|log| log.run_alone(task, &touched));
+        let kept = finished.map(|it| Kept { finished: it.into(), pages: list(&touched) });
+        drop(touched);
+        let finished = kept.and_then(|kept| self.needed.lock().entry(node).or_default().take(kept));
+        self.errands.lock().push(job);
+        finished
     }
 }
 
 impl Shelf<'_> {
     /// None for a log that was given up, since a page that came now could fill its gap in the proof.
-    fn cache_for(&self, node: NodeId) -> Option<&dyn Cache> {
+    fn cache_for(&self, node: NodeId) -> Option<&Arc<dyn Cache>> {
         self.cache.filter(|_| self.jobs.get(&node).is_none_or(|job| job.pages.cache().is_some()))
     }
 }

@@ -72,6 +72,11 @@ impl LogCheck {
         Basis::of(task, self.fleet, self.node(), self.frame)
     }
 
+    /// From now on it runs its tasks alone, and not what they lead to.
+    pub fn follow_nothing(&mut self) {
+        self.follows = false;
+    }
+
     /// Runs one task on a new check. None if `pages` or its meter do not suffice.
     pub fn run_alone(mut self, task: &Task, pages: &dyn Pages) -> Option<Finished> {
         (self.collected, self.follows) = (Some(Vec::new()), false);
@@ -114,7 +119,7 @@ impl LogCheck {
     }
 
     /// Whether it has met no limit.
-    pub(crate) fn is_open(&self) -> bool {
+    pub fn is_open(&self) -> bool {
         self.cut.is_none() && self.listed() <= self.max_listed && !self.meter.is_spent()
     }
 

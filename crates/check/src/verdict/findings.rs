@@ -16,6 +16,8 @@ use crate::{Basis, Finished, LogCheck, LogQuery, Meter, Task, Verifier};
 
 /// How much work one try does itself: some milliseconds. More is better spread over cores.
 const WORK_AT_ONCE: u64 = 1 << 20;
+/// A larger try has more to lose.
+const WORK_PER_FINDING: u64 = 8;
 /// How many results one try takes from what is at hand.
 const MAX_TAKEN: usize = 1 << 14;
 /// Among more findings than this, a try does not note which it uses.
@@ -30,6 +32,11 @@ pub trait AtHand: Sync {
 
     /// The result of [`LogCheck::run_alone`].
     fn run(&self, _: LogCheck, _: &Task) -> Option<Arc<Finished>> {
+        None
+    }
+
+    /// Waits for the pages of a task and runs it, if that is quicker than another try.
+    fn fetch(&self, _: NodeId, _: &Task) -> Option<Arc<Finished>> {
         None
     }
 }
@@ -53,6 +60,8 @@ pub(crate) struct Findings<'w> {
     meter: Meter,
     /// Whether some task was not at hand.
     is_lost: AtomicBool,
+    /// Whether it has begun on the graph, and so has much to lose.
+    pub is_building: AtomicBool,
     taken: boxcar::Vec<(NodeId, Arc<Finished>)>,
     /// Where each is among those, or None if it was not at hand.
     places: Mutex<HashMap<NodeId, HashMap<Task, Option<usize>>>>,
@@ -68,15 +77,18 @@ impl<'w> Findings<'w> {
         logs: BTreeMap<NodeId, &'w LogCheck>,
         at_hand: &'w dyn AtHand,
     ) -> Self {
-        let is_small = logs.values().map(|log| log.finished()).sum::<usize>() <= MAX_NOTED;
+        let finished: usize = logs.values().map(|log| log.finished()).sum();
+        let (is_small, work) =
+            (finished <= MAX_NOTED, WORK_AT_ONCE + WORK_PER_FINDING * finished as u64);
         let (taken, places, used) =
             (boxcar::Vec::new(), Mutex::default(), is_small.then(<_>::default));
         Self {
             verifier,
             logs,
             at_hand,
-            meter: Meter::for_proof(WORK_AT_ONCE / 2),
+            meter: Meter::for_proof(work / 2),
             is_lost: false.into(),
+            is_building: false.into(),
             taken,
             places,
             used,
@@ -105,7 +117,10 @@ impl<'w> Findings<'w> {
         let is_due = !(self.meter.is_spent() || task.only_confirms() && self.is_lost.load(Relaxed));
         let basis = log.basis(task);
         let run = || is_due.then(|| self.at_hand.run(log, task))?;
-        let finished = self.at_hand.kept(basis, task).or_else(run);
+        let finished = self.at_hand.kept(basis, task).or_else(run).or_else(|| {
+            let may_wait = self.is_building.load(Relaxed) && !self.is_lost.load(Relaxed);
+            may_wait.then(|| self.at_hand.fetch(node, task))?
+        });
         let finished = finished.filter(|it| it.basis == basis && it.task == *task);
         finished.iter().for_each(|finished| self.note(&finished.found));
         self.is_lost.fetch_or(finished.is_none(), Relaxed);

@@ -83,3 +83,28 @@ fn a_finding_whose_pages_are_gone_is_run_again() {
     cache.1.lock().unwrap().clear();
     assert_eq!(requests(), cold);
 }
+
+#[test]
+fn a_verdict_that_waits_for_what_it_lacks_gives_the_same_answer() {
+    for (seed, silent) in (0..8).flat_map(|seed| [(seed, None), (seed, Some(id(1)))]) {
+        let stage = random_run(&mut ChaCha8Rng::seed_from_u64(seed));
+        let subject = Subject::Why { node: id(3), pattern: stage.pattern(ROUTE), change: None };
+        let call = |source: NodeId, request: &inquest_find::Request| {
+            let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
+            let pages = &stage.nodes[owner.index()].pages;
+            (Some(owner) != silent).then(|| serve(&stage.cluster, signer, pages, request))
+        };
+        let [mut walk, mut plain] = [(); 2].map(|()| stage.start(stage.question(subject.clone())));
+        let fetch = |mut job: inquest_find::Job| {
+            job.complete(call);
+            Some(job)
+        };
+        let waited = walk.conclude_with(Some(&fetch));
+        assert!(waited.is_some() || silent.is_some(), "it was started again");
+        let waited = waited.unwrap_or_else(|| walk.run(call)).answer;
+        let offline = walk.proof().check(&stage.cluster).unwrap().answer;
+        for other in [plain.run(call).answer, offline] {
+            assert_eq!(Answer { stats: waited.stats, ..other }, waited);
+        }
+    }
+}
