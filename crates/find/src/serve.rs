@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use inquest_check::{CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Never, Signed, Signer, Time};
@@ -16,6 +16,8 @@ use crate::{Family, Hop};
 
 /// A reply stops at the first page past this size. The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
+/// A request holds on to so much of the pages that it reads and does not send.
+const MAX_UNSENT_BYTES: usize = 2 << 20;
 /// A request stops at the first level of causes past this many tasks.
 pub const MAX_REQUEST_TASKS: usize = 100_000;
 
@@ -88,17 +90,17 @@ pub fn serve_until(
 ) -> Reply {
     let Request { head, frame, tasks, families, hops, have, .. } = request;
     let bytes = AtomicUsize::new(0);
-    let pages = &Limited { pages, bytes: &bytes, is_enough };
     let touched = ToSend { pages, have, bytes: &bytes, listed: Mutex::default() };
+    let [pages, sent] = [pages, &touched].map(|pages| Limited { pages, bytes: &bytes, is_enough });
     let is_owner = signer.node == head.signer;
-    let view = || View::new(cluster, head, &touched);
+    let view = || View::new(cluster, head, &sent);
     let mut tasks = tasks.clone();
     for family in families.iter().take(MAX_FAMILIES) {
         let queries = Members::read(&view(), family).map(|members| members.queries);
         tasks.extend(queries.into_iter().flatten().map(Task::Query));
     }
     // What is read only to make guesses is not sent.
-    let aside = View::new(cluster, head, pages);
+    let aside = View::new(cluster, head, &pages);
     tasks.truncate(MAX_REQUEST_TASKS);
     // In any other order, a long job's confirmations push one another's pages out of the cache.
     tasks.sort_by_key(window_end);
@@ -111,7 +113,7 @@ pub fn serve_until(
     let guessed = hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten();
     frame.rehearse(view(), guessed.collect(), MAX_GUESSED_TASKS);
 
-    let (mut pages, _) = touched.listed.into_inner();
+    let mut pages = touched.listed.into_inner().to_send;
     pages.sort_unstable_by_key(|page| page.reference());
     let listed: Vec<_> = pages.iter().map(|page| (page.id(), page.hash())).collect();
     let pages = pages.iter().map(|page| page.packed().clone()).collect();
@@ -154,16 +156,34 @@ struct ToSend<'a> {
     pages: &'a dyn Pages,
     have: &'a [PageId],
     bytes: &'a AtomicUsize,
-    listed: Mutex<(Vec<Arc<Page>>, HashSet<PageRef>)>,
+    listed: Mutex<Listed>,
+}
+
+#[derive(Default)]
+struct Listed {
+    to_send: Vec<Arc<Page>>,
+    /// Those, and some that the asker has. A long request reads more than the node's cache holds, again and again.
+    held: HashMap<PageRef, Arc<Page>>,
+    unsent_bytes: usize,
 }
 
 impl Pages for ToSend<'_> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let page = self.pages.page(reference)?;
-        let (pages, seen) = &mut *self.listed.lock();
-        if seen.insert(page.reference()) && self.have.binary_search(&page.id()).is_err() {
-            self.bytes.fetch_add(page.packed().bytes.len(), Relaxed);
-            pages.push(page.clone());
+        if let Some(page) = self.listed.lock().held.get(reference) {
+            return Ok(page.clone());
+        }
+        let (page, listed) = (self.pages.page(reference)?, &mut *self.listed.lock());
+        let (bytes, is_had) =
+            (page.packed().bytes.len(), self.have.binary_search(&page.id()).is_ok());
+        if is_had && listed.unsent_bytes > MAX_UNSENT_BYTES
+            || listed.held.insert(page.reference(), page.clone()).is_some()
+        {
+            return Ok(page);
+        } else if is_had {
+            listed.unsent_bytes += bytes;
+        } else {
+            self.bytes.fetch_add(bytes, Relaxed);
+            listed.to_send.push(page.clone());
         }
         Ok(page)
     }
