@@ -89,10 +89,11 @@ fn a_verdict_that_waits_for_what_it_lacks_gives_the_same_answer() {
     for (seed, silent) in (0..8).flat_map(|seed| [(seed, None), (seed, Some(id(1)))]) {
         let stage = random_run(&mut ChaCha8Rng::seed_from_u64(seed));
         let subject = Subject::Why { node: id(3), pattern: stage.pattern(ROUTE), change: None };
+        let nodes = Vec::from_iter(stage.nodes.iter().map(|node| (&node.signer, &node.pages)));
         let call = |source: NodeId, request: &inquest_find::Request| {
-            let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
-            let pages = &stage.nodes[owner.index()].pages;
-            (Some(owner) != silent).then(|| serve(&stage.cluster, signer, pages, request))
+            let (signer, owner) = (nodes[source.index()].0, request.head.signer);
+            (Some(owner) != silent)
+                .then(|| serve(&stage.cluster, signer, nodes[owner.index()].1, request))
         };
         let [mut walk, mut plain] = [(); 2].map(|()| stage.start(stage.question(subject.clone())));
         let fetch = |mut job: inquest_find::Job| {
