@@ -1,0 +1,60 @@
+# Trials run on the fleet's inputs, and logs check them
+
+**Problem.** `why` found the causes that no record points to by rerunning the rules on a region's logs. The region had 8 to 128 nodes, so a cause beyond it was missed
+(`known_issue_a_change_beyond_a_full_region_is_missed`), and so was one at a node that had never sent anything. 60% of the incident answers had a `LIMIT` line, on 64 nodes and on 300.
+A `why` after a withdrawal took 12 to 23 s of the gateway's CPU on 300 nodes.
+
+**Decision.** One evaluator, `rules/src/model`, runs the compiled rules of all nodes for the keys that the asked key reads. `verdict/differences` loads it from the fleet's notes, or from the logs upstream
+where the rules have no loop and no stranger can matter (`Slice::may_hear_strangers`). It replaces `Rerun`, and `why-not` uses it too.
+
+All times are from a machine with a load of 100 or more on 32 cores, and a build without LTO. Trust the ratios.
+
+## The evaluator
+
+One prefix on 2,400 nodes and 19,200 link inputs (`measure_one_prefix_on_2400_nodes`; the least of 101 rounds):
+
+| | time |
+|---|---|
+| Dijkstra over a `BTreeMap` of the same links, in the same process | 2.0 ms |
+| 2,400 production engines, from the sketch, on another day: set up; settle | 130 to 190 ms; 60 to 112 ms |
+| The model: load; settle | 2.3 ms; 22 ms |
+| A withdrawal; rolling it back | 26 to 30 ms; 3 to 4 ms |
+| One cut link, with its roll back | 17 µs |
+| Going on from a saved state | 0.2 ms |
+
+**Roofline.** Each link carries one offer, which takes two rule evaluations and two inserts. At about 150 ns for those, a prefix would settle in 3 ms. The model takes 1.1 µs an offer on the busy machine.
+Its profile is flat: a fifth is B-tree search, and nothing else is over 6%. Comparing a key's first eight bytes as one word gained nothing that could be measured. Rows of words and a register machine, as the engine has, are the next step.
+
+**No hunting.** Under a loop, a key that selects takes a new value only when no better one waits anywhere, and is empty meanwhile if its old value has gone. That is Dijkstra's order for any `prefer`, and sends need no special case.
+No router ever falls back on a dead path, so a withdrawal costs about what an announcement does. It is not a schedule that real nodes follow. Where rules have several stable states, it can end in another one than they would;
+a trial that does not end as the logs do is then run from the start of the period, and otherwise the answer has a `LIMIT` line.
+
+It is held against the engine on 400 random programs with changes of rules, and on routing stories.
+
+## What each step gained
+
+`lab bench cost`, mean or range for one question. The last two rows include other work on pages and replays that landed meanwhile.
+
+| step | figure |
+|---|---|
+| Trials on notes that were still worked out from every log, 64 nodes | `LIMIT` lines 60% → 3%. But the gateway went from 214 to 304 ms, and the proof from 3.4 to 5.6 MB. |
+| The same, a withdrawal on 300 nodes | 12 to 23 s → 2.7 to 4.8 s; 37 MB; every answer still had a `LIMIT` line |
+| Confirming the trails on pinned trials, and reading only the ends of a hunt | 1.7 to 4.8 s; 27 MB; no `LIMIT` line in 20 questions |
+| With notes from the seal, 64 nodes at 2,000 events a second, all verbs | gateway 66 ms, client 50 ms, 1.5 MB |
+| Sharing settled fleets, showing only the ways to what trials name, ending the search for leads | gateway 57 ms, client 52 ms, 1.5 MB. Their own gains were not told apart, and are within the noise at this size. |
+
+## Wrong guesses
+
+- **"Most questions need no trial."** One settled run is always made, because only it shows a message that was not taken. What most questions save is the search through the logs.
+- **"A withdrawal ends with no route."** With 5% liars it often ends with a liar's stale offer at every node, 20 hops long. So trials that disagree with the logs are the common case, and their cost matters.
+  Each belief that differs is pinned, and the nodes on its path are read in one wave.
+- **`Program::sources` lists the inputs of a key.** It goes through a choice to what allows it, so the first trials lacked the choices. The counterfactual judge found that at once.
+- **A named change that alone ends the old value is a cause.** Not if it was undone. The fixed seeds passed, and 6,000 fresh questions had 8 such answers.
+- **An unsealed node matters only if a trial's value rests on it.** It may have given and dropped an origin since its log ended. What it sent is now read from its peers.
+
+## Left
+
+- A client that has no cache settles one prefix once or twice, and again for each round of pins. On 2,400 nodes that alone is about its whole budget of 40 ms. No whole question was timed at that size.
+- The comparison of the old value still goes hop by hop, and only starts once the trials have asked for it. A cut link takes up to 31 round trips.
+- `leads/owed.rs` and `queries/trail/what_if.rs` still evaluate rules on their own.
+- An unsealed node that both gave and dropped a filter, or a link, after its log ended leaves no sign in its peers' logs.
