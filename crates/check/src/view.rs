@@ -168,6 +168,12 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The same, or up to a block earlier. It costs no page of records.
+    pub(crate) fn block_search_start(&self, time: Time, end: Time) -> Read<Position> {
+        let is_lost = self.log.loss_before(end)?.is_some_and(|lost_until| time <= lost_until);
+        if is_lost || time == Time(0) { Ok(0) } else { Ok(self.block_by_time(time)?.start) }
+    }
+
     /// The positions of the first block that closes at or after `time`.
     pub fn block_by_time(&self, time: Time) -> Read<Range<Position>> {
         remembered(&self.memo.blocks, time, || Ok(self.log.block_by_time(time)?.positions))

@@ -1,5 +1,7 @@
 //! A sender's side of a confrontation.
 
+use std::ops::Range;
+
 use inquest_log::{Absence, BlockInfo, Commitment, Cursor, Entry, LinkKey, Message, Read};
 use inquest_roster::{Format, Incarnation, NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
@@ -43,10 +45,20 @@ impl Sent {
         acked_by: Time,
     ) -> Read<Self> {
         let (mut sent, closed) = (Self::default(), view.head.body.closed);
-        let now = view.position_after(time.min(closed))?;
+        // To place a time within its block takes a page of records, so that is done only if a send is near.
+        let (time_block, now) =
+            (view.block_by_time(time.min(closed))?, || view.position_after(time.min(closed)));
+        let has_versions = |span: Range<Position>, limit| {
+            let (found, is_cut) = versions(view, pattern, span, limit)?;
+            Read::Ok(is_cut || !found.is_empty())
+        };
         let mut unacked = held.map(|(cursor, _)| cursor);
         if let Some((mut cursor, signed)) = held {
-            let reached = now.min(view.position_after(signed.min(closed))?);
+            let by = signed.min(time).min(closed);
+            let reached = match view.block_by_time(by)?.start {
+                start if cursor.until <= start => start,
+                _ => view.position_after(by)?,
+            };
             sent.is_unsealed = cursor.until > reached && closed < signed.min(time);
             cursor.until = cursor.until.min(reached);
             sent.until = cursor.until;
@@ -63,14 +75,19 @@ impl Sent {
                 sent.standing.extend(message.filter(|_| record.position >= cursor.session));
             }
             let limit = if pattern.exact_key().is_some() { 1 } else { MAX_LATER };
-            let (later, cut) = versions(view, pattern, cursor.until..now, limit)?;
-            sent.behind = cut || !later.is_empty();
+            sent.behind = has_versions(cursor.until..time_block.end, limit)?
+                && has_versions(cursor.until..now()?, limit)?;
         } else {
             // What it has taken back since may have been acknowledged meanwhile.
-            let recent =
-                view.search_start(time.minus_ms(RECENT_MS).min(closed), time.min(closed))?;
-            let (later, cut) = versions(view, pattern, recent..now, MAX_LATER)?;
-            sent.behind = cut || !later.is_empty() || !view.indexed(pattern, now)?.is_empty();
+            let (since, time) = (time.minus_ms(RECENT_MS).min(closed), time.min(closed));
+            if !has_versions(view.block_search_start(since, time)?..time_block.end, MAX_LATER)?
+                && view.indexed(pattern, time_block.start)?.is_empty()
+            {
+                return Ok(sent);
+            }
+            let (recent, now) = (view.search_start(since, time)?, now()?);
+            sent.behind =
+                has_versions(recent..now, MAX_LATER)? || !view.indexed(pattern, now)?.is_empty();
             let open =
                 pattern.peer().map(|peer| view.log.version(&LinkKey::Outgoing.of(peer), now));
             let open = open.transpose()?.flatten().filter(|open| open.position >= recent);
@@ -81,7 +98,7 @@ impl Sent {
         if let Some(peer) = pattern.peer().filter(|_| sent.behind || is_ahead) {
             let hold_ms = view.cluster.longest_hold_ms(view.head.roster_version);
             sent.roster_version = version_by(view, time.minus_ms(hold_ms), time)?;
-            sent.acks = latest_acks(view, peer, now).collect::<Read<_>>()?;
+            sent.acks = latest_acks(view, peer, now()?).collect::<Read<_>>()?;
             if let Some(cursor) = unacked {
                 sent.acks.extend(first_ack(view, peer, cursor, acked_by)?);
             }
