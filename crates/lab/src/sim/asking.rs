@@ -74,7 +74,7 @@ impl Asked {
         let walk =
             regroup.zip(Walk::new(cluster.clone(), seal.clone(), self.question.clone()).ok());
         self.depends_on_cells = walk.is_some_and(|(regroup, walk)| {
-            Answer { stats: answer.stats, ..regroup(walk).run(served).answer } != *answer
+            without_exhibits(regroup(walk).run(served).answer) != without_exhibits(answer.clone())
         });
         self
     }
@@ -189,6 +189,14 @@ pub(super) fn aim(
     let to = record.time.plus_ms(span_ms()).min(seal.horizon());
     let from = if matches!(subject, Subject::Get { .. }) { to } else { to.minus_ms(span_ms()) };
     Some(Question { subject, scope: Scope { from, to, lookback_ms: lookback_ms(world, rng) } })
+}
+
+/// A node that has committed one offence several times is shown with the first that is found.
+fn without_exhibits(mut answer: Answer) -> Answer {
+    for fault in &mut answer.faults {
+        (fault.summary, fault.statements) = Default::default();
+    }
+    Answer { stats: Default::default(), ..answer }
 }
 
 /// A short lookback turns the first inputs into standing leaves.
