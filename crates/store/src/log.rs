@@ -60,6 +60,7 @@ struct State {
 }
 
 const CLAIM_FILE: &str = "claim";
+const SCRUBBED_FILE: &str = "scrubbed";
 const LAST_ROW_FILE: &str = "last-row";
 
 impl LogStore {
@@ -163,6 +164,16 @@ impl LogStore {
     /// Saves the proof of where the seal has ended this log.
     pub fn keep_last_row(&self, proof: &[u8]) -> io::Result<()> {
         self.0.folder.save(LAST_ROW_FILE, proof)
+    }
+
+    /// What was last passed to [`LogStore::keep_scrubbed`].
+    pub fn scrubbed(&self) -> io::Result<Option<Vec<u8>>> {
+        self.0.folder.load(SCRUBBED_FILE)
+    }
+
+    /// Saves how far the search for damage has come.
+    pub fn keep_scrubbed(&self, place: &[u8]) -> io::Result<()> {
+        self.0.folder.save(SCRUBBED_FILE, place)
     }
 
     /// The file for a block, if there is one.

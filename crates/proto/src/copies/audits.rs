@@ -216,7 +216,7 @@ impl Audits {
         let waiting = || self.waiting.front().map(|&(_, start)| start);
         let drawn = self.drawn.as_ref().map(SpanReplay::next_deadline).or_else(waiting);
         let live = self.live.values().map(LiveReplay::next_deadline);
-        let arrears = self.arrears.has_work().then_some(Time(0));
+        let arrears = self.arrears.next_deadline();
         live.chain(drawn).chain(arrears).fold(self.draws.next_deadline(), Time::min)
     }
 

@@ -100,7 +100,8 @@ impl Replicator {
             oversize: None,
         };
         replicator.set_rosters(rosters);
-        for number in resume.sealed.blocks..resume.head.blocks {
+        // Without a row, the blocks before the base may be a month's, and were copied when they were new.
+        for number in resume.sealed.blocks.max(resume.base)..resume.head.blocks {
             replicator.store.block(number).inspect(|block| replicator.weigh(block));
         }
         replicator

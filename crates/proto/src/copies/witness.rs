@@ -11,6 +11,7 @@ mod orphan;
 mod refill;
 mod repair;
 mod replica;
+mod scrubber;
 mod sources;
 mod spare_logs;
 mod strays;

@@ -364,3 +364,24 @@ fn a_log_is_waited_for_however_far_down_the_line_it_has_moved() {
     keepers.iter().for_each(|&node| fleet.start(node));
     assert_whole_when_refilled(&mut fleet, 1);
 }
+
+/// One run reads the newest 2,500 blocks or so.
+#[test]
+fn damage_to_an_old_block_is_found_although_its_keeper_keeps_restarting() {
+    let mut fleet = Fleet::new(4, 0);
+    fleet.nodes.iter_mut().for_each(|node| node.block_ms = 2_000);
+    fleet.nodes[0].block_ms = 20;
+    fleet.run_until(200_000, |fleet| fleet.sealed(0).blocks > 4_000);
+    fleet.nodes[0].block_ms = 2_000;
+    fleet.run(3_000);
+    fleet.kill(1);
+    let root = fleet.store(0, 0).unwrap().block(100).unwrap().pages.pop().unwrap();
+    assert!(fleet.nodes[1].disk.flip_in(&root.bytes));
+    for _ in 0..3 {
+        fleet.start(1);
+        fleet.run(70_000);
+        fleet.kill(1);
+    }
+    fleet.start(1);
+    assert!(fleet.store(1, 0).unwrap().block(100).is_some());
+}

@@ -13,6 +13,11 @@ use super::live::LiveReplay;
 const FILE: &str = "replayed";
 /// What a restart forgets is only replayed twice.
 const SAVE_EVERY_MS: u64 = 60_000;
+/// A new witness has days of these. After each stretch of work they rest this many times as long, so
+/// they take a quarter of a core.
+const STRETCH_MS: u64 = 50;
+const RESTS_PER_STRETCH: u64 = 3;
+const MAX_REST_MS: u64 = 30_000;
 
 pub(super) struct Arrears {
     data: Folder,
@@ -24,6 +29,8 @@ pub(super) struct Arrears {
     /// One log at a time is made up.
     replay: Option<(NodeId, LiveReplay)>,
     has_work: bool,
+    stretch_began: Option<Time>,
+    rests_until: Time,
 }
 
 impl Arrears {
@@ -37,6 +44,8 @@ impl Arrears {
             save_at: Time(0),
             replay: None,
             has_work: false,
+            stretch_began: None,
+            rests_until: Time(0),
         }
     }
 
@@ -72,6 +81,13 @@ impl Arrears {
         live: &BTreeMap<NodeId, LiveReplay>,
         found: &mut Vec<Evidence>,
     ) {
+        if let Some(began) = self.stretch_began.take_if(|it| now.ms_since(*it) >= STRETCH_MS) {
+            self.rests_until =
+                now.plus_ms(MAX_REST_MS.min(RESTS_PER_STRETCH * now.ms_since(began)));
+        }
+        if now < self.rests_until {
+            return;
+        }
         self.replay.take_if(|(_, replay)| !replay.has_work());
         if self.replay.is_none() {
             let owed = |(owner, live): (&NodeId, &LiveReplay)| {
@@ -92,15 +108,16 @@ impl Arrears {
                 self.left_out.insert(*owner, start..replay.whole_from());
             }
         }
+        self.stretch_began = self.has_work.then(|| self.stretch_began.unwrap_or(now));
     }
 
     /// Frees the memory, until the next step.
     pub fn pause(&mut self) {
-        (self.replay, self.has_work) = (None, false);
+        (self.replay, self.has_work, self.stretch_began) = (None, false, None);
     }
 
-    pub fn has_work(&self) -> bool {
-        self.has_work
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.has_work.then_some(self.rests_until)
     }
 
     pub fn weight(&self) -> usize {

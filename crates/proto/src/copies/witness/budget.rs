@@ -12,13 +12,15 @@ pub(super) struct Budget {
 
 /// Paces all the old blocks that a node fetches, which nobody is waiting for.
 pub(super) struct Backfill {
-    /// What comes in a second. A spare may also fetch this much of a log without being told to.
-    pub second_bytes: usize,
+    /// A spare may fetch this much of a log without being told to.
+    pub unbidden_bytes: usize,
     budget: Budget,
 }
 
-/// About 26 times the growth of a standard log.
-const BACKFILL_BYTES_PER_SECOND: usize = 8_000_000;
+/// Four standard logs of 30 days in six hours. Slower disks and links set their own pace, since each
+/// fetch is followed by a rest.
+const BACKFILL_BYTES_PER_SECOND: usize = 128_000_000;
+const UNBIDDEN_BYTES: usize = 8_000_000;
 /// Blocks that unpack to more than this many times their size count for more.
 pub(super) const USUAL_COMPRESSION: usize = 4;
 /// The least that an operation counts for, since small ones cost a seek or a sync all the same.
@@ -63,7 +65,7 @@ impl Backfill {
     pub fn limited(second_bytes: usize, now: Time) -> Self {
         let bytes = second_bytes as i64;
         let budget = Budget { bytes_per_ms: bytes / 1_000, burst_bytes: bytes, bytes, at: now };
-        Self { second_bytes, budget }
+        Self { unbidden_bytes: second_bytes.min(UNBIDDEN_BYTES), budget }
     }
 
     pub fn has_credit(&mut self, now: Time) -> bool {

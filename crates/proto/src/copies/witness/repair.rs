@@ -11,8 +11,9 @@ use super::sources::Sources;
 use crate::copies::{CopyMessage, Fetch};
 
 const FETCH_TIMEOUT_MS: u64 = 1_500;
-/// The pause between fetches that nobody is waiting for.
-const BACKFILL_PAUSE_MS: u64 = 20;
+/// After a fetch that nobody is waiting for, the log rests for as long as that took to come and be
+/// stored, and at most this long. So half of a slow disk or link stays free for recording.
+const MAX_REST_MS: u64 = 5_000;
 /// How many fetches that have timed out may still be answered.
 const MAX_OVERDUE: usize = 4;
 /// How far a fetch may reach on to further gaps, and how much that is stored may come again with it.
@@ -22,10 +23,6 @@ const SPAN_BYTES: usize = 64 << 10;
 const RETRY_MS: u64 = 100;
 /// How soon to try again the gaps that nobody could fill.
 const NEXT_PASS_MS: u64 = 15_000;
-/// The scrubber's work for each call, in bytes and in blocks.
-const SCRUB_BYTES: usize = 256 << 10;
-const SCRUB_BLOCKS: usize = 32;
-const SCRUB_REST_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -35,6 +32,8 @@ pub(super) struct Repair {
     overdue: Vec<Asked>,
     /// How long the last useful reply took.
     latency_ms: u64,
+    /// When the last such fetch was asked for, until the rest after it has begun.
+    cycle_began: Option<Time>,
     /// How many sources in a row have failed. It picks the next one.
     failures: usize,
     turn: usize,
@@ -58,13 +57,6 @@ struct Asked {
     at: Time,
 }
 
-/// Reads every block in turn, slowly, so that damage is found before a question needs the block.
-#[derive(Default)]
-pub(super) struct Scrubber {
-    below: Option<u64>,
-    next_pass: Time,
-}
-
 impl Repair {
     pub fn next_deadline(&self) -> Option<Time> {
         self.due
@@ -77,7 +69,7 @@ impl Repair {
 
     /// Starts again from the tail, without waiting.
     pub fn hurry(&mut self, now: Time) {
-        (self.below, self.is_in_doubt) = (None, false);
+        (self.below, self.is_in_doubt, self.cycle_began) = (None, false, None);
         if self.asked.is_none() && (self.failures == 0 || self.due.is_none()) {
             self.due = Some(now);
         }
@@ -113,7 +105,7 @@ impl Repair {
             self.put_aside();
             (self.failures, self.latency_ms) = (0, now.ms_since(asked_at));
             self.lost_target = None;
-            self.due = Some(now.plus_ms(if urgent { 0 } else { BACKFILL_PAUSE_MS }));
+            (self.due, self.cycle_began) = (Some(now), Some(asked_at).filter(|_| !urgent));
         } else if self.asked.is_none() {
             self.failed(now);
         }
@@ -141,6 +133,10 @@ impl Repair {
     ) {
         if self.asked.is_some() {
             return self.failed(context.now);
+        }
+        if let Some(began) = self.cycle_began.take() {
+            let rest_ms = context.now.ms_since(began).clamp(1, MAX_REST_MS);
+            return self.due = Some(context.now.plus_ms(rest_ms));
         }
         self.due = Some(context.now);
         let head = match target {
@@ -238,31 +234,4 @@ fn lowest_gap_near(store: &LogStore, gap: u64) -> u64 {
         }
     }
     lowest
-}
-
-impl Scrubber {
-    pub fn step(&mut self, now: Time, store: &LogStore) {
-        let Some(tail) = store.head().filter(|_| now >= self.next_pass) else { return };
-        let (mut below, mut bytes) = (self.below.unwrap_or(tail.body.blocks), 0);
-        for _ in 0..SCRUB_BLOCKS {
-            let number = match below > store.whole_from() {
-                true => Some(below - 1),
-                false => store.last_before(below),
-            };
-            let Some(number) = number else {
-                *self = Self { below: None, next_pass: now.plus_ms(SCRUB_REST_MS) };
-                return;
-            };
-            below = number;
-            bytes += store.block(number).map_or(0, |block| block.packed_bytes());
-            if bytes >= SCRUB_BYTES {
-                break;
-            }
-        }
-        // A large block is paid for with a longer wait.
-        *self = Self {
-            below: Some(below),
-            next_pass: now.plus_ms((bytes / SCRUB_BYTES) as u64 * 1_000),
-        };
-    }
 }
