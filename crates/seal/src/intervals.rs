@@ -9,7 +9,8 @@ pub(crate) struct Intervals {
     nodes: u64,
 }
 
-/// Up to this size a seal is cheap enough to bring one forward for a node that waits to start.
+/// Up to this size a seal is cheap enough to bring one forward for a node that waits to start, or for an
+/// urgent write.
 const SMALL_FLEET: u64 = 256;
 /// After this round, timeouts stop growing.
 const SLOWEST_ROUND: u32 = 32;

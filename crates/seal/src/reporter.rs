@@ -131,6 +131,16 @@ impl Reporter {
         self.tick(now, out);
     }
 
+    /// Someone waits for the seal of the last head that was reported.
+    pub fn hurry(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        if self.intervals().hurries() && !self.awaits_admission() {
+            if self.send_at.is_some_and(|at| at.ms_since(now) <= self.intervals().batch_ms()) {
+                self.send(now, out);
+            }
+            out.extend(self.carriers.iter().map(|&to| ReporterOutput::Send(to, Message::Hurry)));
+        }
+    }
+
     /// Has the node's row show a loss, once the sealed roster has a place for that. Until it does, no head
     /// is offered, or a leader could seal the time after the loss without it.
     pub fn admit(&mut self, now: Time, loss: SealedLoss, out: &mut Vec<ReporterOutput>) {

@@ -64,6 +64,11 @@ impl Reports {
         true
     }
 
+    /// Whether this node has a report here that is not sealed yet.
+    pub fn has(&self, node: NodeId) -> bool {
+        self.direct.contains_key(&node)
+    }
+
     /// To be accepted again once the tip has moved.
     pub fn take_premature(&mut self) -> BTreeMap<NodeId, Arc<Report>> {
         std::mem::take(&mut self.premature)

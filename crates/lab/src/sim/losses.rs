@@ -136,6 +136,18 @@ fn a_spare_keeps_and_gives_back_a_history_that_is_too_long_to_set_aside() {
     assert!(copy.has(&first.body) && copy.has(&packer.head()));
 }
 
+#[test]
+fn an_urgent_write_is_confirmed_without_waiting_for_the_next_seal() {
+    let mut trial = Trial::new(8);
+    for pause_ms in (0..40).map(|turn| turn * 37 % 900) {
+        trial.run(pause_ms);
+        let (began, wanted) = (trial.world.now, trial.world.history.confirmed.len() + 1);
+        trial.write();
+        trial.run(250);
+        assert_eq!(trial.world.history.confirmed.len(), wanted, "the write of {began}");
+    }
+}
+
 /// `VARIABLE=100..200` runs other seeds than the `usual` few.
 fn seeds(variable: &str, usual: Range<u64>) -> Range<u64> {
     let Ok(seeds) = std::env::var(variable) else { return usual };

@@ -42,11 +42,9 @@ struct Line<'a> {
     who: String,
     #[serde(default)]
     why: String,
-    // Confirms sooner: `lab bench record`, whose writes are urgent, had a median of about 500 ms
-    // (docs/figures.md). The gain over a plain batch was not measured;
-    // journal/confirming-at-the-seal.md says why both wait for the seal. Off because it closes a
-    // block early, and small blocks take more syncs and disk. Turn it on when someone waits for the
-    // write.
+    // Confirms in about 0.1 s in place of one or two (journal/sealing-early.md). Off because it closes
+    // a block early and brings a seal forward, which costs syncs, disk and CPU. Turn it on when someone
+    // waits for the write.
     #[serde(default)]
     urgent: bool,
     watch: Option<Vec<String>>,

@@ -333,7 +333,7 @@ impl Owner {
             }
         }
         let admitted = self.seal.as_ref().map_or(0, |(header, _)| header.next_roster_version);
-        let sealed = self.sealed_head().blocks;
+        let sealed = self.sealed_head();
         self.admit_losses(now, out)?;
         let moment = self.moment(now);
         if let Stage::Writing(life) = &mut self.stage
@@ -343,7 +343,7 @@ impl Owner {
         }
         if let Stage::Writing(life) = &mut self.stage
             && let Some((Copied { head, holders }, extension)) =
-                life.confirm(sealed, admitted, out)?
+                life.confirm(sealed.blocks, admitted, out)?
         {
             let row = self.seal.as_ref().and_then(|(_, row)| row.as_ref());
             let notes =
@@ -355,6 +355,9 @@ impl Owner {
                 holders,
                 &mut self.reporter_outputs,
             );
+            if life.recorder.is_urgent(&sealed) {
+                self.reporter.hurry(now.steady, &mut self.reporter_outputs);
+            }
         }
         self.hear_reporter(now, out);
         if let Some(recorder) = self.stage.recorder() {

@@ -30,6 +30,7 @@ pub(super) struct Writes {
     unconfirmed: VecDeque<(u64, Time)>,
     /// How many of the first are sealed, and wait only to be reported as logged.
     sealed: usize,
+    last_urgent: Option<Time>,
     watches: Vec<(u64, Vec<TableId>)>,
     /// Writes that came while log time was behind the clock.
     deferred: Vec<Write>,
@@ -101,9 +102,15 @@ impl Recorder {
         self.writes.unconfirmed.push_back((id, time));
         (self.writes.last_taken, self.writes.resting) = (now.steady, self.writes.strained);
         if urgent {
+            self.writes.last_urgent = Some(time);
             self.next_close = self.next_close.min(self.last_close.plus_ms(EARLY_CLOSE_MS));
         }
         self.want(now.steady);
+    }
+
+    /// Whether an urgent write waits for the seal of a head beyond the `sealed` one.
+    pub fn is_urgent(&self, sealed: &Head) -> bool {
+        self.writes.last_urgent.is_some_and(|time| sealed.closed < time)
     }
 
     pub fn watch(&mut self, id: u64, tables: Vec<TableId>) {

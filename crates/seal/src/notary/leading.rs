@@ -29,13 +29,28 @@ impl Notary {
         }
     }
 
+    /// A moment is left for the report that a second carrier, or this notary itself, is passing on.
+    pub(super) fn propose_soon(&mut self) {
+        let (intervals, round) = (self.height.intervals, &mut self.height.round);
+        let soon = self.now.steady.plus_ms(1).max(round.began.plus_ms(intervals.gather_ms()));
+        self.is_hurried = round.propose_at.is_none();
+        if let Some(at) = round.propose_at.as_mut().filter(|at| soon < **at) {
+            self.regular_at = std::mem::replace(at, soon);
+        }
+    }
+
     pub(super) fn plan_proposal(&mut self) {
         let (intervals, round) = (self.height.intervals, &self.height.round);
+        let is_hurried = std::mem::take(&mut self.is_hurried);
         if round.leader != self.me() {
             return;
         }
         let due = self.tip.header().time.plus_ms(intervals.seal_ms);
-        let wait_ms = if round.number == 0 { due.ms_since(self.cluster_time()) } else { 0 };
+        let waits = round.number == 0 && !is_hurried;
+        let wait_ms = if waits { due.ms_since(self.cluster_time()) } else { 0 };
+        // Nodes close their blocks at a steady beat, so the regular seals keep theirs.
+        let regular_ms = Some(self.regular_at.ms_since(self.now.steady)).filter(|&ms| ms > 0);
+        let wait_ms = wait_ms.min(regular_ms.unwrap_or(u64::MAX));
         let wait_ms = wait_ms.clamp(intervals.gather_ms(), intervals.seal_ms);
         self.height.round.propose_at = Some(self.now.steady.plus_ms(wait_ms));
     }

@@ -19,6 +19,23 @@ impl Notary {
         }
     }
 
+    pub(super) fn on_hurry(&mut self, from: NodeId) {
+        let leader = self.height.round.leader;
+        if !self.height.intervals.hurries() || !self.takes_part() {
+            return;
+        }
+        let is_carried = self.reports.has(from);
+        if is_carried {
+            self.forward_at = Some(self.now.steady);
+            self.forward();
+        }
+        if leader == self.me() && (is_carried || self.height.committee.seats(from)) {
+            self.propose_soon();
+        } else if is_carried {
+            self.send(leader, Message::Hurry);
+        }
+    }
+
     pub(super) fn on_admit(&mut self, from: NodeId, admission: Signed<Admission>) {
         if !self.takes_part() || !self.admissions.wants(&admission, &self.tip) {
             return;

@@ -111,7 +111,7 @@ impl<'a> History<'a> {
             ends_at_backup,
             knows_end,
             may_end_later: may_go_on_for(intervals.seal_ms * 3 / 2),
-            may_lack_a_seal: may_go_on_for(intervals.seal_ms),
+            may_lack_a_seal: may_go_on_for(1),
             is_intact: orders.restored.is_empty()
                 && !has_forked
                 && last.is_some_and(|it| it.ledger.is_some()),

@@ -12,7 +12,7 @@ use inquest_roster::{Hash, NodeId, Position, Rosters, Time};
 use super::span::Span;
 use super::{AuditMessage, AuditOutput};
 
-/// In seals, so about two minutes.
+/// In seals, so about two minutes, and less among urgent writes.
 pub const DRAW_EVERY: u64 = 128;
 /// A span ends at a multiple of this many records, since each costs a start from a snapshot.
 const SPAN_RECORDS: Position = 1 << 18;
@@ -101,7 +101,8 @@ impl Draws {
             let positions = whole(before)..if is_whole_draw { head.end } else { whole(head.end) };
             let sources = row.holders.iter().copied().chain([owner]).collect();
             // The fleet's replays are spread over the time until the next draw.
-            let delay_ms = period_ms(rosters) / order.len() as u64 * place as u64;
+            let last_ms = earlier.map_or(u64::MAX, |it| seal.time().ms_since(it.time()));
+            let delay_ms = period_ms(rosters).min(last_ms) / order.len() as u64 * place as u64;
             let start = now.plus_ms(MIN_DELAY_MS).plus_ms(delay_ms);
             (!positions.is_empty()).then_some((Span { owner, head, positions, sources }, start))
         });

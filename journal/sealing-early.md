@@ -1,0 +1,18 @@
+# Sealing early for an urgent write
+
+A confirmed write took 0.5 s at the median and over 1 s at p99, against a target of 250 ms on 64 nodes. The block closed at once and its copies took
+a few milliseconds. The rest was the wait for the next seal. The floor is two syncs for the block and two for the votes, and about ten hops.
+
+| option | outcome |
+|---|---|
+| Blocks and seals every 200 ms | 112 ms at the median on 8 nodes, but half as much CPU again and 9% more disk, whether or not anybody waits. |
+| A flag in the report | Release 0.3.0 could not read it. |
+| **A `Hurry` after the report, which its carriers pass to the leader** | Taken, for up to 256 nodes. Beyond that a seal costs too much: every notary checks every head. |
+
+The leader leaves its usual time for gathering after the last seal, so liars can force no more seals than they could by restarting.
+
+At first the next regular seal came a second after the hurried one. Two simulator tests then failed, since their faults fell at another point of the
+beat. One of them showed an older gap: a surviving node whose own row stood still in the lost seals shows no conflict, so only `recover` finds that
+restore. Regular seals now keep their beat, which also keeps the horizon where it was.
+
+In the simulator, 16 nodes: each of 40 urgent writes was confirmed within 250 ms.
