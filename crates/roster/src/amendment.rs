@@ -39,11 +39,13 @@ pub(crate) struct Changes {
     timing: Timing,
 }
 
-/// What a version says about logs and seals.
+/// What a version says about logs, seals and racks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Notes {
     pub log_ends: LogEnds,
     pub recovery: Option<Recovery>,
+    /// The nodes that are in another rack now, or in none.
+    pub racks: Vec<(NodeId, Option<String>)>,
 }
 
 /// Without notes, it is encoded as in release 0.2.0.
@@ -60,7 +62,7 @@ enum Rest {
 
 impl Notes {
     pub fn of(log_ends: LogEnds) -> Self {
-        Self { log_ends, recovery: None }
+        Self { log_ends, recovery: None, racks: Vec::new() }
     }
 
     pub fn era(&self) -> Option<&Era> {
@@ -71,6 +73,7 @@ impl Notes {
     pub fn format(&self) -> Format {
         match self {
             Self { recovery: Some(_), .. } => Format::Third,
+            Self { racks, .. } if !racks.is_empty() => Format::Third,
             Self { log_ends, .. } if !log_ends.is_empty() => Format::Second,
             _ => Format::First,
         }

@@ -4,6 +4,7 @@ mod content;
 mod eras;
 mod file;
 mod log_ends;
+mod racks;
 mod stranded;
 
 use std::collections::HashSet;
@@ -12,8 +13,8 @@ use std::sync::{Arc, OnceLock};
 use crate::amendment::{Changes, Notes};
 use crate::genuine::Genuine;
 use crate::{
-    Amendment, Duties, Hash, LogEnds, NodeId, PublicKey, Roster, SecretKey, Signature, Standing,
-    Timing,
+    Amendment, Duties, Hash, LogEnds, NodeId, PublicKey, Racks, Roster, SecretKey, Signature,
+    Standing, Timing,
 };
 
 /// A checked chain of roster versions. Cheap to clone.
@@ -48,7 +49,8 @@ struct Version {
     signature: Signature,
     /// Covers the root key and every version up to this one.
     fingerprint: Hash,
-    duties: OnceLock<Duties>,
+    racks: Arc<Racks>,
+    duties: OnceLock<Arc<Duties>>,
 }
 
 /// Up to this many changed members are each compared with all the others.
@@ -306,21 +308,12 @@ impl Rosters {
         earlier < version && key_in(earlier).zip(key_in(version)).is_some_and(|(a, b)| a != b)
     }
 
-    /// Duties under the latest version.
-    pub fn duties(&self) -> &Duties {
-        self.last().duties()
-    }
-
-    pub fn duties_at(&self, version: u32) -> Option<&Duties> {
-        self.versions.get(version as usize).map(|version| version.duties())
-    }
-
     /// The nodes that are out, but may still have to seal that: notaries of version `sealed`, whose
     /// turn it is, or of one that they could hand over to.
     pub fn outgoing_notaries(&self, sealed: u32) -> Vec<NodeId> {
-        let (latest, pending) = (self.latest(), self.versions.iter().skip(sealed as usize));
+        let (latest, pending) = (self.latest(), sealed..=self.latest().version);
         let had_seat = |&node: &NodeId| {
-            pending.clone().any(|it| it.roster.is_active(node) && it.duties().is_notary(node))
+            pending.clone().filter_map(|it| self.duties_at(it)).any(|it| it.is_notary(node))
         };
         let nodes = latest.members().map(|(node, _)| node);
         nodes.filter(|&node| !latest.is_active(node)).filter(had_seat).collect()
@@ -363,7 +356,7 @@ impl Rosters {
             })
             .find(|(_, hash)| self.is_signed(hash, &signature))
             .ok_or(RosterError::Unsigned(version))?;
-        if last.is_none() && notes != Notes::default() {
+        if last.is_none() && (notes.recovery.is_some() || !notes.log_ends.is_empty()) {
             return Err(RosterError::Unsigned(version));
         }
         self.admits(&roster, changes.as_ref())
@@ -372,8 +365,9 @@ impl Rosters {
         let shared = changes.as_ref().zip(last).map(|(it, last)| it.applied_to(&last.roster));
         let (roster, duties) = (shared.unwrap_or(roster), OnceLock::new());
         let era = if notes.era().is_some() { version } else { last.map_or(0, |last| last.era) };
+        let racks = self.racks_after(&notes);
         let version =
-            Version { roster, changes, notes, era, format, signature, fingerprint, duties };
+            Version { roster, changes, notes, era, format, signature, fingerprint, racks, duties };
         Arc::make_mut(&mut self.versions).push(Arc::new(version));
         Ok(())
     }
@@ -414,11 +408,5 @@ impl Rosters {
             }
         }
         Ok(())
-    }
-}
-
-impl Version {
-    fn duties(&self) -> &Duties {
-        self.duties.get_or_init(|| Duties::of(&self.roster, self.format))
     }
 }

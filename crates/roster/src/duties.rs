@@ -1,8 +1,16 @@
 //! Who is a notary, and who witnesses whom: pure functions of a roster.
+//!
+//! From the third format on, a version's duties follow from those of the version before, so that a change
+//! moves only its own share of logs and seats.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod places;
+mod ring;
+mod seats;
 
-use crate::{Format, NodeId, Roster};
+use std::collections::BTreeSet;
+
+use self::places::Places;
+use crate::{Format, NodeId, Racks, Roster};
 
 /// How many witnesses keep a copy of each log.
 pub const COPIES: usize = 3;
@@ -10,53 +18,45 @@ pub const COPIES: usize = 3;
 #[derive(Clone, Debug)]
 pub struct Duties {
     notaries: Vec<NodeId>,
-    /// Every node, dealt out host by host, so that neighbours in the ring fail apart.
+    /// Every node, dealt out so that neighbours in the ring fail apart.
     ring: Vec<NodeId>,
-    seats: Vec<Seat>,
-    /// How many active nodes each host has, and how many hosts have any.
-    host_sizes: Vec<usize>,
-    active_hosts: usize,
-    active: usize,
+    /// By node.
+    ring_indices: Vec<u16>,
+    places: Places,
     max_liars: usize,
     format: Format,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Seat {
-    ring_index: u16,
-    host: u16,
-    active: bool,
+/// How far a witness fails apart from the owner and from those ahead of it in line.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Apart {
+    Rack,
+    Host,
+    OnlyFromOwner,
 }
 
 impl Duties {
-    pub(crate) fn of(roster: &Roster, format: Format) -> Self {
-        let mut seats = vec![Seat::default(); roster.nodes.len()];
-        let mut hosts = BTreeMap::new();
-        let mut dealt = Vec::new();
-        for (node, member) in roster.members() {
-            let next_host = hosts.len() as u16;
-            let (host, rank) = hosts.entry(member.host()).or_insert((next_host, 0));
-            dealt.push((*rank, *host, node));
-            *rank += 1;
-        }
-        dealt.sort_unstable();
-        for (&(_, host, node), ring_index) in dealt.iter().zip(0..=u16::MAX) {
-            seats[node.index()] = Seat { ring_index, host, active: roster.is_active(node) };
-        }
-
-        let mut by_host: Vec<_> = roster.active().collect();
-        by_host.sort_by_key(|node| seats[node.index()].host);
-        let max_liars = (by_host.len() / 20).max(1);
+    /// `before` are the duties of the last version, with the nodes that are in another place since.
+    pub(crate) fn of(
+        roster: &Roster,
+        racks: &Racks,
+        format: Format,
+        before: Option<(&Self, &[NodeId])>,
+    ) -> Self {
+        let places = Places::of(roster, racks);
+        let max_liars = (places.active / 20).max(1);
         let crash_slack = (max_liars / 10).max(1);
-        let count = (3 * (max_liars + crash_slack) + 1).min(by_host.len());
-        let mut notaries: Vec<_> = (0..count).map(|i| by_host[i * by_host.len() / count]).collect();
+        let count = (3 * (max_liars + crash_slack) + 1).min(places.active);
+        let (mut notaries, ring) = match before {
+            None => (seats::dealt(&places, count), ring::dealt(&places)),
+            Some((before, moved)) => {
+                (seats::after(before, &places, count), ring::after(&before.ring, moved, &places))
+            }
+        };
         notaries.sort_unstable();
-        let ring = dealt.into_iter().map(|(_, _, node)| node).collect();
-        let mut host_sizes = vec![0; hosts.len()];
-        by_host.iter().for_each(|node| host_sizes[usize::from(seats[node.index()].host)] += 1);
-        let (active_hosts, active) =
-            (host_sizes.iter().filter(|&&it| it > 0).count(), by_host.len());
-        Self { notaries, ring, seats, host_sizes, active_hosts, active, max_liars, format }
+        let mut ring_indices = vec![0; ring.len()];
+        ring.iter().zip(0..=u16::MAX).for_each(|(node, index)| ring_indices[node.index()] = index);
+        Self { notaries, ring, ring_indices, places, max_liars, format }
     }
 
     /// `f`: 5% of the active nodes, and at least one.
@@ -84,30 +84,37 @@ impl Duties {
     }
 
     /// Every other active node, in the order in which `owner` takes them as witnesses: the first
-    /// [`COPIES`] that respond hold its log. One node of each other host comes first, and nodes on
-    /// the owner's own host come last.
+    /// [`COPIES`] that respond hold its log. One node of each other rack comes first, then one of each
+    /// further host. Nodes on the owner's own host come last.
     pub fn witness_line(&self, owner: NodeId) -> impl Iterator<Item = NodeId> + '_ {
-        self.seats.get(owner.index()).into_iter().flat_map(move |own| {
-            let (before, after) = self.ring.split_at(own.ring_index.into());
+        self.ring_indices.get(owner.index()).into_iter().flat_map(move |&index| {
+            let (places, own) = (&self.places, self.places.of_node(owner));
+            let (before, after) = self.ring.split_at(index.into());
             let others = after[1..].iter().chain(before).copied();
-            let active = others.filter(move |node| self.seats[node.index()].active);
-            let at_home = move |node: &NodeId| self.seats[node.index()].host == own.host;
+            let active = others.filter(move |&node| places.of_node(node).is_active);
+            let at_home = move |&node: &NodeId| places.of_node(node).host == own.host;
             let away = active.clone().filter(move |node| !at_home(node));
-            let part = |is_first_of_host: bool| {
-                let mut hosts = BTreeSet::new();
-                away.clone().filter(move |node| {
-                    let host = self.seats[node.index()].host;
-                    (self.format == Format::First || hosts.insert(host)) == is_first_of_host
-                })
-            };
             // The counts spare each part a search of the whole ring for more.
-            let home = self.host_sizes[usize::from(own.host)];
-            let firsts = match self.format {
-                Format::First => self.active - home,
-                _ => self.active_hosts - usize::from(home > 0),
+            let part = |wanted: Apart, count: usize| {
+                let (mut racks, mut hosts) = (BTreeSet::new(), BTreeSet::new());
+                let is_wanted = move |&node: &NodeId| {
+                    let place = places.of_node(node);
+                    let apart = match self.format > Format::First && hosts.insert(place.host) {
+                        true if place.rack != own.rack && racks.insert(place.rack) => Apart::Rack,
+                        true => Apart::Host,
+                        false => Apart::OnlyFromOwner,
+                    };
+                    apart == wanted
+                };
+                away.clone().filter(is_wanted).take(count)
             };
-            let others = part(false).take(self.active - home - firsts);
-            part(true).take(firsts).chain(others).chain(active.filter(at_home))
+            let (racks, hosts) = match self.format {
+                Format::First => (0, 0),
+                _ => (places.racks.besides(own.rack), places.hosts.besides(own.host)),
+            };
+            let rest = places.active - places.hosts.size(own.host) - hosts;
+            let apart = part(Apart::Rack, racks).chain(part(Apart::Host, hosts - racks));
+            apart.chain(part(Apart::OnlyFromOwner, rest)).chain(active.filter(at_home))
         })
     }
 }

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Members, NodeId, PublicKey};
@@ -25,6 +27,9 @@ pub struct Member {
     pub address: String,
     pub standing: Standing,
 }
+
+/// The rack or site of each node that has one. Nodes in one rack are taken to fail together.
+pub type Racks = BTreeMap<NodeId, String>;
 
 impl Member {
     pub fn host(&self) -> &str {

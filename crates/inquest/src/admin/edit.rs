@@ -1,12 +1,16 @@
 //! Changes to the roster. Each is one new version, signed by the root key.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_net::{Dir, write_key};
-use inquest_roster::{Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing};
+use inquest_roster::{
+    Member, NodeId, Operator, PublicKey, Racks, Roster, Rosters, SecretKey, Standing,
+};
 use inquest_rules::Program;
 
+use super::node_list::{self, Listed};
 use super::spread;
 use super::survey::Survey;
 use super::{Outcome, Root, address, name, public_key};
@@ -22,6 +26,20 @@ pub enum Edit {
         address: String,
         #[command(flatten)]
         key: NewKey,
+        /// Its rack or site
+        #[arg(long, value_parser = node_list::rack)]
+        rack: Option<String>,
+    },
+    /// Add and move many nodes, and name their racks, in one version
+    Apply {
+        /// Lines of `NAME HOST:PORT [PUBLIC_KEY] [rack=RACK]`, as for `roster init`
+        #[arg(value_name = "NODES_FILE")]
+        file: PathBuf,
+        /// Retire every active node that the file does not list
+        // Takes a rack out in one step. Off because a retirement is for good, and a file may be cut
+        // short. Turn it on when the file is the whole fleet (journal/a-roster-change-moves-little.md).
+        #[arg(long)]
+        retire_others: bool,
     },
     /// Take a node out for good. Its past stays answerable
     #[command(alias = "remove")]
@@ -32,6 +50,9 @@ pub enum Edit {
         /// HOST:PORT
         #[arg(value_parser = address)]
         address: String,
+        /// Its rack or site [default: the one that it has]
+        #[arg(long, value_parser = node_list::rack)]
+        rack: Option<String>,
     },
     /// Give a node another key. It stops, to be started again with that key
     Rotate {
@@ -85,8 +106,9 @@ pub struct NewKey {
 /// The next version while it is being made.
 struct Draft {
     roster: Roster,
-    /// A node's new secret key, to be saved once the version is known to be valid.
-    made: Option<(String, SecretKey)>,
+    racks: Racks,
+    /// New secret keys of nodes, to be saved once the version is known to be valid.
+    made: Vec<(String, SecretKey)>,
 }
 
 impl Edit {
@@ -96,16 +118,19 @@ impl Edit {
         let survey = Survey::take(dir).await?;
         let base = &survey.rosters;
 
-        let mut draft = Draft { roster: base.latest().clone(), made: None };
+        let (roster, racks) = (base.latest().clone(), base.racks().clone());
+        let mut draft = Draft { roster, racks, made: Vec::new() };
         self.apply(&mut draft)?;
         ensure!(
-            draft.roster != *base.latest(),
+            (&draft.roster, &draft.racks) != (base.latest(), base.racks()),
             "that changes nothing; `roster push` sends it again"
         );
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
         let log_ends = survey.log_ends(&draft.roster).await;
-        let next = base.extended_noting(base.next_format(), &root.key, draft.roster, log_ends)?;
+        let format = base.next_format();
+        let next =
+            base.extended_placing(format, &root.key, draft.roster, log_ends, &draft.racks)?;
 
         let mut notes = String::new();
         let lacks_end = |&node: &_| {
@@ -120,7 +145,7 @@ impl Edit {
             );
         }
         let keep = || {
-            if let Some((name, key)) = &draft.made {
+            for (name, key) in &draft.made {
                 notes +=
                     &format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
             }
@@ -132,16 +157,22 @@ impl Edit {
 
     fn apply(self, draft: &mut Draft) -> Result<()> {
         match self {
-            Self::Add { name, address, key } => {
+            Self::Add { name, address, key: NewKey { key }, rack } => {
                 ensure!(
                     draft.roster.find(&name).is_err(),
                     "{name} is listed; names are not reused"
                 );
-                let key = draft.key_for(&name, key);
-                draft.roster.nodes.push(Member { name, key, address, standing: Standing::Active });
+                draft.add(Listed { name, address, key, rack })?;
+            }
+            Self::Apply { file, retire_others } => {
+                draft.apply(node_list::read(&file)?, retire_others)?
             }
             Self::Retire { name } => draft.member(&name)?.standing = Standing::Retired,
-            Self::Move { name, address } => draft.member(&name)?.address = address,
+            Self::Move { name, address, rack } => {
+                draft.member(&name)?.address = address;
+                let node = draft.roster.find(&name)?;
+                draft.racks.extend(rack.map(|rack| (node, rack)));
+            }
             Self::Rotate { name, key } => draft.member(&name)?.key = draft.key_for(&name, key),
             Self::Quarantine { name } => draft.member(&name)?.standing = Standing::Quarantined,
             Self::Readmit { name, key } => {
@@ -184,6 +215,42 @@ impl Edit {
 }
 
 impl Draft {
+    fn add(&mut self, Listed { name, address, key, rack }: Listed) -> Result<()> {
+        let node = u16::try_from(self.roster.nodes.len()).context("too many nodes")?;
+        let key = self.key_for(&name, NewKey { key });
+        self.racks.extend(rack.map(|rack| (NodeId(node), rack)));
+        self.roster.nodes.push(Member { name, key, address, standing: Standing::Active });
+        Ok(())
+    }
+
+    fn apply(&mut self, list: Vec<Listed>, retires_others: bool) -> Result<()> {
+        let mut unlisted: HashMap<_, _> =
+            self.roster.members().map(|(node, it)| (it.name.clone(), node)).collect();
+        for listed in list {
+            let Some(node) = unlisted.remove(&listed.name) else {
+                self.add(listed)?;
+                continue;
+            };
+            let Listed { name, address, key, rack } = listed;
+            let member = self.member(&name)?;
+            ensure!(
+                key.is_none_or(|key| key == member.key),
+                "the roster has another key for {name}; to change that, use `inquest roster rotate`"
+            );
+            member.address = address;
+            match rack {
+                Some(rack) => self.racks.insert(node, rack),
+                None => self.racks.remove(&node),
+            };
+        }
+        for node in unlisted.into_values() {
+            if retires_others && self.roster.is_active(node) {
+                self.roster.nodes[node.index()].standing = Standing::Retired;
+            }
+        }
+        Ok(())
+    }
+
     fn member(&mut self, name: &str) -> Result<&mut Member> {
         let node = self.roster.find(name)?;
         let member = &mut self.roster.nodes[node.index()];
@@ -192,8 +259,11 @@ impl Draft {
     }
 
     fn key_for(&mut self, name: &str, given: NewKey) -> PublicKey {
-        let make = || self.made.insert((name.to_owned(), SecretKey::generate())).1.public();
-        given.key.unwrap_or_else(make)
+        given.key.unwrap_or_else(|| {
+            let key = SecretKey::generate();
+            self.made.push((name.to_owned(), key.clone()));
+            key.public()
+        })
     }
 }
 
@@ -204,7 +274,7 @@ fn check(next: &Roster, base: &Rosters, operator: PublicKey) -> Result<()> {
         "this folder's operator.key would be off the roster, and could not push it; allow another \
          key first, and make this change with that one"
     );
-    let mut addresses = std::collections::HashMap::new();
+    let mut addresses = HashMap::new();
     for (node, member) in next.members().filter(|&(node, _)| next.is_active(node)) {
         if let Some(other) = addresses.insert(&member.address, &member.name) {
             bail!("{other} and {} would both be at {}", member.name, member.address);

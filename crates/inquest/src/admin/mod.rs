@@ -5,6 +5,7 @@ mod found;
 mod inherited;
 mod inventory;
 mod log_ends;
+mod node_list;
 mod recover;
 mod spread;
 mod step;
@@ -185,7 +186,10 @@ fn show(rosters: &Rosters) -> Outcome {
             Standing::Retired => "retired",
         };
         let key = hex::encode(member.key.0);
-        lines.push(format!("{:12} {part:11} {:22} {key}", member.name, member.address));
+        let rack = rosters.racks().get(&node);
+        let place = rack.map(|rack| format!(" rack={rack}")).unwrap_or_default();
+        lines.push(format!("{:12} {part:11} {:22} {key}{place}", member.name, member.address));
+        nodes[node.index()]["rack"] = json!(rack);
         nodes[node.index()]["notary"] = duties.is_notary(node).into();
     }
     for operator in &roster.operators {

@@ -17,6 +17,7 @@ pub struct Step<'a> {
     old: &'a Roster,
     new: &'a Roster,
     format: Format,
+    keeps_racks: bool,
     /// Those of the version in office, and of the new one.
     duties: [&'a Duties; 2],
     leaving: Vec<NodeId>,
@@ -61,11 +62,13 @@ impl<'a> Step<'a> {
         let duties = [survey.in_office(), version]
             .map(|it| rosters.duties_at(it).unwrap_or(rosters.duties()));
         let format = rosters.format_at(version).unwrap_or(rosters.format());
+        let racks_at = |version| rosters.up_to(version).map(|it| it.racks().clone());
         Self {
             survey,
             old,
             new,
             format,
+            keeps_racks: racks_at(old.version) == racks_at(version),
             duties,
             leaving: only_in(old, new),
             joining: only_in(new, old),
@@ -99,7 +102,7 @@ impl<'a> Step<'a> {
         if self.format == Format::LATEST && !outdated.is_empty() {
             return Err(Obstacle::OldRelease(names(new, &outdated)));
         }
-        if old.nodes == new.nodes {
+        if old.nodes == new.nodes && self.keeps_racks {
             return Ok(());
         }
         let absent = self.absent(next);

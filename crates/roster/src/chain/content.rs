@@ -9,6 +9,7 @@ const FOUNDING: &str = "first roster";
 const CHANGES: &str = "roster changes";
 const CHANGES_AND_ENDS: &str = "roster changes and log ends";
 const THIRD_FOUNDING: &str = "first roster, format 3";
+const FOUNDING_WITH_RACKS: &str = "first roster and racks";
 const THIRD_CHANGES: &str = "roster changes, format 3";
 
 impl Rosters {
@@ -54,6 +55,9 @@ impl Rosters {
     ) -> (&'static str, Vec<u8>) {
         let log_ends = &notes.log_ends;
         match (format, changes) {
+            (Format::Third, None) if !notes.racks.is_empty() => {
+                (FOUNDING_WITH_RACKS, encode(&(self.root, next, &notes.racks)))
+            }
             (Format::Third, None) => (THIRD_FOUNDING, encode(&(self.root, next))),
             (Format::Third, Some(changes)) => (THIRD_CHANGES, encode(&(previous, changes, notes))),
             _ if !log_ends.is_empty() => (CHANGES_AND_ENDS, encode(&(previous, changes, log_ends))),

@@ -16,7 +16,7 @@ impl Rosters {
         log_ends: LogEnds,
     ) -> Result<Self, RosterError> {
         let next = Roster { version: self.latest().version + 1, ..self.latest().clone() };
-        let notes = Notes { recovery: Some(Recovery { era, doubts }), log_ends };
+        let notes = Notes { recovery: Some(Recovery { era, doubts }), ..Notes::of(log_ends) };
         self.extended_with(Format::LATEST, root, next, notes)
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Format, RosterError, Rosters};
 use crate::amendment::{Changes, Notes};
 use crate::era::Recovery;
-use crate::{LogEnds, PublicKey, Roster, Signature};
+use crate::{LogEnds, NodeId, PublicKey, Roster, Signature};
 
 #[derive(Deserialize)]
 struct Label {
@@ -34,6 +34,8 @@ struct Entry {
     log_ends: LogEnds,
     #[serde(skip_serializing_if = "Option::is_none")]
     recovery: Option<Recovery>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    racks: Vec<(NodeId, Option<String>)>,
     #[serde(with = "hex")]
     signature: Vec<u8>,
 }
@@ -48,14 +50,14 @@ impl Rosters {
         let file: File = serde_json::from_str(text)?;
         let mut chain = Self::empty(file.root);
         for (number, entry) in (0..).zip(file.versions) {
-            let Entry { roster, changes, log_ends, recovery, signature } = entry;
+            let Entry { roster, changes, log_ends, recovery, racks, signature } = entry;
             let roster = match (roster, changes, chain.versions.last()) {
                 (Some(roster), None, _) => roster,
                 (None, Some(changes), Some(last)) => changes.applied_to(&last.roster),
                 _ => return Err(RosterError::Unsigned(number)),
             };
             let signature = Signature::from_bytes(&signature).unwrap_or_default();
-            chain.push(roster, Notes { log_ends, recovery }, signature)?;
+            chain.push(roster, Notes { log_ends, recovery, racks }, signature)?;
         }
         if chain.versions.is_empty() {
             return Err(RosterError::Unsigned(0));
@@ -73,6 +75,7 @@ impl Rosters {
                 changes,
                 log_ends: version.notes.log_ends.clone(),
                 recovery: version.notes.recovery.clone(),
+                racks: version.notes.racks.clone(),
                 signature: version.signature.as_bytes().to_vec(),
             }
         });

@@ -1,7 +1,7 @@
 //! Former notaries that could seal by themselves, at addresses that the cluster has given up.
 
 use super::Rosters;
-use crate::{Duties, Member, NodeId, Standing};
+use crate::{Member, NodeId, Standing};
 
 /// The earliest versions come first: their quorums are the smallest.
 const MAX_STRANDED: usize = 16;
@@ -21,8 +21,7 @@ impl Rosters {
             if !roster.members().any(|(node, then)| roster.is_active(node) && is_gone(node, then)) {
                 continue;
             }
-            // Not the version's own, which would then stay in memory.
-            let duties = Duties::of(roster, version.format);
+            let Some(duties) = self.duties_at(roster.version) else { continue };
             let notaries = duties.notaries().iter().map(|&it| (it, &roster.nodes[it.index()]));
             let gone = notaries.filter(|&(node, then)| is_gone(node, then));
             // Those that are skipped are too few for a quorum.
