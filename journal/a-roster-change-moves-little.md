@@ -17,7 +17,10 @@ Racks are notes of a version and no field of a member, since members are hashed 
 one node of each other rack first. When racks are first named, the old ring has long runs of one rack, whose logs would all go to the same three
 nodes. So a version that moves over half of the nodes deals the ring afresh.
 
-A node that a version adds gets no seat in it unless there is nobody else. It cannot run before it is listed, so a batch of new nodes could otherwise
-leave the new notaries without a quorum. Its rack gets its share with the next change of a member.
+The nodes that a version adds get under a third of the seats. They cannot run before they are listed, so more would leave the new notaries without a
+quorum. At first they got none. A fourth rack then had no seat, and the loss of another stopped the sealing.
+
+Two first tries failed older tests. Vacant seats went to the lowest numbers, so a node and all its witnesses became notaries, and a restore of the
+notaries took every copy. And seven founders of twenty nodes stayed the whole committee. So a vacant seat goes to the number furthest from any notary's, and a fleet that doubles is dealt afresh.
 
 `roster apply` retires nobody unless it is told to. A retirement is for good, and a list may have been cut short.

@@ -424,6 +424,8 @@ fn an_accepted_loss_keeps_every_choice_and_its_gap_outlasts_a_new_key_and_the_no
     cluster.write("drop", "r-1", "budget(sky)");
     await_witnesses(&cluster, 1);
     (1..5).for_each(|node| cluster.kill(&name(node)));
+    // With its last milestone, the notaries would show that it lacks nothing.
+    fs::remove_dir_all(cluster.data_path("r-1").join("notary")).unwrap();
     start(&cluster, 1..2);
     await_waiting(&cluster, "r-1", "which may hold");
     let during = cluster.ask(&["status"]).json()["horizon"].as_str().unwrap().to_owned();

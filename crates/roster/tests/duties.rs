@@ -51,9 +51,6 @@ fn copies_and_seats_are_spread_over_racks_however_those_were_named() {
             racks.insert(NodeId(node), "new".into());
         }
     });
-    // The new rack gets its seats with the next change, when its nodes run.
-    assert!(grown.duties().notaries().iter().all(|it| it.0 < NODES));
-    let grown = changed(&grown, |it, _| it.nodes[5].address = "host-0:9999".into());
     for rosters in [founded, named, grown] {
         let (duties, rack) = (rosters.duties(), |node: NodeId| &rosters.racks()[&node]);
         let (mut seats, mut kept) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());

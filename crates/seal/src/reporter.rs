@@ -70,6 +70,8 @@ const SETTLE_MS: u64 = 20_000;
 /// How many are asked for an excerpt when the usual one is silent.
 const INFORMANTS: usize = 4;
 const MAX_UNSEALED: usize = 64;
+/// The most by which slow seals excuse the carriers, for each of two.
+const MAX_SLOW_MS: u64 = 4_000;
 /// In seals. Each costs a write.
 const MILESTONE_EVERY: u64 = 2;
 /// A certificate of more signatures than this is checked only for every second seal.
@@ -362,6 +364,7 @@ impl Reporter {
             return;
         }
         out.push(ReporterOutput::Send(self.signer.node, Message::Seen(Some(excerpt.clone()))));
+        let pace_ms = time.ms_since(self.time()) / height.abs_diff(self.height()).max(1);
         (self.latest, self.repeats) = (Some(excerpt.clone()), 0);
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),
@@ -383,6 +386,8 @@ impl Reporter {
             .is_none_or(|reported| Some(reported) != incarnation(sealed));
         let intervals = self.intervals();
         let patience_ms = intervals.seal_ms + 2 * intervals.batch_ms() + intervals.propose_ms(0);
+        let patience_ms =
+            patience_ms + 2 * pace_ms.saturating_sub(intervals.seal_ms).min(MAX_SLOW_MS);
         // A node that is starting cannot tell old seals from new, so no one notary may pace it.
         self.informants = if self.anxious { self.circle.some(INFORMANTS) } else { vec![from] };
         // A seal that took long was proposed before the head came, and is no sign against the carriers.

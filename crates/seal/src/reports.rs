@@ -127,7 +127,14 @@ impl Reports {
     }
 
     /// Forgets what `tip` has settled. Returns a report to complain about, if any is overlooked.
-    pub fn sealed(&mut self, tip: &Tip, intervals: Intervals, now: Time) -> Option<Arc<Report>> {
+    /// `busy_ms` is how much longer than usual a seal may take.
+    pub fn sealed(
+        &mut self,
+        tip: &Tip,
+        intervals: Intervals,
+        busy_ms: u64,
+        now: Time,
+    ) -> Option<Arc<Report>> {
         self.watched.retain(|_, (report, _)| tip.lacks(report));
         self.direct.retain(|_, direct| tip.lacks(&direct.newest));
         for direct in self.direct.values_mut() {
@@ -139,7 +146,7 @@ impl Reports {
                     Direct { forwarded: direct.forwarded, ..Direct::new(&direct.newest, now) };
             }
         }
-        let patience_ms = intervals.seal_ms + intervals.propose_ms(0);
+        let patience_ms = intervals.seal_ms + intervals.propose_ms(0) + 2 * busy_ms;
         let overlooked = self
             .direct
             .values()

@@ -140,7 +140,7 @@ fn a_dead_rack_is_retired_and_hands_over_its_logs_if_it_comes_back() {
 
 #[test]
 fn retiring_a_dead_keeper_names_a_log_that_had_moved_to_it() {
-    let mut site = Site::running(13);
+    let mut site = Site::running_in_the_second_format(13);
     write_history(&site);
     for name in names(0..2) {
         site.run(&["roster", "retire", &name]);
@@ -158,9 +158,10 @@ fn retiring_a_dead_keeper_names_a_log_that_had_moved_to_it() {
 }
 
 /// Without `r-13`, the three other dead nodes would be notaries.
+/// In the second format, one retirement gives seats to three nodes that are down.
 #[test]
 fn a_revocation_does_not_succeed_behind_a_retirement_that_is_held_back() {
-    let mut site = Site::running(14);
+    let mut site = Site::running_in_the_second_format(14);
     let key = site.run(&["keygen", "guest.key"])["key"].as_str().unwrap().to_owned();
     site.run(&["roster", "allow", "guest", &key]);
     names([1, 3, 5, 13]).iter().for_each(|name| site.kill(name));

@@ -1,5 +1,7 @@
 //! Which nodes are notaries. Each rack and each host gets its share, so that none takes a quorum down.
 
+use std::cmp::Reverse;
+
 use super::Duties;
 use super::places::{Place, Places};
 use crate::NodeId;
@@ -23,7 +25,8 @@ pub(super) fn dealt(places: &Places, count: usize) -> Vec<NodeId> {
 /// A notary keeps its seat unless there are fewer seats, or its rack has a whole seat too many.
 ///
 /// A node cannot run before a version lists it, and a quorum of the new notaries must run to take over.
-/// So one that this version brings in gets a seat only for want of others.
+/// So those that this version brings in get under a third of the seats. But if most nodes are new,
+/// all seats are dealt afresh, or the few founders would stay a quorum.
 pub(super) fn after(before: &Duties, places: &Places, count: usize) -> Vec<NodeId> {
     let mut seats = Seats {
         places,
@@ -36,13 +39,18 @@ pub(super) fn after(before: &Duties, places: &Places, count: usize) -> Vec<NodeI
     let is_new = |node: NodeId| {
         node.index() >= before.places.len() || !before.places.of_node(node).is_active
     };
+    if 2 * places.all().filter(|&(node, it)| it.is_active && is_new(node)).count() > places.active {
+        return dealt(places, count);
+    }
     let kept = before.notaries.iter().filter(|&&node| places.of_node(node).is_active);
     kept.for_each(|&node| seats.set(node, true));
     loop {
-        let (most, least) = (seats.most_over(), seats.most_under(is_new));
+        let has_room = seats.with(true).filter(|&(node, _)| is_new(node)).count() < (count - 1) / 3;
+        let is_barred = |node| is_new(node) && !has_room;
+        let (most, least) = (seats.most_over(), seats.most_under(is_barred, is_new));
         let is_uneven = most.zip(least).is_some_and(|(most, least)| {
             let [over, under] = [most, least].map(|it| seats.excess(places.of_node(it)).0);
-            over >= places.active as i64 && under < 0 && !is_new(least)
+            over >= places.active as i64 && under < 0 && !is_barred(least)
         });
         match (most, least) {
             (_, Some(node)) if seats.taken < count => seats.set(node, true),
@@ -81,8 +89,19 @@ impl Seats<'_> {
         self.with(true).max_by_key(|&(node, place)| (self.excess(place), node)).map(|it| it.0)
     }
 
-    fn most_under(&self, is_new: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let rank = |&(node, place): &_| (is_new(node), self.excess(place), node);
+    /// Nodes with close numbers tend to witness one another, so they should not all have seats.
+    fn most_under(
+        &self,
+        is_barred: impl Fn(NodeId) -> bool,
+        is_new: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let seated: Vec<_> = self.with(true).map(|(node, _)| node).collect();
+        let rank = |&(node, place): &(NodeId, Place)| {
+            let after = seated.partition_point(|&it| it < node);
+            let near = seated[after.saturating_sub(1)..].iter().take(2);
+            let distance = near.map(|it| it.0.abs_diff(node.0)).min();
+            (is_barred(node), self.excess(place), is_new(node), Reverse(distance), node)
+        };
         self.with(false).min_by_key(rank).map(|it| it.0)
     }
 }

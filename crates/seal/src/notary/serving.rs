@@ -111,7 +111,8 @@ impl Notary {
         for (from, (node, after)) in std::mem::take(&mut self.row_asks) {
             self.serve_row(from, node, after);
         }
-        let overlooked = self.reports.sealed(&self.tip, self.height.intervals, self.now.steady);
+        let (intervals, busy_ms) = (self.height.intervals, self.congestion.allowance_ms);
+        let overlooked = self.reports.sealed(&self.tip, intervals, busy_ms, self.now.steady);
         for (node, report) in self.reports.take_premature() {
             self.on_report(node, report);
         }

@@ -395,8 +395,8 @@ impl Trial {
         self.recover();
         self.confirm_each(&[(FIRST, true)]);
         self.run(3_000);
-        let missing =
-            self.world.history.latest_seal().unwrap().row(owner).unwrap().head.body.blocks;
+        // A block with an odd number has the only way to some before it.
+        let missing = self.sealed_head().body.blocks.next_multiple_of(2);
         self.run(3_000);
         self.confirm_each(&[(GONE, true)]);
         self.world.act(Action::Stop(owner, Stop::Kill));
