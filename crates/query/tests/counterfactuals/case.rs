@@ -16,6 +16,8 @@ const PROGRAMS: [(&str, &str); 3] = [
 pub struct Case {
     pub program: Program,
     pub nodes: usize,
+    /// How many more nodes the fleet has, which take no part.
+    pub idle: usize,
     pub story: Vec<Step>,
     /// They are asked at the end of the story.
     pub questions: Vec<Question>,
@@ -77,7 +79,7 @@ impl Case {
         let (rules, rest) = text.split_once("\nnodes ").expect("a case says how many nodes it has");
         let mut lines = rest.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
         let (program, nodes) = (Program::parse(rules), lines.next().unwrap().parse().unwrap());
-        let mut case = Self { program, nodes, story: Vec::new(), questions: Vec::new() };
+        let mut case = Self { program, nodes, idle: 0, story: Vec::new(), questions: Vec::new() };
         for line in lines {
             case.read(line).unwrap_or_else(|| panic!("cannot read `{line}`"));
         }
@@ -88,6 +90,7 @@ impl Case {
         let mut words = line.trim_end_matches(" --from").splitn(3, ' ');
         let [word, second, rest] = [(); 3].map(|()| words.next().unwrap_or_default());
         let step = match word {
+            "idle" => return second.parse().ok().map(|idle| self.idle = idle),
             "from" => Step::From,
             "wait" => Step::Wait(second.parse().ok()?),
             "tick" => Step::Tick(node_number(second)?),
@@ -112,6 +115,9 @@ impl Case {
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}nodes {}", self.program, self.nodes)?;
+        if self.idle > 0 {
+            writeln!(f, "idle {}", self.idle)?;
+        }
         self.story.iter().try_for_each(|step| match step {
             Step::Write(edit) => writeln!(f, "{}", show(edit)),
             Step::Tick(node) => writeln!(f, "tick r-{node}"),

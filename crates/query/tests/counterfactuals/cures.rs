@@ -93,6 +93,24 @@ impl<'a> Cures<'a> {
         own.iter().any(|edit| self.is_cure([edit])) || others.iter().any(is_pair)
     }
 
+    /// Whether one edit out of each of some `groups`, with the choices that are then allowed, is found to
+    /// have a minimal cure in it that has one of the edits `own`.
+    pub fn has_one_among(&self, own: &[Edit], groups: &[Vec<Edit>]) -> bool {
+        let random = &mut StdRng::seed_from_u64(0);
+        (0..MAX_DRAWN).any(|_| {
+            let drawn =
+                groups.iter().filter_map(|edits| edits.choose(random)).filter(|it| self.is_new(it));
+            let mut cure = drawn.unique_by(|it| &it.0).cloned().collect_vec();
+            if !self.is_cure(&cure) {
+                self.add_choices(&mut cure, random);
+            }
+            self.is_cure(&cure) && {
+                while thin(&mut cure, |rest| self.is_cure(rest)) {}
+                cure.iter().any(|edit| own.contains(edit))
+            }
+        })
+    }
+
     /// Whether there are cures, but no minimal one has any of the edits `own`. The search tries every
     /// cure of one or two edits, and draws larger ones, many of them from the edits `likely`.
     pub fn do_without(&self, own: &[Edit], likely: &[Edit]) -> bool {

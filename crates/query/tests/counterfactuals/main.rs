@@ -32,13 +32,16 @@ fn why_names_the_true_causes_under_any_rules() {
     judge_fixed_seeds(&[Verb::Why]);
 }
 
-/// `known_issues` has one question of each of two seeds, shrunk.
 #[test]
-fn why_not_names_the_true_obstacles_but_for_the_known_issues() {
-    let sweep = Sweep::run(0, 400, &[Verb::WhyNot]);
-    let seeds = sweep.finds.iter().map(|&(seed, _)| seed).collect_vec();
-    assert_eq!(seeds, [6, 97], "{}", sweep.counts());
-    assert!(sweep.counts().contains(" 2  why-not names a bystander"), "{}", sweep.counts());
+fn why_not_names_the_true_obstacles_under_any_rules() {
+    judge_fixed_seeds(&[Verb::WhyNot]);
+}
+
+/// Past 16 nodes, a loop through messages is followed by the notes.
+#[test]
+fn why_not_and_gone_are_as_true_in_a_large_fleet() {
+    let sweep = Sweep::run(0, 600, &[Verb::WhyNot, Verb::Gone], 16);
+    assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
 }
 
 #[test]
@@ -82,13 +85,18 @@ fn sweep() {
     let seed = number("INQUEST_SEED").map_or(rand::random::<u32>().into(), |seed| seed as u64);
     let verbs = env::var("INQUEST_VERBS").unwrap_or_default();
     let verbs = verbs.split_terminator(',').map(Verb::parse).collect_vec();
-    let sweep = Sweep::run(seed, number("INQUEST_QUESTIONS").unwrap_or(20_000), &verbs);
+    let sweep = Sweep::run(
+        seed,
+        number("INQUEST_QUESTIONS").unwrap_or(20_000),
+        &verbs,
+        number("INQUEST_IDLE").unwrap_or(0),
+    );
     print!("{}", sweep.counts());
     sweep.print_examples(number("INQUEST_SHRINK").unwrap_or(1));
     assert!(sweep.finds.is_empty(), "there are wrong answers");
 }
 
 fn judge_fixed_seeds(verbs: &[Verb]) {
-    let sweep = Sweep::run(0, 400, verbs);
+    let sweep = Sweep::run(0, 400, verbs, 0);
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
 }

@@ -21,7 +21,7 @@ pub struct Played {
 impl Played {
     /// None if the story makes a choice that the rules do not allow.
     pub fn new(case: &Case) -> Option<Self> {
-        let stage = Stage::of(case.nodes, &case.program.to_string(), &[]);
+        let stage = Stage::of(case.nodes + case.idle, &case.program.to_string(), &[]);
         let mut played = Self { past: Past::new(case), from: stage.now, stage };
         for step in case.story.iter().chain([&Step::Wait(2 * BLOCK_MS)]) {
             match *step {

@@ -17,6 +17,7 @@ use crate::verbs::{Mistake, judge, screen};
 
 pub struct Sweep {
     first_seed: u64,
+    idle: usize,
     seeds: usize,
     questions: usize,
     /// Each with its seed.
@@ -33,14 +34,15 @@ pub struct Find {
 
 impl Sweep {
     /// Takes seeds in order until it has so many questions with these verbs, or with any if none is given.
-    pub fn run(first_seed: u64, questions: usize, verbs: &[Verb]) -> Self {
+    /// Each fleet has so many `idle` nodes too.
+    pub fn run(first_seed: u64, questions: usize, verbs: &[Verb], idle: usize) -> Self {
         let is_wanted = |it: &Question| verbs.is_empty() || verbs.contains(&it.verb);
-        let mut sweep = Self { first_seed, seeds: 0, questions: 0, finds: Vec::new() };
+        let mut sweep = Self { first_seed, idle, seeds: 0, questions: 0, finds: Vec::new() };
         while sweep.questions < questions {
             let count = (questions - sweep.questions).div_ceil(draw::MAX_QUESTIONS);
             let seeds = (first_seed..).skip(sweep.seeds).take(count).collect_vec();
             let results = on_all_cores(&seeds, |&seed| {
-                let case = draw::case(seed);
+                let case = Case { idle, ..draw::case(seed) };
                 (case.questions.iter().filter(|it| is_wanted(it)).count(), finds(&case, is_wanted))
             });
             for (&seed, (asked, finds)) in seeds.iter().zip(results) {
@@ -56,7 +58,7 @@ impl Sweep {
 
     /// How many finds there are of each kind.
     pub fn counts(&self) -> String {
-        let Self { first_seed, seeds, questions, finds } = self;
+        let Self { first_seed, seeds, questions, finds, .. } = self;
         let mut text = format!(
             "{} finds in {questions} questions, on {seeds} seeds from {first_seed}\n",
             finds.len()
@@ -75,7 +77,7 @@ impl Sweep {
         on_all_cores(&chosen.collect_vec(), |(seed, find)| {
             let again =
                 |case: &Case| finds(case, |_| true)?.pop().filter(|it| it.kind == find.kind);
-            let mut case = draw::case(*seed);
+            let mut case = Case { idle: self.idle, ..draw::case(*seed) };
             case.questions = vec![case.questions.swap_remove(find.question)];
             let case = shrink(case, |case| keeps_episodes_apart(case) && again(case).is_some());
             print!("\n# Seed {seed}\n{}{case}", again(&case).as_ref().unwrap_or(find).comments)

@@ -85,5 +85,10 @@ fn values(case: &Case, seen: &[Pattern], table: &Table, column: usize) -> Vec<Va
         let is_alike = |at: &usize| sort(case.program.table(other), *at) == sort(table, column);
         values.extend((0..columns.len()).filter(is_alike).filter_map(|at| columns[at].clone()));
     }
+    // A story may have the highest of those numbers, which a user could still outbid.
+    let is_seen = |it: &Value| seen.iter().any(|seen| seen.columns.contains(&Some(it.clone())));
+    if let Some(&Value::Int(highest)) = values.last().filter(|it| !is_index && is_seen(it)) {
+        values.insert(Value::Int(highest + 1));
+    }
     values.into_iter().collect()
 }

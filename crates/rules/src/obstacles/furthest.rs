@@ -50,7 +50,10 @@ impl Program {
         let leads_to_choice = |table: &Table| allowing.iter().any(|it| it.1.id == table.id);
         let written = read.iter().map(|it| it.1).chain([table]);
         let mut rules = written.flat_map(|it| Vec::from_iter(self.writers_of(it.head_space())));
-        if reads(&|role, it| role == Role::Negated && !is_given(it))
+        // Taking away what one rule forbids may take away what another needs.
+        let is_needed =
+            |table: &Table| reads(&|role, it| role != Role::Negated && it.id == table.id);
+        if reads(&|role, it| role == Role::Negated && (!is_given(it) || is_needed(it)))
             || rules.clone().any(tests_values)
         {
             true

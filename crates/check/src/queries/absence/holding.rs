@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use inquest_log::{Read, Record, Unread};
+use inquest_log::{Reach, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Derivation, Event, Pattern, Tuple};
 use itertools::Itertools;
 
 use super::super::Loss;
-use super::super::changes::{MAX_VERSIONS, longest_match, superseded, versions};
+use super::super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, longest_match, superseded, versions};
 use super::super::state::held_before;
 use super::history::row_of;
 use crate::view::message_in;
@@ -63,7 +63,9 @@ impl Holding {
         }
         if let Some(key) = pattern.exact_key().filter(|_| held.is_empty() && pattern.is_outgoing())
         {
-            let last = view.log.last_change(key, end, view.floor.min(end))?;
+            let reach = Reach { only_last: true, whole_key: true, snapshots: SNAPSHOTS_FOR_ONE };
+            let last =
+                view.log.changes_within(key, view.floor.min(end)..end, 1, reach)?.versions.pop();
             holding.withdrawal = last.map(|last| view.cause(last.position)).transpose()?;
         }
         if let [input] = &held[..]

@@ -31,6 +31,8 @@ pub(super) enum Nominees {
 pub(super) struct Found {
     /// The changes that it has shown to be cures by themselves.
     pub cures: HashSet<(NodeId, Position)>,
+    /// Whether its best cure is the link to a node that cannot say.
+    pub is_unheard: bool,
     /// The messages that it has set aside, and the keys that lack them.
     pub spare: Vec<(NodeId, Pattern)>,
     pub lacking: Vec<Pattern>,
@@ -85,9 +87,13 @@ impl<'w> Graph<'w> {
         }
         let cut_off = self.doubt_listened_to(roster, &fleet, &model, &found.lacking);
         let undoings = fleet.notes().filter(is_new).filter_map(|it| Undo::of(it, program, roster));
+        // The answer is partial, and each further link from such a node would only add a lead.
+        let is_silent = |sender| {
+            found.is_unheard && fleet.unknown().any(|it| it.0 == sender && roster.is_active(sender))
+        };
+        let severed = fleet.severed().filter(|&(_, sender)| !is_silent(sender));
         let excluded = roster.members().map(|it| it.0).filter(|&it| !roster.is_active(it));
-        let undoings =
-            undoings.chain(fleet.severed().map(Undo::Mend)).chain(excluded.map(Undo::Readmit));
+        let undoings = undoings.chain(severed.map(Undo::Mend)).chain(excluded.map(Undo::Readmit));
         let (base, links) = (model.checkpoint(), Vec::new());
         let mut trials = Nominating { model, base, program, node, asked, work_left, links };
         let is_done = trials.try_all(undoings.collect()).is_some();

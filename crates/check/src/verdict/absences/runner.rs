@@ -41,6 +41,8 @@ pub(super) struct Runner<'g, 'w> {
     by_node: HashMap<NodeId, Vec<usize>>,
     /// How many of them the model has been given.
     loaded: usize,
+    /// Each derived cell, with a number of cells read and the changes to those, that read no other.
+    read_in: HashSet<(usize, usize, Vec<Row>)>,
     /// The nodes of which some cell could not be read. What they have sent stays as it was logged.
     unread: HashSet<NodeId>,
     /// The excluded nodes that are taken to be back, and where their logs end.
@@ -60,6 +62,9 @@ pub(super) struct Runner<'g, 'w> {
     /// The rows that have been read.
     pub work: usize,
 }
+
+/// A key, and what it holds.
+type Row = (Tuple, Option<Tuple>);
 
 /// One key of one node is otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -129,6 +134,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             index,
             by_node,
             loaded,
+            read_in: HashSet::default(),
             unread,
             departed,
             keeps_resets: false,
@@ -157,7 +163,9 @@ impl<'g, 'w> Runner<'g, 'w> {
 
     /// Whether later trials leave the beliefs that lag as they are. Returns whether there are any.
     pub fn keep_lag(&mut self, keeps_lag: bool) -> bool {
-        if std::mem::replace(&mut self.keeps_lag, keeps_lag) != keeps_lag {
+        if std::mem::replace(&mut self.keeps_lag, keeps_lag) != keeps_lag
+            && !self.lagging.is_empty()
+        {
             self.start = None;
         }
         !self.lagging.is_empty()

@@ -69,13 +69,13 @@ impl<'w> Graph<'w> {
         let lacking = waiting.iter().filter_map(|it| self.pattern_of(it.at)).unique().cloned();
         let (spare, lacking) = (spare.collect_vec(), lacking.collect());
         spare.first()?;
-        let cure = self
-            .cheapest_cure(root)
-            .filter(|it| it.0.above(Toll::Change).iter().all(|&it| it == 0));
+        let cure = self.cheapest_cure(root);
+        let is_unheard = cure.as_ref().is_some_and(|it| it.0.of(Toll::Unheard) > 0);
+        let cure = cure.filter(|it| it.0.above(Toll::Change).iter().all(|&it| it == 0));
         let cures = cure
             .and_then(|it| it.1.into_iter().exactly_one().ok())
             .and_then(|at| Some((self.vertices[at].id.node(), self.step_at(at)?.record.position)));
-        let found = Found { cures: cures.into_iter().collect(), spare, lacking };
+        let found = Found { cures: cures.into_iter().collect(), is_unheard, spare, lacking };
         let (nominees, harmless) =
             self.nominees(root, &found).filter(|_| self.wanted.is_empty())?;
         let harmless = self.gaps.split_off(self.gaps.len() - harmless);

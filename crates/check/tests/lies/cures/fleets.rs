@@ -103,6 +103,22 @@ fn a_dead_node_is_a_gap_only_where_it_could_have_sent_the_route() {
 }
 
 #[test]
+fn a_dead_origin_is_shown_by_the_reset_on_the_old_path() {
+    let mut fleet = Fleet::new(1);
+    fleet.stage.nodes[0].conduct = Conduct::Paused(fleet.stage.now.plus_ms(60_000));
+    fleet.peers(0).into_iter().for_each(|peer| fleet.stage.reset(peer, 0));
+    fleet.stage.wait(2);
+    let answer = fleet.stage.why_not(199, ROUTE);
+    let causes = answer.vertices.iter().filter(|it| answer.root_causes.contains(&it.id));
+    assert!(
+        causes.map(|it| (it.kind, &*it.tuple)).eq([(Kind::Reset, "reset(r-0)")]),
+        "{}",
+        fleet.show(&answer)
+    );
+    assert!(answer.missing.iter().all(|gap| gap.node == "r-0") && answer.stats.nodes < 60);
+}
+
+#[test]
 fn a_node_that_keeps_the_route_back_is_named_beside_the_filters() {
     let mut fleet = Fleet::new(1);
     fleet.withdraw();

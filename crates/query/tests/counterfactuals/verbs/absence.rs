@@ -138,10 +138,12 @@ impl Hearing<'_> {
     /// Each input or choice among the causes has a part in a minimal cure, for one of some goals.
     fn has_no_bystander(&self, goals: &[Cures]) -> Ruling {
         let likely = self.all_remedies();
+        let groups = self.causes.iter().map(|cause| self.remedies(cause)).collect_vec();
         let idle = self.causes.iter().find(|cause| {
             let own = self.remedies(cause);
             !goals.iter().any(|it| it.has_short_one(&own, &likely))
                 && goals.iter().all(|it| it.do_without(&own, &likely))
+                && !goals.iter().any(|it| it.has_one_among(&own, &groups))
         });
         forbid("names a bystander", idle.map(Cause::show))
     }
@@ -176,9 +178,10 @@ impl Hearing<'_> {
         self.causes.iter().flat_map(|cause| self.remedies(cause)).collect()
     }
 
-    /// The input or choice whose absence a cause is.
+    /// The input or choice whose absence a cause is. The model has no idle nodes.
     fn lacking(&self, Cause { vertex, .. }: &Cause) -> Option<Pattern> {
-        let pattern = Pattern::parse(&vertex.node, &vertex.tuple)?;
+        let pattern = Pattern::parse(&vertex.node, &vertex.tuple)
+            .filter(|it| it.node < self.past.model.nodes)?;
         let is_given = self.past.model.program.find(&pattern.table)?.is_given();
         (is_given && vertex.kind == Kind::Absent).then_some(pattern)
     }

@@ -1,5 +1,6 @@
 //! What the rules read, and how the model gets it. A cell is the tuples under some keys at one node.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
@@ -11,6 +12,10 @@ use itertools::Itertools;
 use super::Runner;
 use crate::WhyNotQuery;
 use crate::queries::{Premises, WhyNotFinding};
+
+/// For how many of a large fleet's inputs the logs are read, and from how long before the tuple ended.
+const MAX_HISTORIES: usize = 64;
+const MAX_REWIND_MS: u64 = 1 << 15;
 
 pub(super) struct Cell<'w> {
     pub node: NodeId,
@@ -153,6 +158,27 @@ impl<'g, 'w> Runner<'g, 'w> {
             believed.push((node, keys, rows.collect()));
         }
         self.pin_as_logged(believed);
+        self.read_histories(&unknown);
+    }
+
+    /// A note has only the value before a key's last change. Going back to when the tuple stood takes
+    /// those before that too, which the logs have.
+    fn read_histories(&mut self, unknown: &HashSet<NodeId>) -> Option<()> {
+        let ended = self
+            .graph
+            .ended()
+            .filter(|_| self.program().needs_trials(self.cells[0].keys.table()))?;
+        let mut changes = self.last_changes();
+        changes.retain(|(node, it)| {
+            it.time >= ended.minus_ms(MAX_REWIND_MS) && !unknown.contains(node)
+        });
+        changes.sort_by_key(|(node, it)| Reverse((it.time, *node, it.position)));
+        for (node, change) in changes.into_iter().take(MAX_HISTORIES) {
+            let key = self.program().pattern_of_key(change.key.key())?;
+            let at = self.cell(node, &key);
+            self.cells[at].premises = self.premises(node, &key);
+        }
+        Some(())
     }
 
     /// Gives an excluded node the inputs with which its log ended, and its links.
@@ -221,14 +247,28 @@ impl<'g, 'w> Runner<'g, 'w> {
         }
         let mut touched = Vec::new();
         for (node, changes) in self.changes() {
-            let is_changed = |&at: &usize| {
-                changes.iter().any(|change| self.cells[at].keys.matches_key(change.key.key()))
-            };
             let own =
                 self.by_node.get(node).into_iter().flatten().filter(|&&at| self.is_derived(at));
-            touched.extend(own.filter(|&&at| self.cells[at].reads.iter().any(is_changed)));
+            for &at in own {
+                let reads = self.cells[at].reads.iter().map(|&it| &self.cells[it].keys);
+                let read = changes
+                    .iter()
+                    .filter(|it| reads.clone().any(|keys| keys.matches_key(it.key.key())));
+                let read = read.map(|it| (it.key.clone(), it.after.clone())).collect_vec();
+                touched.extend((!read.is_empty()).then_some((at, read)));
+            }
         }
-        touched.into_iter().sorted().for_each(|at| self.note_reads(at));
+        touched.sort_unstable_by_key(|it| it.0);
+        for (at, read) in touched {
+            // With the same rows as in an earlier trial, it reads the same cells.
+            let state = (at, self.cells[at].reads.len(), read);
+            if !self.read_in.contains(&state) {
+                self.note_reads(at);
+                if self.loaded == self.cells.len() && self.cells[at].reads.len() == state.1 {
+                    self.read_in.insert(state);
+                }
+            }
+        }
     }
 
     fn is_derived(&self, at: usize) -> bool {

@@ -12,15 +12,12 @@ use super::{Cell, Edit, Runner};
 use crate::notes::{Note, Noted};
 use crate::queries::{LastChange, Premises};
 
+const FEW_SHARED: usize = 64;
+
 /// The last change of one key, and its node.
 pub(in super::super) type Change = (NodeId, Arc<LastChange>);
 
 impl<'w> Runner<'_, 'w> {
-    /// How many cells there are so far.
-    pub fn size(&self) -> usize {
-        self.cells.len()
-    }
-
     pub fn is_read(&self) -> bool {
         self.unread.is_empty() && (self.fleet.is_none() || self.graph.gaps.is_empty())
     }
@@ -39,6 +36,27 @@ impl<'w> Runner<'_, 'w> {
     pub fn ways(&mut self, node: NodeId, pattern: &Pattern, is_trial: bool) -> Option<Vec<Way>> {
         let at = self.cell(node, pattern);
         Some(self.read(at, is_trial, |program, facts| program.ways(node, pattern, facts))?.0)
+    }
+
+    /// The same after the last trial, with the tuples that their positions stand for.
+    pub fn ways_with_rows(
+        &mut self,
+        node: NodeId,
+        pattern: &Pattern,
+    ) -> Option<(Vec<Way>, Vec<Tuple>)> {
+        let at = self.cell(node, pattern);
+        self.read(at, true, |program, facts| program.ways(node, pattern, facts))
+    }
+
+    /// Whether there is a match after the last trial.
+    pub fn holds(&mut self, node: NodeId, pattern: &Pattern) -> bool {
+        self.loaded_cell(node, pattern);
+        self.model.select(node, pattern).next().is_some()
+    }
+
+    /// Whether the last trial has changed a tuple's key.
+    pub fn is_changed(&self, node: NodeId, tuple: &Tuple) -> bool {
+        self.changes_at(node).iter().any(|it| it.key.key() == tuple.key())
     }
 
     /// For beliefs, the nodes that could send them.
@@ -130,13 +148,20 @@ impl<'w> Runner<'_, 'w> {
         self.changes_of(node, key).into_iter().next()
     }
 
-    /// A fleet has far too many inputs that all questions share, such as links. So the first value of
-    /// one counts only at the nodes of the answer, unless it forbids something.
+    /// Whether [`Self::last_changes`] has every input that bears on the question. A fleet mostly has far
+    /// too many of those that all questions share, such as links. The first value of one then counts only
+    /// at the nodes of the answer, unless it forbids something.
+    pub fn has_all_inputs(&self) -> bool {
+        self.fleet.as_ref().is_none_or(|fleet| fleet.shared.earlier.len() <= FEW_SHARED)
+    }
+
     fn noted_changes(&self) -> impl Iterator<Item = Change> {
         self.fleet.iter().flat_map(|fleet| {
             let (shown, program) = (self.graph.owners(), self.program());
             let negated = program.tables().iter().map(|it| program.is_negated(it.id)).collect_vec();
+            let has_all = self.has_all_inputs();
             let counts = move |it: &&Noted| match &it.what {
+                _ if has_all => true,
                 Note::Input { tuple, present: true, before: None } => {
                     shown.contains(&it.node)
                         || negated.get(usize::from(tuple.table().0)) == Some(&true)

@@ -33,7 +33,7 @@ impl Runner<'_, '_> {
     /// The inputs and choices that some of the asked tuples rest on after the last trial. Each comes as
     /// the edit that takes it away, with the keys between the two.
     pub fn holders_of(&mut self, tuples: &[Tuple]) -> Vec<(Edit, Vec<Difference>)> {
-        let steps = self.grounds_of(tuples.to_vec(), true);
+        let steps = self.grounds_of(self.cells[0].node, tuples.to_vec(), true);
         self.spend(steps.len());
         let names = self.graph.cluster.latest_program();
         let keys = |step: usize| Some((steps[step].0, names.pattern_of_key(steps[step].1.key())?));
@@ -49,9 +49,23 @@ impl Runner<'_, '_> {
             .collect()
     }
 
+    /// The inputs and choices that some tuples of a node rest on after the last trial.
+    pub fn inputs_under(&self, node: NodeId, tuples: Vec<Tuple>) -> Vec<(NodeId, Tuple)> {
+        let is_given = |key: &Tuple| {
+            self.program().pattern_of_key(key.key()).is_some_and(|it| self.graph.is_given(&it))
+        };
+        let given = self.grounds_of(node, tuples, true).into_iter().filter(|it| is_given(&it.1));
+        given
+            .filter_map(|(node, key, _)| Some((node, self.model.get(node, key.key())?.clone())))
+            .collect()
+    }
+
     /// The nodes that what was asked about rests on, as it is.
     pub fn upholders(&self) -> HashSet<NodeId> {
-        self.grounds_of(self.asked().unwrap_or_default(), false).iter().map(|it| it.0).collect()
+        self.grounds_of(self.cells[0].node, self.asked().unwrap_or_default(), false)
+            .iter()
+            .map(|it| it.0)
+            .collect()
     }
 
     /// How an edit of the last trial reached what was asked about: from just below that, down to the
@@ -124,17 +138,17 @@ impl Runner<'_, '_> {
 
     fn grounds_of(
         &self,
+        node: NodeId,
         tuples: Vec<Tuple>,
         is_trial: bool,
     ) -> Vec<(NodeId, Tuple, Option<usize>)> {
         let names = self.graph.cluster.latest_program();
         // Many tuples of one table mostly share what their rules read.
         let mut known = HashMap::default();
-        let Cell { node, keys, .. } = &self.cells[0];
-        for it in self.evaluate(*node, keys, is_trial).0 {
-            known.entry((*node, it.tuple.key_only())).or_insert(it.support);
+        for it in self.candidates(is_trial) {
+            known.entry((self.cells[0].node, it.tuple.key_only())).or_insert(it.support);
         }
-        grounds(*node, tuples, |node, key| {
+        grounds(node, tuples, |node, key| {
             let Some(keys) = names.pattern_of_key(key.key()) else { return Vec::new() };
             if let Some(peer) = keys.peer().filter(|_| !keys.is_outgoing()) {
                 return Vec::from_iter(self.model.rules(peer).map(|_| (peer, key.mirrored(node))));

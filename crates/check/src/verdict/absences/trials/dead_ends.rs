@@ -148,7 +148,9 @@ impl<'w> Graph<'w> {
                 let is_change = suspect.is_upset(false) || program.is_negated(change.1.key.table());
                 suspect.edits.truncate(is_change.into());
             } else {
-                suspect.edits.extend(values.instead_of(change.0, &change.1));
+                suspect
+                    .edits
+                    .extend(change.1.now.iter().flat_map(|now| values.instead_of(change.0, now)));
             }
             let effects = suspect.edits.iter().filter_map(|edit| end.effect_of(edit));
             let (effect, path) = effects.min_by_key(|it| it.0).filter(|it| it.0 <= weakest)?;

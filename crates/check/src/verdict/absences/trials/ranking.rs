@@ -78,6 +78,8 @@ impl<'w> Graph<'w> {
         let proposed = suspects.iter().filter(|it| it.leaf.is_some() && it.part == Part::Alone);
         let latest = proposed.filter_map(Suspect::time).max();
         let (has_ended, is_staying) = (self.ended().is_some(), self.is_about_staying());
+        let is_joint = |it: &Suspect| matches!(it.part, Part::InPair | Part::InLongCure);
+        let has_joint_cause = suspects.iter().any(|it| is_joint(it) && it.is_upset(has_ended));
         let has_sides = self.why_not.has_tried_sides;
         let first = suspects.first().and_then(|it| it.leaf);
         let first = first.filter(|it| matches!(it.0, Reason::Blocked | Reason::NeverWired));
@@ -89,6 +91,8 @@ impl<'w> Graph<'w> {
                 (None, Part::Alone) if it.change.is_none() => 1,
                 (None, Part::Alone) if is_new => 2,
                 _ if it.has_tipped => return (2, Part::InLongCure),
+                // The changes that ended it come before a value that would make up for them.
+                (_, Part::WithOtherValue) if has_joint_cause && !it.is_upset(false) => 5,
                 // Of two values that do not fit, the nearer one is what sets this node apart.
                 (None, Part::WithOtherValue) if it.path.len() + 1 < depth => 2,
                 // The search knows which side of a selection changed.

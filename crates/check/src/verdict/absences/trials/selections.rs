@@ -3,6 +3,8 @@
 //! The winner may rest on something that it could do without, and a change on neither path may keep
 //! a better value from the loser. So the inputs on both paths are tried, and the changes elsewhere.
 
+use std::cmp::Reverse;
+
 use inquest_rules::Pattern;
 use itertools::Itertools;
 
@@ -69,7 +71,23 @@ const UNTRIED_CHANGES: &str = "not every change could be tried, so there may be 
 impl<'w> Trials<'_, 'w> {
     /// What was `set_up` along the winner's path is tried only if no change is a cure.
     fn try_sides(&mut self, winner: Option<&Candidate>, set_up: Vec<Suspect>) {
+        // Each trial can reroute much of a fleet, so other values wait until no undoing has cured.
+        let others = self
+            .suspects
+            .iter_mut()
+            .map(|it| it.edits.split_off(it.edits.len().min(1)))
+            .collect_vec();
         self.try_each_alone(0);
+        let is_cured = self.suspects.iter().any(|it| it.is_cure_if_undone());
+        let may_wait = is_cured && !self.runner.has_all_inputs();
+        let mut again = Vec::new();
+        for (at, mut others) in others.into_iter().enumerate() {
+            if !others.is_empty() && (!may_wait || self.suspects[at].is_upset(false)) {
+                self.suspects[at].edits.append(&mut others);
+                again.push(at);
+            }
+        }
+        self.try_in_turn(again);
         if !self.runner.graph.wanted.is_empty() {
             return;
         }
@@ -79,6 +97,15 @@ impl<'w> Trials<'_, 'w> {
             if [one, other].iter().any(|&at| self.suspects[at].is_off_the_sides()) {
                 self.try_pair(one, other);
             }
+        }
+        // A pair with some other value does not acquit a third change since the tuple stood.
+        if !is_cured && self.runner.graph.ended().is_some() {
+            let is_proposed =
+                |it: &Suspect| it.leaf.is_some() && it.change.is_some() && !it.edits.is_empty();
+            let proposed = self.suspects.iter().positions(is_proposed);
+            self.try_together(
+                &proposed.sorted_by_key(|&at| Reverse(self.suspects[at].time())).collect_vec(),
+            );
         }
         if !self.suspects.iter().any(Suspect::is_cure_if_undone) {
             let first = self.suspects.len();
@@ -91,8 +118,7 @@ impl<'w> Trials<'_, 'w> {
         }
     }
 
-    /// From the suspect `first` on. A message that has not arrived may be on its way, or kept back for
-    /// good, so a cure in either case counts.
+    /// From the suspect `first` on.
     fn try_each_alone(&mut self, first: usize) {
         let mut order = self.order();
         order.retain(|&at| at >= first);
@@ -106,14 +132,20 @@ impl<'w> Trials<'_, 'w> {
                 }
                 _ => true,
             });
-        for mut order in [likely, others] {
-            order.iter().for_each(|&at| self.try_alone(at));
-            if self.runner.keep_lag(true) {
-                order.retain(|&at| self.suspects[at].part == Part::NoneFound);
-                order.into_iter().for_each(|at| self.try_alone(at));
+        self.try_in_turn(likely);
+        self.try_in_turn(others);
+    }
+
+    /// A message that has not arrived may be on its way, or kept back for good, so a cure in either case
+    /// counts.
+    fn try_in_turn(&mut self, mut suspects: Vec<usize>) {
+        for keeps_lag in [false, true] {
+            suspects.retain(|&at| self.suspects[at].part == Part::NoneFound);
+            if !suspects.is_empty() && (self.runner.keep_lag(keeps_lag) || !keeps_lag) {
+                suspects.iter().for_each(|&at| self.try_alone(at));
             }
-            self.runner.keep_lag(false);
         }
+        self.runner.keep_lag(false);
     }
 
     /// It has a part in a cure if it puts the loser ahead of the `winner`, although a third candidate

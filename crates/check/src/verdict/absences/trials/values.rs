@@ -2,11 +2,10 @@
 
 use foldhash::HashMap;
 use inquest_roster::NodeId;
-use inquest_rules::{Column, Pattern, Program, TableId, Type, Value};
+use inquest_rules::{Column, Pattern, Program, TableId, Tuple, Type, Value};
 use itertools::Itertools;
 
 use super::super::runner::{Edit, Runner};
-use crate::queries::LastChange;
 
 /// How many values are taken from the columns of one name, from those of one type, and from the rules.
 const MAX_VALUES: usize = 4;
@@ -21,6 +20,8 @@ pub(super) struct Values<'w> {
     met: HashMap<(Type, Option<&'w str>), Vec<Value>>,
     /// Some of the fleet.
     nodes: Vec<Value>,
+    /// Numbers near those of the condition that failed last.
+    near: Vec<Value>,
 }
 
 impl<'w> Values<'w> {
@@ -39,12 +40,40 @@ impl<'w> Values<'w> {
             }
         }
         let fleet = runner.graph.why_not.outset.iter().flat_map(|outset| &outset.fleet);
-        Self { program, met, nodes: fleet.copied().map(Value::Node).take(MAX_VALUES + 1).collect() }
+        let nodes = fleet.copied().map(Value::Node).take(MAX_VALUES + 1).collect();
+        Self { program, met, nodes, near: Vec::new() }
+    }
+
+    /// Puts first the nodes that a question names, and then some others.
+    pub fn with_nodes(mut self, asked: &Pattern, others: Vec<NodeId>) -> Self {
+        let named = self.program.pattern_values(asked).into_iter().flat_map(|value| match value {
+            Some(Value::Node(node)) => vec![node],
+            Some(Value::Path(path)) => path,
+            _ => Vec::new(),
+        });
+        let nodes = named.chain(others).map(Value::Node).chain(self.nodes).unique();
+        self.nodes = nodes.take(2 * MAX_VALUES).collect();
+        self
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.nodes.contains(&Value::Node(node))
+    }
+
+    /// Takes in the numbers that a condition has failed on, and those next to them.
+    pub fn meet<'v>(&mut self, values: impl Iterator<Item = &'v Value>) {
+        self.near.clear();
+        for value in values {
+            if let &Value::Int(number) = value {
+                self.near.extend(
+                    [number, number.saturating_add(1), number.saturating_sub(1)].map(Value::Int),
+                );
+            }
+        }
     }
 
     /// The edits that give one value column of a standing input another value.
-    pub fn instead_of(&self, node: NodeId, change: &LastChange) -> Vec<Edit> {
-        let Some(now) = &change.now else { return Vec::new() };
+    pub fn instead_of(&self, node: NodeId, now: &Tuple) -> Vec<Edit> {
         let (held, mut edits) = (self.program.values(now), Vec::new());
         for (place, column) in columns(self.program, now.table()).iter().enumerate() {
             for value in self.of(column).filter(|_| !column.is_key) {
@@ -82,7 +111,7 @@ impl<'w> Values<'w> {
         let met = |name| self.met.get(&(column.ty, name)).into_iter().flatten().cloned();
         let usual = match column.ty {
             Type::Int if column.is_key => (0..).map(Value::Int).take(MAX_VALUES).collect(),
-            Type::Int => NUMBERS.map(Value::Int).into(),
+            Type::Int => self.near.iter().cloned().chain(NUMBERS.map(Value::Int)).collect(),
             Type::Node => self.nodes.clone(),
             _ => Vec::new(),
         };

@@ -27,7 +27,8 @@ impl Holders<'_, '_> {
     /// are too many, or the runner does not have all that the nodes went by.
     pub(super) fn weigh(&mut self, proposed: &[Leaf], in_pairs: bool) -> Option<Idle> {
         let cited = self.found.len();
-        if self.is_cut(&[]).ok()?
+        if !self.runner.has_all_inputs()
+            || self.is_cut(&[]).ok()?
             || self.standing().len() + proposed.len() > MAX_WEIGHED
             || !self.is_exact()
         {

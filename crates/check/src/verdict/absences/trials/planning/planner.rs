@@ -1,0 +1,340 @@
+//! Builds whole cures, edit by edit.
+//!
+//! Behind one obstacle there can be others, which no rule meets until the first is lifted. So an
+//! *attempt* takes one of the ways that the rules name, lifts its obstacles in turn, and asks the rules
+//! again. No rule says which peer or value will do in the end, so each attempt draws its own, from a
+//! fixed seed. What it builds counts only if a trial bears it out.
+
+use foldhash::HashMap;
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Kind, Obstacle, Pattern, RuleId, TableId, Tuple, Type, Way};
+use itertools::Itertools;
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+
+use super::super::super::runner::{Edit, Runner, Stop};
+use super::super::{Suspect, Values};
+
+/// How often one attempt asks the rules what is lacking: in all, and about one tuple.
+const MAX_STEPS: usize = 100;
+const MAX_TURNS: usize = 8;
+/// What a step costs besides its trial, in rows.
+const WORK_PER_STEP: usize = 64;
+
+/// Tuples at a node.
+pub(super) type Place = (NodeId, Pattern);
+
+pub(super) struct Planner<'g, 'w> {
+    pub runner: Runner<'g, 'w>,
+    values: Values<'w>,
+    asked: Place,
+    /// The edits that every trial begins with.
+    pub granted: Vec<Edit>,
+    /// The input tables that no attempt gives a tuple of.
+    pub barred: Vec<TableId>,
+    /// Edits that an attempt may begin with.
+    pub likely: Vec<Vec<Edit>>,
+    /// Those that have been found, each of which needs all of its edits.
+    pub cures: Vec<Vec<Edit>>,
+    known_edits: HashMap<Place, Vec<Edit>>,
+    random: ChaCha8Rng,
+    /// The edits of this attempt, of which so many are to stay, its steps, and the tuples that it is after.
+    plan: Vec<Edit>,
+    kept: usize,
+    steps: usize,
+    goals: Vec<Place>,
+    /// The rule that it last took for each.
+    rules: HashMap<Place, RuleId>,
+}
+
+impl<'g, 'w> Planner<'g, 'w> {
+    /// It tries the `nodes` first where a rule wants any.
+    pub fn new(mut runner: Runner<'g, 'w>, asked: Place, nodes: Vec<NodeId>) -> Self {
+        let values = Values::met_by(&mut runner, &asked.1).with_nodes(&asked.1, nodes);
+        let (granted, barred, likely, cures, known_edits) = Default::default();
+        let ((plan, kept, steps, goals), random) =
+            (Default::default(), ChaCha8Rng::seed_from_u64(0));
+        Self {
+            runner,
+            values,
+            asked,
+            granted,
+            barred,
+            likely,
+            cures,
+            known_edits,
+            random,
+            plan,
+            kept,
+            steps,
+            goals,
+            rules: HashMap::default(),
+        }
+    }
+
+    pub fn asked(&self) -> &Place {
+        &self.asked
+    }
+
+    /// Whether one of some edits is a cure alone, or with one that is likely.
+    pub fn has_short_cure(&mut self, own: &[Edit]) -> Result<bool, Stop> {
+        let partners = self.likely.iter().flat_map(|edits| edits.iter().take(2).cloned().map(Some));
+        for (partner, edit) in
+            [None].into_iter().chain(partners.collect_vec()).cartesian_product(own)
+        {
+            let others = Vec::from_iter(partner.filter(|it| !is_rival(it, edit)));
+            let cure = [&others[..], std::slice::from_ref(edit)].concat();
+            if self.is_cure(&cure)? && !self.is_cure(&others)? {
+                self.cures.push(cure);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes one attempt, which begins with one of the edits `own` if there are any. Returns whether it
+    /// has found a cure, and one that needs that edit.
+    pub fn attempt(&mut self, own: &[Edit]) -> Result<bool, Stop> {
+        self.plan = Vec::from_iter(self.pick(own).cloned());
+        (self.kept, self.steps) = (self.plan.len(), 0);
+        let share = self.below(4);
+        for edits in self.likely.clone() {
+            if self.below(3) < share
+                && let Some(edit) = self.pick(&edits)
+            {
+                self.add(edit.clone());
+            }
+        }
+        // Breaking up the cures that are known leads to new ones.
+        for cure in self.cures.clone() {
+            if cure.iter().all(|it| self.plan.contains(it)) {
+                let left_out = self.pick(&cure).filter(|it| !self.plan[..self.kept].contains(it));
+                self.plan.retain(|it| Some(it) != left_out);
+            }
+        }
+        self.run()?;
+        self.goals.clear();
+        self.rules.clear();
+        let plan = self.bring(self.asked.clone()).map(|_| self.plan.clone())?;
+        if !self.is_cure(&plan)? {
+            return Ok(false);
+        }
+        let cure = self.pared(plan)?;
+        let is_needed = own.is_empty() || cure.iter().any(|it| own.contains(it));
+        self.cures.extend((!self.cures.contains(&cure)).then_some(cure));
+        Ok(is_needed)
+    }
+
+    /// Each choice is made only once the rules allow it.
+    pub fn is_cure(&mut self, plan: &[Edit]) -> Result<bool, Stop> {
+        let (mut choices, mut made): (Vec<_>, Vec<_>) =
+            plan.iter().partition(|it| self.choice_of(it).is_some());
+        loop {
+            let rows = self
+                .runner
+                .trial(&self.granted.iter().chain(made.iter().copied()).collect_vec())?;
+            let count = made.len();
+            made.extend(choices.extract_if(.., |edit| self.is_allowed(edit)));
+            if made.len() == count {
+                let is_cure = rows.iter().any(|row| self.asked.1.matches(row));
+                return self.runner.is_read().then_some(is_cure).ok_or(Stop::Unread);
+            }
+        }
+    }
+
+    /// What some inputs or choices have been, and what else they might be.
+    pub fn edits_of(&mut self, place @ (node, pattern): &Place) -> Vec<Edit> {
+        if let Some(known) = self.known_edits.get(place) {
+            return known.clone();
+        }
+        let changes = self.runner.changes_of(*node, pattern);
+        let undone = changes.iter().flat_map(|change| Suspect::of(change.clone()).edits);
+        let standing = changes.iter().filter_map(|change| change.1.now.as_ref());
+        let altered = standing.flat_map(|now| self.values.instead_of(*node, now));
+        let edits = undone.chain(self.values.fills(*node, pattern)).chain(altered);
+        let is_new =
+            |edit: &Edit| changes.iter().all(|(_, it)| (&it.key, &it.now) != (&edit.key, &edit.to));
+        let edits = edits.filter(is_new).unique().collect();
+        self.known_edits.entry(place.clone()).or_insert(edits).clone()
+    }
+
+    /// Its first edit goes only when no other can.
+    fn pared(&mut self, mut cure: Vec<Edit>) -> Result<Vec<Edit>, Stop> {
+        let mut at = cure.len();
+        while let Some(spared) = at.checked_sub(1) {
+            let rest = [&cure[..spared], &cure[spared + 1..]].concat();
+            (at, cure) = if self.is_cure(&rest)? { (rest.len(), rest) } else { (spared, cure) };
+        }
+        Ok(cure)
+    }
+
+    /// Makes edits until there is a match, and returns whether there is. Recurses up to [`MAX_STEPS`].
+    fn bring(&mut self, goal: Place) -> Result<bool, Stop> {
+        if self.goals.contains(&goal) {
+            return Ok(false);
+        }
+        self.goals.push(goal.clone());
+        for _ in 0..MAX_TURNS {
+            if self.runner.holds(goal.0, &goal.1) || self.steps > MAX_STEPS {
+                break;
+            }
+            self.steps += 1;
+            self.runner.work += WORK_PER_STEP;
+            self.turn(&goal)?;
+        }
+        self.goals.pop();
+        Ok(self.runner.holds(goal.0, &goal.1))
+    }
+
+    /// Lifts the obstacles of one way.
+    fn turn(&mut self, goal @ (node, pattern): &Place) -> Result<(), Stop> {
+        let table = self.runner.program().table(pattern.table()).ok_or(Stop::Unread)?;
+        if table.kind == Kind::Input {
+            return self.give(goal);
+        } else if table.kind == Kind::Message && !pattern.is_outgoing() {
+            let senders = self.runner.senders(*node, pattern);
+            let near = senders.iter().copied().filter(|&it| self.values.has_node(it)).collect_vec();
+            let Some(&sender) = self.pick(if near.is_empty() { &senders } else { &near }) else {
+                return Ok(());
+            };
+            return self.bring((sender, pattern.mirrored(*node))).map(drop);
+        } else if table.kind == Kind::Choice && table.columns.iter().any(|it| it.ty == Type::Path) {
+            // Nothing says which path an application would choose.
+            return Err(Stop::Unread);
+        }
+        let (mut ways, rows) = self.runner.ways_with_rows(*node, pattern).ok_or(Stop::Unread)?;
+        if table.kind == Kind::Choice && ways.iter().any(|way| way.obstacles.is_empty()) {
+            return self.give(goal);
+        }
+        // The way that has got furthest is the likeliest, but may be a dead end.
+        let is_new = |at: &Position| self.runner.is_changed(*node, &rows[*at as usize]);
+        // A count that is too low also has a way for each tuple that would raise it.
+        let fails =
+            |way: &Way| way.obstacles.iter().any(|it| matches!(it, Obstacle::Condition { .. }));
+        let last = self.rules.get(goal).copied();
+        ways.sort_by_cached_key(|way| {
+            (
+                Some(way.rule) != last,
+                !way.on.iter().any(is_new),
+                way.is_short() && fails(way),
+                way.obstacles.len(),
+            )
+        });
+        let goes_on = last.is_some() && self.below(4) > 0;
+        let Some(way) = (if goes_on { ways.first() } else { self.pick(&ways) }) else {
+            return Ok(());
+        };
+        self.rules.insert(goal.clone(), way.rule);
+        self.lift(goal, way, &rows)
+    }
+
+    fn lift(&mut self, goal @ &(node, _): &Place, way: &Way, rows: &[Tuple]) -> Result<(), Stop> {
+        for obstacle in &way.obstacles {
+            let blamed = match obstacle {
+                Obstacle::Missing(it) | Obstacle::Unmet(it) if self.below(8) > 0 => {
+                    if self.bring((node, it.clone()))? { continue } else { return Ok(()) }
+                }
+                Obstacle::TooFew(it) if it.is_message() => return self.turn(&(node, it.clone())),
+                Obstacle::TooFew(it) => return self.give(&(node, it.clone())),
+                Obstacle::Blocked { by, .. } => vec![*by],
+                Obstacle::Condition { on, values, .. } => {
+                    self.values.meet(values.iter().map(|it| &it.1));
+                    on.iter().chain(&way.counted).copied().collect()
+                }
+                Obstacle::Outranked { candidate, winner } => {
+                    [&winner.support[..], &candidate.support].concat()
+                }
+                // What asks for a missing tuple may go instead, as a member of an `every` may.
+                _ => Vec::new(),
+            };
+            let is_blocked = matches!(obstacle, Obstacle::Blocked { .. });
+            let blamed = blamed.iter().map(|&at| rows[at as usize].clone()).collect();
+            return self.alter(goal, blamed, is_blocked);
+        }
+        Ok(())
+    }
+
+    /// Takes away or changes an input that some tuples rest on, or now and then any that was read.
+    fn alter(&mut self, goal: &Place, blamed: Vec<Tuple>, is_blocked: bool) -> Result<(), Stop> {
+        let grounds = self.runner.inputs_under(goal.0, blamed);
+        let edit = match self.pick_any(&grounds).filter(|_| self.below(8) > 0) {
+            Some((node, now))
+                if self.below(4) < 1 + 2 * usize::from(is_blocked) || now.value().is_empty() =>
+            {
+                Some(Edit { node: *node, key: now.key_only(), to: None })
+            }
+            Some((node, now)) => self.pick_any(&self.values.instead_of(*node, now)).cloned(),
+            None => {
+                let read = self.runner.given_under(goal.0, &goal.1);
+                let edits = self.pick(&read).map(|keys| self.edits_of(keys)).unwrap_or_default();
+                self.pick_any(&edits).cloned()
+            }
+        };
+        self.make(edit)
+    }
+
+    fn give(&mut self, place @ (node, pattern): &Place) -> Result<(), Stop> {
+        let mut edits = self.edits_of(place);
+        edits.extend(self.values.fills(*node, pattern));
+        edits.retain(|edit| {
+            let to = edit.to.as_ref().filter(|it| pattern.matches(it));
+            let keys = to.and_then(|it| self.runner.program().pattern_of_key(it.key()));
+            // A count is raised only by a new key.
+            keys.is_some_and(|keys| pattern.is_exact() || !self.runner.holds(*node, &keys))
+        });
+        edits.retain(|edit| self.is_allowed(edit));
+        let edit = if self.below(2) == 0 { self.pick(&edits) } else { self.pick_any(&edits) };
+        self.make(edit.cloned())
+    }
+
+    fn make(&mut self, edit: Option<Edit>) -> Result<(), Stop> {
+        if edit.is_some_and(|edit| self.add(edit)) { self.run() } else { Ok(()) }
+    }
+
+    /// Returns whether it may.
+    fn add(&mut self, edit: Edit) -> bool {
+        let is_barred = edit.to.is_some() && self.barred.contains(&edit.key.table());
+        let may = !is_barred && !self.plan[..self.kept].iter().any(|it| is_rival(it, &edit));
+        if may {
+            self.plan.retain(|it| !is_rival(it, &edit));
+            self.plan.push(edit);
+        }
+        may
+    }
+
+    fn run(&mut self) -> Result<(), Stop> {
+        self.runner.trial(&self.granted.iter().chain(&self.plan).collect_vec()).map(drop)
+    }
+
+    fn choice_of(&self, edit: &Edit) -> Option<Pattern> {
+        let tuple = self.runner.program().pattern_of(edit.to.as_ref()?);
+        tuple.filter(|it| self.runner.graph.is_choice_table(it))
+    }
+
+    /// Whether an edit could be made after the last trial.
+    fn is_allowed(&mut self, edit: &Edit) -> bool {
+        self.choice_of(edit).is_none_or(|choice| {
+            let ways = self.runner.ways(edit.node, &choice, true).unwrap_or_default();
+            ways.iter().any(|way| way.obstacles.is_empty())
+        })
+    }
+
+    /// The first is the likeliest.
+    fn pick<'a, T>(&mut self, options: &'a [T]) -> Option<&'a T> {
+        let bound = self.below(options.len()) + 1;
+        options.get(self.below(bound))
+    }
+
+    fn pick_any<'a, T>(&mut self, options: &'a [T]) -> Option<&'a T> {
+        options.get(self.below(options.len()))
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        self.random.next_u32() as usize % bound.max(1)
+    }
+}
+
+/// Whether two edits are of one key.
+fn is_rival(one: &Edit, other: &Edit) -> bool {
+    (one.node, &one.key) == (other.node, &other.key)
+}
