@@ -16,7 +16,7 @@ use crate::verdict::graph::Graph;
 /// How many attempts are made for one cause, and to find any cure at all, with that part of all work.
 const ATTEMPTS_FOR_ONE: usize = 48;
 const ATTEMPTS_FOR_ANY: usize = 400;
-const WORK_SHARE: usize = 16;
+const WORK_SHARE: usize = 8;
 /// Of so many cures, an answer shows the one that adds least to it.
 const CURES_COMPARED: usize = 8;
 
@@ -79,10 +79,10 @@ impl<'w> Graph<'w> {
             let own = std::slice::from_ref(edit);
             // Any node could be given the input, which would show nothing about this one.
             planner.barred = vec![edit.key.table()];
-            let mut helps = planner.seek(own, ATTEMPTS_FOR_ONE);
+            let mut helps = planner.seek(own);
             planner.barred.clear();
             if helps == Ok(false) {
-                helps = planner.seek(own, ATTEMPTS_FOR_ONE);
+                helps = planner.seek(own);
             }
             idle.extend((helps == Ok(false)).then_some(*at));
         }
@@ -112,41 +112,51 @@ impl<'w> Graph<'w> {
             named.iter().take(MAX_TOGETHER).map(|keys| planner.edits_of(keys)).collect();
         let is_needed =
             |planner: &Planner, keys| planner.cures.iter().flatten().any(|it| is_within(it, keys));
-        let mut tried = Vec::new();
-        for &(at, keys) in &doubted {
+        let unnamed = |cure: &[Edit]| {
+            cure.iter()
+                .filter(|it| !named.iter().any(|keys| is_within(it, keys)))
+                .cloned()
+                .collect_vec()
+        };
+        let mut own_edits = Vec::new();
+        for &(_, keys) in &doubted {
             let mut own = planner.edits_of(keys);
             own.retain(|edit| is_within(edit, keys));
-            let found = if is_needed(&planner, keys) {
-                Ok(true)
-            } else {
-                planner.seek(&own, ATTEMPTS_FOR_ONE)
-            };
-            match found {
-                Ok(_) => tried.push((at, keys)),
-                Err(Stop::TooLong) => {}
-                Err(Stop::Unread) => return None,
+            if !is_needed(&planner, keys) && planner.has_short_cure(&own) == Err(Stop::Unread) {
+                return None;
             }
+            own_edits.push(own);
         }
-        let mut rest = Vec::new();
+        let (mut rest, mut longest) = (Vec::new(), usize::MAX);
         if confirmed.is_empty() {
-            let unnamed = |cure: &[Edit]| {
-                cure.iter()
-                    .filter(|it| !named.iter().any(|keys| is_within(it, keys)))
-                    .cloned()
-                    .collect_vec()
-            };
             planner.seek_any(|cure| unnamed(cure).is_empty())?;
             // One that has none of the causes is shown only if there is no other.
             let rank = |cure: &&Vec<Edit>| {
                 (unnamed(cure).len() == cure.len(), cure.len() + unnamed(cure).len())
             };
             let cure = planner.cures.iter().min_by_key(rank)?.clone();
-            // A longer one would only be a detour.
-            planner.cures.retain(|it| it.len() <= cure.len());
             planner.is_cure(&cure).ok()?;
             rest = unnamed(&cure).iter().filter_map(|edit| planner.suspect_of(edit)).collect();
+            longest = cure.len();
         }
-        idle.extend(tried.into_iter().filter(|it| !is_needed(&planner, it.1)).map(|it| it.0));
+        for (&(at, keys), own) in doubted.iter().zip(own_edits) {
+            // A cure that is longer than the one shown would only be a detour.
+            let counts = |planner: &Planner| {
+                let mut cures = planner.cures.iter().filter(|it| it.len() <= longest);
+                cures.any(|cure| cure.iter().any(|it| is_within(it, keys)))
+            };
+            let mut attempts = Ok(false);
+            for _ in (0..ATTEMPTS_FOR_ONE).filter(|_| longest > 2 && !own.is_empty()) {
+                if attempts.is_ok() && !counts(&planner) {
+                    attempts = planner.attempt(&own);
+                }
+            }
+            match attempts {
+                Err(Stop::Unread) => return None,
+                Err(Stop::TooLong) if !confirmed.is_empty() => {}
+                _ => idle.extend((!counts(&planner)).then_some(at)),
+            }
+        }
         Some((idle, rest))
     }
 
@@ -178,9 +188,9 @@ impl<'w> Graph<'w> {
 
 impl Planner<'_, '_> {
     /// Whether a cure is found that needs one of some edits.
-    fn seek(&mut self, own: &[Edit], attempts: usize) -> Result<bool, Stop> {
+    fn seek(&mut self, own: &[Edit]) -> Result<bool, Stop> {
         let mut is_found = self.has_short_cure(own)?;
-        for _ in 0..attempts * usize::from(!own.is_empty()) {
+        for _ in 0..ATTEMPTS_FOR_ONE {
             is_found = is_found || self.attempt(own)?;
         }
         Ok(is_found)
@@ -199,8 +209,11 @@ impl Planner<'_, '_> {
             let mut found =
                 self.cures.len() + CURES_COMPARED * usize::from(self.has_short_cure(&edits)?);
             self.likely = likely;
+            // Those that are found have to be shown, which takes a trial too.
+            let most = self.runner.graph.verifier.max_tried;
             for _ in 0..ATTEMPTS_FOR_ANY {
-                found += usize::from(found < CURES_COMPARED && self.attempt(&[])?);
+                let has_work = self.runner.work < most - most / WORK_SHARE / 4;
+                found += usize::from(found < CURES_COMPARED && has_work && self.attempt(&[])?);
             }
             Ok(())
         };
