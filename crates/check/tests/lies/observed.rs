@@ -346,6 +346,35 @@ fn what_a_tap_cannot_see_is_a_gap_and_marks_nobody() {
 }
 
 #[test]
+fn a_blind_tap_makes_no_false_origin_and_its_stale_tuples_mark_nobody() {
+    let mut lab = Lab::new();
+    lab.see(1, "blind(heard, r-0, late)");
+    lab.spread(1, &[], true);
+    let answer = lab.why();
+    assert!(answer.root_causes.is_empty() && !answer.complete, "{answer:#?}");
+
+    let mut lab = Lab::converged();
+    lab.see(3, "blind(heard, r-2, late)");
+    lab.see(2, &format!("-sent({PREFIX}, r-3, 0, {})", values(2, &[])));
+    lab.wait(70);
+    lab.see(3, "config(second)");
+    lab.see(3, &format!("route({PREFIX}, r-2, [65002, 65001, 65000], 200, 0, [])"));
+    let answer = lab.why();
+    assert!(answer.unexplained.is_empty() && !answer.complete, "{answer:#?}");
+}
+
+#[test]
+fn a_withdrawal_is_followed_although_the_best_path_is_seen_to_go_much_later() {
+    let mut lab = Lab::converged();
+    lab.see(0, &format!("-route({PREFIX}, {})", values(0, &[])));
+    (0..2).for_each(|node| lab.send(node, &[], false));
+    lab.spread(2, &[], false);
+    lab.wait(4);
+    lab.see(1, &format!("-route({PREFIX}, {})", values(0, &[])));
+    assert_causes(&lab.why(), &["r-0 route"]);
+}
+
+#[test]
 fn what_was_spooled_fills_the_gap_with_its_own_times() {
     let mut lab = Lab::converged();
     lab.stop_node(1);

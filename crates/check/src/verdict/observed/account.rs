@@ -99,6 +99,13 @@ impl<'w> Inquiry<'_, 'w> {
             gaps.extend(
                 self.quietly(|this| this.note_missed(&account, change, at, &lookups, under)).1,
             );
+            // A tuple that only stood may be stale itself.
+            if account.basis == Basis::Unexplained && barred.is_none() {
+                let own = self.program.pattern_of(&change.it.tuple);
+                gaps.extend(
+                    self.quietly(|this| own.map(|own| this.doubt(change.node, &own, at, None))).1,
+                );
+            }
             if account.trigger.is_some_and(|trigger| ends_here(change, trigger)) {
                 gaps.retain(|gap| gap.node == change.node);
             }
@@ -133,10 +140,11 @@ impl<'w> Inquiry<'_, 'w> {
             None if rests_on_absence => (at.minus_ms(PATIENCE_MS), at.plus_ms(AFTER_MS)),
             None => (at, at),
         };
-        for Lookup { node, keys, seen } in lookups.iter().unique_by(|it| (it.node, &it.keys)) {
+        for Lookup { node, keys, seen, only_changes } in lookups {
             self.note_unseen(*node, keys, seen, span, Some(under));
-            if rests_on_absence && (*node != change.node || keys.table() != change.it.tuple.table())
-            {
+            // What passes for an origin may rest on something that was not seen.
+            let matters = rests_on_absence || account.basis == Basis::Origin && !only_changes;
+            if matters && (*node != change.node || keys.table() != change.it.tuple.table()) {
                 self.doubt(*node, keys, at, Some(under));
             }
         }
@@ -192,8 +200,16 @@ impl<'w> Search<'_, '_, 'w> {
         if let Some(barred) = barred {
             let previous = self.previous();
             let old = it.before.iter().flat_map(|old| self.ways(old, Claim::RestsOn)).collect_vec();
-            let old = nearest(old, previous.unwrap_or(Time(0)), at);
+            // The first rule's grounds may have ended too late to be seen yet, and another's in time.
+            let (since, ended) = (previous.unwrap_or(Time(0)), |way: &&Way| {
+                way.rows.iter().any(|row| row.end.is_some())
+            });
+            let others = nearest(old.iter().filter(ended).cloned().collect(), since, at);
+            let old = nearest(old, since, at);
             let mut candidates = self.candidates(way.as_ref(), &old, previous);
+            if candidates.is_empty() {
+                candidates = self.candidates(way.as_ref(), &others, previous);
+            }
             candidates.retain(|it| !it.rule.in_order || it.change.it.seen() <= at);
             candidates.retain(|it| !barred.iter().any(|barred| barred.is(&it.change)));
             let best = candidates.iter().min_by_key(|it| self.cost(it));

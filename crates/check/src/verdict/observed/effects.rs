@@ -69,7 +69,7 @@ impl<'w> Inquiry<'_, 'w> {
                 let branches = around.run(node, |program, around| {
                     program.explained_by(rule, node, (cause.node, side), around)
                 });
-                for Lookup { node, keys, seen: found } in lookups {
+                for Lookup { node, keys, seen: found, .. } in lookups {
                     self.note_unseen(node, &keys, found, (seen, span.1), Some(at));
                 }
                 for branch in branches {

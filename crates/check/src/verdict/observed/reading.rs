@@ -30,6 +30,7 @@ pub(super) struct Lookup<'w> {
     pub node: NodeId,
     pub keys: Pattern,
     pub seen: &'w Seen,
+    pub only_changes: bool,
 }
 
 /// The observations around one instant, as rules read them.
@@ -181,7 +182,7 @@ impl<'w> Inquiry<'_, 'w> {
         let around = Around { inquiry: self, at, span: (at, at), under, lookups: &mut lookups };
         let branches =
             around.run(node, |program, around| program.explain(rule, node, head, around));
-        for Lookup { node, keys, seen } in lookups {
+        for Lookup { node, keys, seen, .. } in lookups {
             self.note_unseen(node, &keys, seen, (at, at), under);
         }
         branches
@@ -270,7 +271,7 @@ impl<'w> Around<'_, '_, 'w> {
         if seen.is_cut {
             self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
         }
-        self.lookups.push(Lookup { node, keys: keys.clone(), seen });
+        self.lookups.push(Lookup { node, keys: keys.clone(), seen, only_changes });
         Some(seen)
     }
 }
