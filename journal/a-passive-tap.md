@@ -46,4 +46,5 @@ One run each, in a release build without LTO, on 32 shared cores with a load ave
 | 5,000 prefixes load | none of 61 sampled trails has a mark |
 | `measure_real_updates_through_real_daemons`: five minutes of RIS rrc06, IPv4, ten times as fast | 445 of 452 prefixes reached r6, with 1,099 changes. Each `why` ended at its feed, and `get` equalled the tables of all three FRRs. |
 | `measure_a_million_prefixes`: two feeds and three peers at one FRR, six million tuples, on 8 cores | Loaded in 71 s, where FRR's memory stopped growing at 59 s. `why` from a cold command took 105 ms at the median of 20, and 169 ms at most. |
+| `fuzz/run tap` for four minutes | 3.4 million inputs, no panic |
 | memory in that run, resident and peak | node 1.6 and 2.1 GB; tap 0.53 and 0.63 GB; each of three witnesses about 1.0 and 1.4 GB; bgpd 2.6 GB |

@@ -31,6 +31,7 @@ by then the withdrawal had gone round a ring of four routers and come back. The 
 | `in order`: on one wire, a heard path always precedes the best path. | Echoes that are seen after the best path. Found on paper. |
 | The fallback is gone, but for withdrawals of paths that the tap never saw. | Both failures above. A flip by MED among unchanged paths is now `UNSEEN`. |
 | Each step of a trail dates the next on its node, and a trail that comes round dates that step again. | An echo that ends the old best path, after a change of local-pref. `the_echo_of_a_change_is_not_its_cause_although_it_is_seen_first` stages it. |
+| A session that closes here may be seen after the best path, and an offer that stood at the key's previous change is no trigger 5 s later. | One of three loaded runs blamed a cut link on an announcement 32 s old. The kernel had shown the closed socket 1 ms after the router's UPDATE. |
 
 Times are not carried from one node to the next, since their clocks differ.
 

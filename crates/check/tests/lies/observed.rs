@@ -375,6 +375,23 @@ fn a_withdrawal_is_followed_although_the_best_path_is_seen_to_go_much_later() {
 }
 
 #[test]
+fn a_cut_link_that_is_noticed_late_is_the_cause_and_an_old_offer_never_is() {
+    for is_noticed in [true, false] {
+        let mut lab = Lab::new();
+        let other = format!("{PREFIX}, isp, 0, isp, [7, 8], 0, 0, []");
+        lab.spread(0, &[], true);
+        lab.see(3, &format!("heard({other})"));
+        lab.wait(30);
+        lab.see(3, &format!("route({PREFIX}, isp, [7, 8], 0, 0, [])"));
+        if is_noticed {
+            lab.see(3, r#"session(r-2, "closed here")"#);
+            lab.see(3, &format!("-heard({PREFIX}, r-2, 0, {})", values(2, &[])));
+        }
+        assert_causes(&lab.why(), &[if is_noticed { "r-3 session" } else { "r-3 route" }]);
+    }
+}
+
+#[test]
 fn what_was_spooled_fills_the_gap_with_its_own_times() {
     let mut lab = Lab::converged();
     lab.stop_node(1);

@@ -249,7 +249,12 @@ impl<'w> Search<'_, '_, 'w> {
         };
         let starts =
             new.into_iter().flat_map(|way| way.rows.iter().map(|row| (way.rule, row.start)));
-        let starts = starts.filter(|(_, start)| is_since(start) || is_new(start));
+        // What stood by the key's previous change, long ago, has had its effect.
+        let settled = previous.filter(|&previous| self.at.ms_since(previous) > PATIENCE_MS);
+        let is_spent =
+            |start: &Sighting| settled.is_some_and(|at| start.it.seen() <= at.plus_ms(PROMPT_MS));
+        let starts =
+            starts.filter(|(_, start)| !is_spent(start) && (is_since(start) || is_new(start)));
         let ends = old_rows().filter_map(|(rule, row)| Some((rule, row.end.filter(is_since)?)));
         let mut all =
             starts.chain(ends).map(|(rule, change)| Candidate { change, rule }).collect_vec();
