@@ -72,3 +72,34 @@ impl KeptNotes {
         self.unsaved.lock().0 = Instant::now() + pause;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use inquest_log::notes::Plan;
+    use inquest_log::{Log, Packer, PageSet};
+    use inquest_roster::{Incarnation, Time};
+    use inquest_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn saved_pages_outlast_a_restart_and_a_damaged_file_stops_nothing() {
+        let (folder, mut packer) = (MemoryDisk::new(0).folder(), Packer::new());
+        packer.plan_notes(Some(Plan {
+            tables: <_>::default(),
+            keep_ms: 0,
+            max_bytes: 99,
+            edit: None,
+        }));
+        let pages: PageSet =
+            packer.close(Time(1), Incarnation::default(), 0).pages.into_iter().collect();
+        let last = Log::new(&packer.head(), &pages).last_notes(0).unwrap().unwrap();
+        let kept = KeptNotes::open(folder.clone(), 4);
+        kept.keep(vec![(NodeId(2), NotesPage::read(&pages, &last).unwrap())]);
+        kept.save_if_due();
+        let has = |node| KeptNotes::open(folder.clone(), 4).shelf.get(NodeId(node), &last).is_ok();
+        assert_eq!([has(1), has(2)], [false, true]);
+        folder.save(FILE, &[0xff; 9]).unwrap();
+        assert!(!has(2));
+    }
+}

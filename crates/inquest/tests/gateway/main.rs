@@ -194,3 +194,23 @@ fn a_false_gateway_cannot_change_an_answer() {
     let ran = ask("r-3", &at, proof).exits(1);
     assert!(ran.stderr.contains("former notaries"), "{ran}");
 }
+
+/// Any node may assign a task, and only the notaries can show that this one has not.
+#[test]
+fn a_bystander_that_hides_its_log_leaves_a_job_complete_by_every_way() {
+    let cluster = Cluster::line(5);
+    for lie in ["withhold-log", "stonewall"] {
+        cluster.run(&["lab", "lie", "r-4", lie]).ok();
+    }
+    for input in ["task(j, t)", "job(j)", "place(j, t, r-1, 1)"] {
+        cluster.write("put", "r-0", input);
+    }
+    let at = cluster.await_tuples("r-1", "assigned(j, t, r-0)", &["assigned(j, t, r-0, 1, 0)"]);
+    let (gateway, saved) = (Gateway::start(&cluster, &[]), cluster.path("job.json"));
+    let question = ["why", "r-1", "ready(j, t)", "--at", &at, "--json"];
+    let direct = cluster.run(&question).ok().answer();
+    assert_eq!(direct.stats.nodes, 2);
+    let through = [&question[..], &["--gateway", &gateway.url, "--save", &saved]].concat();
+    assert_eq!(cluster.run(&through).ok().answer().digest, direct.digest);
+    cluster.run(&["check", &saved]).ok();
+}

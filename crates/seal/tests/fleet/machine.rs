@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use inquest_check::seal::{Excerpt, Row, Seal, SealedLoss};
-use inquest_log::{Extension, Head, Log, Packer, PageSet};
+use inquest_log::notes::{NotesProof, Plan, SealedNotes, report_bytes};
+use inquest_log::{Extension, Head, Log, Packer, PageRef, PageSet};
 use inquest_roster::{Incarnation, NodeId, Rosters, SecretKey, Signed, Signer, Time, encode};
+use inquest_rules::TableId;
 use inquest_seal::recovery::{Link, LogCopy};
 use inquest_seal::{
     Message, Notary, NotaryOutput, Now, Report, Reporter, ReporterOutput, Save, Saved, Sealing,
@@ -47,6 +49,11 @@ pub struct Machine {
     pub sealed_version: u32,
     /// What its witnesses have saved, if it is excluded.
     pub last_row: Option<Arc<Excerpt>>,
+    /// Whether each of its blocks has a page of notes.
+    pub has_notes: bool,
+    /// The pages that its notary has handed on.
+    pub notes_kept: BTreeSet<(NodeId, PageRef)>,
+    sealed_notes: Option<SealedNotes>,
     tail: Option<Signed<Head>>,
     log: Packer,
     pages: PageSet,
@@ -107,6 +114,9 @@ impl Machine {
             rosters: rosters.clone(),
             sealed_version: 0,
             last_row: None,
+            has_notes: false,
+            notes_kept: BTreeSet::new(),
+            sealed_notes: None,
             tail: None,
             log: log.clone(),
             pages: PageSet::new(),
@@ -284,7 +294,11 @@ impl Machine {
         let before_us = cpu_us();
         if let Some(head) = head {
             let (extension, holders) = (self.extension.clone(), vec![self.witness]);
-            process.reporter.report(now.steady, head, (extension, None), holders, &mut reported);
+            let (log, max_bytes) =
+                (Log::new(&head.body, &self.pages), report_bytes(self.rosters.latest()));
+            let prove = || NotesProof::of(&log, self.sealed_notes.as_ref(), max_bytes).unwrap();
+            let notes = self.has_notes.then(prove).flatten();
+            process.reporter.report(now.steady, head, (extension, notes), holders, &mut reported);
         }
         let arrived = process.inbox.first_entry().filter(|entry| entry.key().0 <= at_us);
         match arrived.map(|entry| entry.remove()) {
@@ -307,6 +321,7 @@ impl Machine {
         }
         let spent_us = cpu_us() - before_us;
         self.double_voters.extend(notarial.double_votes.iter().map(|[vote, _]| vote.signer));
+        self.notes_kept.extend(notarial.notes.iter().map(|(node, page)| (*node, page.reference())));
         let is_founded = process.notary.latest().is_some();
         let mut sends = match self.lie {
             Some(lie) => lie.tells(notarial.sends, &process.signer, is_founded),
@@ -332,6 +347,10 @@ impl Machine {
         process.next_block_us += BLOCK_US;
         let Signer { incarnation, roster_version, .. } = process.signer;
         (!self.stuck).then(|| {
+            // Another plan makes a page.
+            let tables = [TableId(self.log.head().blocks as u8 % 2)].into_iter().collect();
+            let plan = Plan { tables, keep_ms: 0, max_bytes: 1 << 10, edit: None };
+            self.log.plan_notes(self.has_notes.then_some(plan));
             let block = self.log.close(
                 Time(at_us / 1_000 - self.closes_early_ms),
                 incarnation,
@@ -344,6 +363,7 @@ impl Machine {
     }
 
     fn rebase(&mut self, row: &Row) {
+        self.sealed_notes = row.notes;
         let blocks = row.head.body.blocks;
         if !self.extension.rebase(blocks)
             && let Ok(extension) = Log::new(&self.log.head(), &self.pages).extension(blocks)

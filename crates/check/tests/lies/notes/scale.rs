@@ -1,8 +1,7 @@
 //! What the notes of a full fleet cost. Run it in a release build, with `--ignored --nocapture`.
-#![expect(clippy::disallowed_types, reason = "it measures time")]
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use inquest_check::notes::{Chains, NotesQuery, NotesReply, Span};
 use inquest_check::{Cluster, Question, Subject};
@@ -13,6 +12,7 @@ use inquest_roster::{decode, encode};
 use inquest_rules::STANDARD;
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::stage::{Stage, id};
 
@@ -76,8 +76,9 @@ fn fleet() -> Stage {
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
-    let started = Instant::now();
-    (work(), started.elapsed())
+    let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let started = cpu();
+    (work(), cpu() - started)
 }
 
 #[test]

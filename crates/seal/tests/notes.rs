@@ -1,0 +1,78 @@
+//! Notes on their way into the seal, and to the notaries.
+
+mod fleet;
+
+use fleet::{Fleet, seeds};
+use inquest_check::seal::Row;
+use inquest_roster::{Format, NodeId};
+
+const OWNER: NodeId = NodeId(1);
+
+#[test]
+fn each_row_has_the_notes_of_its_head_and_each_notary_their_pages() {
+    for seed in seeds(4) {
+        let mut fleet = noting(Fleet::healthy(20, seed));
+        fleet.run_until(10_000, all_are_in_step);
+        let (since, leader) = (row(&fleet).notes.unwrap().since, fleet.leader());
+        fleet.machine(leader).crash();
+        for _ in 0..20 {
+            fleet.run(1_000);
+            assert!(all_are_in_step(&fleet), "seed {seed}");
+        }
+        let rows = Vec::from_iter(fleet.promises.latest().table.rows().cloned());
+        fleet.run(2_000);
+        for notary in fleet.notaries().into_iter().filter(|&it| it != leader) {
+            let kept = &fleet.machine(notary).notes_kept;
+            assert!(rows.iter().all(|it| kept.contains(&(it.head.signer, it.notes.unwrap().last))));
+        }
+
+        fleet.machines.iter_mut().for_each(|machine| machine.crash());
+        let height = fleet.promises.height();
+        fleet.start_all();
+        fleet.run_until(15_000, |it| it.promises.height() > height + 3);
+        assert!(
+            all_are_in_step(&fleet) && row(&fleet).notes.unwrap().since == since,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn notes_that_do_not_go_on_hold_up_no_head_and_start_again_after_a_minute() {
+    let mut fleet = noting(Fleet::healthy(7, 1));
+    fleet.run_until(10_000, all_are_in_step);
+    fleet.machine(OWNER).stuck = true;
+    fleet.run(4_000);
+    let before = row(&fleet);
+    fleet.machine(OWNER).lose_log(&before);
+    fleet.machine(OWNER).stuck = false;
+    fleet.run(30_000);
+    assert!(fleet.is_healthy() && row(&fleet).notes == before.notes);
+    fleet.run_until(40_000, all_are_in_step);
+    assert!(row(&fleet).notes.unwrap().since > before.head.body.closed);
+}
+
+/// Notaries of release 0.3.0 could not read such a seal.
+#[test]
+fn no_notes_are_sealed_before_the_third_roster_format() {
+    let mut fleet = Fleet::in_format(Format::Second, 7, 1, 0);
+    fleet.machine(OWNER).has_notes = true;
+    fleet.start_all();
+    fleet.run(10_000);
+    assert!(fleet.promises.height() > 3);
+    assert!(fleet.promises.latest().table.rows().all(|row| row.notes.is_none()));
+}
+
+fn noting(mut fleet: Fleet) -> Fleet {
+    fleet.machines.iter_mut().for_each(|machine| machine.has_notes = true);
+    fleet
+}
+
+fn row(fleet: &Fleet) -> Row {
+    fleet.promises.latest().table.row(OWNER).unwrap().clone()
+}
+
+fn all_are_in_step(fleet: &Fleet) -> bool {
+    let is_in_step = |row: &Row| row.notes.is_some_and(|it| it.until == row.head.body.closed);
+    fleet.promises.latest().table.rows().all(is_in_step)
+}
