@@ -2,7 +2,7 @@
 
 mod chains;
 mod fetch;
-mod read;
+mod flat;
 
 use inquest_log::Unread;
 pub use inquest_log::notes::Note;

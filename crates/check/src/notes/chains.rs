@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use inquest_log::notes::{NotesPage, Period, Tables, pages_for, report_bytes};
+use inquest_log::notes::{NotesPage, Period, SealedNotes, Tables, pages_for, report_bytes};
 use inquest_log::{PageRef, Read, Unread};
 use inquest_roster::{Hash, NodeId, Roster, Time};
 use inquest_rules::TableId;
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::NotesRequest;
 use super::fetch::Wanted;
+use super::flat::Flat;
 use crate::{Certified, Cluster, Row};
 
 /// One node's chain is read for this many times what it may bring to one seal, and as much again for
@@ -17,8 +18,11 @@ use crate::{Certified, Cluster, Row};
 const REPORTS: usize = 8;
 const SECONDS_PER_REPORT: u64 = 12;
 const MAX_CHAIN_BYTES: usize = 16 << 20;
-/// About the memory that one node's part takes, without its pages.
+/// About the memory that one node's part takes, and how much more for each byte of its pages.
 const CHAIN_BYTES: usize = 256;
+const GROWTH: usize = 4;
+/// Spans begin and end at multiples of this, so that the questions about one incident share a few.
+const GRID_MS: u64 = 32_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Span {
@@ -40,15 +44,18 @@ pub struct Chains {
     pages: Vec<(NodeId, Arc<NotesPage>)>,
     /// How many nodes it lacks a page of.
     lacking: usize,
+    /// Made when they are first needed.
     senders: OnceLock<Senders>,
+    flat: OnceLock<Flat>,
 }
 
 #[derive(Debug)]
 pub(crate) enum Chain {
-    Read(Period<Arc<NotesPage>>),
+    /// With the first and last time that they tell about.
+    Read(Period<Arc<NotesPage>>, [Time; 2]),
     /// The walk has stopped at this page.
     Lacking(Wanted),
-    /// The notes do not tell about all of the span.
+    /// The notes tell nothing about the span.
     InLog,
     Ended,
 }
@@ -57,21 +64,25 @@ pub(crate) enum Chain {
 struct Senders {
     /// Each receiver with a sender, in order.
     marks: Vec<(NodeId, NodeId, Tables)>,
-    /// Those that may have sent anything.
-    unnoted: Vec<NodeId>,
+    /// Those whose pages do not decode.
+    malformed: Vec<NodeId>,
 }
 
 impl Span {
-    /// `ended_by` is lowered as far as that changes nothing, so that more questions have one span.
+    /// One that has `from` and `to` in it. `ended_by` is lowered as far as that changes nothing, so that more questions have one span.
     pub fn under(seal: &Certified, [from, to]: [Time; 2], ended_by: Time) -> Self {
         let ends = seal.rows().map(|row| row.head.body.closed).filter(|&end| end < ended_by);
+        let (from, to) =
+            (Time(from.0 - from.0 % GRID_MS), Time(to.0 - to.0 % GRID_MS).plus_ms(GRID_MS));
         Self { from, to, ended_by: ends.max().map_or(Time(0), |end| end.plus_ms(1)) }
     }
 
-    /// What to read of a row's chain, if that speaks for as much of the span as the row's log does.
+    /// What to read of a row's chain, if that speaks for any of the span, or for the end of a log that
+    /// ends before it.
     pub(crate) fn of(&self, row: &Row, roster: &Roster) -> Option<Wanted> {
-        let [from, to] = [self.from, self.to].map(|time| time.min(row.head.body.closed));
-        let last = row.notes.filter(|notes| notes.covers(from, to))?.last;
+        let SealedNotes { last, since, until } = row.notes?;
+        let (from, to) = (self.from.min(row.head.body.closed).max(since), self.to.min(until));
+        (from <= to).then_some(())?;
         let reports = (self.to.ms_since(self.from) / 1_000 / SECONDS_PER_REPORT) as usize;
         let max_bytes = report_bytes(roster).saturating_mul(REPORTS.saturating_add(reports));
         Some(Wanted { page: last, span: [from, to], max_bytes: max_bytes.min(MAX_CHAIN_BYTES) })
@@ -87,8 +98,7 @@ impl Chains {
             let chains =
                 Self::walk(cluster, seal, span, |node, page| cluster.notes().get(node, page));
             let pages: usize = chains.pages.iter().map(|(_, page)| page.size()).sum();
-            // The shelf has most of the pages too.
-            let bytes = CHAIN_BYTES * chains.nodes.len() + pages;
+            let bytes = CHAIN_BYTES * chains.nodes.len() + GROWTH * pages;
             match chains.lacking() {
                 0 => cluster.memo().keep(key, chains, bytes),
                 _ => Arc::new(chains),
@@ -112,7 +122,13 @@ impl Chains {
             let node = row.head.signer;
             let get = |page: &PageRef| get(node, page).inspect(|it| pages.push((node, it.clone())));
             match pages_for(wanted.page, wanted.span, wanted.max_bytes, get) {
-                Ok(Some(period)) => Chain::Read(period),
+                Ok(Some(period)) => {
+                    let [from, to] = wanted.span;
+                    let since = if from > span.from { from } else { Time(0) };
+                    let is_behind = to < span.to.min(row.head.body.closed);
+                    let until = period.cut_at.or(is_behind.then_some(to)).unwrap_or(Time(u64::MAX));
+                    Chain::Read(period, [since, until])
+                }
                 Err(Unread::Missing(page)) => Chain::Lacking(Wanted { page, ..wanted }),
                 Ok(None) | Err(_) => Chain::InLog,
             }
@@ -126,6 +142,7 @@ impl Chains {
             pages,
             lacking,
             senders: OnceLock::new(),
+            flat: OnceLock::new(),
         }
     }
 
@@ -165,13 +182,24 @@ impl Chains {
         NotesRequest::of(all.iter().flat_map(|chains| chains.wanted()))
     }
 
-    /// The roster version of the block in which a node's part ends, unless that may be its first.
-    pub(crate) fn roster_version(&self, node: NodeId) -> Option<u32> {
+    /// The roster version of a node's block that covers `time`, unless that may be its first.
+    pub(crate) fn roster_version(&self, node: NodeId, time: Time) -> Option<u32> {
         let at = self.nodes.binary_search_by_key(&node, |it| it.0).ok()?;
-        let Chain::Read(period) = &self.nodes[at].1 else { return None };
-        let last = period.pages().last()?;
-        let has_begun = last.reference().id.block > 0 || last.closed() < self.span.to;
+        let last =
+            self.nodes[at].1.covering([time; 2])?.pages().iter().rfind(|it| it.opened() < time)?;
+        let has_begun = last.reference().id.block > 0 || last.closed() < time;
         has_begun.then_some(last.body().ok()?.roster_version)
+    }
+
+    pub(crate) fn flat(&self) -> &Flat {
+        self.flat.get_or_init(|| Flat::of(self.read()))
+    }
+
+    fn read(&self) -> impl Iterator<Item = (NodeId, &Period<Arc<NotesPage>>)> {
+        self.nodes.iter().filter_map(|(node, chain)| match chain {
+            Chain::Read(period, _) => Some((*node, period)),
+            _ => None,
+        })
     }
 
     /// The nodes whose notes say that they may have sent `receiver` something in a table.
@@ -181,22 +209,22 @@ impl Chains {
         own.take_while(move |it| it.0 == receiver).filter(move |it| it.2.has(table)).map(|it| it.1)
     }
 
-    /// The nodes whose notes do not say whom they have sent to.
-    pub(crate) fn unnoted(&self) -> &[NodeId] {
-        &self.all_senders().unnoted
+    /// The nodes whose notes do not say whom they have sent to between two times.
+    pub(crate) fn unnoted(&self, times: [Time; 2]) -> Vec<NodeId> {
+        let malformed = &self.all_senders().malformed;
+        let is_unnoted = |(node, chain): &&(NodeId, Chain)| {
+            !matches!(chain, Chain::Ended) && chain.covering(times).is_none()
+                || malformed.binary_search(node).is_ok()
+        };
+        self.nodes.iter().filter(is_unnoted).map(|(node, _)| *node).collect()
     }
 
     fn all_senders(&self) -> &Senders {
         self.senders.get_or_init(|| {
             let mut senders = Senders::default();
-            for &(node, ref chain) in &self.nodes {
-                let read = match chain {
-                    Chain::Ended => continue,
-                    Chain::Read(period) => period.read().ok(),
-                    Chain::Lacking(_) | Chain::InLog => None,
-                };
-                let Some((book, changes)) = read else {
-                    senders.unnoted.push(node);
+            for (node, period) in self.read() {
+                let Ok((book, changes)) = period.read() else {
+                    senders.malformed.push(node);
                     continue;
                 };
                 let marks = changes.into_iter().chain([&book.list]).flat_map(|list| &list.sent);
@@ -205,5 +233,15 @@ impl Chains {
             senders.marks.sort_by_key(|&(receiver, ..)| receiver);
             senders
         })
+    }
+}
+
+impl Chain {
+    /// Its pages, if they tell about all the time between these two that the log has.
+    pub fn covering(&self, [from, to]: [Time; 2]) -> Option<&Period<Arc<NotesPage>>> {
+        match self {
+            Self::Read(period, [since, until]) if *since <= from && to <= *until => Some(period),
+            _ => None,
+        }
     }
 }

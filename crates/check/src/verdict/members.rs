@@ -260,7 +260,7 @@ impl<'w> Graph<'w> {
         for head in self.seal.rows().map(|row| &row.head) {
             let vote = if head.body.closed < time {
                 Vote::AtLeast(head.roster_version)
-            } else if let Some(version) = chains.roster_version(head.signer) {
+            } else if let Some(version) = chains.roster_version(head.signer, time) {
                 Vote::Under(version)
             } else {
                 match self.find(head.signer, &task) {

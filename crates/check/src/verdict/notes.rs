@@ -66,22 +66,26 @@ impl Graph<'_> {
         unserved: &Unserved,
     ) -> Option<(FleetNotes, bool)> {
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
-        let filter = query.filter(self.cluster.latest_program());
+        let mut in_logs = chains.flat().falling_short(query, self.cluster.latest_program());
+        let is_in_log = |(_, chain): &&(NodeId, Chain)| {
+            matches!(chain, Chain::Read(..) | Chain::InLog)
+                && chain.covering([query.from, query.to]).is_none()
+        };
+        in_logs.extend(chains.nodes.iter().filter(is_in_log).map(|(node, _)| node));
+        in_logs.sort_unstable();
         let period = Scope { from: query.from, to: query.to, lookback_ms: 0 };
-        let (mut fleet, mut is_noted) = (FleetNotes::default(), unserved.is_empty());
+        let mut fleet = chains.flat().pick(query, &in_logs);
         for (row, &(node, ref chain)) in self.seal.rows().zip(&chains.nodes) {
             let end = row.head.body.closed;
             let unknown = match chain {
-                Chain::Ended => None,
-                Chain::Read(pages) if filter.add(node, pages, &mut fleet) => None,
                 Chain::Lacking(_) => {
                     let at = unserved.binary_search_by_key(&node, |&(node, _)| node).ok();
                     at.map(|at| Unknown::Unread(unserved[at].1))
                 }
-                Chain::Read(_) | Chain::InLog => {
-                    is_noted = false;
+                _ if in_logs.binary_search(&node).is_ok() => {
                     self.add_from_log(node, query.until(end), &mut fleet)
                 }
+                _ => None,
             };
             let doubts = self.verifier.doubts.get(&node).map_or(&[][..], Vec::as_slice);
             let may_lack = !(doubts.is_empty() && row.lost.is_empty())
@@ -92,8 +96,11 @@ impl Graph<'_> {
             fleet.unknown.extend(unknown.map(|unknown| (node, unknown)));
         }
         self.read = read;
+        if !in_logs.is_empty() {
+            fleet.earlier.sort_by_key(|it| it.node);
+        }
         fleet.changes.sort_by_key(|it| (it.time, it.node, it.position));
-        (self.wanted.len() == wanted).then_some((fleet, is_noted))
+        (self.wanted.len() == wanted).then_some((fleet, in_logs.is_empty() && unserved.is_empty()))
     }
 
     fn add_from_log(

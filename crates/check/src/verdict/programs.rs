@@ -44,7 +44,8 @@ impl<'w> Graph<'w> {
         }
         let Some(chains) = self.chains_at(time) else { return vec![None; nodes.len()] };
         let program = |&node: &NodeId| {
-            let noted = chains.roster_version(node).and_then(|version| cluster.rules(version));
+            let noted =
+                chains.roster_version(node, time).and_then(|version| cluster.rules(version));
             noted.map(|(program, _)| program).or_else(|| self.program_at(node, time, under))
         };
         nodes.iter().map(program).collect()

@@ -12,7 +12,7 @@ use super::graph::Graph;
 use crate::notes::{Chains, Span};
 use crate::queries::Finding;
 use crate::rule::Strangers;
-use crate::{LogQuery, Task, Window};
+use crate::{LogQuery, Row, Scope, Task, Window};
 
 /// What the fleet says to one question about who was quiet. Many steps ask the same.
 pub(super) struct Unquiet {
@@ -42,6 +42,7 @@ impl Graph<'_> {
             nodes.extend(self.is_unquiet(sender, &question, window.from).then_some(sender));
         }
         nodes.sort_unstable();
+        nodes.dedup();
         nodes
     }
 
@@ -50,7 +51,7 @@ impl Graph<'_> {
         let silent_by = window.from.minus_ms(self.cluster.longest_hold_ms(u32::MAX));
         let chains = self.chains(Span::under(self.seal, [window.from, window.to], silent_by));
         let chains = chains.map(|(chains, _)| chains);
-        let unnoted = chains.iter().flat_map(|chains| chains.unnoted()).copied();
+        let unnoted = chains.iter().flat_map(|chains| chains.unnoted([window.from, window.to]));
         let nodes = unnoted.filter(|&node| self.is_unquiet(node, question, window.from)).collect();
         // They are counted once, at the end.
         self.read = read;
@@ -65,7 +66,9 @@ impl Graph<'_> {
 
     /// The logs that a question to the fleet has read for lack of their notes.
     pub(super) fn unnoted_logs(&self) -> Vec<NodeId> {
-        let chains = self.verifier.chains();
-        chains.iter().flat_map(|chains| chains.unnoted()).copied().collect()
+        let Scope { from, to, .. } = self.question.scope;
+        let is_noted =
+            |row: &&Row| row.notes.is_some_and(|it| it.covers(from, to.min(row.head.body.closed)));
+        self.seal.rows().filter(|row| !is_noted(row)).map(|row| row.head.signer).collect()
     }
 }

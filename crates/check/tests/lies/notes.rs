@@ -7,7 +7,6 @@ use std::sync::Arc;
 use inquest_check::Subject;
 use inquest_check::notes::{Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
 use inquest_check::{Claim, Evidence};
-use inquest_log::Log;
 use inquest_log::notes::NotesPage;
 use inquest_roster::{Standing, Time, decode, encode};
 use rand::{Rng, SeedableRng};
@@ -43,14 +42,11 @@ impl Stage {
     /// Puts every node's pages on the asker's shelf, as following a notary does.
     fn follow_notes(&self) {
         let seal = self.start(self.question(Subject::Members)).seal().clone();
-        let from = self
-            .nodes
-            .iter()
-            .map(|it| Log::new(&it.packer.head(), &it.pages).block(0).unwrap().closed)
-            .max()
-            .unwrap();
-        let chains =
-            Chains::on_shelf(&self.cluster, &seal, Span::under(&seal, [from, self.now], Time(0)));
+        let chains = Chains::on_shelf(
+            &self.cluster,
+            &seal,
+            Span::under(&seal, [Time(0), self.now], Time(0)),
+        );
         if let Some(request) = Chains::request(&[chains]) {
             let reply =
                 request.serve(|node, page| NotesPage::read(&self.nodes[node.index()].pages, page));

@@ -47,11 +47,6 @@ pub(super) fn at(notes: &[Dated], position: Position) -> Option<&Dated> {
 }
 
 impl Book {
-    /// Whether it has every removal and reset of a table that is dated after `since`.
-    pub fn reaches(&self, table: TableId, since: Time) -> bool {
-        self.tables.get(&table).is_some_and(|&kept_after| kept_after <= since)
-    }
-
     /// The last note under a key.
     pub fn last(&self, key: &[u8]) -> Option<&Dated> {
         self.list.notes.iter().rfind(|note| *note.what.key() == *key)

@@ -13,10 +13,14 @@ const MIN_PAGE_BYTES: usize = 256;
 
 /// A checkpoint, and the pages after it.
 #[derive(Clone, Debug)]
-pub struct Period<P>(SmallVec<[P; 4]>);
+pub struct Period<P> {
+    pages: SmallVec<[P; 4]>,
+    /// Set if the notes leave out what came after this time.
+    pub cut_at: Option<Time>,
+}
 
 /// The pages from the last checkpoint that closed by `from`, up to the first that closed at or after
-/// `to`. None if the notes leave a part of that out. Any later page of the chain gives the same notes.
+/// `to`. None if the notes do not tell about `from`. Any later page of the chain gives the same notes.
 /// It reads at most `max_bytes`.
 pub fn pages_for<P: Deref<Target = NotesPage>>(
     last: PageRef,
@@ -34,30 +38,36 @@ pub fn pages_for<P: Deref<Target = NotesPage>>(
     while let Some(earlier) = page.furthest_from(to) {
         page = get(earlier)?;
     }
+    let mut cut_at = None;
     while !(page.is_checkpoint() && (page.closed() <= from || page.starts_empty())) {
         let is_later = page.opened() >= to;
-        let Some(previous) = page.previous().filter(|_| is_later || page.has_changes()) else {
+        let is_cut = !is_later && !page.has_changes();
+        let Some(previous) = page.previous().filter(|_| !is_cut || page.opened() >= from) else {
             return Ok(None);
         };
         let later = std::mem::replace(&mut page, get(previous)?);
-        pages.extend((!is_later).then_some(later));
+        if is_cut {
+            (pages, cut_at) = (SmallVec::new(), Some(later.opened()));
+        } else if !is_later {
+            pages.push(later);
+        }
     }
     pages.push(page);
     pages.reverse();
-    Ok(Some(Period(pages)))
+    Ok(Some(Period { pages, cut_at }))
 }
 
 impl<P: Deref<Target = NotesPage>> Period<P> {
     /// The oldest first.
     pub fn pages(&self) -> &[P] {
-        &self.0
+        &self.pages
     }
 
     /// The checkpoint's book, and the changes of each block since.
     pub fn read(&self) -> Read<(&Book, SmallVec<[&List; 4]>)> {
         const LACKS: Unread = Unread::Malformed("a page of notes lacks what it announces");
-        let book = self.0[0].body()?.book.as_ref().ok_or(LACKS)?;
-        let changes = self.0[1..].iter().map(|page| page.body()?.changes.as_ref().ok_or(LACKS));
+        let book = self.pages[0].body()?.book.as_ref().ok_or(LACKS)?;
+        let changes = self.pages[1..].iter().map(|page| page.body()?.changes.as_ref().ok_or(LACKS));
         Ok((book, changes.collect::<Read<_>>()?))
     }
 }

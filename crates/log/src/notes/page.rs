@@ -115,15 +115,12 @@ impl NotesPage {
         self.spine.has_changes
     }
 
-    /// Whether it is in the log's first block, and links to nothing.
-    pub(super) fn is_first(&self) -> bool {
-        self.reference.id.block == 0 && self.spine.links.is_empty()
-    }
-
     /// Whether it shows that there was nothing to note at any time up to its own.
     pub(super) fn starts_empty(&self) -> bool {
         let is_empty = |body: &Body| body.book.as_ref().is_some_and(|book| book.list.is_empty());
-        self.is_first() && self.body().is_ok_and(is_empty)
+        self.reference.id.block == 0
+            && self.spine.links.is_empty()
+            && self.body().is_ok_and(is_empty)
     }
 
     pub fn previous(&self) -> Option<PageRef> {

@@ -128,7 +128,7 @@ impl NotesProof {
             Some(sealed) => sealed.since,
             None => {
                 let first = pages.first().filter(|_| may_start)?;
-                if first.is_first() { Time(0) } else { first.closed() }
+                if first.starts_empty() { Time(0) } else { first.closed() }
             }
         };
         is_bound.then_some((SealedNotes { last, since, until: head.closed }, pages))

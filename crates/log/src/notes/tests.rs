@@ -331,3 +331,24 @@ fn a_row_takes_only_the_notes_that_its_head_names_and_that_go_on_from_its_own() 
     let restarted = log.seal(sealed).unwrap();
     assert!(restarted.since > Time(300_000) && restarted.until == log.packer.head().closed);
 }
+
+#[test]
+fn a_block_with_too_many_changes_cuts_a_period_short_and_spoils_no_earlier_time() {
+    let mut written = Writing::new(1);
+    written.write_some(5);
+    let flap = |present| {
+        let event = Event { tuple: Tuple::new(&[2, 0], &[]), present, cause: Cause::Input };
+        Entry::Event { event, note: None }
+    };
+    written.write(&Vec::from_iter((0..1_000).map(|it| flap(it % 2 == 0))));
+    written.write_some(5);
+    let (log, last) = (written.log(), written.seal(None).unwrap().last);
+    let cut_at = |span: [u64; 2]| {
+        let period = pages_for(last, span.map(Time), usize::MAX, |page| log.notes_page(page));
+        period.unwrap().map(|period| period.cut_at)
+    };
+    assert_eq!(cut_at([2_000, 5_000]), Some(None));
+    assert_eq!(cut_at([2_000, 9_000]), Some(Some(Time(5_000))));
+    assert_eq!(cut_at([5_500, 9_000]), None);
+    assert_eq!(cut_at([6_000, 9_000]), Some(None));
+}

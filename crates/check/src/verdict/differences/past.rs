@@ -324,10 +324,11 @@ impl<'w> Past<'w> {
         let differs =
             programs.map(|it| !std::ptr::eq(&**it, own) && slice.differs_between(own, it));
         let differs = Some(differs.collect_vec()).filter(|differs| differs.contains(&true))?;
-        let [first, last] = [self.period.since, self.period.until].map(|it| graph.chains_at(it));
+        let Period { since, until } = self.period;
+        let [first, last] = [since, until].map(|it| graph.chains_at(it));
         let (first, last) = first.zip(last)?;
         for node in graph.seal.rows().map(|row| row.head.signer) {
-            let versions = first.roster_version(node).zip(last.roster_version(node));
+            let versions = first.roster_version(node, since).zip(last.roster_version(node, until));
             let differs =
                 versions.and_then(|(first, last)| differs.get(first as usize..=last as usize));
             let task = Task::Query(TrailQuery::Upgrades(self.period).into());

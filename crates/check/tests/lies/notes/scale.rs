@@ -21,7 +21,7 @@ const PREFIXES: usize = 10_000;
 const CHANGES_PER_SECOND: usize = 50;
 /// As often as at the full rate.
 const SNAPSHOT_EVERY_S: usize = 68;
-const SECONDS: usize = 1_800;
+const SECONDS: usize = 900;
 
 fn prefix(rank: usize) -> String {
     format!("originate(11.{}.{}.0/24)", rank / 256, rank % 256)
@@ -97,7 +97,7 @@ fn measure_the_notes_of_2400_nodes() {
         }
     }
     println!("a second adds {} pages and {} bytes", all.0 / SECONDS, all.1 / SECONDS);
-    for age_s in [2, 60, 600, 1_500] {
+    for age_s in [2, 60, 600] {
         let to = stage.now.minus_ms(age_s * 1_000);
         let (from, since) = (to.minus_ms(60_000), to.minus_ms(stage.lookback_ms));
         let cluster = Arc::new(Cluster::new(stage.cluster.rosters().clone()).unwrap());

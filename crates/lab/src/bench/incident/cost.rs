@@ -152,8 +152,6 @@ impl Stopped {
     /// As a gateway does in the background, from notaries.
     fn follow_notes(&self, cluster: &Cluster, question: &Question) {
         let from = question.scope.from.minus_ms(FOLLOWED_MS);
-        let since = |node| self.seal.row(node).and_then(|row| Some(row.notes?.since));
-        let from = cluster.roster().active().filter_map(since).fold(from, Time::max);
         let span = Span::under(&self.seal, [from, self.seal.time()], Time(0));
         if let Some(request) = Chains::request(&[Chains::on_shelf(cluster, &self.seal, span)]) {
             let reply = request.serve(|node, page| {
