@@ -83,12 +83,17 @@ impl Flat {
         let &NotesQuery { since, from, to, .. } = query;
         let (exact, others): (Vec<_>, Vec<_>) = query.plain_keys().partition(Pattern::is_exact);
         let exact: HashSet<_> = exact.iter().filter_map(Pattern::exact_key).collect();
+        let others = BTreeMap::from_iter(others.into_iter().into_group_map_by(Pattern::table));
         let is_asked = |entry: &&Entry| {
             let Noted { node, time, ref what, .. } = self.notes[entry.at];
             let is_listed = match what {
                 Note::Input { tuple, present, .. } => {
                     (*present || time > since)
-                        && (others.iter().any(|keys| keys.matches_key(tuple.key()))
+                        && (others
+                            .get(&tuple.table())
+                            .into_iter()
+                            .flatten()
+                            .any(|keys| keys.matches_key(tuple.key()))
                             || exact.contains(tuple.key()))
                 }
                 Note::Reset { .. } => time > since,
