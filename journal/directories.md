@@ -46,6 +46,15 @@ A log that is replayed at the full rate still costs seven times and 17 times the
 | Pages are decoded when a lookup reaches them | None is unpacked twice unless it is over eight times its size; 37 to 69% were | |
 | Keys that tie are sorted by their next 12 bytes | Job keys share their first 12, and comparing them was 3% of packing and auditing together | |
 
+**Recording.** `lab bench record --nodes 8 --rate 20000 --seconds 20` on three busy cores, this build first and then the one before it, twice. The later build has the notes and other work too.
+
+| | before | after |
+|---|---|---|
+| bytes an event, all copies | 58.5, 57.9 | 56.6, 55.3 |
+| µs an event | 10.8, 8.9 | 11.6, 9.4 |
+
+So the disk is smaller. CPU was 6 to 8% higher in both pairs, but fell by a fifth between them, so this neither shows nor rules out a small loss. Measure it again on a quiet machine.
+
 **A directory is a filter, and no index.** It says which of the runs that a lookup would pass can be skipped, so it adds no second account of a key's version, and every old claim about the index
 still decides. Its spans follow the merged runs that were really written. Spans that followed the block count alone would, after a merged run that did not fit, lead a lookup through more than 32 runs,
 and so make a correct log malformed.
