@@ -54,15 +54,19 @@ The offline check of the shuffle, unless it says otherwise.
 
 | change | before | after |
 |---|---|---|
-| Cells, on and off in one build: CPU | 4.9 to 6.7 s | 1.9 s |
-| the same for a chain of 2,000 hops | 5.1 s | 3.0 s |
-| the same for the effects of a withdrawal, 12,668 vertices | 4.5 to 5.3 s | 2.3 to 3.1 s |
+| Cells, on and off in one build: CPU | 4.6 to 6.7 s | 1.7 to 1.9 s |
+| the same for a chain of 2,000 hops | 4.5 to 5.4 s | 2.4 to 3.0 s |
+| the same for the effects of a withdrawal, 12,668 vertices | 3.8 to 5.3 s | 2.1 to 3.1 s |
 | the same for a flip of 27 vertices: tasks of replays, accounts and sessions | 704 | 496 |
 | An acknowledgement's signature is checked only if it would raise a doubt: `ToldSince` | 608 ms | 109 ms |
 | A session's first receive shows only its batch: tasks | 166,315 | 136,042 |
 | `effects` leaves out a key's span where a wider one has passed: `Interval` | 1,573 ms | 585 ms |
 | A sender's records are read only where a send is near: mean proof of 30 `incident` questions | 1,534 KB | 1,464 KB |
 | Signatures of sessions, and states upstream, are checked on all cores | not timed apart | |
+
+`lab bench wide --nodes 100 --rate 0 --liars 8 --repeats 3` ran with all nodes and the asker on 8 cores that other work shared. With the other
+changes of that day, its median wait went from 13.1 s (one run) to 6.6 and 6.8 s, and its offline check from 7.0 s to 1.6 and 2.1 s. Its round trips
+rose from 10 to 16. Cells probably add some, since they wait for the whole graph, and steps in doubt wait for their cell.
 
 ## Wrong guesses
 
@@ -77,6 +81,6 @@ The offline check of the shuffle, unless it says otherwise.
 
 - No function has over 5% now. A step costs 12 to 20 µs in a cell, and an account three tasks at its sender.
 - Each try builds the graph again on one core, at 2 to 4 µs a vertex. A large answer takes four or five.
-- Ten times the vertices take 14 to 16 times the CPU for a shuffle, and 12 to 15 times for `done` of a flat job.
+- Ten times the vertices take 15 to 16 times the CPU for a shuffle, and 12 to 15 times for `done` of a flat job.
 - `done` for 20,000 tasks takes 160 µs a vertex. Its own replays run on one core, and each state upstream is a replay of its own.
 - In a small answer, the senders' pages are now most of the check: the degree of a node for each hop.
