@@ -33,7 +33,7 @@ It is held against the engine on 400 random programs with changes of rules, and 
 
 ## What each step gained
 
-`lab bench cost`, mean or range for one question. The last two rows include other work on pages and replays that landed meanwhile.
+`lab bench cost`, mean or range for one question. From the fourth row on, they include other work on pages and replays that landed meanwhile.
 
 | step | figure |
 |---|---|
@@ -42,12 +42,15 @@ It is held against the engine on 400 random programs with changes of rules, and 
 | Confirming the trails on pinned trials, and reading only the ends of a hunt | 1.7 to 4.8 s; 27 MB; no `LIMIT` line in 20 questions |
 | With notes from the seal, 64 nodes at 2,000 events a second, all verbs | gateway 66 ms, client 50 ms, 1.5 MB |
 | Sharing settled fleets, showing only the ways to what trials name, ending the search for leads | gateway 57 ms, client 52 ms, 1.5 MB. Their own gains were not told apart, and are within the noise at this size. |
+| Asking for all steps of a way to a cause at once | a cut link: 31 → 24 round trips on 64 nodes, and 25 → 17 on 150 |
+| Comparing the old value along with the trails, unless the key was left with none | the most round trips on 64 nodes 24 → 19; no change on 150; 0.3% more bytes |
 
 ## Wrong guesses
 
 - **"Most questions need no trial."** One settled run is always made, because only it shows a message that was not taken. What most questions save is the search through the logs.
 - **"A withdrawal ends with no route."** With 5% liars it often ends with a liar's stale offer at every node, 20 hops long. So trials that disagree with the logs are the common case, and their cost matters.
   Each belief that differs is pinned, and the nodes on its path are read in one wave.
+- **Rounds of pins make the long tails.** A trace showed one or two. Reading all peers of a pinned liar at once saved no round trip. The waves came from adding a way one record at a time.
 - **`Program::sources` lists the inputs of a key.** It goes through a choice to what allows it, so the first trials lacked the choices. The counterfactual judge found that at once.
 - **A named change that alone ends the old value is a cause.** Not if it was undone. The fixed seeds passed, and 6,000 fresh questions had 8 such answers.
 - **An unsealed node matters only if a trial's value rests on it.** It may have given and dropped an origin since its log ended. What it sent is now read from its peers.
@@ -55,6 +58,6 @@ It is held against the engine on 400 random programs with changes of rules, and 
 ## Left
 
 - A client that has no cache settles one prefix once or twice, and again for each round of pins. On 2,400 nodes that alone is about its whole budget of 40 ms. No whole question was timed at that size.
-- The comparison of the old value still goes hop by hop, and only starts once the trials have asked for it. A cut link takes up to 31 round trips.
+- The comparison of the old value and the search for leads still go hop by hop. A `why` beside a liar takes up to 21 round trips on 150 nodes.
 - `leads/owed.rs` and `queries/trail/what_if.rs` still evaluate rules on their own.
 - An unsealed node that both gave and dropped a filter, or a link, after its log ended leaves no sign in its peers' logs.

@@ -109,7 +109,9 @@ struct Comparison<'a> {
 
 impl Transition {
     pub(super) fn queries(&self) -> impl Iterator<Item = LogQuery> {
-        self.old.iter().chain([&self.new]).filter(|_| !self.is_in_loop).map(Difference::query)
+        // A value that went may have ended in a hunt.
+        let old = self.old.iter().filter(|_| !self.is_in_loop || self.after.is_some());
+        old.chain(Some(&self.new).filter(|_| !self.is_in_loop)).map(Difference::query)
     }
 
     pub(super) fn read(
