@@ -112,7 +112,8 @@ impl Fetcher {
         job
     }
 
-    /// Pages that may not be needed are asked of one prompt source, and not waited for long.
+    /// Pages that may not be needed are asked of one prompt source, and not waited for once they are late.
+    /// Meanwhile the log's other tasks wait too.
     async fn guess(&self, job: Job, called_off: &mut watch::Receiver<()>) -> Job {
         let mut holders = self.holders(&job).0.into_iter();
         let Some(source) = holders.find(|&it| !self.sources.is_suspect(it, false)) else {
@@ -122,7 +123,7 @@ impl Fetcher {
         let call = self.sources.call(source, request.work(), false);
         let mut reply = Box::pin(once(read(client, source, request, Vec::new())));
         tokio::select! {
-            reply = timeout(call.head_start(), reply.next()) => match reply {
+            reply = timeout(call.head_start().min(call.due), reply.next()) => match reply {
                 Ok(Some((_, Ok(served)))) => return self.accept(job, source, served).await.0,
                 Ok(_) => return job,
                 Err(_) => {}
