@@ -5,9 +5,11 @@
 
 use std::cmp::Reverse;
 
+use inquest_roster::Time;
 use inquest_rules::Pattern;
 use itertools::Itertools;
 
+use super::super::Reason;
 use super::super::cures::{Leaf, Way};
 use super::super::runner::{Candidate, Runner};
 use super::{MAX_TOGETHER, Part, Suspect, Trials};
@@ -25,8 +27,17 @@ impl<'w> Graph<'w> {
     ) -> Option<(Vec<Suspect>, bool)> {
         // The other prefixes of an address are other keys.
         self.why_not.outset.filter(|it| it.is_recursive && it.others.is_empty())?;
-        proposed.iter().find(|it| is_of_selection(it))?;
-        let (node, since) = (self.vertices[root].id.node(), self.contested_since()?);
+        // A condition that turns a key's value down might pass the one that the key would select otherwise.
+        let is_refused = !self.why_not.tested.is_empty()
+            && !proposed.is_empty()
+            && proposed
+                .iter()
+                .all(|it| matches!(it.0, Reason::Withdrawn | Reason::Blocked | Reason::Replaced));
+        let since = match proposed.iter().any(is_of_selection) {
+            true => self.contested_since()?,
+            false => is_refused.then_some(Time(0))?,
+        };
+        let node = self.vertices[root].id.node();
         let program = self.program_at(node, self.question.scope.to, Some(root))?;
         let runner = Runner::caught_up(self, root, &asked);
         let winner = runner.candidates(false).into_iter().next();
@@ -106,6 +117,11 @@ impl<'w> Trials<'_, 'w> {
             self.try_together(
                 &proposed.sorted_by_key(|&at| Reverse(self.suspects[at].time())).collect_vec(),
             );
+        }
+        // Cutting off the winner may cure it, and yet be none of the changes that ended it.
+        if !may_wait {
+            let tipping = self.rewind();
+            self.note_tipping(tipping);
         }
         if !self.suspects.iter().any(Suspect::is_cure_if_undone) {
             let first = self.suspects.len();
