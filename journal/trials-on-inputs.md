@@ -45,6 +45,10 @@ It is held against the engine on 400 random programs with changes of rules, and 
 | Asking for all steps of a way to a cause at once | a cut link: 31 → 24 round trips on 64 nodes, and 25 → 17 on 150 |
 | Comparing the old value along with the trails, unless the key was left with none | the most round trips on 64 nodes 24 → 19; no change on 150; 0.3% more bytes |
 
+Under the election and a `count`, on 16 nodes, a cold command is still slower than in 0.3.0. `why` of a lost leader took 86 to 109 ms of CPU, against 72 in 0.3.0 and 104 just before this work.
+`why` of a threshold took 39 to 46 ms, against 20 and 30. `effects` of a counted item took 44 to 52 ms, against 23 and 38. Those are one or two runs of five questions, and only the new build lacked LTO for sure.
+The model and the trials' own code are 2% of that profile, and the rest was not traced.
+
 ## Wrong guesses
 
 - **"Most questions need no trial."** One settled run is always made, because only it shows a message that was not taken. What most questions save is the search through the logs.
