@@ -57,6 +57,8 @@ so about twice what a quiet one takes. The fleet adds 72 pages and 21 KB a secon
 So a cold asker pays about 50 ms, which is far from the roofline of 1 ms and a tenth of its budget. Most of it is allocation for small pages.
 The first question about each span under each seal builds the list again.
 
+On a recorded cluster of 150 nodes with 7 liars, `lab bench cost` read 2 logs for a `why` about an evicted output, and 14 for a `why-not` about its job.
+
 The first version walked each node's pages again for each period, and that was 16 ms of a question: 7,000 pages, each several pointers away. Spans now lie on a grid of 32 s, and each has one flat list.
 A wider span must not change an answer. So a block whose changes did not fit cuts the chain short at that time, and does not spoil the time before it.
 
