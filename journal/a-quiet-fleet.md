@@ -35,6 +35,13 @@ To let each notary check only a secret sample of heads gains nothing: over a thi
 
 ## What is left
 
-1,000 nodes on 8 cores were not sealed within 60 s in either of two runs. Both were before the last change, and in the second, other work left them 5 to 6
-of the cores. Nodes that were no notaries took 0.3 to 0.5% of a core. The next steps are to run that again on quiet cores, to keep keys unpacked, and to spare a
-notary its third and fourth check of each certificate.
+The target, 1,000 nodes on 8 cores sealed within 60 s, is not met. One run each, on a busy machine, without link-time optimization:
+
+| build | after 75 to 90 s | cores that it got | median node |
+|---|---|---|---|
+| The circle and idle connections | Stuck at seal 5, with 946 nodes overdue | 7.9 | 0.41% of a core, 31 sockets |
+| And backoff, stretched timeouts, AVX-512 | Stuck at seal 8 | 5 to 6 | 0.32%, 23 sockets |
+| And the allowance for missed heads | Seal 15, with every node recording, 22 overdue and the horizon 19 s behind | 7.9 | 0.45%, 25 sockets |
+
+The cores are simply full: the nodes' own 0.45% is over half of them. The next steps are to keep keys unpacked, to spare a notary its third and fourth
+check of each certificate, and to cut the 30 wakings a second of an idle node's network thread, which are two fifths of all the CPU.

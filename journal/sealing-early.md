@@ -15,4 +15,5 @@ At first the next regular seal came a second after the hurried one. Two simulato
 beat. One of them showed an older gap: a surviving node whose own row stood still in the lost seals shows no conflict, so only `recover` finds that
 restore. Regular seals now keep their beat, which also keeps the horizon where it was.
 
-In the simulator, 16 nodes: each of 40 urgent writes was confirmed within 250 ms.
+In the simulator, 16 nodes: each of 40 urgent writes was confirmed within 250 ms. With real processes, `lab bench record --nodes 64 --rate 500 --seconds 8 --seed 1`
+gave 46 ms at the median and 175 ms at p99, in one run of 40 writes on 8 busy cores and a RAM disk. What the extra seals cost at the full rate was not measured.
