@@ -18,8 +18,9 @@ about 180 vertices a minute. The floor is therefore linear. Three things made it
 | with the forward search | 15 | 2,676 | not taken | 31, from a profile | 22 |
 | and cells, directories and the question's own pace | 26 | 4,668 | 9.3 | 47 | 39 |
 | and the held pages, and the later page format | 14 | 2,561 | 3.1 | 9.1 | 18 |
+| the same | 21 | 3,770 | 6.4 | 28 | 29 |
 
-The case of 50 minutes was not run to its end. An input that has stood for days will have too many past effects for one answer, and need a shorter `--lookback`.
+**The cost still grows faster than the answer**, at the nodes most of all, and I have not found why. The case of 50 minutes was not run to its end, and may well still fail. An input that has stood for days will have too many past effects for one answer, and need a shorter `--lookback`.
 
 ## The last tries at a large verdict
 
