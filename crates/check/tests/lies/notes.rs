@@ -1,5 +1,6 @@
 //! The fleet's notes: what they list, and who is unknown.
 
+mod false_notes;
 mod scale;
 
 use std::sync::Arc;

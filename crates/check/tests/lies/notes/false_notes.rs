@@ -1,0 +1,168 @@
+//! What one node's notes do to the causes at other nodes.
+
+use inquest_check::{Answer, Claim, Evidence, KnownLie, Subject};
+use inquest_log::Log;
+use inquest_log::notes::{NotesPage, NotesProof};
+use inquest_rules::STANDARD;
+
+use crate::bursts::{ORIGIN, burst};
+use crate::reruns::take_detour;
+use crate::stage::{PREFIX, ROUTE, Stage, id};
+
+/// `r-6` reaches `r-4` through `r-5`, `r-0` and `r-1`, or at a higher cost through `r-2`.
+const DETOUR: [(usize, usize, u32); 6] =
+    [(6, 5, 1), (5, 0, 1), (0, 1, 1), (1, 4, 1), (6, 2, 5), (2, 4, 5)];
+/// `r-0` reaches `r-3` through `r-1`, or through `r-4` and `r-2`.
+const TWO_WAYS: [(usize, usize, u32); 5] = [(0, 1, 1), (1, 3, 1), (0, 4, 1), (4, 2, 1), (2, 3, 1)];
+
+#[test]
+fn with_true_notes_each_filter_is_named() {
+    let (stage, filter) = two_filters(None);
+    assert_names(&stage.why_not(3, ROUTE), &filter);
+    let (stage, filter) = detour(None, |_| {});
+    assert_names(&burst(&stage, 4, ROUTE), &filter);
+}
+
+#[test]
+#[should_panic(expected = "the cause is left out")]
+fn known_issue_notes_without_links_hide_a_correct_nodes_filter_from_why() {
+    let (stage, filter) = detour(Some(0), |_| {});
+    assert_names_or_is_marked(&burst(&stage, 4, ROUTE), &filter);
+}
+
+#[test]
+#[should_panic(expected = "the cause is left out")]
+fn known_issue_notes_that_are_proven_false_hide_a_correct_nodes_filter_from_why_not() {
+    let (stage, filter) = two_filters(Some(2));
+    let (head, position) = (stage.head(2), stage.held(2, "link(r-3, 1)"));
+    let prove = |block| {
+        let claim = Claim::Misnoted { block, position };
+        Evidence::prove(&stage.cluster, &head, &stage.nodes[2].pages, claim).unwrap()
+    };
+    let evidence = (0..head.body.blocks).find_map(prove).unwrap();
+    let subject = Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) };
+    let mut walk = stage.start(stage.question(subject));
+    assert!(walk.know(KnownLie::check(evidence, &stage.cluster).unwrap().into()));
+    assert_names_or_is_marked(&stage.finish(walk).1.answer, &filter);
+}
+
+#[test]
+#[should_panic(expected = "the past has changed")]
+fn known_issue_a_liar_changes_past_causes_by_starting_its_notes_again() {
+    assert_outlasts_a_restart_of_notes(two_filters(Some(2)).0);
+}
+
+/// Every log is true. The notes have the withdrawal of `r-2`, and a search of its busy log stops before that.
+#[test]
+#[should_panic(expected = "the past has changed")]
+fn known_issue_a_leader_that_leaves_notes_out_changes_a_past_digest() {
+    let mut stage = Stage::of(20, STANDARD, &[(0, 1, 1), (1, 3, 1), (2, 3, 1)]);
+    stage.put(0, ORIGIN);
+    stage.put(2, ORIGIN);
+    stage.wait(2);
+    stage.retract(2, ORIGIN);
+    for _ in 0..300 {
+        stage.wait(1);
+        (0..100).for_each(|_| stage.flush(2));
+        stage.put(2, "originate(11.0.0.0/8)");
+        stage.settle();
+        stage.retract(2, "originate(11.0.0.0/8)");
+    }
+    stage.retract(0, ORIGIN);
+    stage.wait(2);
+    assert_outlasts_a_restart_of_notes(stage);
+}
+
+/// `r-19` has no peer.
+#[test]
+#[should_panic(expected = "the cause is left out")]
+fn known_issue_a_bystander_with_many_changes_hides_a_filter_from_why() {
+    let (stage, filter) = detour(None, |stage| {
+        (1..=4_200).for_each(|cost| _ = stage.put(19, &format!("link(r-18, {cost})")));
+    });
+    assert_names(&burst(&stage, 4, ROUTE), &filter);
+}
+
+#[test]
+#[should_panic(expected = "a bystander is a gap")]
+fn known_issue_a_bystander_that_hides_its_log_and_notes_makes_why_partial() {
+    let (mut stage, _) = detour(None, |_| {});
+    stage.nodes[19].notes = None;
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(19)).then_some(reply));
+    assert!(burst(&stage, 4, ROUTE).complete, "a bystander is a gap");
+}
+
+/// The `liar` runs the rules truly, and notes none of its inputs.
+fn fleet(links: &[(usize, usize, u32)], liar: Option<usize>) -> Stage {
+    let mut stage = Stage::of(20, STANDARD, &[]);
+    if let Some(liar) = liar {
+        stage.nodes[liar].misnotes = Some(|body| {
+            body.changes.iter_mut().for_each(|list| list.notes.clear());
+            body.book.iter_mut().for_each(|book| book.list.notes.clear());
+        });
+    }
+    for (one, other, cost) in links {
+        stage.put(*one, &format!("link(r-{other}, {cost})"));
+        stage.put(*other, &format!("link(r-{one}, {cost})"));
+    }
+    stage
+}
+
+/// Also gives the filter at `r-6`.
+fn detour(liar: Option<usize>, meanwhile: fn(&mut Stage)) -> (Stage, String) {
+    let mut stage = fleet(&DETOUR, liar);
+    stage.put(6, "originate(11.0.0.0/8)");
+    stage.wait(7);
+    meanwhile(&mut stage);
+    take_detour(&mut stage);
+    stage.wait(2);
+    let filter = format!("r-6@{}", stage.held(6, &format!("deny(r-5, {PREFIX})")));
+    (stage, filter)
+}
+
+/// Each of the two ways is filtered. Also gives the earlier filter, which is at `r-4`.
+fn two_filters(liar: Option<usize>) -> (Stage, String) {
+    let mut stage = fleet(&TWO_WAYS, liar);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let filter = format!("r-4@{}", stage.put(4, &format!("deny(r-2, {PREFIX})")));
+    stage.wait(7);
+    stage.put(1, &format!("deny(r-3, {PREFIX})"));
+    stage.wait(2);
+    (stage, filter)
+}
+
+/// No seal takes notes of `r-2` for a minute, and then one takes only its last page.
+fn assert_outlasts_a_restart_of_notes(mut stage: Stage) {
+    let question = stage.question(Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) });
+    let (first, sealed) = (stage.walk(question.clone()).1.answer, stage.nodes[2].notes);
+    stage.wait(61);
+    stage.put(2, "originate(12.0.0.0/8)");
+    stage.wait(1);
+    assert_eq!(stage.walk(question.clone()).1.answer.digest, first.digest);
+
+    let node = &mut stage.nodes[2];
+    let head = node.packer.head();
+    let log = Log::new(&head, &node.pages);
+    let last = NotesPage::read(&node.pages, &node.notes.unwrap().last).unwrap();
+    let proof = NotesProof::of(&log, sealed.as_ref(), last.size()).unwrap().unwrap();
+    let extension = log.extension(head.blocks - 1).unwrap();
+    node.notes = proof.check(sealed.as_ref(), &head, &extension).map(|it| it.0).or(sealed);
+    let later = stage.walk(question).1.answer;
+    assert!(first.is_clean() && later.is_clean());
+    let facts = |it: Answer| (it.digest, it.root_causes);
+    assert_eq!(facts(later), facts(first), "the past has changed");
+}
+
+fn assert_names(answer: &Answer, cause: &str) {
+    assert!(answer.root_causes.iter().any(|it| it == cause), "the cause is left out");
+}
+
+fn assert_names_or_is_marked(answer: &Answer, cause: &str) {
+    if answer.is_clean()
+        && answer.limits.is_empty()
+        && answer.known_liars.iter().flatten().count() == 0
+    {
+        assert_names(answer, cause);
+    }
+}
