@@ -5,16 +5,22 @@ A patch beside an entry has the code that it discusses.
 
 ## Design decisions
 
+- [2,400 nodes at a low rate](the-fleet-at-a-low-rate.md)
 - [A benchmark that does not fence its incidents in](incident-benchmark.md)
 - [A budget for spare witnesses](spare-budget.md)
 - [A gateway that needs no trust](gateway.md)
 - [A judge for causes under random rules](judge-of-random-rules.md)
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)
+- [A passive tap](a-passive-tap.md)
 - [A proof is the set of pages that a reader touched](proofs-are-pages.md)
 - [A question that ran out of time verified a lie](no-status-without-its-check.md)
 - [A quick CI](quick-ci.md)
+- [A quiet fleet](a-quiet-fleet.md)
+- [A restart beside a silent witness](a-restart-beside-a-silent-witness.md)
+- [A roster change moves little](a-roster-change-moves-little.md)
 - [A start on two witnesses](hearing-every-witness.md)
+- [A why-not that does not grow with the fleet](why-not-in-a-large-fleet.md)
 - [Agreement among 397 notaries](seal-votes.md)
 - [Askers read losses from the roster and the seal](askers-read-losses-from-the-seal.md)
 - [Audits have their own thread](audits-have-their-own-thread.md)
@@ -36,9 +42,13 @@ A patch beside an entry has the code that it discusses.
 - [Keeping old questions as cheap as new ones](old-history.md)
 - [Large answers under the one rule](large-answers.md)
 - [Large questions beside small ones](large-beside-small.md)
+- [Large questions: old inputs, long tries, and many at once](large-questions-together.md)
 - [Links that outlast a pause or a restart](links-through-absences.md)
 - [Links: what to sign, when to tick, and how not to storm](links.md)
+- [Measuring what a question costs](measuring-what-a-question-costs.md)
 - [Moving a fleet to roster format 3](moving-to-roster-format-3.md)
+- [Observed tables](observed-tables.md)
+- [One replay for many steps](cells.md)
 - [One rule for "verified"](one-rule.md)
 - [One set of plans, run in both directions](one-solver.md)
 - [One sync a write](one-sync-a-write.md)
@@ -46,13 +56,16 @@ A patch beside an entry has the code that it discusses.
 - [Other users of the machine could read logs](who-may-read.md)
 - [Owners and witnesses stop guessing what a restore lost](keepers-stop-guessing.md)
 - [Proving a key's version at a position](log-index.md)
+- [Reading less of each log](directories.md)
 - [Recovering from full disks and partitions](full-disks.md)
 - [Saved files that outlive their roster and their program](saved-files.md)
+- [Sealing early for an urgent write](sealing-early.md)
 - [Starting point: what was measured and dropped before any code](starting-point.md)
 - [Storing derivations, or replaying inputs](stored-derivations.md)
 - [Taking writes back from a late witness](taking-writes-back.md)
 - [The baseline](baseline.md)
 - [The causes of a window](causes-of-a-window.md)
+- [The fleet's inputs, without reading the fleet's logs](notes-in-the-seal.md)
 - [The history tree](history-tree.md)
 - [The links' protocol, as built](link-protocol.md)
 - [The offline check of a wide answer](offline-check.md)
@@ -62,11 +75,14 @@ A patch beside an entry has the code that it discusses.
 - [Threads, wakeups and the allocator](runtime.md)
 - [Time that no clock accident can poison](cluster-time.md)
 - [Trails through choices, and the time that something was held](through-choices-and-holds.md)
+- [Trials run on the fleet's inputs, and logs check them](trials-on-inputs.md)
+- [Tries at the verdict, and what questions share](tries-at-the-verdict.md)
 - [Typed words](typed-words.md)
 - [What `why` explains](bursts.md)
 - [What a seal costs at 2,400 nodes](seal-cost.md)
 - [What a spare witness copies](spare-witnesses.md)
 - [What a vertex costs under load](what-a-vertex-costs.md)
+- [What a wave waits for](waits-and-threads.md)
 - [What a why-not costs at each node](absences.md)
 - [What a why-not names when no single change did it](standing-obstacles.md)
 - [What a witness verifies of each block](witness-replay.md)

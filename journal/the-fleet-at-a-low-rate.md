@@ -33,8 +33,8 @@ The target is 250 ms at 50 a second. I did not try that rate: 8 cores were 80% b
 
 ## What it says
 
-- **An answer still shows too much, and reads six to forty times what a trail needs.** The way from an origin to any node has about six hops. `why` after a withdrawal shows the last change's trail too, which runs through the hunt and its liars.
-  Each node on it is then confronted with all its peers, and hubs have 64. That is a quarter of the questions, and most of the CPU.
+- **An answer still shows and reads too much.** I saved no answer of this run, but on 300 nodes `why` after a withdrawal shows the last change's trail too, which runs through the hunt and its liars.
+  Each node on it is then confronted with all its peers, and hubs have 64. It is a quarter of the questions, and by far the slowest.
 - **The profile is flat.** Of the asker's busy time, page faults and other kernel work were about a quarter, allocation 7%, the page cache 4%, and the model's two hottest functions 1%. No local fix gives a factor of 100.
 - **Trials and notes are not the bottleneck any more.** No answer had a `LIMIT` line.
 
