@@ -296,6 +296,22 @@ fn many_passing_offers_hide_no_cause() {
 }
 
 #[test]
+fn a_rerun_of_too_many_changes_says_so() {
+    let rules = "input item(i: int -> n: int). derived size(i: int -> n: int).
+        rule add: size(I, N) :- item(I, N).";
+    for (changes, limits) in [(4_096, 0), (4_097, 1)] {
+        let (mut stage, mut last) = (Stage::of(1, rules, &[]), 0);
+        stage.wait(7);
+        (0..changes).for_each(|value| last = stage.put(0, &format!("item(0, {value})")));
+        stage.wait(1);
+        let answer = burst(&stage, 0, "size(0)");
+        assert!(answer.is_clean() && answer.root_causes.contains(&format!("r-0@{last}")));
+        assert_eq!(answer.limits.len(), limits, "{:?}", answer.limits);
+        assert!(answer.limits.iter().all(|it| it.starts_with("too much changed")));
+    }
+}
+
+#[test]
 fn a_rerun_weighs_hundreds_of_changes() {
     let rules = "input on(k: text). input item(i: int). derived size(k: text -> n: int).
         rule add: size(K, N) :- on(K), N = count item(_).";

@@ -229,7 +229,7 @@ impl Spread<'_, '_> {
 
     /// The keys that would have other values without the input, and whether that only undid a change.
     fn changed(&mut self, input: Place) -> Result<(Changed, bool), Unfit> {
-        let mut trials = self.past.trials(self.graph, End::Last)?;
+        let mut trials = self.past.trials(self.graph, End::Last, usize::MAX)?;
         let Some(own) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
             return Ok(Default::default());
         };

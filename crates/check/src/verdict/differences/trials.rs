@@ -1,6 +1,7 @@
 //! Runs a [`Model`] with any of a period's changes undone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
@@ -26,13 +27,16 @@ pub(super) enum End {
     Last,
 }
 
-/// Messages that changed, although no change of the period accounts for that. They count as one change.
+/// What counts as one change. The first two are messages that changed, although no change of the period
+/// accounts for that.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Group {
     /// They follow their senders, but did not at the start.
     CaughtUp,
     /// They have one value at the start and one at the end, whatever their senders do.
     Unexplained,
+    /// The net changes of the nodes that made too many to weigh each.
+    Busy,
 }
 
 /// An input, a choice, a reset or an upgrade, or else a [`Group`].
@@ -68,6 +72,8 @@ pub(super) struct Script<'w> {
     tracks: Vec<Track<'w>>,
     /// By time, once trials have begun. The groups come last.
     pub changes: Vec<Change>,
+    /// The nodes whose changes are in [`Group::Busy`].
+    busy: BTreeSet<NodeId>,
 }
 
 /// The values of one thing at one node.
@@ -208,6 +214,41 @@ impl<'w> Script<'w> {
         self.tracks.push(Track { node, first, turns, weight: 1 });
     }
 
+    /// Groups the records of the busiest nodes, until at `most` so many are left.
+    pub fn group_busiest(&mut self, most: usize) {
+        let counts = self.changes.iter().filter_map(Change::place).counts_by(|(node, _)| node);
+        let mut left: usize = counts.values().sum();
+        for (count, node) in counts.into_iter().map(|(node, count)| (count, node)).sorted().rev() {
+            if left > most {
+                left -= count;
+                self.busy.insert(node);
+            }
+        }
+        if self.busy.is_empty() {
+            return;
+        }
+        let (tracks, changes) = (take(&mut self.tracks), take(&mut self.changes));
+        for Track { node, first, mut turns, weight } in tracks {
+            let Some(last) = turns.last().map(|it| &changes[it.0]) else {
+                self.add(node, first, [], false);
+                continue;
+            };
+            let group = match last.origin {
+                Origin::Group(group) => Some(group),
+                Origin::Record(_) => self.busy.contains(&node).then_some(Group::Busy),
+            };
+            if let Some((group, (_, edit))) = group.and_then(|it| Some((it, turns.pop()?))) {
+                self.add_to(group, node, first, edit);
+            } else {
+                let records = turns.into_iter().filter_map(|(at, edit)| {
+                    Some((changes[at].place()?.1, changes[at].time, edit))
+                });
+                self.add(node, first, records, last.is_choice);
+            }
+            self.tracks.last_mut().into_iter().for_each(|track| track.weight = weight);
+        }
+    }
+
     pub fn set_up(&self, model: &mut Model, end: End) {
         for Track { node, first, turns, .. } in &self.tracks {
             let last = turns.last().filter(|_| end == End::Last);
@@ -216,7 +257,7 @@ impl<'w> Script<'w> {
     }
 
     fn sort(&mut self) {
-        let changes = std::mem::take(&mut self.changes).into_iter().enumerate();
+        let changes = take(&mut self.changes).into_iter().enumerate();
         let mut places = vec![0; changes.len()];
         for (old, change) in changes.sorted_by_key(|(_, it)| (it.time, it.origin)) {
             places[old] = self.changes.len();
@@ -290,6 +331,16 @@ impl<'w> Trials<'w> {
     /// All changes to the key of one, oldest first.
     pub fn of_its_key(&self, change: usize) -> impl DoubleEndedIterator<Item = usize> + '_ {
         self.script.tracks[self.changes()[change].tracks[0]].turns.iter().map(|it| it.0)
+    }
+
+    pub fn is_busy(&self, node: NodeId) -> bool {
+        self.script.busy.contains(&node)
+    }
+
+    /// The edits that each undo one part of a change.
+    pub fn parts_of(&self, change: usize) -> Vec<(NodeId, Edit<'w>)> {
+        let tracks = self.changes()[change].tracks.iter().map(|&at| &self.script.tracks[at]);
+        tracks.map(|track| (track.node, track.first.clone())).collect()
     }
 
     pub fn is_reset(&self, change: usize) -> bool {

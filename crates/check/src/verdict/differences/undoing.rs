@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::past::{Past, Unfit};
 use super::search::Place;
-use super::trial::{Trial, Tried};
+use super::trial::{MAX_CHANGES, Trial, Tried};
 use super::trials::End;
 use crate::queries::{Period, QUIET_MS, Transition};
 use crate::verdict::graph::{Graph, Trust};
@@ -167,7 +167,7 @@ impl<'w> Undoing<'w> {
             return Err(Unfit::Unread);
         }
         let names = graph.cluster.latest_program();
-        Trial::new(past.trials(graph, start)?, names, self.node, self.change)
+        Ok(Trial::new(past.trials(graph, start, MAX_CHANGES)?, names, self.node, self.change))
     }
 
     fn attempt(

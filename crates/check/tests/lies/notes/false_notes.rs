@@ -4,6 +4,7 @@ use inquest_check::{Answer, Claim, Evidence, KnownLie, Subject};
 use inquest_log::Log;
 use inquest_log::notes::{NotesPage, NotesProof};
 use inquest_rules::STANDARD;
+use itertools::Itertools;
 
 use crate::bursts::{ORIGIN, burst};
 use crate::reruns::take_detour;
@@ -75,12 +76,35 @@ fn known_issue_a_leader_that_leaves_notes_out_changes_a_past_digest() {
 
 /// `r-19` has no peer.
 #[test]
-#[should_panic(expected = "the cause is left out")]
-fn known_issue_a_bystander_with_many_changes_hides_a_filter_from_why() {
+fn a_bystander_with_many_changes_hides_no_filter_from_why() {
     let (stage, filter) = detour(None, |stage| {
         (1..=4_200).for_each(|cost| _ = stage.put(19, &format!("link(r-18, {cost})")));
     });
-    assert_names(&burst(&stage, 4, ROUTE), &filter);
+    let answer = burst(&stage, 4, ROUTE);
+    assert_names(&answer, &filter);
+    assert!(answer.is_clean() && answer.limits.is_empty(), "{:?}", answer.limits);
+}
+
+/// Each stays within the limit by itself, and changes many keys.
+#[test]
+fn many_busy_bystanders_hide_no_filter_from_why() {
+    let (stage, filter) = detour(None, |stage| {
+        for (node, cost) in (10..20).cartesian_product(1..=500) {
+            stage.put(node, &format!("link(r-{}, {cost})", cost % 10));
+        }
+    });
+    let answer = burst(&stage, 4, ROUTE);
+    assert_names(&answer, &filter);
+    assert!(answer.is_clean() && answer.limits.is_empty(), "{:?}", answer.limits);
+}
+
+#[test]
+fn a_cause_among_too_many_changes_of_its_node_gives_a_limit() {
+    let (stage, _) = detour(None, |stage| {
+        (1..=4_200).for_each(|cost| _ = stage.put(6, &format!("link(r-18, {cost})")));
+    });
+    let limits = burst(&stage, 4, ROUTE).limits;
+    assert!(matches!(&limits[..], [it] if it.starts_with("too much changed")), "{limits:?}");
 }
 
 #[test]

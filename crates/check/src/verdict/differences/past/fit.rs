@@ -101,10 +101,16 @@ impl<'w> Past<'w> {
     }
 
     /// `start` is the end of the period from which each trial sets out. That matters only if a loop
-    /// can keep itself going.
-    pub fn trials(&mut self, graph: &mut Graph<'w>, start: End) -> Result<Trials<'w>, Unfit> {
+    /// can keep itself going. At `most` so many records can be undone one by one.
+    pub fn trials(
+        &mut self,
+        graph: &mut Graph<'w>,
+        start: End,
+        most: usize,
+    ) -> Result<Trials<'w>, Unfit> {
         let (sessions, budget) = (self.sessions(), graph.verifier.max_tried as u64);
         let (mut script, mut work) = (self.script(graph, &sessions), budget);
+        script.group_busiest(most);
         let mut beliefs = BTreeMap::<At, Belief>::new();
         for ((node, _), [at_first, at_last]) in &self.heard {
             for key in at_first.keys().merge(at_last.keys()).dedup() {
