@@ -65,10 +65,8 @@ fn feeds(board: &Board, page: &mut Page) {
     let feeds = cluster.latest_program().tables().iter();
     let feeds = feeds.filter(|table| table.observed == Some(Observed::Lease));
     let oldest = feeds.map(|feed| leases.get(&feed.id).copied().unwrap_or(board.started)).min();
-    if let Some(oldest) = oldest {
-        let lag_s = Time::now().ms_since(oldest) as f64 / 1e3;
-        page.add("feed_lag_seconds", "How far the slowest feed is behind", lag_s);
-    }
+    let lag_s = oldest.map_or(0.0, |oldest| Time::now().ms_since(oldest) as f64 / 1e3);
+    page.add("feed_lag_seconds", "How far the slowest feed is behind", lag_s);
 }
 
 fn own_log(board: &Board, page: &mut Page) {
