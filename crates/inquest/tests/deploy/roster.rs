@@ -10,13 +10,14 @@ use crate::site::{Site, eventually};
 
 const ROUTE: &str = "route(10.4.0.0/16";
 
-/// `r-0` originates a prefix, which reaches `r-2` through `r-1`.
+/// `r-0` originates a prefix, which reaches `r-2` through `r-1`. All of that is sealed.
 fn routed(nodes: usize) -> Site {
     let site = Site::running(nodes);
     site.link("r-0", "r-1");
     site.link("r-1", "r-2");
     site.put("r-0", "originate(10.4.0.0/16)");
     site.await_holding("r-2", ROUTE, true);
+    site.sealed_now();
     site
 }
 
