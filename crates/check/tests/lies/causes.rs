@@ -5,7 +5,7 @@ use std::ops::Range;
 use inquest_check::answer::{Kind, Status};
 use inquest_check::{Answer, Question, Scope, Subject};
 use inquest_log::{Entry, ResetReason};
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -82,6 +82,51 @@ fn a_flap_around_an_incident_is_no_cause_of_it() {
         stage.wait(1);
     }
     assert_eq!(causes(&burst(&stage, 4, ROUTE)), [("r-1", Kind::Input, &*filter)]);
+}
+
+/// The filter only moved the route. It is gone because of a withdrawal, amid others that were undone.
+#[test]
+fn the_last_withdrawal_of_a_flapping_prefix_is_why_it_is_gone() {
+    let mut wrong = Vec::new();
+    for case in iproduct!([4, 5, 6], 0..4, 0..5) {
+        let (quiet_s, opens, hops_back) = case;
+        let mut stage = quiet(&DIAMOND);
+        stage.retract(0, ORIGIN);
+        stage.wait(7);
+        stage.put(0, ORIGIN);
+        stage.wait(quiet_s);
+        stage.put(1, &format!("deny(r-3, {PREFIX})"));
+        stage.wait(1);
+        let mut starts = Vec::new();
+        for _ in 0..4 {
+            stage.retract(0, ORIGIN);
+            stage.wait(1);
+            starts.push(stage.now.minus_ms(500));
+            stage.put(0, ORIGIN);
+            stage.wait(1);
+            starts.push(stage.now.minus_ms(500));
+        }
+        stage.retract(0, ORIGIN);
+        stage.settle();
+        stage.close(200);
+        if hops_back > 0 {
+            stage.put(0, ORIGIN);
+            for &(from, to) in &[(0, 1), (0, 2), (2, 3)][..hops_back - 1] {
+                let batch = stage.tell(from, to);
+                stage.accept(to, &batch);
+            }
+        }
+        stage.close(10);
+        let mut question =
+            stage.question(Subject::Burst { node: id(4), pattern: stage.pattern(ROUTE) });
+        question.scope.from = [question.scope.to, starts[4], starts[6], starts[7]][opens];
+        stage.wait(2);
+        let answer = stage.walk(question).1.answer;
+        if !causes(&answer).contains(&("r-0", Kind::Retract, ORIGIN)) {
+            wrong.push(format!("{case:?}: {:?}", causes(&answer)));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
 #[test]
