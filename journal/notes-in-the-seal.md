@@ -32,10 +32,25 @@ The chain lies in the node's own blocks, so copying, repair and expiry needed no
   then reaches the same pages.
 - **Notes must never hold up a head.** The first design had notaries refuse a head without its notes. Then a long partition, a lost disk or a restore each needed
   the writer to rewind its chain before it could be sealed, and any mistake there would stop a correct node for good. Now the row has `since` and `until`, the notes may
-  fall behind, and readers use the log for the rest. The price is that a lying leader can leave notes out, which makes questions slow and not wrong.
+  fall behind, and readers use the log for the rest. The price is that a lying leader can leave notes out, which makes questions slow. At first it also [changed past answers](#a-row-that-moves).
 - **A witness must be able to prove a difference.** Its replay only suspects positions. `Log::misnoted` tests one, and a seeded test shows that it is false
   at every position of every block of correct logs, through changes of rules, overflows and losses.
 - **Which tables?** Jobs' inputs are a thousand times as many as routing's, and their trails find them. The rule is by shape: tables that are joined with a message and with no choice.
+
+## A row that moves
+
+We had taken the notes and the records for two ways to the same facts. A review showed that they are not. False notes differ from true records, and a search of
+the records stops after 32 snapshots where true notes do not. The row chose between them, and rows move: a restart raises `since`, late notes raise `until`,
+and a longer chain can pass the reader's limit on bytes. So a liar changed an old question's causes, and a lying leader changed a digest with every log true.
+
+| option | why, or why not |
+|---|---|
+| Keep former chains in the row | It mends only restarts. Late notes would need an entry each too. A row is bounded, so a lying leader could fill every row, and end all notes until those expire. |
+| Search the records without a limit | It mends only true notes, at up to 9,000 snapshots a log. |
+| **Find the same pages through the log's headers** | Chosen. The header at the period's end never changes, so the log alone decides between pages and records, and the row is a shortcut. No format changed. |
+
+Notaries check only the last header of a head whose notes they take. A liar can have another header name other pages, and then its row still matters until a witness
+proves that. The search for senders also still turns to the records where a row does not speak, which differs only if the notes omit a receiver. Both are [known issues](../docs/known-issues.md#answers).
 
 ## Measured
 

@@ -3,6 +3,7 @@
 mod chains;
 mod fetch;
 mod flat;
+mod own;
 
 use inquest_log::Unread;
 pub use inquest_log::notes::Note;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::chains::Chain;
 pub use self::chains::{Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
+pub(crate) use self::own::in_own_pages;
 
 /// It costs each change after `from` and up to `to`, and one for each key before that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -14,10 +14,10 @@ use super::flat::Flat;
 use crate::{Certified, Cluster, Row};
 
 /// One node's chain is read for this many times what it may bring to one seal, and as much again for
-/// each so many seconds of the span. Its log is read in place of a longer one.
+/// each so many seconds of the span. A longer one is looked up in its log.
 const REPORTS: usize = 8;
 const SECONDS_PER_REPORT: u64 = 12;
-const MAX_CHAIN_BYTES: usize = 16 << 20;
+pub(super) const MAX_CHAIN_BYTES: usize = 16 << 20;
 /// About the memory that one node's part takes, and how much more for each byte of its pages.
 const CHAIN_BYTES: usize = 256;
 const GROWTH: usize = 4;
@@ -72,8 +72,7 @@ impl Span {
     /// One that has `from` and `to` in it. `ended_by` is lowered as far as that changes nothing, so that more questions have one span.
     pub fn under(seal: &Certified, [from, to]: [Time; 2], ended_by: Time) -> Self {
         let ends = seal.rows().map(|row| row.head.body.closed).filter(|&end| end < ended_by);
-        let (from, to) =
-            (Time(from.0 - from.0 % GRID_MS), Time(to.0 - to.0 % GRID_MS).plus_ms(GRID_MS));
+        let (from, to) = (on_grid(from), on_grid(to).plus_ms(GRID_MS));
         Self { from, to, ended_by: ends.max().map_or(Time(0), |end| end.plus_ms(1)) }
     }
 
@@ -87,6 +86,11 @@ impl Span {
         let max_bytes = report_bytes(roster).saturating_mul(REPORTS.saturating_add(reports));
         Some(Wanted { page: last, span: [from, to], max_bytes: max_bytes.min(MAX_CHAIN_BYTES) })
     }
+}
+
+/// Where a span that has this time in it begins.
+pub(super) fn on_grid(time: Time) -> Time {
+    Time(time.0 - time.0 % GRID_MS)
 }
 
 impl Chains {

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use super::all_versions;
 use super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, belongs, under_prefix, unsearched};
 use crate::View;
-use crate::notes::{Note, Noted, NotesQuery};
+use crate::notes::{FleetNotes, Note, Noted, NotesQuery, in_own_pages};
 
 const LAST_OF_EACH: Reach = Reach { only_last: true, snapshots: SNAPSHOTS_FOR_ONE, ..Reach::ALL };
 
@@ -32,6 +32,17 @@ struct Search<'a> {
 }
 
 impl NodeNotes {
+    /// The log alone decides between its pages and its records. So the notes of a sealed time stay the
+    /// same when a row of the seal comes to speak for that time, or ceases to.
+    pub(super) fn as_written(view: &View, query: &NotesQuery) -> Read<Self> {
+        match in_own_pages(view, query)? {
+            Some(FleetNotes { earlier, changes, .. }) => {
+                Ok(Self { earlier, changes, unsearched: None })
+            }
+            None => Self::read(view, query),
+        }
+    }
+
     pub(super) fn read(view: &View, query: &NotesQuery) -> Read<Self> {
         let period = view.position_after(query.from)?..view.position_after(query.to)?;
         let earlier = view.search_start(query.since.min(query.from), query.from)?..period.start;

@@ -109,7 +109,7 @@ impl Graph<'_> {
         query: NotesQuery,
         fleet: &mut FleetNotes,
     ) -> Option<Unknown> {
-        match self.find(node, &Task::Query(LogQuery::Notes(Box::new(query))))? {
+        match self.find(node, &Task::Query(LogQuery::NotesAsWritten(Box::new(query))))? {
             Ok(Finding::Notes(notes)) => {
                 fleet.earlier.extend_from_slice(&notes.earlier);
                 fleet.changes.extend_from_slice(&notes.changes);

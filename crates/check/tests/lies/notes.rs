@@ -8,7 +8,7 @@ use std::sync::Arc;
 use inquest_check::Subject;
 use inquest_check::notes::{Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
 use inquest_check::{Claim, Evidence};
-use inquest_log::notes::NotesPage;
+use inquest_log::notes::{Body, NotesPage};
 use inquest_roster::{Standing, Time, decode, encode};
 use rand::{Rng, SeedableRng};
 
@@ -120,33 +120,42 @@ fn an_unsealed_node_is_unknown_and_keeps_its_last_inputs() {
     assert_eq!(notes.unknown, [(id(2), Unknown::Unsealed { end: stage.head(2).body.closed })]);
 }
 
+/// Also gives the times of its changes.
+fn eventful(rng: &mut impl Rng, misnotes: Option<fn(&mut Body)>) -> (Stage, Vec<Time>) {
+    let mut stage = Stage::converged(&CHAIN);
+    stage.nodes.iter_mut().for_each(|node| node.misnotes = misnotes);
+    let mut times = vec![stage.now];
+    for _ in 0..40 {
+        let (node, number) = (rng.random_range(0..3), rng.random_range(1..4));
+        let peer = [1, 2 * (number % 2), 1][node];
+        let text = match rng.random_range(0..3) {
+            0 => format!("link(r-{peer}, {number})"),
+            1 => format!("originate(1{number}.0.0.0/8)"),
+            _ => format!("deny(r-{peer}, 1{number}.0.0.0/8)"),
+        };
+        match rng.random_range(0..8) {
+            0 if stage.nodes[node].incoming[peer].is_some() => {
+                stage.reset(node, peer);
+                stage.nodes[peer].outgoing[node] = None;
+            }
+            1 | 2 => stage.wait(1),
+            3 | 4 => _ = stage.retract(node, &text),
+            _ => _ = stage.put(node, &text),
+        }
+        stage.settle();
+        times.push(stage.now);
+    }
+    stage.wait(1);
+    (stage, times)
+}
+
 #[test]
 fn pages_of_notes_give_what_the_logs_give_and_take_no_request() {
     for seed in 0..20 {
-        let (mut rng, mut stage) =
-            (rand_chacha::ChaCha8Rng::seed_from_u64(seed), Stage::converged(&CHAIN));
-        let mut times = vec![stage.now];
-        for _ in 0..40 {
-            let (node, number) = (rng.random_range(0..3), rng.random_range(1..4));
-            let peer = [1, 2 * (number % 2), 1][node];
-            let text = match rng.random_range(0..3) {
-                0 => format!("link(r-{peer}, {number})"),
-                1 => format!("originate(1{number}.0.0.0/8)"),
-                _ => format!("deny(r-{peer}, 1{number}.0.0.0/8)"),
-            };
-            match rng.random_range(0..8) {
-                0 if stage.nodes[node].incoming[peer].is_some() => {
-                    stage.reset(node, peer);
-                    stage.nodes[peer].outgoing[node] = None;
-                }
-                1 | 2 => stage.wait(1),
-                3 | 4 => _ = stage.retract(node, &text),
-                _ => _ = stage.put(node, &text),
-            }
-            stage.settle();
-            times.push(stage.now);
-        }
-        stage.wait(1);
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let overflow = |body: &mut Body| (body.changes, body.book) = (None, None);
+        let (only_records, _) = eventful(&mut rng.clone(), Some(overflow));
+        let (mut stage, times) = eventful(&mut rng, None);
         stage.follow_notes();
         for _ in 0..10 {
             let mut at = [(); 3].map(|()| times[rng.random_range(0..times.len())]);
@@ -156,7 +165,8 @@ fn pages_of_notes_give_what_the_logs_give_and_take_no_request() {
             let query = NotesQuery { keys: keys.into(), since: at[0], from: at[1], to: at[2] };
             let (noted, requests) = stage.notes_for(&query);
             let rows = Vec::from_iter(stage.nodes.iter_mut().map(|node| node.notes.take()));
-            let logged = stage.notes_for(&query).0;
+            assert_eq!(stage.notes_for(&query).0, noted, "seed {seed}");
+            let logged = only_records.notes_for(&query).0;
             for (one, other) in
                 [(&noted.earlier, &logged.earlier), (&noted.changes, &logged.changes)]
             {

@@ -2,7 +2,8 @@
 
 use inquest_check::{Answer, Claim, Evidence, KnownLie, Subject};
 use inquest_log::Log;
-use inquest_log::notes::{NotesPage, NotesProof};
+use inquest_log::notes::{NotesPage, NotesProof, SealedNotes};
+use inquest_roster::Time;
 use inquest_rules::STANDARD;
 use itertools::Itertools;
 
@@ -48,15 +49,34 @@ fn known_issue_notes_that_are_proven_false_hide_a_correct_nodes_filter_from_why_
 }
 
 #[test]
-#[should_panic(expected = "the past has changed")]
-fn known_issue_a_liar_changes_past_causes_by_starting_its_notes_again() {
+fn a_liar_changes_no_past_cause_by_starting_its_notes_again() {
     assert_outlasts_a_restart_of_notes(two_filters(Some(2)).0);
 }
 
-/// Every log is true. The notes have the withdrawal of `r-2`, and a search of its busy log stops before that.
 #[test]
-#[should_panic(expected = "the past has changed")]
-fn known_issue_a_leader_that_leaves_notes_out_changes_a_past_digest() {
+fn a_leader_that_leaves_notes_out_changes_no_past_digest() {
+    assert_outlasts_a_restart_of_notes(old_withdrawal());
+}
+
+#[test]
+fn notes_that_are_sealed_late_change_no_past_answer() {
+    for mut stage in [two_filters(Some(2)).0, old_withdrawal()] {
+        let question =
+            stage.question(Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) });
+        let sealed = stage.nodes[2].notes;
+        let behind = sealed.map(|it| SealedNotes { until: Time(1), ..it });
+        let answers = [None, behind, sealed].map(|notes| {
+            stage.nodes[2].notes = notes;
+            let answer = stage.walk(question.clone()).1.answer;
+            assert!(answer.is_clean());
+            (answer.digest, answer.root_causes)
+        });
+        assert!(answers.iter().all(|it| *it == answers[0]), "the past has changed");
+    }
+}
+
+/// Every log is true. The notes have the withdrawal of `r-2`, and a search of its busy records stops before that.
+fn old_withdrawal() -> Stage {
     let mut stage = Stage::of(20, STANDARD, &[(0, 1, 1), (1, 3, 1), (2, 3, 1)]);
     stage.put(0, ORIGIN);
     stage.put(2, ORIGIN);
@@ -71,7 +91,7 @@ fn known_issue_a_leader_that_leaves_notes_out_changes_a_past_digest() {
     }
     stage.retract(0, ORIGIN);
     stage.wait(2);
-    assert_outlasts_a_restart_of_notes(stage);
+    stage
 }
 
 /// `r-19` has no peer.
