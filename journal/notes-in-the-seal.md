@@ -84,6 +84,20 @@ A wider span must not change an answer. So a block whose changes did not fit cut
 - A question in a cluster's first minute read every log, since its window began before the first page. An empty first page now speaks for all earlier time.
 - The roster version had been left out. After any change of members or rules, each question read every log again to learn it.
 
+## False notes hide causes at other nodes
+
+Notes were taken as their node's own word, like its inputs. But a node could run its links truly and leave them out of its notes. The trials then found that a correct
+node's filter made no difference, and the answer dropped it and was clean. Even `misnoted` evidence changed nothing, since only the lies of shown nodes were looked up.
+
+| option | cost in a correct fleet | |
+|---|---|---|
+| Read the records of a node whose notes are proven false | none; an asker that has read notes fetches each listed liar's evidence once | Built. A proof lists those nodes, since nothing else leads a check to their parts. |
+| The same for every proven liar | none, but 120 logs for each question at 2,400 nodes, and each one that is hidden is a gap | Dropped. |
+| Read the records of a node that a peer's input names, if its notes never name that peer | one pass over the links for each span and seal, not timed; one log for each link that is half set up | Built. True notes are kept, since they reach further back than a search of the records. |
+| Check against logs all that blocks a rejected cure | the logs around every change that makes no difference | Not built. Until there is evidence, a false cost or a missing origin still hides a cause. |
+
+Open sessions would be a better witness than the peer's input, but notes list only resets. A liar can now make questions read one log for each stranger that its inputs name.
+
 ## Left
 
 - Notaries keep 64 MiB, which is about 20 minutes at 2,400 nodes and the full rate. Older pages come from each log, once for each gateway, and a node that hides its log is then unknown.

@@ -4,6 +4,7 @@ mod chains;
 mod fetch;
 mod flat;
 mod own;
+mod unreturned;
 
 use inquest_log::Unread;
 pub use inquest_log::notes::Note;
@@ -15,6 +16,7 @@ pub(crate) use self::chains::Chain;
 pub use self::chains::{Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
 pub(crate) use self::own::in_own_pages;
+pub(crate) use self::unreturned::unreturned;
 
 /// It costs each change after `from` and up to `to`, and one for each key before that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -8,7 +8,9 @@ use inquest_log::notes::{Dated, NotesPage, Period};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Kind, Pattern, Program, TableId};
 use itertools::Itertools;
+use parking_lot::Mutex;
 
+use super::unreturned::{Unreturned, whole_tables};
 use super::{FleetNotes, Note, Noted, NotesQuery};
 
 #[derive(Debug, Default)]
@@ -19,6 +21,8 @@ pub(crate) struct Flat {
     by_table: BTreeMap<Option<TableId>, Vec<Entry>>,
     /// Each different list of noted tables, with the nodes whose checkpoints have it.
     books: BTreeMap<BTreeMap<TableId, Time>, Vec<NodeId>>,
+    /// By the tables that were compared.
+    unreturned: Mutex<BTreeMap<Vec<TableId>, Unreturned>>,
 }
 
 #[derive(Debug)]
@@ -76,6 +80,17 @@ impl Flat {
         };
         let short = self.books.iter().filter(|(tables, _)| is_short(tables));
         short.flat_map(|(_, nodes)| nodes).copied().sorted_unstable().collect()
+    }
+
+    /// What [`unreturned`](super::unreturned) finds among its notes. All queries share the work.
+    pub fn unreturned(&self, query: &NotesQuery, program: &Program) -> Vec<NodeId> {
+        let mut known = self.unreturned.lock();
+        let unreturned = known.entry(whole_tables(query)).or_insert_with_key(|tables| {
+            let entries = tables.iter().filter_map(|&it| self.by_table.get(&Some(it))).flatten();
+            let notes = entries.map(|it| (&self.notes[it.at], it.superseded));
+            Unreturned::of(notes, program, self.books.values().map(Vec::len).sum())
+        });
+        unreturned.at(query)
     }
 
     /// What a query asks for, of all nodes but those in `apart`, which are in order. The changes are by node.

@@ -1,19 +1,24 @@
 //! What every node has noted. Notes make no vertex, and a node whose notes are unknown is no gap
 //! until a caller says that it matters.
+//!
+//! False notes can hide a cause at another node. So the log is read in place of notes that are proven
+//! false, and beside notes that leave out a link which its other end has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inquest_log::notes::NoteShelf;
 use inquest_log::{PageRef, Unread};
-use inquest_roster::{Hash, NodeId, Time};
+use inquest_roster::{Hash, NodeId, Position, Time};
+use inquest_rules::Tuple;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::gaps::GapReason;
 use super::graph::Graph;
-use crate::notes::{Chain, Chains, FleetNotes, Noted, NotesQuery, Span, Unknown};
-use crate::queries::Finding;
+use crate::notes::{Chain, Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown, unreturned};
+use crate::queries::{Finding, NodeNotes};
 use crate::{LogQuery, Scope, Task, lost_spans};
 
 /// What one question has read of the notes. It outlasts a try at the verdict.
@@ -25,10 +30,21 @@ pub(crate) struct NotesRead {
     found: Mutex<HashMap<NotesQuery, Arc<FleetNotes>>>,
 }
 
+impl NotesRead {
+    pub fn is_used(&self) -> bool {
+        !self.chains.lock().is_empty()
+    }
+
+    /// Call it once more notes are proven false.
+    pub fn forget_found(&mut self) {
+        self.found.get_mut().clear();
+    }
+}
+
 /// The nodes whose pages nobody has served, in order.
 type Unserved = Vec<(NodeId, Unread)>;
 
-impl Graph<'_> {
+impl<'w> Graph<'w> {
     /// None while a finding is wanted.
     pub fn fleet_notes(&mut self, query: &NotesQuery) -> Option<Arc<FleetNotes>> {
         if let Some(known) = self.verifier.notes.found.lock().get(query) {
@@ -39,8 +55,8 @@ impl Graph<'_> {
         let (chains, unserved) = self.chains(span)?;
         let (memo, rosters) = (self.cluster.memo(), self.cluster.rosters().fingerprint());
         let doubts = BTreeMap::from_iter(&self.verifier.doubts);
-        let key =
-            Hash::of_value("notes", &(self.seal.seal().header.table, rosters, doubts, span, query));
+        let basis = (self.seal.seal().header.table, rosters, doubts, self.misnoters(&chains));
+        let key = Hash::of_value("notes", &(basis, span, query));
         let fleet = match memo.get(key).filter(|_| unserved.is_empty()) {
             Some(known) => known,
             None => match self.gather(query, &chains, &unserved)? {
@@ -72,6 +88,8 @@ impl Graph<'_> {
                 && chain.covering([query.from, query.to]).is_none()
         };
         in_logs.extend(chains.nodes.iter().filter(is_in_log).map(|(node, _)| node));
+        let misnoters = self.misnoters(chains);
+        in_logs.extend(&misnoters);
         in_logs.sort_unstable();
         let period = Scope { from: query.from, to: query.to, lookback_ms: 0 };
         let mut fleet = chains.flat().pick(query, &in_logs);
@@ -83,7 +101,10 @@ impl Graph<'_> {
                     at.map(|at| Unknown::Unread(unserved[at].1))
                 }
                 _ if in_logs.binary_search(&node).is_ok() => {
-                    self.add_from_log(node, query.until(end), &mut fleet)
+                    let is_false = misnoters.binary_search(&node).is_ok();
+                    let read = if is_false { LogQuery::Notes } else { LogQuery::NotesAsWritten };
+                    let found = self.notes_in_log(node, read(Box::new(query.until(end))));
+                    found.and_then(|found| found.map(|notes| add(notes, &mut fleet)).err())
                 }
                 _ => None,
             };
@@ -95,30 +116,64 @@ impl Graph<'_> {
                 .or((end < query.to).then_some(Unknown::Unsealed { end }));
             fleet.unknown.extend(unknown.map(|unknown| (node, unknown)));
         }
+        let program = self.cluster.latest_program();
+        let mut suspects = match in_logs.is_empty() {
+            true => chains.flat().unreturned(query, program),
+            false if self.wanted.len() > wanted => Vec::new(),
+            false => unreturned(&fleet, query, program, chains.nodes.len()),
+        };
+        suspects.retain(|&node| reaches(chains, node) && !misnoters.contains(&node));
+        let has_read_logs =
+            self.compare_with_records(suspects, query, &mut fleet) || !in_logs.is_empty();
         self.read = read;
-        if !in_logs.is_empty() {
+        if has_read_logs {
             fleet.earlier.sort_by_key(|it| it.node);
         }
         fleet.changes.sort_by_key(|it| (it.time, it.node, it.position));
-        (self.wanted.len() == wanted).then_some((fleet, in_logs.is_empty() && unserved.is_empty()))
+        (self.wanted.len() == wanted).then_some((fleet, !has_read_logs && unserved.is_empty()))
     }
 
-    fn add_from_log(
+    /// Holds the notes of some nodes against their records. Returns whether it has read any.
+    fn compare_with_records(
+        &mut self,
+        mut nodes: Vec<NodeId>,
+        query: &NotesQuery,
+        fleet: &mut FleetNotes,
+    ) -> bool {
+        let is_unread = |it: &&(NodeId, Unknown)| !matches!(it.1, Unknown::Unsealed { .. });
+        nodes.retain(|&node| fleet.unknown.iter().filter(is_unread).all(|it| it.0 != node));
+        for row in nodes.iter().filter_map(|&node| self.seal.row(node)) {
+            let (node, query) = (row.head.signer, Box::new(query.until(row.head.body.closed)));
+            match self.notes_in_log(node, LogQuery::Notes(query)) {
+                Some(Ok(notes)) => correct(node, notes, fleet),
+                Some(Err(unknown)) => {
+                    fleet.unknown.retain(|it| it.0 != node);
+                    let at = fleet.unknown.partition_point(|it| it.0 < node);
+                    fleet.unknown.insert(at, (node, unknown));
+                }
+                None => {}
+            }
+        }
+        !nodes.is_empty()
+    }
+
+    /// None while the finding is wanted.
+    fn notes_in_log(
         &mut self,
         node: NodeId,
-        query: NotesQuery,
-        fleet: &mut FleetNotes,
-    ) -> Option<Unknown> {
-        match self.find(node, &Task::Query(LogQuery::NotesAsWritten(Box::new(query))))? {
-            Ok(Finding::Notes(notes)) => {
-                fleet.earlier.extend_from_slice(&notes.earlier);
-                fleet.changes.extend_from_slice(&notes.changes);
-                fleet.unsearched = fleet.unsearched.max(notes.unsearched);
-                None
-            }
-            Ok(_) => Some(Unknown::Lost),
-            Err(error) => Some(Unknown::Unread(error)),
-        }
+        query: LogQuery,
+    ) -> Option<Result<&'w NodeNotes, Unknown>> {
+        Some(match self.find(node, &Task::Query(query))? {
+            Ok(Finding::Notes(notes)) => Ok(notes),
+            Ok(_) => Err(Unknown::Lost),
+            Err(error) => Err(Unknown::Unread(error)),
+        })
+    }
+
+    /// In order: the nodes whose notes are proven false, unless their logs end before a span.
+    pub(super) fn misnoters(&self, chains: &Chains) -> Vec<NodeId> {
+        let liars = self.known.iter().filter(|lie| lie.is_misnoting()).map(|lie| lie.fault().node);
+        liars.dedup().filter(|&node| reaches(chains, node)).collect()
     }
 
     /// Every node's pages for one instant.
@@ -202,5 +257,34 @@ impl Graph<'_> {
             }
         };
         self.gap(node, under, reason);
+    }
+}
+
+/// Whether a node's log is to be read for the span of `chains`.
+fn reaches(chains: &Chains, node: NodeId) -> bool {
+    let at = chains.nodes.binary_search_by_key(&node, |it| it.0);
+    at.is_ok_and(|at| !matches!(chains.nodes[at].1, Chain::Ended))
+}
+
+fn add(from_log: &NodeNotes, fleet: &mut FleetNotes) {
+    fleet.earlier.extend_from_slice(&from_log.earlier);
+    fleet.changes.extend_from_slice(&from_log.changes);
+    fleet.unsearched = fleet.unsearched.max(from_log.unsearched);
+}
+
+/// Takes a node's log in place of its notes if they lack one of its inputs. True notes are kept, since
+/// they reach further back than a search of the log.
+fn correct(node: NodeId, from_log: &NodeNotes, fleet: &mut FleetNotes) {
+    fn input(noted: &Noted) -> Option<(Position, &Tuple, bool)> {
+        let Note::Input { tuple, present, .. } = &noted.what else { return None };
+        Some((noted.position, tuple, *present))
+    }
+    let own = fleet.earlier.iter().chain(&fleet.changes).filter(|it| it.node == node);
+    let noted: HashSet<_> = own.filter_map(input).collect();
+    let mut logged = from_log.earlier.iter().chain(&from_log.changes).filter_map(input);
+    if logged.any(|it| !noted.contains(&it)) {
+        fleet.earlier.retain(|it| it.node != node);
+        fleet.changes.retain(|it| it.node != node);
+        add(from_log, fleet);
     }
 }

@@ -1,6 +1,9 @@
 //! What one node's notes do to the causes at other nodes.
 
-use inquest_check::{Answer, Claim, Evidence, KnownLie, Subject};
+use std::sync::Arc;
+
+use inquest_check::notes::Note;
+use inquest_check::{Answer, Claim, Evidence, KnownLie, LogQuery, Subject, Task};
 use inquest_log::Log;
 use inquest_log::notes::{NotesPage, NotesProof, SealedNotes};
 use inquest_roster::Time;
@@ -26,26 +29,64 @@ fn with_true_notes_each_filter_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "the cause is left out")]
-fn known_issue_notes_without_links_hide_a_correct_nodes_filter_from_why() {
+fn notes_without_links_do_not_hide_a_correct_nodes_filter_from_why() {
     let (stage, filter) = detour(Some(0), |_| {});
-    assert_names_or_is_marked(&burst(&stage, 4, ROUTE), &filter);
+    assert_names(&burst(&stage, 4, ROUTE), &filter);
+}
+
+#[test]
+fn notes_without_links_do_not_hide_a_correct_nodes_filter_from_why_not() {
+    let (stage, filter) = two_filters(Some(2));
+    assert_names(&stage.why_not(3, ROUTE), &filter);
+}
+
+#[test]
+fn notes_that_are_proven_false_do_not_hide_a_correct_nodes_filter_from_why_not() {
+    let (stage, filter) = two_filters(Some(2));
+    let subject = Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) };
+    let mut walk = stage.start(stage.question(subject));
+    assert!(walk.know(misnoting(&stage, 2, "link(r-3, 1)")));
+    assert_names(&stage.finish(walk).1.answer, &filter);
+}
+
+/// A gateway learns of the evidence only after its first verdict.
+#[test]
+fn a_cost_that_is_proven_false_does_not_hide_a_correct_nodes_filter_from_why() {
+    let (stage, filter) = detour_with_a_false_cost();
+    let subject = Subject::Burst { node: id(4), pattern: stage.pattern(ROUTE) };
+    let (mut walk, _) = stage.finish(stage.start(stage.question(subject)));
+    assert!(walk.uses_notes() && walk.know(misnoting(&stage, 0, "link(r-5, 1)")));
+    assert_names(&stage.finish(walk).1.answer, &filter);
 }
 
 #[test]
 #[should_panic(expected = "the cause is left out")]
-fn known_issue_notes_that_are_proven_false_hide_a_correct_nodes_filter_from_why_not() {
-    let (stage, filter) = two_filters(Some(2));
-    let (head, position) = (stage.head(2), stage.held(2, "link(r-3, 1)"));
-    let prove = |block| {
-        let claim = Claim::Misnoted { block, position };
-        Evidence::prove(&stage.cluster, &head, &stage.nodes[2].pages, claim).unwrap()
+fn known_issue_a_false_cost_in_notes_hides_a_filter_from_why_until_it_is_proven() {
+    let (stage, filter) = detour_with_a_false_cost();
+    assert_names_or_is_marked(&burst(&stage, 4, ROUTE), &filter);
+}
+
+#[test]
+fn a_liar_that_leaves_out_its_links_and_hides_its_log_is_a_gap() {
+    let (mut stage, _) = detour(Some(0), |_| {});
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
+    assert!(burst(&stage, 4, ROUTE).missing.iter().any(|gap| gap.node == "r-0"));
+}
+
+#[test]
+fn a_link_that_is_half_set_up_costs_one_log_and_changes_no_answer() {
+    let ask = |meanwhile| {
+        let (stage, _) = detour(None, meanwhile);
+        let subject = Subject::Burst { node: id(4), pattern: stage.pattern(ROUTE) };
+        let (walk, verdict) = stage.walk(stage.question(subject));
+        assert!(verdict.answer.is_clean());
+        let compared =
+            walk.hints().into_iter().filter(|it| matches!(it.1, Task::Query(LogQuery::Notes(_))));
+        (Vec::from_iter(compared.map(|it| it.0)), verdict.answer.root_causes)
     };
-    let evidence = (0..head.body.blocks).find_map(prove).unwrap();
-    let subject = Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) };
-    let mut walk = stage.start(stage.question(subject));
-    assert!(walk.know(KnownLie::check(evidence, &stage.cluster).unwrap().into()));
-    assert_names_or_is_marked(&stage.finish(walk).1.answer, &filter);
+    let (compared, causes) = ask(|_| {});
+    assert_eq!(compared, []);
+    assert_eq!(ask(|stage| _ = stage.put(18, "link(r-19, 1)")), (vec![id(19)], causes));
 }
 
 #[test]
@@ -162,6 +203,42 @@ fn detour(liar: Option<usize>, meanwhile: fn(&mut Stage)) -> (Stage, String) {
     stage.wait(2);
     let filter = format!("r-6@{}", stage.held(6, &format!("deny(r-5, {PREFIX})")));
     (stage, filter)
+}
+
+/// `r-0` notes its link to `r-5` at a cost that makes the filtered way no better than the other.
+fn detour_with_a_false_cost() -> (Stage, String) {
+    let mut stage = Stage::of(20, STANDARD, &[]);
+    stage.nodes[0].misnotes = Some(|body| {
+        let dear = Stage::of(20, STANDARD, &[]).tuple("link(r-5, 99)");
+        let lists = body.changes.iter_mut().chain(body.book.iter_mut().map(|it| &mut it.list));
+        for noted in lists.flat_map(|list| &mut list.notes) {
+            if let Note::Input { tuple, .. } = &mut noted.what
+                && tuple.key() == dear.key()
+            {
+                *tuple = dear.clone();
+            }
+        }
+    });
+    for (one, other, cost) in DETOUR {
+        stage.put(one, &format!("link(r-{other}, {cost})"));
+        stage.put(other, &format!("link(r-{one}, {cost})"));
+    }
+    stage.wait(7);
+    take_detour(&mut stage);
+    stage.wait(2);
+    let filter = format!("r-6@{}", stage.held(6, &format!("deny(r-5, {PREFIX})")));
+    (stage, filter)
+}
+
+/// The evidence that a node's notes do not have one of its inputs.
+fn misnoting(stage: &Stage, node: usize, input: &str) -> Arc<KnownLie> {
+    let (head, position) = (stage.head(node), stage.held(node, input));
+    let prove = |block| {
+        let claim = Claim::Misnoted { block, position };
+        Evidence::prove(&stage.cluster, &head, &stage.nodes[node].pages, claim).unwrap()
+    };
+    let evidence = (0..head.body.blocks).find_map(prove).unwrap();
+    KnownLie::check(evidence, &stage.cluster).unwrap().into()
 }
 
 /// Each of the two ways is filtered. Also gives the earlier filter, which is at `r-4`.
