@@ -58,6 +58,8 @@ The model and the trials' own code are 2% of that profile, and the rest was not 
 - **`Program::sources` lists the inputs of a key.** It goes through a choice to what allows it, so the first trials lacked the choices. The counterfactual judge found that at once.
 - **A named change that alone ends the old value is a cause.** Not if it was undone. The fixed seeds passed, and 6,000 fresh questions had 8 such answers.
 - **An unsealed node matters only if a trial's value rests on it.** It may have given and dropped an origin since its log ended. What it sent is now read from its peers.
+- **One bound on the whole fleet's changes will do.** Then one node with no peer could stop the trials of any `why`, with 4,200 changes to its own link. Now the busiest nodes' net changes count as one,
+  and the trials stop only if that or one of its keys makes a difference, or a named cause is at such a node. Keeping each key's last change would not do, since a node can change many keys.
 
 ## Left
 

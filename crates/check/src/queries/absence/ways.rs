@@ -248,15 +248,47 @@ impl<'a, 'i> Ways<'a, 'i> {
         });
         for way in &ways {
             let (used, mut lacking) = (BTreeSet::from_iter(&way.on), Vec::new());
-            for (_, row) in rows.iter().filter(|row| used.contains(&row.0)) {
-                let Some(exact) = self.state.program.pattern_of(row) else { continue };
-                lacking.extend(self.state.matching(&exact)?.is_empty().then_some(exact));
+            let mut needed = rows.clone();
+            for row in rows.iter().filter(|row| used.contains(&row.0)) {
+                let Some(exact) = self.state.program.pattern_of(&row.1) else { continue };
+                if !self.state.matching(&exact)?.is_empty() {
+                    continue;
+                }
+                let keys = exact.keys_only();
+                let others = needed.iter().filter(|it| it.0 != row.0).cloned().collect_vec();
+                // An input's new value may do as well as the one that was cited.
+                if is_given(self.view, &keys)
+                    && !self.state.matching(&keys)?.is_empty()
+                    && self.has_same_way(way, &others)?
+                {
+                    needed = others;
+                } else {
+                    lacking.push(exact);
+                }
             }
             if !lacking.is_empty() {
                 self.add(way, lacking, &[])?;
             }
         }
         Ok(!ways.is_empty())
+    }
+
+    /// Whether a way's rule gets as far, and gives the same tuple, with only some `rows` put back.
+    fn has_same_way(&mut self, way: &rules::Way, rows: &[Row]) -> Read<bool> {
+        let is_alike = |pair: (&Obstacle, &Obstacle)| match pair {
+            (Obstacle::Owed(one), Obstacle::Owed(other))
+            | (
+                Obstacle::Outranked { candidate: one, .. },
+                Obstacle::Outranked { candidate: other, .. },
+            ) => one.tuple == other.tuple,
+            (one, other) => one == other,
+        };
+        Ok(self.suppose(Supposition::Restored(rows))?.iter().any(|other| {
+            other.rule == way.rule
+                && rows.iter().all(|row| other.on.contains(&row.0) == way.on.contains(&row.0))
+                && other.obstacles.len() == way.obstacles.len()
+                && other.obstacles.iter().zip(&way.obstacles).all(is_alike)
+        }))
     }
 
     /// Adds a way for each tuple that would pass or win with an earlier value or that of a

@@ -98,7 +98,14 @@ impl Trials<'_, '_> {
                 _ => groups.extend(group.chunks(group.len().div_ceil(2))),
             }
         }
-        (!needed.is_empty()).then(|| LongCure { needed, rest: groups.concat() })
+        // An edit that only made up for another can be spared once that one has been.
+        let (rest, mut at) = (groups.concat(), needed.len());
+        while let Some(spared) = at.checked_sub(1) {
+            let others = [&needed[..spared], &needed[spared + 1..]].concat();
+            let is_cure = self.outcome_of(&[&others[..], &rest].concat()) == Ok(true);
+            (at, needed) = if is_cure { (others.len(), others) } else { (spared, needed) };
+        }
+        (!needed.is_empty()).then_some(LongCure { needed, rest })
     }
 
     fn note_long(&mut self, LongCure { needed, rest }: &LongCure) {
