@@ -126,6 +126,30 @@ fn a_loss_is_accepted_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_he
     assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
 }
 
+/// Nothing but the replaced key vouches for the blocks that the missing one hides.
+#[test]
+#[should_panic(expected = "a write that a keeper has is gone")]
+fn known_issue_a_loss_is_accepted_under_a_new_key_with_the_blocks_that_a_gap_hides() {
+    let mut trial = Trial::of_plain_node(35);
+    let keeper = trial.plain_witness();
+    trial.leave_a_gap_in(keeper, |next| next | 1);
+    trial.rotate_key();
+    trial.lose_all_copies_but(keeper);
+    trial.accept_loss();
+    assert!(trial.stands(GONE));
+    assert!(trial.stands(FIRST), "a write that a keeper has is gone");
+}
+
+#[test]
+fn a_loss_is_accepted_under_the_same_key_with_the_blocks_that_a_gap_hides() {
+    let mut trial = Trial::of_plain_node(35);
+    let keeper = trial.plain_witness();
+    trial.leave_a_gap_in(keeper, |next| next | 1);
+    trial.lose_all_copies_but(keeper);
+    trial.accept_loss();
+    assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
+}
+
 /// The thief signs another last block for the run before the gap, and has the keeper show it.
 #[test]
 fn an_accepted_loss_takes_no_block_that_a_thief_of_the_old_key_has_put_there() {
@@ -387,16 +411,21 @@ impl Trial {
         self.attend(50_000);
     }
 
-    /// It has [`FIRST`] before the gap, and [`GONE`] after it.
+    /// One that hides no block. A block with an odd number has the only way to some before it.
     fn leave_a_gap_at(&mut self, keeper: NodeId) {
+        self.leave_a_gap_in(keeper, |next| next.next_multiple_of(2));
+    }
+
+    /// It has [`FIRST`] before the gap, and [`GONE`] after it. `pick` is given the number of the
+    /// next block, and gives that of the missing one.
+    fn leave_a_gap_in(&mut self, keeper: NodeId, pick: fn(u64) -> u64) {
         let owner = self.owner;
         self.world.host(owner).snapshot_floor = None;
         self.world.act(Action::Stop(owner, Stop::Kill));
         self.recover();
         self.confirm_each(&[(FIRST, true)]);
         self.run(3_000);
-        // A block with an odd number has the only way to some before it.
-        let missing = self.sealed_head().body.blocks.next_multiple_of(2);
+        let missing = pick(self.sealed_head().body.blocks);
         self.run(3_000);
         self.confirm_each(&[(GONE, true)]);
         self.world.act(Action::Stop(owner, Stop::Kill));
