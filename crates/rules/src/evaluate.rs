@@ -36,6 +36,12 @@ pub trait Facts {
         self.matching(pattern)
     }
 
+    /// The rules are about to pass over so many rows that they have been given, perhaps not for the
+    /// first time.
+    fn pass_over(&mut self, _rows: usize) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
     /// The error, if any, with which to end a join that grows much faster than what it reads.
     fn too_costly(&self) -> Option<Self::Error> {
         None
@@ -169,6 +175,9 @@ impl<'a, F: Facts> Reader<'a, F> {
     fn spend(&self, rows: usize) -> bool {
         self.rows_left.update(|left| left.saturating_sub(rows));
         let mut state = self.facts.borrow_mut();
+        if let Ok(Err(error)) = state.as_mut().map(|facts| facts.pass_over(rows)) {
+            *state = Err(error);
+        }
         if self.rows_left.get() == 0
             && let Some(error) = state.as_ref().ok().and_then(|facts| facts.too_costly())
         {

@@ -37,9 +37,7 @@ pub use evaluate::Facts;
 pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;
 pub use ipnet::IpNet;
-pub use model::{
-    Candidate, Changed, Checkpoint, KeySet, Model, ModelFacts, Pin, Settled, Slice, Unsettled,
-};
+pub use model::{Candidate, Changed, Checkpoint, KeySet, Model, Pin, Settled, Slice, Unsettled};
 pub use obstacles::{Obstacle, Way};
 pub use pattern::Pattern;
 pub use program::{Invalid, Program};

@@ -175,25 +175,45 @@ fn a_verdict_stops_comparing_at_its_limit_and_at_the_same_place_on_any_number_of
 }
 
 /// The key of a send is computed, so each step lists every message before it.
-#[test]
-fn a_question_whose_findings_grow_with_its_square_ends_in_a_gap() {
-    const STEPS: usize = 40;
+fn pings(steps: usize) -> (Stage, Question) {
     let rules = "input start(peer: node). input peer(peer: node -> limit: int).
         message ping(peer: node, n: int).
         rule first: ping(Peer, 0) :- start(Peer).
         rule next: ping(Peer, N + 1) :- ping(Peer, N), peer(Peer, Limit), N < Limit.";
     let mut stage = Stage::of(2, rules, &[]);
     for (node, peer) in [(0, 1), (1, 0)] {
-        stage.put(node, &format!("peer(r-{peer}, {STEPS})"));
+        stage.put(node, &format!("peer(r-{peer}, {steps})"));
         stage.open(node, peer);
     }
     stage.put(0, "start(r-1)");
-    for step in 0..=STEPS {
+    for step in 0..=steps {
         stage.deliver(step % 2, 1 - step % 2);
     }
     stage.wait(3);
-    let pattern = stage.pattern(&format!("ping(r-0, {STEPS})"));
+    let pattern = stage.pattern(&format!("ping(r-0, {steps})"));
     let question = stage.question(Subject::Why { node: id(1), pattern, change: None });
+    (stage, question)
+}
+
+/// The fleet settles within the limit, and the way back from the last message does not.
+#[test]
+fn a_rerun_whose_way_back_grows_with_its_square_stops_and_says_so() {
+    let (stage, _) = pings(200);
+    let pattern = stage.pattern("ping(r-0, 200)");
+    let question = stage.question(Subject::Burst { node: id(1), pattern });
+    let [cut, whole] = [50_000, 200_000].map(|rows| {
+        let mut walk = stage.start(question.clone()).trying_at_most(rows);
+        walk.run(|source, request| stage.reply(source, request)).answer
+    });
+    assert!(whole.complete && whole.limits.is_empty(), "{:?}", whole.limits);
+    assert!(matches!(&cut.limits[..], [it] if it.starts_with("too much changed")));
+    assert_eq!(cut.root_causes, whole.root_causes);
+}
+
+#[test]
+fn a_question_whose_findings_grow_with_its_square_ends_in_a_gap() {
+    const STEPS: usize = 40;
+    let (stage, question) = pings(STEPS);
     assert!(limited(&stage, &question, |_| {}).complete);
     let answer = limited(&stage, &question, |job| job.list_at_most(5 * STEPS));
     assert!(!answer.complete && answer.vertices.len() > 4);

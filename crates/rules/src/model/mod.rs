@@ -16,7 +16,6 @@ mod tables;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
@@ -93,12 +92,13 @@ pub struct Candidate {
     pub support: Vec<Tuple>,
 }
 
-/// One node's tuples, for the functions of [`Program`] that take [`Facts`].
-pub struct ModelFacts<'a, 'p> {
-    model: &'a Model<'p>,
+/// One node's tuples, for [`Program::evaluate`].
+struct ModelFacts<'a> {
+    tables: &'a Tables,
     node: NodeId,
     /// A tuple's position is its place here.
     read: Vec<&'a Tuple>,
+    work_left: &'a mut u64,
 }
 
 #[derive(Clone, Default)]
@@ -288,22 +288,22 @@ impl<'p> Model<'p> {
         self.tables.starting_with(node, pattern.prefix()).filter(|it| pattern.matches(it))
     }
 
-    /// As [`Program::evaluate`].
-    pub fn candidates(&self, node: NodeId, pattern: &Pattern) -> Vec<Candidate> {
-        let (Some(program), mut facts) = (self.rules(node), self.facts(node)) else {
-            return Vec::new();
-        };
-        let Ok(derivations) = program.evaluate(node, pattern, &mut facts);
+    /// As [`Program::evaluate`]. It takes from `work_left` as [`Self::settle`] does.
+    pub fn candidates(
+        &self,
+        node: NodeId,
+        pattern: &Pattern,
+        work_left: &mut u64,
+    ) -> Result<Vec<Candidate>, Unsettled> {
+        let Some(program) = self.rules(node) else { return Ok(Vec::new()) };
+        let mut facts = ModelFacts { tables: &self.tables, node, read: Vec::new(), work_left };
+        let derivations = program.evaluate(node, pattern, &mut facts)?;
         let candidates = derivations.into_iter().map(|it| Candidate {
             support: it.support.iter().filter_map(|&at| facts.tuple_at(at)).cloned().collect(),
             tuple: it.tuple,
             rule: it.rule,
         });
-        candidates.collect()
-    }
-
-    pub fn facts(&self, node: NodeId) -> ModelFacts<'_, 'p> {
-        ModelFacts { model: self, node, read: Vec::new() }
+        Ok(candidates.collect())
     }
 
     fn admits(&self, node: NodeId, tuple: &Tuple, is_whole: bool, kinds: &[Kind]) -> bool {
@@ -361,19 +361,27 @@ impl Node {
     }
 }
 
-impl<'a> ModelFacts<'a, '_> {
+impl<'a> ModelFacts<'a> {
     /// The tuple that it gave with this position.
-    pub fn tuple_at(&self, position: Position) -> Option<&'a Tuple> {
+    fn tuple_at(&self, position: Position) -> Option<&'a Tuple> {
         self.read.get(usize::try_from(position).ok()?).copied()
     }
 }
 
-impl Facts for ModelFacts<'_, '_> {
-    type Error = Infallible;
+impl Facts for ModelFacts<'_> {
+    type Error = Unsettled;
 
-    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Infallible> {
+    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Unsettled> {
         let first = self.read.len();
-        self.read.extend(self.model.select(self.node, pattern));
+        for tuple in self.tables.starting_with(self.node, pattern.prefix()) {
+            self.pass_over(1)?;
+            self.read.extend(pattern.matches(tuple).then_some(tuple));
+        }
         Ok((first as Position..).zip(self.read[first..].iter().map(|&it| it.clone())).collect())
+    }
+
+    fn pass_over(&mut self, rows: usize) -> Result<(), Unsettled> {
+        *self.work_left = self.work_left.saturating_sub(rows as u64);
+        (*self.work_left > 0).then_some(()).ok_or(Unsettled)
     }
 }

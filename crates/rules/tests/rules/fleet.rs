@@ -304,7 +304,7 @@ fn pins_resets_and_stopped_nodes_decide_what_is_believed() {
     model.roll_back(checkpoint);
     assert_eq!((last_cost(&mut model), model.changes_since(checkpoint)), (Some(3), Vec::new()));
     let route = routers.program.pattern_of(&routers.tuple("route(10.0.0.0/8)")).unwrap();
-    let support = &model.candidates(r2, &route)[0].support;
+    let support = &model.candidates(r2, &route, &mut 100).unwrap()[0].support;
     assert_eq!(*support, [key, routers.tuple("link(r-1, 1)")]);
 }
 
@@ -398,4 +398,25 @@ fn measure_one_prefix_on_2400_nodes() {
         times.sort();
         println!("{name}: least {:.2?}, median {:.2?}", times[0], times[50]);
     }
+}
+
+/// The key of a send is computed, so its candidates take a pass over every message.
+#[test]
+fn the_rows_that_are_read_for_candidates_count_as_work() {
+    let mut network = Network::new(
+        "input start(peer: node). message ping(peer: node, n: int).
+         rule first: ping(Peer, 0) :- start(Peer).
+         rule next: ping(Peer, N + 1) :- ping(Peer, N), N < 2000.",
+        2,
+    );
+    let program = network.program.clone();
+    let mut model = Model::new(Slice::new(&[&program], &all_keys(&program)), 2);
+    write(&mut model, &mut network, 0, "start(r-1)", true);
+    settle(&mut model);
+    let last = model.select(NodeId(1), &model.slice().messages()[0]).last().unwrap();
+    let send = program.pattern_of_key(last.mirrored(NodeId(1)).key()).unwrap();
+    let mut left = 10_000;
+    assert_eq!(model.candidates(NodeId(0), &send, &mut left).unwrap().len(), 1);
+    assert!(left <= 9_000, "{left}");
+    assert_eq!(model.candidates(NodeId(0), &send, &mut 500), Err(Unsettled));
 }

@@ -179,7 +179,7 @@ impl Nominating<'_> {
         let mut rest = Vec::new();
         for undo in undoings {
             match self.cures(&[undo])? {
-                true => self.links.extend(self.way()),
+                true => self.nominate_way()?,
                 false => rest.push(undo),
             }
         }
@@ -187,13 +187,13 @@ impl Nominating<'_> {
             if rest.len() < 2 || !self.cures(&rest)? {
                 return Some(());
             }
-            let on_the_way: HashSet<_> = self.way().into_iter().flat_map(<[_; 2]>::from).collect();
+            let on_the_way: HashSet<_> = self.way()?.into_iter().flat_map(<[_; 2]>::from).collect();
             let mut cure = rest.clone();
             cure.retain(|it| it.node() == self.node || on_the_way.contains(&it.node()));
             let cure = if self.cures(&cure)? { cure } else { rest.clone() };
             let cure = self.pared(cure)?;
             self.cures(&cure)?;
-            self.links.extend(self.way());
+            self.nominate_way()?;
             // Further cures may share what none can do without, such as the origin.
             let left = rest.len();
             for undo in cure {
@@ -233,8 +233,12 @@ impl Nominating<'_> {
         Some(self.model.select(self.node, &self.asked).next().is_some())
     }
 
-    /// The links that the tuple has come over in the last trial.
-    fn way(&self) -> Vec<Link> {
+    fn nominate_way(&mut self) -> Option<()> {
+        self.way().map(|way| self.links.extend(way))
+    }
+
+    /// The links that the tuple has come over in the last trial. None if the work runs out.
+    fn way(&mut self) -> Option<Vec<Link>> {
         let (mut links, tuples) = (Vec::new(), self.model.select(self.node, &self.asked).take(1));
         grounds(self.node, tuples.cloned(), |node, key| {
             let Some(keys) = self.program.pattern_of_key(key.key()) else { return Vec::new() };
@@ -242,9 +246,14 @@ impl Nominating<'_> {
                 links.push((node, peer));
                 return vec![(peer, key.mirrored(node))];
             }
-            let winner = self.model.candidates(node, &keys).into_iter().take(1);
+            let winner = self
+                .model
+                .candidates(node, &keys, &mut self.work_left)
+                .into_iter()
+                .flatten()
+                .take(1);
             winner.flat_map(|it| it.support).map(|it| (node, it.key_only())).collect()
         });
-        links
+        (self.work_left > 0).then_some(links)
     }
 }

@@ -360,6 +360,10 @@ impl<'w> Trials<'w> {
         std::mem::replace(&mut self.reported, self.work_left) - self.work_left
     }
 
+    pub fn work_left(&self) -> u64 {
+        self.work_left
+    }
+
     pub fn is_half_spent(&self) -> bool {
         self.work_left < self.budget / 2
     }
