@@ -182,17 +182,17 @@ fn a_dead_node_beyond_what_changed_leaves_no_gap() {
     assert!(why.vertices.iter().any(|it| it.id == change));
 }
 
-/// `r-3` gives and drops a dearer origin while it is not being sealed.
+/// `r-3` gives and drops a dearer origin while it is not being sealed. A nearer one makes that moot.
 #[test]
 fn an_unsealed_node_is_a_gap_only_if_what_it_sent_could_have_mattered() {
     for is_fallback in [false, true] {
         let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 9)]);
         stage.nodes[3].is_dead = true;
+        stage.put(1, if is_fallback { "originate(11.0.0.0/8)" } else { ORIGIN });
         stage.wait(7);
-        let origin = if is_fallback { ORIGIN } else { "originate(11.0.0.0/8)" };
-        stage.put(3, origin);
+        stage.put(3, ORIGIN);
         stage.wait(7);
-        stage.retract(3, origin);
+        stage.retract(3, ORIGIN);
         stage.wait(1);
         let cause = format!("r-0@{}", stage.retract(0, ORIGIN));
         stage.wait(1);

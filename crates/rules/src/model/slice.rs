@@ -7,7 +7,7 @@ use inquest_roster::NodeId;
 use super::keys::covers;
 use crate::expr::{Env, ME};
 use crate::plan::{Goal, Plan, Start};
-use crate::rule::{Atom, Check, Rule};
+use crate::rule::{Atom, Check, Role, Rule};
 use crate::{Kind, Pattern, Program, Table, TableId, Type};
 
 /// The level of the sends, which come after every derived table.
@@ -79,6 +79,14 @@ impl<'p> Slice<'p> {
     /// Its messages, as they are received.
     pub fn messages(&self) -> Vec<Pattern> {
         self.of_kinds(&[Kind::Message])
+    }
+
+    /// Whether one of its rules has a table under `not`.
+    pub fn negates(&self, table: TableId) -> bool {
+        self.versions.iter().any(|Version { program, rules, .. }| {
+            let mut reads = rules.iter().flat_map(|(rule, _)| rule.body.reads());
+            reads.any(|(role, it)| role == Role::Negated && program.table_at(it.space).id == table)
+        })
     }
 
     /// Whether two programs have other rules for some of its tables.

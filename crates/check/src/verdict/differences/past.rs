@@ -3,11 +3,13 @@
 //! Inputs and choices are a node's own word, so a liar gains nothing here that it could not gain by
 //! really giving them. Where a change anywhere can matter, they come from the whole fleet's notes.
 //! Otherwise they come from the logs of the nodes upstream. `settled` runs the notes, `links` says
-//! who could be heard, and `fit` makes a model agree with what the logs have.
+//! who could be heard, `fit` makes a model agree with what the logs have, and `unsealed` says what
+//! the notes may lack.
 
 mod fit;
 mod links;
 mod settled;
+mod unsealed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use itertools::Itertools;
 use self::fit::Pinned;
 use self::links::Link;
 pub(super) use self::links::Upholder;
+pub(super) use self::unsealed::Unsealed;
 use super::trial::MAX_CHANGES;
 use crate::notes::{FleetNotes, NotesQuery, Unknown};
 use crate::queries::{Course, Finding, Loss, Period, TrailFinding, Upgrades};

@@ -355,6 +355,17 @@ impl<'w> Trials<'w> {
         )
     }
 
+    /// The edits that make all beliefs from a sender follow its rules.
+    pub fn releases(&self, sender: NodeId) -> Vec<(NodeId, Edit<'w>)> {
+        let release = |track: &Track| match &track.first {
+            Edit::Pin(key, _) if key.peer() == sender => {
+                Some((track.node, Edit::Pin(key.clone(), None)))
+            }
+            _ => None,
+        };
+        self.script.tracks.iter().filter_map(release).collect()
+    }
+
     /// The work since this was last called.
     pub fn spent(&mut self) -> u64 {
         std::mem::replace(&mut self.reported, self.work_left) - self.work_left

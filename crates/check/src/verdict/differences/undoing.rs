@@ -216,6 +216,9 @@ impl<'w> Undoing<'w> {
             if needs_logs && past.has_notes() && past.check(graph, &asked, &trial.upholders)? {
                 continue;
             }
+            if matches!(tried, Ok(Some(_))) && self.change.before != self.change.after {
+                self.doubt_unsealed(graph, past, &mut trial)?;
+            }
             match tried {
                 Err(Unfit::Unlike) if start == End::Last && !past.is_layered(&asked.1) => {
                     start = End::First;
@@ -223,6 +226,26 @@ impl<'w> Undoing<'w> {
                 tried => return Ok((trial, tried?)),
             }
         }
+    }
+
+    /// Makes a gap of each unsealed node that could alter the trials through a peer that hears it.
+    fn doubt_unsealed(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &mut Past<'w>,
+        trial: &mut Trial<'w>,
+    ) -> Result<(), Unfit> {
+        for unsealed in past.unsealed(graph) {
+            // What there is no work left to rule out stays possible.
+            let beliefs = trial.open_to(&unsealed).unwrap_or_else(|_| unsealed.beliefs.clone());
+            for (receiver, keys) in beliefs {
+                if past.hears(graph, receiver, unsealed.node)? {
+                    past.read_upstream(graph, (unsealed.node, keys.mirrored(receiver)))?;
+                }
+            }
+        }
+        graph.spend(self.node, trial.trials.spent() as usize);
+        Ok(())
     }
 
     fn compare_ends(

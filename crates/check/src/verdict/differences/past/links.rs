@@ -94,34 +94,8 @@ impl<'w> Past<'w> {
         neighbours.into_iter().flat_map(from).collect()
     }
 
-    /// Reads from their peers' logs what the nodes sent whose own logs end before the period.
-    pub(super) fn hear_unsealed(&mut self, graph: &mut Graph<'w>) {
-        let since = self.period.since;
-        let is_unsealed = |it: &Unknown| matches!(*it, Unknown::Unsealed { end } if end < since);
-        let senders =
-            self.unknown.iter().filter(|it| is_unsealed(it.1)).map(|it| *it.0).collect_vec();
-        let messages = if senders.is_empty() { Vec::new() } else { self.slice().messages() };
-        for sender in senders {
-            for peer in self.named_by(graph, sender) {
-                let is_down = self.noted_by(peer).rfind(|it| {
-                    matches!(it.what, Note::Reset { peer, .. } | Note::Opened { peer } if peer == sender)
-                });
-                let is_down = is_down
-                    .is_some_and(|it| it.time <= since && matches!(it.what, Note::Reset { .. }));
-                if is_down || self.is_unknown(graph, peer) || graph.is_out(sender) {
-                    continue;
-                }
-                for keys in messages.iter().map(|it| (peer, it.with_peer(sender))) {
-                    if let Ok(ends) = self.ends(graph, &keys) {
-                        self.heard.insert(keys, ends);
-                    }
-                }
-            }
-        }
-    }
-
     /// The nodes in a node's inputs.
-    fn named_by(&self, graph: &Graph, node: NodeId) -> Vec<NodeId> {
+    pub(super) fn named_by(&self, graph: &Graph, node: NodeId) -> Vec<NodeId> {
         let named = self.noted_by(node).flat_map(|noted| match &noted.what {
             Note::Input { tuple, present: true, .. } => graph.nodes_in(tuple),
             _ => Vec::new(),
@@ -129,7 +103,7 @@ impl<'w> Past<'w> {
         named.sorted().dedup().collect()
     }
 
-    fn noted_by(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Noted> {
+    pub(super) fn noted_by(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Noted> {
         self.notes.iter().map(|it| &**it).flat_map(
             move |FleetNotes { earlier, changes, .. }: &FleetNotes| {
                 let [first, end] = [node.0.into(), u32::from(node.0) + 1]

@@ -1,0 +1,130 @@
+//! A node that its peers still hear, and whose changes are neither sealed nor seen by them.
+
+use inquest_check::{Answer, Row, Seal, Subject};
+use inquest_find::Walk;
+
+use crate::bursts::ORIGIN;
+use crate::stage::{ROUTE, Stage, id};
+
+/// `r-1` is asked, and `r-2` is not sealed.
+const LINKS: [(usize, usize, u32); 4] = [(0, 1, 1), (1, 4, 1), (4, 2, 4), (2, 3, 1)];
+const DENY: &str = "deny(r-4, 10.0.0.0/8)";
+
+type Story = fn(&mut Stage);
+
+#[test]
+fn an_origin_that_a_filter_hid_is_a_gap() {
+    assert_gap_hides_a_cause(
+        |stage| _ = stage.put(0, ORIGIN),
+        |stage| {
+            stage.retract(0, ORIGIN);
+            stage.put(2, ORIGIN);
+            stage.put(2, DENY);
+            stage.put(2, "deny(r-3, 10.0.0.0/8)");
+        },
+    );
+}
+
+/// The filter goes when there is nothing left to pass on, so the second withdrawal is needed too.
+#[test]
+fn a_filter_that_was_lifted_unseen_is_a_gap() {
+    assert_gap_hides_a_cause(
+        |stage| _ = [(0, ORIGIN), (2, DENY), (3, ORIGIN)].map(|it| stage.put(it.0, it.1)),
+        |stage| {
+            withdraw_both(stage);
+            stage.retract(2, DENY);
+        },
+    );
+}
+
+#[test]
+fn a_link_that_came_up_unseen_is_a_gap() {
+    assert_gap_hides_a_cause(
+        |stage| {
+            stage.retract(2, "link(r-4, 4)");
+            stage.put(0, ORIGIN);
+            stage.put(3, ORIGIN);
+        },
+        |stage| {
+            withdraw_both(stage);
+            stage.put(2, "link(r-4, 4)");
+        },
+    );
+}
+
+/// It still offers the route to `r-0`, so it is no origin.
+#[test]
+fn a_filter_that_came_before_the_route_is_a_gap() {
+    assert_gap_hides_a_cause(
+        |stage| _ = [(0, "link(r-2, 20)"), (2, "link(r-0, 20)")].map(|it| stage.put(it.0, it.1)),
+        |stage| {
+            stage.put(2, DENY);
+            stage.put(3, ORIGIN);
+        },
+    );
+}
+
+#[test]
+fn a_node_whose_best_offer_would_lose_is_no_gap() {
+    assert_no_gap(|stage| {
+        stage.put(0, ORIGIN);
+        stage.put(2, ORIGIN);
+        stage.put(2, DENY);
+        stage.put(2, "deny(r-3, 10.0.0.0/8)");
+    });
+}
+
+/// As an origin it would win, but what it offers to `r-3` shows that it is none.
+#[test]
+fn a_node_that_passes_the_route_on_is_no_gap() {
+    assert_no_gap(|stage| {
+        stage.put(1, "link(r-0, 50)");
+        stage.put(0, ORIGIN);
+    });
+}
+
+fn withdraw_both(stage: &mut Stage) {
+    stage.retract(0, ORIGIN);
+    stage.retract(3, ORIGIN);
+    stage.settle();
+}
+
+fn assert_gap_hides_a_cause(sealed: Story, unsealed: Story) {
+    for [early, whole] in answers(sealed, unsealed) {
+        assert!(whole.is_clean() && whole.root_causes != early.root_causes, "{whole:#?}");
+        let gaps = Vec::from_iter(early.missing.iter().map(|gap| (&*gap.node, gap.retry)));
+        assert_eq!(gaps, [("r-2", true)]);
+    }
+}
+
+fn assert_no_gap(unsealed: Story) {
+    for [early, whole] in answers(|_| {}, unsealed) {
+        assert!(early.is_clean() && !early.root_causes.is_empty(), "{early:#?}");
+        assert_eq!((early.digest, early.root_causes), (whole.digest, whole.root_causes));
+    }
+}
+
+/// Before `r-2` is sealed and after, with its log ending before the period that is tried and within it.
+fn answers(sealed: Story, unsealed: Story) -> [[Answer; 2]; 2] {
+    [7, 1].map(|lag| {
+        let mut stage = Stage::new(&LINKS);
+        sealed(&mut stage);
+        stage.wait(7);
+        let row = |stage: &Stage, node: usize| Row {
+            notes: stage.nodes[node].notes,
+            ..Row::new(stage.head(node), Vec::new())
+        };
+        let lagging = row(&stage, 2);
+        stage.wait(lag);
+        unsealed(&mut stage);
+        stage.wait(1);
+        let subject = Subject::Burst { node: id(1), pattern: stage.pattern(ROUTE) };
+        let (question, rosters) = (stage.question(subject), stage.cluster.rosters());
+        let rows = (0..5).map(|node| if node == 2 { lagging.clone() } else { row(&stage, node) });
+        let signers = stage.nodes.iter().map(|node| &node.signer);
+        let seal = Seal::signed_by(signers, rosters, 1, question.scope.to, rows);
+        let early =
+            Walk::new(stage.cluster.clone(), seal.certify(rosters).unwrap(), question.clone());
+        [stage.finish(early.unwrap()).1.answer, stage.walk(question).1.answer]
+    })
+}
