@@ -1,7 +1,5 @@
 //! Asking other notaries where they stand: all of them on waking, then a few a second for their clocks.
 
-use std::collections::BTreeSet;
-
 use inquest_check::seal::Phase;
 use inquest_roster::{NodeId, Time};
 
@@ -16,7 +14,6 @@ pub(super) struct Greeting {
     turn: usize,
     /// When every clock may next be read again at once.
     doubt_at: Time,
-    unanswered: BTreeSet<NodeId>,
 }
 
 const READ_CLOCKS_MS: u64 = 1_000;
@@ -26,8 +23,7 @@ const DOUBT_MS: u64 = 5_000;
 
 impl Greeting {
     pub fn new(salt: u64, now: Time) -> Self {
-        let (turn, unanswered) = (salt as u16 as usize, BTreeSet::new());
-        Self { salt, started: now, due: now, turn, doubt_at: now, unanswered }
+        Self { salt, started: now, due: now, turn: salt as u16 as usize, doubt_at: now }
     }
 }
 
@@ -107,10 +103,7 @@ impl Notary {
             return;
         }
         self.handover.hear(from, self.now.steady);
-        // A reply that nobody asked for would let liars crowd out the rest.
-        if self.greeting.unanswered.remove(&from) {
-            self.congestion.note_trip(from, self.now.steady.ms_since(asked));
-        }
+        self.congestion.note_reply(from, asked, self.now.steady);
         if has_clock {
             self.clocks.read(from, standing.clock, asked, self.now);
             self.clocks.keep_near_median(&self.height.committee, self.now);
@@ -176,7 +169,7 @@ impl Notary {
         if notary != self.me() {
             let nonce = self.greeting.salt.wrapping_add(self.now.steady.0);
             let (height, locked) = (self.height.number, self.height.locked_round());
-            self.greeting.unanswered.insert(notary);
+            self.congestion.note_asked(notary, self.now.steady);
             self.send(notary, Message::Hello { nonce, height, locked });
         }
     }
