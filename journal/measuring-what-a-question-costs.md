@@ -29,4 +29,8 @@ route alive for ten seconds, so the hunt was long and its trail passed false ste
 
 `--hot` asks about the load's four hottest prefixes. The load does not say when it withdrew one, so the judge only demands the origin's input as a cause. A
 why-not needs a node that lacks the route for a whole window, so each prefix is filtered out of a region. My first version let the windows of `why` take in those
-filters, and called right answers wrong: the filter really was the difference between the window's ends.
+filters, and called right answers wrong: the filter really was the difference between the window's ends. Moving the window was not enough, since a burst that
+never pauses reaches back to the filters. So `why` is asked only where they did not move the route.
+
+The variant found a real wrong answer at once. A route was gone because of a withdrawal, the origin had announced it again, and that news was still on its way. Trials called the
+withdrawal undone, and named only an older filter. A cause now stays if its undoing had got no further than a message that was not taken.

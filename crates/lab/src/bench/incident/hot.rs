@@ -55,6 +55,7 @@ impl Bench {
         let mut oracle = Oracle::new(&self.lab.plan.topology);
         self.truth.down().into_iter().for_each(|node| oracle.isolate(node.index()));
         oracle.originate(origin, prefix, true);
+        let unfiltered = oracle.routes(prefix);
 
         let mark = |node, kind, tuple| Mark { node: self.lab.name(node_id(node)), kind, tuple };
         let [announced, withdrawn] = [Kind::Input, Kind::Retract]
@@ -75,6 +76,8 @@ impl Bench {
         let reached = routed.clone().filter(|route| is_faithful(&route.path));
         let reached: Vec<NodeId> = reached.map(|route| node_id(route.path[0])).collect();
         let steady = routed.filter(|route| !flapping.iter().any(|&link| crosses(route, link)));
+        // A burst that never pauses reaches back to the filters, which are its cause if they moved the route.
+        let steady = steady.filter(|&route| unfiltered[route.path[0]].as_ref() == Some(route));
         let outside: Vec<_> = steady.map(|route| route.path[0]).collect();
         let ask =
             |&node: &usize| Ask::new(self.lab.name(node_id(node)), format!("route({prefix})"));
