@@ -21,7 +21,8 @@ const ONLY_NEAR: &str = "the rules could not be rerun over the whole window, so 
 pub(super) struct Missed {
     pub send: Place,
     pub receiver: NodeId,
-    /// Whether that log agrees with the sender's, and with what the receiver acknowledged.
+    /// Whether that log agrees with the sender's, and with what the receiver acknowledged, and the
+    /// send came no later than the burst could have taken it in.
     pub is_true: bool,
 }
 
@@ -304,7 +305,9 @@ impl<'w> Undoing<'w> {
         let Some(send) = last else { return Ok(None) };
         let mut receives = past.courses(graph, &(receiver, key))?.values().flat_map(|it| &it.turns);
         let is_taken = receives.any(|it| it.time >= send.time && it.sent_at >= Some(send.position));
-        let (send, is_true) = ((sender, send.position), trust == Trust::Verified);
+        // Nothing ties a later send to the burst, though a window's trials take it in.
+        let is_near = send.time <= self.change.to.plus_ms(QUIET_MS);
+        let (send, is_true) = ((sender, send.position), is_near && trust == Trust::Verified);
         Ok((!is_taken).then_some(Missed { send, receiver, is_true }))
     }
 }
