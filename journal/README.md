@@ -104,8 +104,11 @@ A patch beside an entry has the code that it discusses.
 - [A model review of the one rule](review-of-the-rule.md)
 - [An independent review of the tests that 0.4.0 changed](runs/review-of-changed-tests-0.4.0.md)
 - [Attacks on the checker](checker-review.md)
+- [Checks of the promises after the new checker](runs/promise-checks-after-the-new-checker.md)
 - [Checks of the promises before release 0.4.0](runs/promise-checks-0.4.0.md)
 - [Checks of the promises](runs/promise-checks.md)
+- [Costs after the new checker](runs/costs-after-the-new-checker.md)
+- [Figures of the earlier releases](runs/figures-of-earlier-releases.md)
 - [Fuzzers on 0.3.0](runs/fuzzers.md)
 - [Independent testers](runs/testers.md)
 - [Question figures](runs/release-1-question-figures.md)
