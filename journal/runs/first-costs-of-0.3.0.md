@@ -1,6 +1,6 @@
 # What 0.3.0 cost after its first fixes
 
-[Figures](../../docs/figures.md#what-030-costs) has the current runs. These are earlier ones.
+[Figures](figures-of-earlier-releases.md#what-030-costs) has the current runs. These are earlier ones.
 
 Release builds of `efa4dd6` (0.2.0) and `e0f3f30` took turns on one idle machine of 32 cores (AMD EPYC), with 64 nodes on a RAM disk, three runs each.
 
