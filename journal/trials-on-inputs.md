@@ -49,28 +49,6 @@ Under the election and a `count`, on 16 nodes, a cold command is still slower th
 `why` of a threshold took 39 to 46 ms, against 20 and 30. `effects` of a counted item took 44 to 52 ms, against 23 and 38. Those are one or two runs of five questions, and only the new build lacked LTO for sure.
 The model and the trials' own code are 2% of that profile, and the rest was not traced.
 
-## Nodes whose notes are hidden
-
-A node that was not sealed could give an origin and a filter together, or lift a filter, or add a link, with no trace in any peer's log. The answer was complete, and gained a root cause once the node was sealed.
-A node whose notes nobody served had the opposite fault: it made every routing `why` partial, even if it had no link.
-
-| option | outcome |
-|---|---|
-| A gap for every such node | Right, but one laggard spoils every answer. Not built for unsealed nodes. |
-| A gap if a trial's value rests on it | What there was. It misses all three cases, in which the model has the node send nothing. |
-| Try the node at its most open | Taken. It loses its inputs under `not`, and gets the mirror of its peers' links and the origins that others have. It is a gap if a value then differs. |
-
-A filter hides a message and cannot alter one, so an unsealed node that offers another's route to anyone is no origin. That spares most announcements.
-Nothing spares a route that is gone: any such node that is still heard could have hidden an origin. The cost is up to one flood for each hidden node, and was not measured.
-
-## Effects that end the same
-
-`effects` follows citations, so it listed a tuple that cites the input and has other grounds, and the loss of a value that stood only while the news travelled.
-Such vertices are now followed and checked as before, and left out at the end if their key is the same without the input, when it came and after each later change.
-Comparing only the end would hide a tuple that needed the input until a second ground came. Holding them back before they are followed would add waves, and lose the way to real effects behind a passing value.
-A first version also left out tuples that had gone again. In 6,000 fresh questions it omitted two true effects; the one that was shrunk rested on a message that trials had only at its ends.
-Beside a gap that may fill, all that could be left out are unverified, so that asking again only fills in.
-
 ## Wrong guesses
 
 - **"Most questions need no trial."** One settled run is always made, because only it shows a message that was not taken. What most questions save is the search through the logs.
@@ -88,5 +66,4 @@ Beside a gap that may fill, all that could be left out are unverified, so that a
 - A client that has no cache settles one prefix once or twice, and again for each round of pins. On 2,400 nodes that alone is about its whole budget of 40 ms. No whole question was timed at that size.
 - The comparison of the old value and the search for leads still go hop by hop. A `why` beside a liar takes up to 21 round trips on 150 nodes.
 - `leads/owed.rs` and `queries/trail/what_if.rs` still evaluate rules on their own.
-- A hidden node is tried only with inputs like those of others. Under other rules, an unsealed one may have been given something that no node has.
-- A passing value that was sent on is still listed as an effect, since it leads to that message.
+- An unsealed node that both gave and dropped a filter, or a link, after its log ended leaves no sign in its peers' logs.

@@ -5,14 +5,14 @@ use crate::sweep::finds;
 
 #[test]
 #[should_panic(expected = "wrong answers")]
-fn known_issue_a_passing_value_that_is_sent_on_is_no_effect() {
-    judge(include_str!("known_issues/a_passing_value_that_is_sent_on_is_no_effect.case"));
+fn known_issue_a_tuple_with_other_grounds_is_no_effect() {
+    judge(include_str!("known_issues/a_tuple_with_other_grounds_is_no_effect.case"));
 }
 
 #[test]
 #[should_panic(expected = "wrong answers")]
-fn known_issue_a_renewed_tuple_with_other_grounds_is_no_effect() {
-    judge(include_str!("known_issues/a_renewed_tuple_with_other_grounds_is_no_effect.case"));
+fn known_issue_the_loss_of_a_passing_value_is_no_effect() {
+    judge(include_str!("known_issues/the_loss_of_a_passing_value_is_no_effect.case"));
 }
 
 #[test]

@@ -94,26 +94,28 @@ impl<'p> Slice<'p> {
         self.worked_out().any(|space| !one.derives_alike(other, TableId(space / 2)))
     }
 
-    /// Whether a rule accepts a message from a node that the receiver's inputs do not name.
-    pub fn hears_anyone(&self) -> bool {
-        self.versions
-            .iter()
-            .any(|it| it.rules.iter().any(|(rule, _)| takes_from_anyone(it.program, rule)))
-    }
-
     /// Whether a change can matter at a node that no input names, and that has never sent anything.
     ///
     /// That takes a rule which accepts a message from anyone, and an input or choice that can name a
     /// node without that node being told.
     pub fn may_hear_strangers(&self) -> bool {
         self.versions.iter().any(|Version { program, rules, .. }| {
+            let is_given = |atom: &&Atom| {
+                matches!(program.table_at(atom.space).kind, Kind::Input | Kind::Choice)
+            };
+            let takes_from_anyone = |rule: &Rule| {
+                let given = rule.body.atoms.iter().filter(is_given);
+                let named = given.fold(rule.body.known, |slots, atom| slots | atom.slots());
+                let mut reads = rule.body.reads().map(|(_, atom)| atom);
+                reads.any(|atom| atom.is_message && !atom.names_its_peer(atom.given(named)))
+            };
             let is_untold = |table: &Table| {
                 table.types.iter().enumerate().any(|(column, ty)| {
                     matches!(ty, Type::Node | Type::Path)
                         && !rules.iter().any(|(rule, _)| always_tells(rule, table, column))
                 })
             };
-            rules.iter().any(|(rule, _)| takes_from_anyone(program, rule))
+            rules.iter().any(|(rule, _)| takes_from_anyone(rule))
                 && self.given().iter().filter_map(|it| program.table(it.table())).any(is_untold)
         })
     }
@@ -184,15 +186,6 @@ fn reads<'a>(
             atom.pattern(program.table_at(atom.space), atom.given(bound) & atom.key_mask(), env)
         })
     })
-}
-
-fn takes_from_anyone(program: &Program, rule: &Rule) -> bool {
-    let is_given =
-        |atom: &&Atom| matches!(program.table_at(atom.space).kind, Kind::Input | Kind::Choice);
-    let given = rule.body.atoms.iter().filter(is_given);
-    let named = given.fold(rule.body.known, |slots, atom| slots | atom.slots());
-    let mut reads = rule.body.reads().map(|(_, atom)| atom);
-    reads.any(|atom| atom.is_message && !atom.names_its_peer(atom.given(named)))
 }
 
 /// Whether a rule makes of every tuple of a table a message to the node in one of its columns.

@@ -9,7 +9,6 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event, Kind, Pattern, Program, Tuple};
 use itertools::Itertools;
 
-use super::idle::At;
 use super::past::{Keys, Past, Unfit};
 use super::search::Place;
 use super::trials::End;
@@ -19,10 +18,7 @@ use crate::verdict::graph::{Graph, Id, Trust};
 /// At how many moments the values that came and went are tried.
 const MAX_MOMENTS: usize = 8;
 
-/// After up to how many later changes a key is tried, to tell that the input never moved it.
-const MAX_LATER: usize = 64;
-
-pub(super) const BESIDE_A_GAP: &str =
+const BESIDE_A_GAP: &str =
     "a log that could not be read may show that it does not depend on the change";
 
 /// A record, and while its value stood.
@@ -39,7 +35,6 @@ struct Found {
     passing: Vec<Passing>,
     /// The removals among those keys that would have come anyway.
     inevitable: Vec<Place>,
-    unmoved: Vec<At>,
 }
 
 /// Follows the difference that one input makes. Only the keys that it reaches are read, and
@@ -78,16 +73,6 @@ impl Graph<'_> {
         if self.wanted.is_empty() {
             self.add_removals();
         }
-        if self.wanted.is_empty() {
-            self.find_idle();
-        }
-    }
-
-    /// The time of the root, if it is an input or a choice that trials can undo.
-    pub(super) fn tried_since(&self) -> Option<Time> {
-        let record = &self.step_at(self.root?)?.record;
-        let is_given = matches!(record.entry.event()?.cause, Cause::Input | Cause::Choice { .. });
-        (is_given && record.time > self.question.scope.cutoff()).then_some(record.time)
     }
 
     /// Adds those that have waited, unless they would have come anyway.
@@ -107,8 +92,13 @@ impl Graph<'_> {
     /// The changes of the quiet time around the root whose keys would have other values without it,
     /// at the end of that time or while they stood.
     fn add_dependents_in_turn(&mut self) -> Option<()> {
-        let until = self.tried_since()?.plus_ms(QUIET_MS).min(self.question.scope.to);
-        let mut passing = self.add_dependents_at(until, self.doubtful_keys())?;
+        let (root, scope) = (self.root?, self.question.scope);
+        let record = &self.step_at(root)?.record;
+        let is_given = matches!(record.entry.event()?.cause, Cause::Input | Cause::Choice { .. });
+        if !is_given || record.time <= scope.cutoff() {
+            return None;
+        }
+        let mut passing = self.add_dependents_at(record.time.plus_ms(QUIET_MS).min(scope.to))?;
         passing.sort_by_key(|(_, stood)| *stood.end());
         let mut moments = Vec::new();
         for ((node, position), stood) in passing {
@@ -122,13 +112,13 @@ impl Graph<'_> {
                 break;
             }
             moments.push(*stood.end());
-            self.add_dependents_at(*stood.end(), Default::default())?;
+            self.add_dependents_at(*stood.end())?;
         }
         Some(())
     }
 
     /// Those whose keys would have other values at `until`. Gives the values that had come and gone.
-    fn add_dependents_at(&mut self, until: Time, doubtful: [Vec<At>; 2]) -> Option<Vec<Passing>> {
+    fn add_dependents_at(&mut self, until: Time) -> Option<Vec<Passing>> {
         let root = self.root?;
         let input = (self.vertices[root].id.node(), &self.step_at(root)?.record);
         let program = self.program_at(input.0, input.1.time, Some(root))?;
@@ -140,15 +130,12 @@ impl Graph<'_> {
         let (effects, names) = (effects.unique().collect(), &**self.cluster.latest_program());
         let tables = names.tables().iter().filter_map(|it| names.pattern(it.id, &[]).ok());
         let mut past = Past::new(self, root, program, tables.collect(), Period { since, until });
-        let mut spread = Spread { graph: self, past: &mut past, names, input, has_grown: false };
-        let found = spread
-            .run(effects)
-            .map(|found| Found { unmoved: spread.unmoved(doubtful).unwrap_or_default(), ..found });
+        let found =
+            Spread { graph: self, past: &mut past, names, input, has_grown: false }.run(effects);
         let found = past.finish(self, found);
-        let Found { dependents, passing, inevitable, unmoved } =
+        let Found { dependents, passing, inevitable } =
             found.map_err(|_| self.could_not_rerun()).ok()??;
         self.trails.inevitable.extend(inevitable);
-        self.trails.unmoved.extend(unmoved);
         self.add_removals();
         // An unread sender's messages stayed as they came, which can make up a difference.
         let is_settled = !self.gaps.iter().any(|gap| gap.retry());
@@ -246,42 +233,10 @@ impl Spread<'_, '_> {
         let Some(own) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
             return Ok(Default::default());
         };
-        let changed = trials.differences(&trials.none(), &trials.set_of([own]));
+        let changed = trials.differences(&trials.set_of([own]));
         self.graph.spend(input.0, trials.spent() as usize);
         let changed = changed?.into_iter().map(|(node, key)| ((node, key.key().to_vec()), key));
         Ok((changed.collect(), trials.changes()[own].is_undoing))
-    }
-
-    /// Those of some keys that are the same without the input, both when it came and after each later
-    /// change. The `others` are of use only beside one of the `doubtful`.
-    fn unmoved(&mut self, [mut doubtful, mut others]: [Vec<At>; 2]) -> Option<Vec<At>> {
-        doubtful.retain(|(node, key)| {
-            self.names.pattern_of_key(key.key()).is_some_and(|it| self.past.has_read(&(*node, it)))
-        });
-        if doubtful.is_empty() || !self.graph.wanted.is_empty() {
-            return None;
-        }
-        let (node, input) = self.input;
-        let mut trials = self.past.trials(self.graph, End::Last, usize::MAX).ok()?;
-        let own =
-            trials.changes().iter().position(|it| it.place() == Some((node, input.position)))?;
-        let end = Some(trials.changes().len()).filter(|end| end - own <= MAX_LATER)?;
-        // Messages from elsewhere come last among the changes, and may have come at any time.
-        let records = trials.changes().partition_point(|it| it.place().is_some());
-        let later = (own + 1..=records).rev().cartesian_product([records, end]).dedup();
-        for later in later.map(|(first, end)| first..end) {
-            let [with, without] =
-                [None, Some(own)].map(|it| trials.set_of(later.clone().chain(it)));
-            let moved = trials.differences(&with, &without);
-            self.graph.spend(node, trials.spent() as usize);
-            let moved = HashSet::from_iter(moved.ok()?);
-            doubtful.retain(|it| !moved.contains(it));
-            others.retain(|it| !moved.contains(it));
-            if doubtful.is_empty() {
-                return None;
-            }
-        }
-        Some([doubtful, others].concat())
     }
 
     /// Whether the last trial had these keys. If not, the next has them, and with an exact one what

@@ -3,13 +3,13 @@
 //! Inputs and choices are a node's own word, so a liar gains nothing here that it could not gain by
 //! really giving them. Where a change anywhere can matter, they come from the whole fleet's notes.
 //! Otherwise they come from the logs of the nodes upstream. `settled` runs the notes, `links` says
-//! who could be heard, `fit` makes a model agree with what the logs have, and `hidden` says what
+//! who could be heard, `fit` makes a model agree with what the logs have, and `unsealed` says what
 //! the notes may lack.
 
 mod fit;
-mod hidden;
 mod links;
 mod settled;
+mod unsealed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,9 +21,9 @@ use inquest_rules::{KeySet, Pattern, Program, Slice, TableId};
 use itertools::Itertools;
 
 use self::fit::Pinned;
-pub(super) use self::hidden::Hidden;
 use self::links::Link;
 pub(super) use self::links::Upholder;
+pub(super) use self::unsealed::Unsealed;
 use super::trial::MAX_CHANGES;
 use crate::notes::{FleetNotes, NotesQuery, Unknown};
 use crate::queries::{Course, Finding, Loss, Period, TrailFinding, Upgrades};
@@ -63,8 +63,6 @@ pub(super) struct Past<'w> {
     notes: Vec<Arc<FleetNotes>>,
     /// The nodes whose notes end early, or are missing.
     unknown: BTreeMap<NodeId, Unknown>,
-    /// Those of them that could not alter the trials.
-    cleared: BTreeSet<NodeId>,
     /// From the logs: inputs and choices, unless it has notes.
     given: BTreeMap<Keys, &'w Courses>,
     /// Beliefs, in courses that have the start of the period and its end.
@@ -108,7 +106,6 @@ impl<'w> Past<'w> {
             upgrades,
             notes,
             unknown,
-            cleared: BTreeSet::new(),
             given,
             heard,
             read,
@@ -142,7 +139,7 @@ impl<'w> Past<'w> {
         let notes: Option<Vec<_>> = notes.collect_vec().into_iter().collect();
         self.notes = notes.filter(|_| graph.wanted.is_empty()).ok_or(Unfit::Unread)?;
         self.unknown = self.notes.iter().flat_map(|it| it.unknown.iter().copied()).collect();
-        self.hear_hidden(graph);
+        self.hear_unsealed(graph);
         Ok(self.has_notes())
     }
 
@@ -298,7 +295,6 @@ impl<'w> Past<'w> {
         self.logs.keys().for_each(|&node| graph.note_losses_in(node, scope));
         // An unsealed node is a gap only where it matters, since there is always one in a large fleet.
         self.unknown.retain(|_, it| !matches!(it, Unknown::Unsealed { .. }));
-        self.unknown.retain(|node, _| !self.cleared.contains(node));
         match found {
             Err(Unfit::Unlike) if self.logs.values().all(Option::is_none) => {
                 return Err(Unfit::Unlike);

@@ -394,10 +394,10 @@ impl<'w> Trials<'w> {
         self.with_edits(undone, &[], read)
     }
 
-    /// The keys that have other values with one set of changes undone than with another.
-    pub fn differences(&mut self, one: &Set, other: &Set) -> Result<Vec<(NodeId, Tuple)>, Unfit> {
+    /// The keys that would have other values without some changes.
+    pub fn differences(&mut self, undone: &Set) -> Result<Vec<(NodeId, Tuple)>, Unfit> {
         // Both trials must set out from the same state.
-        let [actual, other] = [one, other].map(|undone| {
+        let [actual, other] = [&self.none(), undone].map(|undone| {
             self.bases.truncate(1);
             self.without(undone, |model, checkpoint| model.changes_since(checkpoint))
         });

@@ -217,8 +217,8 @@ impl<'w> Undoing<'w> {
             if needs_logs && past.has_notes() && past.check(graph, &asked, &trial.upholders)? {
                 continue;
             }
-            if matches!(tried, Ok(Some(_))) {
-                self.doubt_hidden(graph, past, &mut trial)?;
+            if matches!(tried, Ok(Some(_))) && self.change.before != self.change.after {
+                self.doubt_unsealed(graph, past, &mut trial)?;
             }
             match tried {
                 Err(Unfit::Unlike) if start == End::Last && !past.is_layered(&asked.1) => {
@@ -229,24 +229,19 @@ impl<'w> Undoing<'w> {
         }
     }
 
-    /// Makes a gap of each hidden node that could alter the trials through a peer that hears it.
-    fn doubt_hidden(
+    /// Makes a gap of each unsealed node that could alter the trials through a peer that hears it.
+    fn doubt_unsealed(
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
         trial: &mut Trial<'w>,
     ) -> Result<(), Unfit> {
-        // Trials add no cause to a burst that ended as it began.
-        let is_net = self.change.before != self.change.after;
-        for hidden in past.hidden(graph).into_iter().filter(|it| is_net || it.is_unread) {
+        for unsealed in past.unsealed(graph) {
             // What there is no work left to rule out stays possible.
-            let beliefs = trial.open_to(&hidden).unwrap_or_else(|_| hidden.beliefs.clone());
-            if beliefs.is_empty() {
-                past.clear(hidden.node);
-            }
-            for (receiver, keys) in beliefs.into_iter().filter(|_| !hidden.is_unread) {
-                if past.hears(graph, receiver, hidden.node)? {
-                    past.read_upstream(graph, (hidden.node, keys.mirrored(receiver)))?;
+            let beliefs = trial.open_to(&unsealed).unwrap_or_else(|_| unsealed.beliefs.clone());
+            for (receiver, keys) in beliefs {
+                if past.hears(graph, receiver, unsealed.node)? {
+                    past.read_upstream(graph, (unsealed.node, keys.mirrored(receiver)))?;
                 }
             }
         }
