@@ -70,11 +70,6 @@ impl KnownLie {
         &self.fault
     }
 
-    /// Whether it shows that its node's notes are not what the log gives.
-    pub fn is_misnoting(&self) -> bool {
-        self.fault.offence == "misnoted"
-    }
-
     /// The key of the accused that it is signed with. For kept heads, that of the witness.
     pub fn key(&self) -> PublicKey {
         self.key

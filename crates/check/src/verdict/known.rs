@@ -24,7 +24,6 @@ impl<'w> Graph<'w> {
         let shown = self.known_liars(&self.owners());
         let is_used = |lie: &&Arc<KnownLie>| {
             lie.fault().kind != FaultKind::Lied
-                || (lie.is_misnoting() && self.verifier.uses_notes())
                 || self.disproved_by(lie).is_some()
                 || shown.iter().any(|it| Arc::ptr_eq(it, lie))
         };

@@ -1,8 +1,8 @@
 //! What every node has noted. Notes make no vertex, and a node whose notes are unknown is no gap
 //! until a caller says that it matters.
 //!
-//! False notes can hide a cause at another node. So the log is read in place of notes that are proven
-//! false, and beside notes that leave out a link which its other end has.
+//! False notes can hide a cause at another node. So the log is read beside notes that leave out a
+//! link which its other end has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,17 +30,6 @@ pub(crate) struct NotesRead {
     found: Mutex<HashMap<NotesQuery, Arc<FleetNotes>>>,
 }
 
-impl NotesRead {
-    pub fn is_used(&self) -> bool {
-        !self.chains.lock().is_empty()
-    }
-
-    /// Call it once more notes are proven false.
-    pub fn forget_found(&mut self) {
-        self.found.get_mut().clear();
-    }
-}
-
 /// The nodes whose pages nobody has served, in order.
 type Unserved = Vec<(NodeId, Unread)>;
 
@@ -55,7 +44,7 @@ impl<'w> Graph<'w> {
         let (chains, unserved) = self.chains(span)?;
         let (memo, rosters) = (self.cluster.memo(), self.cluster.rosters().fingerprint());
         let doubts = BTreeMap::from_iter(&self.verifier.doubts);
-        let basis = (self.seal.seal().header.table, rosters, doubts, self.misnoters(&chains));
+        let basis = (self.seal.seal().header.table, rosters, doubts);
         let key = Hash::of_value("notes", &(basis, span, query));
         let fleet = match memo.get(key).filter(|_| unserved.is_empty()) {
             Some(known) => known,
@@ -88,8 +77,6 @@ impl<'w> Graph<'w> {
                 && chain.covering([query.from, query.to]).is_none()
         };
         in_logs.extend(chains.nodes.iter().filter(is_in_log).map(|(node, _)| node));
-        let misnoters = self.misnoters(chains);
-        in_logs.extend(&misnoters);
         in_logs.sort_unstable();
         let period = Scope { from: query.from, to: query.to, lookback_ms: 0 };
         let mut fleet = chains.flat().pick(query, &in_logs);
@@ -101,9 +88,8 @@ impl<'w> Graph<'w> {
                     at.map(|at| Unknown::Unread(unserved[at].1))
                 }
                 _ if in_logs.binary_search(&node).is_ok() => {
-                    let is_false = misnoters.binary_search(&node).is_ok();
-                    let read = if is_false { LogQuery::Notes } else { LogQuery::NotesAsWritten };
-                    let found = self.notes_in_log(node, read(Box::new(query.until(end))));
+                    let read = LogQuery::NotesAsWritten(Box::new(query.until(end)));
+                    let found = self.notes_in_log(node, read);
                     found.and_then(|found| found.map(|notes| add(notes, &mut fleet)).err())
                 }
                 _ => None,
@@ -122,7 +108,7 @@ impl<'w> Graph<'w> {
             false if self.wanted.len() > wanted => Vec::new(),
             false => unreturned(&fleet, query, program, chains.nodes.len()),
         };
-        suspects.retain(|&node| reaches(chains, node) && !misnoters.contains(&node));
+        suspects.retain(|&node| reaches(chains, node));
         let has_read_logs =
             self.compare_with_records(suspects, query, &mut fleet) || !in_logs.is_empty();
         self.read = read;
@@ -168,12 +154,6 @@ impl<'w> Graph<'w> {
             Ok(_) => Err(Unknown::Lost),
             Err(error) => Err(Unknown::Unread(error)),
         })
-    }
-
-    /// In order: the nodes whose notes are proven false, unless their logs end before a span.
-    pub(super) fn misnoters(&self, chains: &Chains) -> Vec<NodeId> {
-        let liars = self.known.iter().filter(|lie| lie.is_misnoting()).map(|lie| lie.fault().node);
-        liars.dedup().filter(|&node| reaches(chains, node)).collect()
     }
 
     /// Every node's pages for one instant.

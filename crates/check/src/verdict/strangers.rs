@@ -51,10 +51,7 @@ impl Graph<'_> {
         let silent_by = window.from.minus_ms(self.cluster.longest_hold_ms(u32::MAX));
         let chains = self.chains(Span::under(self.seal, [window.from, window.to], silent_by));
         let chains = chains.map(|(chains, _)| chains);
-        let unnoted = chains.iter().flat_map(|chains| {
-            chains.unnoted([window.from, window.to]).into_iter().merge(self.misnoters(chains))
-        });
-        let unnoted = unnoted.dedup().collect_vec().into_iter();
+        let unnoted = chains.iter().flat_map(|chains| chains.unnoted([window.from, window.to]));
         let nodes = unnoted.filter(|&node| self.is_unquiet(node, question, window.from)).collect();
         // They are counted once, at the end.
         self.read = read;
