@@ -67,3 +67,9 @@ The model and the trials' own code are 2% of that profile, and the rest was not 
 - The comparison of the old value and the search for leads still go hop by hop. A `why` beside a liar takes up to 21 round trips on 150 nodes.
 - `leads/owed.rs` and `queries/trail/what_if.rs` still evaluate rules on their own.
 - An unsealed node that both gave and dropped a filter, or a link, after its log ended leaves no sign in its peers' logs.
+
+## Taken back
+
+[One change](effects-that-end-the-same.patch) left out of `effects` what ends the same without the input, and made a node with unreadable notes a gap only where a trial showed that it could matter.
+An old simulator seed then lost a true effect. A review found a cause for that: outside messages were undone as one group. It also found two ways in which the second part dropped a needed gap,
+since it tried a hidden node only with other nodes' values. A bystander and a needless gap are the lesser faults, so both stay known issues.
