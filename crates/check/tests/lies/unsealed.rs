@@ -56,7 +56,12 @@ fn a_link_that_came_up_unseen_is_a_gap() {
 #[test]
 fn a_filter_that_came_before_the_route_is_a_gap() {
     assert_gap_hides_a_cause(
-        |stage| _ = [(0, "link(r-2, 20)"), (2, "link(r-0, 20)")].map(|it| stage.put(it.0, it.1)),
+        |stage| {
+            for (one, other, cost) in [(0, 2, 90), (1, 3, 30)] {
+                stage.put(one, &format!("link(r-{other}, {cost})"));
+                stage.put(other, &format!("link(r-{one}, {cost})"));
+            }
+        },
         |stage| {
             stage.put(2, DENY);
             stage.put(3, ORIGIN);
