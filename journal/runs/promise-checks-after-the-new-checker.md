@@ -1,11 +1,25 @@
 # Checks of the promises after the new checker
 
-Real processes on one machine, with release builds of 55c7f089 and, where named, fedafabc. Later commits were not checked. The runs had 16 of the
-32 cores, at a load average of 60 to 180. "The old checker" is a build of 0.4.0 from before cells, trials on inputs and notes.
+Real processes on one machine, with release builds of 55c7f089 and, where named, fedafabc or f99d2930. Later commits were not checked. The runs had 8 to 32
+cores, which were shared, at a load average of up to 220. "The old checker" is a build of 0.4.0 from before cells, trials on inputs and notes.
 
 No run lost a confirmed write or called a correct node a liar. No check found a false root cause, or a verified record that was faulty.
+But one answer verified a message that carried a liar's false cost, and exited 0.
 
-## Breaks
+## Breaks at f99d2930
+
+The independent check, with seed 914100772 on eight cores: 23 faults, 85,534 confirmed writes and 9,068 answers. It broke P15, P19, P24 and P25,
+and held the other 23 promises that it checks. There was time for 85 of the 140 cases, which all held. `crash_question_never_ends` was among them,
+and `crash_long_question_blames_node` was not. tools/history and `cause_oracle` were not run.
+
+| what | promise | how often | cause |
+|---|---|---|---|
+| A complete `why` verifies a message in flight to an overdue node, whose cost a liar had made false. It shows no send for it, names nobody and exits 0. The message is listed among the causes of a send made 6 s before it. It is no root cause. | P15 | 1 of 2,329 | **The product.** It has the shape of the `verified_is_connected` break below. |
+| Two complete answers to one `why` have the same digest and root causes, but 58 and 22 vertices, or 69 and 21. The extra ones lie behind a liar's false step, and none is verified. | P19 | 2 of 4,832 | **The product**, not traced. The larger answers were given while the fleet came back from a power cut. |
+| `effects` verifies a vertex whose cause it does not show, as below | P24 | 8 of 9,068 | **The product** |
+| A partial `effects` verifies vertices that the complete one leaves out, as below | P25 | 9 of 719 | **The product** |
+
+## Breaks at 55c7f089
 
 | what | promise | how often | cause |
 |---|---|---|---|
@@ -17,7 +31,7 @@ No run lost a confirmed write or called a correct node a liar. No check found a 
 | A `why` ran out of time after a partition had healed | P26 | 1 of 3,266 | Probably starved cores; not traced |
 | `check` exits 3 after five notaries were retired | P12 | 2 of 2,534 | A limit that the manual states |
 
-| result | promises |
+| result at 55c7f089 | promises |
 |---|---|
 | broken | P12, P24, P25, P26, P33 |
 | held | P1 to P6, P9, P11, P13 to P17, P19 to P23, P27 to P29, P32 |
