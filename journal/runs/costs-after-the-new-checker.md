@@ -47,10 +47,23 @@ inquest lab bench wide --nodes 64 --rate 200 --liars 5 --repeats 2 --seed 7101  
 
 Every answer had about 49,700 vertices and was verified. None of 0.4.0 was partial or limited.
 
-## Recording
+## Recording, at `60fec71c`
 
 ```sh
-inquest lab bench record --nodes 8 --rate 20000 --seconds 20 --seed 7101   # and 7102, 7103
+inquest lab bench record --nodes 8 --rate 20000 --seconds 20 --seed 7103   # and 7102
 ```
 
-A first attempt gave no figures: its limit of 65 s was too short, and cut off all three runs of both builds.
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| CPU µs an event | 7.31, 8.39 | **9.92, 9.61** |
+| Disk bytes an event, one copy | 12.2, 14.0 | 13.9, 14.1 |
+| Disk bytes an event, all files | 48.1, 56.8 | 57.1, 59.5 |
+| MB sent by a node a second | 0.88, 1.00 | 1.16, 1.27 |
+| Mean memory of a node, MB | 130, 118 | 142, 128 |
+| Confirmed write, p50 ms | 564, 620 | 30, 28 |
+| Confirmed write, p99 ms | 966, 1,028 | 171, 70 |
+| Horizon, p99 s | 1.94, 2.00 | 1.22, 1.24 |
+| Events a node a second | 19,585, 19,114 | 19,479, 19,767 |
+
+Writes are confirmed about twenty times sooner, on a disk whose syncs cost nothing. An event takes 36% and 15% more CPU, and a node sends about 30% more.
+No confirmed event was lost. There are only two seeds. An earlier attempt, at `665ef67c`, gave no figures: its limit of 65 s cut off all three runs of both builds.
