@@ -12,7 +12,6 @@ use inquest_log::notes::NoteShelf;
 use inquest_log::{PageRef, Unread};
 use inquest_roster::{Hash, NodeId, Position, Time};
 use inquest_rules::Tuple;
-use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::gaps::GapReason;
