@@ -9,6 +9,7 @@ use inquest_node::monitor::{Histogram, Monitored, Page};
 use inquest_query::{Asker, Inquiry, Size, Stage, in_lane};
 use inquest_roster::{NodeId, Time, encode};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 
 use crate::admission::{Admission, Place};
@@ -191,6 +192,8 @@ impl Monitored for Gateway {
         page.add("gateway_liar_answers_total", "Answers that name a liar", counts.naming_liars);
         page.add("gateway_turned_away_total", "Requests refused as busy", counts.turned_away);
         page.add("gateway_abandoned_total", "Questions whose client left", counts.abandoned);
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        page.add("gateway_cpu_seconds_total", "User and system time", cpu.as_secs_f64());
         let dropped = self.dropped_lines.get().map_or(0, |count| count());
         page.add(
             "gateway_dropped_log_lines_total",

@@ -123,6 +123,13 @@ impl Remote {
         self.call(Method::GET, "/ready", Vec::new()).await.is_ok()
     }
 
+    /// The value of one of the gateway's metrics.
+    pub async fn metric(&self, name: &str) -> Option<f64> {
+        let page = self.call(Method::GET, "/metrics", Vec::new()).await.ok()?;
+        let mut samples = str::from_utf8(&page).ok()?.lines().filter_map(|it| it.split_once(' '));
+        samples.find(|(other, _)| *other == name)?.1.parse().ok()
+    }
+
     /// The gateway's word for [`Asker::present`](inquest_query::Asker::present). It can only make a
     /// question later. A gateway that has no such route leaves the asker's clock to decide.
     pub async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {

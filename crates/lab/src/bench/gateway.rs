@@ -11,7 +11,6 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
-use super::meter::{PROCESS_CPU, cpu_in};
 use crate::cluster::Lab;
 
 const START_WAIT: Duration = Duration::from_secs(60);
@@ -59,16 +58,20 @@ impl Gateway {
             .with_context(|| format!("no gateway at {url} has a fresh seal"))?;
         sleep(WARM_UP).await;
         let gateway = Self { remote, process: own.map(Arc::new), cpu_at_start: Duration::ZERO };
-        Ok(Self { cpu_at_start: gateway.used().unwrap_or_default().0, ..gateway })
+        Ok(Self { cpu_at_start: gateway.cpu().await.unwrap_or_default(), ..gateway })
     }
 
-    /// The CPU time since it was ready, and its peak of memory in bytes. Only Linux tells.
-    pub fn used(&self) -> Option<(Duration, u64)> {
+    /// The CPU time since it was ready.
+    pub async fn cpu(&self) -> Option<Duration> {
+        let seconds = self.remote.metric("inquest_gateway_cpu_seconds_total").await?;
+        Some(Duration::try_from_secs_f64(seconds).ok()?.saturating_sub(self.cpu_at_start))
+    }
+
+    /// Only Linux tells, and only of a gateway that was started here.
+    pub fn peak_memory_bytes(&self) -> Option<u64> {
         let pid = self.process.as_ref()?.id()?;
-        let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
-        let (stat, status) = (read("stat")?, read("status")?);
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        let peak_kb: u64 = peak.split_whitespace().next()?.parse().ok()?;
-        Some((cpu_in(&stat, PROCESS_CPU)?.saturating_sub(self.cpu_at_start), peak_kb * 1_024))
+        Some(peak.split_whitespace().next()?.parse::<u64>().ok()? * 1_024)
     }
 }

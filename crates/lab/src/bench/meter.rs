@@ -18,7 +18,6 @@ const SAMPLE: Duration = Duration::from_millis(100);
 const SEAL_WAIT: Duration = Duration::from_secs(1);
 /// The unit of the times in `/proc`, and where they stand after a process's name.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
-pub const PROCESS_CPU: usize = 11;
 const CHILDREN_CPU: usize = 13;
 
 pub struct Meter {
@@ -148,7 +147,7 @@ fn own_cpu() -> Duration {
 }
 
 /// The sum of a user time and the system time after it, in a `stat` file of `/proc`.
-pub fn cpu_in(stat: &str, field: usize) -> Option<Duration> {
+fn cpu_in(stat: &str, field: usize) -> Option<Duration> {
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(field).take(2);
     Some(CLOCK_TICK * times.filter_map(|ticks| ticks.parse::<u32>().ok()).sum())
 }

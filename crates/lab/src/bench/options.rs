@@ -71,7 +71,7 @@ pub struct Options {
     /// incident, cost: ask about the incidents in this file. If it does not exist, incident plants some and saves them there
     #[arg(long, value_name = "FILE", required_if_eq("workload", "cost"))]
     pub incidents: Option<PathBuf>,
-    /// cost: ask only the questions whose kind has this in its name, such as why_not or link_cut
+    /// incident, cost: ask only the questions whose kind has this in its name, such as why_not or link_cut
     #[arg(long, value_name = "TEXT")]
     pub kind: Option<String>,
     /// cost: write each answer to this folder, as N.json

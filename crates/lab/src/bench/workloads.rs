@@ -32,7 +32,7 @@ impl Bench {
         let cpu_us = meter.finish(cases.len(), &mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
 
-        way.put_costs(cases.len(), &mut self.figures);
+        way.put_costs(cases.len(), &mut self.figures).await;
         self.learn_forgeries(&answers).await;
         let score = Score::of(self, &cases, &answers);
         score.put_zeros(&mut self.figures);

@@ -52,8 +52,7 @@ impl Bench {
         let planted =
             Planted::read(self.options.incidents.as_deref().context("give --incidents")?)?;
         self.truth.goes_down(&planted.dead, planted.died);
-        let mut cases = self.draw_questions(&planted.incidents)?;
-        cases.retain(|case| self.options.kind.iter().all(|wanted| kind(case).contains(wanted)));
+        let cases = self.draw_questions(&planted.incidents)?;
         let cache = (!self.options.cold).then(Arc::default);
         let stopped = Stopped::open(&self.lab, decode(&planted.seal)?, cache)?;
 
