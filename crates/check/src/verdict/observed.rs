@@ -18,8 +18,8 @@ use itertools::Itertools;
 
 use self::reading::Sighting;
 use super::gaps::GapReason;
-use super::graph::{Body, Graph, Id, Trust};
-use super::{CHANGES_BESIDE, CHANGES_IN_HISTORY};
+use super::graph::{Body, Graph, Id};
+use super::start::{CHANGES_BESIDE, CHANGES_IN_HISTORY};
 use crate::answer::{Basis, Outcome};
 use crate::queries::{Finding, Observation, ObservedQuery, QUIET_MS};
 use crate::{ChangeKind, LogQuery, Scope, Subject};
@@ -231,7 +231,7 @@ impl<'w> Inquiry<'_, 'w> {
         let at = self.graph.add(Id::Record(node, it.position), Body::Observed(it), under);
         let vertex = &mut self.graph.vertices[at];
         vertex.before = vertex.before.or(it.before.as_ref());
-        vertex.trust.lower_to(Trust::Verified);
+        self.graph.take_as_read(at);
         if let Some(under) = under.filter(|&under| !self.graph.vertices[under].next.contains(&at)) {
             self.graph.vertices[under].next.push(at);
         }

@@ -175,7 +175,7 @@ impl<'w> Graph<'w> {
         if !is_unreached && matches!(trust, Trust::Faulty(_)) && self.has_lied(peer) {
             self.disproved.push((peer, sent_at, trust.clone()));
         }
-        self.vertices[send].trust = trust;
+        self.vertices[send].trust.replace_doubt(trust);
         Some(send)
     }
 

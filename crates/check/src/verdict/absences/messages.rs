@@ -202,7 +202,7 @@ impl<'w> Graph<'w> {
             // It had arrived, and was ended by a later message that the sender's log lacks.
             Some(&WhyNotFinding::Fate(Fate::OnItsWay(Some(last)))) if last > send.position => {
                 // A receiver that backdates that message makes the sender look so, too.
-                let is_false = matches!(self.vertices[at].trust, Trust::Faulty(_));
+                let is_false = matches!(*self.vertices[at].trust, Trust::Faulty(_));
                 if !is_false && self.gaps.iter().all(|gap| gap.node != sender) {
                     self.gap(sender, Some(at), GapReason::LostMessage);
                 }

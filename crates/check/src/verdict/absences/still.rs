@@ -55,8 +55,7 @@ impl<'w> Graph<'w> {
         let scope = self.question.scope;
         let from = if self.root == Some(at) { scope.from } else { scope.to };
         let in_force = self.why_not.in_force.filter(|_| self.root == Some(at));
-        let trust = self.verify_span(node, in_force.unwrap_or(pattern), from, scope.to, Some(at));
-        self.vertices[at].trust.lower_to(trust);
+        self.check_since(at, in_force.unwrap_or(pattern), from);
         if let Some(prefix) = in_force {
             return self.held_up_by(at, node, prefix);
         }

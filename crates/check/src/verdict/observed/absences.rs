@@ -73,7 +73,7 @@ impl<'w> Inquiry<'_, 'w> {
         let root = self.graph.add(Id::Still(node, Box::new(pattern.clone())), Body::Absence, None);
         let held = self.held(node, pattern, Some(root));
         self.graph.root = Some(root);
-        self.graph.vertices[root].trust = self.trust_of_absence(root);
+        self.check_absence(root);
         self.found.outcome = Some(match held.is_empty() {
             _ if !self.graph.gaps.is_empty() => Outcome::Unknown,
             true => Outcome::NeverHeld,
@@ -118,7 +118,7 @@ impl<'w> Inquiry<'_, 'w> {
         let other =
             standing.iter().find(|it| it.end.is_none() && keys.is_exact()).map(|it| it.start);
         let removals = self.removals(at, node, pattern);
-        self.graph.vertices[at].trust = self.trust_of_absence(at);
+        self.check_absence(at);
 
         let mut obstacles = Vec::new();
         let (mut is_lacking, mut has_grounds) = (false, false);
@@ -218,21 +218,22 @@ impl<'w> Inquiry<'_, 'w> {
         let at = self.graph.add(id, Body::Absence, under);
         // Absences lean on one another in circles, so each keeps only the edge that found it.
         if at == count {
-            self.graph.vertices[at].trust =
-                if pattern.address() { Trust::Verified } else { Trust::Unchecked };
+            if pattern.address() {
+                self.graph.take_as_read(at);
+            }
             under.into_iter().for_each(|under| self.graph.vertices[under].next.push(at));
         }
         at
     }
 
-    fn trust_of_absence(&self, at: usize) -> Trust {
+    fn check_absence(&mut self, at: usize) {
         let node = self.graph.vertices[at].id.node();
         let bears = |gap: &crate::verdict::gaps::Gap| {
             gap.node == node && gap.under.is_none_or(|it| it == at)
         };
-        match self.graph.gaps.iter().any(bears) {
-            true => Trust::listed("its feed may have missed it"),
-            false => Trust::Verified,
+        if self.graph.gaps.iter().any(bears) {
+            self.graph.vertices[at].trust.lower_to(Trust::listed("its feed may have missed it"));
         }
+        self.graph.take_as_read(at);
     }
 }

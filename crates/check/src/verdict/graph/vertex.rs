@@ -1,0 +1,76 @@
+//! One event or absence of an explanation.
+
+use inquest_log::Message;
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Derivation, Pattern, Tuple};
+use smallvec::SmallVec;
+
+use crate::queries::{Observation, Step};
+use crate::verdict::check::Mark;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(in crate::verdict) enum Id {
+    Record(NodeId, Position),
+    /// A send that the node signed for a receiver, but that is not in its log.
+    Unlogged(NodeId, Position, NodeId),
+    /// A send that had not been received by the end of the window.
+    InFlight(NodeId, Position),
+    Absent(NodeId, Box<Pattern>),
+    /// The absence of a tuple's removal.
+    Still(NodeId, Box<Pattern>),
+}
+
+pub(in crate::verdict) enum Body<'w> {
+    Step(&'w Step),
+    /// In the receiver's form.
+    Message {
+        message: Message,
+        receiver: NodeId,
+        time: Time,
+    },
+    Absence,
+    Observed(&'w Observation),
+}
+
+/// Most vertices have one or two.
+pub(in crate::verdict) type Edges = SmallVec<[usize; 2]>;
+
+pub(in crate::verdict) struct Vertex<'w> {
+    pub id: Id,
+    pub body: Body<'w>,
+    /// Where its block starts, if it is a step that a cell can check.
+    pub block: Option<Position>,
+    pub before: Option<&'w Tuple>,
+    pub runner_up: Option<&'w (Derivation, String)>,
+    /// The time of the record that led to it, or else the start of the window.
+    pub cited_at: Time,
+    /// Edges away from the question: to causes or, in `effects`, to effects.
+    pub next: Edges,
+    pub trigger: Option<usize>,
+    /// The number of edges from the question.
+    pub depth: usize,
+    pub trust: Mark,
+    pub note: Option<String>,
+    pub live: Option<bool>,
+}
+
+impl Id {
+    pub fn node(&self) -> NodeId {
+        match *self {
+            Self::Record(node, _)
+            | Self::Unlogged(node, ..)
+            | Self::InFlight(node, _)
+            | Self::Absent(node, _)
+            | Self::Still(node, _) => node,
+        }
+    }
+}
+
+impl Vertex<'_> {
+    pub fn add_note(&mut self, note: String) {
+        self.note = Some(match self.note.take() {
+            Some(earlier) => format!("{earlier}; {note}"),
+            None => note,
+        });
+    }
+}
