@@ -18,6 +18,7 @@ use crate::{Limits, Problem};
 
 /// Well within the time for which an asker reuses a seal, so that no question has to fetch one.
 const SEAL_EVERY: Duration = Duration::from_millis(250);
+const NOTES_EVERY: Duration = Duration::from_secs(5);
 /// The promised bound on the horizon's lag.
 const MAX_LAG_MS: u64 = 10_000;
 /// To write a vertex, a tuple or a log of an answer is about as much work as so many findings.
@@ -52,7 +53,20 @@ impl Gateway {
         Self { asker, operator, dropped_lines, admission: Admission::new(limits), walks, counts }
     }
 
-    pub async fn keep_seal_fresh(self: Arc<Self>) {
+    pub async fn keep_fresh(self: Arc<Self>) {
+        tokio::join!(self.follow_seals(), self.follow_notes());
+    }
+
+    async fn follow_notes(&self) {
+        loop {
+            if let Ok(seal) = self.asker.seal().await {
+                self.asker.follow_notes(&seal).await;
+            }
+            tokio::time::sleep(NOTES_EVERY).await;
+        }
+    }
+
+    async fn follow_seals(&self) {
         loop {
             if let Ok(seal) = self.asker.seal().await {
                 self.counts.lock().horizon = Some(seal.horizon());

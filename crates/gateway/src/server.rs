@@ -95,7 +95,7 @@ impl Server {
     /// Never returns. `dropped_lines` says how many lines its log has lost.
     pub async fn run(self, dropped_lines: impl Fn() -> usize + Send + Sync + 'static) {
         self.gateway.dropped_lines.get_or_init(|| Box::new(dropped_lines));
-        tokio::spawn(self.gateway.clone().keep_seal_fresh());
+        tokio::spawn(self.gateway.clone().keep_fresh());
         tokio::spawn(self.gateway.asker.clone().survey());
         let routes = self.routes();
         accept(self.listener, routes, MAX_CONNECTIONS).await;

@@ -116,13 +116,14 @@ impl Asker {
     pub async fn seal_for(&self, time: Time) -> Result<Certified, AskError> {
         if self.0.seals.take_refresh() {
             let asker = self.clone();
-            tokio::spawn(async move {
-                if let Ok(seal) = asker.seal().await {
-                    asker.walker().notes.follow(&asker.cluster(), &seal).await;
-                }
-            });
+            tokio::spawn(async move { asker.seal().await });
         }
         self.0.seals.covering(self.client(), time, SEAL_WAIT).await
+    }
+
+    /// Fetches the fleet's notes up to this seal, so that questions find them at hand.
+    pub async fn follow_notes(&self, seal: &Certified) {
+        self.walker().notes.follow(&self.cluster(), seal).await;
     }
 
     /// Feeds are read a little past the window. Without such a seal, that is a gap.

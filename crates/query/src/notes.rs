@@ -1,10 +1,11 @@
 //! Fetching the fleet's notes from notaries, which have the recent ones of every node.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use inquest_check::notes::{Chains, NotesRequest, Span};
-use inquest_check::{Certified, Cluster};
+use inquest_check::{Certified, Cluster, Question, Scope, Subject};
 use inquest_net::{Client, Request, Response};
 use inquest_roster::{NodeId, Time};
 use rand::seq::SliceRandom;
@@ -21,11 +22,16 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const MAX_ASKED: usize = 8;
 /// After so many replies that bring nothing, the pages are taken to be too old for any notary.
 const MAX_FRUITLESS: usize = 3;
+/// A request with no more walks than this is cheap enough to send to several notaries at once.
+const FEW_WALKS: usize = 256;
 /// Following starts with this much of the past, which most questions are about.
 const FOLLOWED_MS: u64 = 120_000;
 
 pub(crate) struct Notes {
     client: Client,
+    is_prepared: AtomicBool,
+    /// What was fetched ahead for a question, and is yet to be counted as its own.
+    bytes_ahead: AtomicUsize,
     /// Held during a fetch, so that many questions share one.
     turn: tokio::sync::Mutex<Followed>,
 }
@@ -45,8 +51,33 @@ pub(crate) struct Fetched {
 }
 
 impl Notes {
-    pub fn new(client: Client) -> Self {
-        Self { client, turn: <_>::default() }
+    pub fn new(client: Client) -> Arc<Self> {
+        let (is_prepared, bytes_ahead, turn) = Default::default();
+        Arc::new(Self { client, is_prepared, bytes_ahead, turn })
+    }
+
+    /// Call this when a question starts. An asker's first one gets its notes while it reads its trail.
+    pub fn prepare(
+        self: &Arc<Self>,
+        cluster: &Arc<Cluster>,
+        seal: &Certified,
+        question: &Question,
+    ) {
+        let needs_notes =
+            matches!(question.subject, Subject::Burst { .. } | Subject::WhyNot { .. });
+        if needs_notes && !self.is_prepared.swap(true, Relaxed) {
+            let scope @ Scope { from, to, .. } = question.scope;
+            let span = Span::under(seal, [from, to], scope.cutoff());
+            let (notes, cluster, seal) = (self.clone(), cluster.clone(), seal.clone());
+            tokio::spawn(async move {
+                let fetched = notes.fetch(&cluster, &seal, vec![span]).await;
+                notes.bytes_ahead.store(fetched.bytes, Relaxed);
+            });
+        }
+    }
+
+    pub fn take_bytes_ahead(&self) -> usize {
+        self.bytes_ahead.swap(0, Relaxed)
     }
 
     /// Puts the pages of some spans on the cluster's shelf, as far as notaries have them.
@@ -61,6 +92,7 @@ impl Notes {
 
     /// Fetches what has come with the seals up to this one, before any question needs it.
     pub async fn follow(&self, cluster: &Arc<Cluster>, seal: &Certified) {
+        self.is_prepared.store(true, Relaxed);
         let followed = &mut *self.turn.lock().await;
         let (from, to) = (followed.until.max(seal.time().minus_ms(FOLLOWED_MS)), seal.horizon());
         if from < to {
@@ -93,19 +125,30 @@ impl Notes {
             .sort_by_cached_key(|&it| (is_down(&self.client, it), Some(it) != followed.helpful));
         notaries.truncate(MAX_ASKED);
         notaries.reverse();
-        let call = async |notary, request: Arc<NotesRequest>| {
-            (notary, self.client.call(notary, &Request::Notes((*request).clone())).await, request)
+        let call = async |notary, request: Arc<NotesRequest>, trips: u32| {
+            (
+                notary,
+                self.client.call(notary, &Request::Notes((*request).clone())).await,
+                request,
+                trips,
+            )
         };
-        let (mut race, mut fetched, mut fruitless) = (Race::new(), Fetched::default(), 0);
+        let (mut race, mut fetched) = (Race::new(), Fetched::default());
+        let (mut fruitless, mut together) = (0, 0);
         while let Some(wanted) = request.clone().filter(|_| fruitless < MAX_FRUITLESS) {
             match race.turn(!notaries.is_empty()).await {
                 Turn::Start => notaries.pop().into_iter().for_each(|notary| {
                     let head_start = HEAD_START + PER_WALK * wanted.walks() as u32;
-                    race.start(call(notary, wanted.clone()), head_start, PATIENCE + head_start);
+                    // What one notary lacks, the others probably lack too. So they are asked together.
+                    let is_rest = fetched.round_trips > 0 && wanted.walks() <= FEW_WALKS;
+                    together += usize::from(is_rest);
+                    let alone = head_start * u32::from(!is_rest || together >= MAX_FRUITLESS);
+                    let call = call(notary, wanted.clone(), fetched.round_trips + 1);
+                    race.start(call, alone, PATIENCE + head_start);
                 }),
-                Turn::Reply((notary, Ok(Response::Notes(reply)), asked)) => {
+                Turn::Reply((notary, Ok(Response::Notes(reply)), asked, trips)) => {
                     (fetched.round_trips, fetched.bytes) =
-                        (fetched.round_trips + 1, fetched.bytes + reply.bytes());
+                        (fetched.round_trips.max(trips), fetched.bytes + reply.bytes());
                     let new;
                     (request, new) = lacking(Some((asked, reply))).await;
                     fruitless += usize::from(new == 0);
