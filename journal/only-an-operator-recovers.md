@@ -70,3 +70,11 @@ The price is a gap over the outage in each restored log. Logs of survivors stay 
 A simulator seed then found an era that began a restored log at a head whose only copy lacked three blocks in the middle. The copy was taken because
 it linked to a sealed head, which nobody had either. The owner waited for good. A keeper now says whether its part has a snapshot, and a restored owner
 is given only a head that it can rebuild.
+
+## Restored notaries that took a newer one's table
+
+With clocks behind, a second history is lower and earlier than the lost one in every row. After a cold start beside a newer notary, the others take its table, and nothing conflicts. Most nodes
+then waited for logs that nobody has, and `status` gave no `RECOVER`, so an operator would have accepted their loss. The simulator's operator had hidden it, by also reading the nodes' own messages.
+Both now use one test: more notaries than a quorum can spare lack their sealed logs.
+
+A keeper that shows a log to the survey and then withholds it looks like one that is slow and has the only copy. That is among the manual's limits.

@@ -137,7 +137,10 @@ impl RequestHandler {
                 Response::Rollbacks(pairs.collect())
             }),
             Request::Sealing => {
-                self.with_sealing(|it| Response::Sealing(Box::new(Sealing { ledger: None, ..it })))
+                let lacks_sealed_log = board.status.borrow().lacks_sealed_log;
+                self.with_sealing(|it| {
+                    Response::Sealing(Box::new(Sealing { ledger: None, lacks_sealed_log, ..it }))
+                })
             }
             Request::Inventory => self.with_sealing(|sealing| self.inventory(sealing)),
             Request::BlockOf { owner, head } => self.block_of(*owner, head),

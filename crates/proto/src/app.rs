@@ -81,6 +81,8 @@ pub struct Status {
     ///
     /// [`Input::AcceptLoss`]: crate::Input::AcceptLoss
     pub awaits_lost_data: bool,
+    /// Neither its disk nor a keeper has the log that the seal names.
+    pub lacks_sealed_log: bool,
     pub incarnation: Incarnation,
     pub roster_version: u32,
     /// The node's log time.

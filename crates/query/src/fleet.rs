@@ -326,6 +326,13 @@ fn needs_recovery(
     if let Some((name, _)) = all().find(|(_, it)| Testimony::of(it, rosters) == Testimony::Proven) {
         return Some(format!("{name} has proof that the seals went back; run `inquest recover`"));
     }
+    let lacking = || sealing.iter().filter(|(_, it)| it.lacks_sealed_log).map(|(node, _)| *node);
+    if inquest_seal::look_restored(rosters, lacking()) {
+        return Some(format!(
+            "{} nodes lack their sealed logs; if notaries were restored, run `inquest recover`, and accept no loss",
+            lacking().count()
+        ));
+    }
     let is_late =
         |seen: &Arc<Excerpt>| seen.header.is_superseded(rosters) && seen.verify(rosters).is_ok();
     all().find_map(|(name, it)| {

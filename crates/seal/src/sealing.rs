@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Rosters, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Conflict, Ledger, Rollback};
@@ -28,6 +28,16 @@ pub struct Sealing {
     pub has_advanced: bool,
     /// The proofs that release 0.3.0 has left on its disk, until the roster has them as doubts.
     pub rollbacks: Vec<Arc<Rollback>>,
+    /// Neither its disk nor a keeper has the log that the seal names. Its notary cannot tell that.
+    pub lacks_sealed_log: bool,
+}
+
+/// Whether the notaries look restored, given the nodes that lack their sealed logs. They may have taken a
+/// newer disk's table that none of their seals conflicts with. Liars are too few to feign it.
+pub fn look_restored(rosters: &Rosters, lacking: impl Iterator<Item = NodeId>) -> bool {
+    let duties = rosters.duties();
+    let spare = duties.notaries().len() - duties.quorum();
+    lacking.filter(|&node| duties.is_notary(node)).count() > spare.max(duties.max_liars())
 }
 
 /// Why a notary does not vote.

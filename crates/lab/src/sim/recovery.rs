@@ -2,6 +2,7 @@
 
 use inquest_proto::{Input, Message, survey};
 use inquest_roster::{NodeId, Standing};
+use inquest_seal::look_restored;
 use inquest_seal::recovery::{Inventory, Orders, Plan, PlanError, Survey, plan};
 
 use super::host::{Host, Process};
@@ -9,11 +10,12 @@ use super::setup::root_key;
 use super::world::World;
 
 impl World {
-    /// Whether `inquest status` would say to run `inquest recover`, or many nodes would in their logs.
+    /// Whether `inquest status` would say to run `inquest recover`.
     pub fn needs_recovery(&self) -> bool {
         let processes = || self.nodes().filter_map(|node| Some(self.answering(node)?.1));
-        let stuck = processes().filter(|it| it.status.awaits_lost_data).count();
-        stuck > self.hosts.len() / 2
+        let lacks_log =
+            |&node: &NodeId| self.answering(node).is_some_and(|(_, it)| it.status.lacks_sealed_log);
+        look_restored(self.cluster.rosters(), self.nodes().filter(lacks_log))
             || processes().any(|Process { sealing, .. }| {
                 sealing.halt.is_some() || sealing.conflict.is_some() || sealing.late.is_some()
             })

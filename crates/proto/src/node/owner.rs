@@ -538,6 +538,7 @@ impl Owner {
             Stage::Resting { .. } | Stage::StandingBy { .. } => {}
             Stage::CatchingUp(recovery) => {
                 status.awaits_lost_data = recovery.at_stake().is_some() && !self.is_gathering();
+                status.lacks_sealed_log = recovery.at_stake() == Some(Loss::Everything);
                 status.waiting_for.take_if(|_| status.awaits_lost_data);
                 status.waiting_for.get_or_insert_with(|| self.awaited(recovery));
             }

@@ -46,6 +46,23 @@ fn a_restored_fleet_that_confirmed_no_write_starts_cold_beside_its_first_notary(
     }
 }
 
+/// The others take its table, since none of their seals conflicts with it. So no notary halts.
+#[test]
+fn status_asks_for_a_recovery_if_restored_notaries_have_taken_a_newer_ones_table() {
+    for place in [0, 3] {
+        let mut trial = Trial::new(0);
+        trial.restore_behind(trial.notaries()[place], 0, 40_000);
+        assert!(!trial.world.needs_recovery());
+        trial.stop_all();
+        trial.world.heal();
+        trial.wait(|world| world.needs_recovery());
+        let mut processes = trial.world.hosts.iter().filter_map(|it| it.process.as_ref());
+        assert!(processes.all(|it| it.sealing.halt.is_none() && it.sealing.conflict.is_none()));
+        trial.recover();
+        trial.assert_losses_are_gaps(false);
+    }
+}
+
 /// It is cut off while the others are restored, and seal a second history.
 #[test]
 fn a_running_node_whose_row_goes_back_records_on_and_asks_for_a_recovery() {

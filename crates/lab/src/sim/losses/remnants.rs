@@ -126,25 +126,47 @@ fn a_loss_is_accepted_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_he
     assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
 }
 
-/// Nothing but the replaced key vouches for the blocks that the missing one hides.
+/// In one history the node confirmed [`FIRST`]. In the other it never had that write, and a thief of its
+/// key has signed the very same blocks for a lying keeper. In neither do they lead to a sealed head.
 #[test]
-#[should_panic(expected = "a write that a keeper has is gone")]
-fn known_issue_a_loss_is_accepted_under_a_new_key_with_the_blocks_that_a_gap_hides() {
-    let mut trial = Trial::of_plain_node(35);
-    let keeper = trial.plain_witness();
-    trial.leave_a_gap_in(keeper, |next| next | 1);
-    trial.rotate_key();
-    trial.lose_all_copies_but(keeper);
-    trial.accept_loss();
-    assert!(trial.stands(GONE));
-    assert!(trial.stands(FIRST), "a write that a keeper has is gone");
+fn blocks_that_only_a_replaced_key_vouches_for_look_the_same_as_those_of_a_thief() {
+    let mut honest = Trial::of_plain_node(35);
+    let (keeper, owner) = (honest.plain_witness(), honest.owner);
+    let open = |trial: &mut Trial| {
+        let copy =
+            Shelf::open(&trial.world.host(keeper).disk.folder()).unwrap().log(owner).unwrap();
+        while copy.survey() {}
+        copy
+    };
+    honest.leave_a_gap_in(keeper, FIRST, |next| next | 1);
+    let copy = open(&mut honest);
+    let shown: Vec<_> = (0..).map_while(|number| copy.block(number)).collect();
+    let robbed = || {
+        let mut trial = Trial::of_plain_node(35);
+        trial.leave_a_gap_in(keeper, LOST, |next| next | 1);
+        let copy = open(&mut trial);
+        let later: Vec<_> = (copy.whole_from()..).map_while(|number| copy.block(number)).collect();
+        assert_eq!(copy.whole_from(), shown.len() as u64 + 1);
+        copy.expire(u64::MAX).unwrap();
+        shown.iter().chain(&later).for_each(|block| copy.append(block).unwrap());
+        trial
+    };
+    // The last case shows what trusting the key would let in.
+    for (mut trial, is_replaced) in [(honest, true), (robbed(), true), (robbed(), false)] {
+        if is_replaced {
+            trial.rotate_key();
+        }
+        trial.lose_all_copies_but(keeper);
+        trial.accept_loss();
+        assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [!is_replaced, true]);
+    }
 }
 
 #[test]
 fn a_loss_is_accepted_under_the_same_key_with_the_blocks_that_a_gap_hides() {
     let mut trial = Trial::of_plain_node(35);
     let keeper = trial.plain_witness();
-    trial.leave_a_gap_in(keeper, |next| next | 1);
+    trial.leave_a_gap_in(keeper, FIRST, |next| next | 1);
     trial.lose_all_copies_but(keeper);
     trial.accept_loss();
     assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
@@ -413,17 +435,17 @@ impl Trial {
 
     /// One that hides no block. A block with an odd number has the only way to some before it.
     fn leave_a_gap_at(&mut self, keeper: NodeId) {
-        self.leave_a_gap_in(keeper, |next| next.next_multiple_of(2));
+        self.leave_a_gap_in(keeper, FIRST, |next| next.next_multiple_of(2));
     }
 
-    /// It has [`FIRST`] before the gap, and [`GONE`] after it. `pick` is given the number of the
+    /// It has `first` before the gap, and [`GONE`] after it. `pick` is given the number of the
     /// next block, and gives that of the missing one.
-    fn leave_a_gap_in(&mut self, keeper: NodeId, pick: fn(u64) -> u64) {
+    fn leave_a_gap_in(&mut self, keeper: NodeId, first: &str, pick: fn(u64) -> u64) {
         let owner = self.owner;
         self.world.host(owner).snapshot_floor = None;
         self.world.act(Action::Stop(owner, Stop::Kill));
         self.recover();
-        self.confirm_each(&[(FIRST, true)]);
+        self.confirm_each(&[(first, true)]);
         self.run(3_000);
         let missing = pick(self.sealed_head().body.blocks);
         self.run(3_000);
