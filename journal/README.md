@@ -38,6 +38,7 @@ A patch beside an entry has the code that it discusses.
 - [Giving up on a task, and not on its log](giving-up.md)
 - [Holding the load to the asked rate](load-pacing.md)
 - [How records become bytes](log-encoding.md)
+- [Huge pages for askers](huge-pages.md)
 - [Judging answers by a lawful run](lawful-run.md)
 - [Keeping old questions as cheap as new ones](old-history.md)
 - [Large answers under the one rule](large-answers.md)
@@ -48,6 +49,7 @@ A patch beside an entry has the code that it discusses.
 - [Measuring what a question costs](measuring-what-a-question-costs.md)
 - [Moving a fleet to roster format 3](moving-to-roster-format-3.md)
 - [Observed tables](observed-tables.md)
+- [Old blocks as inputs and snapshots](the-cold-form.md)
 - [One replay for many steps](cells.md)
 - [One rule for "verified"](one-rule.md)
 - [One set of plans, run in both directions](one-solver.md)
@@ -71,6 +73,7 @@ A patch beside an entry has the code that it discusses.
 - [The offline check of a wide answer](offline-check.md)
 - [The seal's protocol, as built](seal-protocol.md)
 - [The tail of everyday questions](everyday-tail.md)
+- [The tail on 2,400 nodes](the-tail-on-the-whole-fleet.md)
 - [The wait of a question about now](the-wait-for-now.md)
 - [Threads, wakeups and the allocator](runtime.md)
 - [Time that no clock accident can poison](cluster-time.md)

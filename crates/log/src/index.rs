@@ -58,12 +58,9 @@ impl Index {
         payload: Payload,
         log: &Log,
         end: Position,
-        mut each: impl FnMut(Record),
+        mut each: impl FnMut(Record) -> Read<()>,
     ) -> Read<Self> {
-        let mut index = Self::at_snapshot(payload, log, end, usize::MAX, |record| {
-            each(record);
-            Ok(())
-        })?;
+        let mut index = Self::at_snapshot(payload, log, end, usize::MAX, &mut each)?;
         let mut next = index.epoch;
         while next < end {
             let located = log.locate(next)?;
@@ -71,7 +68,7 @@ impl Index {
             for record in log.records(block.positions.clone()) {
                 let record = record?;
                 index.push(&record);
-                each(record);
+                each(record)?;
             }
             index.close(block.positions.clone(), block.closed);
             if let Digest::Merged { from, .. } = located.digest {

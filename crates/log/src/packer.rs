@@ -90,6 +90,14 @@ impl Packer {
 
     /// Also gives `each` the snapshot's records, and then all later ones.
     pub fn resume_with(log: &Log, mut each: impl FnMut(Record)) -> Read<Self> {
+        Self::try_resume_with(log, |record| {
+            each(record);
+            Ok(())
+        })
+    }
+
+    /// The same, until `each` fails.
+    pub fn try_resume_with(log: &Log, mut each: impl FnMut(Record) -> Read<()>) -> Read<Self> {
         let head = log.head();
         let (mut notes, (epoch, _)) =
             (notes::Writer::before(log, head.blocks), log.epoch(head.end)?);
@@ -136,6 +144,11 @@ impl Packer {
     /// unless this goes on from a block that is not.
     pub fn set_supplemented(&mut self, is_supplemented: bool) {
         self.is_supplemented = is_supplemented;
+    }
+
+    /// Hashes are the same without compression, as long as no block comes near its limit.
+    pub fn set_compressing(&mut self, is_compressing: bool) {
+        self.out.is_compressing = is_compressing;
     }
 
     /// What blocks note, from the next that closes. Without a plan they have no notes.
@@ -228,7 +241,7 @@ impl Packer {
         pages.append(&mut self.out.pages);
 
         self.head = self.peaks.head(self.events);
-        (self.out, self.step) = (page_writer(&self.peaks), self.next);
+        (self.out.next, self.step) = (page_writer(&self.peaks).next, self.next);
         Block { number, head: self.head, pages }
     }
 
@@ -378,7 +391,7 @@ fn write_snapshot(run: &Tape, out: &mut PageWriter, loads: &mut Loads) -> Digest
 /// For the block after `peaks`: its root, header and forks come first.
 fn page_writer(peaks: &Peaks) -> PageWriter {
     let next = PageId::new(peaks.blocks, 2 + peaks.since_loss().trailing_ones());
-    PageWriter { next, pages: Vec::new(), is_supplemented: false }
+    PageWriter { next, pages: Vec::new(), is_supplemented: false, is_compressing: true }
 }
 
 #[cfg(test)]

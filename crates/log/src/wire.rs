@@ -1,7 +1,7 @@
 //! Integers and byte strings inside pages. Every read gives None where the bytes run out.
 
 /// Appends to a buffer.
-pub(crate) trait Put {
+pub trait Put {
     fn varint(&mut self, value: u64);
 
     /// `value - base`, wrapping, with the sign in the lowest bit.
@@ -30,7 +30,7 @@ impl Put for Vec<u8> {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Input<'a>(pub &'a [u8]);
+pub struct Input<'a>(pub &'a [u8]);
 
 impl<'a> Input<'a> {
     #[inline]

@@ -31,6 +31,7 @@ pub(crate) struct PageWriter {
     pub pages: Vec<Packed>,
     /// Whether it writes for roster format 3: bundles by column, finer chunks and wider tops.
     pub is_supplemented: bool,
+    pub is_compressing: bool,
 }
 
 impl PageWriter {
@@ -81,7 +82,11 @@ impl PageWriter {
     fn store(&mut self, content: &[u8]) -> PageId {
         let id = self.next;
         let by_column = self.is_supplemented && content.first() == Some(&(Kind::Bundle as u8));
-        self.keep(if by_column { Packed::by_column } else { Packed::new }(id, content));
+        self.keep(match self.is_compressing {
+            true if by_column => Packed::by_column(id, content),
+            true => Packed::new(id, content),
+            false => Packed::framed(id, content, None),
+        });
         id
     }
 

@@ -32,6 +32,9 @@ const REPLY_BYTES: usize = 4 << 20;
 /// A long read is sent in parts of at least this size, so that the asker sees it get on.
 const PART_EVERY: Duration = Duration::from_secs(3);
 const PART_BYTES: usize = 16 << 10;
+/// A witness is often asked beside an owner that is only a little late. It waits this long for the call
+/// to be cancelled, before it spends a second on rebuilding.
+const REBUILD_AFTER: Duration = Duration::from_millis(50);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// For each stage of a write: starting up, logging, confirming.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -199,7 +202,13 @@ impl RequestHandler {
         let Some(log) = self.shelf.pages(owner) else {
             return invalid("this node has no copy of that log".into());
         };
-        let (pages, signer) = (NotingDamage { log, first: OnceLock::new() }, self.signer());
+        let rebuild_from = Instant::now() + REBUILD_AFTER;
+        let is_wanted = &|| {
+            std::thread::sleep(rebuild_from.saturating_duration_since(Instant::now()));
+            !responder.is_abandoned()
+        };
+        let (pages, signer) =
+            (NotingDamage { log, is_wanted, first: OnceLock::new() }, self.signer());
         let due = Instant::now() + PART_EVERY;
         let is_enough =
             |bytes| responder.is_abandoned() || (bytes > PART_BYTES && Instant::now() > due);
@@ -268,14 +277,16 @@ impl RequestHandler {
 
 /// The store gives [`Unread::Wrong`] only for a block that fails its own checksum, so no request
 /// can make a sound node admit to damage.
-struct NotingDamage {
+struct NotingDamage<'a> {
     log: LogStore,
+    /// Asked only before work on a cold block.
+    is_wanted: &'a (dyn Fn() -> bool + Sync),
     first: OnceLock<PageRef>,
 }
 
-impl Pages for NotingDamage {
+impl Pages for NotingDamage<'_> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        self.log.page(reference).inspect_err(|unread| {
+        self.log.page_while(reference, self.is_wanted).inspect_err(|unread| {
             if let Unread::Wrong(page) = unread {
                 let _ = self.first.set(*page);
             }

@@ -26,6 +26,10 @@ pub trait Disk: Send + Sync {
     fn lock(&self, directory: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
     /// Whether there is space beyond a reserve, which a node keeps for its own log.
     fn has_room(&self, directory: &Path) -> bool;
+    /// Whether a tenth of the disk is free.
+    fn has_ample_room(&self, directory: &Path) -> bool {
+        self.has_room(directory)
+    }
 }
 
 /// An open file. A power loss may keep any of the sectors written since the last sync.
@@ -86,6 +90,10 @@ impl Disk for RealDisk {
                 (space.f_blocks.saturating_mul(space.f_frsize) / 20).min(MAX_RESERVE_BYTES);
             space.f_bavail.saturating_mul(space.f_frsize) >= reserve
         })
+    }
+
+    fn has_ample_room(&self, directory: &Path) -> bool {
+        rustix::fs::statvfs(directory).map_or(true, |space| space.f_bavail >= space.f_blocks / 10)
     }
 }
 

@@ -90,6 +90,22 @@ impl Folder {
         self.disk.has_room(&self.path)
     }
 
+    /// See [`Disk::has_ample_room`].
+    pub fn has_ample_room(&self) -> bool {
+        self.disk.has_ample_room(&self.path)
+    }
+
+    /// Durable only after [`Folder::sync`].
+    pub(crate) fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk
+            .rename(&self.path.join(from), &self.path.join(to))
+            .map_err(self.failed("replace", to))
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.disk.sync_directory(&self.path).map_err(self.failed("sync", ""))
+    }
+
     /// Opens a file, making it durably if need be.
     pub(crate) fn file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let file = self.disk.open(&self.path.join(name), true);

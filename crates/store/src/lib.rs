@@ -5,6 +5,7 @@
 //! block are in a [`Journal`].
 
 mod block;
+mod cold;
 mod disk;
 mod folder;
 mod journal;

@@ -12,17 +12,19 @@
 //! | the disk gives an error | nothing: the store does not open, and no block is dropped |
 
 mod aside;
+mod compact;
 mod length;
 mod read;
+mod rebuild;
 mod write;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use inquest_log::Head;
 use inquest_roster::{NodeId, Signed};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::segment::Segment;
 use crate::shelf::Caches;
@@ -38,6 +40,8 @@ struct Shared {
     caches: Arc<Caches>,
     /// Held across a write and its sync, which `state` never is.
     writing: Mutex<()>,
+    /// Held while a file is opened or replaced, so that the cache never gets one that is gone.
+    opening: RwLock<()>,
     length: length::Length,
     state: Mutex<State>,
 }
@@ -57,6 +61,17 @@ struct State {
     given_up_at: Option<u64>,
     aside: aside::Aside,
     claimed: u64,
+    cold_before: u64,
+    /// For each file that has been looked at, the block up to which it is compacted.
+    compacted: BTreeMap<u64, u64>,
+    has_draft: bool,
+    is_renaming: bool,
+}
+
+impl State {
+    fn is_complete(&self) -> bool {
+        self.whole_from <= self.floor || self.given_up_at == Some(self.whole_from)
+    }
 }
 
 const CLAIM_FILE: &str = "claim";
@@ -71,10 +86,22 @@ impl LogStore {
         let segments = segments.filter(|&index| index < u64::MAX / SEGMENT_BLOCKS).collect();
         let claim = folder.load(CLAIM_FILE)?.and_then(|bytes| bytes.try_into().ok());
         let claimed = claim.map_or(0, u64::from_le_bytes);
-        let state = State { segments, claimed, aside: aside::load(&folder)?, ..State::default() };
-        let (writing, state) = (Mutex::new(()), Mutex::new(state));
+        let has = |file| names.iter().any(|name| name == file);
+        if has(compact::DRAFT_FILE) {
+            folder.remove(compact::DRAFT_FILE)?;
+        }
+        let is_renaming = has(compact::RENAMING_FILE);
+        let state = State {
+            segments,
+            claimed,
+            is_renaming,
+            aside: aside::load(&folder)?,
+            ..State::default()
+        };
+        let (writing, opening, state) = (Mutex::new(()), RwLock::new(()), Mutex::new(state));
         let length = length::Length::open(&folder)?;
-        let store = Self(Arc::new(Shared { owner, folder, caches, writing, length, state }));
+        let store =
+            Self(Arc::new(Shared { owner, folder, caches, writing, opening, length, state }));
         store.find_tail()?;
         Ok(store)
     }
@@ -104,8 +131,7 @@ impl LogStore {
 
     /// Whether every block before the tail is stored, has expired or is given up.
     pub fn is_complete(&self) -> bool {
-        let state = self.0.state.lock();
-        state.whole_from <= state.floor || state.given_up_at == Some(state.whole_from)
+        self.0.state.lock().is_complete()
     }
 
     /// Notes that nobody has the missing blocks before `number`. Kept in memory only, and void while
@@ -182,6 +208,7 @@ impl LogStore {
         if !self.0.state.lock().segments.contains(&index) {
             return Ok(None);
         }
+        let _opening = self.0.opening.read();
         let open = || self.0.folder.existing(&segment_name(index));
         self.0.caches.segment(self.owner(), index, open)
     }

@@ -11,6 +11,9 @@
 //! | 4 × (`n` + 1) | where each part starts within the frame, and where the last one ends |
 //! | part 0 | the [`Label`], then its own CRC-32 |
 //! | part `i` + 1 | page `i`, as packed |
+//!
+//! A file that has been compacted has 8 bytes before its first frame: how many of its slots that
+//! covered, and then `u32::MAX`.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -20,6 +23,7 @@ use bytes::Bytes;
 use inquest_log::{MAX_PAGE_BYTES, Packed, PageId};
 
 use self::Miss::Absent;
+use crate::cold::Stored;
 use crate::folder::{intact, with_checksum};
 use crate::{DiskFile, Label, MAX_BLOCK_BYTES, SignedBlock};
 
@@ -29,6 +33,7 @@ pub const SEGMENT_BLOCKS: u64 = 4096;
 const SLOT_BYTES: u64 = 8;
 const TABLE_BYTES: u64 = SEGMENT_BLOCKS * SLOT_BYTES;
 const FRAME_HEADER_BYTES: u64 = 8;
+const COMPACTED: u64 = u32::MAX as u64;
 const MAX_OFFSET: u64 = 1 << 62;
 
 #[derive(Clone)]
@@ -60,10 +65,23 @@ pub(crate) fn for_certain<T>(found: Found<T>) -> io::Result<Option<T>> {
 }
 
 impl Segment {
-    /// Whether each slot is in use.
-    pub fn occupied(&self) -> Found<Vec<bool>> {
+    /// An empty file, which says that its first `slots` are compacted.
+    pub fn draft(file: Arc<dyn DiskFile>, slots: u64) -> io::Result<Self> {
+        file.resize(0)?;
+        file.write(TABLE_BYTES, &(COMPACTED << 32 | slots).to_le_bytes())?;
+        Ok(Self(file))
+    }
+
+    /// How many slots the last compaction covered.
+    pub fn compacted(&self) -> Found<u64> {
+        let (slots, mark) = self.pair(TABLE_BYTES, 0)?;
+        (mark == COMPACTED).then_some(slots).ok_or(Absent)
+    }
+
+    /// The offset in each slot.
+    pub fn slots(&self) -> Found<Vec<u64>> {
         let table = self.read(0, TABLE_BYTES)?;
-        Ok(table.as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot) != 0).collect())
+        Ok(table.as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot)).collect())
     }
 
     /// The offset of a block's frame.
@@ -90,17 +108,19 @@ impl Segment {
         Ok(Packed { id, bytes: self.part(frame, u64::from(id.index) + 1)?.into() })
     }
 
-    pub fn block(&self, number: u64) -> Found<SignedBlock> {
+    pub fn block(&self, number: u64) -> Found<Stored> {
         self.block_at(self.frame(number)?, number)
     }
 
-    pub fn block_at(&self, frame: u64, number: u64) -> Found<SignedBlock> {
+    pub fn block_at(&self, frame: u64, number: u64) -> Found<Stored> {
         let (checksum, parts) = self.pair(frame, 0)?;
         let (_, size) = self.bounds(frame, parts.checked_sub(1).ok_or(Absent)?)?;
         if size > MAX_BLOCK_BYTES as u64 || frame.saturating_add(size) > self.0.size()? {
             return Err(Absent);
         }
-        decode_frame(&self.read(frame, size)?.into(), (checksum, parts), number).ok_or(Absent)
+        decode_frame(&self.read(frame, size)?.into(), (checksum, parts), number)
+            .map(Stored)
+            .ok_or(Absent)
     }
 
     /// Stores a block with one sync. A power loss can leave its slot pointing at a torn frame, so
@@ -112,6 +132,17 @@ impl Segment {
     /// Stores blocks with two syncs, so that no slot ever points at a torn frame.
     pub fn write_inner(&self, blocks: &[SignedBlock]) -> io::Result<()> {
         self.extend(blocks, |frames| self.0.sync().and_then(|()| self.point(frames)))
+    }
+
+    /// For a draft, which nobody reads before its last sync.
+    pub fn write_unsynced(&self, block: &SignedBlock) -> io::Result<()> {
+        self.extend(std::slice::from_ref(block), |frames| self.point_unsynced(frames))
+    }
+
+    pub fn point_unsynced(&self, frames: &[(u64, u64)]) -> io::Result<()> {
+        frames
+            .iter()
+            .try_for_each(|&(number, at)| self.0.write(slot_offset(number), &at.to_le_bytes()))
     }
 
     /// Empties slots, durably. Their frames stay until the segment expires.
@@ -143,9 +174,7 @@ impl Segment {
     }
 
     fn point(&self, frames: &[(u64, u64)]) -> io::Result<()> {
-        for &(number, offset) in frames {
-            self.0.write(slot_offset(number), &offset.to_le_bytes())?;
-        }
+        self.point_unsynced(frames)?;
         self.0.sync()
     }
 

@@ -5,12 +5,14 @@ use std::io;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
+use inquest_check::Cluster;
 use inquest_log::{Page, PageId};
 use inquest_roster::NodeId;
 use parking_lot::RwLock;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 
+use crate::cold::Workshop;
 use crate::segment::Segment;
 use crate::{DiskFile, Folder, LogStore};
 
@@ -61,14 +63,29 @@ impl Shelf {
         self.logs.read().values().cloned().collect()
     }
 
-    /// The memory that decoded pages take.
+    /// Cold blocks are made and read with its rules.
+    pub fn set_cluster(&self, cluster: Arc<Cluster>) {
+        *self.caches.workshop.cluster.lock() = Some(cluster);
+    }
+
+    /// Call it about once a second. It frees the memory that reading cold blocks took, once nobody does.
+    pub fn age_caches(&self) {
+        self.caches.workshop.age();
+    }
+
+    /// The memory that decoded pages and rebuilt blocks take.
     pub fn cached_bytes(&self) -> u64 {
-        self.caches.pages.weight()
+        self.caches.pages.weight() + self.caches.workshop.rebuilt_bytes() as u64
     }
 
     /// Whether the disk has space for copies, beyond what is held back for the node's own log.
     pub fn has_room(&self) -> bool {
         self.folder.has_room()
+    }
+
+    /// See [`Disk::has_ample_room`](crate::Disk::has_ample_room).
+    pub fn has_ample_room(&self) -> bool {
+        self.folder.has_ample_room()
     }
 }
 
@@ -76,6 +93,7 @@ impl Shelf {
 pub(crate) struct Caches {
     segments: Cache<(NodeId, u64), Segment, UnitWeighter, FixedState>,
     pages: Cache<(NodeId, PageId), Arc<Page>, PageWeight, FixedState>,
+    pub workshop: Workshop,
 }
 
 #[derive(Clone)]
@@ -104,6 +122,7 @@ impl Caches {
                 hasher(),
                 DefaultLifecycle::default(),
             ),
+            workshop: Workshop::default(),
             pages: Cache::with_options(pages, PageWeight, hasher(), DefaultLifecycle::default()),
         }
     }

@@ -41,6 +41,12 @@ impl Figures {
         self.0.push((name.to_owned(), value.into()));
     }
 
+    /// NaN if there is no such figure.
+    pub(super) fn number(&self, name: &str) -> f64 {
+        let found = self.0.iter().find(|(it, _)| it == name);
+        found.and_then(|(_, value)| value.as_f64()).unwrap_or(f64::NAN)
+    }
+
     /// Rounds to three decimals. JSON has no infinity, so that becomes `"inf"`.
     pub(super) fn measure(&mut self, name: &str, value: f64) {
         match value {

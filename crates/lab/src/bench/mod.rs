@@ -1,6 +1,7 @@
 //! `inquest lab bench`: plant causes, ask about them on a schedule, and judge every answer.
 
 mod ask;
+mod compaction;
 mod everyday;
 mod figures;
 mod gateway;

@@ -47,13 +47,17 @@ impl Bench {
         self.start_load().await?;
         let recent = self.plant_everyday().await?;
         self.steady_load().await?;
-        let (recent, mut old) = (self.ask_cold(&recent).await?, self.ask_cold(&old).await?);
+        let (cases, recent) = (old, self.ask_cold(&recent).await?);
+        let mut old = self.ask_cold(&cases).await?;
         let usage = super::meter::usage(&self.lab).await;
         self.figures.put("recorded_days", DAYS);
         self.figures.put("recorded_s_each_day", self.options.daily_s);
         self.figures
             .put("fleet_events", usage.iter().flatten().map(|node| node.events).sum::<u64>());
         self.restart_cold().await?;
+        let rebuilt = self.ask_without_a_hub(&cases).await?;
+        rebuilt.put_answers("owner_gone_", &mut self.figures);
+        old.count_breaches(&rebuilt);
         old.count_breaches(&recent);
         old.put_zeros(&mut self.figures);
         recent.put_answers("recent_", &mut self.figures);
@@ -61,6 +65,16 @@ impl Bench {
         self.figures.measure("old_to_recent_p99", old.wait_ms(0.99) / recent.wait_ms(0.99));
         old.put_answers("", &mut self.figures);
         Ok(())
+    }
+
+    /// Its witnesses have to rebuild its old blocks.
+    async fn ask_without_a_hub(&self, cases: &[Case]) -> Result<Score> {
+        let peers = self.lab.plan.topology.neighbours();
+        let hub = self.truth.correct().into_iter().max_by_key(|node| peers[node.index()].len());
+        self.lab.kill(hub.as_slice()).await?;
+        let score = self.ask_cold(cases).await;
+        self.lab.start(hub.as_slice()).await?;
+        score
     }
 
     /// `recover`, on this history and from a cold disk.

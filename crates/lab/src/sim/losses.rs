@@ -6,6 +6,7 @@
 
 mod absent;
 mod choices;
+mod cold;
 mod histories;
 mod mixes;
 mod notaries;

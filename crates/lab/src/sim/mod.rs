@@ -6,6 +6,8 @@
 mod actions;
 mod application;
 mod asking;
+#[cfg(test)]
+mod cold;
 mod convergence;
 mod cuts;
 mod history;

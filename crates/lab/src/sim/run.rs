@@ -43,6 +43,16 @@ struct Run {
 }
 
 pub(super) fn run(seed: u64, only: Option<Kind>, cuts: Cuts) -> Report {
+    run_showing(seed, only, cuts, |_| {})
+}
+
+/// Shows the world once its faults are over, before the last questions.
+pub(super) fn run_showing(
+    seed: u64,
+    only: Option<Kind>,
+    cuts: Cuts,
+    show: impl FnOnce(&World),
+) -> Report {
     // A run about one kind of lie keeps to simple faults, under which the lie is told more often.
     let plan = Plan::draw(&mut seeded(seed, "plan", 0), only.is_none()).with_absences(seed, only);
     let plan = plan.with_rollback(seed);
@@ -82,6 +92,7 @@ pub(super) fn run(seed: u64, only: Option<Kind>, cuts: Cuts) -> Report {
     let healed = run.world.now;
     run.settle(&plan, kind);
     run.set_lost_history_aside();
+    show(&run.world);
     run.ask_in_calm();
     run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
     run.ask_about_bursts();

@@ -197,14 +197,13 @@ impl Steps {
         out.clear();
         let pending = engine.pending();
         engine.limit(Budget::of(self.max_bytes));
-        match &opener.entry {
-            Entry::Event { event, .. } => run(engine, at, event, out),
-            Entry::Reset { peer, .. } => engine.reset(at + 1, *peer, at, out),
-            Entry::Open { peer } => engine.reopen(*peer, at),
-            Entry::Flush => engine.flush(at + 1, out),
-            Entry::Upgrade { .. } => engine.upgrade(at + 1, program.clone(), at, out),
-            Entry::Lost => *engine = Engine::new(program.clone(), prover.view.node()),
-            Entry::Batch(_) | Entry::Ack(_) | Entry::Away { .. } => {}
+        opener.entry.run(engine, (prover.view.node(), program), at, out);
+        // The engine logs an invalid message too, without effects.
+        if let (1, Some(event)) = (out.len(), opener.entry.event())
+            && matches!(event.cause, Cause::Receive { .. })
+            && !is_message(engine.program(), event)
+        {
+            out.clear();
         }
         if engine.is_over_budget() {
             return Err(Unread::TooLarge);
@@ -314,23 +313,6 @@ impl Steps {
         }
         self.is_astray = false;
         Ok(())
-    }
-}
-
-/// Runs the step that `event` opens. One that the engine refuses has no events.
-fn run(engine: &mut Engine, at: Position, event: &Event, out: &mut Vec<Event>) {
-    let (tuple, present) = (event.tuple.clone(), event.present);
-    match event.cause {
-        Cause::Input => drop(engine.input(at, tuple, present, out)),
-        Cause::Choice { .. } => drop(engine.choose(at, tuple, present, out)),
-        Cause::Receive { sent_at } => {
-            engine.receive(at, tuple, present, sent_at, out);
-            // The engine logs an invalid message too, without effects.
-            if out.len() == 1 && !is_message(engine.program(), event) {
-                out.clear();
-            }
-        }
-        _ => {}
     }
 }
 

@@ -13,12 +13,12 @@ const REPLY_BYTES: usize = 1 << 20;
 const MAX_REPLY_BLOCKS: usize = 256;
 
 impl Fetch {
-    /// What a store has to give.
+    /// What a store can give at once.
     pub(super) fn answer(&self, store: &LogStore) -> Vec<SignedBlock> {
         let (mut blocks, mut bytes, mut wanted) = (Vec::new(), 0, self.head);
         while wanted.blocks > self.down_to && bytes < REPLY_BYTES && blocks.len() < MAX_REPLY_BLOCKS
         {
-            let Some(block) = store.block_of(&wanted) else { break };
+            let Some(block) = store.block_at_hand(&wanted) else { break };
             bytes += block.packed_bytes();
             wanted = block.label.previous;
             blocks.push(block);

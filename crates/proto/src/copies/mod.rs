@@ -24,4 +24,4 @@ pub use replicator::{Copied, Replicator};
 pub use wholeness::Wholeness;
 pub(crate) use wholeness::lost_blocks;
 pub(crate) use witness::LastRow;
-pub use witness::{Witness, WitnessOutput};
+pub use witness::{WHOLE_MS, Witness, WitnessOutput};

@@ -4,10 +4,12 @@
 mod absences;
 mod ageing;
 mod budget;
+mod compactor;
 mod disposal;
 mod intake;
 mod last_row;
 mod orphan;
+mod rebuilds;
 mod refill;
 mod repair;
 mod replica;
@@ -27,9 +29,12 @@ use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
+use crate::Tuning;
 use absences::Absences;
 use budget::{Backfill, Budget};
+pub use compactor::WHOLE_MS;
 pub(crate) use last_row::LastRow;
+use rebuilds::Rebuilds;
 use refill::Refill;
 use replica::Replica;
 use unreadable::Unreadable;
@@ -60,6 +65,8 @@ pub struct Witness {
     refill: Refill,
     absences: Absences,
     unreadable: Unreadable,
+    rebuilds: Rebuilds,
+    tuning: Tuning,
 }
 
 #[derive(Debug)]
@@ -83,6 +90,7 @@ struct Context<'a> {
     own: Option<LogStore>,
     seal: Option<&'a (Certified, Time)>,
     absences: &'a Absences,
+    tuning: &'a Tuning,
     wants_seal: bool,
     backfill: &'a mut Backfill,
     out: &'a mut Vec<WitnessOutput>,
@@ -91,6 +99,7 @@ struct Context<'a> {
 impl Witness {
     pub fn new(cluster: Arc<Cluster>, me: NodeId, shelf: Shelf, now: Time) -> io::Result<Self> {
         shelf.log(me)?;
+        shelf.set_cluster(cluster.clone());
         let replicas =
             shelf.logs().into_iter().map(|store| (store.owner(), Replica::new(store, now)));
         Ok(Self {
@@ -107,7 +116,13 @@ impl Witness {
             refill: Refill::default(),
             absences: Absences::default(),
             unreadable: Unreadable::default(),
+            rebuilds: Rebuilds::default(),
+            tuning: Tuning::default(),
         })
+    }
+
+    pub fn with_tuning(self, tuning: Tuning) -> Self {
+        Self { tuning, ..self }
     }
 
     /// Offers are stored and acknowledged in the next tick, which is then due at once.
@@ -134,7 +149,7 @@ impl Witness {
                 self.reader(from, now).spend(sample.as_ref().map_or(0, |page| page.bytes.len()));
                 Some(CopyMessage::Sample(sample))
             }
-            CopyMessage::Fetch(fetch) => self.answer(now, from, fetch),
+            CopyMessage::Fetch(fetch) => self.answer(now, from, fetch, true),
             CopyMessage::Offer(offer) if self.admit(from, now) => {
                 return self.with_replica(from, now, out, |replica, context| {
                     replica.offered(*offer, context)
@@ -196,6 +211,8 @@ impl Witness {
             self.next_upkeep = now.plus_ms(UPKEEP_MS);
             self.with_replicas(now, out, Replica::upkeep);
             self.review_refill(now, out);
+            self.compact(now, out);
+            self.shelf.age_caches();
             let is_recent = self.seal.as_ref().is_some_and(|(seal, at)| {
                 now.ms_since(*at) <= IDLE_SEAL_MS
                     && !seal.seal().header.is_superseded(self.cluster.rosters())
@@ -203,6 +220,11 @@ impl Witness {
             if !is_recent || self.has_yet_to_see_retirement() {
                 self.request_seal(now, out);
             }
+        }
+        for (from, fetch) in self.rebuilds.take_ready(now) {
+            out.extend(
+                self.answer(now, from, fetch, false).map(|it| WitnessOutput::Send(from, it)),
+            );
         }
         let has_room = self.shelf.has_room();
         self.with_replicas(now, out, |replica, context| replica.work(has_room, context));
@@ -212,7 +234,8 @@ impl Witness {
     }
 
     pub fn next_deadline(&self) -> Time {
-        self.replicas.values().filter_map(Replica::next_deadline).fold(self.next_upkeep, Time::min)
+        let replicas = self.replicas.values().filter_map(Replica::next_deadline);
+        replicas.chain(self.rebuilds.next_deadline()).fold(self.next_upkeep, Time::min)
     }
 
     /// In place of the usual rate and allowance for old blocks, which are too much for a test.
@@ -232,6 +255,7 @@ impl Witness {
     }
 
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
+        self.shelf.set_cluster(cluster.clone());
         self.cluster = cluster;
     }
 
@@ -291,8 +315,14 @@ impl Witness {
     }
 
     /// None while the reader has had its fill or may not see the block, or the disk gives errors, so
-    /// that it asks again rather than gives up.
-    fn answer(&mut self, now: Time, from: NodeId, fetch: Fetch) -> Option<CopyMessage> {
+    /// that it asks again rather than gives up. Also if it `may_wait` for a cold block.
+    fn answer(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        fetch: Fetch,
+        may_wait: bool,
+    ) -> Option<CopyMessage> {
         let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(fetch.owner));
         let mut line = self.cluster.rosters().duties().witness_line(fetch.owner).take(COPIES);
         let entitled = from == fetch.owner
@@ -312,6 +342,16 @@ impl Witness {
         let is_repeat = self.in_flight.iter().any(|&(to, it, _)| (to, it) == (from, fetch));
         (!is_repeat && self.reader(from, now).has_credit(now)).then_some(())?;
         let mut blocks = store.as_ref().map_or(Vec::new(), |store| fetch.answer(store));
+        if let Some(store) = store.as_ref().filter(|it| may_wait && it.is_cold(&fetch.head)) {
+            if blocks.is_empty() {
+                self.rebuilds.put_off(from, fetch, store, self.tuning.background);
+            }
+            self.rebuilds.read_ahead(&fetch, store, self.tuning.background);
+            if blocks.is_empty() {
+                self.reader(from, now).spend(0);
+                return None;
+            }
+        }
         if blocks.is_empty()
             && store.as_ref().is_some_and(|it| !self.unreadable.may_deny(&fetch, it, now))
         {
@@ -347,6 +387,20 @@ impl Witness {
         });
     }
 
+    /// It takes one core, or one for each copy while a refill has to wait for it.
+    fn compact(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
+        let most = if self.shelf.has_ample_room() { 1 } else { COPIES };
+        self.with_context(now, out, |replicas, _, context| {
+            let mut running = replicas.values().filter(|it| it.is_compacting()).count();
+            for replica in replicas.values_mut().filter(|it| !it.is_compacting()) {
+                if running < most {
+                    replica.compact(context);
+                    running += usize::from(replica.is_compacting());
+                }
+            }
+        });
+    }
+
     fn review_refill(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
         self.with_context(now, out, |replicas, refill, context| {
             let lacking = refill.review(replicas, context);
@@ -374,6 +428,7 @@ impl Witness {
             own,
             seal,
             absences: &self.absences,
+            tuning: &self.tuning,
             wants_seal: false,
             backfill: &mut self.backfill,
             out,

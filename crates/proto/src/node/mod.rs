@@ -67,7 +67,8 @@ impl Node {
         let shelf = Shelf::open(data)?;
         let owner =
             Owner::new(credentials(), conduct.clone(), data.clone(), shelf.log(me)?, tuning);
-        let witness = Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?;
+        let witness =
+            Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?.with_tuning(tuning);
         let audits =
             Audits::new(cluster.clone(), me, shelf.clone(), data.clone(), tuning.replay_bytes);
         let notary = NotaryMachine::new(

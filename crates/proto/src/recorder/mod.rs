@@ -95,6 +95,8 @@ pub struct Tuning {
     pub aside: Aside,
     /// From this many records in a tick on, they are packed there too.
     pub inline_records: usize,
+    /// Where old blocks are compacted and rebuilt. It gives way to all other work.
+    pub background: Aside,
     /// The memory that a witness's replays may keep between them.
     pub replay_bytes: usize,
     /// The memory for blocks that no witness has yet, in case the disk damages one.
@@ -115,6 +117,7 @@ impl Default for Tuning {
         Self {
             snapshot_floor: None,
             aside: |job| job(),
+            background: |job| job(),
             inline_records: 8_192,
             replay_bytes: 1 << 30,
             reserve_bytes: 16 << 20,

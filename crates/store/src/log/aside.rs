@@ -12,6 +12,7 @@ use inquest_log::{Head, Packed, PageId};
 use inquest_roster::Signed;
 
 use super::LogStore;
+use crate::cold::Stored;
 use crate::{Folder, Label, SignedBlock};
 
 const FILE: &str = "aside";
@@ -57,12 +58,30 @@ impl LogStore {
 
     /// The block that ends in `head`, be it stored or aside.
     pub fn block_of(&self, head: &Head) -> Option<SignedBlock> {
+        self.whole(self.stored_of(head)?, &|| true)
+    }
+
+    pub(super) fn stored_of(&self, head: &Head) -> Option<Stored> {
         let number = head.blocks.checked_sub(1)?;
-        let mut rivals = self.block(number).into_iter().chain(self.blocks_aside(number));
-        rivals.find(|block| block.head().root == head.root)
+        let mut rivals = self.stored(number).into_iter().chain(self.stored_aside(number));
+        rivals.find(|stored| stored.0.head().root == head.root)
+    }
+
+    pub(super) fn label_of(&self, head: &Head) -> Option<Label> {
+        let number = head.blocks.checked_sub(1)?;
+        let mut rivals = self.label(number).into_iter().chain(self.labels_aside_at(number));
+        rivals.find(|label| label.head.body.root == head.root)
     }
 
     pub fn blocks_aside(&self, number: u64) -> impl Iterator<Item = SignedBlock> {
+        self.stored_aside(number).filter_map(|stored| self.whole(stored, &|| true))
+    }
+
+    pub fn labels_aside_at(&self, number: u64) -> impl Iterator<Item = Label> {
+        self.stored_aside(number).map(|stored| stored.0.label)
+    }
+
+    fn stored_aside(&self, number: u64) -> impl Iterator<Item = Stored> {
         let frames = self.frames_aside(number..=number).into_iter();
         frames.filter_map(move |frame| self.read(number, |it| it.block_at(frame, number)))
     }
@@ -110,9 +129,16 @@ impl LogStore {
     }
 
     /// Unchecked.
-    pub(super) fn pages_aside(&self, id: PageId) -> impl Iterator<Item = Packed> {
+    pub(super) fn pages_aside(
+        &self,
+        id: PageId,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> impl Iterator<Item = Packed> {
         let frames = self.frames_aside(id.block..=id.block).into_iter();
-        frames.filter_map(move |frame| self.read(id.block, |it| it.page_at(frame, id)))
+        frames.filter_map(move |frame| {
+            let stored = || self.read(id.block, |it| it.block_at(frame, id.block));
+            self.filled_in(self.read(id.block, |it| it.page_at(frame, id))?, stored, is_wanted)
+        })
     }
 
     pub(super) fn frames_aside(&self, numbers: RangeInclusive<u64>) -> Vec<u64> {

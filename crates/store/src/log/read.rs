@@ -8,7 +8,8 @@ use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::Signed;
 use parking_lot::Mutex;
 
-use super::{LogStore, segment_name};
+use super::{LogStore, State, segment_name};
+use crate::cold::Stored;
 use crate::segment::{Found, Segment, for_certain};
 use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
 
@@ -22,8 +23,7 @@ const MAX_PAGES_IN_PASSING: usize = 256;
 /// disk has damaged it; a page that the store never had, has replaced or cannot read is [`Unread::Missing`].
 impl Pages for LogStore {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let (caches, owner) = (&self.0.caches, self.owner());
-        self.find(reference, |id| caches.page(owner, id), |page| caches.keep(owner, page))
+        self.page_while(reference, &|| true)
     }
 }
 
@@ -40,7 +40,7 @@ impl Pages for InPassing<'_> {
             }
             kept.insert(page.id(), page.clone());
         };
-        store.find(reference, |id| kept.lock().get(&id).cloned(), keep)
+        store.find(reference, |id| kept.lock().get(&id).cloned(), keep, &|| true)
     }
 }
 
@@ -49,11 +49,22 @@ struct Uncached<'a>(&'a LogStore);
 
 impl Pages for Uncached<'_> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        self.0.find(reference, |_| None, |_| {})
+        self.0.find(reference, |_| None, |_| {}, &|| true)
     }
 }
 
 impl LogStore {
+    /// As [`Pages::page`], but it works on a cold block only while the page `is_wanted`.
+    pub fn page_while(&self, reference: &PageRef, is_wanted: &dyn Fn() -> bool) -> Read<Arc<Page>> {
+        let (caches, owner) = (&self.0.caches, self.owner());
+        self.find(
+            reference,
+            |id| caches.page(owner, id),
+            |page| caches.keep(owner, page),
+            is_wanted,
+        )
+    }
+
     /// For one pass over much of the log, which would push everything else out of the cache.
     pub fn uncached(&self) -> impl Pages {
         Uncached(self)
@@ -70,6 +81,7 @@ impl LogStore {
         reference: &PageRef,
         kept: impl Fn(PageId) -> Option<Arc<Page>>,
         keep: impl Fn(&Arc<Page>),
+        is_wanted: &dyn Fn() -> bool,
     ) -> Read<Arc<Page>> {
         let (id, stored) = (reference.id, reference.id.stored());
         let is_it = |page: &Arc<Page>| page.hash() == reference.hash;
@@ -78,7 +90,10 @@ impl LogStore {
             piece => top.piece(piece).map(Arc::new).filter(is_it).inspect(&keep),
         };
         let from_disk = || {
-            let rivals = self.packed(stored).into_iter().chain(self.pages_aside(stored));
+            let own = self
+                .packed(stored)
+                .and_then(|it| self.filled_in(it, || self.stored(id.block), is_wanted));
+            let rivals = own.into_iter().chain(self.pages_aside(stored, is_wanted));
             let mut tops = rivals.filter_map(|packed| Page::unpack(&packed).ok().map(Arc::new));
             tops.find_map(|top| within(&top).inspect(|_| keep(&top)))
         };
@@ -89,7 +104,7 @@ impl LogStore {
         })
     }
 
-    /// A page as it lies on the disk, unchecked.
+    /// A page as it lies on the disk, unchecked. Most pages of a cold block are empty.
     pub fn packed(&self, id: PageId) -> Option<Packed> {
         self.read(id.block, |segment| segment.page(id))
     }
@@ -98,18 +113,29 @@ impl LogStore {
         self.read_noting_damage(number, |segment| segment.label(number))
     }
 
-    /// A whole block, checked against its checksum.
+    /// A whole block, checked against its checksum. A cold one is rebuilt, which can take seconds.
     pub fn block(&self, number: u64) -> Option<SignedBlock> {
-        self.read_noting_damage(number, |segment| segment.block(number))
+        self.whole(self.stored(number)?, &|| true)
     }
 
-    /// Like [`LogStore::block`], for a caller that gives something up if there is none.
+    /// Like [`LogStore::block`], for a caller that gives something up if there is none, and cannot
+    /// wait. A cold block is an error, unless it was rebuilt lately.
     pub fn try_block(&self, number: u64) -> io::Result<Option<SignedBlock>> {
-        let block = self.try_read(number, |segment| segment.block(number))?;
-        if block.is_none() {
+        let stored = self.try_read(number, |segment| segment.block(number))?;
+        if stored.is_none() {
             self.inspect(number);
         }
-        Ok(block)
+        let is_cold = || io::Error::new(io::ErrorKind::WouldBlock, "the block has to be rebuilt");
+        stored.map(|it| self.whole(it, &|| false).ok_or_else(is_cold)).transpose()
+    }
+
+    /// Checks a block against its checksum, and gives the bytes that its pages take on the disk.
+    pub fn check(&self, number: u64) -> Option<usize> {
+        Some(self.stored(number)?.0.packed_bytes())
+    }
+
+    pub(super) fn stored(&self, number: u64) -> Option<Stored> {
+        self.read_noting_damage(number, |segment| segment.block(number))
     }
 
     /// Reads again the blocks that count as damaged only because the disk gave an error.
@@ -197,10 +223,10 @@ impl LogStore {
 
     /// The blocks in the file of `last`, up to that one, but not those known to be damaged.
     fn stored_up_to(&self, last: u64) -> io::Result<Vec<u64>> {
-        let occupied = self.try_read(last, Segment::occupied)?.unwrap_or_default();
+        let frames = self.try_read(last, Segment::slots)?.unwrap_or_default();
         let state = self.0.state.lock();
-        let slots = (last - last % SEGMENT_BLOCKS..=last).zip(occupied);
-        let stored = slots.filter(|(number, used)| *used && !state.damaged.contains(number));
+        let slots = (last - last % SEGMENT_BLOCKS..=last).zip(frames);
+        let stored = slots.filter(|(number, frame)| *frame != 0 && !state.damaged.contains(number));
         Ok(stored.map(|slot| slot.0).collect())
     }
 
@@ -251,15 +277,21 @@ impl LogStore {
         };
         // A bad sector needs a repair like any other damage, but the error may pass.
         let (is_unreadable, damaged) = (damaged.is_err(), damaged.unwrap_or(true));
-        let mut state = self.0.state.lock();
-        if damaged && state.damaged.len() < MAX_DAMAGED_BLOCKS {
-            state.unreadable.extend(is_unreadable.then_some(number));
-            state.damaged.insert(number);
-            state.whole_from = state.whole_from.max(number + 1);
-            if state.newly_damaged.len() < MAX_DAMAGED_BLOCKS {
-                state.newly_damaged.push(number);
-            }
+        if damaged {
+            self.0.state.lock().note_damage(number, is_unreadable);
         }
         damaged && !is_unreadable
+    }
+}
+
+impl State {
+    pub(super) fn note_damage(&mut self, number: u64, is_unreadable: bool) {
+        if self.damaged.len() < MAX_DAMAGED_BLOCKS && self.damaged.insert(number) {
+            self.unreadable.extend(is_unreadable.then_some(number));
+            self.whole_from = self.whole_from.max(number + 1);
+            if self.newly_damaged.len() < MAX_DAMAGED_BLOCKS {
+                self.newly_damaged.push(number);
+            }
+        }
     }
 }

@@ -103,7 +103,7 @@ impl LogStore {
             let Some(segment) = self.segment(number)? else { break None };
             match self.try_read(number, |segment| segment.block(number))? {
                 // It may have outlived only the process.
-                Some(block) => break segment.0.sync().map(|()| Some(block.label))?,
+                Some(block) => break segment.0.sync().map(|()| Some(block.0.label))?,
                 None => self.write(number, |segment| segment.clear(number..number + 1))?,
             }
             end = number;
@@ -162,6 +162,7 @@ impl LogStore {
         if index >= u64::MAX / SEGMENT_BLOCKS {
             return Err(io::Error::new(ErrorKind::InvalidInput, "no log is that long"));
         }
+        self.end_renaming()?;
         let segment = match self.segment(number)? {
             Some(segment) => segment,
             None => {
@@ -175,6 +176,7 @@ impl LogStore {
     }
 
     fn remove_segment(&self, index: u64) -> io::Result<()> {
+        self.0.state.lock().compacted.remove(&index);
         self.0.folder.remove(&segment_name(index))?;
         self.0.state.lock().segments.remove(&index);
         self.0.caches.close(self.owner(), index);

@@ -1,9 +1,11 @@
 //! Spot checks, which find a witness that acknowledges and discards.
 
+use inquest_log::{Head, Log};
 use inquest_roster::{Hash, Time};
+use inquest_store::LogStore;
 
 use super::Replicator;
-use crate::copies::{CopyMessage, Outbox};
+use crate::copies::{CopyMessage, Outbox, WHOLE_MS};
 
 /// How often one of the witnesses is asked to show a page.
 pub(super) const CHALLENGE_EVERY_MS: u64 = 2_000;
@@ -28,7 +30,9 @@ impl Replicator {
         let Some(span) = candidate.held().checked_sub(from).filter(|&span| span > 0) else {
             return;
         };
-        let block = self.store.block(from + draw % span);
+        let block = whole_at_witnesses(&self.store, from + draw % span, &self.head)
+            .filter(|&it| it >= from);
+        let block = block.and_then(|number| self.store.block(number));
         let page = block.and_then(|block| {
             Some(block.pages.get((draw >> 32) as usize % block.pages.len().max(1))?.id)
         });
@@ -37,4 +41,13 @@ impl Replicator {
             out.push((candidate.node, CopyMessage::Challenge(page)));
         }
     }
+}
+
+/// The block `number`, or the snapshot before it if a witness may have compacted it.
+fn whole_at_witnesses(store: &LogStore, number: u64, tail: &Head) -> Option<u64> {
+    let head = store.label(number)?.head.body;
+    if tail.closed.ms_since(head.closed) < WHOLE_MS {
+        return Some(number);
+    }
+    Some(Log::new(&head, &store.in_passing()).snapshot_before(head.end).ok()?.block?.number)
 }

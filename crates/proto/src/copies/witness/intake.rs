@@ -160,7 +160,7 @@ fn publish_loss(store: &LogStore, blocks: &[SignedBlock], context: &mut Context)
                 && head.body.root != new.body.root
                 && head.body.events > previous.events
         };
-        let old = store.blocks_aside(block.number()).map(|old| old.label).find(is_lost)?;
+        let old = store.labels_aside_at(block.number()).find(is_lost)?;
         Some([old.head, new.clone()])
     });
     if let Some(heads) = loss {

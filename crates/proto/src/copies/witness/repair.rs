@@ -225,8 +225,8 @@ impl Repair {
 fn lowest_gap_near(store: &LogStore, gap: u64) -> u64 {
     let (mut lowest, mut bytes) = (gap, 0);
     for number in (gap.saturating_sub(SPAN_BLOCKS).max(store.floor())..gap).rev() {
-        match store.block(number) {
-            Some(block) => bytes += block.packed_bytes(),
+        match store.check(number) {
+            Some(stored) => bytes += stored,
             None => lowest = number,
         }
         if bytes > SPAN_BYTES {

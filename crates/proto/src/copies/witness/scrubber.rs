@@ -57,7 +57,7 @@ impl Scrubber {
                 (self.next_step, self.owed) = (now.plus_ms(REST_MS), 0);
                 break;
             };
-            bytes += store.block(number).map_or(USUAL_BYTES, |block| block.packed_bytes());
+            bytes += store.check(number).unwrap_or(USUAL_BYTES);
             (blocks, self.owed) = (blocks + 1, self.owed.saturating_sub(PASS_MS));
         }
         if blocks > 0 && self.below.is_some() {

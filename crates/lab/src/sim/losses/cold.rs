@@ -1,0 +1,79 @@
+//! Logs whose only copies are compacted.
+
+use inquest_log::Head;
+use inquest_proto::copies::WHOLE_MS;
+use inquest_roster::{COPIES, NodeId};
+use inquest_store::LogStore;
+
+use super::{Action, Stop, Trial};
+use crate::sim::world::World;
+
+#[test]
+fn witnesses_compact_old_blocks_and_still_pass_their_challenges() {
+    let (mut trial, old) = Trial::with_cold_copies(40);
+    let witnesses = trial.witnesses();
+    assert!(!copy(&trial.world, trial.owner, trial.owner).unwrap().is_cold(&old));
+    for _ in 0..120 {
+        trial.run(1_000);
+        assert_eq!(trial.witnesses(), witnesses);
+    }
+}
+
+#[test]
+fn a_wiped_node_gets_its_whole_log_from_cold_copies() {
+    let (mut trial, old) = Trial::with_cold_copies(41);
+    trial.world.act(Action::Stop(trial.owner, Stop::Wipe));
+    trial.recover();
+    let own = copy(&trial.world, trial.owner, trial.owner).unwrap();
+    assert!(own.whole_from() == 0 && !own.is_cold(&old));
+    trial.assert_nothing_is_lost();
+}
+
+/// Neither copy alone gives the blocks after its damage.
+#[test]
+fn cold_copies_of_a_gone_owner_repair_each_other_and_fill_a_third() {
+    let (mut trial, old) = Trial::with_cold_copies(42);
+    let (owner, witnesses) = (trial.owner, trial.witnesses());
+    let own = copy(&trial.world, owner, owner).unwrap();
+    let first = copy(&trial.world, witnesses[0], owner).unwrap();
+    let heads = (0..=old.blocks).map(|number| own.label(number).unwrap().head);
+    let cold: Vec<_> = heads.filter(|head| first.is_cold(&head.body)).collect();
+    trial.world.act(Action::Stop(owner, Stop::Wipe));
+    trial.world.act(Action::Stop(witnesses[2], Stop::Wipe));
+    for (&keeper, head) in witnesses[..2].iter().zip(&cold) {
+        assert!(trial.world.host(keeper).disk.flip_in(head.signature.as_bytes()));
+    }
+    let whole = |world: &World| {
+        let copies = world.nodes().filter_map(|keeper| copy(world, keeper, owner));
+        copies.filter(|it| cold.iter().all(|head| it.block_of(&head.body).is_some())).count()
+    };
+    assert_eq!(whole(&trial.world), 0);
+    let is_mended = (0..60).any(|_| {
+        trial.run(5_000);
+        whole(&trial.world) == COPIES
+    });
+    assert!(is_mended);
+    trial.assert_nothing_is_lost();
+}
+
+impl Trial {
+    /// Also gives the head of a cold block.
+    fn with_cold_copies(seed: u64) -> (Self, Head) {
+        let mut trial = Self::of_plain_node(seed);
+        let owner = trial.owner;
+        (0..40).for_each(|_| _ = trial.confirm_writes());
+        trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::PowerLoss)));
+        trial.run(2 * WHOLE_MS);
+        trial.recover();
+        let copies = trial.witnesses().into_iter().map(|it| copy(&trial.world, it, owner).unwrap());
+        let copies: Vec<_> = copies.collect();
+        let heads = (0..).map_while(|number| Some(copies[0].label(number)?.head.body));
+        let cold: Vec<_> = heads.filter(|head| copies.iter().all(|it| it.is_cold(head))).collect();
+        assert!(cold.len() > 50, "{} blocks are cold", cold.len());
+        (trial, cold[50])
+    }
+}
+
+fn copy(world: &World, keeper: NodeId, owner: NodeId) -> Option<LogStore> {
+    world.hosts[keeper.index()].process.as_ref()?.node.shelf.pages(owner)
+}
