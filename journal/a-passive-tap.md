@@ -26,6 +26,17 @@ With the first, best paths were dated 30 to 130 ms late on a busy machine.
 - Any packet that looked like an UPDATE made a session, so a scanner could add rows, and a forged source could close a real session's routes. Now only a connection on which the daemon has sent a KEEPALIVE counts, and a packet's direction comes from the kernel.
 - A change of the configuration carried its own thread's time. Since a feed's times never go back, packets that were still queued were dated up to 40 ms late. It now takes the last packet's time.
 
+## What following the manual found
+
+The lab starts its taps before its daemons. Four routers that were already running, with taps under the unit's user and capabilities, showed more:
+
+- A COMMUNITIES attribute of three bytes made FRR withdraw the route. The parser passed over it, and a complete answer blamed an edit 11 s earlier. The tap now checks attributes by RFC 7606.
+- `get` lacked a selected path with `NO_ADVERTISE`, with no gap. A `doubt` on `heard` itself would read every heard path for each `get`, so those paths have a table of their own.
+- BIRD's "Last reconfiguration" wavers by a millisecond, which was logged as two edits in five minutes. And an edit that was loaded 20 s after it was saved was named without its lines. `deploy/show-bird-config` prints the file only once it is loaded.
+- GoBGP's TCP keepalives are numbered one below the stream. A tap that joined at one reported a hole.
+- A refresh without markers was logged as news. It is now `found`. Ending blindness after a quiet time was rejected: it is a guess, and GoBGP's `softresetin` asks its peer for nothing, so one direction would stay blind anyway.
+- By reading: `route-map TURKEY` hid its line as a secret, and at a line's end the next too. A wrong name under `[peers]` was spooled, and so outlived its repair.
+
 ## The spool
 
 Every sighting goes through the spool, so there is one path. The spool holds what was seen, and not changes: the feeder works those out against a mirror of the node's tables, which it

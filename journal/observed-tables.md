@@ -41,8 +41,20 @@ would be a gap for ever.
 Conditions are explained as of the time at which they were needed, and not of the time at which they arose. That reads one window, and marks an old forged path
 as soon as anything rests on it.
 
+## An independent check
+
+Someone who had not written this read it, and followed the manual on running daemons. Each row was a complete answer that was wrong.
+
+| fault | fix | weighed against |
+|---|---|---|
+| Batches in flight renewed the lease after the node had refused one. The Python `Feed` then leased stale tables until `replace`. | The recorder ends the run. Each write names the one before it, and a refusal logs a lease whose `since` is after its `until`. | Waiting for each reply: one batch a tick. A lease at the tail of its batch: a full node would never reach the drops behind it. |
+| The search for a lease probed the end of the log, so a lease that went back gave other answers under other seals. | It probes the ends of blocks, in an order that only the time and the earlier blocks decide, and skips to the next lease where there is none. | A linear search reads a million records behind a feed that is 10 s late. Doubling times make a day's outage hold answers up for another day. The stride is 10 ms times the square of the tries: on paper, an hour's lag takes 100 probes, and 100 s longer. |
+| `changes` counted by log time, and had no gaps for feeds. Its check against `history` could then disown a correct node's counts. | Nodes count between the leases, and the verifier lists the gaps (`Subject::Unseen`). | |
+| `doubt` rules ran only at the end of a window, so `history` was complete across a blind time. | They run on the whole window. | |
+| With clocks further apart than a flap's period, a link took the wrong flap. | `in step` pairs a burst's changes by their order. It counts from the burst's start, so later records change nothing. | TCP offsets in the tuples would be exact, but make each repeat a change and cost 4 bytes that do not compress. |
+| Of two edits within 15 s, only the later was named, though FRR applies a route-map after 5 s. | All are named. | A model of the policy |
+
 ## What is left
 
-- A lease is found by bisection. A liar whose leases go back can make answers about its own feed differ between seals. A linear search would not, but reads a million records behind a feed that is 10 s late under load.
 - There are no trials, so a window's net difference is not explained, and `why` names the causes of a burst's first and last change only.
 - `effects` reads every node, since a rule says whom a node reads and not who reads it.

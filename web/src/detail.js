@@ -70,8 +70,19 @@ function folded({ changes, ids }) {
   return el("div", "", el("h3", "", "Folded"), el("p", "", text), el("p", "names", ...links));
 }
 
+/** How an observation is linked to its causes, as in docs/observed.md. */
+const OBSERVED = new Map([
+  ["matched", "Another node’s sealed log has the other half."],
+  ["explained", "A rule and its time link it to other observations."],
+  ["cited", "Its feed named its causes."],
+  ["possible", "Only time links it, and another cause was nearer."],
+  ["unprompted", "It has its grounds, but nothing that was seen set it off."],
+  ["unexplained", "Nothing that its node saw accounts for it."],
+  ["unknown", "A feed was dead, behind or blind, so its cause is not known."],
+]);
+
 /** The conditions of docs/trust.md that apply to this kind of vertex. @param {Vertex} vertex */
-function basis({ status, reason, kind, node, rule, self_reported }) {
+function basis({ status, reason, kind, node, rule, self_reported, observed }) {
   if (status !== "verified") {
     const meaning =
       status === "faulty"
@@ -89,5 +100,7 @@ function basis({ status, reason, kind, node, rule, self_reported }) {
   else if (kind === "in_flight")
     lines.push("The receiver had not logged it by the end of the window.");
   else if (rule) lines.push(`Rule ${rule} was run again on its causes, and gave this result.`);
+  const link = OBSERVED.get(observed?.basis ?? "");
+  if (link) lines.push(link);
   return [...lines, "Only verified steps link it to the question."];
 }

@@ -6,7 +6,7 @@ import { given, inClusterTime, linkTo } from "./address.js";
 import { download, Problem, status, tables } from "./api.js";
 import { badge, el, facts, paged, section, someOf } from "./dom.js";
 import { action, faultCard, nextStep } from "./rows.js";
-import { clock, count, dated, duration } from "./words.js";
+import { clock, count, dated, duration, named } from "./words.js";
 
 const REFRESH_MS = 2000;
 const LISTED = 20;
@@ -103,6 +103,7 @@ function summary(fleet, states, earlier, failure) {
     fleet.horizon_state === "ahead"
       ? `${duration(fleet.horizon_lead_ms)} ahead of now`
       : `${duration(fleet.horizon_lag_ms)} behind now`;
+  const unfed = named((fleet.lapsed_feeds ?? []).map(({ node }) => node));
   return el(
     "section",
     { id: "fleet", class: `card ${tone}` },
@@ -113,6 +114,7 @@ function summary(fleet, states, earlier, failure) {
       el("p", "warning", "Too few notaries replied, so more faults may be proven."),
     fleet.cut_short.length > 0 &&
       el("p", "warning", `Writes may be missing from the log of ${fleet.cut_short.join(", ")}.`),
+    unfed !== "" && el("p", "warning", `A feed has stopped, or is behind, at ${unfed}.`),
     fleet.needs_recovery && el("p", "warning", fleet.needs_recovery),
     el(
       "div",

@@ -19,6 +19,15 @@ export function vertexRow(graph, vertex, select) {
   );
 }
 
+/** The mark of an observation whose link needs one. @param {Vertex} vertex */
+export function observedBadge({ observed }) {
+  const basis = observed?.basis;
+  if (basis === "matched") return badge("note", "signed at both ends");
+  if (basis === "possible") return badge("note", "possible");
+  if (basis === "unprompted") return badge("unverified", "cause not seen");
+  return basis === "unexplained" && badge("unverified", "unexplained");
+}
+
 /** @param {Vertex} vertex */
 export function statusBadges(vertex) {
   return el(
@@ -27,6 +36,7 @@ export function statusBadges(vertex) {
     vertex.folded && badge("note", `${count(vertex.folded.changes, "change")} folded`),
     vertex.live && badge("note", "still live"),
     vertex.self_reported && badge("note", "self-reported"),
+    observedBadge(vertex),
     badge(vertex.status, vertex.status),
   );
 }

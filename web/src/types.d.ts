@@ -20,6 +20,7 @@ export interface Vertex {
   live?: boolean;
   folded?: { changes: number; ids: string[] };
   behind?: string;
+  observed?: { logged: string; found: boolean; basis?: string };
 }
 
 export interface Change {
@@ -176,6 +177,7 @@ export interface Fleet {
   not_serving: string[];
   short_of_copies: string[];
   skewed: string[];
+  lapsed_feeds?: { node: string; feed: string; until: string | null }[];
   faults: Fault[];
   faults_complete: boolean;
   /** Nodes that are out, and whose logs a restore may have cut short. */

@@ -8,7 +8,7 @@ import { followUp } from "./address.js";
 import { badge, button, el, facts, someOf } from "./dom.js";
 import { isGone } from "./graph.js";
 import { headline } from "./headline.js";
-import { faultBadge, notes } from "./rows.js";
+import { faultBadge, notes, observedBadge } from "./rows.js";
 import { waitWords } from "./spans.js";
 import { clock, count, duration, named, place, table } from "./words.js";
 
@@ -144,6 +144,8 @@ function steps(graph, ids, select) {
       cause.kind !== "absent" && el("time", "", ` ${clock(cause.time)}`),
       " ",
       cause.self_reported && badge("note", "self-reported"),
+      " ",
+      observedBadge(cause),
     ),
   );
   const rest = all.length - lines.length;

@@ -23,7 +23,8 @@ log = logging.getLogger(__name__)
 @dataclass
 class _Batch:
     sequence: int
-    since: int
+    since: int | None
+    """None while the node lacks a change, so that no lease may vouch for its tables."""
     seen: int
     edits: list[Edit] = field(default_factory=list)
     why: str = ""
@@ -36,8 +37,8 @@ class Feed:
     """Gives observed tables to the node on this machine. Any thread may use it, and none waits.
 
     It keeps `limit` batches in memory until the node has confirmed them, and gives each once,
-    through any restart of the node. If one is lost or refused, the lease shows that time as a gap.
-    `is_whole` is then false until the application has called `replace`.
+    through any restart of the node. If one is lost or refused, `is_whole` turns false, and the
+    time until the application calls `replace` is a gap.
     """
 
     def __init__(self, path: str | os.PathLike[str], name: str, *, limit: int = 1 << 20) -> None:
@@ -45,8 +46,9 @@ class Feed:
         self._changed = threading.Condition()
         self._unsent: deque[_Batch] = deque()
         self._unconfirmed: deque[_Batch] = deque()
-        self._since = self._seen = _now()
-        self._sequences = itertools.count(self._since << 20)
+        self._seen = _now()
+        self._since: int | None = self._seen
+        self._sequences = itertools.count(self._seen << 20)
         self._is_closed = False
         self.is_whole = False
         self._thread = threading.Thread(target=self._run, name="inquest-feed", daemon=True)
@@ -70,7 +72,6 @@ class Feed:
         Write each column as a watch gives it.
         """
         self._add(whole=(table, [list(row) for row in rows]))
-        self.is_whole = True
 
     def close(self, timeout: float = PATIENCE) -> None:
         """Waits that long for the node to confirm all that was observed."""
@@ -91,6 +92,8 @@ class Feed:
             if len(self._unsent) + len(self._unconfirmed) >= self._limit:
                 self._start_afresh("too many batches wait for the node")
             self._seen = max(self._seen, _now())
+            if "whole" in content:
+                self._since, self.is_whole = self._since or self._seen, True
             batch = _Batch(next(self._sequences), self._since, self._seen, **content)
             self._unsent.append(batch)
             self._changed.notify_all()
@@ -103,7 +106,7 @@ class Feed:
         log.warning("feed %s starts afresh, which leaves a gap: %s", self._name, reason)
         self._unsent.clear()
         self._unconfirmed.clear()
-        self._since = self._seen = max(self._seen + 1, _now())
+        self._since, self._seen = None, max(self._seen + 1, _now())
         self.is_whole = False
 
     def _run(self) -> None:
@@ -145,8 +148,9 @@ class Feed:
             with self._changed:
                 self._changed.wait_for(lambda: self._oldest() >= batch.sequence, PATIENCE)
             self._send_whole(table, rows, batch.seen)
-        lease = {"feed": self._name, "since": batch.since, "sequence": batch.sequence}
-        line |= {"changes": wire(batch.edits), "cites": batch.cites, "lease": lease}
+        line |= {"changes": wire(batch.edits), "cites": batch.cites}
+        if batch.since is not None:
+            line["lease"] = {"feed": self._name, "since": batch.since, "sequence": batch.sequence}
         try:
             connection.check(line)
         except InquestError as error:

@@ -89,6 +89,22 @@ class OneNode(unittest.TestCase):
             state = node.watch("worker").next(PATIENCE).changes
         self.assertCountEqual([it.values for it in state], [[odd, "_"], ["new", ""]])
 
+    def test_the_time_from_a_refused_change_until_a_whole_table_is_a_gap(self) -> None:
+        with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
+            feed.replace("worker", [])
+            self.assertTrue(self.ask("get", "s", "worker")["complete"])
+            feed.observe([put("worker(lost, w)"), put("worker(no tuple")])
+            deadline = time.monotonic() + PATIENCE
+            while feed.is_whole:
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(0.01)
+            lacking = str(time.time_ns() // 1_000_000)
+            time.sleep(0.005)
+            feed.replace("worker", [["lost", "w"]])
+            self.assertFalse(self.ask("get", "s", "worker", "--at", lacking)["complete"])
+            whole = self.ask("get", "s", "worker")
+        self.assertEqual((whole["complete"], whole["tuples"]), (True, ["worker(lost, w)"]))
+
     def test_a_citation_in_the_same_millisecond_is_followed(self) -> None:
         with Feed(self.socket, "dask") as feed:
             feed.observe([put("worker(w, w)")])

@@ -223,6 +223,9 @@ pub enum Basis {
     Unexplained,
     /// A gap hides it.
     Unknown,
+    /// It fits the same rule as a trigger, and may be the cause in its place, or with it. In
+    /// `effects`, it has such a cause.
+    Possible,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

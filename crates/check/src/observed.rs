@@ -12,6 +12,7 @@ use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Observed, Program};
 
+pub use crate::queries::seen_between;
 use crate::{Question, Subject};
 
 const SEPARATOR: char = '\u{1f}';
@@ -67,7 +68,10 @@ impl Question {
         }
         let lists = matches!(
             self.subject,
-            Subject::Get { .. } | Subject::Find { .. } | Subject::History { .. }
+            Subject::Get { .. }
+                | Subject::Find { .. }
+                | Subject::History { .. }
+                | Subject::Unseen { .. }
         );
         self.scope.to.plus_ms(RENEWAL_MS + if lists { 0 } else { AFTER_MS })
     }

@@ -61,6 +61,11 @@ pub enum Subject {
     },
     /// Which nodes were active at some time in the window.
     Members,
+    /// Only gaps: what the feeds of these observed keys may have missed in the window, at one node or all.
+    Unseen {
+        node: Option<NodeId>,
+        patterns: Vec<Pattern>,
+    },
 }
 
 /// The time that a question is about. Both ends are included.
@@ -119,6 +124,7 @@ impl Subject {
             Self::Get { .. } => "get",
             Self::Find { .. } => "find",
             Self::Members => "members",
+            Self::Unseen { .. } => "changes",
         }
     }
 
@@ -136,6 +142,7 @@ impl Subject {
             Self::Event { node, .. } => (Some(*node), None),
             Self::Find { pattern } => (None, Some(pattern)),
             Self::Members => (None, None),
+            Self::Unseen { node, patterns } => (*node, patterns.first()),
         }
     }
 }

@@ -6,6 +6,8 @@ use std::panic::resume_unwind;
 use std::thread;
 
 use foldhash::HashMap;
+use inquest_check::observed::seen_between;
+use inquest_check::{Cluster, View};
 use inquest_log::{Count, Head, Key, LinkKey, Log, Pages, Read, Unread};
 use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
@@ -79,7 +81,7 @@ pub fn reset_peer(key: &[u8]) -> Option<NodeId> {
     Some(NodeId(u16::from_be_bytes(peer.try_into().ok()?)))
 }
 
-pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
+pub fn count(cluster: &Cluster, pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
     let CountRequest { head, keys, from, to } = request;
     let log = Log::new(&head.body, pages);
     let lost_until = log.loss_before(head.body.closed)?.filter(|&loss| loss >= from.minus_ms(1));
@@ -88,19 +90,25 @@ pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
         None => log.position_after(from.minus_ms(1))?,
     };
     let end = if lost_until >= Some(*to) { start } else { log.position_after(*to)? };
-    if end.saturating_sub(start) > MAX_EVENTS || keys.patterns.len() > MAX_PATTERNS {
+    if keys.patterns.len() > MAX_PATTERNS {
         return Err(Unread::TooLarge);
     }
-    // By space and by whether the version is live. A link's key is live for all but a reset.
-    let mut wanted = [[false; 2]; 256];
-    keys.patterns.iter().for_each(|pattern| wanted[usize::from(pattern.prefix()[0])] = [true; 2]);
-    let links = LinkKey::Incoming.prefix()[0];
-    wanted[usize::from(links)] = [keys.resets, false];
-    let counts = |space, live| wanted[usize::from(space)][usize::from(live)];
-    let skips = |space, position| space == links && retracts_nothing(&log, position);
-    let prefix = keys.common_prefix();
-    let mut all = in_parts(start..end, |part| log.count_changes(&prefix, part, counts, skips))?;
-    all.retain(|key, _| keys.has(key));
+    let (view, mut all) = (View::new(cluster, head, pages), HashMap::default());
+    let mut plain = Counted { patterns: Vec::new(), resets: keys.resets };
+    for pattern in &keys.patterns {
+        let seen = lost_until.is_none().then(|| seen_between(&view, pattern, *from, *to));
+        match seen.transpose()?.flatten() {
+            Some(seen) => {
+                let keys = Counted { patterns: vec![pattern.clone()], resets: false };
+                all.extend(count_keys(&log, &keys, seen)?);
+            }
+            None => plain.patterns.push(pattern.clone()),
+        }
+    }
+    if plain.resets || !plain.patterns.is_empty() {
+        let observed = std::mem::replace(&mut all, count_keys(&log, &plain, start..end)?);
+        all.extend(observed);
+    }
 
     let changes = all.values().map(|count| count.changes).sum();
     let (keys, tables) = (all.len() as u64, all.into_iter().into_group_map_by(|(key, _)| key[0]));
@@ -116,6 +124,23 @@ pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
         whole_log => whole_log,
     };
     Ok(Counts { busiest: busiest.collect::<Read<_>>()?, changes, keys, lost_until })
+}
+
+fn count_keys(log: &Log, keys: &Counted, positions: Range<Position>) -> Read<HashMap<Key, Count>> {
+    if positions.end.saturating_sub(positions.start) > MAX_EVENTS {
+        return Err(Unread::TooLarge);
+    }
+    // By space and by whether the version is live. A link's key is live for all but a reset.
+    let mut wanted = [[false; 2]; 256];
+    keys.patterns.iter().for_each(|pattern| wanted[usize::from(pattern.prefix()[0])] = [true; 2]);
+    let links = LinkKey::Incoming.prefix()[0];
+    wanted[usize::from(links)] = [keys.resets, false];
+    let counts = |space, live| wanted[usize::from(space)][usize::from(live)];
+    let skips = |space, position| space == links && retracts_nothing(log, position);
+    let prefix = keys.common_prefix();
+    let mut all = in_parts(positions, |part| log.count_changes(&prefix, part, counts, skips))?;
+    all.retain(|key, _| keys.has(key));
+    Ok(all)
 }
 
 /// An idle session runs out and reopens with nothing amiss, so such a reset is no change.

@@ -90,6 +90,18 @@ fn a_local_pref_and_a_shut_session_are_first_causes() {
     let logged = lab.ask(&["history", "r4", "config", "--json"]).unwrap();
     let kept = std::fs::read_to_string(lab.dir().join("r4-spool/configuration")).unwrap();
     assert!(kept.contains("password") && !(logged + &kept).contains("lab-only"));
+
+    // An edit of BIRD's file is logged only once it is loaded.
+    let file = lab.dir().join("r3/config");
+    let edited =
+        std::fs::read_to_string(&file).unwrap().replace("password", "description \"r4\"; password");
+    let logged = ask(&lab, &["get", "r3", "config"]).tuples;
+    std::fs::write(file, edited).unwrap();
+    let has_changed = || anyhow::Ok(ask(&lab, &["get", "r3", "config"]).tuples != logged);
+    assert!((0..3).all(|_| !has_changed().unwrap()));
+    lab.birdc("r3", &["configure"]).unwrap();
+    lab.wait_for("the edit", has_changed).unwrap();
+    assert_first_cause(&ask(&lab, &["why", "r3", "config"]), "r3", "\"r4\"; password (hidden);");
 }
 
 #[test]
@@ -248,6 +260,10 @@ fn a_tap_or_a_node_that_is_down_gives_a_gap_or_the_true_trail() {
         "{answer:#?}"
     );
     assert!(answer.unexplained.is_empty() && !lab.ask(&["status"]).unwrap().contains("FEEDS"));
+
+    let counted = lab.inquest(&["changes", "route", "--from", &at]).unwrap();
+    let screen = String::from_utf8_lossy(&counted.stdout);
+    assert!(counted.status.code() == Some(3) && screen.contains("did not run from"), "{counted:?}");
 
     // BIRD marks the ends of a refresh, so the tap sees all of that session again.
     let blind = format!("blind(heard, {})", Routers::address("r3", "r4"));

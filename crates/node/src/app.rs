@@ -37,7 +37,7 @@ pub struct App {
 /// A batch on its way into the log. Dropping the ticket does not take the batch back.
 pub struct Ticket {
     /// 0 if the batch was never queued.
-    id: u64,
+    pub(crate) id: u64,
     logged: oneshot::Receiver<Result<Applied, Refusal>>,
     confirmed: oneshot::Receiver<()>,
     applied: Option<Result<Applied, Refusal>>,
@@ -96,6 +96,17 @@ impl App {
         author: Option<Author>,
         urgent: bool,
     ) -> Ticket {
+        self.submit_after(None, changes, author, urgent).await
+    }
+
+    /// With [`Write::follows`].
+    pub(crate) async fn submit_after(
+        &self,
+        follows: Option<u64>,
+        changes: Vec<Change>,
+        author: Option<Author>,
+        urgent: bool,
+    ) -> Ticket {
         let (logged, confirmed) = (oneshot::channel(), oneshot::channel());
         let mut ticket = Ticket { id: 0, logged: logged.1, confirmed: confirmed.1, applied: None };
         let fits = match changes.len() > MAX_WRITE_TUPLES {
@@ -116,7 +127,7 @@ impl App {
                 let id = state.last_id;
                 ticket.id = id;
                 state.waiters.insert(id, Waiter { logged: Some(logged.0), confirmed: confirmed.0 });
-                state.queue.push_back((Write { id, tuples, author, urgent }, room));
+                state.queue.push_back((Write { id, tuples, author, urgent, follows }, room));
                 drop(state);
                 self.inboxes.nudge(urgent);
             }
@@ -277,7 +288,7 @@ mod tests {
     fn a_withdrawn_write_never_reaches_the_recorder() {
         let writes = Arc::new(Writes::new());
         for id in [1, 2] {
-            let write = Write { id, tuples: Vec::new(), author: None, urgent: true };
+            let write = Write { id, tuples: Vec::new(), author: None, urgent: true, follows: None };
             let room = writes.room.clone().try_acquire_owned().unwrap();
             writes.state.lock().queue.push_back((write, room));
         }

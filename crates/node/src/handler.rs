@@ -223,7 +223,7 @@ impl RequestHandler {
         match self
             .shelf
             .pages(request.head.signer)
-            .map(|log| inquest_find::count(&log.uncached(), request))
+            .map(|log| inquest_find::count(&self.cluster(), &log.uncached(), request))
         {
             Some(Ok(counts)) => Response::Counts(Box::new(counts)),
             Some(Err(Unread::TooLarge)) => invalid("too much to count; narrow the window".into()),

@@ -19,6 +19,9 @@ pub struct Write {
     pub author: Option<Author>,
     /// Whether someone waits for the confirmation, so that the block should close early.
     pub urgent: bool,
+    /// For a write that begins with a lease: the write before it in the feed's run. Unless that
+    /// was logged whole, this one is refused.
+    pub follows: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -335,7 +335,13 @@ impl Site {
         self.written.extend(TWINS.contains(&index).then(|| (id, tuple.clone())));
         self.post(
             index,
-            Input::Write(Write { id, tuples: vec![(tuple, true)], author: None, urgent }),
+            Input::Write(Write {
+                id,
+                tuples: vec![(tuple, true)],
+                author: None,
+                urgent,
+                follows: None,
+            }),
         );
     }
 

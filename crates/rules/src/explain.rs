@@ -21,6 +21,8 @@ pub struct Explanation {
     pub within_ms: u64,
     /// Whether the feed always sees a cause before its effect, so that no later change is a trigger.
     pub in_order: bool,
+    /// Whether each change of the other node's key gives one change here, in the same order.
+    pub in_step: bool,
     pub(crate) head: Atom,
     pub(crate) body: Body,
     /// For each plain atom, the slot of the node whose table it reads.

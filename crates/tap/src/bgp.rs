@@ -27,11 +27,19 @@ const UPDATE: u8 = 2;
 const NOTIFICATION: u8 = 3;
 pub const ROUTE_REFRESH: u8 = 5;
 
+const ORIGIN: u8 = 1;
 const AS_PATH: u8 = 2;
+const NEXT_HOP: u8 = 3;
+const MED: u8 = 4;
+const LOCAL_PREF: u8 = 5;
+const COMMUNITIES: u8 = 8;
 const MP_REACH: u8 = 14;
 const MP_UNREACH: u8 = 15;
-/// AS_PATH, NEXT_HOP, MED, LOCAL_PREF, COMMUNITIES, AS4_PATH and LARGE_COMMUNITY.
-const KEPT: [u8; 7] = [AS_PATH, 3, 4, 5, 8, 17, 32];
+const EXTENDED_COMMUNITIES: u8 = 16;
+const AS4_PATH: u8 = 17;
+const LARGE_COMMUNITIES: u8 = 32;
+const KEPT: [u8; 7] =
+    [AS_PATH, NEXT_HOP, MED, LOCAL_PREF, COMMUNITIES, AS4_PATH, LARGE_COMMUNITIES];
 const EXTENDED_LENGTH: u8 = 0x10;
 
 #[derive(Debug, PartialEq)]
@@ -41,6 +49,8 @@ pub enum Message {
     /// In words.
     Notification(String),
     Keepalive,
+    /// Asks the other end for its table.
+    Refresh(Family),
     /// RFC 7313.
     StartOfTable(Family),
     EndOfTable(Family),
@@ -65,6 +75,8 @@ pub struct Update {
     pub end_of_rib: Option<Family>,
     /// Whether a path or a set of communities was too long to keep whole.
     pub is_shortened: bool,
+    /// Whether its announcements count as withdrawals, since an attribute is malformed (RFC 7606).
+    pub is_malformed: bool,
 }
 
 /// How one direction of a session is encoded. It has to be guessed if the OPENs were not seen.
@@ -95,6 +107,7 @@ pub fn decode(kind: u8, mut body: Bytes, encoding: Option<&Encoding>) -> Option<
         ROUTE_REFRESH => {
             let refresh = parse_bgp_route_refresh_message(&mut body).ok()?;
             match (refresh.subtype, Family::of(refresh.afi, refresh.safi)) {
+                (0, Some(family)) => Message::Refresh(family),
                 (1, Some(family)) => Message::StartOfTable(family),
                 (2, Some(family)) => Message::EndOfTable(family),
                 _ => Message::Other,
@@ -164,10 +177,14 @@ fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
     let mut update = Update { withdrawn: list(withdrawn, Family::V4)?, ..Update::default() };
     update.end_of_rib = is_empty.then_some(Family::V4);
     let (mut kept, mut reached) = (Vec::new(), vec![(list(rest, Family::V4)?, None)]);
+    let mut lacking =
+        Vec::from_iter([ORIGIN].into_iter().chain((!rest.is_empty()).then_some(NEXT_HOP)));
     while !attributes.is_empty() {
         let whole = attributes;
         let [flags, kind] = take(&mut attributes)?;
         let mut value = sized(&mut attributes, flags & EXTENDED_LENGTH != 0)?;
+        lacking.retain(|&needed| needed != kind);
+        update.is_malformed |= !is_sound(flags, kind, value);
         if KEPT.contains(&kind) {
             kept.extend(&whole[..whole.len() - attributes.len()]);
         } else if kind == MP_REACH || kind == MP_UNREACH {
@@ -183,7 +200,10 @@ fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
         }
     }
     reached.retain(|(destinations, _)| !destinations.is_empty());
-    if !reached.is_empty() {
+    update.is_malformed |= !reached.is_empty() && !lacking.is_empty();
+    if update.is_malformed {
+        update.withdrawn.extend(reached.into_iter().flat_map(|(destinations, _)| destinations));
+    } else if !reached.is_empty() {
         let read = |length| path_attributes(Bytes::copy_from_slice(&kept), &length);
         let mut shared = match encoding.map(|it| it.has_long_asns) {
             Some(false) => read(AsnLength::Bits16),
@@ -199,6 +219,24 @@ fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
         }));
     }
     Some(update)
+}
+
+/// False for the faults of an attribute that have every receiver take its routes as withdrawn.
+fn is_sound(flags: u8, kind: u8, value: &[u8]) -> bool {
+    const OPTIONAL: u8 = 0x80;
+    const TRANSITIVE: u8 = 0x40;
+    let is_list_of = |bytes| !value.is_empty() && value.len().is_multiple_of(bytes);
+    let (class, fits) = match kind {
+        ORIGIN => (TRANSITIVE, matches!(value, [0..=2])),
+        AS_PATH => (TRANSITIVE, true),
+        NEXT_HOP => (TRANSITIVE, value.len() == 4),
+        MED => (OPTIONAL, value.len() == 4),
+        COMMUNITIES => (OPTIONAL | TRANSITIVE, is_list_of(4)),
+        EXTENDED_COMMUNITIES => (OPTIONAL | TRANSITIVE, is_list_of(8)),
+        LARGE_COMMUNITIES => (OPTIONAL | TRANSITIVE, is_list_of(12)),
+        _ => return true,
+    };
+    fits && flags & (OPTIONAL | TRANSITIVE) == class
 }
 
 /// A set counts as its members in order, and a confederation's segments are left out.

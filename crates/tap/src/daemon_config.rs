@@ -23,7 +23,21 @@ const MAX_DIFFERENCE_BYTES: usize = 1_000;
 /// In the spool's folder: the last configuration, so that a change between two runs has its difference.
 const FILE: &str = "configuration";
 /// What follows a word that has one of these is hidden.
-const SECRET_WORDS: [&str; 6] = ["password", "passwd", "secret", "key", "md5", "token"];
+const SECRET_WORDS: [&str; 8] =
+    ["password", "passwd", "passphrase", "secret", "key", "md5", "token", "auth"];
+/// What follows one of these is the name of a piece of policy, whatever it has in it.
+const NAMING_WORDS: [&str; 9] = [
+    "route-map",
+    "prefix-list",
+    "access-list",
+    "community-list",
+    "peer-group",
+    "neighbor",
+    "filter",
+    "function",
+    "bgp",
+];
+const COMMENTS: [char; 2] = ['#', '/'];
 const HIDDEN: &str = "(hidden)";
 
 /// Returns once nobody takes the inputs.
@@ -35,7 +49,12 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
     let (mut last, mut is_found) = (std::fs::read_to_string(&path).ok(), true);
     loop {
         let started = Instant::now();
-        let shown = show(Command::new(program).args(arguments)).map(|text| without_secrets(&text));
+        let shown = show(Command::new(program).args(arguments)).map(|text| {
+            match (&last, text.is_empty()) {
+                (Some(last), true) => last.clone(),
+                _ => without_secrets(&text),
+            }
+        });
         if !give(Sighting::ConfigUnread(
             shown.as_ref().err().map(|error| format!("`{program}`: {error}")),
         )) {
@@ -85,17 +104,13 @@ fn show(command: &mut Command) -> io::Result<String> {
 fn without_secrets(text: &str) -> String {
     let (mut kept, mut is_pending) = (String::new(), false);
     for mut rest in text.lines().map(str::trim).filter(|line| !line.is_empty()) {
-        if std::mem::take(&mut is_pending) {
+        let is_hidden = is_pending;
+        is_pending = is_hidden && rest.starts_with(COMMENTS) || awaits_secret(rest);
+        if is_hidden {
             (kept, rest) = (kept + HIDDEN, "");
         }
-        while let Some(end) = end_of_secret_word(rest) {
-            let value = rest[end..]
-                .strip_prefix('"')
-                .filter(|it| it.trim_start().starts_with([':', '=']))
-                .unwrap_or(&rest[end..]);
-            let value = value.trim_start_matches([' ', '\t', ':', '=']);
+        while let Some(value) = after_secret_word(rest) {
             kept = kept + &rest[..rest.len() - value.len()] + HIDDEN;
-            is_pending = value.trim_matches(['"', '\'', '|', '>']).is_empty() && value != "\"\"";
             rest = after_quoted(value).unwrap_or_default();
         }
         kept = kept + rest + "\n";
@@ -103,11 +118,31 @@ fn without_secrets(text: &str) -> String {
     kept
 }
 
-fn end_of_secret_word(line: &str) -> Option<usize> {
-    let lower = line.to_ascii_lowercase();
-    let start = SECRET_WORDS.iter().filter_map(|word| lower.find(word)).min()?;
+/// Whether a line has a secret's word, and ends before its value.
+fn awaits_secret(line: &str) -> bool {
+    std::iter::successors(after_secret_word(line), |rest| after_secret_word(rest)).any(|value| {
+        value.starts_with(COMMENTS)
+            || value.trim_matches(['"', '\'', '|', '>']).is_empty() && value != "\"\""
+    })
+}
+
+/// The rest of the line from the first value that may be a secret.
+fn after_secret_word(mut rest: &str) -> Option<&str> {
     let is_of_word = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
-    Some(line[start..].find(|c| !is_of_word(c)).map_or(line.len(), |length| start + length))
+    let mut is_name = false;
+    loop {
+        rest = &rest[rest.find(is_of_word)?..];
+        let word = rest[..rest.find(|c| !is_of_word(c)).unwrap_or(rest.len())].to_ascii_lowercase();
+        rest = &rest[word.len()..];
+        if SECRET_WORDS.iter().any(|secret| word == *secret || !is_name && word.contains(secret)) {
+            let unquoted =
+                rest.strip_prefix('"').filter(|it| it.trim_start().starts_with([':', '=']));
+            return Some(unquoted.unwrap_or(rest).trim_start_matches([' ', '\t', ':', '=']));
+        }
+        is_name = !is_name
+            && NAMING_WORDS.contains(&&*word)
+            && rest.trim_start_matches(' ').starts_with(is_of_word);
+    }
 }
 
 /// What follows a quoted text, if that is a separator. So a bare password that has quotes goes whole.
@@ -148,6 +183,12 @@ mod tests {
             "auth-password = \"\"\"\ns3cr3t\"\"\"",
             "AUTH-PASSWORD: 's3cr3t'",
             "{\"auth_password\":\"s3cr3t\",\"peer_asn\":65001,\"secret\": \"s3cr3t\"}",
+            " ip rip authentication string s3cr3t",
+            "authentication md5\npassword\n\"s3cr3t\";",
+            "authentication md5; password\n\"s3cr3t\";",
+            "password # of 2026\n# see the vault\n\"s3cr3t\";",
+            " neighbor TURKEY password s3cr3t",
+            " neighbor bgp password s3cr3t",
         ];
         for line in lines {
             let kept = without_secrets(line);
@@ -155,6 +196,12 @@ mod tests {
         }
         assert_eq!(without_secrets(lines[5]), "protocol bgp { password (hidden); multihop; }\n");
         assert!(without_secrets(lines[10]).contains("\"peer_asn\":65001"));
+    }
+
+    #[test]
+    fn the_name_of_a_policy_hides_nothing() {
+        let text = "route-map TURKEY-IN permit 10\nmatch ip address prefix-list keycdn\nset local-preference 200\n";
+        assert_eq!(without_secrets(text), text);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, BufWriter, Write};
-use std::net::Shutdown;
+use std::net::{IpAddr, Shutdown};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::thread;
@@ -66,16 +66,15 @@ struct Held {
 
 struct Feeder<'a> {
     spool: &'a Spool,
-    /// The offset of the first record that the node has turned down.
-    refused: Option<u64>,
+    peers: &'a BTreeMap<IpAddr, String>,
     /// The records before this offset are of a run that was given up.
     void_until: u64,
-    /// For each batch that is not confirmed, by id: its record's offset, and its lease's.
-    open: Mutex<BTreeMap<u64, (u64, u64)>>,
+    /// For each batch that is not confirmed, by id: its lease's offset.
+    open: Mutex<BTreeMap<u64, u64>>,
 }
 
-pub fn feed(socket: &Path, spool: &Spool) -> ! {
-    let mut feeder = Feeder { spool, refused: None, void_until: 0, open: Mutex::default() };
+pub fn feed(socket: &Path, peers: &BTreeMap<IpAddr, String>, spool: &Spool) -> ! {
+    let mut feeder = Feeder { spool, peers, void_until: 0, open: Mutex::default() };
     let mut last = String::new();
     loop {
         let Err(error) = feeder
@@ -96,30 +95,26 @@ impl Feeder<'_> {
     ) -> Result<std::convert::Infallible> {
         let stream = UnixStream::connect(socket)?;
         let mut replies = BufReader::new(&stream);
-        let (mirror, logged) = state(&stream, &mut replies)?;
-        // A lease that has passed a refused record would go on vouching for what the node lacks.
-        let is_broken = self.refused.take().is_some_and(|refused| refused < logged);
-        if is_broken {
+        let mut mirror = Mirror::new(self.peers.clone());
+        let (logged, has_ended) = state(&stream, &mut replies, &mut mirror)?;
+        if has_ended {
             self.void_until = self.spool.abandon_run();
             thread::sleep(PAUSE);
         }
-        last_error.clear();
-        tracing::info!("feeding the node");
         self.open.lock().clear();
         let records = self.spool.read_from(logged.max(self.void_until));
-        let (error, refused) = thread::scope(|scope| {
+        let error = thread::scope(|scope| {
             let listener = scope.spawn(|| {
-                let outcome = self.listen(&mut replies);
+                let outcome = self.listen(&mut replies, last_error);
                 let _already_closed = stream.shutdown(Shutdown::Both);
                 outcome
             });
             let given = self.give(&stream, mirror, records, || listener.is_finished());
             let _already_closed = stream.shutdown(Shutdown::Both);
-            let (error, refused) =
+            let (error, is_refusal) =
                 listener.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-            (given.err().filter(|_| refused.is_none()).unwrap_or(error), refused)
+            given.err().filter(|_| !is_refusal).unwrap_or(error)
         });
-        self.refused = refused;
         Err(error)
     }
 
@@ -156,7 +151,7 @@ impl Feeder<'_> {
             while let Some((Changes { found, why, .. }, changes)) = parts.next() {
                 let sequence = if parts.len() == 0 { records.offset } else { start };
                 (id, renewed) = (id + 1, seen);
-                self.open.lock().insert(id, (start, sequence));
+                self.open.lock().insert(id, sequence);
                 let lease = Lease { feed: FEED, since: since.0, sequence };
                 serde_json::to_writer(
                     &mut lines,
@@ -168,29 +163,25 @@ impl Feeder<'_> {
         Ok(())
     }
 
-    /// Until the connection ends or the node turns a record down. Returns why, and that record's offset.
-    fn listen(&self, replies: &mut impl BufRead) -> (anyhow::Error, Option<u64>) {
+    /// Until the connection ends or the node turns a record down. Returns why, and whether it was the latter.
+    fn listen(&self, replies: &mut impl BufRead, last_error: &mut String) -> (anyhow::Error, bool) {
+        let mut is_fed = false;
         loop {
             let reply = match next_reply(replies) {
                 Ok(reply) => reply,
-                Err(error) => return (error, None),
+                Err(error) => return (error, false),
             };
-            let mut open = self.open.lock();
-            let offsets = reply.id.and_then(|id| open.get(&id).copied());
             match (&*reply.kind, reply.rejected.first()) {
-                ("error", _) => {
-                    return (
-                        anyhow::anyhow!(reply.message.unwrap_or_default()),
-                        offsets.map(|it| it.0),
-                    );
-                }
-                (_, Some(rejected)) => {
-                    return (anyhow::anyhow!("it refused {rejected}"), offsets.map(|it| it.0));
+                ("error", _) => return (anyhow::anyhow!(reply.message.unwrap_or_default()), true),
+                (_, Some(rejected)) => return (anyhow::anyhow!("it refused {rejected}"), true),
+                ("logged", _) if !std::mem::replace(&mut is_fed, true) => {
+                    last_error.clear();
+                    tracing::info!("feeding the node");
                 }
                 ("confirmed" | "unconfirmed", _) => {
-                    open.remove(&reply.id.unwrap_or(0));
-                    let confirmed = offsets.filter(|_| reply.kind == "confirmed");
-                    confirmed.into_iter().for_each(|(_, sequence)| self.spool.release(sequence));
+                    let sequence = reply.id.and_then(|id| self.open.lock().remove(&id));
+                    let confirmed = sequence.filter(|_| reply.kind == "confirmed");
+                    confirmed.into_iter().for_each(|sequence| self.spool.release(sequence));
                 }
                 _ => {}
             }
@@ -198,10 +189,15 @@ impl Feeder<'_> {
     }
 }
 
-/// What the node holds once all earlier batches are logged, and the offset of its lease.
-fn state(mut stream: &UnixStream, replies: &mut impl BufRead) -> Result<(Mirror, u64)> {
+/// Mirrors what the node holds once all earlier batches are logged. Returns the offset of its lease,
+/// and whether it has ended that run by refusing a part.
+fn state(
+    mut stream: &UnixStream,
+    replies: &mut impl BufRead,
+    mirror: &mut Mirror,
+) -> Result<(u64, bool)> {
     let mut ask = |line: Value| writeln!(stream, "{line}");
-    let (mut mirror, mut logged) = (Mirror::default(), 0);
+    let (mut logged, mut has_ended) = (0, false);
     ask(json!({"id": 0, "changes": []}))?;
     loop {
         let reply = next_reply(replies)?;
@@ -211,12 +207,15 @@ fn state(mut stream: &UnixStream, replies: &mut impl BufRead) -> Result<(Mirror,
             "state" => {
                 for Held { table, values } in reply.changes {
                     match (&*table, &values[..]) {
-                        (FEED, [_, _, sequence]) => logged = sequence.as_u64().unwrap_or(0),
+                        (FEED, [since, until, sequence]) => {
+                            logged = sequence.as_u64().unwrap_or(0);
+                            has_ended = since.as_u64() > until.as_u64();
+                        }
                         _ => _ = mirror.restore(&table, &values),
                     }
                 }
                 if !reply.more {
-                    return Ok(ask(json!({"watch": []})).map(|()| (mirror, logged))?);
+                    return Ok(ask(json!({"watch": []})).map(|()| (logged, has_ended))?);
                 }
             }
             _ => {}

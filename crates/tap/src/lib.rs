@@ -51,8 +51,10 @@ pub fn run(config: &Config) -> Result<()> {
     let spool = Arc::new(
         spool.with_context(|| format!("cannot use the spool {}", config.spool.display()))?,
     );
-    let (socket, fed) = (config.socket.clone(), spool.clone());
-    thread::Builder::new().name("feeder".into()).spawn(move || feeder::feed(&socket, &fed))?;
+    let (socket, peers, fed) = (config.socket.clone(), config.peers.clone(), spool.clone());
+    thread::Builder::new()
+        .name("feeder".into())
+        .spawn(move || feeder::feed(&socket, &peers, &fed))?;
     loop {
         while !spool.has_room() {
             thread::sleep(RETRY);
@@ -74,8 +76,7 @@ pub fn run(config: &Config) -> Result<()> {
 
 /// One unbroken run of the feed.
 fn observe(config: &Config, inputs: Receiver<(Time, Input)>, spool: &Spool) -> std::io::Result<()> {
-    let (mut writer, mut observer) =
-        (spool.begin_run()?, Observer::new(config.port, config.peers.clone()));
+    let (mut writer, mut observer) = (spool.begin_run()?, Observer::new(config.port));
     let (mut open, mut since) = (None::<Record>, None);
     let (mut reported, mut report_at) = (Counters::default(), Time(0));
     for (time, input) in inputs {

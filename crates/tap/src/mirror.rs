@@ -6,13 +6,16 @@ use std::net::IpAddr;
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
+use inquest_rules::Community;
 use itertools::Itertools;
 use serde::Serialize;
 use serde_json::Value;
 
 use crate::sighting::{Attributes, Destination, Family, Rib, Sighting};
 
-pub const TABLES: [&str; 7] = ["route", "heard", "sent", "session", "neighbor", "config", "blind"];
+pub const TABLES: [&str; 8] =
+    ["route", "heard", "sent", "session", "neighbor", "config", "blind", "unadvertised"];
+const NO_ADVERTISE: Community = Community::Standard(0xffff_ff02);
 const MAX_TEXT_BYTES: usize = 255;
 
 /// Changes that go to the node together.
@@ -34,6 +37,8 @@ pub enum Change {
 
 #[derive(Default)]
 pub struct Mirror {
+    /// The peers' names in the roster. They are not spooled, so that a wrong one can be mended.
+    peers: BTreeMap<IpAddr, String>,
     ribs: BTreeMap<Rib, Table>,
     /// The tuples of the small tables, by the text of their keys.
     facts: BTreeMap<String, String>,
@@ -56,16 +61,20 @@ struct Table {
 }
 
 impl Mirror {
+    pub fn new(peers: BTreeMap<IpAddr, String>) -> Self {
+        Self { peers, ..Self::default() }
+    }
+
     /// Takes a tuple of the node's state, as the socket gives its columns. None if it is not the tap's.
     pub fn restore(&mut self, table: &str, values: &[Value]) -> Option<()> {
         let text = |at: usize| values.get(at)?.as_str();
         let (rib, id, rest) = match table {
             "route" => (Rib::Best, 0, values.get(1..)?),
-            "heard" => {
-                (Rib::Heard(text(1)?.parse().ok()?), number(values.get(2)?)?, values.get(3..)?)
-            }
-            "sent" => {
-                (Rib::Sent(text(1)?.parse().ok()?), number(values.get(2)?)?, values.get(3..)?)
+            "heard" | "sent" | "unadvertised" => {
+                let peer = text(1)?.parse().ok()?;
+                let mut ribs =
+                    [Rib::Heard(peer), Rib::Sent(peer), Rib::Unadvertised(peer)].into_iter();
+                (ribs.find(|rib| rib.table() == table)?, number(values.get(2)?)?, values.get(3..)?)
             }
             _ => {
                 let columns: Vec<_> = values.iter().map(Value::as_str).collect::<Option<_>>()?;
@@ -114,17 +123,13 @@ impl Mirror {
             Sighting::Announced(rib, destinations, attributes) => {
                 self.announce(rib, &destinations, &attributes, false)
             }
+            Sighting::Repeated(rib, destinations, attributes) => {
+                self.find_unknown(rib, &destinations, &attributes);
+                self.announce(rib, &destinations, &attributes, false);
+            }
             Sighting::Withdrawn(rib, destinations) => {
                 // What the tap never saw announced must stand for a moment, or its end leaves no record.
-                if rib != Rib::Best && self.is_blind(rib) {
-                    let routes = &self.ribs.entry(rib).or_default().routes;
-                    let unknown = destinations
-                        .iter()
-                        .filter(|it| !routes.contains_key(it))
-                        .copied()
-                        .collect_vec();
-                    self.announce(rib, &unknown, &Attributes::default(), true);
-                }
+                self.find_unknown(rib, &destinations, &Attributes::default());
                 self.withdraw(rib, destinations, false);
             }
             Sighting::StartOfTable(rib, family) if self.is_blind(rib) => {
@@ -151,7 +156,8 @@ impl Mirror {
                 self.needs_new_run |= rib == Rib::Best;
             }
             Sighting::Blind(rib, reason) => self.set_blind(rib, reason.as_deref()),
-            Sighting::Up { peer, local, node, is_found } => {
+            Sighting::Up { peer, local, is_found } => {
+                let node = self.peers.get(&peer).cloned();
                 let (address, local) = (peer.to_string(), local.to_string());
                 let neighbor = node.as_deref().map(|node| [node, &local]);
                 self.set("neighbor", &[&address], neighbor.as_ref().map(|it| &it[..]), true, "");
@@ -182,6 +188,16 @@ impl Mirror {
                     "",
                 );
             }
+        }
+    }
+
+    /// If the tap is blind to a session, gives as found those of these routes that it did not know.
+    fn find_unknown(&mut self, rib: Rib, destinations: &[Destination], attributes: &Attributes) {
+        if rib != Rib::Best && self.is_blind(rib) {
+            let routes = &self.ribs.entry(rib).or_default().routes;
+            let unknown =
+                destinations.iter().filter(|it| !routes.contains_key(it)).copied().collect_vec();
+            self.announce(rib, &unknown, attributes, true);
         }
     }
 
@@ -219,9 +235,19 @@ impl Mirror {
                 self.push(Change::Put(format!("{},{values})", rib.key(destination))), is_found, "");
             }
         }
+        match rib {
+            Rib::Heard(peer) if attributes.communities.contains(&NO_ADVERTISE) => {
+                self.announce(Rib::Unadvertised(peer), destinations, attributes, true);
+            }
+            Rib::Heard(peer) => self.withdraw(Rib::Unadvertised(peer), destinations.to_vec(), true),
+            _ => {}
+        }
     }
 
     fn withdraw(&mut self, rib: Rib, destinations: Vec<Destination>, is_found: bool) {
+        if let Rib::Heard(peer) = rib {
+            self.withdraw(Rib::Unadvertised(peer), destinations.clone(), is_found);
+        }
         for destination in destinations {
             if self.ribs.entry(rib).or_default().routes.remove(&destination).is_some() {
                 self.push(Change::Drop(rib.key(destination) + ")"), is_found, "");
@@ -277,13 +303,14 @@ impl Rib {
             Self::Best => "route",
             Self::Heard(_) => "heard",
             Self::Sent(_) => "sent",
+            Self::Unadvertised(_) => "unadvertised",
         }
     }
 
     fn peer(self) -> String {
         match self {
             Self::Best => "this router".to_owned(),
-            Self::Heard(peer) | Self::Sent(peer) => peer.to_string(),
+            Self::Heard(peer) | Self::Sent(peer) | Self::Unadvertised(peer) => peer.to_string(),
         }
     }
 
@@ -291,7 +318,7 @@ impl Rib {
     fn key(self, (prefix, id): Destination) -> String {
         match self {
             Self::Best => format!("route({prefix}"),
-            Self::Heard(peer) | Self::Sent(peer) => {
+            Self::Heard(peer) | Self::Sent(peer) | Self::Unadvertised(peer) => {
                 format!("{}({prefix},{peer},{id}", self.table())
             }
         }

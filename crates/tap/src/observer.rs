@@ -52,7 +52,6 @@ pub struct Counters {
 
 pub struct Observer {
     port: u16,
-    peers: BTreeMap<IpAddr, String>,
     /// None until the first [`Input::Sockets`].
     addresses: Option<BTreeSet<IpAddr>>,
     connections: BTreeMap<Ends, Connection>,
@@ -64,9 +63,9 @@ pub struct Observer {
 }
 
 impl Observer {
-    pub fn new(port: u16, peers: BTreeMap<IpAddr, String>) -> Self {
+    pub fn new(port: u16) -> Self {
         let (addresses, connections, sessions, best, counters, sightings) = Default::default();
-        Self { port, peers, addresses, connections, sessions, best, counters, sightings }
+        Self { port, addresses, connections, sessions, best, counters, sightings }
     }
 
     pub fn take(&mut self, now: Time, input: Input) -> Vec<Sighting> {
@@ -190,12 +189,7 @@ impl Observer {
     fn open(&mut self, now: Time, ends: Ends, is_found: bool) {
         let (local, peer) = (ends.0.ip(), ends.1.ip());
         self.sessions.insert(peer, (ends, now));
-        self.sightings.push(Sighting::Up {
-            peer,
-            local,
-            node: self.peers.get(&peer).cloned(),
-            is_found,
-        });
+        self.sightings.push(Sighting::Up { peer, local, is_found });
         let reason =
             is_found.then(|| "the session was up before the tap; refresh its routes".to_owned());
         self.sightings.extend(

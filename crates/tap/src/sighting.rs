@@ -26,11 +26,10 @@ pub enum Sighting {
     EndOfTable(Rib, Family),
     /// With a reason, the tap cannot see all of it from now on. Without, it can again.
     Blind(Rib, Option<String>),
-    /// `node` is the peer's name in the roster. `is_found` if it was up before the tap saw it.
+    /// `is_found` if it was up before the tap saw it.
     Up {
         peer: IpAddr,
         local: IpAddr,
-        node: Option<String>,
         is_found: bool,
     },
     Down {
@@ -45,6 +44,8 @@ pub enum Sighting {
     },
     /// The configuration cannot be read for this reason, or can again.
     ConfigUnread(Option<String>),
+    /// Announced in reply to a request for the table, and so perhaps long ago too.
+    Repeated(Rib, Vec<Destination>, Attributes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub enum Rib {
     Best,
     Heard(IpAddr),
     Sent(IpAddr),
+    /// What was heard with NO_ADVERTISE. The daemon does not tell the tap if it selects that.
+    Unadvertised(IpAddr),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

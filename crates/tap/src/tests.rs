@@ -65,7 +65,7 @@ fn on_the_wire(packet: Vec<u8>) -> Input {
 impl Wire {
     fn new(is_up: bool) -> Self {
         let peers = BTreeMap::from([("192.0.2.2".parse().unwrap(), "r2".to_owned())]);
-        let (observer, mirror) = (Observer::new(179, peers), Mirror::default());
+        let (observer, mirror) = (Observer::new(179), Mirror::new(peers));
         let mut wire =
             Self { observer, mirror, now: Time(1_000), next: [FIRST; 2], changes: Vec::new() };
         wire.sockets(is_up);
@@ -252,6 +252,38 @@ fn a_session_that_was_up_before_the_tap_is_read_from_the_middle_of_a_message() {
 }
 
 #[test]
+fn a_tcp_keepalive_is_no_hole_and_a_table_without_markers_is_no_news() {
+    let mut wire = Wire::new(true);
+    wire.take();
+    wire.give(on_the_wire(wire.packet(true, FIRST - 1, &[], "")));
+    wire.send(false, &encode(5, &[0, 1, 0, 1]));
+    wire.send(true, &update("", "100a01"));
+    wire.now = wire.now.plus_ms(2_000);
+    wire.send(true, &update("", "100a02"));
+    assert_eq!(wire.take(), [format!("?{}", heard("10.1.0.0/16", 0)), heard("10.2.0.0/16", 0)]);
+}
+
+#[test]
+fn a_session_is_blind_until_each_of_its_families_is_refreshed() {
+    for is_asked in [false, true] {
+        let mut wire = Wire::new(true);
+        let refresh = |afi, subtype| encode(5, &[0, afi, subtype, 1]);
+        if is_asked {
+            wire.send(false, &[refresh(1, 0), refresh(2, 0)].concat());
+        }
+        wire.take();
+        wire.send(true, &[refresh(1, 1), refresh(1, 2)].concat());
+        assert_eq!(wire.take().is_empty(), is_asked);
+        wire.send(true, &[refresh(2, 1), captured(FRR_V6), refresh(2, 2)].concat());
+        let changes = wire.take();
+        assert!(
+            changes[1].starts_with("?heard(2001:") && changes[2].starts_with("-blind"),
+            "{changes:?}"
+        );
+    }
+}
+
+#[test]
 fn a_session_ends_with_its_reason_and_its_routes_but_not_by_a_blind_reset() {
     let ends: [(fn(&mut Wire), _); 3] = [
         (
@@ -301,7 +333,7 @@ fn a_malformed_message_is_counted_and_skipped_and_a_long_path_keeps_its_ends() {
     assert!(changes[0].contains("malformed") && changes[1..] == [heard("10.1.0.0/16", 0)]);
 
     let path: String = (1..=200).map(|asn| format!("{asn:08x}")).collect();
-    let attributes = format!("400304c00002025002032202c8{path}");
+    let attributes = format!("40010100400304c00002025002032202c8{path}");
     wire.send(
         true,
         &encode(
@@ -312,6 +344,38 @@ fn a_malformed_message_is_counted_and_skipped_and_a_long_path_keeps_its_ends() {
     assert!(wire.take()[0].contains(&format!("[{},200]", (1..=126).join(","))));
     let counters = wire.observer.counters();
     assert_eq!((counters.malformed_messages, counters.shortened), (1, 1));
+}
+
+/// The announcement of 10.1.0.0/16, with some of its hex replaced by as much.
+fn altered(old: &str, new: &str) -> Vec<u8> {
+    hex::decode(hex::encode(update("", "100a01")).replace(old, new)).unwrap()
+}
+
+#[test]
+fn a_malformed_attribute_withdraws_its_routes() {
+    let mut wire = Wire::established(&captured(BIRD_OPEN));
+    let faults = [
+        ("40010100", "40010107"),
+        ("40010100", "c0630100"),
+        ("c00804fdea0001", "c0080100c06300"),
+        ("400304", "800304"),
+    ];
+    for (old, new) in faults {
+        wire.send(true, &[update("", "100a01"), altered(old, new)].concat());
+        assert_eq!(wire.take(), [&heard("10.1.0.0/16", 0), "-heard(10.1.0.0/16,192.0.2.2,0)"]);
+    }
+    assert_eq!(wire.observer.counters().malformed_messages, 4);
+}
+
+#[test]
+fn a_path_that_the_daemon_will_not_tell_the_tap_of_is_listed_while_it_stands() {
+    let mut wire = Wire::established(&captured(BIRD_OPEN));
+    for end in [update("", "100a01"), update("100a01", ""), encode(3, &[6, 2])] {
+        wire.send(true, &altered("c00804fdea0001", "c00804ffffff02"));
+        assert!(wire.take()[1].starts_with("?unadvertised(10.1.0.0/16,"));
+        wire.send(true, &end);
+        assert!(wire.take().iter().any(|it| it.contains("-unadvertised(10.1.0.0/16,")));
+    }
 }
 
 #[test]

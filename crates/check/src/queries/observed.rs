@@ -21,8 +21,8 @@ const MAX_CHANGES: usize = 16_384;
 const MAX_LAST: usize = 256;
 /// How many runs of a feed are told apart in one span. The time before them counts as unseen.
 const MAX_RUNS: usize = 16;
-/// The first stretch of log that is searched for a lease. Each further one is eight times as long.
-const FIRST_STRETCH_MS: u64 = 1_000;
+/// After n blocks with leases that fall short, a search passes over n² times this much of the log.
+const STRIDE_MS: u64 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ObservedQuery {
@@ -35,6 +35,8 @@ pub enum ObservedQuery {
     Last { keys: Pattern, to: Time, before: Position },
     /// The record, if it is an observation.
     Record(Position),
+    /// Only the times that the feed of these keys has not given.
+    Unseen { keys: Pattern, from: Time, to: Time },
 }
 
 #[derive(Debug, Default)]
@@ -66,6 +68,7 @@ pub(crate) struct Observation {
     pub standing: bool,
 }
 
+#[derive(Clone, Copy)]
 struct Lease {
     position: Position,
     since: Time,
@@ -81,9 +84,9 @@ impl ObservedQuery {
     pub(super) fn run(&self, view: &View, scope: &Scope) -> Read<Finding> {
         let mut seen = Seen::default();
         let (keys, from, to) = match self {
-            Self::Span { keys, from, to } | Self::Changes { keys, from, to } => {
-                (keys, (*from).max(scope.cutoff()).min(*to), *to)
-            }
+            Self::Span { keys, from, to }
+            | Self::Changes { keys, from, to }
+            | Self::Unseen { keys, from, to } => (keys, (*from).max(scope.cutoff()).min(*to), *to),
             Self::Last { keys, to, .. } => (keys, *to, *to),
             &Self::Record(position) => {
                 seen.observations.extend(Observation::read(view, &view.log.record(position)?)?);
@@ -102,6 +105,7 @@ impl ObservedQuery {
         }
         match self {
             Self::Last { before, .. } => seen.read_last(view, keys, end.min(*before), to)?,
+            Self::Unseen { .. } => {}
             _ => {
                 let is_whole = matches!(self, Self::Span { .. });
                 seen.read_span(view, keys, start..end.max(start), (from, to), is_whole)?
@@ -110,7 +114,7 @@ impl ObservedQuery {
         let last = match passing {
             Some(passing) => Some(passing),
             None => feed.before(end).inspect(|last| {
-                seen.behind = Some(last.as_ref().map_or(Time(0), |last| last.until));
+                seen.behind = Some(last.as_ref().map_or(Time(0), |last| last.until.min(to)));
             })?,
         };
         let earliest = match (self, seen.observations.last()) {
@@ -120,6 +124,19 @@ impl ObservedQuery {
         seen.holes = last.map(|last| feed.holes(last, earliest)).transpose()?.unwrap_or_default();
         Ok(Finding::Observed(Box::new(seen)))
     }
+}
+
+/// Where the log has the changes of these keys that their feed saw in a window. None unless they are observed.
+pub fn seen_between(
+    view: &View,
+    keys: &Pattern,
+    from: Time,
+    to: Time,
+) -> Read<Option<std::ops::Range<Position>>> {
+    let Some(feed) = Feed::of(view, keys) else { return Ok(None) };
+    let (start, end) =
+        (feed.position_after(keys, from.minus_ms(1))?, feed.position_after(keys, to)?);
+    Ok(Some(start..end.max(start)))
 }
 
 impl Seen {
@@ -288,28 +305,75 @@ impl<'a> Feed<'a> {
         })
     }
 
-    /// The first lease that covers a later time, if one is sealed. Leases never go back.
+    /// The first lease that covers a later time, if one is sealed.
+    ///
+    /// Leases may go back. So the search looks at the ends of blocks in an order that does not
+    /// depend on where the log ends, and what it finds under one seal it finds under all later ones.
     fn first_past(&self, time: Time) -> Read<Option<Lease>> {
-        let closed = self.view.head.body.closed;
-        let (mut low, mut stretch_ms) =
-            (self.view.position_after(time.min(closed))?, FIRST_STRETCH_MS);
-        let mut passing = loop {
-            let until = time.plus_ms(stretch_ms).min(closed);
-            let high = self.view.position_after(until)?;
-            match self.before(high)?.filter(|lease| lease.until > time) {
-                Some(passing) => break passing,
-                None if until == closed => return Ok(None),
-                None => (low, stretch_ms) = (high, stretch_ms.saturating_mul(8)),
+        let (log, head) = (&self.view.log, &self.view.head.body);
+        let mut low = self.view.position_after(time.min(head.closed))?;
+        let (mut next, mut tries) = (time.plus_ms(1), 0);
+        while next <= head.closed {
+            let mut block = log.block_by_time(next)?;
+            if self.before(block.positions.end)?.is_none_or(|it| it.position < low) {
+                let Some(renewal) = self.next(low, block.closed)? else { break };
+                block = log.block_at(renewal.position)?;
             }
-        };
-        while low < passing.position {
-            let middle = low.midpoint(passing.position) + 1;
-            match self.before(middle)?.filter(|it| it.until > time && it.position < middle) {
-                Some(earlier) => passing = earlier,
+            if let Some(passing) = self.before(block.positions.end)?.filter(|it| it.until > time) {
+                return self.earliest(low, passing, |it| it.until > time).map(Some);
+            }
+            (low, tries) = (block.positions.end, tries + 1);
+            next = next.max(block.closed).plus_ms(tries * tries * STRIDE_MS);
+        }
+        Ok(None)
+    }
+
+    /// The first lease from `low` on, given that none is logged by `time`.
+    fn next(&self, low: Position, time: Time) -> Read<Option<Lease>> {
+        let (closed, mut stretch_ms) = (self.view.head.body.closed, STRIDE_MS);
+        loop {
+            let until = time.plus_ms(stretch_ms).min(closed);
+            match self.before(self.view.block_by_time(until)?.end)? {
+                Some(lease) if lease.position >= low => {
+                    return self.earliest(low, lease, |it| it.position >= low).map(Some);
+                }
+                _ if until == closed => return Ok(None),
+                _ => stretch_ms = stretch_ms.saturating_mul(8),
+            }
+        }
+    }
+
+    /// Bisects for the first lease from `low` on that `fits`, as `found` does.
+    fn earliest(
+        &self,
+        mut low: Position,
+        mut found: Lease,
+        fits: impl Fn(&Lease) -> bool,
+    ) -> Read<Lease> {
+        while low < found.position {
+            let middle = low.midpoint(found.position) + 1;
+            match self.before(middle)?.filter(|it| fits(it) && it.position < middle) {
+                Some(earlier) => found = earlier,
                 None => low = middle,
             }
         }
-        Ok(Some(passing))
+        Ok(found)
+    }
+
+    /// The first position of what was seen after `time`. Batches without a lease may come before
+    /// the lease that passes it.
+    fn position_after(&self, keys: &Pattern, time: Time) -> Read<Position> {
+        let view = self.view;
+        let end = self.first_past(time)?.map_or(view.head.body.end, |lease| lease.position);
+        let leased = self.before(end)?.map_or(0, |lease| lease.position);
+        let start = view.position_after(time)?.max(leased).min(end);
+        for Version { position, .. } in versions(view, keys, start..end, usize::MAX)?.0 {
+            if Observation::of(view, &view.log.record(position)?).is_some_and(|it| it.seen() > time)
+            {
+                return Ok(position);
+            }
+        }
+        Ok(end)
     }
 
     /// The times between the feed's runs, from that of `lease` back to `from`.
@@ -319,8 +383,8 @@ impl<'a> Feed<'a> {
             if lease.since <= from {
                 break;
             }
-            let first = self.first_past(lease.since.minus_ms(1))?;
-            let first = first.map_or(lease.position, |it| it.position.min(lease.position));
+            let low = self.view.position_after(lease.since.minus_ms(1))?;
+            let first = self.earliest(low, lease, |it| it.until >= lease.since)?.position;
             let earlier = self.before(first)?.filter(|_| run < MAX_RUNS);
             let ended = earlier.as_ref().map_or(Time(0), |earlier| earlier.until);
             holes.extend((ended < lease.since).then_some((ended, lease.since)));

@@ -43,6 +43,8 @@ pub(super) struct Found<'w> {
     /// By vertex, with the rule that gave it.
     bases: HashMap<usize, (Basis, Option<&'w str>)>,
     causes: Vec<usize>,
+    /// What may be a cause in place of a trigger, or with it.
+    possible: Vec<usize>,
     outcome: Option<Outcome>,
     /// `effects`: the drops that lasted.
     lost: Vec<usize>,
@@ -79,6 +81,11 @@ impl<'w> Graph<'w> {
         match event {
             Some(event) => inquiry.explain_root(event),
             None => inquiry.start(&question.subject),
+        }
+        for at in std::mem::take(&mut inquiry.found.possible) {
+            inquiry.found.bases.entry(at).or_insert((Basis::Possible, None));
+            inquiry.found.causes.push(at);
+            inquiry.found.bursts.iter_mut().take(1).for_each(|(_, causes)| causes.push(at));
         }
         inquiry.follow_conditions();
         Some(inquiry.found)
@@ -118,6 +125,12 @@ impl<'w> Inquiry<'_, 'w> {
             }
             Subject::WhyNot { node, ref pattern } => self.explain_absence(node, pattern),
             Subject::WhyStill { node, ref pattern } => self.explain_stay(node, pattern),
+            Subject::Unseen { node, ref patterns } => {
+                let nodes = node.map_or_else(|| self.graph.fleet(), |node| vec![node]);
+                for (node, keys) in nodes.into_iter().cartesian_product(patterns) {
+                    self.list_unseen(node, keys);
+                }
+            }
             Subject::Effects { pattern: None, .. } | Subject::Event { .. } | Subject::Members => {}
         }
     }
@@ -164,7 +177,7 @@ impl<'w> Inquiry<'_, 'w> {
                 && sides.any(|side| prefixes.iter().any(|pattern| pattern.matches(side)))
         };
         for keys in prefixes.iter().map(Pattern::keys_only) {
-            self.doubt(node, &keys, to, None);
+            self.doubt_during(node, &keys, (from.min(to), to), None);
             let is_plain = kind.is_none() && pattern.keys_only() == *pattern;
             let seen = match self.scope.is_instant() {
                 true if is_plain => self.last(node, &keys, to, None),

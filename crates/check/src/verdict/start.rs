@@ -45,6 +45,7 @@ impl<'w> Graph<'w> {
                 let nodes = self.fleet();
                 self.list_held(&nodes, pattern)
             }
+            Subject::Unseen { .. } => Some(()),
             Subject::Members => {
                 self.list_members();
                 Some(())

@@ -18,7 +18,7 @@ fn an_accepted_loss_is_reported_for_each_window_that_it_touches() {
     let lost_until = |from, to| {
         let keys = Counted { patterns: vec![stage.pattern(ROUTE)], resets: false };
         let request = CountRequest { head: stage.head(0), keys, from, to };
-        count(&stage.nodes[0].pages, &request).unwrap().lost_until
+        count(&stage.cluster, &stage.nodes[0].pages, &request).unwrap().lost_until
     };
     assert_eq!(lost_until(before.minus_ms(500), before), None);
     assert_eq!(lost_until(before.plus_ms(1), before.plus_ms(2)), Some(until));
@@ -38,7 +38,7 @@ fn the_loss_of_a_whole_log_is_reported_for_a_window_that_begins_in_it() {
     for (to, changes) in [(from, 0), (stage.now.minus_ms(1), 1)] {
         let keys = Counted { patterns: vec![stage.pattern("deny(_, _)")], resets: false };
         let request = CountRequest { head: stage.head(0), keys, from, to };
-        let counts = count(&stage.nodes[0].pages, &request).unwrap();
+        let counts = count(&stage.cluster, &stage.nodes[0].pages, &request).unwrap();
         assert_eq!((counts.lost_until, counts.changes), (Some(lost.closed), changes));
     }
 }
@@ -68,7 +68,7 @@ fn a_reset_counts_only_if_it_retracts_a_message() {
     let resets = |node: usize| {
         let (keys, to) = (Counted { patterns: Vec::new(), resets: true }, stage.now.minus_ms(1));
         let request = CountRequest { head: stage.head(node), keys, from, to };
-        count(&stage.nodes[node].pages, &request).unwrap().changes
+        count(&stage.cluster, &stage.nodes[node].pages, &request).unwrap().changes
     };
     assert_eq!([0, 1].map(resets), [0, 1]);
 }

@@ -3,6 +3,7 @@
 use inquest_check::answer::{Basis, Outcome, Status};
 use inquest_check::observed::Stamp;
 use inquest_check::{Answer, Question, Scope, Subject};
+use inquest_find::{CountRequest, Counted, count};
 use inquest_log::{Entry, Note};
 use inquest_roster::Time;
 use inquest_rules::{BGP, Cause, Event};
@@ -134,6 +135,20 @@ impl Lab {
 
     fn route_at(&self, node: usize) -> Subject {
         Subject::Burst { node: id(node), pattern: self.stage.pattern(ROUTE) }
+    }
+
+    /// Of the route's `count` changes at `node`, every `step`th has that of `r-0` for its cause.
+    fn assert_each_leads_to_its_own(&mut self, from: Time, node: usize, count: usize, step: usize) {
+        let to = self.stage.now;
+        self.wait(7);
+        let history =
+            |node| Subject::History { node: id(node), pattern: self.stage.pattern(ROUTE) };
+        let [first, last] = [0, node].map(|node| self.ask_about(history(node), from, to).changes);
+        assert_eq!((first.len(), last.len()), (count, count));
+        for (cause, effect) in first.iter().zip(&last).step_by(step) {
+            let position = effect.id.split_once('@').unwrap().1.parse().unwrap();
+            assert_eq!(self.stage.why_event(node, position).root_causes, [&*cause.id]);
+        }
     }
 
     fn why(&mut self) -> Answer {
@@ -277,15 +292,7 @@ fn every_flap_is_kept_and_each_leads_to_its_own_cause() {
         lab.spread(0, &[], flap % 2 == 1);
         lab.stage.close(100);
     }
-    let to = lab.stage.now;
-    lab.wait(7);
-    let history = |node| Subject::History { node: id(node), pattern: lab.stage.pattern(ROUTE) };
-    let [first, last] = [0, 3].map(|node| lab.ask_about(history(node), from, to).changes);
-    assert_eq!((first.len(), last.len()), (80, 80));
-    for (cause, effect) in first.iter().zip(&last).step_by(7) {
-        let position = effect.id.split_once('@').unwrap().1.parse().unwrap();
-        assert_eq!(lab.stage.why_event(3, position).root_causes, [&*cause.id]);
-    }
+    lab.assert_each_leads_to_its_own(from, 3, 80, 7);
 }
 
 #[test]
@@ -475,4 +482,121 @@ fn an_observation_that_poses_as_a_message_is_never_shown_as_verified() {
     lab.stage.forge(3, Event { tuple, present: true, cause: Cause::Receive { sent_at: 1 } });
     let answer = lab.why();
     assert!(!answer.is_clean() && answer.vertices.iter().all(|it| it.status != Status::Verified));
+}
+
+#[test]
+fn a_flap_leads_to_its_own_cause_although_the_clocks_differ_by_more_than_its_period() {
+    for early in [0, 1] {
+        let mut lab = Lab::converged();
+        let from = lab.stage.now;
+        lab.stage.close(1_000);
+        for flap in 0..20 {
+            let (sign, now) = (sign(flap % 2 == 1), lab.stage.now);
+            let stamp = |node| Stamp {
+                seen: now.minus_ms(if node == early { 700 } else { 0 }),
+                ..Stamp::default()
+            };
+            let path = values(0, &[65_000]);
+            lab.give(0, stamp(0), &format!("{sign}route({PREFIX}, {})", values(0, &[])));
+            lab.give(0, stamp(0), &format!("{sign}sent({PREFIX}, r-1, 0, {path})"));
+            lab.give(1, stamp(1), &format!("{sign}heard({PREFIX}, r-0, 0, {path})"));
+            lab.give(1, stamp(1), &format!("{sign}route({PREFIX}, {path})"));
+            lab.stage.close(100);
+        }
+        lab.assert_each_leads_to_its_own(from, 1, 20, 1);
+    }
+}
+
+#[test]
+fn every_change_of_the_configuration_that_came_in_time_is_named() {
+    let mut lab = Lab::converged();
+    lab.see(1, "config(second)");
+    let edited = lab.stage.now;
+    lab.wait(3);
+    lab.see(1, "config(third)");
+    lab.wait(2);
+    lab.send(1, &[], false);
+    lab.spread(2, &[], false);
+    for answer in [lab.why(), lab.why_not()] {
+        assert_causes(&answer, &["r-1 config", "r-1 config"]);
+        let other = answer.vertices.iter().find(|it| it.id == answer.root_causes[1]).unwrap();
+        assert_eq!(other.observed.as_ref().unwrap().basis, Some(Basis::Possible));
+        assert!(Time::parse(&other.time).unwrap() <= edited);
+    }
+}
+
+#[test]
+fn a_lease_that_is_set_back_changes_no_complete_answer() {
+    for delay_ms in (100..3_000).step_by(400) {
+        let mut lab = Lab::new();
+        let at = lab.stage.now;
+        let get = Subject::Get { node: id(0), pattern: lab.stage.pattern(ROUTE) };
+        lab.stage.close(delay_ms);
+        lab.see(0, "");
+        lab.stage.close(1);
+        let first = lab.ask_about(get.clone(), at, at);
+        assert!(first.complete && first.tuples.is_empty());
+        lab.give(
+            0,
+            Stamp { seen: at, ..Stamp::default() },
+            &format!("route({PREFIX}, {})", values(0, &[])),
+        );
+        lab.stage.close(10_000);
+        for _ in 0..2 {
+            let later = lab.ask_about(get.clone(), at, at);
+            assert!(later.complete && later.tuples.is_empty(), "{later:#?}");
+            lab.wait(1);
+        }
+    }
+}
+
+#[test]
+fn a_window_has_a_gap_if_its_tap_was_dead_or_blind_for_a_part_of_it() {
+    for is_dead in [false, true] {
+        let mut lab = Lab::converged();
+        let from = lab.stage.now;
+        lab.wait(2);
+        lab.taps[1].take_if(|_| is_dead);
+        lab.see(1, "blind(route, all, down)");
+        lab.wait(5);
+        lab.taps[1].get_or_insert(lab.stage.now);
+        if !is_dead {
+            lab.see(1, "-blind(route, all, down)");
+        }
+        lab.wait(2);
+        let (to, pattern) = (lab.stage.now, lab.stage.pattern("route(10.99.0.0/16)"));
+        lab.wait(7);
+        for subject in [
+            Subject::Unseen { node: None, patterns: vec![pattern.clone()] },
+            Subject::History { node: id(1), pattern: pattern.clone() },
+            Subject::WhyNot { node: id(1), pattern },
+        ] {
+            let gaps = lab.ask_about(subject.clone(), from, to).missing;
+            assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.node == "r-1" && !gap.retry));
+            assert!(lab.ask_about(subject, to.minus_ms(1_000), to).complete);
+        }
+    }
+}
+
+#[test]
+fn what_was_spooled_is_counted_in_the_window_in_which_it_was_seen() {
+    let mut lab = Lab::converged();
+    lab.stop_node(1);
+    let times = [false, true, false].map(|is_up| {
+        lab.wait(5);
+        let began = lab.stage.now;
+        lab.spread(0, &[], is_up);
+        began
+    });
+    lab.wait(5);
+    lab.start_node(1);
+    lab.wait(5);
+    let (stage, node) = (&lab.stage, &lab.stage.nodes[1]);
+    let changes = |from: Time, ms| {
+        let keys = Counted { patterns: vec![stage.pattern(ROUTE)], resets: false };
+        let request = CountRequest { head: stage.head(1), keys, from, to: from.plus_ms(ms) };
+        count(&stage.cluster, &node.pages, &request).unwrap().changes
+    };
+    assert_eq!(times.map(|time| changes(time, 1_000)), [1; 3]);
+    assert_eq!(changes(times[2].plus_ms(1_000), 7_000), 0);
 }

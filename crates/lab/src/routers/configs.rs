@@ -21,6 +21,7 @@ pub const LINKS: [(&str, &str); 7] = [
 const DUAL_STACK: usize = 2;
 const WITH_MD5: (&str, &str) = ("r4", "r3");
 const PASSWORD: &str = "lab-only";
+const SHOW_BIRD_CONFIG: &str = include_str!("../../../../deploy/show-bird-config");
 const TAP: &str = "127.0.0.2";
 
 pub const ROUTERS: [Router; 7] = [
@@ -98,7 +99,14 @@ impl Router {
                 json!(["vtysh", "--vty_socket", home, "-d", "bgpd", "-c", "show running-config"])
             }
             Daemon::GoBgp => json!(["gobgp", "global", "policy"]),
-            Daemon::Bird => json!(["cat", format!("{home}/config")]),
+            Daemon::Bird => json!([
+                "sh",
+                "-c",
+                SHOW_BIRD_CONFIG,
+                "sh",
+                format!("{home}/config"),
+                format!("{home}/control")
+            ]),
         };
         let peers = sessions.iter().filter(|session| session.peer.name != OUTSIDE);
         let peers: String =

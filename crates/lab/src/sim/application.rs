@@ -43,7 +43,13 @@ impl Application {
 
     pub fn write(&mut self, changes: Vec<Change>, urgent: bool) {
         let tuples = changes.iter().map(|change| (change.tuple.clone(), change.present)).collect();
-        self.queue.push_back(Write { id: self.next_id, tuples, author: None, urgent });
+        self.queue.push_back(Write {
+            id: self.next_id,
+            tuples,
+            author: None,
+            urgent,
+            follows: None,
+        });
         self.open.insert(self.next_id, changes);
         self.next_id += 1;
     }

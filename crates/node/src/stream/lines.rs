@@ -9,7 +9,7 @@ use inquest_rules::{TableId, Value};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::observations::{Cited, Lease, Sight};
+use super::observations::{Cited, Lease, Run, Sight};
 use crate::subscription::Part;
 use crate::{App, Applied, Author, Changed};
 
@@ -21,11 +21,11 @@ const ABANDONED: &str = "the state was read too slowly while other watchers wait
 
 pub(super) enum Incoming {
     Blank,
-    /// The first `leases` of the changes are the node's own addition.
+    /// With a `run`, the first of the changes is its lease.
     Batch {
         id: u64,
         changes: Vec<Change>,
-        leases: usize,
+        run: Option<Run>,
         author: Option<Author>,
         urgent: bool,
     },
@@ -137,9 +137,9 @@ impl Incoming {
         let sight = Sight { seen, found, cites, lease };
         let parsed = match (id, line.changes, line.watch) {
             (Some(id), Some(edits), None) => changes(&edits, cluster).and_then(|mut changes| {
-                let leases = sight.stamp(&mut changes, &mut who, app)?;
+                let run = sight.stamp(&mut changes, &mut who, app)?;
                 let author = (!who.is_empty() || !why.is_empty()).then_some(Author { who, why });
-                Ok(Self::Batch { id, changes, leases, author, urgent })
+                Ok(Self::Batch { id, changes, run, author, urgent })
             }),
             (_, None, Some(names)) => tables(&names, cluster).map(Self::Watch),
             _ => Err("a line has either `id` and `changes`, or `watch`".into()),

@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::backlogs::{Backlogs, Turn};
 use self::lines::{Incoming, Outgoing};
+use self::observations::Runs;
 use crate::start::Network;
 use crate::subscription::Part;
 use crate::{App, Subscription, Ticket};
@@ -144,7 +145,7 @@ async fn read(
     replies: mpsc::Sender<Outgoing>,
 ) -> io::Result<()> {
     let (mut reader, mut line) = (BufReader::with_capacity(64 << 10, reader), Vec::new());
-    let open = Arc::new(Semaphore::new(MAX_OPEN_CHANGES));
+    let (open, mut runs) = (Arc::new(Semaphore::new(MAX_OPEN_CHANGES)), Runs::default());
     loop {
         if next_line(&mut reader, &mut line).await? == 0 {
             return Ok(());
@@ -163,12 +164,15 @@ async fn read(
         match Incoming::parse(&line, app) {
             Ok(Incoming::Blank) => {}
             Ok(Incoming::Watch(tables)) => drop(watches.send(tables).await),
-            Ok(Incoming::Batch { id, changes, leases, author, urgent }) => {
+            Ok(Incoming::Batch { id, changes, run, author, urgent }) => {
                 turn.wait().await;
                 let count = changes.len().min(MAX_WRITE_TUPLES) as u32;
                 let room =
                     open.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
-                let ticket = app.submit(changes, author, urgent).await;
+                let follows = run.as_ref().and_then(|run| runs.last_of(run));
+                let ticket = app.submit_after(follows, changes, author, urgent).await;
+                let leases = usize::from(run.is_some());
+                run.into_iter().for_each(|run| runs.extend(run, ticket.id));
                 // Replies that nobody will read hold up no batch.
                 tokio::select! {
                     biased;
@@ -176,7 +180,10 @@ async fn read(
                     () = turn.hang_up() => {}
                 }
             }
-            Err(error) => drop(replies.send(error).await),
+            Err(error) => {
+                runs.end_all();
+                let _ = replies.send(error).await;
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What a feed's batch says beside its changes: their time, their causes, and its lease.
 
+use std::collections::HashMap;
+
 use inquest_check::observed::Stamp;
 use inquest_net::Change;
 use inquest_roster::Time;
@@ -30,6 +32,36 @@ pub(super) struct Lease {
     sequence: u64,
 }
 
+/// A feed's name, and its `since` as it was given.
+pub(super) type Run = (String, u64);
+
+/// For each feed of one connection: its `since`, and its last write, or 0 if that was never queued.
+#[derive(Default)]
+pub(super) struct Runs {
+    last: HashMap<String, (u64, u64)>,
+    /// Whether a line has been turned down, which may have been of any feed.
+    has_skipped: bool,
+}
+
+impl Runs {
+    /// The write that must be in the log before the next of this run.
+    pub fn last_of(&self, (feed, since): &Run) -> Option<u64> {
+        match self.last.get(feed) {
+            Some((began, write)) => (began == since).then_some(*write),
+            None => self.has_skipped.then_some(0),
+        }
+    }
+
+    pub fn extend(&mut self, (feed, since): Run, write: u64) {
+        self.last.insert(feed, (since, write));
+    }
+
+    pub fn end_all(&mut self) {
+        self.has_skipped = true;
+        self.last.values_mut().for_each(|(_, write)| *write = 0);
+    }
+}
+
 pub(super) struct Sight {
     pub seen: Option<u64>,
     pub found: bool,
@@ -38,15 +70,15 @@ pub(super) struct Sight {
 }
 
 impl Sight {
-    /// Adds the stamp to `who`, and puts the lease before the changes. Returns how many it has put there.
+    /// Adds the stamp to `who`, and puts the lease before the changes.
     pub fn stamp(
         self,
         changes: &mut Vec<Change>,
         who: &mut String,
         app: &App,
-    ) -> Result<usize, String> {
+    ) -> Result<Option<Run>, String> {
         if self.seen.is_none() && !self.found && self.cites.is_empty() && self.lease.is_none() {
-            return Ok(0);
+            return Ok(None);
         }
         let cluster = app.cluster();
         let (program, roster) = (cluster.latest_program(), cluster.roster());
@@ -81,13 +113,13 @@ impl Sight {
         let cites = cited.collect::<Result<_, _>>()?;
         Stamp { seen: in_cluster(seen), is_found: self.found, cites }.append_to(who);
 
-        let Some(Lease { feed, since, sequence }) = self.lease else { return Ok(0) };
+        let Some(Lease { feed, since, sequence }) = self.lease else { return Ok(None) };
         let table = program.table_named(&feed).filter(|it| it.observed == Some(Observed::Lease));
         let table = table.ok_or_else(|| format!("the rules have no feed `{feed}`"))?;
         let values = [in_cluster(Time(since)).0, in_cluster(seen).0, sequence].map(Value::Int);
         let tuple = program.tuple(table.id, &values).map_err(|invalid| invalid.to_string())?;
         changes.insert(0, Change { tuple, present: true });
         app.gauges.board.leases.lock().insert(table.id, seen);
-        Ok(1)
+        Ok(Some((feed, since)))
     }
 }

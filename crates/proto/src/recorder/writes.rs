@@ -1,5 +1,6 @@
 //! The application's side: writes in; outcomes and changes out; pushing back.
 
+mod leases;
 mod owed;
 mod restoring;
 
@@ -42,6 +43,7 @@ pub(super) struct Writes {
     spent: Option<Spent>,
     written: restoring::Written,
     owed: owed::OwedChoices,
+    runs: leases::Runs,
 }
 
 impl Recorder {
@@ -81,17 +83,25 @@ impl Recorder {
         }
     }
 
-    fn log_write(&mut self, now: Moment, Write { id, tuples, author, urgent }: Write) {
+    fn log_write(&mut self, now: Moment, Write { id, tuples, author, urgent, follows }: Write) {
         let note = author.map(note_of);
         let (mut refused, start) = (Vec::new(), self.scribe.engine.stored_bytes());
         self.writes.spent = Some(Spent::default());
+        let lease = self.lease_of(&tuples);
+        let mut unleased = lease.as_ref().and_then(|lease| self.why_not_renew(lease, follows));
         for (index, (tuple, present)) in tuples.iter().enumerate() {
-            if let Err(reason) = self.give_for_client(tuple, *present, note.clone()) {
+            if let Some(reason) = &unleased {
+                refused.push((index, reason.clone()));
+            } else if let Err(reason) = self.give_for_client(tuple, *present, note.clone()) {
                 refused.push((index, reason.to_string()));
+                unleased = (index == 0 && lease.is_some()).then(|| reason.to_string());
             }
             self.bar_offender(now);
         }
         self.writes.spent = None;
+        if let Some(lease) = lease.filter(|_| unleased.is_none()) {
+            self.settle_run(&lease, refused.is_empty().then_some(id));
+        }
         if let Some(halt) = &mut self.halt {
             halt.is_worth_a_try |= self.scribe.engine.stored_bytes() < start;
         }

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use inquest_check::answer::Gap;
 use inquest_check::{Answer, Certified, Cluster, Question, Scope, Subject, Verifier, lost_spans};
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
@@ -135,6 +136,29 @@ impl ChangesQuestion {
         }
     }
 
+    /// What the feeds may have missed, if any of the keys are observed.
+    fn unseen(&self, cluster: &Cluster) -> Option<Question> {
+        let table = |keys: &Pattern| cluster.latest_program().table(keys.table());
+        let mut patterns = self.keys.patterns.clone();
+        patterns.retain(|keys| {
+            matches!(table(keys).and_then(|it| it.observed), Some(Observed::From(_)))
+        });
+        let (node, scope) = (self.node, self.scope);
+        (!patterns.is_empty())
+            .then_some(Question { subject: Subject::Unseen { node, patterns }, scope })
+    }
+
+    fn asked_node(&self, cluster: &Cluster, name: &str) -> Option<NodeId> {
+        cluster.roster().find(name).ok().filter(|&node| self.node.is_none_or(|it| it == node))
+    }
+
+    /// One for each node: its first permanent gap, or else its first.
+    fn gaps(&self, cluster: &Cluster, missing: Vec<Gap>) -> Gaps {
+        let gaps = missing.into_iter().sorted_by_key(|gap| gap.retry).rev();
+        gaps.filter_map(|gap| Some((self.asked_node(cluster, &gap.node)?, (gap.reason, gap.retry))))
+            .collect()
+    }
+
     /// What was held of the same keys when the window ended.
     fn held(&self) -> Question {
         let pattern = self.pattern.clone();
@@ -173,6 +197,11 @@ pub async fn ask_changes<S: Source>(
 }
 
 pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<Changes, AskError> {
+    // Asked first, so that the seal below has all that the feeds had given by then.
+    let unseen = match question.unseen(&asker.cluster()) {
+        Some(unseen) => asker.ask(unseen).await?.answer.missing.clone(),
+        None => Vec::new(),
+    };
     let seal = asker.seal_for(question.scope.to).await?;
     asker.check_retention(question.scope.from, &seal)?;
     let stalled = Time::now().ms_since(seal.time()) > 10_000;
@@ -180,6 +209,7 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
         .map_err(|refused| AskError::Refused { refused, stalled })?;
     let (nodes, leavers, mut gaps) = members(asker, &seal, question).await?;
     let mut tally = gather::gather(asker, &seal, question, nodes, &leavers).await;
+    tally.gaps.extend(question.gaps(&asker.cluster(), unseen));
     tally.gaps.retain(|node, _| gaps.get(node).is_none_or(|&(_, retry)| retry));
     gaps.append(&mut tally.gaps);
     (tally.gaps, tally.leavers) = (gaps, leavers.clone());
@@ -212,14 +242,9 @@ async fn members(
         return Ok((vec![node], Leavers::new(), Gaps::new()));
     }
     let answer = asker.members(seal, scope).await?;
-    let asked = |name: &str| {
-        cluster.roster().find(name).ok().filter(|&node| question.node.is_none_or(|it| it == node))
-    };
-    // The last of a node stays: its first permanent gap, or else its first.
-    let gaps = answer.missing.into_iter().sorted_by_key(|gap| gap.retry).rev();
-    let gaps = gaps.filter_map(|gap| Some((asked(&gap.node)?, (gap.reason, gap.retry))));
-    let nodes = answer.nodes.iter().filter_map(|name| asked(name)).collect();
-    Ok((nodes, answer.leavers.into_iter().collect(), gaps.collect()))
+    let nodes =
+        answer.nodes.iter().filter_map(|name| question.asked_node(&cluster, name)).collect();
+    Ok((nodes, answer.leavers.into_iter().collect(), question.gaps(&cluster, answer.missing)))
 }
 
 impl Asker {

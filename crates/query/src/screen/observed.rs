@@ -22,6 +22,13 @@ impl Screen<'_> {
             ("UNSEEN", format!("{} {}, but not what set that off", it.node, words::bare_deed(it)))
         });
         self.some_of(lines.collect(), "such changes");
+        let bases = self.answer.vertices.iter().filter_map(|it| it.observed.as_ref()?.basis);
+        if bases.into_iter().any(|basis| basis == Basis::Possible) {
+            self.line(
+                "EITHER",
+                "several changes came in time to be the cause, and nothing but time ranks them",
+            );
+        }
         if self.answer.vertices.iter().any(|vertex| vertex.observed.is_some()) {
             let text =
                 "each step is its node's signed word on what it saw; rules and times link them";

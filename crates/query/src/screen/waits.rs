@@ -58,6 +58,9 @@ impl Screen<'_> {
         match (wait.kind, &wait.work) {
             (WaitKind::InFlight, _) => format!("{what} was in flight from {peer}"),
             (WaitKind::Unsent, _) => format!("had yet to send {peer} {what}"),
+            (WaitKind::Choice, _) if vertex.is_some_and(|it| it.observed.is_some()) => {
+                format!("waited until it {}", vertex.map(words::bare_deed).unwrap_or_default())
+            }
             (WaitKind::Choice, _) if !peer.is_empty() => {
                 format!("had an earlier attempt, until {peer} chose {what}")
             }

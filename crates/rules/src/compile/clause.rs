@@ -71,7 +71,7 @@ pub(super) fn rule<'a>(
 }
 
 pub(super) fn explanation<'a>(
-    Explaining { clause, within_s, in_order, marks }: &Explaining<'a>,
+    Explaining { clause, within_s, in_order, in_step, marks }: &Explaining<'a>,
     tables: &'a [Table],
 ) -> Result<Explanation, Mistake> {
     if clause.body.len() > MAX_LITERALS {
@@ -108,8 +108,8 @@ pub(super) fn explanation<'a>(
     }
     compiler.filters(&clause.body)?;
     let (name, within_ms) = (clause.name.text.to_owned(), 1000 * within_s.unwrap_or(WITHIN_S));
-    let (body, in_order) = (compiler.into_body(atoms)?, *in_order);
-    Ok(Explanation { name, claim, within_ms, in_order, head, body, places })
+    let (body, in_order, in_step) = (compiler.into_body(atoms)?, *in_order, *in_step);
+    Ok(Explanation { name, claim, within_ms, in_order, in_step, head, body, places })
 }
 
 fn check_shape(clause: &Clause, table: &Table) -> Result<(), Mistake> {

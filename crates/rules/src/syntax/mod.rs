@@ -46,6 +46,7 @@ pub struct Explaining<'a> {
     pub clause: Clause<'a>,
     pub within_s: Option<u64>,
     pub in_order: bool,
+    pub in_step: bool,
     /// One for each plain atom.
     pub marks: Vec<Marks<'a>>,
 }

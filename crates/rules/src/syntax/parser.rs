@@ -65,11 +65,13 @@ pub(crate) fn parse(text: &str) -> Parsed<File<'_>> {
 impl<'a> Explaining<'a> {
     fn plain(self) -> Parsed<Clause<'a>> {
         let mark = self.marks.iter().find_map(|marks| marks.changed.or(marks.at));
-        match mark.or((self.within_s.is_some() || self.in_order).then_some(self.clause.name)) {
-            Some(word) => {
-                Err(word
-                    .mistake("`changed`, `at`, `within` and `in order` are for `explain` rules"))
-            }
+        match mark
+            .or((self.within_s.is_some() || self.in_order || self.in_step)
+                .then_some(self.clause.name))
+        {
+            Some(word) => Err(word.mistake(
+                "`changed`, `at`, `within`, `in order` and `in step` are for `explain` rules",
+            )),
             None => Ok(self.clause),
         }
     }
@@ -149,7 +151,10 @@ impl<'a> Parser<'a> {
     fn clause(&mut self, keyword: Word<'a>) -> Parsed<Explaining<'a>> {
         let name = self.name("the rule's name")?;
         let within_s = self.eat("within").then(|| self.seconds()).transpose()?;
-        let in_order = self.eat("in").then(|| self.expect("order")).transpose()?.is_some();
+        let has_manner = self.eat("in");
+        let in_step = has_manner && self.eat("step");
+        let in_order =
+            (has_manner && !in_step).then(|| self.expect("order")).transpose()?.is_some();
         let unnamed =
             |it: Mistake| it.hint(format!("a rule starts with its name: `{keyword} NAME: ...`"));
         self.expect(":").map_err(unnamed)?;
@@ -157,7 +162,7 @@ impl<'a> Parser<'a> {
         let head = self.atom()?;
         if self.eat(".") {
             let clause = Clause { keyword, name, head, body: Vec::new() };
-            return Ok(Explaining { clause, within_s, in_order, marks: Vec::new() });
+            return Ok(Explaining { clause, within_s, in_order, in_step, marks: Vec::new() });
         }
         self.expect(":-")?;
         let body = self.separated(&[], |parser| {
@@ -176,7 +181,13 @@ impl<'a> Parser<'a> {
         })?;
         self.expect_after_list(".")?;
         let marks = std::mem::take(&mut self.marks);
-        Ok(Explaining { clause: Clause { keyword, name, head, body }, within_s, in_order, marks })
+        Ok(Explaining {
+            clause: Clause { keyword, name, head, body },
+            within_s,
+            in_order,
+            in_step,
+            marks,
+        })
     }
 
     fn seconds(&mut self) -> Parsed<u64> {

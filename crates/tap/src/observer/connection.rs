@@ -13,6 +13,8 @@ use crate::stream::Stream;
 
 /// A connection that the kernel does not list is forgotten after this long without a packet.
 const IDLE_MS: u64 = 10_000;
+/// A table that has no markers counts as sent after this long without a part of it.
+const REPEATING_MS: u64 = 2_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Side {
@@ -52,6 +54,8 @@ struct Direction {
     unrefreshed: BTreeSet<Family>,
     refreshing: BTreeSet<Family>,
     refreshed: BTreeSet<Family>,
+    /// Until then, what it announces may be its reply to a request for the table.
+    repeats_until: Time,
 }
 
 impl Connection {
@@ -93,7 +97,10 @@ impl Connection {
         {
             self.read(other, counters, &mut out);
         }
-        if !segment.rst() && (self.is_accepted || !self.stream(side).is_early(start)) {
+        // A TCP keepalive is numbered one too low, so an empty segment does not say where a stream is.
+        let is_numbered = segment.syn() || segment.fin() || start != end;
+        if is_numbered && !segment.rst() && (self.is_accepted || !self.stream(side).is_early(start))
+        {
             self.stream(side).add(start, segment.payload());
             self.read(side, counters, &mut out);
         }
@@ -159,6 +166,7 @@ impl Connection {
             }
             Message::Notification(reason) => out.push(Happening::Closed { side, reason }),
             Message::Update(update) => {
+                counters.malformed_messages += u64::from(update.is_malformed);
                 counters.shortened += u64::from(update.is_shortened);
                 let prefixes = || update.announced.iter().filter_map(|(list, _)| list.first());
                 let families =
@@ -167,10 +175,32 @@ impl Connection {
                     .unrefreshed
                     .extend(families.filter(|it| !direction.refreshed.contains(it)));
                 out.push(Happening::Established { is_sure: true, is_found });
-                out.extend(sightings(rib, update).map(Happening::Seen));
+                let is_repeated = self.last_packet < direction.repeats_until;
+                if is_repeated {
+                    direction.repeats_until = self.last_packet.plus_ms(REPEATING_MS);
+                }
+                out.extend(sightings(rib, update).map(|sighting| match sighting {
+                    Sighting::Announced(rib, list, attributes) if is_repeated => {
+                        Happening::Seen(Sighting::Repeated(rib, list, attributes))
+                    }
+                    other => Happening::Seen(other),
+                }));
+            }
+            Message::Refresh(family) => {
+                let asked = &mut self.directions[side.other() as usize];
+                asked.repeats_until = self.last_packet.plus_ms(REPEATING_MS);
+                asked.unrefreshed.extend(Some(family).filter(|it| !asked.refreshed.contains(it)));
             }
             Message::StartOfTable(family) => {
                 direction.refreshing.insert(family);
+                // Without the OPENs, a family may show itself only after another is whole.
+                if is_found
+                    && !direction.refreshed.is_empty()
+                    && !direction.refreshed.contains(&family)
+                {
+                    let reason = "a further family is being refreshed".to_owned();
+                    out.push(Happening::Seen(Sighting::Blind(rib, Some(reason))));
+                }
                 out.push(Happening::Seen(Sighting::StartOfTable(rib, family)));
             }
             Message::EndOfTable(family) if direction.refreshing.remove(&family) => {

@@ -67,17 +67,17 @@ fn a_full_spool_ends_the_run_and_has_room_once_the_node_has_confirmed_it() {
     assert!(spool.has_room() && segments(folder.path()).len() == 1);
 }
 
-/// One connection. The node holds a lease with this `sequence`.
+/// One connection. The node holds a lease with this `sequence`, whose run it may have ended.
 struct Node(BufReader<UnixStream>);
 
 impl Node {
-    fn accept(listener: &UnixListener, sequence: &Value) -> Self {
+    fn accept(listener: &UnixListener, sequence: &Value, has_ended: bool) -> Self {
         let mut node = Self(BufReader::new(listener.accept().unwrap().0));
         assert_eq!(node.read()["id"], 0);
         node.write(&json!({"type": "logged", "id": 0}));
         assert!(node.read()["watch"].is_array());
         node.write(
-            &json!({"type": "state", "changes": [{"table": "bgp", "values": [0, 0, sequence]}]}),
+            &json!({"type": "state", "changes": [{"table": "bgp", "values": [u8::from(has_ended), 0, sequence]}]}),
         );
         assert_eq!(node.read(), json!({"watch": []}));
         node
@@ -103,12 +103,12 @@ fn the_feeder_goes_on_after_the_nodes_lease_and_gives_up_a_run_with_a_refused_re
     let mut writer = spool.begin_run().unwrap();
     (0..5).for_each(|number| writer.append(&record(number)).unwrap());
     let fed = spool.clone();
-    std::thread::spawn(move || crate::feeder::feed(&socket, &fed));
+    std::thread::spawn(move || crate::feeder::feed(&socket, &Default::default(), &fed));
 
-    let mut node = Node::accept(&listener, &json!(0));
+    let mut node = Node::accept(&listener, &json!(0), false);
     let batches = [(); 5].map(|()| node.read());
     drop(node);
-    let mut node = Node::accept(&listener, &batches[2]["lease"]["sequence"]);
+    let mut node = Node::accept(&listener, &batches[2]["lease"]["sequence"], false);
     let refused = node.read();
     assert_eq!(
         (&refused["changes"], &refused["seen"]),
@@ -116,7 +116,7 @@ fn the_feeder_goes_on_after_the_nodes_lease_and_gives_up_a_run_with_a_refused_re
     );
     node.write(&json!({"type": "logged", "id": refused["id"], "rejected": [{"index": 0, "reason": "full"}]}));
 
-    let mut node = Node::accept(&listener, &batches[4]["lease"]["sequence"]);
+    let mut node = Node::accept(&listener, &batches[3]["lease"]["sequence"], true);
     while writer.append(&record(5)).is_ok() {
         std::thread::yield_now();
     }

@@ -31,6 +31,9 @@ impl<'w> Inquiry<'_, 'w> {
             let whole = self.whole(stood);
             return self.explain_root(whole);
         }
+        if from < to {
+            prefixes.iter().for_each(|it| self.doubt_during(node, it, (from, to), None));
+        }
         let root = self.absence(node, pattern, None);
         self.graph.root = Some(root);
         if prefixes.len() > 1 {

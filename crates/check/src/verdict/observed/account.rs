@@ -8,8 +8,9 @@ use inquest_rules::Tuple;
 use inquest_rules::explain::{Branch, Claim, Explanation};
 use itertools::Itertools;
 
-use super::Inquiry;
 use super::reading::{Around, Lookup, Sighting, Spell};
+use super::{Inquiry, LONGEST_BURST_MS};
+use crate::ChangeKind;
 use crate::answer::Basis;
 use crate::observed::AFTER_MS;
 use crate::verdict::gaps::{Gap, GapReason};
@@ -26,6 +27,8 @@ pub(super) struct Account<'w> {
     pub trigger: Option<Sighting<'w>>,
     /// Whether another change might have been the trigger.
     pub has_rivals: bool,
+    /// Other changes of the trigger's key that fit the same rule. Only time speaks for the trigger.
+    pub fellows: Vec<Sighting<'w>>,
 }
 
 /// One way in which a rule holds.
@@ -54,7 +57,14 @@ struct Search<'a, 'g, 'w> {
 
 impl Account<'_> {
     pub fn of(basis: Basis) -> Self {
-        Self { basis, rule: None, grounds: Vec::new(), trigger: None, has_rivals: false }
+        Self {
+            basis,
+            rule: None,
+            grounds: Vec::new(),
+            trigger: None,
+            has_rivals: false,
+            fellows: Vec::new(),
+        }
     }
 }
 
@@ -99,8 +109,10 @@ impl<'w> Inquiry<'_, 'w> {
             gaps.extend(
                 self.quietly(|this| this.note_missed(&account, change, at, &lookups, under)).1,
             );
-            // A tuple that only stood may be stale itself.
-            if account.basis == Basis::Unexplained && barred.is_none() {
+            // A tuple that only stood may be stale itself, and one that seems new may only be repeated.
+            let seems_new =
+                account.basis == Basis::Unprompted && change.kind() == ChangeKind::Appear;
+            if seems_new || account.basis == Basis::Unexplained && barred.is_none() {
                 let own = self.program.pattern_of(&change.it.tuple);
                 gaps.extend(
                     self.quietly(|this| own.map(|own| this.doubt(change.node, &own, at, None))).1,
@@ -194,9 +206,10 @@ impl<'w> Search<'_, '_, 'w> {
         if it.present && has_rules && way.is_none() {
             return Account::of(Basis::Unexplained);
         }
-        let grounds = way.iter().flat_map(|way| &way.rows).map(|row| row.start).collect_vec();
+        let mut grounds = way.iter().flat_map(|way| &way.rows).map(|row| row.start).collect_vec();
         let mut rule = way.as_ref().map(|way| way.rule);
         let (mut trigger, mut has_rivals, wants_trigger) = (None, false, barred.is_some());
+        let mut fellows = Vec::new();
         if let Some(barred) = barred {
             let previous = self.previous();
             let old = it.before.iter().flat_map(|old| self.ways(old, Claim::RestsOn)).collect_vec();
@@ -214,6 +227,17 @@ impl<'w> Search<'_, '_, 'w> {
             candidates.retain(|it| !barred.iter().any(|barred| barred.is(&it.change)));
             let best = candidates.iter().min_by_key(|it| self.cost(it));
             trigger = best.map(|best| best.change);
+            if let Some(best) = best {
+                fellows = self.fellows(best, &candidates, previous);
+                let partner = self.partner(best).filter(|it| !barred.iter().any(|no| no.is(it)));
+                if let Some(partner) = partner {
+                    grounds
+                        .iter_mut()
+                        .filter(|it| it.is(&best.change))
+                        .for_each(|it| *it = partner);
+                    trigger = Some(partner);
+                }
+            }
             has_rivals =
                 candidates.iter().any(|it| trigger.is_some_and(|best| !best.is(&it.change)));
             rule = rule.filter(|it| !it.is_origin()).or(best.map(|it| it.rule)).or(rule);
@@ -229,7 +253,71 @@ impl<'w> Search<'_, '_, 'w> {
             None if wants_trigger => Basis::Unprompted,
             None => Basis::Explained,
         };
-        Account { basis, rule: rule.map(|rule| &*rule.name), grounds, trigger, has_rivals }
+        Account { basis, rule: rule.map(|rule| &*rule.name), grounds, trigger, has_rivals, fellows }
+    }
+
+    /// A `changed` atom whose key no rule explains may fit several changes, as it does the edits
+    /// of a configuration. Any since this key's previous change may be the one that mattered.
+    fn fellows(
+        &self,
+        best: &Candidate<'w>,
+        all: &[Candidate<'w>],
+        previous: Option<Time>,
+    ) -> Vec<Sighting<'w>> {
+        let (table, rules) = (best.change.it.tuple.table(), self.inquiry.program.explanations());
+        if best.rule.claim == Claim::RestsOn
+            || rules.iter().any(|rule| rule.table() == table && rule.claim != Claim::Doubt)
+        {
+            return Vec::new();
+        }
+        let is_fellow = |it: &Sighting| {
+            (it.node, it.it.tuple.key()) == (best.change.node, best.change.it.tuple.key())
+                && !it.is(&best.change)
+                && it.it.seen() <= self.at.plus_ms(PROMPT_MS)
+                && previous.is_none_or(|at| it.it.seen() > at.plus_ms(PROMPT_MS))
+        };
+        let fellows = all.iter().map(|it| it.change).filter(is_fellow);
+        fellows.sorted_by_key(Sighting::order).rev().dedup_by(Sighting::is).collect()
+    }
+
+    /// Under a rule that is `in step`: the other node's change that has this one's place in its
+    /// burst. None unless both feeds saw the same burst up to there.
+    fn partner(
+        &mut self,
+        &Candidate { change: near, rule }: &Candidate<'w>,
+    ) -> Option<Sighting<'w>> {
+        let (change, seen) = (self.change, self.change.it.seen());
+        if !rule.in_step || near.node == change.node {
+            return None;
+        }
+        let mut own = self.changes_of(change, (seen.minus_ms(LONGEST_BURST_MS), seen))?;
+        own.retain(|it| it.it.position <= change.it.position);
+        let own =
+            own.chunk_by(|a, b| b.it.seen().ms_since(a.it.seen()) <= 2 * AFTER_MS).next_back()?;
+        let span = (own[0].it.seen().minus_ms(AFTER_MS), self.at.plus_ms(AFTER_MS));
+        let theirs = self.changes_of(near, span)?;
+        let agree = |(own, their): (&Sighting, &Sighting)| {
+            own.kind() == their.kind()
+                && !(own.it.stamp.is_found || their.it.stamp.is_found)
+                && own.it.seen().0.abs_diff(their.it.seen().0) <= AFTER_MS
+        };
+        let has_start = seen.ms_since(span.0) + AFTER_MS < LONGEST_BURST_MS;
+        let partner = *theirs.get(own.len() - 1).filter(|it| has_start && !it.is(&near))?;
+        let ways = self.ways(change.it.subject(), rule.claim);
+        let rows = ways.iter().flat_map(|way| &way.rows);
+        let fits =
+            rows.flat_map(|row| row.end.into_iter().chain([row.start])).any(|it| it.is(&partner));
+        (fits && own.iter().zip(&theirs).all(agree)).then_some(partner)
+    }
+
+    /// The changes of the same key in a span.
+    fn changes_of(
+        &mut self,
+        Sighting { node, it }: Sighting,
+        span: (Time, Time),
+    ) -> Option<Vec<Sighting<'w>>> {
+        let key = self.inquiry.program.pattern_of_key(it.tuple.key())?;
+        Some(self.inquiry.changes(node, &key, span, span.1, Some(self.under)))
     }
 
     /// What gave the new tuple, what ended the old one, and failing those the rules with `changed`.
@@ -294,11 +382,9 @@ impl<'w> Search<'_, '_, 'w> {
 
     /// When the key last changed before, if that is within any rule's reach.
     fn previous(&mut self) -> Option<Time> {
-        let Sighting { node, it } = self.change;
+        let it = self.change.it;
         let reach_ms = self.rules().map(|(_, rule)| rule.within_ms).max()?;
-        let key = self.inquiry.program.pattern_of_key(it.tuple.key())?;
-        let span = (self.at.minus_ms(reach_ms), it.seen());
-        let changes = self.inquiry.changes(node, &key, span, span.1, Some(self.under));
+        let changes = self.changes_of(self.change, (self.at.minus_ms(reach_ms), it.seen()))?;
         changes.iter().rfind(|earlier| earlier.it.position < it.position).map(|it| it.it.seen())
     }
 

@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 use super::Inquiry;
 use super::reading::{Around, Lookup, Sighting};
+use crate::answer::Basis;
 use crate::observed::AFTER_MS;
 use crate::verdict::gaps::GapReason;
 use crate::verdict::graph::Id;
@@ -33,6 +34,9 @@ impl<'w> Inquiry<'_, 'w> {
                 let mut account = self.account_for_change(effect, effect.it.seen(), &[effect], at);
                 if account.has_rivals {
                     account = self.trace(effect, at).swap_remove(0).account;
+                }
+                if account.fellows.iter().any(|fellow| fellow.is(&cause)) {
+                    (account.trigger, account.basis) = (Some(cause), Basis::Possible);
                 }
                 if account.trigger.is_some_and(|trigger| trigger.is(&cause)) {
                     let vertex = self.vertex(effect, Some(at));
@@ -81,7 +85,7 @@ impl<'w> Inquiry<'_, 'w> {
         }
         let mut changes = Vec::new();
         for (node, keys, span) in places.into_iter().unique() {
-            self.doubt(node, &keys, seen, Some(at));
+            self.doubt_during(node, &keys, (seen, span.1.max(seen)), Some(at));
             changes.extend(self.changes(node, &keys, span, seen, Some(at)));
         }
         let citing = self.program.tables().iter().filter(|table| table.cites);

@@ -149,11 +149,32 @@ impl<'w> Inquiry<'_, 'w> {
         spells
     }
 
+    /// Lists all that the feed may have missed of these keys in the window, and reads none of them.
+    pub fn list_unseen(&mut self, node: NodeId, keys: &Pattern) {
+        let (from, to) = (self.scope.from, self.scope.to);
+        self.doubt_during(node, keys, (from, to), None);
+        if let Some(seen) =
+            self.read(node, ObservedQuery::Unseen { keys: keys.clone(), from, to }, None)
+        {
+            self.note_unseen(node, keys, seen, (from, to), None);
+        }
+    }
+
     /// Lists a gap for each `doubt` rule that says that the feed could not see all of these keys.
     pub fn doubt(&mut self, node: NodeId, keys: &Pattern, at: Time, under: Option<usize>) {
+        self.doubt_during(node, keys, (at, at), under);
+    }
+
+    pub fn doubt_during(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        span: (Time, Time),
+        under: Option<usize>,
+    ) {
         let rules = self.program.explanations().iter();
         for rule in rules.filter(|it| it.claim == Claim::Doubt && it.table() == keys.table()) {
-            for branch in self.at_instant(rule, node, keys, at, under) {
+            for branch in self.during(rule, node, keys, span, under) {
                 let Branch::Holds { rows, .. } = branch else { continue };
                 let (roster, tuple) =
                     (self.graph.cluster.roster(), rows.last().map(|it| &it.start.it.tuple));
@@ -178,12 +199,24 @@ impl<'w> Inquiry<'_, 'w> {
         at: Time,
         under: Option<usize>,
     ) -> Vec<Branch<Spell<'w>>> {
+        self.during(rule, node, head, (at, at), under)
+    }
+
+    /// Runs a rule on all that stood at some time in a span.
+    fn during(
+        &mut self,
+        rule: &Explanation,
+        node: NodeId,
+        head: &Pattern,
+        span: (Time, Time),
+        under: Option<usize>,
+    ) -> Vec<Branch<Spell<'w>>> {
         let mut lookups = Vec::new();
-        let around = Around { inquiry: self, at, span: (at, at), under, lookups: &mut lookups };
+        let around = Around { inquiry: self, at: span.1, span, under, lookups: &mut lookups };
         let branches =
             around.run(node, |program, around| program.explain(rule, node, head, around));
         for Lookup { node, keys, seen, .. } in lookups {
-            self.note_unseen(node, &keys, seen, (at, at), under);
+            self.note_unseen(node, &keys, seen, span, under);
         }
         branches
     }

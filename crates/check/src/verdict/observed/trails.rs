@@ -112,6 +112,10 @@ impl<'w> Inquiry<'_, 'w> {
         if let Some(trigger) = account.trigger {
             self.graph.vertices[at].trigger = Some(self.vertex(trigger, Some(at)));
         }
+        for fellow in account.fellows {
+            let vertex = self.vertex(fellow, Some(at));
+            self.found.possible.push(vertex);
+        }
         for ground in account.grounds {
             let vertex = self.vertex(ground, Some(at));
             self.conditions.push((vertex, time));

@@ -5,6 +5,7 @@ mod accuser;
 mod away;
 mod capacity;
 mod forger;
+mod leases;
 mod links;
 mod mid_tick;
 mod padding;
