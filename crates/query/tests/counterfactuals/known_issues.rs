@@ -15,24 +15,6 @@ fn known_issue_the_loss_of_a_passing_value_is_no_effect() {
     judge(include_str!("known_issues/the_loss_of_a_passing_value_is_no_effect.case"));
 }
 
-#[test]
-#[should_panic(expected = "why-not is its own cause")]
-fn known_issue_a_value_that_no_rule_can_give_is_its_own_cause() {
-    judge(include_str!("known_issues/a_value_that_no_rule_can_give_is_its_own_cause.case"));
-}
-
-#[test]
-#[should_panic(expected = "why-not is its own cause")]
-fn known_issue_a_count_that_is_five_short_is_its_own_cause() {
-    judge(include_str!("known_issues/a_count_that_is_five_short_is_its_own_cause.case"));
-}
-
-#[test]
-#[should_panic(expected = "omits a change that alone keeps it away")]
-fn known_issue_a_choice_that_replaced_the_needed_one_is_not_named() {
-    judge(include_str!("known_issues/a_choice_that_replaced_the_needed_one_is_not_named.case"));
-}
-
 fn judge(case: &str) {
     let finds = finds(&Case::parse(case), |_| true).expect("the rules allow the story's choices");
     assert!(finds.is_empty(), "wrong answers:\n{}", finds[0].comments);

@@ -296,6 +296,13 @@ impl Graph<'_> {
         found
     }
 
+    /// Some weighed `ways`, and those that have been found since.
+    pub(super) fn with_new_ways(&self, ways: &[Way]) -> Vec<Way> {
+        let (subject, mut new) = (self.subject(), self.why_not.ways.clone());
+        new.iter_mut().for_each(|way| self.weigh(way, &subject));
+        [ways, &new].concat()
+    }
+
     /// Adds the cost of a way's leaves to its own.
     pub(super) fn weigh(&self, way: &mut Way, subject: &[Value]) {
         if way.goal.vertex().is_some_and(|at| self.is_rival_of_root(at)) {

@@ -158,3 +158,23 @@ fn a_filter_upstream_of_a_node_that_is_away_is_no_cause_beside_a_second_offer() 
     let subject = Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) };
     assert_eq!(causes(&ask_later(stage, subject)), [format!("r-2 Input {filter}")]);
 }
+
+#[test]
+fn a_filter_at_a_node_that_is_away_hides_no_reset_upstream() {
+    for (nodes, is_withdrawn) in iproduct!([4, 20], [false, true]) {
+        let mut stage = Stage::converged(&chain(nodes));
+        play(&mut stage, &[(2, "deny(r-3, P)")]);
+        stage.pause(2, 60_000);
+        stage.pause(0, 60_000);
+        stage.reset(1, 0);
+        if is_withdrawn {
+            stage.retract(0, ORIGIN);
+        }
+        stage.wait(3);
+        stage.reopen(0, 1);
+        let subject = Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) };
+        let mut named = vec!["r-2 Input deny(r-3, 10.0.0.0/8)", "r-1 Reset reset(r-0)"];
+        named.extend(is_withdrawn.then_some(DROP));
+        assert_eq!(causes(&ask_later(stage, subject)), named, "{nodes} nodes");
+    }
+}

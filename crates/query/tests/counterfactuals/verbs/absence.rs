@@ -15,6 +15,13 @@ impl Hearing<'_> {
             return self.has_outcome(Outcome::Happened);
         }
         let cures = Cures::new(past, &self.question.pattern, |fleet| self.value(fleet).is_some());
+        // Where no inputs could give it, any input would be a bystander. The absence has to say what fails.
+        if self.causes.is_empty() && cures.are_none() {
+            let root =
+                self.answer.vertices.iter().find(|it| Some(&it.id) == self.answer.root.as_ref());
+            require(root.is_some_and(|it| it.note.is_some()), "has no cause", "nor a note")?;
+            return self.has_outcome(Outcome::Filtered);
+        }
         self.causes_stand()?;
         self.outcome_fits_first_cause()?;
         let mut alone =

@@ -95,6 +95,17 @@ impl<'w> Runner<'_, 'w> {
         edits.into_iter().unique().collect()
     }
 
+    /// For each belief whose sender could not be read, the edit that takes it away.
+    pub fn hearsay(&self) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        for &Cell { node, premises, .. } in &self.cells {
+            let Some(Premises::Believed { rows, .. }) = premises else { continue };
+            let unheard = rows.iter().filter(|it| self.model.rules(it.peer()).is_none());
+            edits.extend(unheard.map(|it| Edit { node, key: it.key_only(), to: None }));
+        }
+        edits
+    }
+
     /// The keys of the inputs and choices that have been read for some keys, the nearest first.
     pub fn given_under(&mut self, node: NodeId, keys: &Pattern) -> Vec<(NodeId, Pattern)> {
         let first = self.loaded_cell(node, keys);

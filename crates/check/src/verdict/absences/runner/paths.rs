@@ -60,6 +60,16 @@ impl Runner<'_, '_> {
             .collect()
     }
 
+    /// The beliefs that lag, and that what was asked about rests on after the last trial.
+    pub fn stale_grounds(&self) -> Vec<(NodeId, Tuple)> {
+        let Cell { node, ref keys, .. } = self.cells[0];
+        let grounds = self.grounds_of(node, self.rows(node, keys, true), true).into_iter();
+        let stale = grounds.map(|it| (it.0, it.1)).filter(|it| self.lagging.contains(it));
+        stale
+            .filter_map(|(node, key)| Some((node, self.model.get(node, key.key())?.clone())))
+            .collect()
+    }
+
     /// The nodes that what was asked about rests on, as it is.
     pub fn upholders(&self) -> HashSet<NodeId> {
         self.grounds_of(self.cells[0].node, self.asked().unwrap_or_default(), false)

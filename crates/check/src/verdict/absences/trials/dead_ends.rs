@@ -102,9 +102,7 @@ impl<'w> Graph<'w> {
                 && self.root == Some(at)
                 && !self.why_not.too_wide.contains(&at)
         };
-        if !explained.iter().all(is_own) {
-            explained.retain(|it| !is_own(it));
-        }
+        explained.retain(|it| !is_own(it));
         explained
     }
 
@@ -133,13 +131,19 @@ impl<'w> Graph<'w> {
         }
         runner.work += *work;
         let values = Values::met_by(&mut runner, &absent);
-        let (vacancies, mut changes) = (runner.vacancies(), runner.last_changes());
+        let (mut vacancies, mut changes) = (runner.vacancies(), runner.last_changes());
+        let mut ranges =
+            if before.is_short { runner.given_under(node, &absent) } else { Vec::new() };
+        ranges.retain(|it| !it.1.is_exact() && weakest > Effect::Lifts);
+        vacancies.retain(|it| it.1.is_exact());
+        let standing = changes.iter().filter(|it| it.1.now.is_some());
+        let standing: HashSet<_> = standing.map(|it| (it.0, it.1.key.clone())).collect();
         changes.sort_by_key(|(node, change)| Reverse((change.time, change.position, *node)));
         let mut end = DeadEnd { runner, node, absent, before, awaited, is_cut_short: false };
         let fills = vacancies
             .iter()
             .filter_map(|(node, key)| Some((key, values.fills(*node, key).next()?)));
-        let fills = fills.filter(|(key, _)| key.is_exact());
+
         let mut suspects = fills.filter_map(|(key, edit)| end.raised_by(key, edit)).collect_vec();
         let weakest = if suspects.is_empty() { weakest } else { Effect::Lifts };
         let tried = changes.into_iter().filter_map(|change| {
@@ -157,7 +161,20 @@ impl<'w> Graph<'w> {
             let is_remote = effect == Effect::Preempts && change.0 != node;
             Some(((effect, is_remote), Suspect { path, ..suspect }))
         });
-        suspects.extend(tried.min_set_by_key(|it| it.0).into_iter().map(|it| it.1));
+        let mut tried = tried.min_set_by_key(|it| it.0);
+        // What a count lacks says more than the members that it has.
+        if suspects.is_empty() && tried.iter().all(|it| it.0.0 > Effect::Lifts) {
+            for (node, keys) in &ranges {
+                let edit = values
+                    .new_members(*node, keys, standing.len())
+                    .find(|it| !standing.contains(&(*node, it.key.clone())));
+                suspects.extend(
+                    edit.and_then(|it| end.raised_by(&program.pattern_of_key(it.key.key())?, it)),
+                );
+            }
+            tried.retain(|_| suspects.is_empty());
+        }
+        suspects.extend(tried.into_iter().map(|it| it.1));
         *work = end.runner.work;
         let limit = end.is_cut_short.then(|| UNEXPLAINED.to_owned());
         self.trails.limits.extend(limit);
@@ -173,11 +190,7 @@ impl<'w> Graph<'w> {
                 standing.push((Reason::Blocked, None, end));
                 continue;
             }
-            let ways: &Vec<_> = all_ways.get_or_insert_with(|| {
-                let (subject, mut new) = (self.subject(), self.why_not.ways.clone());
-                new.iter_mut().for_each(|way| self.weigh(way, &subject));
-                [ways, &new].concat()
-            });
+            let ways: &Vec<_> = all_ways.get_or_insert_with(|| self.with_new_ways(ways));
             let cures = Search::new(ways).cheapest(Goal::Vertex(end), &HashSet::default());
             leaves.extend(cures.into_iter().flat_map(|it| it.leaves));
         }
@@ -249,6 +262,10 @@ impl Stoppage {
             _ => Lack::Other,
         };
         let lacks = ways.iter().map(|way| way.obstacles.iter().map(&mut lack).collect()).collect();
-        Self { ways: lacks, values: tested, is_short: ways.iter().any(rules::Way::is_short) }
+        Self {
+            ways: lacks,
+            values: tested.into_iter().unique().collect(),
+            is_short: ways.iter().any(rules::Way::is_short),
+        }
     }
 }

@@ -8,13 +8,15 @@ use inquest_rules::{Pattern, Tuple, Type};
 use itertools::Itertools;
 
 use super::super::Reason;
-use super::super::cures::Leaf;
+use super::super::cures::{Goal, Leaf, Search};
 use super::super::runner::{Difference, Edit, Runner, Stop};
 use super::{MAX_TOGETHER, Suspect};
 use crate::verdict::graph::{Graph, Id};
 
-/// In a table that has no other trials, such as a job's, only so many holders are tried.
-const MAX_HOLDERS: usize = 64;
+/// How many holders are tried in a table that has no other trials, such as a job's, and how many grounds
+/// of choices.
+const MAX_HOLDERS: usize = 1024;
+const UNWEIGHED: &str = "not every cause could be tried, so one may not matter";
 const UNTRIED: &str = "not all that holds it up could be tried, so there may be more";
 
 struct Holders<'g, 'w> {
@@ -44,7 +46,10 @@ impl Graph<'_> {
         let Some((asked, program)) = asked.zip(program) else { return proposed };
         let is_recursive = program.is_recursive(asked.table());
         let is_tried = is_recursive || program.needs_trials(asked.table());
-        if self.why_not.settled.is_some() || (!is_tried && proposed.len() > MAX_HOLDERS) {
+        if self.why_not.settled.is_some() {
+            return proposed;
+        } else if !is_tried && proposed.len() > MAX_HOLDERS {
+            self.trails.limits.insert(UNWEIGHED.to_owned());
             return proposed;
         }
         // What stands is read whole, so no search for an earlier change matters here.
@@ -101,20 +106,45 @@ impl Graph<'_> {
         choices: &[(usize, Pattern)],
         grounds: &mut Vec<Leaf>,
     ) {
-        if grounds.is_empty() || choices.len() + grounds.len() > MAX_HOLDERS {
+        if grounds.is_empty() {
+            return;
+        } else if choices.len() + grounds.len() > MAX_HOLDERS {
+            self.trails.limits.insert(UNWEIGHED.to_owned());
             return;
         }
-        let (mut idle, unsearched) = (grounds.clone(), self.unsearched);
+        let (mut idle, mut tried, unsearched) =
+            (grounds.clone(), HashSet::default(), self.unsearched);
+        let (ways, mut work) = (self.why_not.ways.clone(), 0);
+        let search = Search::new(&ways);
         for (at, choice) in choices {
+            let below = self.vertices[*at]
+                .next
+                .iter()
+                .flat_map(|&it| search.under(Goal::Vertex(it), |_| true));
+            let below: HashSet<_> = below.collect();
+            let own = idle
+                .iter()
+                .copied()
+                .filter(|it| idle.len() <= MAX_TOGETHER || below.contains(&it.2))
+                .collect_vec();
+            if own.is_empty() {
+                continue;
+            }
             let holders = Holders::new(Runner::caught_up(self, *at, choice), choice.clone());
-            let weighed =
-                holders.and_then(|it| Holders { needs_grounds: true, ..it }.weigh(&idle, false));
+            let weighed = holders.and_then(|mut it| {
+                (it.needs_grounds, it.runner.work) = (true, it.runner.work + work);
+                let weighed = it.weigh(&own, false);
+                work = it.runner.work;
+                weighed
+            });
+            tried.extend(own.iter().map(|it| it.2));
             idle.retain(|it| {
-                weighed.as_ref().is_some_and(|weighed| weighed.vertices.contains(&it.2))
+                !own.contains(it)
+                    || weighed.as_ref().is_some_and(|weighed| weighed.vertices.contains(&it.2))
             });
         }
         self.unsearched = unsearched;
-        grounds.retain(|it| !idle.contains(it));
+        grounds.retain(|it| !(idle.contains(it) && tried.contains(&it.2)));
     }
 }
 

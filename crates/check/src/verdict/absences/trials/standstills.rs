@@ -2,19 +2,23 @@
 //!
 //! Such a node keeps what has been withdrawn since, so the search takes its filter for all that is in
 //! the way. A trial lifts the filter and has the node take its messages. If nothing comes of that,
-//! the changes that it missed are causes too.
+//! the changes and resets that it missed are causes too.
 
 use foldhash::HashSet;
-use inquest_roster::Time;
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Tuple;
 use itertools::Itertools;
 
 use super::super::Reason;
-use super::super::cures::{Leaf, Way};
+use super::super::cures::{Goal, Leaf, Search, Way};
 use super::super::runner::Runner;
 use super::{Part, Suspect, Trials, reason_of};
 use crate::WhyNotQuery;
 use crate::queries::WhyNotFinding;
 use crate::verdict::graph::{Graph, Id};
+
+/// With the node that holds it.
+type Belief = (NodeId, Tuple);
 
 impl<'w> Graph<'w> {
     pub(in super::super) fn behind_standstills(
@@ -37,7 +41,7 @@ impl<'w> Graph<'w> {
             let Some(WhyNotFinding::Standstill(Some(standstill))) = found else { continue };
             let since = standstill.since.minus_ms(self.cluster.longest_transit_ms());
             for send in self.sends_above(&own, ways) {
-                let missed = self.missed_by(send, &own, ways, since).unwrap_or_default();
+                let (missed, stale) = self.missed_by(send, &own, ways, since).unwrap_or_default();
                 for (suspect, end) in missed.iter().zip(self.follow_paths(send, &missed)) {
                     causes.extend(
                         suspect
@@ -47,9 +51,38 @@ impl<'w> Graph<'w> {
                             .map(|(it, at)| (reason_of(&it.1), None, at)),
                     );
                 }
+                for (receiver, belief) in stale {
+                    causes.extend(
+                        self.resets_behind(send, receiver, &belief, ways).into_iter().flatten(),
+                    );
+                }
             }
         }
         causes
+    }
+
+    /// What keeps the sender of a stale belief from standing by it, if a reset has a part in that.
+    fn resets_behind(
+        &mut self,
+        at: usize,
+        receiver: NodeId,
+        belief: &Tuple,
+        ways: &[Way],
+    ) -> Option<Vec<Leaf>> {
+        let (first, sent) = (
+            self.vertices.len(),
+            self.cluster.latest_program().pattern_of(belief)?.mirrored(receiver),
+        );
+        let unsent = self.lacked(at, belief.peer(), &sent, &mut Way::to(at))?;
+        self.expand_from(first);
+        self.note_tentative(first);
+        let ways = self.with_new_ways(ways);
+        let leaves =
+            Search::new(&ways).cheapest(Goal::Vertex(unsent), &HashSet::default())?.leaves_of_one;
+        leaves
+            .iter()
+            .any(|it| matches!(it.0, Reason::Reset | Reason::Unheard | Reason::Expelled))
+            .then_some(leaves)
     }
 
     /// The absent sends that some obstacles at one node keep it from making.
@@ -72,20 +105,22 @@ impl<'w> Graph<'w> {
         seen.into_iter().filter(is_send).sorted().collect()
     }
 
-    /// The changes since some time that would keep a send away if its node had no `obstacles`.
+    /// The changes since some time that would keep a send away if its node had no `obstacles`, and the
+    /// stale beliefs that it would rest on.
     fn missed_by(
         &mut self,
         send: usize,
         obstacles: &[Leaf],
         ways: &[Way],
         since: Time,
-    ) -> Option<Vec<Suspect>> {
+    ) -> Option<(Vec<Suspect>, Vec<Belief>)> {
         let asked = self.pattern_of(send)?.clone();
         let mut trials = Trials::new(Runner::caught_up(self, send, &asked), asked);
         trials.gather_proposed(obstacles, ways);
         trials.granted =
             trials.suspects.iter().filter_map(|it| it.edits.first().cloned()).collect();
         let is_stale = trials.runner.keep_lag(true) && trials.cures(&[]);
+        let stale = trials.runner.stale_grounds();
         trials.runner.keep_lag(false);
         if !is_stale
             || trials.outcome_of(&[]) != Ok(false)
@@ -102,6 +137,6 @@ impl<'w> Graph<'w> {
         }
         let (mut suspects, _) = trials.finish(send)?;
         suspects.retain(|it| it.part < Part::NoneFound);
-        Some(suspects)
+        Some((suspects, stale))
     }
 }

@@ -107,6 +107,26 @@ impl<'w> Values<'w> {
         rows.filter_map(move |row| self.edit(node, table, row.into_iter().map(|it| Some(it.1))))
     }
 
+    /// The same, and then so many more with other numbers in the key.
+    pub fn new_members(
+        &self,
+        node: NodeId,
+        keys: &Pattern,
+        more: usize,
+    ) -> impl Iterator<Item = Edit> {
+        let (table, given) = (keys.table(), self.program.pattern_values(keys));
+        let is_open = |(value, column): (&Option<_>, &Column)| {
+            value.is_none() && column.is_key && column.ty == Type::Int
+        };
+        let open = given.iter().zip(columns(self.program, table)).position(is_open);
+        let numbered = (0..=more as u64).map_while(move |number| {
+            let mut values = given.clone();
+            values[open?] = Some(Value::Int(number));
+            self.fills(node, &self.program.pattern(table, &values).ok()?).next()
+        });
+        self.fills(node, keys).chain(numbered)
+    }
+
     fn of(&self, column: &'w Column) -> impl Iterator<Item = Value> {
         let met = |name| self.met.get(&(column.ty, name)).into_iter().flatten().cloned();
         let usual = match column.ty {

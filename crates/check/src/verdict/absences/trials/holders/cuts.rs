@@ -8,12 +8,12 @@ use super::super::super::Reason;
 use super::super::super::cures::Leaf;
 use super::super::super::runner::{Edit, Stop};
 use super::super::Values;
-use super::Holders;
+use super::{Holders, UNWEIGHED};
 use crate::queries::LastChange;
 use crate::verdict::trust::is_self_reported;
 
-/// Cuts are sought only among so many holders.
-const MAX_WEIGHED: usize = 96;
+/// Among more holders than this, not every pair is tried.
+const MAX_PAIRED: usize = 96;
 
 /// What decides nothing.
 pub(super) struct Idle {
@@ -23,14 +23,13 @@ pub(super) struct Idle {
 }
 
 impl Holders<'_, '_> {
-    /// Tries the holders, the `proposed` causes and every other input that the rules read. None if there
-    /// are too many, or the runner does not have all that the nodes went by.
+    /// Tries the holders, the `proposed` causes and every other input that the rules read. None if
+    /// the work runs out, or the runner does not have all that the nodes went by.
     pub(super) fn weigh(&mut self, proposed: &[Leaf], in_pairs: bool) -> Option<Idle> {
         let cited = self.found.len();
         if !self.runner.has_all_inputs()
             || self.is_cut(&[]).ok()?
-            || self.standing().len() + proposed.len() > MAX_WEIGHED
-            || !self.is_exact()
+            || !self.runner.graph.wanted.is_empty()
         {
             return None;
         }
@@ -40,8 +39,10 @@ impl Holders<'_, '_> {
         });
         let places = places.collect_vec();
         let likely = (0..cited).chain(places.iter().flat_map(|it| it.1.clone())).collect_vec();
-        let Some(holders) = self.undeciding(&likely, in_pairs).ok().filter(|_| self.is_exact())
-        else {
+        let holders = self.undeciding(&likely, in_pairs);
+        let graph = &mut *self.runner.graph;
+        graph.trails.limits.extend((holders == Err(Stop::TooLong)).then(|| UNWEIGHED.to_owned()));
+        let Some(holders) = holders.ok().filter(|_| graph.wanted.is_empty()) else {
             self.found.truncate(cited);
             return None;
         };
@@ -52,15 +53,12 @@ impl Holders<'_, '_> {
         })
     }
 
-    fn is_exact(&self) -> bool {
-        let graph = &self.runner.graph;
-        graph.gaps.is_empty() && graph.wanted.is_empty() && self.runner.undelivered().is_empty()
-    }
-
-    /// The edits that take away each input that has been read.
+    /// The edits that take away each input that has been read, and each belief that no input accounts for.
     fn standing(&self) -> Vec<Edit> {
         let standing = self.runner.last_changes().into_iter().filter(|it| it.1.now.is_some());
-        standing.map(|(node, change)| Edit { node, key: change.key.clone(), to: None }).collect()
+        let inputs =
+            standing.map(|(node, change)| Edit { node, key: change.key.clone(), to: None });
+        inputs.chain(self.runner.undelivered()).chain(self.runner.hearsay()).collect()
     }
 
     /// How a proposed input or choice could be otherwise: gone if it stands, and else there.
@@ -88,16 +86,18 @@ impl Holders<'_, '_> {
         // Without one input, the rules may read further ones.
         loop {
             self.standing().into_iter().for_each(|edit| _ = self.place_of(edit, Vec::new()));
-            if self.found.len() > 2 * MAX_WEIGHED {
-                return Err(Stop::TooLong);
-            } else if tried == self.found.len() {
+            if tried == self.found.len() {
                 break;
             }
             for holder in std::mem::replace(&mut tried, self.found.len())..self.found.len() {
                 spare.extend((!self.note_if_cut(&[holder])?).then_some(holder));
             }
         }
-        for (&one, &other) in spare.iter().filter(|_| in_pairs).tuple_combinations() {
+        let is_few = spare.len() <= MAX_PAIRED;
+        if !is_few && !self.is_cut(&spare)? {
+            return Ok(spare);
+        }
+        for (&one, &other) in spare.iter().filter(|_| in_pairs && is_few).tuple_combinations() {
             let is_new = !(deciding.contains(&one) && deciding.contains(&other));
             if is_new && self.note_if_cut(&[one, other])? {
                 deciding.extend([one, other]);
