@@ -170,6 +170,37 @@ impl Expr {
         }
     }
 
+    /// The slot that it is, unless that is `bound`.
+    pub fn open_slot(&self, bound: Slots) -> Option<Slot> {
+        match *self {
+            Self::Slot(slot) if bound >> slot & 1 == 0 => Some(slot),
+            _ => None,
+        }
+    }
+
+    /// If it joins a known path and an open slot, binds that so that it gives the path in `whole`.
+    pub fn solve_path(&self, whole: Slot, bound: Slots, env: &mut Env) -> Option<Slots> {
+        let Self::Apply(Function::Concat, parts) = self else { return None };
+        let [front, back] = &parts[..] else { return None };
+        let is_front_known = front.slots() & !bound == 0;
+        let (known, open) = if is_front_known { (front, back) } else { (back, front) };
+        let slot = open.open_slot(bound).filter(|_| known.slots() & !bound == 0)?;
+        let (known, whole) = (known.eval(env)?.nodes(), env.spans[usize::from(whole)].nodes());
+        let length = known.end - known.start;
+        let rest = match is_front_known {
+            true => env
+                .at(whole)
+                .starts_with(env.at(known))
+                .then(|| Span { start: whole.start + length, ..whole }),
+            false => env
+                .at(whole)
+                .ends_with(env.at(known))
+                .then(|| Span { end: whole.end - length, ..whole }),
+        };
+        let path = env.push_path(&[rest?])?;
+        env.settle(slot, path, true).then_some(1 << slot)
+    }
+
     pub fn slots(&self) -> Slots {
         match self {
             Self::Slot(slot) => 1 << slot,

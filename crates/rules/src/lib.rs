@@ -38,7 +38,7 @@ pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;
 pub use ipnet::IpNet;
 pub use model::{Candidate, Changed, Checkpoint, KeySet, Model, Pin, Settled, Slice, Unsettled};
-pub use obstacles::{Obstacle, Way};
+pub use obstacles::{Needs, Obstacle, Way};
 pub use pattern::Pattern;
 pub use program::{Invalid, Program};
 pub use shortfall::Shortfall;

@@ -1,11 +1,13 @@
 //! Why the rules give no tuple that matches a pattern: one level of a why-not answer.
 
 mod furthest;
+mod premises;
 mod ways;
 
 use foldhash::HashSet;
 use inquest_roster::{NodeId, Position};
 
+pub use self::premises::Needs;
 pub use self::ways::Way;
 use crate::evaluate::Reader;
 use crate::expr::{Env, Slots};
@@ -91,7 +93,7 @@ impl Program {
         for rule in self.writers_of(pattern.space()) {
             let mut solver = Solver::new(rule, me, reader, &mut scratch);
             let env = &mut solver.scratch.env;
-            let Some(bound) = rule.head.assume(pattern.given(), rule.body.known, env) else {
+            let Some(bound) = rule.suppose(pattern, env) else {
                 continue;
             };
             for (index, plan) in plans(rule, bound).iter().enumerate() {

@@ -2,6 +2,8 @@
 //!
 //! These are plain reads of a node's index. `verdict::absences` has them checked.
 
+mod ahead;
+mod deciding;
 mod departed;
 mod history;
 mod holding;
@@ -73,8 +75,15 @@ pub(crate) struct Absence {
     pub read: Vec<(Position, Tuple)>,
     /// The inputs that its rules range over.
     pub ranges: BTreeSet<Pattern>,
-    /// False if all of this follows from the node's own inputs and choices, and from `missing`.
+    /// False if all of this follows from the node's own inputs and choices, from `missing`, and from
+    /// the `deciding` beliefs.
     pub needs_replay: bool,
+    pub deciding: BTreeSet<Pattern>,
+    /// The records under each value that outranked a match. None unless the rules gave no match at any
+    /// instant of the window, by the log.
+    outranked_by: Option<BTreeSet<Position>>,
+    /// The sends further up the paths that it lacks.
+    ahead: Vec<(NodeId, Pattern)>,
     /// The messages that it lacks, and that are [followed only if need be](spare).
     pub spare: BTreeSet<Pattern>,
 }
@@ -115,7 +124,17 @@ impl Absence {
             absence.standing = held_before(view, pattern, end)?;
         }
         if absence.missing.len() + absence.ways.len() > 0 && floods_at(view, scope, pattern)? {
-            absence.narrow();
+            absence.narrow(view.node(), view.program_at_time(scope.to)?);
+            if absence.needs_replay
+                && let Some(deciding) = absence.deciding(view, scope, pattern, end)?
+            {
+                (absence.needs_replay, absence.deciding) = (false, deciding);
+            }
+            let beliefs =
+                absence.lacking().filter(|it| it.is_message() && !absence.spare.contains(it));
+            absence.ahead = beliefs
+                .flat_map(|it| ahead::sends_along(view.cluster.latest_program(), it))
+                .collect();
         }
         if pattern.is_outgoing() {
             absence.is_unacknowledged =
@@ -217,6 +236,14 @@ impl Absence {
         Ok(())
     }
 
+    /// What its ways lack at the end of the window.
+    fn lacking(&self) -> impl Iterator<Item = &Pattern> {
+        self.ways.iter().flat_map(|way| &way.hindrances).filter_map(|it| match it {
+            Hindrance::Missing { pattern, .. } => Some(pattern),
+            _ => None,
+        })
+    }
+
     /// Whether it lacks so many tuples that the verdict may not follow them all.
     pub fn is_wide(&self) -> bool {
         self.missing.iter().filter(|it| !it.is_message()).nth(Self::FEW).is_some()
@@ -235,25 +262,41 @@ impl Absence {
         let mut own = Vec::new();
         own.extend(self.is_given.then(|| LogQuery::Removal(Box::new(pattern.clone()))));
         own.extend(self.needs_replay.then(|| LogQuery::interval(pattern, scope.from, scope.to)));
-        own.extend(self.blockers.iter().copied().map(LogQuery::step));
+        own.extend(self.deciding.iter().map(|it| LogQuery::interval(it, scope.from, scope.to)));
+        own.extend(
+            self.blockers.iter().copied().chain(self.rival.map(|it| it.0)).flat_map(obstacle),
+        );
         if !self.is_wide() {
             own.extend(self.missing.difference(&self.spare).map(absence));
+            let is_new = |it: &&Pattern| !self.missing.contains(it) && !self.spare.contains(it);
+            own.extend(self.lacking().filter(is_new).map(absence));
             for hindrance in self.ways.iter().flat_map(|way| &way.hindrances) {
-                if let Hindrance::Missing { pattern, .. } = hindrance {
-                    let is_new = !self.missing.contains(pattern) && !self.spare.contains(pattern);
-                    own.extend(is_new.then(|| absence(pattern)));
-                }
+                let keys = match hindrance {
+                    Hindrance::Outranked(contest) => &contest.winner,
+                    Hindrance::BlockedBy(keys) => keys,
+                    _ => continue,
+                };
+                own.push(WhyNotQuery::Holding(Box::new(keys.clone())).into());
             }
         }
         let senders = self.senders.iter().map(|(peer, sent)| (*peer, absence(sent)));
-        own.into_iter().map(|query| (node, query)).chain(senders).collect()
+        let ahead = self
+            .ahead
+            .iter()
+            .map(|(hop, sent)| (*hop, WhyNotQuery::Former(Box::new(sent.clone())).into()));
+        own.into_iter().map(|query| (node, query)).chain(senders).chain(ahead).collect()
     }
 }
 
 impl Removal {
     pub(super) fn follow_ups(&self, node: NodeId) -> Vec<(NodeId, LogQuery)> {
-        self.position.into_iter().flat_map(trail).map(|query| (node, query)).collect()
+        self.position.into_iter().flat_map(obstacle).map(|query| (node, query)).collect()
     }
+}
+
+/// The queries about an input or a choice that is in the way.
+fn obstacle(position: Position) -> impl Iterator<Item = LogQuery> {
+    trail(position).into_iter().chain([WhyNotQuery::Standstill.into()])
 }
 
 /// The queries that explain a record.

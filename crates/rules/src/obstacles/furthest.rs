@@ -186,7 +186,7 @@ impl Program {
     ) -> impl Iterator<Item = (Slots, Pattern)> {
         let (rule, mut env) = (&self.rules[usize::from(way.rule.0)], Env::default());
         env.start(me, &rule.body.constants);
-        rule.head.assume(pattern.given(), rule.body.known, &mut env);
+        rule.suppose(pattern, &mut env);
         rule.body.atoms.iter().map(move |atom| {
             let table = self.table_at(atom.space);
             (atom.slots(), atom.pattern(table, atom.given(way.bound), &env))
@@ -194,7 +194,7 @@ impl Program {
     }
 }
 
-fn is_given(table: &Table) -> bool {
+pub(super) fn is_given(table: &Table) -> bool {
     matches!(table.kind, Kind::Input | Kind::Choice)
 }
 

@@ -10,7 +10,9 @@ use itertools::Itertools;
 use super::super::Loss;
 use super::super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, longest_match, superseded, versions};
 use super::super::state::held_before;
+use super::ahead::sends_along;
 use super::history::row_of;
+use super::{LogQuery, WhyNotQuery, is_given, obstacle};
 use crate::view::message_in;
 use crate::{Scope, View};
 
@@ -34,6 +36,7 @@ pub(crate) struct Holding {
     pub withdrawal: Option<Record>,
     /// The loss after which an input or a choice among them was logged again.
     pub loss: Option<Loss>,
+    pub(super) follow_ups: Vec<(NodeId, LogQuery)>,
 }
 
 impl Holding {
@@ -89,7 +92,33 @@ impl Holding {
         if let Some(since) = holding.given_since() {
             holding.loss = Loss::during(view, since, scope.to)?;
         }
+        holding.follow_ups = holding.next(view, scope, pattern);
         Ok(holding)
+    }
+
+    fn next(&self, view: &View, scope: &Scope, pattern: &Pattern) -> Vec<(NodeId, LogQuery)> {
+        let (node, names) = (view.node(), view.cluster.latest_program());
+        let holding = |keys: &Pattern| WhyNotQuery::Holding(Box::new(keys.keys_only())).into();
+        let (mut own, mut others) = (self.supports.iter().map(holding).collect_vec(), Vec::new());
+        let lifted = self.negated.iter().filter(|it| is_given(view, it));
+        own.extend(lifted.map(|it| LogQuery::Removal(Box::new(it.clone()))));
+        for record in &self.held {
+            if pattern.is_outgoing() {
+                own.push(LogQuery::interval(pattern, scope.to, scope.to));
+            } else if is_given(view, pattern) {
+                own.extend(obstacle(record.position));
+            } else if let Some(belief) =
+                message_in(record).and_then(|it| names.pattern_of(&it.tuple))
+            {
+                let sends = belief
+                    .peer()
+                    .map(|peer| (peer, belief.mirrored(node)))
+                    .into_iter()
+                    .chain(sends_along(names, &belief));
+                others.extend(sends.map(|(sender, sent)| (sender, holding(&sent))));
+            }
+        }
+        own.into_iter().map(|query| (node, query)).chain(others).collect()
     }
 
     /// The time of the oldest input or choice that is held.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use inquest_log::Read;
-use inquest_roster::Roster;
+use inquest_roster::{NodeId, Roster};
 use inquest_rules::{Pattern, Program};
 use itertools::Itertools;
 
@@ -31,17 +31,27 @@ pub(super) fn floods_at(view: &View, scope: &Scope, keys: &Pattern) -> Read<bool
 
 impl Absence {
     /// Leaves out what no way needs at the end of the window, and finds the spare messages.
-    pub(super) fn narrow(&mut self) {
-        let hindrances = self.ways.iter().flat_map(|way| &way.hindrances);
-        let needed = BTreeSet::from_iter(hindrances.filter_map(|it| match it {
-            Hindrance::Missing { pattern, .. } => Some(pattern),
-            _ => None,
-        }));
+    pub(super) fn narrow(&mut self, node: NodeId, program: &Program) {
+        // An earlier tuple may have a value more than the rules ask for, which follows from the others.
+        for hindrance in self.ways.iter_mut().flat_map(|way| &mut way.hindrances) {
+            if let Hindrance::Missing { pattern, .. } = hindrance
+                && !pattern.is_message()
+                && !self.missing.contains(pattern)
+                && let Some(needs) = program.needs(node, pattern).filter(|it| !it.is_empty())
+            {
+                let is_alike = |it: &&Pattern| {
+                    it.keys_only() == pattern.keys_only()
+                        && program.needs(node, it).as_ref() == Some(&needs)
+                };
+                *pattern = self.missing.iter().find(is_alike).unwrap_or(pattern).clone();
+            }
+        }
+        let needed = BTreeSet::from_iter(self.lacking().cloned());
         let count = self.missing.len();
         self.missing.retain(|it| needed.contains(it));
         // One with values that the rules do not ask for is an earlier message, which the search picked.
         let is_any = |it: &&Pattern| self.missing.contains(it) || it.keys_only() == **it;
-        let beliefs = needed.iter().copied().filter(|it| it.peer().is_some()).filter(is_any);
+        let beliefs = needed.iter().filter(|it| it.peer().is_some()).filter(is_any);
         if !beliefs.clone().map(Pattern::peer).all_equal() {
             self.spare = beliefs.cloned().collect();
         }

@@ -60,7 +60,13 @@ impl<'a> Sweep<'a> {
             scope,
             pattern,
             kind: table.map_or(Kind::Input, |table| table.kind),
-            found: Absence { is_given, needs_replay, held, ..Absence::default() },
+            found: Absence {
+                is_given,
+                needs_replay,
+                outranked_by: held.is_empty().then(BTreeSet::new),
+                held,
+                ..Absence::default()
+            },
             lately_missing: HashSet::default(),
         }
     }
@@ -77,10 +83,11 @@ impl<'a> Sweep<'a> {
         let rules = |before| Instant::new(self.view, self.scope, before).map(|it| it.program);
         let has_new_rules =
             self.has_rules() && !std::ptr::eq(rules(window.start)?, rules(window.end)?);
-        self.found.needs_replay |= has_new_rules;
+        self.skips(has_new_rules);
         loop {
             let mut instant = Instant::new(self.view, self.scope, at)?;
-            let is_absent = instant.matching(self.pattern)?.is_empty();
+            let is_absent =
+                self.found.held.is_empty() || instant.matching(self.pattern)?.is_empty();
             let ways = if is_absent { self.visit(&mut instant)? } else { Vec::new() };
             if at == window.end {
                 self.forget_what_came(window.end, is_absent)?;
@@ -100,7 +107,7 @@ impl<'a> Sweep<'a> {
                 Some(&change) if cost <= MAX_COST => self.view.step_end(change)?.min(window.end),
                 _ => window.end,
             };
-            self.found.needs_replay |= cost > MAX_COST;
+            self.skips(cost > MAX_COST);
         }
     }
 
@@ -130,6 +137,12 @@ impl<'a> Sweep<'a> {
         Ok(())
     }
 
+    /// Notes that the obstacles do not account for every instant.
+    fn skips(&mut self, does: bool) {
+        self.found.needs_replay |= does;
+        self.found.outranked_by.take_if(|_| does);
+    }
+
     fn has_rules(&self) -> bool {
         self.kind != Kind::Input && (self.kind != Kind::Message || self.pattern.is_outgoing())
     }
@@ -146,7 +159,11 @@ impl<'a> Sweep<'a> {
         for obstacle in ways.iter().flat_map(|way| &way.obstacles) {
             match obstacle {
                 Obstacle::Blocked { by, .. } => _ = self.found.blockers.insert(*by),
-                Obstacle::Outranked { .. } | Obstacle::Owed(_) => self.found.needs_replay = true,
+                Obstacle::Outranked { winner, .. } => {
+                    self.found.needs_replay = true;
+                    self.found.outranked_by.iter_mut().for_each(|it| it.extend(&winner.support));
+                }
+                Obstacle::Owed(_) => self.skips(true),
                 _ => {}
             }
         }

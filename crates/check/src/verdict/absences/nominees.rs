@@ -4,9 +4,12 @@
 //! that it came over are nominated. Nothing here is verified: the search follows those links through
 //! the logs, and names only what it finds there.
 
-use foldhash::HashSet;
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position, Roster};
-use inquest_rules::{Checkpoint, Model, Pattern, Program, Tuple, Type, Value};
+use inquest_rules::{Checkpoint, Model, Pattern, Pin, Program, Tuple, Type, Value};
 use itertools::Itertools;
 
 use super::fleet::{Fleet, grounds};
@@ -16,6 +19,11 @@ use crate::verdict::graph::Graph;
 /// With more cures of several changes than this, all messages are followed.
 const MAX_LONG_CURES: usize = 64;
 
+/// How often the logs are asked where they part from the model.
+const MAX_HOLDUPS: usize = 8;
+/// If there is no cure, up to this many nodes that lack the tuple are all followed.
+const SMALL_REGION: usize = 32;
+
 /// A receiver and a sender.
 pub(super) type Link = (NodeId, NodeId);
 
@@ -23,7 +31,11 @@ pub(super) enum Nominees {
     Links(Vec<Link>),
     /// No node has had an input that the tuple could come from.
     NoSource,
-    /// The logs have something else than the inputs give, so the model is no guide.
+    /// The inputs give the tuple, and it is held up on more links than these.
+    Underway(Vec<Link>),
+    /// No change is a cure. These lead through the many nodes that lack it to any that has it.
+    Border(Vec<Link>),
+    /// The model is no guide.
     All,
 }
 
@@ -31,6 +43,7 @@ pub(super) enum Nominees {
 pub(super) struct Found {
     /// The changes that it has shown to be cures by themselves.
     pub cures: HashSet<(NodeId, Position)>,
+    pub has_cure: bool,
     /// Whether its best cure is the link to a node that cannot say.
     pub is_unheard: bool,
     /// The messages that it has set aside, and the keys that lack them.
@@ -78,14 +91,18 @@ impl<'w> Graph<'w> {
         let mut model = Model::new(slice, self.cluster.roster().nodes.len());
         let fleet = self.load_fleet(roster, &mut model)?;
         let mut work_left = self.verifier.max_tried as u64;
-        let stands = |model: &Model, node, keys| model.select(node, keys).next().is_some();
-        if model.settle(&mut work_left).is_err()
-            || stands(&model, node, &asked)
-            || found.spare.iter().any(|(node, belief)| stands(&model, *node, belief))
-        {
+        if model.settle(&mut work_left).is_err() {
             return Some((Nominees::All, 0));
         }
-        let cut_off = self.doubt_listened_to(roster, &fleet, &model, &found.lacking);
+        let (base, links) = (model.checkpoint(), Vec::new());
+        let mut trials = Nominating { model, base, program, node, asked, work_left, links };
+        let is_as_logged = self.pin_holdups(root, &mut trials, &found.spare);
+        if !self.wanted.is_empty() {
+            return None;
+        } else if is_as_logged.is_none() {
+            return Some((Nominees::Underway(trials.links), 0));
+        }
+        let cut_off = self.doubt_listened_to(roster, &fleet, &trials.model, &found.lacking);
         let undoings = fleet.notes().filter(is_new).filter_map(|it| Undo::of(it, program, roster));
         // The answer is partial, and each further link from such a node would only add a lead.
         let is_silent = |sender| {
@@ -94,11 +111,71 @@ impl<'w> Graph<'w> {
         let severed = fleet.severed().filter(|&(_, sender)| !is_silent(sender));
         let excluded = roster.members().map(|it| it.0).filter(|&it| !roster.is_active(it));
         let undoings = undoings.chain(severed.map(Undo::Mend)).chain(excluded.map(Undo::Readmit));
-        let (base, links) = (model.checkpoint(), Vec::new());
-        let mut trials = Nominating { model, base, program, node, asked, work_left, links };
         let is_done = trials.try_all(undoings.collect()).is_some();
         self.spend(node, self.verifier.max_tried - trials.work_left as usize);
-        Some((if is_done { Nominees::Links(trials.links) } else { Nominees::All }, cut_off))
+        let is_hopeless = trials.links.is_empty() && !found.has_cure;
+        let nominees = match is_hopeless.then(|| trials.border(&fleet)).flatten() {
+            _ if !is_done => Nominees::All,
+            Some(border) => Nominees::Border(border),
+            None => Nominees::Links(trials.links),
+        };
+        Some((nominees, cut_off))
+    }
+
+    /// Where the inputs give what the logs lack, a liar or a message in flight holds it up. Nominates its
+    /// way, and pins the first belief on it that the logs do not have. None if the model still has more.
+    fn pin_holdups(
+        &mut self,
+        root: usize,
+        trials: &mut Nominating,
+        spare: &[(NodeId, Pattern)],
+    ) -> Option<()> {
+        let (asked, mut senders) = ([(trials.node, trials.asked.clone())], HashSet::default());
+        for _ in 0..MAX_HOLDUPS {
+            let stands = |(node, keys): &&(NodeId, Pattern)| {
+                trials.model.select(*node, keys).next().is_some()
+            };
+            let Some((node, owed)) = asked.iter().chain(spare).find(stands) else {
+                trials.base = trials.model.checkpoint();
+                return Some(());
+            };
+            let way = trials.beliefs_under(*node, owed)?;
+            trials.links.extend(way.iter().map(|(node, key)| (*node, key.peer())));
+            let mut pins = vec![self.unlike(root, &trials.model, way)?.pop()?];
+            let (sender, sends) = (pins[0].1.peer(), trials.model.slice().messages());
+            // One that has failed two peers has likely failed all.
+            if !senders.insert(sender) {
+                let sends = sends.iter().map(Pattern::outgoing).collect_vec();
+                let sent = sends.iter().flat_map(|keys| trials.model.select(sender, keys));
+                let beliefs = sent.map(|it| (it.peer(), it.mirrored(sender).key_only())).collect();
+                pins.extend(self.unlike(root, &trials.model, beliefs)?);
+            }
+            for (node, key, logged) in pins {
+                trials.model.pin(node, &key, Some(Pin::Always(logged)));
+            }
+            trials.model.settle(&mut trials.work_left).ok()?;
+        }
+        None
+    }
+
+    /// Those of some beliefs that the logs have otherwise than the model, each as it is logged. None while a
+    /// finding is wanted.
+    fn unlike(
+        &mut self,
+        root: usize,
+        model: &Model,
+        beliefs: Vec<(NodeId, Tuple)>,
+    ) -> Option<Vec<(NodeId, Tuple, Option<Tuple>)>> {
+        let unlike = beliefs.into_iter().filter_map(|(node, key)| {
+            let state = self.state(
+                node,
+                &self.cluster.latest_program().pattern_of_key(key.key())?,
+                Some(root),
+            )?;
+            let logged = state.held.first().and_then(|it| Some(it.entry.event()?.tuple.clone()));
+            (logged.as_ref() != model.get(node, key.key())).then_some((node, key, logged))
+        });
+        Some(unlike.collect()).filter(|_| self.wanted.is_empty())
     }
 
     /// The notes of the inputs that the asked tuple could get its prefix or text from, since no rule can
@@ -239,11 +316,45 @@ impl Nominating<'_> {
 
     /// The links that the tuple has come over in the last trial. None if the work runs out.
     fn way(&mut self) -> Option<Vec<Link>> {
-        let (mut links, tuples) = (Vec::new(), self.model.select(self.node, &self.asked).take(1));
-        grounds(self.node, tuples.cloned(), |node, key| {
+        let beliefs = self.beliefs_under(self.node, &self.asked.clone())?;
+        Some(beliefs.iter().map(|(node, key)| (*node, key.peer())).collect())
+    }
+
+    /// The shortest way to each link between a node that lacks the key and one that has it, by the peers
+    /// that inputs name. None if few nodes lack it.
+    fn border(&mut self, fleet: &Fleet) -> Option<Vec<Link>> {
+        self.model.roll_back(self.base);
+        let (keys, listeners) = (self.asked.keys_only(), fleet.listeners(self.program));
+        let has = |node| self.model.select(node, &keys).next().is_some();
+        let heard =
+            listeners.iter().flat_map(|(&peer, nodes)| nodes.iter().map(move |&it| (it, peer)));
+        let heard = heard.sorted().into_group_map();
+        let (mut reached, mut border) = (HashMap::from_iter([(self.node, None)]), Vec::new());
+        let mut queue = VecDeque::from_iter((!has(self.node)).then_some(self.node));
+        while let Some(node) = queue.pop_front() {
+            let unheard = listeners.get(&node).into_iter().flatten().filter(|&&it| has(it));
+            for &peer in heard.get(&node).into_iter().flatten().chain(unheard) {
+                if has(peer) {
+                    border.push((node, peer));
+                } else if let Entry::Vacant(entry) = reached.entry(peer) {
+                    entry.insert(Some((node, peer)));
+                    queue.push_back(peer);
+                }
+            }
+        }
+        let ways = border
+            .into_iter()
+            .flat_map(|link| std::iter::successors(Some(link), |it| reached[&it.0]));
+        (reached.len() > SMALL_REGION).then(|| ways.collect())
+    }
+
+    /// The keys of the beliefs that a match rests on, the nearest first.
+    fn beliefs_under(&mut self, node: NodeId, pattern: &Pattern) -> Option<Vec<(NodeId, Tuple)>> {
+        let (mut links, tuples) = (Vec::new(), self.model.select(node, pattern).take(1));
+        grounds(node, tuples.cloned(), |node, key| {
             let Some(keys) = self.program.pattern_of_key(key.key()) else { return Vec::new() };
             if let Some(peer) = keys.peer().filter(|_| !keys.is_outgoing()) {
-                links.push((node, peer));
+                links.push((node, key.clone()));
                 return vec![(peer, key.mirrored(node))];
             }
             let winner = self

@@ -71,16 +71,20 @@ impl<'w> Graph<'w> {
         spare.first()?;
         let cure = self.cheapest_cure(root);
         let is_unheard = cure.as_ref().is_some_and(|it| it.0.of(Toll::Unheard) > 0);
+        let has_cure = cure.as_ref().is_some_and(|it| it.0.of(Toll::Invention) == 0);
         let cure = cure.filter(|it| it.0.above(Toll::Change).iter().all(|&it| it == 0));
         let cures = cure
             .and_then(|it| it.1.into_iter().exactly_one().ok())
             .and_then(|at| Some((self.vertices[at].id.node(), self.step_at(at)?.record.position)));
-        let found = Found { cures: cures.into_iter().collect(), is_unheard, spare, lacking };
+        let found =
+            Found { cures: cures.into_iter().collect(), has_cure, is_unheard, spare, lacking };
         let (nominees, harmless) =
             self.nominees(root, &found).filter(|_| self.wanted.is_empty())?;
         let harmless = self.gaps.split_off(self.gaps.len() - harmless);
         let mut first = self.vertices.len();
-        if let Nominees::Links(links) = &nominees {
+        if let Nominees::Links(links) | Nominees::Underway(links) | Nominees::Border(links) =
+            &nominees
+        {
             self.why_not.spare.links.extend(links);
             self.look_along(links, &found.spare);
             self.widen();
@@ -91,7 +95,11 @@ impl<'w> Graph<'w> {
         let may_fill = self.gaps.iter().any(|gap| gap.retry());
         let is_enough = match (nominees, self.cheapest_cure(root)) {
             (Nominees::All, _) | (_, None) => false,
-            (Nominees::NoSource, _) => true,
+            (Nominees::NoSource | Nominees::Border(_), _) => true,
+            // No change keeps away what will come by itself.
+            (Nominees::Underway(_), Some((cost, _))) => {
+                cost.above(Toll::Wait).iter().all(|&it| it == 0)
+            }
             (_, Some((cost, _))) => {
                 cost.of(Toll::Invention) == 0 && (may_fill || cost.of(Toll::Unknown) == 0)
             }

@@ -55,7 +55,7 @@ impl<'w> Graph<'w> {
         let scope = self.question.scope;
         let from = if self.root == Some(at) { scope.from } else { scope.to };
         let in_force = self.why_not.in_force.filter(|_| self.root == Some(at));
-        self.check_since(at, in_force.unwrap_or(pattern), from);
+        self.check_once(at, in_force.unwrap_or(pattern), from);
         if let Some(prefix) = in_force {
             return self.held_up_by(at, node, prefix);
         }
@@ -67,7 +67,11 @@ impl<'w> Graph<'w> {
             self.vertices[at].note = self.owed(at, &mut way);
             self.why_not.ways.push(way);
         }
+        let replay = self.why_not.replayed.get(&(node, pattern.keys_only())).map(|it| it.1);
         for support in &holding.supports {
+            if let Some(by) = replay {
+                self.why_not.replayed.entry((node, support.clone())).or_insert((scope.to, by));
+            }
             self.held_up_by(at, node, support);
         }
         for negated in &holding.negated {

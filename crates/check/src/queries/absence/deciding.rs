@@ -1,0 +1,75 @@
+//! The few beliefs that decide an absence, so that no other peer's log has to be read.
+//!
+//! A replay shows what a key holds, which takes every peer that could have offered a value. That it does
+//! not hold a certain value mostly takes far less. Each rule that could give that value has to be ruled
+//! out, throughout the window:
+//!
+//! | the rule | is ruled out by |
+//! |---|---|
+//! | lacks an input, or is forbidden by one | the node's own word |
+//! | lacks a derived tuple | the absence of that, which is checked in turn |
+//! | joins only inputs and certain messages | those beliefs, and the ones under any value that outranked it |
+
+use std::collections::BTreeSet;
+
+use inquest_log::Read;
+use inquest_roster::Position;
+use inquest_rules::Pattern;
+
+use super::holding::{derivation_now, keys_of};
+use super::{Absence, held_before, held_during, is_given, logged_during};
+use crate::{Scope, View};
+
+impl Absence {
+    /// None if it takes a replay.
+    pub(super) fn deciding(
+        &self,
+        view: &View,
+        scope: &Scope,
+        pattern: &Pattern,
+        end: Position,
+    ) -> Read<Option<BTreeSet<Pattern>>> {
+        let needs = view.program_at_time(scope.to)?.needs(view.node(), pattern);
+        let Some((rules, winners)) = needs.zip(self.outranked_by.as_ref()) else { return Ok(None) };
+        let mut read = keys_of(view, &Vec::from_iter(winners.iter().copied()), end)?;
+        for rule in rules {
+            let (beliefs, own): (Vec<_>, Vec<_>) =
+                rule.present.iter().partition(|it| it.is_message());
+            let mut is_out = false;
+            for lacking in own.iter().filter(|it| self.missing.contains(it)) {
+                is_out = is_out || held_during(view, scope, lacking)?.is_empty();
+            }
+            for forbidden in &rule.absent {
+                for blocker in held_before(view, forbidden, end)? {
+                    let matches =
+                        blocker.entry.event().is_some_and(|it| forbidden.matches(&it.tuple));
+                    is_out |= matches && blocker.position < logged_during(view, scope)?.start;
+                }
+            }
+            read.extend(beliefs.into_iter().map(Pattern::keys_only));
+            for derived in own.into_iter().filter(|it| !is_given(view, it)) {
+                if !is_out {
+                    return Ok(None);
+                }
+                // Nothing is in the way of a tuple that the node only pretends to have.
+                for held in held_before(view, derived, end)? {
+                    let Some(event) = held.entry.event().filter(|it| derived.matches(&it.tuple))
+                    else {
+                        continue;
+                    };
+                    match derivation_now(view, &event.tuple, end)?
+                        .filter(|it| it.tuple == event.tuple)
+                    {
+                        Some(grounds) => read.extend(keys_of(view, &grounds.support, end)?),
+                        None => return Ok(None),
+                    }
+                }
+            }
+        }
+        read.retain(|it| !is_given(view, it));
+        Ok(read
+            .iter()
+            .all(|it| it.is_message() && it.is_exact())
+            .then(|| read.into_iter().collect()))
+    }
+}
