@@ -169,7 +169,11 @@ impl<'w> Trials<'_, 'w> {
     fn try_in_turn(&mut self, mut suspects: Vec<usize>) {
         for keeps_lag in [false, true] {
             suspects.retain(|&at| self.suspects[at].part == Part::NoneFound);
-            if !suspects.is_empty() && (self.runner.keep_lag(keeps_lag) || !keeps_lag) {
+            // A liar may lack what its own beliefs give, and then every edit would pass for a cure.
+            if !suspects.is_empty()
+                && (self.runner.keep_lag(keeps_lag) || !keeps_lag)
+                && self.outcome_of(&[]) != Ok(true)
+            {
                 suspects.iter().for_each(|&at| self.try_alone(at));
             }
         }
