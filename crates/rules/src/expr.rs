@@ -178,13 +178,22 @@ impl Expr {
         }
     }
 
-    /// If it joins a known path and an open slot, binds that so that it gives the path in `whole`.
+    /// If it builds a path, and only one part of that is an open slot, binds that so that it gives the path in
+    /// `whole`. Returns what it has bound, or None if it cannot give that path.
     pub fn solve_path(&self, whole: Slot, bound: Slots, env: &mut Env) -> Option<Slots> {
-        let Self::Apply(Function::Concat, parts) = self else { return None };
-        let [front, back] = &parts[..] else { return None };
-        let is_front_known = front.slots() & !bound == 0;
-        let (known, open) = if is_front_known { (front, back) } else { (back, front) };
-        let slot = open.open_slot(bound).filter(|_| known.slots() & !bound == 0)?;
+        let is_known = |it: &Self| it.slots() & !bound == 0;
+        let (known, slot, is_front_known) = match self {
+            Self::Apply(Function::List | Function::Concat, _) if is_known(self) => {
+                let path = self.eval(env)?;
+                return env.settle(whole, path, false).then_some(0);
+            }
+            Self::Apply(Function::Concat, parts) => match &parts[..] {
+                [front, Self::Slot(back)] if is_known(front) => (front, *back, true),
+                [Self::Slot(front), back] if is_known(back) => (back, *front, false),
+                _ => return Some(0),
+            },
+            _ => return Some(0),
+        };
         let (known, whole) = (known.eval(env)?.nodes(), env.spans[usize::from(whole)].nodes());
         let length = known.end - known.start;
         let rest = match is_front_known {

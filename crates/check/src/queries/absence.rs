@@ -82,8 +82,8 @@ pub(crate) struct Absence {
     /// The records under each value that outranked a match. None unless the rules gave no match at any
     /// instant of the window, by the log.
     outranked_by: Option<BTreeSet<Position>>,
-    /// The sends further up the paths that it lacks.
-    ahead: Vec<(NodeId, Pattern)>,
+    /// What to ask further up the paths that it lacks.
+    ahead: Vec<(NodeId, LogQuery)>,
     /// The messages that it lacks, and that are [followed only if need be](spare).
     pub spare: BTreeSet<Pattern>,
 }
@@ -133,7 +133,7 @@ impl Absence {
             let beliefs =
                 absence.lacking().filter(|it| it.is_message() && !absence.spare.contains(it));
             absence.ahead = beliefs
-                .flat_map(|it| ahead::sends_along(view.cluster.latest_program(), it))
+                .flat_map(|it| ahead::along(view.cluster.latest_program(), it, false))
                 .collect();
         }
         if pattern.is_outgoing() {
@@ -280,11 +280,12 @@ impl Absence {
             }
         }
         let senders = self.senders.iter().map(|(peer, sent)| (*peer, absence(sent)));
-        let ahead = self
-            .ahead
-            .iter()
-            .map(|(hop, sent)| (*hop, WhyNotQuery::Former(Box::new(sent.clone())).into()));
-        own.into_iter().map(|query| (node, query)).chain(senders).chain(ahead).collect()
+
+        own.into_iter()
+            .map(|query| (node, query))
+            .chain(senders)
+            .chain(self.ahead.clone())
+            .collect()
     }
 }
 

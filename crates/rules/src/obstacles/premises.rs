@@ -63,7 +63,7 @@ impl Rule {
             if let Check::Let { slot, value } = check
                 && bound >> slot & 1 == 1
             {
-                bound |= value.solve_path(*slot, bound, env).unwrap_or(0);
+                bound |= value.solve_path(*slot, bound, env)?;
             }
         }
         let paths = bound & !asked;
@@ -75,8 +75,9 @@ impl Rule {
                 for (known, open) in [(left, right), (right, left)] {
                     if known.slots() & paths != 0
                         && known.slots() & !bound == 0
-                        && let Some((slot, value)) = open.open_slot(bound).zip(known.eval(env))
+                        && let Some(slot) = open.open_slot(bound)
                     {
+                        let value = known.eval(env)?;
                         env.settle(slot, value, true);
                         bound |= 1 << slot;
                     }

@@ -5,15 +5,15 @@ use inquest_log::Read;
 use inquest_roster::NodeId;
 use inquest_rules::{Pattern, Program, Value};
 
-use super::held_before;
 use super::history::{History, row_of};
-use crate::{Scope, View};
+use super::outset::matching;
+use crate::{LogQuery, Scope, View, WhyNotQuery};
 
 /// The most hops of one path that are asked at a time.
 const MAX_HOPS: usize = 16;
 
-/// Each node on the path in a belief after its sender, with the send that has its part of that path.
-pub(super) fn sends_along(program: &Program, belief: &Pattern) -> Vec<(NodeId, Pattern)> {
+/// For each node on the path in a belief after its sender, a query about the send with its part of that path.
+pub(super) fn along(program: &Program, belief: &Pattern, is_held: bool) -> Vec<(NodeId, LogQuery)> {
     let mut values = program.pattern_values(belief).into_iter().enumerate();
     let path = values.find_map(|(column, value)| match value? {
         Value::Path(path) if path.first().copied() == belief.peer() => Some((column, path)),
@@ -23,19 +23,26 @@ pub(super) fn sends_along(program: &Program, belief: &Pattern) -> Vec<(NodeId, P
     let mut values = program.pattern_values(&belief.keys_only());
     let sends = (1..path.len().min(MAX_HOPS)).filter_map(|hop| {
         values[column] = Some(Value::Path(path[hop..].to_vec()));
-        Some((path[hop], program.pattern(belief.table(), &values).ok()?.mirrored(path[hop - 1])))
+        let send = Box::new(program.pattern(belief.table(), &values).ok()?.mirrored(path[hop - 1]));
+        Some((path[hop], WhyNotQuery::Ahead { send, is_held }.into()))
     });
     sends.collect()
 }
 
-/// The last match of a send, unless there still is one.
-pub(super) fn former(view: &View, scope: &Scope, send: &Pattern) -> Read<Option<Pattern>> {
+/// None if the guess was wrong.
+pub(super) fn query_for(
+    view: &View,
+    scope: &Scope,
+    send: &Pattern,
+    is_held: bool,
+) -> Read<Option<LogQuery>> {
     let end = view.position_after(scope.to)?;
-    if !send.is_exact()
-        || held_before(view, send, end)?.iter().filter_map(row_of).any(|it| send.matches(&it.1))
-    {
+    if !send.is_exact() || matching(view, send, end)?.is_some() != is_held {
         return Ok(None);
+    } else if is_held {
+        return Ok(Some(WhyNotQuery::Holding(Box::new(send.keys_only())).into()));
     }
     let last = History::new(view, scope, end).last_matches(send)?.pop();
-    Ok(last.and_then(|it| view.cluster.latest_program().pattern_of(&row_of(&it.0)?.1)))
+    let last = last.and_then(|it| view.cluster.latest_program().pattern_of(&row_of(&it.0)?.1));
+    Ok(last.map(|it| LogQuery::Absence(Box::new(it))))
 }

@@ -17,6 +17,7 @@ use inquest_roster::Position;
 use inquest_rules::Pattern;
 
 use super::holding::{derivation_now, keys_of};
+use super::outset::matching;
 use super::{Absence, held_before, held_during, is_given, logged_during};
 use crate::{Scope, View};
 
@@ -40,11 +41,8 @@ impl Absence {
                 is_out = is_out || held_during(view, scope, lacking)?.is_empty();
             }
             for forbidden in &rule.absent {
-                for blocker in held_before(view, forbidden, end)? {
-                    let matches =
-                        blocker.entry.event().is_some_and(|it| forbidden.matches(&it.tuple));
-                    is_out |= matches && blocker.position < logged_during(view, scope)?.start;
-                }
+                let start = logged_during(view, scope)?.start;
+                is_out |= matching(view, forbidden, end)?.is_some_and(|since| since < start);
             }
             read.extend(beliefs.into_iter().map(Pattern::keys_only));
             for derived in own.into_iter().filter(|it| !is_given(view, it)) {

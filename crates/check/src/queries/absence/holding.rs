@@ -10,7 +10,7 @@ use itertools::Itertools;
 use super::super::Loss;
 use super::super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, longest_match, superseded, versions};
 use super::super::state::held_before;
-use super::ahead::sends_along;
+use super::ahead::along;
 use super::history::row_of;
 use super::{LogQuery, WhyNotQuery, is_given, obstacle};
 use crate::view::message_in;
@@ -110,12 +110,8 @@ impl Holding {
             } else if let Some(belief) =
                 message_in(record).and_then(|it| names.pattern_of(&it.tuple))
             {
-                let sends = belief
-                    .peer()
-                    .map(|peer| (peer, belief.mirrored(node)))
-                    .into_iter()
-                    .chain(sends_along(names, &belief));
-                others.extend(sends.map(|(sender, sent)| (sender, holding(&sent))));
+                others.extend(belief.peer().map(|peer| (peer, holding(&belief.mirrored(node)))));
+                others.extend(along(names, &belief, true));
             }
         }
         own.into_iter().map(|query| (node, query)).chain(others).collect()

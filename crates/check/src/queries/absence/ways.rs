@@ -395,6 +395,7 @@ impl<'a, 'i> Ways<'a, 'i> {
         }
         let mut tested = Vec::new();
         if self.pattern.keys_only() == *self.pattern
+            && !hindrances.is_empty()
             && hindrances.iter().all(|it| matches!(it, Hindrance::Condition { .. }))
         {
             tested = keys_of(self.view, &way.on, self.state.before)?;

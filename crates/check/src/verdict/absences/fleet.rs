@@ -7,10 +7,10 @@ use inquest_roster::{NodeId, Roster};
 use inquest_rules::{Model, Pattern, Program, Slice, Tuple, Value};
 use itertools::Itertools;
 
-use crate::LogQuery;
 use crate::notes::{FleetNotes, Note, Noted, NotesQuery, Unknown};
 use crate::queries::{Finding, LastChange, SMALL_FLEET, floods};
 use crate::verdict::graph::Graph;
+use crate::{LogQuery, Task};
 
 /// What the nodes have noted of the inputs of a slice.
 pub(super) struct Fleet<'w> {
@@ -32,6 +32,19 @@ impl<'w> Graph<'w> {
         };
         let (roster, program) = (rosters.version(version)?, self.cluster.program(version)?);
         floods(program, roster, keys).then_some(roster)
+    }
+
+    /// Asks now for what the trials of a lost selection will read, since this try is lost anyway.
+    pub(super) fn ask_ahead_of_trials(&mut self, root: usize) -> Option<()> {
+        self.why_not.outset.filter(|it| {
+            it.floods && it.others.is_empty() && !self.why_not.selections.is_empty()
+        })?;
+        let slice = self.slice(self.pattern_of(root)?);
+        for (node, keys) in self.owners().into_iter().sorted().cartesian_product(slice.messages()) {
+            self.find(node, &Task::Query(LogQuery::state(&keys)));
+        }
+        let (own, shared) = self.own_and_shared(&slice);
+        self.noted(own).and(self.noted(shared)).map(drop)
     }
 
     /// What some keys depend on under any of the cluster's rules, with what allows each choice there.

@@ -105,7 +105,7 @@ impl Graph<'_> {
         let reasons = self.why_not.reasons.iter();
         // That nobody gave it is the reason only if nothing was hidden.
         if reasons.clone().any(|(reason, ..)| *reason == Reason::NeverGiven) && self.is_doubted() {
-            return Vec::new();
+            return reasons.filter(|it| it.0 == Reason::WasFalse).map(|it| (it.1, it.2)).collect();
         }
         // Nor can it be said that nothing was taken back, if a drop may have been lost.
         if reasons.clone().any(|(_, outcome, _)| *outcome == Outcome::NeverRetracted)

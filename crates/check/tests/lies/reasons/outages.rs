@@ -3,6 +3,7 @@
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Subject};
 
+use inquest_rules::STANDARD;
 use itertools::iproduct;
 
 use super::standing::play;
@@ -162,8 +163,8 @@ fn a_filter_upstream_of_a_node_that_is_away_is_no_cause_beside_a_second_offer() 
 #[test]
 fn a_filter_at_a_node_that_is_away_hides_no_reset_upstream() {
     for (nodes, is_withdrawn) in iproduct!([4, 20], [false, true]) {
-        let mut stage = Stage::converged(&chain(nodes));
-        play(&mut stage, &[(2, "deny(r-3, P)")]);
+        let mut stage = Stage::of(nodes, STANDARD, &chain(nodes));
+        play(&mut stage, &[(0, "originate(P)"), (2, "deny(r-3, P)")]);
         stage.pause(2, 60_000);
         stage.pause(0, 60_000);
         stage.reset(1, 0);
