@@ -68,7 +68,12 @@ fn a_withdrawal_is_explained_from_a_few_logs() {
         let absences = answer.vertices.iter().filter(|it| it.kind == Kind::Absent);
         let hops = fleet.first_routes[node].unwrap().1;
         assert!(answer.is_clean() && answer.root_causes == [withdrawal.clone()]);
-        assert!(absences.count() <= 8 * hops && answer.stats.nodes < 60, "{:?}", answer.stats);
+        let logs = hops + fleet.peers(node).len();
+        assert!(
+            absences.count() <= 4 * hops + 8 && answer.stats.nodes as usize <= logs + 8,
+            "{:?}",
+            answer.stats
+        );
     }
 }
 
@@ -134,6 +139,56 @@ fn a_node_that_keeps_the_route_back_is_named_beside_the_filters() {
     assert!(answer.faults.iter().map(|it| &it.node).eq(["r-100"]), "{:?}", answer.faults);
     for peer in peers {
         assert!(answer.root_causes.contains(&fleet.last[&Key::Deny(peer, 199)].0));
+    }
+}
+
+#[test]
+fn a_liar_that_starves_the_fleet_is_named_from_one_path() {
+    for conduct in [Conduct::Mute, Conduct::Deaf] {
+        let mut fleet = Fleet::new(1);
+        let hop = |node: &usize| Some(fleet.first_routes[*node]?.2).filter(|&next| next != 0);
+        let liar = std::iter::successors(Some(199), hop).last().unwrap();
+        fleet.withdraw();
+        for peer in fleet.peers(0).into_iter().filter(|&it| it != liar) {
+            fleet.write((Key::Deny(0, peer), Some(0)));
+        }
+        fleet.stage.nodes[liar].conduct = conduct;
+        fleet.write((Key::Origin(0), Some(0)));
+        fleet.stage.wait(8);
+        let (cost, _, next) = fleet.first_routes[199].unwrap();
+        for asked in [Asked(199, None, None), Asked(199, Some(next), Some(cost))] {
+            let answer = fleet.stage.why_not(199, &asked.tuple());
+            assert!(
+                answer.faults.iter().map(|it| &it.node).dedup().eq([&format!("r-{liar}")]),
+                "{conduct:?} {asked:?}"
+            );
+            assert!(answer.vertices.len() < 300, "{}", answer.vertices.len());
+        }
+    }
+}
+
+#[test]
+fn an_origin_that_no_link_leads_to_is_found_without_following_the_fleet() {
+    for has_half_a_link in [false, true] {
+        let links = (2..NODES).map(|node| (node, node / 2, 1)).collect_vec();
+        let mut stage = Stage::of(NODES, STANDARD, &links);
+        stage.put(0, &format!("originate({PREFIX})"));
+        if has_half_a_link {
+            stage.put(1, "link(r-0, 1)");
+        }
+        stage.wait(2);
+        let answer = stage.why_not(199, ROUTE);
+        let cause = answer.vertices.iter().find(|it| answer.root_causes[..] == [&*it.id]);
+        let (outcome, tuple) = match has_half_a_link {
+            true => (Outcome::Filtered, "link(r-1"),
+            false => (Outcome::Unreachable, "originate("),
+        };
+        assert!(answer.is_clean() && answer.outcome == Some(outcome), "{:?}", answer.outcome);
+        assert!(
+            cause.is_some_and(|it| it.node == "r-0" && it.tuple.starts_with(tuple)),
+            "{cause:?}"
+        );
+        assert!(answer.vertices.len() < 60, "{}", answer.vertices.len());
     }
 }
 

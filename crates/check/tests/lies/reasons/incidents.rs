@@ -6,7 +6,7 @@ use inquest_check::{Answer, Question, Subject};
 use inquest_log::Entry;
 use inquest_roster::Time;
 use inquest_rules::{STANDARD, Value};
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,7 +15,8 @@ use super::{ORIGIN, causes};
 use crate::causes::more_seeds;
 use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
 
-const NODES: usize = 14;
+/// In the larger fleet, only one path to each cause is followed.
+const SIZES: [usize; 2] = [14, 20];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Change {
@@ -98,27 +99,29 @@ fn judge(seeds: impl Iterator<Item = u64>, trouble: Trouble) {
     let (mut named, mut wrong) = (0, Vec::new());
     let changes = [Change::DropFilter, Change::AddFilter, Change::BetterOrigin];
     let seeds = more_seeds().map_or_else(|| seeds.collect_vec(), Vec::from_iter);
-    for (seed, change) in seeds.into_iter().cartesian_product(changes) {
+    for (seed, change, nodes) in iproduct!(seeds, changes, SIZES) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut incident = Incident::play(random, change, trouble);
+        let mut incident = Incident::play(random, nodes, change, trouble);
         for (node, question) in incident.questions(random) {
             match incident.judge(node, question, trouble) {
                 Ok(is_named) => named += usize::from(is_named),
-                Err(flaw) => wrong.push(format!("seed {seed}, {change:?}, r-{node}: {flaw}")),
+                Err(flaw) => {
+                    wrong.push(format!("seed {seed}, {nodes} nodes, {change:?}, r-{node}: {flaw}"))
+                }
             }
         }
     }
     assert!(wrong.is_empty(), "{} wrong of {named}:\n{}", wrong.len(), wrong.join("\n"));
-    assert!(named > 20, "only {named} answers name the change");
+    assert!(named > 40, "only {named} answers name the change");
 }
 
 impl Incident {
-    fn play(random: &mut ChaCha8Rng, change: Change, trouble: Trouble) -> Self {
-        let mut pairs = (1..NODES).map(|node| (random.random_range(0..node), node)).collect_vec();
-        pairs.extend((0..NODES).tuple_combinations::<(_, _)>().choose_multiple(random, NODES));
+    fn play(random: &mut ChaCha8Rng, nodes: usize, change: Change, trouble: Trouble) -> Self {
+        let mut pairs = (1..nodes).map(|node| (random.random_range(0..node), node)).collect_vec();
+        pairs.extend((0..nodes).tuple_combinations::<(_, _)>().choose_multiple(random, nodes));
         let links = pairs.into_iter().unique().map(|(a, b)| (a, b, random.random_range(1..6)));
         let links = links.collect_vec();
-        let mut stage = Stage::of(NODES, STANDARD, &links);
+        let mut stage = Stage::of(nodes, STANDARD, &links);
         stage.put(0, ORIGIN);
         stage.wait(1);
         let paths = routes(&stage).into_iter().flatten().map(|it| it.path);
@@ -129,7 +132,7 @@ impl Incident {
             stage.put(node, &filter);
         }
         stage.wait(6);
-        let troubled = (1..NODES).filter(|it| ![node, peer].contains(it)).choose(random).unwrap();
+        let troubled = (1..nodes).filter(|it| ![node, peer].contains(it)).choose(random).unwrap();
         match trouble {
             Trouble::Unread | Trouble::Busy => {}
             Trouble::Paused => stage.pause(troubled, 60_000),
@@ -165,7 +168,7 @@ impl Incident {
     /// About each old route that the change alone has ended.
     fn questions(&self, random: &mut ChaCha8Rng) -> Vec<(usize, Question)> {
         let (last, mut questions) = (routes(&self.stage), Vec::new());
-        for node in (0..NODES).filter(|&node| node != self.troubled) {
+        for node in (0..last.len()).filter(|&node| node != self.troubled) {
             let [before, after] = self.routes.each_ref().map(|routes| &routes[node]);
             let Some(Route { cost, path }) = before else { continue };
             let is_moved =

@@ -123,3 +123,54 @@ fn a_choice_that_outlives_its_grounds_holds_a_tuple_up_and_they_do_not() {
     play(&mut stage, &[(0, "-owns(x)")]);
     assert_eq!(causes(&stage.ask(gone(&stage, 1, "take(x)"))), [offered, taken]);
 }
+
+#[test]
+fn no_member_of_an_every_holds_it_up_among_many_inputs_or_beside_a_gap() {
+    let rules = "input part(n: int). input passed(n: int). input peer(node: node). input go().
+        message cleared(peer: node). derived whole().
+        rule clear: cleared(Peer) :- peer(Peer), go().
+        rule all: whole() :- peer(Peer), cleared(Peer), every part(N) has passed(N).";
+    for (parts, is_unread) in [(150, false), (2, true), (150, true)] {
+        let mut stage = Stage::of(2, rules, &[]);
+        for table in ["passed", "part"] {
+            (0..parts).for_each(|n| _ = stage.put(0, &format!("{table}({n})")));
+        }
+        play(&mut stage, &[(0, "peer(r-1)"), (1, "peer(r-0)"), (1, "go()")]);
+        stage.meddle = Box::new(move |_, request, reply| {
+            (!is_unread || request.head.signer == id(0)).then_some(reply)
+        });
+        let answer = stage.ask(gone(&stage, 0, "whole()"));
+        let named = answer.root_causes.iter().chain(answer.leads.iter().flatten());
+        let named = named.filter_map(|id| answer.vertices.iter().find(|it| it.id == *id));
+        let count = |table| named.clone().filter(|it| it.tuple.starts_with(table)).count();
+        assert_eq!((answer.complete, count("passed("), count("part(")), (!is_unread, parts, 0));
+        assert!(answer.limits.is_empty(), "{:?}", answer.limits);
+    }
+}
+
+/// The ban forbade only the rule that is cited, and the other needs less.
+#[test]
+fn a_lifted_ban_that_changed_nothing_holds_nothing_up_among_many_inputs() {
+    let rules = "input part(n: int). input ban(). input go(). derived whole().
+        rule one: whole() :- go(), not ban().
+        rule other: whole() :- go(), N = count part(_), N < 1000.";
+    let mut stage = Stage::of(1, rules, &[]);
+    (0..150).for_each(|n| _ = stage.put(0, &format!("part({n})")));
+    play(&mut stage, &[(0, "ban()"), (0, "-ban()"), (0, "go()")]);
+    let answer = stage.ask(gone(&stage, 0, "whole()"));
+    assert!(answer.is_clean() && answer.limits.is_empty(), "{:?}", answer.limits);
+    assert_eq!(causes(&answer), ["r-0 Input go()"]);
+}
+
+#[test]
+fn a_large_job_is_not_done_because_it_has_tasks() {
+    let mut stage = Stage::of(4, STANDARD, &[]);
+    submit(&mut stage, &vec![Vec::new(); 60], 1);
+    work(&mut stage, None);
+    let answer = stage.ask(gone(&stage, 0, "done(j)"));
+    assert!(answer.is_clean() && answer.limits.is_empty(), "{:?}", answer.limits);
+    // A task is named only as what allows its placement, and so after all that holds the job up.
+    let causes = causes(&answer);
+    let last = causes.iter().rposition(|it| it.contains(" finish(")).unwrap();
+    assert!(causes[..last].iter().all(|it| !it.contains(" task(")), "{causes:?}");
+}
