@@ -111,13 +111,13 @@ impl Bench {
     pub(super) async fn plant_absence(&mut self) -> Result<Case> {
         let (prefix, node, to) = (self.fresh_prefix(), self.any_correct(), Time::now());
         self.lab.sealed(node, to).await?;
-        let absence = |node| Mark {
+        let absence = Mark {
             node: self.lab.name(node),
             kind: Kind::Absent,
             tuple: format!("originate({prefix})"),
         };
         let expected = Expected {
-            vertices: self.truth.correct().into_iter().map(absence).collect(),
+            any_root_cause: vec![absence],
             outcome: Some(Outcome::NeverOriginated),
             topic: Some(prefix.to_string()),
             ..Expected::default()
