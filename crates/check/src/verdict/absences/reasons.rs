@@ -125,7 +125,12 @@ impl Graph<'_> {
     pub(in crate::verdict) fn open_absences(&self) -> Vec<usize> {
         let is_open = !self.is_recursive() || self.outcome() == Some(Outcome::Unknown);
         let is_absence = |&at: &usize| matches!(self.vertices[at].body, Body::Absence);
-        (0..self.vertices.len()).filter(|_| is_open).filter(is_absence).collect()
+        let is_cut_off =
+            self.reasons().iter().any(|it| *self.vertices[it.1].trust != Trust::Verified);
+        let hides = |&at: &usize| {
+            is_open || is_cut_off && matches!(*self.vertices[at].trust, Trust::Faulty(_))
+        };
+        (0..self.vertices.len()).filter(hides).filter(is_absence).collect()
     }
 
     /// The rules, and not a liar's word, led to each obstacle. So one that only a doubted absence
@@ -356,7 +361,10 @@ impl Graph<'_> {
                 way.leaves.iter().any(is_own)
                     || way.cost.of(Toll::Doubtful) + way.cost.of(Toll::Condition) > 0
             };
-            let has_other_way = || !Search::new(ways).is_shut_by(Goal::Vertex(root), is_shut);
+            let has_other_way = || {
+                self.why_not.spare.has_any()
+                    || !Search::new(ways).is_shut_by(Goal::Vertex(root), is_shut)
+            };
             !self.is_recursive() || *travels.entry(table(input)).or_insert_with(has_other_way)
         });
         sources.collect()

@@ -28,6 +28,10 @@ struct Waiting<'w> {
 }
 
 impl Spare<'_> {
+    pub fn has_any(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     fn has(&self, node: NodeId, belief: &Pattern) -> bool {
         !self.is_used_up && belief.peer().is_some_and(|peer| !self.links.contains(&(node, peer)))
     }

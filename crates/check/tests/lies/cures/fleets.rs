@@ -70,7 +70,7 @@ fn a_withdrawal_is_explained_from_a_few_logs() {
         assert!(answer.is_clean() && answer.root_causes == [withdrawal.clone()]);
         let logs = hops + fleet.peers(node).len();
         assert!(
-            absences.count() <= 4 * hops + 8 && answer.stats.nodes as usize <= logs + 8,
+            absences.count() <= 4 * hops + 8 && answer.stats.nodes <= logs + 8,
             "{:?}",
             answer.stats
         );

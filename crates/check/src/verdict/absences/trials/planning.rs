@@ -189,7 +189,7 @@ impl<'w> Graph<'w> {
 impl Planner<'_, '_> {
     /// Whether a cure is found that needs one of some edits.
     fn seek(&mut self, own: &[Edit]) -> Result<bool, Stop> {
-        let mut is_found = self.has_short_cure(own)?;
+        let mut is_found = self.cures_over_a_link(own)? || self.has_short_cure(own)?;
         for _ in 0..ATTEMPTS_FOR_ONE {
             is_found = is_found || self.attempt(own)?;
         }

@@ -7,7 +7,7 @@
 
 use foldhash::HashMap;
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Kind, Obstacle, Pattern, RuleId, TableId, Tuple, Type, Way};
+use inquest_rules::{Kind, Obstacle, Pattern, RuleId, Table, TableId, Tuple, Type, Value, Way};
 use itertools::Itertools;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
@@ -90,6 +90,28 @@ impl<'g, 'w> Planner<'g, 'w> {
             }
         }
         Ok(false)
+    }
+
+    /// Whether some edits at another node are a cure once that and the asked node name one another in
+    /// their inputs. Among many nodes, no attempt would draw those.
+    pub fn cures_over_a_link(&mut self, own: &[Edit]) -> Result<bool, Stop> {
+        let (program, near, mut links) = (self.runner.program(), self.asked.0, Vec::new());
+        let is_link = |it: &&Table| it.kind == Kind::Input && !program.is_negated(it.id);
+        let ends = own.iter().flat_map(|far| [(near, far.node), (far.node, near)]);
+        for (table, (node, peer)) in program.tables().iter().filter(is_link).cartesian_product(ends)
+        {
+            let values = table
+                .columns
+                .iter()
+                .map(|it| (it.ty == Type::Node).then_some(Value::Node(peer)))
+                .collect_vec();
+            let link = program
+                .pattern(table.id, &values)
+                .ok()
+                .filter(|_| values.iter().any(Option::is_some));
+            links.extend(link.and_then(|it| self.values.fills(node, &it).next()));
+        }
+        Ok(self.is_cure(&[&links, own].concat())? && !self.is_cure(&links)?)
     }
 
     /// Makes one attempt, which begins with one of the edits `own` if there are any. Returns whether it
