@@ -63,6 +63,8 @@ class Vertex(NamedTuple):
     behind: str | None = None
     #: Set if the trigger skips changes.
     folded: Json | None = None
+    #: For a passing fallback, the ids of what it rested on.
+    folded_causes: list[str] | None = None
 
 
 @dataclass

@@ -188,6 +188,9 @@ pub struct Vertex {
     /// Set if `trigger` is an earlier change to the same key, with a hunt in between.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folded: Option<Folded>,
+    /// The ids of the records that a passing fallback rested on. They are not among its `causes`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub folded_causes: Vec<String>,
     /// The false step, gap or reset behind which this vertex was found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub behind: Option<String>,

@@ -81,9 +81,8 @@ impl Question {
     pub(crate) fn follow(&self) -> Follow {
         match self.subject {
             Subject::Effects { .. } => Follow::Effects,
-            Subject::Burst { .. } | Subject::WhyNot { .. } | Subject::WhyStill { .. } => {
-                Follow::Conditions
-            }
+            Subject::Burst { .. } => Follow::Standing,
+            Subject::WhyNot { .. } | Subject::WhyStill { .. } => Follow::Conditions,
             Subject::WhyLate { .. } => Follow::Triggers,
             _ => Follow::Causes,
         }

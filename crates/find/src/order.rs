@@ -26,7 +26,6 @@ type FollowUp = (NodeId, LogQuery);
 pub(crate) struct Order {
     /// Held back until the trail has been followed to its end.
     held: Vec<FollowUp>,
-    has_sought_leads: bool,
     /// How often the walk has met each message table.
     tables: BTreeMap<TableId, usize>,
     /// How many families it has prefetched, and up to what time under each first column.
@@ -80,19 +79,9 @@ impl Order {
             use TrailQuery::{Recent, Senders};
             matches!(task, Task::Query(LogQuery::Trail(Senders { .. } | Recent { .. })))
         };
-        if wanted.iter().all(seeks_leads) {
-            self.has_sought_leads = true;
-            return wanted;
+        if !wanted.iter().all(seeks_leads) {
+            wanted.retain(|task| !seeks_leads(task));
         }
-        wanted.retain(|task| !seeks_leads(task));
-        // A step that the search has found is the start of a trail.
-        let trail = |(node, task): &(NodeId, Task)| match *task {
-            Task::Query(LogQuery::Step { position }) if self.has_sought_leads => {
-                Some((*node, Task::Query(TrailQuery::Trigger(position).into())))
-            }
-            _ => None,
-        };
-        wanted.extend(Vec::from_iter(wanted.iter().filter_map(trail)));
         wanted
     }
 

@@ -12,11 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::chase;
 
-/// The most hops of one path that are prefetched at a time.
+/// The most hops of one path that are prefetched at a time. A trace reads little at each.
 const MAX_HOPS: usize = 8;
+const MAX_TRACED_HOPS: usize = 128;
 /// Through how many of a key's sends, and how far back, the one with a path is sought.
 const MAX_SENDS: usize = 32;
 const RECENT_MS: u64 = 10_000;
+/// A dead path was built up over a whole hunt, so its search goes this many times as far.
+const TRACED_DEPTH: u8 = 8;
 /// How much later than its receiver a sender's clock may date a message.
 const SKEW_MS: u64 = 100;
 
@@ -33,16 +36,40 @@ pub struct Hop {
     pub(crate) time: Time,
     /// The walk wants the send that took its place, and not this one.
     is_superseded: bool,
-    /// The walk follows its trigger, and not only what it rests on.
-    is_trigger: bool,
+    purpose: Purpose,
+}
+
+/// What the walk will want of a send.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Purpose {
+    /// What it rests on.
+    Support,
+    /// That, and its trigger.
+    Trigger,
+    /// Only whether it follows from inputs.
+    Grounds,
+    /// A comparison like this one.
+    Comparison(TrailQuery),
 }
 
 impl Hop {
     /// Where the walk goes from a receive that `task` has read.
     pub(crate) fn after(view: &View, frame: &Frame, task: &Task) -> Read<Vec<Self>> {
-        let (position, is_trigger) = match *task {
-            Task::Query(LogQuery::Step { position }) => (position, false),
-            Task::Query(LogQuery::Trail(TrailQuery::Trigger(position))) => (position, true),
+        let (position, purpose) = match *task {
+            Task::Query(LogQuery::Step { position }) => (position, Purpose::Support),
+            Task::Query(LogQuery::Trail(TrailQuery::Trigger(position))) => {
+                (position, Purpose::Trigger)
+            }
+            Task::Query(LogQuery::Trail(ref query @ TrailQuery::Difference(ref asked))) => {
+                (asked.position, Purpose::Comparison(query.clone()))
+            }
+            Task::Query(LogQuery::Trail(TrailQuery::SentGrounds(ref received, time))) => {
+                return Ok(Vec::from_iter(Self::tracing(
+                    view.cluster.latest_program(),
+                    received,
+                    time,
+                )));
+            }
             _ => return Ok(Vec::new()),
         };
         let (program, record) = (view.cluster.latest_program(), view.cause(position)?);
@@ -51,27 +78,28 @@ impl Hop {
             return Ok(Vec::new());
         };
         // A change for the worse has come along the path that the receiver had before.
-        let follows_trigger = is_trigger || frame.follow == Follow::Causes;
+        let follows_trigger = purpose == Purpose::Trigger || frame.follow == Follow::Causes;
         let replaced =
             if follows_trigger { view.standing(event.tuple.key(), position)? } else { None };
         let hop = |(message, is_superseded): (&Record, bool)| {
             let (key, path) = (Key::from_slice(event.tuple.key()), path_in(program, message)?);
-            Some(Self {
-                key,
-                receiver: view.node(),
-                path,
-                time: record.time,
-                is_superseded,
-                is_trigger,
-            })
+            let (receiver, purpose) = (view.node(), purpose.clone());
+            Some(Self { key, receiver, path, time: record.time, is_superseded, purpose })
         };
         let messages = [(&record, false)].into_iter().chain(replaced.iter().map(|old| (old, true)));
         Ok(messages.filter_map(hop).collect())
     }
 
+    /// The path along which a message is traced back to inputs.
+    fn tracing(program: &Program, received: &Received, time: Time) -> Option<Self> {
+        let Received { receiver, message: Message { ref tuple, .. } } = *received;
+        let (key, path) = (tuple.key().into(), path_of(program, tuple)?);
+        Some(Self { key, receiver, path, time, is_superseded: false, purpose: Purpose::Grounds })
+    }
+
     pub(crate) fn in_chase(key: &[u8], time: Time) -> Self {
         let (key, receiver, path) = (key.into(), NodeId(0), Vec::new());
-        Self { key, receiver, path, time, is_superseded: false, is_trigger: false }
+        Self { key, receiver, path, time, is_superseded: false, purpose: Purpose::Support }
     }
 
     /// About how many tasks it takes to serve.
@@ -82,16 +110,28 @@ impl Hop {
     /// This hop and those before it, each with its sender.
     pub(crate) fn along(&self) -> impl Iterator<Item = (NodeId, Self)> {
         let receivers = [self.receiver].into_iter().chain(self.path.iter().copied());
-        let hops = self.path.iter().zip(receivers).enumerate().take(MAX_HOPS);
+        let hops = self.path.iter().zip(receivers).enumerate().take(self.reach());
         hops.map(|(index, (&sender, receiver))| {
             (sender, Self { receiver, path: self.path[index..].to_vec(), ..self.clone() })
         })
     }
 
+    fn is_a_trace(&self) -> bool {
+        self.purpose == Purpose::Grounds
+    }
+
+    fn reach(&self) -> usize {
+        if self.is_a_trace() { MAX_TRACED_HOPS } else { MAX_HOPS }
+    }
+
     /// What two guesses at the same send have in common.
     pub(crate) fn identity(&self) -> impl Serialize {
         let without_peer = &self.key[..self.key.len().saturating_sub(size_of::<NodeId>())];
-        (without_peer, self.receiver, &self.path, self.is_superseded, self.is_trigger)
+        let purpose = match &self.purpose {
+            Purpose::Comparison(TrailQuery::Difference(asked)) => Err((asked.side, asked.period)),
+            other => Ok(other),
+        };
+        (without_peer, self.receiver, &self.path, self.is_superseded, purpose)
     }
 
     /// At the sender: the tasks that the walk will bring.
@@ -111,13 +151,22 @@ impl Hop {
         let received = Box::new(Received { receiver: self.receiver, message });
         let across = |is_trigger| TrailQuery::Across { received: received.clone(), is_trigger };
 
-        let mut queries = vec![LogQuery::Source(received.clone())];
-        queries.extend(self.is_trigger.then(|| across(true).into()));
         let (to, closed) = (frame.scope.to, view.head.body.closed);
         let last = view.log.version(key.key(), view.position_after(to.min(closed))?)?;
-        if last.is_some_and(|last| last.position == send.position)
-            && let Some(keys) = program.pattern_of_key(key.key())
-        {
+        let stands = last.is_some_and(|last| last.position == send.position);
+        let is_trigger =
+            self.purpose == Purpose::Trigger && self.time.ms_since(send.time) < RECENT_MS;
+        let is_folded = frame.follow == Follow::Standing
+            && !(is_trigger || stands && self.purpose == Purpose::Support);
+        if let Purpose::Comparison(TrailQuery::Difference(mut asked)) = self.purpose.clone() {
+            (asked.position, asked.wanted) = (send.position, program.pattern_of(&event.tuple));
+            return Ok(vec![Task::Query(TrailQuery::Difference(asked).into())]);
+        } else if is_folded || self.is_a_trace() {
+            return Ok(vec![Task::Query(TrailQuery::SentGrounds(received, self.time).into())]);
+        }
+        let mut queries = vec![LogQuery::Source(received.clone())];
+        queries.extend(is_trigger.then(|| across(true).into()));
+        if let Some(keys) = program.pattern_of_key(key.key()).filter(|_| stands) {
             queries.push(across(false).into());
             queries.push(LogQuery::Interval(Box::new(Window { keys, from: to, to })));
         }
@@ -126,10 +175,11 @@ impl Hop {
 
     fn find_send(&self, view: &View, key: &[u8]) -> Read<Option<Record>> {
         let position_by = |time: Time| view.position_after(time.min(view.head.body.closed));
-        let since = position_by(self.time.minus_ms(RECENT_MS))?;
+        let depth = if self.is_a_trace() { TRACED_DEPTH } else { 1 };
+        let since = position_by(self.time.minus_ms(RECENT_MS * u64::from(depth)))?;
         let (mut before, mut later): (Position, _) =
             (position_by(self.time.plus_ms(SKEW_MS))?, None);
-        for _ in 0..MAX_SENDS {
+        for _ in 0..MAX_SENDS * usize::from(depth) {
             let recent = view.log.last_change(key, before, since.min(before))?;
             let send = match recent {
                 Some(version) => Some(view.log.record(version.position)?),

@@ -63,7 +63,8 @@ def verified_steps_follow(history: History) -> Findings:
         for vertex in answer.vertices if answer.verb == "why" else []:
             causes = [by_id[cause] for cause in vertex.causes if cause in by_id]
             if vertex.status == "verified" and causes:
-                held = _follows(vertex, causes)
+                is_passing = vertex.folded_causes and vertex.id != answer.reply["root"]
+                held = (_fell_back if is_passing else _follows)(vertex, causes)
                 yield None if held else f"[{answer}] verified {vertex} from {causes}"
 
 
@@ -124,6 +125,15 @@ def _is_rerun(cause: Vertex, last: Vertex) -> bool:
 def _is_undelivered(send: Vertex, reset: Vertex) -> bool:
     is_to_it = send.kind == "send" and f"(to {reset.node}," in send.tuple
     return is_to_it and reset.tuple == f"reset({send.node})" and send.time <= reset.time
+
+
+def _fell_back(vertex: Vertex, causes: list[Vertex]) -> bool:
+    """Only its trigger is shown. `a_false_route_names_a_liar` adds its cost up from the true links."""
+    route = Route.parse(vertex.tuple)
+    if vertex.kind != "replace" or not route or [cause.id for cause in causes] != [vertex.trigger]:
+        return False
+    is_related = causes[0].node == vertex.node and topic(causes[0].tuple) in (None, route.prefix)
+    return is_related and route.path[:2] in ((vertex.node, route.hop), (route.hop,))
 
 
 def _follows(vertex: Vertex, causes: list[Vertex]) -> bool:

@@ -248,6 +248,11 @@ class JudgeTest(unittest.TestCase):
         self.edit("why", 2, tuple="link(r-0, 4)")
         self.caught_by("verified_steps_follow")
 
+    def test_the_asked_route_may_not_fold_its_causes(self) -> None:
+        trigger, link = (vertex.id for vertex in self.calls["why"].vertices[1:3])
+        self.edit("why", 0, kind="replace", trigger=trigger, causes=[trigger], folded_causes=[link])
+        self.caught_by("verified_steps_follow")
+
     def test_a_receive_that_differs_from_its_send(self) -> None:
         self.edit("why", 3, tuple=self.calls["why"].vertices[3].tuple.replace(" 0,", " 1,"))
         self.caught_by("verified_steps_follow")

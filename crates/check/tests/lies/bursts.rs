@@ -558,3 +558,54 @@ fn an_untaken_send_is_not_verified_if_the_trail_of_the_burst_ends_at_a_lead() {
     let untaken = answer.vertices.iter().filter(|it| it.note.is_some());
     assert_eq!(untaken.map(|it| it.status).collect::<Vec<_>>(), [Status::Unverified]);
 }
+
+/// `r-2` is correct, and passes the false cost on. What `r-4` holds rests on true offers alone.
+#[test]
+fn a_false_value_in_flight_names_the_liar_upstream_of_its_sender() {
+    for is_logged in [true, false] {
+        let mut stage = quiet(&[(0, 1, 5), (1, 2, 1), (0, 3, 4), (2, 3, 1), (3, 4, 1)]);
+        let support = [stage.held(1, ROUTE), stage.held(1, "link(r-2)")];
+        let sent_at = stage.log(1, Entry::Flush);
+        let cheap = format!("advert(to r-2, {PREFIX}, 0, [r-1, r-0])");
+        if is_logged {
+            stage.forge(1, stage.derived(1, "export", &cheap, support[0], &support));
+        } else {
+            let tuple = stage.tuple(&cheap).mirrored(id(1));
+            let message = inquest_log::Message { tuple, present: true, sent_at };
+            stage.nodes[1].outgoing[2].as_mut().unwrap().1.push(message);
+        }
+        stage.deliver(1, 2);
+        let offer = stage.tell(2, 3);
+        stage.accept(3, &offer);
+        stage.flush(3);
+        stage.close(200);
+        let (node, pattern) = (id(4), stage.pattern(&format!("route({PREFIX}, r-3, 5)")));
+        for answer in [burst(&stage, 4, ROUTE), stage.ask(Subject::WhyStill { node, pattern })] {
+            assert!(answer.vertex(3, Kind::InFlight).tuple.contains(", 2, [r-3, r-2, r-1, r-0]"));
+            assert!(answer.complete && answer.names_a_liar(), "{answer:#?}");
+            assert!(answer.faults.iter().all(|fault| fault.node == "r-1"));
+            let offer = answer.vertices.iter().find(|vertex| vertex.tuple == cheap);
+            assert_eq!(offer.map(|offer| offer.status), Some(Status::Faulty));
+        }
+    }
+}
+
+#[test]
+fn only_a_fallback_that_still_stands_is_shown_with_its_path() {
+    let mut stage = quiet(&[(0, 1, 1), (0, 2, 1), (2, 1, 5), (1, 3, 1)]);
+    stage.put(0, &format!("deny(r-1, {PREFIX})"));
+    stage.wait(2);
+    let standing = burst(&stage, 3, ROUTE);
+    assert!(standing.is_clean() && standing.vertices.iter().all(|it| it.folded_causes.is_empty()));
+    let fallback = standing.vertex(1, Kind::Replace);
+    assert_eq!(standing.vertex(2, Kind::Appear).status, Status::Verified);
+
+    stage.retract(0, &format!("deny(r-1, {PREFIX})"));
+    stage.wait(2);
+    let passing = burst(&stage, 3, ROUTE);
+    assert!(passing.is_clean() && passing.vertices.iter().all(|it| it.node != "r-2"));
+    let folded = passing.vertices.iter().find(|it| it.id == fallback.id).unwrap();
+    assert_eq!([&folded.causes[..], &folded.folded_causes].concat(), fallback.causes);
+    let unfolded = stage.why_event(1, folded.id.split_once('@').unwrap().1.parse().unwrap());
+    assert_eq!(unfolded.vertices[0].causes, fallback.causes);
+}

@@ -88,8 +88,8 @@ fn a_flap_around_an_incident_is_no_cause_of_it() {
 #[test]
 fn the_last_withdrawal_of_a_flapping_prefix_is_why_it_is_gone() {
     let mut wrong = Vec::new();
-    for case in iproduct!([4, 5, 6], 0..4, 0..5) {
-        let (quiet_s, opens, hops_back) = case;
+    for case in iproduct!([4, 5, 6], 0..4, 0..5, 1..4) {
+        let (quiet_s, opens, hops_back, on_their_way) = case;
         let mut stage = quiet(&DIAMOND);
         stage.retract(0, ORIGIN);
         stage.wait(7);
@@ -106,11 +106,12 @@ fn the_last_withdrawal_of_a_flapping_prefix_is_why_it_is_gone() {
             stage.wait(1);
             starts.push(stage.now.minus_ms(500));
         }
-        stage.retract(0, ORIGIN);
+        let withdrawal = format!("r-0@{}", stage.retract(0, ORIGIN));
         stage.settle();
         stage.close(200);
-        if hops_back > 0 {
-            stage.put(0, ORIGIN);
+        let writes = [Stage::put, Stage::retract].into_iter().cycle().take(on_their_way);
+        for write in writes.filter(|_| hops_back > 0) {
+            write(&mut stage, 0, ORIGIN);
             for &(from, to) in &[(0, 1), (0, 2), (2, 3)][..hops_back - 1] {
                 let batch = stage.tell(from, to);
                 stage.accept(to, &batch);
@@ -122,7 +123,7 @@ fn the_last_withdrawal_of_a_flapping_prefix_is_why_it_is_gone() {
         question.scope.from = [question.scope.to, starts[4], starts[6], starts[7]][opens];
         stage.wait(2);
         let answer = stage.walk(question).1.answer;
-        if !causes(&answer).contains(&("r-0", Kind::Retract, ORIGIN)) {
+        if !answer.root_causes.contains(&withdrawal) {
             wrong.push(format!("{case:?}: {:?}", causes(&answer)));
         }
     }

@@ -5,9 +5,10 @@ use inquest_check::{Answer, Question, Scope, Subject};
 use inquest_log::Entry;
 use inquest_roster::Time;
 use inquest_rules::STANDARD;
+use itertools::iproduct;
 
 use crate::bursts::{LINE, MESH, ORIGIN, burst, causes, leads, quiet, withdraw_slowly};
-use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
+use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage, id};
 
 #[test]
 fn a_passing_fallback_on_a_false_offer_names_the_liar() {
@@ -72,6 +73,49 @@ fn each_false_step_of_one_liar_has_its_lead() {
     let answer = burst(&stage, 3, ROUTE);
     for kind in [Kind::Retract, Kind::Input] {
         assert!(leads(&answer).contains(&("r-0", kind, ORIGIN)), "{answer:#?}");
+    }
+}
+
+/// The search for leads ends once it explains what correct nodes would have given `r-3`. That is the
+/// route through `r-6`, which no shown step reads. `r-9` cannot matter.
+#[test]
+fn what_lies_behind_a_liar_does_not_depend_on_which_other_nodes_are_away() {
+    let false_way = [(0, 1, 50), (1, 2, 50), (2, 3, 1)];
+    let true_way = [(0, 4, 2), (4, 5, 2), (5, 6, 2), (6, 7, 2), (7, 8, 2), (8, 3, 2)];
+    for (away, is_sealed) in iproduct!([6, 9], [false, true]) {
+        let links = [&false_way[..], &true_way, &[(5, 9, 900), (4, 2, 200)]].concat();
+        let mut stage = Stage::of(10, STANDARD, &links);
+        stage.put(3, &format!("deny(r-8, {PREFIX})"));
+        stage.wait(7);
+        if !is_sealed {
+            stage.nodes[away].conduct = Conduct::Paused(stage.now.plus_ms(2_000));
+        }
+        stage.put(1, "link(r-0, 40)");
+        stage.nodes[2].conduct = Conduct::Mute;
+        stage.put(0, ORIGIN);
+        for from in [0, 1] {
+            let offer = stage.tell(from, from + 1);
+            stage.accept(from + 1, &offer);
+        }
+        let support = [stage.held(2, ROUTE), stage.held(2, "link(r-3)")];
+        stage.open(2, 3);
+        stage.log(2, Entry::Flush);
+        let cheap = format!("advert(to r-3, {PREFIX}, 0, [r-2, r-1, r-0])");
+        stage.forge(2, stage.derived(2, "export", &cheap, support[0], &support));
+        stage.wait(2);
+        let question =
+            stage.question(Subject::Burst { node: id(3), pattern: stage.pattern(ROUTE) });
+        stage.meddle = Box::new(move |_, request, reply| {
+            (!is_sealed || request.head.signer != id(away)).then_some(reply)
+        });
+        let first = stage.walk(question.clone()).1.answer;
+        stage.meddle = Box::new(|_, _, reply| Some(reply));
+        stage.wait(1);
+        let whole = stage.walk(question).1.answer;
+        assert!(whole.complete && leads(&whole) == [("r-0", Kind::Input, ORIGIN)], "{whole:#?}");
+        let counts = [&first, &whole].map(|it| it.vertices.len());
+        assert!(!first.complete || first.vertices == whole.vertices, "{counts:?}");
+        assert!(first.complete || away == 6 || is_sealed);
     }
 }
 

@@ -36,13 +36,17 @@ impl<'a> Screen<'a> {
     /// A vertex and its causes as a tree, `depth` levels deep. None if there is no such vertex.
     pub fn unfolded(mut self, id: &str, depth: usize) -> Option<String> {
         for Branch { vertex, level, role, first } in self.tree(id, depth, MAX_BRANCHES)? {
-            let rest = match vertex.causes.len() {
+            let mut rest = match vertex.causes.len() {
                 0 => String::new(),
                 _ if !first => "  (see above)".to_owned(),
                 causes if level == depth => format!("  (+{causes} causes)"),
                 causes if causes > MAX_BRANCHES => format!("  ({MAX_BRANCHES} of {causes} causes)"),
                 _ => String::new(),
             };
+            if first && !vertex.folded_causes.is_empty() {
+                let (count, id) = (vertex.folded_causes.len(), printable(&vertex.id));
+                _ = write!(rest, "  ({count} causes folded: inquest why --event {id})");
+            }
             let (indent, row) = ("  ".repeat(level), self.row(vertex, deed(vertex)));
             let _ = writeln!(self.text, "{indent}{role}{}  {row}{rest}", printable(&vertex.id));
         }

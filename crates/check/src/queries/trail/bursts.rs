@@ -5,6 +5,7 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
+use super::fold::{Fold, LONG_HUNT};
 use super::what_if::{held, tuple_in, tuple_of};
 use super::{Span, Transition, record_of};
 use crate::queries::changes::{MAX_VERSIONS, changed, longest_match, versions};
@@ -53,6 +54,8 @@ pub(crate) struct Burst {
     pub is_cut: bool,
     /// Only for a burst that is explained.
     pub transition: Option<Transition>,
+    /// For the last burst: the long hunt that it ends with.
+    pub hunt: Option<Fold>,
     /// Its key was left with no value, although an address may then have a shorter match.
     is_gone: bool,
 }
@@ -99,6 +102,13 @@ impl Bursts {
                 burst.transition = Transition::read(view, scope, burst.first, burst.last)?;
             }
         }
+        if let Some(last @ Burst { before: Some(_), is_cut: false, transition: Some(_), .. }) =
+            bursts.latest.first_mut()
+            && last.before != last.after
+            && last.changes > LONG_HUNT
+        {
+            last.hunt = Fold::of_hunt(view, scope, last.first, last.last)?;
+        }
         // A pattern with a value has only some of its key's changes.
         if !scope.is_instant()
             && pattern.keys_only() == *pattern
@@ -113,6 +123,12 @@ impl Bursts {
     pub fn explained(&self) -> impl Iterator<Item = &Burst> {
         let longest_absence = self.longest_absence.map(|at| &self.latest[at]);
         self.latest.first().into_iter().chain(longest_absence).chain(self.net_change.as_deref())
+    }
+
+    /// The last change, and its fold, if that ends a long hunt.
+    pub fn hunt(&self) -> Option<(Position, &Fold)> {
+        let last = self.latest.first()?;
+        Some((last.last, last.hunt.as_ref()?))
     }
 
     /// Finds the net change of the last burst's key or, for an address, of any of its prefixes.
@@ -186,6 +202,7 @@ impl Burst {
             changes: changes as u64,
             is_cut,
             transition: None,
+            hunt: None,
             span: Span::quiet_before(key, checked_from, last.time, scope),
         })
     }
@@ -221,6 +238,7 @@ impl Burst {
             changes: changes as u64,
             is_cut,
             transition: None,
+            hunt: None,
             ..*self
         }))
     }

@@ -94,7 +94,7 @@ pub(crate) struct Transition {
     /// Its two values are those at the window's ends, so any change in the window can be a cause.
     pub spans_window: bool,
     /// Its key rests on a loop, where the fleet's notes mostly make the comparison needless.
-    is_in_loop: bool,
+    pub is_in_loop: bool,
 }
 
 struct Comparison<'a> {

@@ -5,8 +5,9 @@
 
 use inquest_log::{Read, Record};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Derivation, Program, RuleId, Support, Tuple};
+use inquest_rules::{Cause, Derivation, Event, Program, RuleId, Support, Tuple};
 
+use super::what_if::{held, tuple_of};
 use super::{Span, record_of};
 use crate::view::message_in;
 use crate::{Scope, View};
@@ -15,6 +16,8 @@ use crate::{Scope, View};
 pub(crate) const PAUSE_MS: u64 = 1_000;
 /// Fewer changes than this are cheap to follow, and may well have different causes.
 const MIN_FOLDED: usize = 3;
+/// With so many changes, the last one's trail is long although each node folds its own.
+pub(super) const LONG_HUNT: u64 = 8;
 /// A longer hunt takes several folds.
 const MAX_FOLDED: usize = 1024;
 
@@ -28,10 +31,53 @@ pub(crate) struct Fold {
     pub skipped: Vec<Position>,
 }
 
+/// A record whose supports may be a dead path, which `why` then leaves out.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Foldable {
+    pub is_send: bool,
+    /// Whether its key has the same value at the end of the window. None if that is not sealed.
+    pub has_lasted: Option<bool>,
+}
+
 impl Fold {
     /// None unless a message made the record fall back, and it was not the first to do so.
     pub(super) fn read(view: &View, scope: &Scope, record: &Record) -> Read<Option<Self>> {
-        if !fell_back(view, record)? || message_in(&view.log.record(record.step)?).is_none() {
+        match fell_back(view, record)? {
+            true => Self::since_best(view, scope, record, None),
+            false => Ok(None),
+        }
+    }
+
+    /// The fold of a burst's `last` change across its pauses, if that ends a long hunt under a loop.
+    pub(super) fn of_hunt(
+        view: &View,
+        scope: &Scope,
+        first: Position,
+        last: Position,
+    ) -> Read<Option<Self>> {
+        let (record, program) = (view.log.record(last)?, view.program_at(last)?);
+        let selects = |it: &&Event| program.table(it.tuple.table()).is_some_and(|it| it.selects());
+        let Some(event) = record.entry.event().filter(selects) else { return Ok(None) };
+        if !program.is_recursive(event.tuple.table()) {
+            return Ok(None);
+        }
+        let fold = Self::since_best(view, scope, &record, Some(first))?;
+        let Some(fold) = fold.filter(|it| it.skipped.len() as u64 >= LONG_HUNT) else {
+            return Ok(None);
+        };
+        let best = held(view, event.tuple.key(), fold.first)?;
+        let is_worse = |best| !event.present || is_better(program, best, &event.tuple);
+        Ok(tuple_of(&best).is_some_and(is_worse).then_some(fold))
+    }
+
+    /// It goes back to the `earliest` change, if that is given, and otherwise to a pause or a flap.
+    fn since_best(
+        view: &View,
+        scope: &Scope,
+        record: &Record,
+        earliest: Option<Position>,
+    ) -> Read<Option<Self>> {
+        if message_in(&view.log.record(record.step)?).is_none() {
             return Ok(None);
         }
         let program = view.program_at(record.position)?;
@@ -40,14 +86,19 @@ impl Fold {
         while let Some(earlier) = previous(view, &later)? {
             let held = earlier.entry.event().filter(|event| event.present);
             // A key that flaps comes back to its best value, and what led there is another story.
-            if held.zip(best.as_ref()).is_some_and(|(held, (best, ..))| held.tuple == *best) {
+            if earliest.is_none()
+                && held.zip(best.as_ref()).is_some_and(|(held, (best, ..))| held.tuple == *best)
+            {
                 break;
             } else if let Some(held) = held
                 && best.as_ref().is_none_or(|(best, ..)| is_better(program, &held.tuple, best))
             {
                 best = Some((held.tuple.clone(), later.position, later.time, skipped.len()));
             }
-            let had_settled = later.time.ms_since(earlier.time) >= PAUSE_MS;
+            let had_settled = match earliest {
+                Some(earliest) => later.position <= earliest,
+                None => later.time.ms_since(earlier.time) >= PAUSE_MS,
+            };
             if had_settled || earlier.position < view.floor || skipped.len() == MAX_FOLDED {
                 break;
             }
@@ -64,6 +115,32 @@ impl Fold {
                 })
             },
         ))
+    }
+}
+
+impl Foldable {
+    /// None unless the record is a send or a fallback, under a loop.
+    pub(in crate::queries) fn read(
+        view: &View,
+        scope: &Scope,
+        record: &Record,
+    ) -> Read<Option<Self>> {
+        let Some(Event { tuple, present: true, cause: Cause::Rule { .. } }) = record.entry.event()
+        else {
+            return Ok(None);
+        };
+        let is_send = tuple.is_outgoing();
+        if !view.program_at(record.position)?.is_recursive(tuple.table())
+            || !(is_send || fell_back(view, record)?)
+        {
+            return Ok(None);
+        }
+        let mut has_lasted = None;
+        if scope.to <= view.head.body.closed {
+            let last = held(view, tuple.key(), view.position_after(scope.to)?)?;
+            has_lasted = Some(tuple_of(&last) == Some(tuple));
+        }
+        Ok(Some(Self { is_send, has_lasted }))
     }
 }
 

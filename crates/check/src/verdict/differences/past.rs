@@ -147,11 +147,6 @@ impl<'w> Past<'w> {
         !self.notes.is_empty()
     }
 
-    /// Whether it has all notes that are sealed.
-    pub fn has_all_notes(&self) -> bool {
-        self.unknown.values().all(|it| matches!(it, Unknown::Unsealed { .. }))
-    }
-
     /// Whether a node's notes may lack a change of the period.
     pub fn is_unknown(&self, graph: &Graph, node: NodeId) -> bool {
         self.unknown.contains_key(&node) || graph.seal.row(node).is_none()

@@ -29,7 +29,7 @@ pub(super) struct Missed {
 /// What trials add to the causes that are named.
 pub(super) type Outcome = (Tried, Vec<Missed>);
 
-/// Trials with no message pinned, which began as the asked node did and ended with another value.
+/// Trials with no message pinned, which took the value away, or began as the asked node did and ended with another.
 pub(in crate::verdict) struct Lawful<'w> {
     trial: Trial<'w>,
     /// The records on the burst's sound trails.
@@ -105,10 +105,10 @@ impl<'w> Undoing<'w> {
 
     pub fn lawful(self, graph: &mut Graph<'w>) -> Option<Lawful<'w>> {
         let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
-        past.take_notes(graph).ok().filter(|&has_notes| has_notes && past.has_all_notes())?;
+        past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;
         let mut trial = self.trial(graph, &mut past, End::Last).ok()?;
         let [last, first] = trial.ends().ok()?;
-        let is_telling = first == self.change.before && first != last;
+        let is_telling = (first == self.change.before || last.is_none()) && first != last;
         let spans_window = self.change.spans_window;
         is_telling.then_some(Lawful {
             trial,

@@ -90,6 +90,10 @@ impl Graph<'_> {
             let ids = fold.skipped.iter().take(FOLDED_IDS).map(id).collect();
             answer.vertices[at].folded = Some(Folded { changes: fold.skipped.len(), ids });
         }
+        for (at, vertex) in answer.vertices.iter_mut().enumerate() {
+            let id = |position| event_id(self.roster(), self.vertices[at].id.node(), position);
+            vertex.folded_causes = self.folded_causes(at).into_iter().map(id).collect();
+        }
         for (&at, &under) in &self.trails.behind {
             answer.vertices[at].behind = Some(ids[under].clone());
         }

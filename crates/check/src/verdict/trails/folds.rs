@@ -1,0 +1,106 @@
+//! What `why` leaves out under a loop: the supports of values that did not last, and a long hunt.
+
+use foldhash::HashSet;
+use inquest_roster::Position;
+use inquest_rules::Cause;
+
+use crate::verdict::graph::Graph;
+use crate::view::message_in;
+
+/// How the supports of the root end.
+#[derive(Clone, Copy, PartialEq)]
+enum Supports {
+    Standing,
+    /// Some could not be read.
+    Unknown,
+    /// One had gone by the end of the window, or never had grounds.
+    Dead,
+}
+
+impl Graph<'_> {
+    /// Adds all that the root still rests on. If it ends a long hunt, and is no way out, its trail goes
+    /// straight to the change that began that.
+    pub fn fold_hunt(&mut self) -> Option<()> {
+        let root = self.root?;
+        let supports = self.unfold_standing(root);
+        let ((last, fold), step) = (self.trails.bursts?.hunt()?, self.step_at(root)?);
+        let is_way_out = step.record.entry.event()?.present && supports == Supports::Standing;
+        if step.record.position != last || step.is_baseless() || is_way_out {
+            return None;
+        }
+        self.trails.hunt = Some(root);
+        self.vertices[root].trigger = None;
+        // The complete answer may have no such fold, and must have all that this one verifies.
+        if supports == Supports::Unknown && fold.first != self.trails.bursts?.latest[0].first {
+            return None;
+        }
+        let first = self.expanded(self.vertices[root].id.node(), fold.first, root)?;
+        self.set_trigger(root, first);
+        self.trails.folds.insert(root, fold);
+        let span = &self.trails.bursts?.latest[0].span;
+        let trust =
+            self.verify_span(self.vertices[root].id.node(), &span.keys, span.from, span.to, None);
+        self.tie(root, trust);
+        Some(())
+    }
+
+    /// Gives a vertex the edges to its supports, unless it has them.
+    pub fn unfold(&mut self, at: usize) {
+        let (node, known) = (self.vertices[at].id.node(), self.vertices.len());
+        let trigger = self.step_at(at).and_then(|step| step.trigger());
+        for position in self.folded_causes(at) {
+            let cause = self.record(node, position, Some(at));
+            self.vertices[at].next.extend(cause);
+            if trigger == Some(position) {
+                self.vertices[at].trigger = cause;
+            }
+            self.trails.unfolded.insert(at);
+        }
+        self.expand_from(known);
+    }
+
+    /// The records that a vertex rests on, and has no edges to.
+    pub fn folded_causes(&self, at: usize) -> Vec<Position> {
+        let step = self
+            .step_at(at)
+            .filter(|it| it.foldable.is_some() && !self.trails.unfolded.contains(&at));
+        match step.and_then(|step| Some((step, &step.record.entry.event()?.cause))) {
+            Some((step, Cause::Rule { support, .. })) => {
+                let mut causes = step.causes().into_iter().peekable();
+                causes.next_if(|trigger| !support.contains(trigger));
+                causes.collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn unfold_standing(&mut self, root: usize) -> Supports {
+        let (mut due, mut seen) = (vec![root], HashSet::from_iter([root]));
+        let mut supports = Supports::Standing;
+        while let Some(at) = due.pop() {
+            let Some(step) = self.step_at(at).filter(|step| !step.is_baseless()) else {
+                self.trails.dead_ends.push(at);
+                continue;
+            };
+            let mut edges = self.folded_causes(at).len();
+            match step.foldable.map(|it| it.has_lasted) {
+                Some(Some(false)) if at != root => {
+                    self.trails.dead_ends.push(at);
+                    continue;
+                }
+                Some(None) if at != root => self.unsealed(self.vertices[at].id.node(), Some(at)),
+                Some(_) => self.unfold(at),
+                None if step.standing => {}
+                None => {
+                    edges =
+                        step.local_causes().len() + usize::from(message_in(&step.record).is_some())
+                }
+            }
+            if self.vertices[at].next.len() < edges {
+                supports = Supports::Unknown;
+            }
+            due.extend(self.vertices[at].next.iter().filter(|&&next| seen.insert(next)));
+        }
+        if self.trails.dead_ends.is_empty() { supports } else { Supports::Dead }
+    }
+}

@@ -1,0 +1,106 @@
+//! After a long hunt, `why` shows how it began and what still stands, and nothing in between.
+
+use inquest_check::Answer;
+use inquest_check::answer::Kind;
+use inquest_rules::STANDARD;
+use itertools::Itertools;
+
+use crate::bursts::{ORIGIN, burst, causes};
+use crate::stage::{Conduct, ROUTE, Reading, Stage};
+
+const ASKED: usize = 9;
+const WITHDRAWAL: (&str, Kind, &str) = ("r-0", Kind::Retract, ORIGIN);
+
+#[test]
+fn a_hunt_with_pauses_is_folded_to_its_first_change() {
+    let mut stage = mesh();
+    stage.retract(0, ORIGIN);
+    rounds(&mut stage, 12);
+    let answer = burst(&stage, ASKED, ROUTE);
+    assert!(answer.is_clean(), "{answer:#?}");
+    assert_eq!((causes(&answer), nodes(&answer)), (vec![WITHDRAWAL], vec!["r-0", "r-1", "r-9"]));
+    let (root, last) = (&answer.vertices[0], &answer.bursts.as_ref().unwrap()[0]);
+    assert_eq!(root.trigger.as_ref(), Some(&last.first));
+    assert_eq!(root.folded.as_ref().unwrap().changes as u64 + 1, last.changes);
+
+    let whole = stage.why(ASKED, ROUTE);
+    assert!(causes(&whole) == [WITHDRAWAL] && nodes(&whole).len() == 10);
+}
+
+#[test]
+fn a_cause_in_the_middle_of_a_hunt_is_named() {
+    for is_second_origin in [false, true] {
+        let mut stage = mesh();
+        let (first, second) = if is_second_origin {
+            stage.put(10, ORIGIN);
+            stage.wait(7);
+            stage.retract(0, ORIGIN);
+            (WITHDRAWAL, 10)
+        } else {
+            stage.put(1, "link(r-0, 2)");
+            (("r-1", Kind::Input, "link(r-0, 2)"), 0)
+        };
+        rounds(&mut stage, 2);
+        let withdrawal = format!("r-{second}@{}", stage.retract(second, ORIGIN));
+        rounds(&mut stage, 14);
+        let answer = burst(&stage, ASKED, ROUTE);
+        assert!(answer.is_clean() && answer.vertices[0].folded.is_some(), "{answer:#?}");
+        assert_eq!((&answer.root_causes[0], &causes(&answer)[1..]), (&withdrawal, &[first][..]));
+    }
+}
+
+#[test]
+fn a_hunt_that_finds_a_way_out_shows_how_that_came() {
+    let mut stage = mesh();
+    stage.retract(0, ORIGIN);
+    rounds(&mut stage, 11);
+    stage.put(10, ORIGIN);
+    rounds(&mut stage, 4);
+    let answer = burst(&stage, ASKED, ROUTE);
+    assert!(answer.is_clean() && answer.vertices[0].folded.is_none(), "{answer:#?}");
+    assert_eq!(causes(&answer), [("r-10", Kind::Input, ORIGIN), WITHDRAWAL]);
+}
+
+#[test]
+fn a_dead_path_that_a_liar_keeps_is_shown_only_up_to_the_liar() {
+    for conduct in [Conduct::Deaf, Conduct::Mute] {
+        let mut stage = mesh();
+        stage.retract(0, ORIGIN);
+        rounds(&mut stage, 5);
+        stage.nodes[8].conduct = conduct;
+        rounds(&mut stage, 10);
+        let answer = burst(&stage, ASKED, ROUTE);
+        assert_eq!(answer.named(), ["r-8 inconsistent"]);
+        assert_eq!(causes(&answer), [WITHDRAWAL]);
+        let hops = answer.vertices[0].tuple.split_once('[').unwrap().1.split(',').count();
+        assert!(nodes(&answer).len() == 4 && hops > 5, "{:?} of {hops}", nodes(&answer));
+    }
+}
+
+/// `r-1` to `r-9` all have links to one another. The origin is behind `r-1`, and `r-10` far behind `r-2`.
+fn mesh() -> Stage {
+    let links = (1..=ASKED).tuple_combinations().map(|(one, other)| (one, other, 5));
+    let mut stage = Stage::of(11, STANDARD, &links.chain([(0, 1, 1), (2, 10, 500)]).collect_vec());
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    stage
+}
+
+/// In each round, news goes one hop. They are more than a pause apart.
+fn rounds(stage: &mut Stage, count: usize) {
+    let nodes = 0..stage.nodes.len();
+    for _ in 0..count {
+        let due = nodes.clone().filter(|&node| stage.has_sends_due(node)).collect_vec();
+        due.into_iter().for_each(|node| stage.flush(node));
+        let links = nodes.clone().cartesian_product(nodes.clone());
+        let links = links.filter(|&(from, to)| stage.nodes[from].outgoing[to].is_some());
+        let links = links.collect_vec().into_iter();
+        let batches = links.map(|(from, to)| (to, stage.batch(from, to))).collect_vec();
+        stage.close(1_100);
+        batches.iter().for_each(|(to, batch)| stage.accept(*to, batch));
+    }
+}
+
+fn nodes(answer: &Answer) -> Vec<&str> {
+    answer.vertices.iter().map(|vertex| &*vertex.node).sorted().dedup().collect()
+}
