@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
@@ -48,7 +48,8 @@ pub type Taken = BTreeMap<NodeId, Vec<Arc<Finished>>>;
 /// the next, which then does not look again.
 #[derive(Default)]
 pub(crate) struct Used {
-    addresses: HashSet<usize>,
+    /// Each is kept, so that no other gets its address.
+    addresses: HashMap<usize, Arc<Finding>>,
     /// Whether a try had too many findings to note them.
     is_all: bool,
 }
@@ -66,7 +67,7 @@ pub(crate) struct Findings<'w> {
     /// Where each is among those, or None if it was not at hand.
     places: Mutex<HashMap<NodeId, HashMap<Task, Option<usize>>>>,
     /// For [`Used`].
-    used: Option<Mutex<Vec<usize>>>,
+    used: Option<Mutex<Vec<Arc<Finding>>>>,
 }
 
 impl AtHand for () {}
@@ -132,7 +133,8 @@ impl<'w> Findings<'w> {
     pub fn into_taken(self) -> Taken {
         let all = &mut *self.verifier.used.lock();
         all.is_all |= self.used.is_none();
-        all.addresses.extend(self.used.into_iter().flat_map(Mutex::into_inner));
+        let used = self.used.into_iter().flat_map(Mutex::into_inner);
+        all.addresses.extend(used.map(|finding| (Arc::as_ptr(&finding).addr(), finding)));
         let mut taken = Taken::new();
         self.taken.into_iter().for_each(|(node, it)| taken.entry(node).or_default().push(it));
         taken
@@ -140,7 +142,7 @@ impl<'w> Findings<'w> {
 
     fn note(&self, found: &Found) {
         if let (Some(used), Ok(finding)) = (&self.used, found) {
-            used.lock().push(Arc::as_ptr(finding).addr());
+            used.lock().push(finding.clone());
         }
     }
 
@@ -152,7 +154,7 @@ impl<'w> Findings<'w> {
 impl Used {
     pub fn may_have(&self, found: &Found) -> bool {
         let is_noted =
-            |finding: &Arc<Finding>| self.addresses.contains(&Arc::as_ptr(finding).addr());
+            |finding: &Arc<Finding>| self.addresses.contains_key(&Arc::as_ptr(finding).addr());
         self.is_all || found.as_ref().map_or(true, is_noted)
     }
 }
