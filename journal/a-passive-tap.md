@@ -59,3 +59,4 @@ One run each, in a release build without LTO, on 32 shared cores with a load ave
 | `measure_a_million_prefixes`: two feeds and three peers at one FRR, six million tuples, on 8 cores | Loaded in 71 s, where FRR's memory stopped growing at 59 s. `why` from a cold command took 105 ms at the median of 20, and 169 ms at most. |
 | `fuzz/run tap` for four minutes | 3.4 million inputs, no panic |
 | memory in that run, resident and peak | node 1.6 and 2.1 GB; tap 0.53 and 0.63 GB; each of three witnesses about 1.0 and 1.4 GB; bgpd 2.6 GB |
+| both runs again after the independent check, on 3 cores | The same counts for RIS. The million loaded in 77 s, `why` took 75 ms at the median and 107 ms at most, and the peaks of memory were the same. |
