@@ -102,6 +102,10 @@ impl<'a> Reader<'a> {
         self.note(self.log.block_by_time(time), || Lookup::BlockByTime { time })
     }
 
+    pub fn bounds_by_time(&self, time: Time) -> Read<(Time, Range<Position>)> {
+        self.note(self.log.bounds_by_time(time), || Lookup::BlockByTime { time })
+    }
+
     pub fn position_after(&self, time: Time) -> Read<Position> {
         self.note(self.log.position_after(time), || Lookup::PositionAfter { time })
     }

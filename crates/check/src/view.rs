@@ -13,7 +13,8 @@ use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
 use parking_lot::RwLock;
 
-use crate::rule::{Listings, Progress, outdated};
+use crate::queries::Session;
+use crate::rule::{Listings, Moment, Progress, outdated};
 use crate::{Claim, Cluster, Lookup, Reader};
 
 const MAX_REMEMBERED: usize = 256;
@@ -33,6 +34,7 @@ pub struct View<'a> {
 pub struct Memo {
     outdated: Remembered<Position, Option<Claim>>,
     progress: Remembered<(NodeId, Position), Option<Progress>>,
+    sessions: Remembered<(NodeId, Moment), Arc<Session>>,
     positions: Remembered<Time, Position>,
     blocks: Remembered<Time, Range<Position>>,
     states: Remembered<(Short, Position), Arc<[Version]>>,
@@ -63,6 +65,20 @@ impl Link {
         *self.is_genuine.get_or_init(|| {
             commitment.body.to == node && commitment.verify(cluster.rosters()).is_ok()
         })
+    }
+
+    /// Does that for several at once, which is quicker. If one is forged, each is checked when it is asked about.
+    pub(crate) fn check_all<'l>(
+        links: impl IntoIterator<Item = &'l Self>,
+        node: NodeId,
+        cluster: &Cluster,
+    ) {
+        let is_open = |it: &&Self| it.is_genuine.get().is_none() && it.commitment.body.to == node;
+        let links = Vec::from_iter(links.into_iter().filter(is_open));
+        let commitments = links.iter().map(|link| &*link.commitment);
+        if Signed::verify_all(commitments, cluster.rosters()).is_ok() {
+            links.iter().for_each(|link| _ = link.is_genuine.set(true));
+        }
     }
 
     /// Its cursor, and the date of its commitment.
@@ -176,7 +192,7 @@ impl<'a> View<'a> {
 
     /// The positions of the first block that closes at or after `time`.
     pub fn block_by_time(&self, time: Time) -> Read<Range<Position>> {
-        remembered(&self.memo.blocks, time, || Ok(self.log.block_by_time(time)?.positions))
+        remembered(&self.memo.blocks, time, || Ok(self.log.bounds_by_time(time)?.1))
     }
 
     /// A record that a later one cites.
@@ -261,6 +277,11 @@ impl<'a> View<'a> {
             }
         }
         Ok(Some(Link { position, commitment, cursor, is_genuine: OnceLock::new() }))
+    }
+
+    pub(crate) fn session(&self, peer: NodeId, at: Moment) -> Read<Arc<Session>> {
+        let read = || Session::read(self, peer, at.before, at.time).map(Arc::new);
+        remembered(&self.memo.sessions, (peer, at), read)
     }
 
     /// Whether the next step receives from `peer`.

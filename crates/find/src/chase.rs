@@ -47,6 +47,7 @@ impl Chase {
         // A receive's follow-ups do not have its time, but those of its replay do.
         let time_of = |(_, query): &(NodeId, LogQuery)| match query {
             LogQuery::Told(sends) | LogQuery::ToldSince { sends, .. } => Some(sends.window.to),
+            LogQuery::ToldInSession(asked) => Some(asked.window.to),
             _ => None,
         };
         let Some(time) = found.iter().filter_map(time_of).max() else { return guesses };

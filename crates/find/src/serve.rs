@@ -129,6 +129,7 @@ fn window_end(task: &Task) -> Option<Time> {
         Task::Query(LogQuery::Told(sends) | LogQuery::ToldSince { sends, .. }) => {
             Some(sends.window.to)
         }
+        Task::Query(LogQuery::ToldInSession(asked)) => Some(asked.window.to),
         Task::Query(LogQuery::Sent { time, .. }) => Some(*time),
         _ => None,
     }

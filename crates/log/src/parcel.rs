@@ -16,7 +16,7 @@ const MAX_RATIO: usize = 8;
 const FREE_PAGES: usize = 1024;
 const BYTES_PER_PAGE: usize = 16;
 /// Below this, compression saves less time than it takes.
-const MIN_COMPRESSED_BYTES: usize = 8 << 10;
+const MIN_COMPRESSED_BYTES: usize = 32 << 10;
 
 /// Pages in the same form, for a sender that has more bandwidth than time to compress them.
 pub struct Plain<'a>(pub &'a [Packed]);

@@ -257,6 +257,13 @@ impl Rosters {
         Self { genuine: Some(Arc::default()), ..self }
     }
 
+    pub(crate) fn all_verify(&self, signed: Vec<(PublicKey, Signature, Vec<u8>)>) -> bool {
+        match &self.genuine {
+            Some(genuine) => genuine.all_verify(signed),
+            None => PublicKey::all_verify(&signed),
+        }
+    }
+
     pub(crate) fn verifies(&self, key: PublicKey, message: &[u8], signature: &Signature) -> bool {
         match &self.genuine {
             Some(genuine) => genuine.verifies(key, message, signature),

@@ -48,7 +48,7 @@ impl<T: Statement> Signed<T> {
     ) -> Result<(), Forged> {
         let parts = |one: &Self| Ok((one.key(rosters)?, one.signature, one.message(rosters)));
         let all = all.into_iter().map(|one| parts(one.borrow())).collect::<Result<Vec<_>, _>>()?;
-        PublicKey::all_verify(&all).then_some(()).ok_or(Forged::Signature)
+        rosters.all_verify(all).then_some(()).ok_or(Forged::Signature)
     }
 
     fn key(&self, rosters: &Rosters) -> Result<PublicKey, Forged> {

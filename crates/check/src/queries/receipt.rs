@@ -49,6 +49,11 @@ impl Session {
         self.link.as_ref().or(self.idle.as_ref()).map(|link| link.cursor)
     }
 
+    /// Its link, unless something about that has to be settled at `time`.
+    pub fn plain(&self, time: Time) -> Option<&Link> {
+        self.link.as_ref().filter(|it| it.commitment.body.time <= time && self.lapse.is_none())
+    }
+
     pub fn read(view: &View, peer: NodeId, before: Position, time: Time) -> Read<Self> {
         let Some(last) = before.checked_sub(1) else {
             return Ok(Self::default());

@@ -28,8 +28,8 @@ pub(crate) use cursors::Cursors;
 pub(crate) use difference::{Replayed, is_claim};
 pub(crate) use replay::Replay;
 pub(crate) use timeline::Listings;
+pub use told::{InSession, Sends, Window};
 pub(crate) use told::{Later, Progress, Told, earliest_send, first_ack, is_quiet, message_under};
-pub use told::{Sends, Window};
 pub(crate) use versions::outdated;
 
 /// How far back it is checked that a key had not changed, where no window says how far.
