@@ -1,14 +1,15 @@
 use std::fmt;
 
-use aws_lc_rs::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 /// A SHA-256 digest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Hash(pub [u8; 32]);
 
 /// Makes a [`Hash`](struct@Hash) of bytes that come piece by piece, with their kind and a zero in front.
-pub struct Hasher(Context);
+#[derive(Default)]
+pub struct Hasher(Sha256);
 
 impl Hash {
     /// Hashes `bytes` under a `kind`, so that no two kinds of content share a digest.
@@ -28,19 +29,13 @@ impl Hash {
     }
 }
 
-impl Default for Hasher {
-    fn default() -> Self {
-        Self(Context::new(&SHA256))
-    }
-}
-
 impl Hasher {
     pub fn update(&mut self, bytes: &[u8]) {
         self.0.update(bytes);
     }
 
     pub fn finish(self) -> Hash {
-        Hash(self.0.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+        Hash(self.0.finalize().into())
     }
 }
 
