@@ -8,7 +8,7 @@ use std::thread;
 use foldhash::HashMap;
 use inquest_check::observed::seen_between;
 use inquest_check::{Cluster, View};
-use inquest_log::{Count, Head, Key, LinkKey, Log, Pages, Read, Unread};
+use inquest_log::{Count, Head, Key, LinkKey, Log, Pages, Read, Unread, Version};
 use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
 use itertools::Itertools;
@@ -16,12 +16,13 @@ use serde::{Deserialize, Serialize};
 
 /// How many keys a node lists for each table, so that a busy table does not hide a quiet one.
 pub const KEYS_PER_TABLE: usize = 100;
-/// A longer window would keep a node busy for more than some ten seconds.
-const MAX_EVENTS: u64 = 150_000_000;
+/// To pass more entries of the index would keep a node busy for over some ten seconds.
+const MAX_ENTRIES: u64 = 150_000_000;
 /// The fleet's answer waits for its busiest node, so that one counts on several threads.
 const EVENTS_PER_THREAD: u64 = 4_000_000;
 const MAX_THREADS: u64 = 4;
 const MAX_PATTERNS: usize = 256;
+const MAX_RESETS: usize = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountRequest {
@@ -64,15 +65,6 @@ impl Counted {
         self.patterns.iter().any(|pattern| pattern.matches_key(key))
             || (self.resets && reset_peer(key).is_some())
     }
-
-    fn common_prefix(&self) -> Vec<u8> {
-        let resets = self.resets.then(|| LinkKey::Incoming.prefix().to_vec());
-        let common = |a: Vec<u8>, b: Vec<u8>| {
-            a.into_iter().zip(b).take_while(|(a, b)| a == b).map(|(byte, _)| byte).collect()
-        };
-        let prefixes = self.patterns.iter().map(|pattern| pattern.prefix().to_vec());
-        prefixes.chain(resets).reduce(common).unwrap_or_default()
-    }
 }
 
 /// The other end of the link, if this is the key under which its resets are filed.
@@ -83,7 +75,7 @@ pub fn reset_peer(key: &[u8]) -> Option<NodeId> {
 
 pub fn count(cluster: &Cluster, pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
     let CountRequest { head, keys, from, to } = request;
-    let log = Log::new(&head.body, pages);
+    let log = Log::new(&head.body, pages).with_limit(MAX_ENTRIES as usize);
     let lost_until = log.loss_before(head.body.closed)?.filter(|&loss| loss >= from.minus_ms(1));
     let start = match lost_until {
         Some(loss) => log.block_by_time(loss.plus_ms(1))?.positions.start,
@@ -127,25 +119,27 @@ pub fn count(cluster: &Cluster, pages: &dyn Pages, request: &CountRequest) -> Re
 }
 
 fn count_keys(log: &Log, keys: &Counted, positions: Range<Position>) -> Read<HashMap<Key, Count>> {
-    if positions.end.saturating_sub(positions.start) > MAX_EVENTS {
-        return Err(Unread::TooLarge);
+    let prefixes = keys.patterns.iter().map(Pattern::prefix).collect_vec();
+    let mut all =
+        in_parts(positions.clone(), |part, most| log.count_changes(&prefixes, part, most))?;
+    all.retain(|key, _| keys.patterns.iter().any(|pattern| pattern.matches_key(key)));
+    for reset in if keys.resets { resets(log, positions)? } else { Vec::new() } {
+        all.entry(reset.key).or_default().add(Count { changes: 1, last: reset.position });
     }
-    // By space and by whether the version is live. A link's key is live for all but a reset.
-    let mut wanted = [[false; 2]; 256];
-    keys.patterns.iter().for_each(|pattern| wanted[usize::from(pattern.prefix()[0])] = [true; 2]);
-    let links = LinkKey::Incoming.prefix()[0];
-    wanted[usize::from(links)] = [keys.resets, false];
-    let counts = |space, live| wanted[usize::from(space)][usize::from(live)];
-    let skips = |space, position| space == links && retracts_nothing(log, position);
-    let prefix = keys.common_prefix();
-    let mut all = in_parts(positions, |part| log.count_changes(&prefix, part, counts, skips))?;
-    all.retain(|key, _| keys.has(key));
     Ok(all)
 }
 
 /// An idle session runs out and reopens with nothing amiss, so such a reset is no change.
-fn retracts_nothing(log: &Log, reset: Position) -> bool {
-    reset + 1 == log.head().end || log.record(reset + 1).is_ok_and(|next| next.step != reset)
+fn resets(log: &Log, positions: Range<Position>) -> Read<Vec<Version>> {
+    let mut resets = log.resets(None, positions, MAX_RESETS)?;
+    if resets.len() == MAX_RESETS {
+        return Err(Unread::TooLarge);
+    }
+    let is_idle = |reset: Position| {
+        reset + 1 == log.head().end || log.record(reset + 1).is_ok_and(|next| next.step != reset)
+    };
+    resets.retain(|reset| !is_idle(reset.position));
+    Ok(resets)
 }
 
 /// When the log went on after an accepted loss of its end, if the time lost overlaps the window.
@@ -159,12 +153,16 @@ fn lost_tail(log: &Log, from: Time, to: Time) -> Read<Option<Time>> {
 
 fn in_parts(
     Range { start, end }: Range<Position>,
-    count: impl Fn(Range<Position>) -> Read<Vec<(Key, Count)>> + Sync,
+    count: impl Fn(Range<Position>, u64) -> Read<Vec<(Key, Count)>> + Sync,
 ) -> Read<HashMap<Key, Count>> {
     let events = end.saturating_sub(start);
     let parts = events.div_ceil(EVENTS_PER_THREAD).clamp(1, MAX_THREADS);
-    let part =
-        |number| count(start + events * number / parts..start + events * (number + 1) / parts);
+    let part = |number| {
+        count(
+            start + events * number / parts..start + events * (number + 1) / parts,
+            MAX_ENTRIES / parts,
+        )
+    };
     let counted: Vec<_> = thread::scope(|scope| {
         let others: Vec<_> = (1..parts).map(|number| scope.spawn(move || part(number))).collect();
         let first = part(0);

@@ -39,12 +39,17 @@ pub(crate) struct Stretch {
     /// They all start with this once filed, as other keys may.
     pub start: Short,
     space: Option<u8>,
+    spaces: u64,
     length: std::ops::RangeInclusive<usize>,
 }
 
 impl Stretch {
     pub fn of_key(key: &[u8]) -> Self {
-        Self { start: filed(key), space: key.first().copied(), length: key.len()..=key.len() }
+        Self {
+            start: filed(key),
+            length: key.len()..=key.len(),
+            ..Self::in_space(key.first().copied())
+        }
     }
 
     pub fn of_prefix(prefix: &[u8]) -> Self {
@@ -52,12 +57,26 @@ impl Stretch {
             [_, length, column @ ..] if column.len() >= usize::from(*length) => filed(prefix),
             _ => Short::from(prefix.get(1..).unwrap_or_default()),
         };
-        Self { start, space: prefix.first().copied(), length: prefix.len()..=usize::MAX }
+        Self { start, length: prefix.len()..=usize::MAX, ..Self::in_space(prefix.first().copied()) }
+    }
+
+    /// One that has the keys with any of these prefixes, and others.
+    pub fn around(prefixes: &[&[u8]]) -> Self {
+        let first = prefixes.first().copied().unwrap_or_default();
+        let shared = |it: &&[u8]| first.iter().zip(*it).take_while(|(a, b)| a == b).count();
+        let common = &first[..prefixes.iter().map(shared).min().unwrap_or(0)];
+        let spaces = prefixes.iter().fold(0, |all, it| all | Self::of_prefix(it).spaces);
+        Self { spaces, ..Self::of_prefix(common) }
+    }
+
+    fn in_space(space: Option<u8>) -> Self {
+        let spaces = space.map_or(u64::MAX, |space| 1 << (space % 64));
+        Self { start: Short::new(), space, spaces, length: 0..=usize::MAX }
     }
 
     /// The union of their [`space_bit`]s.
     pub fn spaces(&self) -> u64 {
-        self.space.map_or(u64::MAX, |space| 1 << (space % 64))
+        self.spaces
     }
 
     /// Whether a filed key that has the `start` is one of them.

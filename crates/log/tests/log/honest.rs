@@ -36,8 +36,7 @@ fn compare(model: &mut Model, head: &Head, pages: &PageSet, oldest: u64) {
     }
     // Lookups end at a loss. A count leaves that to its caller.
     let origin = before.checked_sub(1).map_or(0, |last| log.block_at(last).unwrap().origin);
-    let counted =
-        log.count_changes(&prefix, from.max(origin)..before, |_, _| true, |_, _| false).unwrap();
+    let counted = log.count_changes(&[&prefix], from.max(origin)..before, u64::MAX).unwrap();
     assert_eq!(BTreeMap::from_iter(counted), counts);
     let whole = inquest_log::Reach { whole_key: true, ..inquest_log::Reach::ALL };
     let all = model.changes(&key, from..before);
