@@ -1,19 +1,22 @@
 //! Replays a span of one log on the operator's own machine, trusting no witness.
 
+mod part;
 mod remote;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
+use std::panic::resume_unwind;
+use std::thread;
 
-use inquest_check::{Certified, Cluster, Evidence, Fault, Refused, Row, Scope};
+use inquest_check::{Certified, Cluster, Evidence, Fault, FaultKind, Refused, Row, Scope};
 use inquest_log::{Log, Read, Unread};
-use inquest_proto::Auditor;
 use inquest_roster::{NodeId, Time};
+use itertools::Itertools;
 
 use crate::{AskError, Asker};
+use part::{Part, parts_for, split_at_snapshots};
 use remote::Remote;
-
-/// An audit gives up after this many blocks in a row that nobody serves.
-const MAX_UNREAD_BLOCKS: u64 = 8;
 
 /// What the replay of a span found.
 #[derive(Debug, Default)]
@@ -45,8 +48,7 @@ impl Asker {
         let losses = self.losses_of(node, scope.until(seal.horizon()), &seal).await?;
         let (cluster, remote) = (self.cluster(), Remote::new(self.client().clone(), &row));
         let replay = tokio::task::spawn_blocking(move || replay(&cluster, &row, &remote, scope));
-        let mut audit =
-            replay.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        let mut audit = replay.await.unwrap_or_else(|error| resume_unwind(error.into_panic()));
         audit.missing.extend(losses);
         Ok(audit)
     }
@@ -78,42 +80,41 @@ fn replay(cluster: &Cluster, row: &Row, remote: &Remote, scope: Scope) -> Audit 
         audit.missing.push(format!("the whole window: {}", reason(unread)));
         0..0
     });
-    let (mut auditor, mut found, mut unread_run) = (Auditor::new(head.signer), Vec::new(), 0);
-    for number in blocks.clone() {
-        remote.read_ahead(number..blocks.end);
-        match auditor.read_block(cluster, head, remote, number) {
-            Ok(evidence) => {
-                found.extend(evidence);
-                audit.blocks += 1;
-                audit.records +=
-                    log.block(number).map_or(0, |block| block.positions.count() as u64);
-                unread_run = 0;
-            }
-            Err(unread) if unread_run == MAX_UNREAD_BLOCKS => {
-                audit.missing.push(format!(
-                    "blocks {number} to {}: {}",
-                    blocks.end - 1,
-                    reason(unread)
-                ));
-                break;
-            }
-            Err(unread) => {
-                audit.missing.push(format!("block {number}: {}", reason(unread)));
-                unread_run += 1;
-            }
+    let spans = split_at_snapshots(&log, blocks.clone(), parts_for);
+    let replay_part = |span: &Range<u64>| {
+        let remote = remote.share(spans.len());
+        let fetch = |number| remote.read_ahead(number..span.end);
+        let mut part =
+            Part::replay(cluster, head, &remote, span.clone(), span.start > blocks.start, fetch);
+        part.found.extend(remote.false_reply(head, scope));
+        part
+    };
+    let parts: Vec<_> = thread::scope(|threads| {
+        let running = spans.iter().map(|span| threads.spawn(|| replay_part(span))).collect_vec();
+        running
+            .into_iter()
+            .map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
+            .collect()
+    });
+    let mut unexplained = 0;
+    let verified = |evidence: Evidence| Some((evidence.verify(cluster).ok()?, evidence));
+    for part in parts {
+        // Once a lie is proven, the replay may differ in any way.
+        if audit.faults.iter().all(|(fault, _)| fault.kind != FaultKind::Lied) {
+            unexplained += part.unexplained;
         }
+        (audit.blocks, audit.records) = (audit.blocks + part.blocks, audit.records + part.records);
+        audit.missing.extend(part.missing);
+        audit.faults.extend(part.found.into_iter().filter_map(verified));
     }
-    if auditor.unexplained() > 0 {
+    if unexplained > 0 {
         audit.missing.push(format!(
-            "its log departs from the replay in {} places that prove no lie; a correct node's \
-             never does",
-            auditor.unexplained()
+            "its log departs from the replay in {unexplained} places that prove no lie; a correct \
+             node's never does"
         ));
     }
-    found.extend(remote.false_reply(head, scope));
-    let verified = |evidence: Evidence| Some((evidence.verify(cluster).ok()?, evidence));
-    audit.faults = found.into_iter().filter_map(verified).collect();
-    audit
+    let faults = audit.faults.into_iter().chain(remote.false_reply(head, scope).and_then(verified));
+    Audit { faults: faults.unique_by(|(fault, _)| fault.offence).collect(), ..audit }
 }
 
 fn blocks_in(log: &Log, scope: Scope) -> Read<Range<u64>> {

@@ -24,6 +24,7 @@ pub(super) struct Remote {
     client: Client,
     runtime: Handle,
     owner: NodeId,
+    max_kept_bytes: usize,
     state: Mutex<State>,
 }
 
@@ -44,7 +45,15 @@ impl Remote {
         let owner = row.head.signer;
         let sources = [owner].into_iter().chain(row.holders.iter().copied()).collect();
         let state = Mutex::new(State { sources, ..State::default() });
-        Self { client, runtime: Handle::current(), owner, state }
+        Self { client, runtime: Handle::current(), owner, max_kept_bytes: MAX_KEPT_BYTES, state }
+    }
+
+    /// One of so many that fetch side by side.
+    pub fn share(&self, shares: usize) -> Self {
+        let (client, runtime) = (self.client.clone(), self.runtime.clone());
+        let state =
+            Mutex::new(State { sources: self.state.lock().sources.clone(), ..State::default() });
+        Self { client, runtime, owner: self.owner, max_kept_bytes: MAX_KEPT_BYTES / shares, state }
     }
 
     /// Fetches the first few of these blocks in one call, unless the very first is at hand.
@@ -111,7 +120,7 @@ impl Remote {
             }
         };
         state.sources.rotate_left(usize::from(asked.elapsed() > SLOW));
-        while state.kept_bytes > MAX_KEPT_BYTES
+        while state.kept_bytes > self.max_kept_bytes
             && let Some((oldest, bytes)) = state.kept.pop_front()
         {
             state.blocks.remove(&oldest);
