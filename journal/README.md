@@ -20,6 +20,7 @@ A patch beside an entry has the code that it discusses.
 - [A restart beside a silent witness](a-restart-beside-a-silent-witness.md)
 - [A roster change moves little](a-roster-change-moves-little.md)
 - [A start on two witnesses](hearing-every-witness.md)
+- [A tuple that cites an input need not depend on it](effects-and-other-grounds.md)
 - [A why-not that does not grow with the fleet](why-not-in-a-large-fleet.md)
 - [Agreement among 397 notaries](seal-votes.md)
 - [Askers read losses from the roster and the seal](askers-read-losses-from-the-seal.md)

@@ -32,3 +32,6 @@ Until then the old retention counts, since no seal says when a version took effe
 | Call every gap in that time permanent | Deletion lags, and skips time in which the fleet was off. A node that is merely down would then get a false "will not help". |
 
 Test: `known_issue_time_that_expired_before_retention_was_raised_is_a_permanent_gap`.
+
+**Later (fixed).** The noted ends tell what had expired. Where the raise noted none, the node's own log tells when it took up that version: the asker halves the span
+from the lookback to the head, up to 16 times, until it reads a block under the old version. It does so only once an old page is missing from a log whose last block was served.

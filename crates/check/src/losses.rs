@@ -1,7 +1,7 @@
 //! What a log is known to lack. The roster and the seal say so, and nobody can leave a part of them out.
 
 use inquest_log::PageRef;
-use inquest_roster::{Doubt, NodeId, Rosters, Time};
+use inquest_roster::{Doubt, NodeId, Rosters};
 use itertools::Itertools;
 
 use crate::seal::{LossKind, SealedLoss};
@@ -35,15 +35,13 @@ pub(crate) fn readable_scope(row: &Row, scope: Scope) -> Scope {
     }
 }
 
-/// The time before which a node's blocks may have been deleted, under a retention that was raised later.
-pub(crate) fn expired_before(node: NodeId, rosters: &Rosters) -> Option<Time> {
+/// Each roster version that raised the retention, with how long blocks were kept until then.
+pub(crate) fn raises_of_retention(rosters: &Rosters) -> impl Iterator<Item = (u32, u64)> {
     let changes = rosters.versions().tuple_windows();
     let raises = changes.filter(|(old, new)| old.timing.retention_ms < new.timing.retention_ms);
-    let kept_from = raises.filter_map(|(old, new)| {
-        let end = rosters.noted_end(node, new.version)?;
-        Some(end.minus_ms(old.timing.retention_ms).minus_ms(old.timing.lookback_ms))
-    });
-    kept_from.max()
+    raises.map(|(old, new)| {
+        (new.version, old.timing.retention_ms.saturating_add(old.timing.lookback_ms))
+    })
 }
 
 fn span_of(&SealedLoss { from, until, .. }: &SealedLoss) -> LostSpan {

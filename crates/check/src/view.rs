@@ -39,6 +39,7 @@ pub struct Memo {
     blocks: Remembered<Time, Range<Position>>,
     states: Remembered<(Short, Position), Arc<[Version]>>,
     pub(crate) listings: Listings,
+    pub(crate) citations: crate::queries::Citations,
     batches: Remembered<Position, Option<Logged>>,
 }
 

@@ -6,15 +6,18 @@ mod listed;
 
 use std::sync::Arc;
 
-use inquest_log::PageRef;
+use inquest_log::{PageRef, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use itertools::Itertools;
 
 use super::gaps::GapReason;
 use super::graph::{Body, Graph, Trust};
-use crate::losses::{expired_before, loss_of_page};
+use crate::losses::{loss_of_page, raises_of_retention};
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
-use crate::{FaultKind, KnownLie, LogQuery, LostSpan, Scope, Subject, Verifier, lost_spans};
+use crate::{FaultKind, KnownLie, LogQuery, LostSpan, Scope, Subject, Task, Verifier, lost_spans};
+
+/// How many times of a log are read to tell when it took up a roster version.
+const MAX_HALVINGS: usize = 16;
 
 impl<'w> Graph<'w> {
     /// Lists the losses in the window, at the nodes that the question or the answer is about.
@@ -164,16 +167,38 @@ impl<'w> Graph<'w> {
     }
 
     /// Why nobody will ever serve a page, if that is known.
-    pub fn fate_of_page(&self, node: NodeId, page: PageRef) -> Option<GapReason> {
-        let row = self.seal.row(node)?;
-        let expired = || {
-            let kept_from = expired_before(node, self.cluster.rosters())?;
-            // Every lookup starts in the last block, so whoever lacks that has served nothing.
-            let is_old =
-                page != PageRef::NONE && page.id.block < row.head.body.blocks.saturating_sub(1);
-            (is_old && self.question.scope.cutoff() < kept_from)
-                .then_some(GapReason::Expired(kept_from))
-        };
-        loss_of_page(row, page).map(GapReason::LostPages).or_else(expired)
+    pub fn fate_of_page(&mut self, node: NodeId, page: PageRef) -> Option<GapReason> {
+        let (row, rosters) = (self.seal.row(node)?, self.cluster.rosters());
+        if let Some(span) = loss_of_page(row, page) {
+            return Some(GapReason::LostPages(span));
+        }
+        // Every lookup starts in the last block, so whoever lacks that has served nothing.
+        if page == PageRef::NONE || page.id.block >= row.head.body.blocks.saturating_sub(1) {
+            return None;
+        }
+        let cutoff = self.question.scope.cutoff();
+        let kept_from = raises_of_retention(rosters).filter_map(|(version, kept_ms)| {
+            let span = (cutoff.plus_ms(kept_ms).plus_ms(1), row.head.body.closed);
+            let end =
+                rosters.noted_end(node, version).or_else(|| self.time_before(node, version, span));
+            Some(end?.minus_ms(kept_ms))
+        });
+        kept_from.max().filter(|&kept_from| cutoff < kept_from).map(GapReason::Expired)
+    }
+
+    /// A time of a span at which a node had yet to take up a roster version, by its own log. The
+    /// start of the span may have expired too.
+    fn time_before(&mut self, node: NodeId, version: u32, span: (Time, Time)) -> Option<Time> {
+        let ((mut first, mut last), mut time) = (span, span.0);
+        for _ in (0..MAX_HALVINGS).take_while(|_| span.0 <= span.1) {
+            match self.find(node, &Task::Query(LogQuery::Version(time)))? {
+                Ok(&Finding::Version(then, _)) if then < version => return Some(time),
+                Ok(_) if first < time => last = time,
+                Err(Unread::Missing(_)) => first = time,
+                _ => break,
+            }
+            time = Time(first.0.midpoint(last.0));
+        }
+        None
     }
 }

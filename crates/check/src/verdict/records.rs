@@ -1,7 +1,7 @@
 //! The edges of a vertex that is a record: back to its causes, or on to its effects.
 
 use inquest_log::{Message, Unread};
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{NodeId, Time};
 
 use super::gaps::GapReason;
 use super::graph::{Body, Graph, Id, Trust};
@@ -177,76 +177,6 @@ impl<'w> Graph<'w> {
         }
         self.vertices[send].trust.replace_doubt(trust);
         Some(send)
-    }
-
-    /// `effect` is a record of the vertex's own node.
-    pub fn add_effect(&mut self, at: usize, effect: Position) -> Option<()> {
-        let position = self.step_at(at)?.record.position;
-        let effect = self.record(self.vertices[at].id.node(), effect, Some(at))?;
-        self.vertices[at].next.push(effect);
-        if self.step_at(effect)?.local_causes().first() == Some(&position) {
-            self.vertices[effect].trigger = Some(at);
-        }
-        Some(())
-    }
-
-    fn follow_effects(&mut self, at: usize, node: NodeId, step: &'w Step) {
-        let (position, under) = (step.record.position, Some(at));
-        if let Some(Finding::Effects(effects)) =
-            self.query(node, LogQuery::Effects { position }, under)
-        {
-            self.vertices[at].live = Some(effects.live);
-            self.add_forestalled(at, &effects.forestalled);
-            for &effect in &effects.records {
-                if effects.removals.binary_search(&effect).is_ok() && !self.is_set_off_by_root(at) {
-                    self.trails.removals.push((at, effect));
-                } else {
-                    self.add_effect(at, effect);
-                }
-            }
-        }
-        if self.vertices[at].live == Some(false) {
-            self.follow_repeat(at, node, step);
-        }
-        let Some((peer, arrival)) = step.arrival(node) else { return };
-        // A liar can address a node that the roster lacks. No later roster makes that arrive.
-        let is_member = self.cluster.roster().member(peer).is_some();
-        let nowhere = Some(&Finding::Position(None));
-        let next = match if is_member { self.query(peer, arrival, under) } else { nowhere } {
-            Some(&Finding::Position(Some(receive))) => {
-                let receive = self.record(peer, receive, under);
-                self.vertices[at].next.extend(receive);
-                receive
-            }
-            Some(_) if step.standing => {
-                self.verify_unbelieved(at);
-                None
-            }
-            Some(_) => self.in_flight(at, node, &step.record),
-            None => {
-                let unheard = self.undelivered_to(peer);
-                self.vertices[at].trust.lower_to(unheard);
-                None
-            }
-        };
-        if let Some(next) = next {
-            self.vertices[next].trigger = under;
-        }
-    }
-
-    /// After a reset, a session can start again from its beginning, so one send has two receives.
-    fn follow_repeat(&mut self, at: usize, node: NodeId, receive: &Step) -> Option<()> {
-        let (send, message) = (self.vertices[at].trigger?, Box::new(message_in(&receive.record)?));
-        let later = LogQuery::Arrival { message, time: receive.record.time.plus_ms(1) };
-        let &Finding::Position(Some(position)) = self.query(node, later, Some(send))? else {
-            return None;
-        };
-        if position > receive.record.position {
-            let repeat = self.record(node, position, Some(send))?;
-            self.vertices[send].next.push(repeat);
-            self.vertices[repeat].trigger = Some(send);
-        }
-        Some(())
     }
 }
 

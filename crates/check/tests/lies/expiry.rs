@@ -2,7 +2,7 @@
 
 use inquest_check::Subject;
 use inquest_log::Log;
-use inquest_roster::Time;
+use inquest_roster::{Roster, Time};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
@@ -134,6 +134,41 @@ fn an_expired_record_that_rests_on_a_lie_leaves_no_gap() {
 
 #[test]
 fn time_that_expired_before_retention_was_raised_is_a_permanent_gap() {
+    assert_expiry_is_permanent(|stage| stage.amend_noting(Some(0), raise_retention));
+}
+
+#[test]
+fn the_log_tells_when_retention_was_raised_if_the_roster_does_not() {
+    assert_expiry_is_permanent(raise_unnoted);
+}
+
+#[test]
+fn an_unserved_block_from_after_an_unnoted_raise_has_not_expired() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.amend(|roster| roster.timing.retention_ms = 1_000);
+    raise_unnoted(&mut stage);
+    let why = Subject::Why { node: id(0), pattern: stage.pattern(ROUTE), change: None };
+    let question = stage.question(why);
+    stage.wait(20);
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    stage.wait(10);
+    expire(&mut stage, kept_from);
+    let gaps = stage.walk(question).1.answer.missing;
+    assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.retry), "{gaps:?}");
+}
+
+fn raise_retention(roster: &mut Roster) {
+    roster.timing.retention_ms = 86_400_000;
+}
+
+fn raise_unnoted(stage: &mut Stage) {
+    stage.amend(raise_retention);
+    (0..stage.nodes.len()).for_each(|node| stage.upgrade(node));
+    stage.wait(30);
+}
+
+fn assert_expiry_is_permanent(raise: fn(&mut Stage)) {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     let why = Subject::Why { node: id(0), pattern: stage.pattern(ROUTE), change: None };
     let question = stage.question(why);
@@ -143,7 +178,7 @@ fn time_that_expired_before_retention_was_raised_is_a_permanent_gap() {
     stage.wait(10);
     stage.amend(|roster| roster.timing.retention_ms = 1_000);
     expire(&mut stage, kept_from);
-    stage.amend_noting(Some(0), |roster| roster.timing.retention_ms = 86_400_000);
+    raise(&mut stage);
     let gaps = stage.walk(question.clone()).1.answer.missing;
     assert!(!gaps.is_empty());
     assert!(gaps.iter().all(|gap| !gap.retry), "the gap is said to be temporary");

@@ -5,7 +5,6 @@ mod case;
 mod cures;
 mod draw;
 mod facts;
-mod known_issues;
 mod model;
 mod past;
 mod play;

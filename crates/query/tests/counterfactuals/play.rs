@@ -1,10 +1,12 @@
 //! Plays a story on the product, and asks it questions.
 
+use std::collections::HashMap;
+
 use inquest_check::{Answer, Scope, Subject};
 use inquest_roster::Time;
 
 use crate::case::{Case, Question, Step, Verb};
-use crate::facts::{Edit, Pattern};
+use crate::facts::{Edit, Key, Pattern};
 use crate::past::Past;
 use crate::stage::{Conduct, Stage, id};
 use crate::syntax::Row;
@@ -16,16 +18,28 @@ pub struct Played {
     pub past: Past,
     stage: Stage,
     from: Time,
+    case: Case,
+    /// For each change, its place in the story.
+    steps: Vec<usize>,
 }
 
 impl Played {
     /// None if the story makes a choice that the rules do not allow.
     pub fn new(case: &Case) -> Option<Self> {
+        Self::play(case).ok()
+    }
+
+    /// Fails with the place of such a choice.
+    fn play(case: &Case) -> Result<Self, usize> {
         let stage = Stage::of(case.nodes + case.idle, &case.program.to_string(), &[]);
-        let mut played = Self { past: Past::new(case), from: stage.now, stage };
-        for step in case.story.iter().chain([&Step::Wait(2 * BLOCK_MS)]) {
+        let (past, steps) = (Past::new(case), Vec::new());
+        let mut played = Self { past, from: stage.now, stage, case: case.clone(), steps };
+        for (index, step) in case.story.iter().chain([&Step::Wait(2 * BLOCK_MS)]).enumerate() {
             match *step {
-                Step::Write(ref edit) => played.write(edit)?,
+                Step::Write(ref edit) => {
+                    played.write(edit).ok_or(index)?;
+                    played.steps.resize(played.past.end(), index);
+                }
                 Step::Tick(node) => played.tick(node),
                 Step::Pause(node, ms) => {
                     played.stage.nodes[node].conduct =
@@ -42,7 +56,19 @@ impl Played {
                 Step::From => played.from = played.stage.now.minus_ms(1),
             }
         }
-        Some(played)
+        Ok(played)
+    }
+
+    /// The same story without one change, and without the choices that only it allowed.
+    pub fn without(&self, change: usize) -> Self {
+        let (mut case, mut step) = (self.case.clone(), self.steps[change]);
+        loop {
+            case.story.remove(step);
+            match Self::play(&case) {
+                Ok(played) => return played,
+                Err(choice) => step = choice,
+            }
+        }
     }
 
     pub fn scope(&self, question: &Question) -> Scope {
@@ -74,6 +100,23 @@ impl Played {
             pattern.matches(&row[..keys]).then(|| (record.time, event.present.then_some(row)))
         });
         values.collect()
+    }
+
+    /// The keys that took another value between a change and the next, but for those of sends.
+    pub fn changed_after(&self, change: usize) -> impl Iterator<Item = Key> {
+        let (cluster, mut values) = (&self.stage.cluster, HashMap::new());
+        let logs = self.stage.nodes.iter().enumerate();
+        let records =
+            logs.flat_map(|(node, it)| it.records.iter().map(move |record| (node, record)));
+        records.filter_map(move |(node, record)| {
+            let event = record.entry.event().filter(|event| !event.tuple.is_outgoing())?;
+            let value = event.present.then_some(&event.tuple);
+            let before = values.insert((node, event.tuple.key()), value).flatten();
+            (before != value && self.past.last_by(record.time) == Some(change)).then_some(())?;
+            let text = cluster.latest_program().show(value.or(before)?, cluster.roster());
+            let tuple = Pattern::parse(&format!("r-{node}"), &text)?;
+            Some(Key::of(&self.past.model.program, node, &tuple.table, &tuple.row()))
+        })
     }
 
     fn question(&self, question: &Question) -> inquest_check::Question {

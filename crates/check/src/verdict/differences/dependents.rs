@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashSet;
 use inquest_log::Record;
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{NodeId, Time};
 use inquest_rules::{Cause, Event, Kind, Pattern, Program, Tuple};
 use itertools::Itertools;
 
@@ -13,13 +13,10 @@ use super::past::{Keys, Past, Unfit};
 use super::search::Place;
 use super::trials::End;
 use crate::queries::{Period, QUIET_MS, SETTLED_MS};
-use crate::verdict::graph::{Graph, Id, Trust};
+use crate::verdict::graph::{Graph, Id};
 
 /// At how many moments the values that came and went are tried.
 const MAX_MOMENTS: usize = 8;
-
-const BESIDE_A_GAP: &str =
-    "a log that could not be read may show that it does not depend on the change";
 
 /// A record, and while its value stood.
 type Passing = (Place, RangeInclusive<Time>);
@@ -49,56 +46,11 @@ struct Spread<'a, 'w> {
 }
 
 impl Graph<'_> {
-    /// Removals that the vertex would have caused, had another change not come first. What a liar
-    /// has tainted does not go through them.
-    pub fn add_forestalled(&mut self, at: usize, removals: &[Position]) {
-        let node = self.vertices[at].id.node();
-        for &position in removals.iter().filter(|_| self.question.subject.about().1.is_some()) {
-            self.add_behind(at, (node, position), "another change had just done this");
-        }
-    }
-
-    /// Whether a chain of triggers leads from the root to a vertex, or no trial covers its time.
-    pub fn is_set_off_by_root(&self, at: usize) -> bool {
-        let time = |at| self.step_at(at).map(|it| it.record.time);
-        let Some(root) = self.root else { return true };
-        let triggers = std::iter::successors(Some(at), |&it| self.vertices[it].trigger);
-        time(at) > time(root).map(|it| it.plus_ms(QUIET_MS))
-            || triggers.take(self.vertices.len()).contains(&root)
-    }
-
-    /// The effects that only trials can tell.
-    pub fn add_dependents(&mut self) {
-        self.add_dependents_in_turn();
-        if self.wanted.is_empty() {
-            self.add_removals();
-        }
-    }
-
-    /// Adds those that have waited, unless they would have come anyway.
-    fn add_removals(&mut self) {
-        while !self.trails.removals.is_empty() {
-            let known = self.vertices.len();
-            for (at, removal) in std::mem::take(&mut self.trails.removals) {
-                let place = (self.vertices[at].id.node(), removal);
-                if !self.trails.inevitable.contains(&place) || self.is_set_off_by_root(at) {
-                    self.add_effect(at, removal);
-                }
-            }
-            self.expand_from(known);
-        }
-    }
-
     /// The changes of the quiet time around the root whose keys would have other values without it,
     /// at the end of that time or while they stood.
-    fn add_dependents_in_turn(&mut self) -> Option<()> {
-        let (root, scope) = (self.root?, self.question.scope);
-        let record = &self.step_at(root)?.record;
-        let is_given = matches!(record.entry.event()?.cause, Cause::Input | Cause::Choice { .. });
-        if !is_given || record.time <= scope.cutoff() {
-            return None;
-        }
-        let mut passing = self.add_dependents_at(record.time.plus_ms(QUIET_MS).min(scope.to))?;
+    pub fn add_dependents(&mut self) -> Option<()> {
+        let until = self.undoable_root()?.1.time.plus_ms(QUIET_MS).min(self.question.scope.to);
+        let mut passing = self.add_dependents_at(until)?;
         passing.sort_by_key(|(_, stood)| *stood.end());
         let mut moments = Vec::new();
         for ((node, position), stood) in passing {
@@ -119,8 +71,7 @@ impl Graph<'_> {
 
     /// Those whose keys would have other values at `until`. Gives the values that had come and gone.
     fn add_dependents_at(&mut self, until: Time) -> Option<Vec<Passing>> {
-        let root = self.root?;
-        let input = (self.vertices[root].id.node(), &self.step_at(root)?.record);
+        let (root, input) = (self.root?, self.undoable_root()?);
         let program = self.program_at(input.0, input.1.time, Some(root))?;
         let since = input.1.time.minus_ms(QUIET_MS).max(self.question.scope.cutoff());
         let effects = (0..self.vertices.len()).filter_map(|at| {
@@ -135,31 +86,13 @@ impl Graph<'_> {
         let found = past.finish(self, found);
         let Found { dependents, passing, inevitable } =
             found.map_err(|_| self.could_not_rerun()).ok()??;
-        self.trails.inevitable.extend(inevitable);
-        self.add_removals();
-        // An unread sender's messages stayed as they came, which can make up a difference.
-        let is_settled = !self.gaps.iter().any(|gap| gap.retry());
+        self.rule_out(inevitable);
+        self.add_waiting();
         for (place, above) in dependents {
-            let known = self.vertices.len();
-            let above = self.index_of(&Id::Record(above.0, above.1)).unwrap_or(root);
-            self.add_behind(above, place, "another change set this off, but it depends on both");
-            if let Some(added) = self.vertices.get_mut(known).filter(|_| !is_settled) {
-                added.trust.lower_to(Trust::listed(BESIDE_A_GAP));
-            }
-            self.expand_from(known);
+            self.add_dependent(self.index_of(&Id::Record(above.0, above.1)).unwrap_or(root), place);
         }
-        self.add_removals();
+        self.add_waiting();
         Some(passing)
-    }
-
-    /// It makes no edge, since the record may in turn be among the vertex's causes.
-    fn add_behind(&mut self, at: usize, (node, position): Place, note: &str) {
-        let known = self.vertices.len();
-        if let Some(added) = self.record(node, position, Some(at)).filter(|&it| it >= known) {
-            self.trails.unshown.entry(at).or_default().push(added);
-            self.trails.behind.insert(added, at);
-            self.vertices[added].note = Some(note.to_owned());
-        }
     }
 }
 

@@ -8,8 +8,8 @@ use super::super::trails::Attempt;
 use super::super::waits::Wait;
 use super::{describe_link, kind_of};
 use crate::answer::{self, Folded, InFlight, Replaced, Retry, event_id};
-use crate::queries::{Burst, FEW_VALUES, Finding, Follow, SETTLED_MS, Work};
-use crate::{Answer, LogQuery, Subject, Task};
+use crate::queries::{Burst, FEW_VALUES, Follow, SETTLED_MS, Work};
+use crate::{Answer, Subject};
 
 /// How many of a fold's changes are listed by id.
 const FOLDED_IDS: usize = 10;
@@ -57,15 +57,6 @@ impl Graph<'_> {
         self.with_other_causes(index, trails.unique().collect())
     }
 
-    /// Whether a vertex of `effects` is a loss that lasted, as far as its log shows the whole window.
-    fn is_lost(&self, at: usize) -> bool {
-        let Id::Record(node, position) = self.vertices[at].id else { return false };
-        let found = self.peek(node, &Task::Query(LogQuery::Effects { position }));
-        matches!(found, Some(Finding::Effects(effects)) if effects.is_lost)
-            && self.vertices[at].live.is_some()
-            && self.seal.row(node).is_some_and(|row| row.head.body.closed >= self.question.scope.to)
-    }
-
     /// Adds the chains of triggers from the other changes that ended what a send replaced.
     fn with_shared_ticks(&self, mut paths: Vec<usize>) -> Vec<usize> {
         let (mut seen, mut index) = (foldhash::HashSet::from_iter(paths.clone()), 0);
@@ -105,7 +96,7 @@ impl Graph<'_> {
         let retries = self.trails.retries.iter();
         answer.retries = retries.map(|(at, earlier)| self.retry(*at, earlier, ids)).collect();
         if self.forward {
-            answer.lost = named(&(0..ids.len()).filter(|&at| self.is_lost(at)).collect_vec());
+            answer.lost = named(&self.lasting_losses());
         }
         match self.question.subject {
             Subject::Burst { .. } => {

@@ -1,6 +1,8 @@
 //! `effects` lists each key that a change moved and none that it could not, and shows the losses.
 
-use inquest_check::answer::{Kind, Vertex};
+use std::cell::LazyCell;
+
+use inquest_check::answer::{Kind, Status, Vertex};
 use itertools::Itertools;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -9,6 +11,8 @@ use super::{Hearing, Ruling, forbid, is_removal, is_renewal, require, row, scree
 use crate::facts::{Key, Pattern, edited};
 use crate::model::Fleet;
 use crate::past::combinations;
+use crate::play::Played;
+use crate::syntax::Row;
 
 /// In how many drawn states a change must make no difference to a key, to have nothing to do with it.
 const UPHEAVALS: usize = 20_000;
@@ -27,7 +31,10 @@ impl Hearing<'_> {
         let moved = self.moved_by(at);
         forbid("omits an effect", omitted(&moved))?;
         forbid("omits a later change that depends on it", omitted(&self.dependents(at)))?;
+        forbid("omits a passing effect", omitted(&self.stirred_by(at)))?;
 
+        // The model has only settled values. A second run has the passing ones too.
+        let without = LazyCell::new(|| self.played.without(at));
         let is_listed =
             |&it: &usize| self.answer.vertices.iter().any(|v| v.id == past.changes[it].id);
         let choices = (at..past.end()).filter(|&it| past.is_choice(&past.changes[it].key));
@@ -43,9 +50,17 @@ impl Hearing<'_> {
             let is_effect = is_renewal(vertex)
                 || vertex.kind == Kind::Receive
                 || moved.contains(key)
-                || sources.iter().any(|&it| self.can_move(it, key));
+                || sources.iter().any(|&it| self.can_move(it, key))
+                || course(&without, key) != course(self.played, key);
             require(is_effect, "names a bystander", show(key))?;
+            let is_loss = || !course(&without, key).is_empty();
+            require(
+                !self.answer.lost.contains(&vertex.id) || is_loss(),
+                "calls lost what only it gave",
+                show(key),
+            )?;
         }
+        self.partial_effects()?;
 
         let later = Vec::from_iter(past.round(at).end..=past.end());
         let is_lost =
@@ -61,6 +76,25 @@ impl Hearing<'_> {
         };
         let hidden = lost.first().filter(|_| !lost.iter().any(is_shown));
         forbid("keeps every loss off the screen", hidden.map(|key| show(key)))
+    }
+
+    /// With or without any one log, each verified receive has its send, and nothing else is verified.
+    fn partial_effects(&self) -> Ruling {
+        let others = (0..self.past.model.nodes).filter(|&it| it != self.question.pattern.node);
+        let partial = others.map(|node| self.played.ask_without(self.question, node)).collect_vec();
+        let vertices = partial.iter().chain([self.answer]).flat_map(|answer| &answer.vertices);
+        vertices.filter(|it| it.status == Status::Verified).try_for_each(|vertex| {
+            let is_cut = vertex.kind == Kind::Receive && vertex.causes.is_empty();
+            require(!is_cut, "has a receive without its send", &vertex.id)?;
+            let is_true = self.answer.vertices.iter().any(|it| it.id == vertex.id);
+            require(is_true, "verifies beside a gap what it would leave out", &vertex.id)
+        })
+    }
+
+    /// The keys that had other values at any time in the round of a change, if nothing raced it.
+    fn stirred_by(&self, at: usize) -> Vec<Key> {
+        let keys = self.played.changed_after(at).filter(|key| *key != self.past.changes[at].key);
+        keys.filter(|key| self.past.round(at).len() == 1 && !self.past.is_choice(key)).collect()
     }
 
     /// The keys that a change moved, whichever of the changes that raced it came first.
@@ -118,4 +152,9 @@ impl Hearing<'_> {
             Pattern::parse(&vertex.node, &vertex.tuple).filter(|_| kinds.contains(&vertex.kind))?;
         Some(Key::of(&self.past.model.program, tuple.node, &tuple.table, &tuple.row()))
     }
+}
+
+/// The values that a key went through.
+fn course(played: &Played, key: &Key) -> Vec<Option<Row>> {
+    played.logged(&key.pattern()).into_iter().map(|(_, row)| row).dedup().collect()
 }

@@ -1,0 +1,87 @@
+//! For `effects`: whether a tuple that has other grounds ever needed the input.
+
+use inquest_log::Record;
+use inquest_roster::NodeId;
+use inquest_rules::Tuple;
+use itertools::Itertools;
+
+use super::past::{Past, Unfit};
+use super::trials::End;
+use crate::queries::Period;
+use crate::verdict::graph::Graph;
+
+/// After up to so many later changes, a tuple is tried with and without the input.
+const MAX_LATER: usize = 256;
+
+impl<'w> Graph<'w> {
+    /// Leaves out the records whose tuples would have stood without the root whenever they stood with
+    /// it. Each comes after a vertex of its node.
+    pub fn that_needed_the_root(
+        &mut self,
+        records: Vec<(usize, &'w Record)>,
+    ) -> Vec<(usize, &'w Record)> {
+        let tuple = |&(at, record): &(usize, &'w Record)| {
+            Some((self.vertices[at].id.node(), &record.entry.event()?.tuple))
+        };
+        let tuples = records.iter().map(tuple).collect_vec();
+        let unmoved = self.unmoved(tuples.iter().flatten().copied().unique().collect());
+        let unmoved = foldhash::HashSet::from_iter(unmoved.into_iter().flatten().map(Some));
+        records
+            .into_iter()
+            .zip(tuples)
+            .filter(|it| !unmoved.contains(&it.1))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    fn unmoved(&mut self, tuples: Vec<(NodeId, &'w Tuple)>) -> Option<Vec<(NodeId, &'w Tuple)>> {
+        let (root, (node, input)) =
+            (self.root?, self.undoable_root().filter(|_| !tuples.is_empty())?);
+        let program = self.program_at(node, input.time, Some(root))?;
+        let names = self.cluster.latest_program();
+        let keys = tuples.iter().map(|(node, it)| Some((*node, names.pattern_of_key(it.key())?)));
+        let keys = keys.collect::<Option<Vec<_>>>()?;
+        let period = Period { since: input.time.minus_ms(1), until: self.question.scope.to };
+        let asked = keys.iter().map(|(_, keys)| keys.clone()).unique().collect();
+        let mut past = Past::new(self, root, program, asked, period);
+        let unmoved = past.take_notes(self).and_then(|_| {
+            keys.into_iter()
+                .map(|keys| past.read_upstream(self, keys))
+                .fold(Ok(()), Result::and)?;
+            self.try_in_turn(&mut past, (node, input), tuples)
+        });
+        past.finish(self, unmoved).ok()?
+    }
+
+    /// Compares each state since the input with the same state without it.
+    fn try_in_turn(
+        &mut self,
+        past: &mut Past<'w>,
+        (node, input): (NodeId, &Record),
+        mut tuples: Vec<(NodeId, &'w Tuple)>,
+    ) -> Result<Vec<(NodeId, &'w Tuple)>, Unfit> {
+        if !self.wanted.is_empty() {
+            return Err(Unfit::Unread);
+        }
+        let mut trials = past.trials(self, End::Last, usize::MAX)?;
+        let (changes, place) = (trials.changes(), Some((node, input.position)));
+        let own = changes.iter().position(|it| it.place() == place).ok_or(Unfit::Unlike)?;
+        let (dated, all) = (changes.partition_point(|it| it.place().is_some()), changes.len());
+        if dated - own > MAX_LATER {
+            return Err(Unfit::TooLarge);
+        }
+        // Messages that no change accounts for come last, and may have come at any time.
+        for (first, end) in (own + 1..=dated).cartesian_product([dated, all]).dedup() {
+            let [with, without] = [None, Some(own)].map(|own| {
+                trials.without(&trials.set_of((first..end).chain(own)), |model, _| {
+                    let stands = |&(node, it): &(_, &Tuple)| model.get(node, it.key()) == Some(it);
+                    tuples.iter().map(stands).collect_vec()
+                })
+            });
+            self.spend(node, trials.spent() as usize + tuples.len());
+            let mut pairs = with?.into_iter().zip(without?);
+            tuples.retain(|_| pairs.next() != Some((true, false)));
+        }
+        Ok(tuples)
+    }
+}

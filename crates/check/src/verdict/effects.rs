@@ -1,0 +1,273 @@
+//! `effects`: the edges from a record on to what it caused.
+//!
+//! Most follow from the logs alone. Where another change had a part, trials decide. Those go by all
+//! that could be read, so beside a gap that may fill they verify nothing.
+
+mod grounds;
+
+use std::mem::{replace, take};
+
+use foldhash::{HashMap, HashSet};
+use inquest_log::Record;
+use inquest_roster::{NodeId, Position};
+use inquest_rules::Cause;
+
+use self::grounds::{Grounds, Need};
+use super::graph::{Graph, Id, Trust};
+use crate::queries::{Finding, QUIET_MS, Step, is_appearance};
+use crate::view::message_in;
+use crate::{LogQuery, Task};
+
+const BESIDE_A_GAP: &str =
+    "a log that could not be read may show that it does not depend on the change";
+const DEPENDS_ON_BOTH: &str = "another change set this off, but it depends on both";
+
+type Place = (NodeId, Position);
+
+#[derive(Default)]
+pub(super) struct Onward<'w> {
+    /// The removals that wait for a trial, each after the vertex that it cites.
+    removals: Vec<(usize, Position)>,
+    /// Those that would have come anyway.
+    inevitable: HashSet<Place>,
+    /// Likewise, the records that seem to have enough grounds without the root.
+    well_founded: Vec<(usize, &'w Record)>,
+    /// The edges and links that rest on trials.
+    tried: HashSet<(usize, usize)>,
+    /// Some of the vertices to which a chain of triggers leads from the root.
+    set_off: HashSet<usize>,
+    grounds: Grounds<'w>,
+}
+
+impl<'w> Graph<'w> {
+    pub fn follow_effects(&mut self, at: usize, node: NodeId, step: &'w Step) {
+        let (position, under) = (step.record.position, Some(at));
+        if let Some(Finding::Effects(effects)) =
+            self.query(node, LogQuery::Effects { position }, under)
+        {
+            self.vertices[at].live = Some(effects.live);
+            // What a liar has tainted does not go through these.
+            for &removal in
+                effects.forestalled.iter().filter(|_| self.question.subject.about().1.is_some())
+            {
+                let known = self.vertices.len();
+                if let Some(added) = self.record(node, removal, under).filter(|&it| it >= known) {
+                    self.put_behind(at, added, "another change had just done this");
+                }
+            }
+            for &effect in &effects.records {
+                if effects.removals.binary_search(&effect).is_err() {
+                    self.add_if_needed(at, effect);
+                } else if self.may_be_inevitable(at) {
+                    self.trails.onward.removals.push((at, effect));
+                } else {
+                    self.add_effect(at, effect);
+                }
+            }
+        }
+        if self.vertices[at].live == Some(false) {
+            self.follow_repeat(at, node, step);
+        }
+        let Some((peer, arrival)) = step.arrival(node) else { return };
+        // A liar can address a node that the roster lacks. No later roster makes that arrive.
+        let is_member = self.cluster.roster().member(peer).is_some();
+        let nowhere = Some(&Finding::Position(None));
+        let next = match if is_member { self.query(peer, arrival, under) } else { nowhere } {
+            Some(&Finding::Position(Some(receive))) => {
+                let receive = self.record(peer, receive, under);
+                self.vertices[at].next.extend(receive);
+                receive
+            }
+            Some(_) if step.standing => {
+                self.verify_unbelieved(at);
+                None
+            }
+            Some(_) => self.in_flight(at, node, &step.record),
+            None => {
+                let unheard = self.undelivered_to(peer);
+                self.vertices[at].trust.lower_to(unheard);
+                None
+            }
+        };
+        if let Some(next) = next {
+            self.vertices[next].trigger = under;
+        }
+    }
+
+    /// After a reset, a session can start again from its beginning, so one send has two receives.
+    fn follow_repeat(&mut self, at: usize, node: NodeId, receive: &Step) -> Option<()> {
+        let (send, message) = (self.vertices[at].trigger?, Box::new(message_in(&receive.record)?));
+        let later = LogQuery::Arrival { message, time: receive.record.time.plus_ms(1) };
+        let &Finding::Position(Some(position)) = self.query(node, later, Some(send))? else {
+            return None;
+        };
+        if position > receive.record.position {
+            let repeat = self.record(node, position, Some(send))?;
+            self.vertices[send].next.push(repeat);
+            self.vertices[repeat].trigger = Some(send);
+        }
+        Some(())
+    }
+
+    /// The root, if it is an input or a choice that trials can undo.
+    pub fn undoable_root(&self) -> Option<(NodeId, &'w Record)> {
+        let (node, record) =
+            (self.vertices[self.root?].id.node(), &self.step_at(self.root?)?.record);
+        let is_given = matches!(record.entry.event()?.cause, Cause::Input | Cause::Choice { .. });
+        (is_given && record.time > self.question.scope.cutoff()).then_some((node, record))
+    }
+
+    /// Notes removals that would have come without the root too.
+    pub fn rule_out(&mut self, removals: Vec<Place>) {
+        self.trails.onward.inevitable.extend(removals);
+    }
+
+    /// Adds the records that have waited for trials, but for those that the root made no difference to.
+    pub fn add_waiting(&mut self) {
+        while self.wanted.is_empty() {
+            let (known, edges) = (self.vertices.len(), self.trails.onward.tried.len());
+            for (at, removal) in take(&mut self.trails.onward.removals) {
+                let place = (self.vertices[at].id.node(), removal);
+                if self.trails.onward.inevitable.contains(&place) && self.may_be_inevitable(at) {
+                    // A chain of triggers from the root may yet be found.
+                    self.trails.onward.removals.push((at, removal));
+                } else {
+                    self.add_tried(at, removal);
+                }
+            }
+            let well_founded = take(&mut self.trails.onward.well_founded);
+            for (at, record) in self.that_needed_the_root(well_founded) {
+                self.add_tried(at, record.position);
+            }
+            if self.trails.onward.tried.len() == edges {
+                break;
+            }
+            self.expand_from(known);
+        }
+    }
+
+    /// Adds a record that depends on the root by way of the vertex `above`, although it does not cite
+    /// that. A receive comes with its send, and is an effect only as far as that is.
+    pub fn add_dependent(&mut self, above: usize, (node, position): Place) -> Option<()> {
+        let known = self.vertices.len();
+        let added = self.record(node, position, Some(above)).filter(|&it| it >= known)?;
+        let first = match message_in(&self.step_at(added)?.record) {
+            Some(_) => self.settle_receive(added).and(self.vertices[added].trigger),
+            None => Some(added),
+        };
+        if first.is_none() {
+            self.vertices[added].trust.lower_to(Trust::unverified("its send could not be shown"));
+        }
+        let first = first.unwrap_or(added);
+        if first >= known {
+            self.put_behind(above, first, DEPENDS_ON_BOTH);
+        }
+        self.trails.onward.tried.insert(if first >= known {
+            (above, first)
+        } else {
+            (first, added)
+        });
+        self.expand_from(known);
+        Some(())
+    }
+
+    /// Beside a gap that may fill, doubts all that only trials link to the root.
+    pub fn doubt_tried(&mut self) {
+        let tried = &self.trails.onward.tried;
+        if tried.is_empty() || !self.gaps.iter().any(|gap| gap.retry()) {
+            return;
+        }
+        let (mut is_sure, mut queue) =
+            (vec![false; self.vertices.len()], Vec::from_iter(self.root));
+        while let Some(at) = queue.pop() {
+            if !replace(&mut is_sure[at], true) {
+                let behind = self.trails.unshown.get(&at).into_iter().flatten();
+                let next = self.vertices[at].next.iter().chain(behind);
+                queue.extend(next.filter(|&&next| !tried.contains(&(at, next))));
+            }
+        }
+        for (vertex, _) in self.vertices.iter_mut().zip(is_sure).filter(|(_, is_sure)| !is_sure) {
+            vertex.trust.lower_to(Trust::listed(BESIDE_A_GAP));
+        }
+    }
+
+    /// The vertices that took a derived tuple away for good, as far as their logs show the whole
+    /// window. A key that got its first value among the effects has lost nothing.
+    pub fn lasting_losses(&self) -> Vec<usize> {
+        let change = |at: usize| {
+            let record = &self.step_at(at)?.record;
+            Some(((self.vertices[at].id.node(), record.entry.event()?.tuple.key()), record))
+        };
+        let mut lost =
+            Vec::from_iter((0..self.vertices.len()).filter(|&at| self.is_last_removal(at)));
+        let mut first: HashMap<_, _> = lost.iter().filter_map(|&at| change(at)).collect();
+        for (key, record) in
+            (0..self.vertices.len()).take_while(|_| !lost.is_empty()).filter_map(change)
+        {
+            first
+                .entry(key)
+                .and_modify(|it| *it = std::cmp::min_by_key(*it, record, |it| it.position));
+        }
+        lost.retain(|&at| {
+            change(at).is_some_and(|(key, _)| !first[&key].entry.event().is_some_and(is_appearance))
+        });
+        lost
+    }
+
+    fn is_last_removal(&self, at: usize) -> bool {
+        let Id::Record(node, position) = self.vertices[at].id else { return false };
+        let found = || self.peek(node, &Task::Query(LogQuery::Effects { position }));
+        self.vertices[at].live == Some(false)
+            && matches!(found(), Some(Finding::Effects(effects)) if effects.is_lost)
+            && self.seal.row(node).is_some_and(|row| row.head.body.closed >= self.question.scope.to)
+    }
+
+    /// `effect` gives a value, and cites the vertex.
+    fn add_if_needed(&mut self, at: usize, effect: Position) {
+        match self.need_for_root(at, effect) {
+            Need::Possible => _ = self.add_effect(at, effect),
+            Need::Unread => self.add_tried(at, effect),
+            Need::Unlikely(record) => self.trails.onward.well_founded.push((at, record)),
+        }
+    }
+
+    /// `effect` is a record of the vertex's own node.
+    fn add_effect(&mut self, at: usize, effect: Position) -> Option<usize> {
+        let position = self.step_at(at)?.record.position;
+        let effect = self.record(self.vertices[at].id.node(), effect, Some(at))?;
+        self.vertices[at].next.push(effect);
+        if self.step_at(effect)?.local_causes().first() == Some(&position) {
+            self.vertices[effect].trigger = Some(at);
+        }
+        Some(effect)
+    }
+
+    fn add_tried(&mut self, at: usize, effect: Position) {
+        let added = self.add_effect(at, effect);
+        self.trails.onward.tried.extend(added.map(|added| (at, added)));
+    }
+
+    /// It makes no edge, since the vertex may in turn be among the causes of the one `above`.
+    fn put_behind(&mut self, above: usize, at: usize, note: &str) {
+        self.trails.unshown.entry(above).or_default().push(at);
+        self.trails.behind.insert(at, above);
+        self.vertices[at].note = Some(note.to_owned());
+    }
+
+    /// Whether the removals that a vertex sets off need a trial: one covers its time, and no chain of
+    /// triggers leads to it from the root.
+    fn may_be_inevitable(&mut self, at: usize) -> bool {
+        let Some((_, root)) = self.undoable_root() else { return false };
+        if self.step_at(at).is_some_and(|it| it.record.time > root.time.plus_ms(QUIET_MS)) {
+            return false;
+        }
+        let is_set_off =
+            |at: usize| Some(at) == self.root || self.trails.onward.set_off.contains(&at);
+        let trigger = |&at: &usize| self.vertices[at].trigger.filter(|_| !is_set_off(at));
+        let chain =
+            Vec::from_iter(std::iter::successors(Some(at), trigger).take(self.vertices.len()));
+        let is_set_off = chain.last().is_some_and(|&first| is_set_off(first));
+        self.trails.onward.set_off.extend(chain.into_iter().take_while(|_| is_set_off));
+        !is_set_off
+    }
+}

@@ -1,0 +1,127 @@
+//! `effects`: what only trials can tell, and what an answer costs.
+
+use inquest_check::answer::{Kind, Status};
+use inquest_check::{Answer, Subject};
+
+use crate::partial::withhold;
+use crate::stage::{Reading, Stage, id};
+
+fn effects(stage: &Stage, node: usize, input: &str) -> Answer {
+    stage.ask(Subject::Effects { node: id(node), pattern: Some(stage.pattern(input)) })
+}
+
+fn status_of(answer: &Answer, kind: Kind, tuple: &str) -> Option<Status> {
+    answer.vertices.iter().find(|it| it.kind == kind && it.tuple == tuple).map(|it| it.status)
+}
+
+/// The first send is lost. The second repeats its value, and cites nothing that the drop caused.
+#[test]
+fn a_receive_that_depends_on_the_input_comes_with_its_send() {
+    let rules = "
+        input go(k: text). input ban(k: text). input to(peer: node). message news(peer: node, k: text).
+        derived known(k: text).
+        rule tell: news(P, K) :- go(K), to(P), not ban(K). rule learn: known(K) :- news(_, K).";
+    let mut stage = Stage::of(2, rules, &[]);
+    stage.put(0, "to(r-1)");
+    stage.put(0, "ban(k)");
+    stage.wait(7);
+    stage.retract(0, "ban(k)");
+    stage.wait(1);
+    stage.put(0, "go(k)");
+    stage.tell(0, 1);
+    stage.close(1_000);
+    stage.reopen(0, 1);
+    stage.wait(1);
+    let answer = effects(&stage, 0, "ban(k)");
+    assert!(answer.is_clean(), "{answer:#?}");
+    let receive = answer.vertex(1, Kind::Receive);
+    let send = answer.vertices.iter().find(|it| receive.causes.contains(&it.id));
+    assert_eq!(send.map(|it| it.kind), Some(Kind::Send), "{answer:#?}");
+}
+
+/// Without the call, `r-1` would object, and the halt would end `idle` anyway. Only its log shows that.
+#[test]
+fn a_loss_that_may_have_come_anyway_is_not_verified_beside_a_gap() {
+    let rules = "
+        input ask(peer: node). input up(peer: node). input item(k: text). input go(k: text). input halt(k: text).
+        message call(peer: node). message object(peer: node).
+        derived on(k: text). derived stopped(k: text). derived idle(k: text).
+        rule calling: call(P) :- ask(P). rule sulk: object(P) :- up(P), not call(P).
+        rule start: on(K) :- go(K), ask(_). rule stop: stopped(K) :- halt(K), up(P), object(P).
+        rule rest: idle(K) :- item(K), not on(K), not stopped(K).";
+    let mut stage = Stage::of(2, rules, &[]);
+    for (node, input) in [(0, "up(r-1)"), (1, "up(r-0)"), (0, "item(k)")] {
+        stage.put(node, input);
+    }
+    stage.wait(7);
+    stage.put(0, "ask(r-1)");
+    stage.wait(1);
+    stage.put(0, "go(k)");
+    stage.put(0, "halt(k)");
+    stage.wait(1);
+    let whole = effects(&stage, 0, "ask(r-1)");
+    assert!(whole.is_clean(), "{whole:#?}");
+    withhold(&mut stage, 1);
+    let partial = effects(&stage, 0, "ask(r-1)");
+    assert_eq!(status_of(&partial, Kind::Appear, "on(k)"), Some(Status::Verified));
+    let losses = [whole, partial].map(|it| status_of(&it, Kind::Disappear, "idle(k)"));
+    assert_eq!(losses, [None, Some(Status::Unverified)]);
+}
+
+/// `listed(2)` cites the first part. Its own part gives it too, unless that is banned.
+#[test]
+fn other_grounds_count_only_if_they_held_throughout() {
+    let rules = "
+        input part(n: int). input ban(n: int). input to(peer: node).
+        message any(peer: node). message each(peer: node, n: int). derived listed(n: int).
+        rule some: any(P) :- to(P), part(N), not ban(N). rule all: each(P, N) :- to(P), part(N).
+        rule list: listed(N) :- any(P), each(P, N).";
+    let mut stage = Stage::of(2, rules, &[]);
+    for input in ["to(r-1)", "part(1)", "part(2)"] {
+        stage.put(0, input);
+        stage.wait(7);
+    }
+    let listed = |stage: &Stage| {
+        let answer = effects(stage, 0, "part(1)");
+        assert!(answer.is_clean(), "{answer:#?}");
+        ["listed(1)", "listed(2)"].map(|it| status_of(&answer, Kind::Appear, it).is_some())
+    };
+    assert_eq!(listed(&stage), [true, false]);
+    stage.put(0, "ban(2)");
+    stage.wait(1);
+    stage.retract(0, "ban(2)");
+    stage.wait(1);
+    assert_eq!(listed(&stage), [true, true]);
+}
+
+/// The rules do not say which send a receive leads to, so each could affect them all.
+#[test]
+fn the_work_for_a_chain_grows_in_step_with_it() {
+    let rules = "
+        input start(peer: node). input peer(peer: node). input after(m: int -> n: int).
+        message ping(peer: node, n: int).
+        rule first: ping(Peer, 0) :- start(Peer).
+        rule next: ping(Peer, M) :- after(M, N), peer(Peer), ping(Peer, N).";
+    let [short, long] = [200, 800].map(|hops| {
+        let mut stage = Stage::of(2, rules, &[]);
+        (0..2).for_each(|node| _ = stage.put(node, &format!("peer(r-{})", 1 - node)));
+        (0..hops).for_each(|hop| _ = stage.put(1 - hop % 2, &format!("after({}, {hop})", hop + 1)));
+        stage.wait(1);
+        stage.put(0, "start(r-1)");
+        for hop in 0..=hops {
+            let batch = stage.tell(hop % 2, 1 - hop % 2);
+            stage.accept(1 - hop % 2, &batch);
+            stage.flush(1 - hop % 2);
+            if hop % 50 == 49 {
+                stage.close(500);
+            }
+        }
+        stage.wait(1);
+        let question = stage.question(Subject::Effects { node: id(0), pattern: None });
+        let (walk, verdict) = stage.finish(stage.start(question));
+        assert!(verdict.answer.is_clean(), "{:?}", verdict.answer.missing);
+        assert_eq!(verdict.answer.vertices.len(), 2 * (hops + 1));
+        walk.work()
+    });
+    assert!(long < 5 * short, "{short} and {long}");
+}
