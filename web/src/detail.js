@@ -49,6 +49,8 @@ export function detail(graph, vertex, select) {
       ],
     ]),
     vertex.folded && folded(vertex.folded),
+    vertex.folded_causes &&
+      events("Folded causes", "What this passing value rested on:", vertex.folded_causes),
     el("h3", "", "Basis of trust ", statusBadges(vertex)),
     el("ul", "basis", ...basis(vertex).map((line) => el("li", "", line))),
     gaps.length > 0 &&
@@ -65,9 +67,14 @@ export function detail(graph, vertex, select) {
 
 /** @param {NonNullable<Vertex["folded"]>} skipped */
 function folded({ changes, ids }) {
-  const links = ids.map((event) => el("a", { href: followUp({ verb: "why", event }) }, event));
   const text = `The path skips ${count(changes, "change")} in which the node tried other values. The last of them:`;
-  return el("div", "", el("h3", "", "Folded"), el("p", "", text), el("p", "names", ...links));
+  return events("Folded", text, ids);
+}
+
+/** @param {string} title @param {string} text @param {string[]} ids */
+function events(title, text, ids) {
+  const links = ids.map((event) => el("a", { href: followUp({ verb: "why", event }) }, event));
+  return el("div", "", el("h3", "", title), el("p", "", text), el("p", "names", ...links));
 }
 
 /** How an observation is linked to its causes, as in docs/observed.md. */

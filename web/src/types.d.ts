@@ -19,6 +19,7 @@ export interface Vertex {
   runner_up?: { tuple: string; decided_by: string; status?: Status };
   live?: boolean;
   folded?: { changes: number; ids: string[] };
+  folded_causes?: string[];
   behind?: string;
   observed?: { logged: string; found: boolean; basis?: string };
 }

@@ -54,7 +54,7 @@ pub(crate) struct Burst {
     pub is_cut: bool,
     /// Only for a burst that is explained.
     pub transition: Option<Transition>,
-    /// For the last burst: the long hunt that it ends with.
+    /// The long hunt that it ends with, if its last change is explained.
     pub hunt: Option<Fold>,
     /// Its key was left with no value, although an address may then have a shorter match.
     is_gone: bool,
@@ -102,19 +102,20 @@ impl Bursts {
                 burst.transition = Transition::read(view, scope, burst.first, burst.last)?;
             }
         }
-        if let Some(last @ Burst { before: Some(_), is_cut: false, transition: Some(_), .. }) =
-            bursts.latest.first_mut()
-            && last.before != last.after
-            && last.changes > LONG_HUNT
-        {
-            last.hunt = Fold::of_hunt(view, scope, last.first, last.last)?;
-        }
         // A pattern with a value has only some of its key's changes.
         if !scope.is_instant()
             && pattern.keys_only() == *pattern
             && Loss::during(view, scope.from, scope.to)?.is_none()
         {
             bursts.compare_ends(view, scope, pattern)?;
+        }
+        let lasts = bursts.explained().map(|burst| burst.last).collect_vec();
+        for burst in bursts.latest.iter_mut().filter(|burst| lasts.contains(&burst.last)) {
+            // Only then do trials find a cause that the fold hides.
+            let is_net = burst.before.is_some() && burst.before != burst.after && !burst.is_cut;
+            if is_net && burst.changes > LONG_HUNT && burst.first >= view.floor {
+                burst.hunt = Fold::of_hunt(view, scope, burst.first, burst.last)?;
+            }
         }
         Ok(bursts)
     }
@@ -125,10 +126,9 @@ impl Bursts {
         self.latest.first().into_iter().chain(longest_absence).chain(self.net_change.as_deref())
     }
 
-    /// The last change, and its fold, if that ends a long hunt.
-    pub fn hunt(&self) -> Option<(Position, &Fold)> {
-        let last = self.latest.first()?;
-        Some((last.last, last.hunt.as_ref()?))
+    /// The bursts that end with a long hunt, each with its fold.
+    pub fn hunts(&self) -> impl Iterator<Item = (&Burst, &Fold)> {
+        self.latest.iter().filter_map(|burst| Some((burst, burst.hunt.as_ref()?)))
     }
 
     /// Finds the net change of the last burst's key or, for an address, of any of its prefixes.
@@ -184,6 +184,11 @@ impl Burst {
         } else {
             vec![self.last, self.first]
         }
+    }
+
+    /// Whether it has as many changes as a long hunt, under a loop.
+    pub fn is_long(&self) -> bool {
+        self.changes > LONG_HUNT && self.transition.as_ref().is_some_and(|it| it.is_in_loop)
     }
 
     fn read(view: &View, scope: &Scope, key: Pattern, last: &Changed) -> Read<Self> {

@@ -4,7 +4,8 @@ use foldhash::HashSet;
 use inquest_roster::Position;
 use inquest_rules::Cause;
 
-use crate::verdict::graph::Graph;
+use crate::queries::{Burst, Fold};
+use crate::verdict::graph::{Graph, Id};
 use crate::view::message_in;
 
 /// How the supports of the root end.
@@ -17,30 +18,41 @@ enum Supports {
     Dead,
 }
 
-impl Graph<'_> {
-    /// Adds all that the root still rests on. If it ends a long hunt, and is no way out, its trail goes
-    /// straight to the change that began that.
-    pub fn fold_hunt(&mut self) -> Option<()> {
+impl<'w> Graph<'w> {
+    /// Adds all that the root still rests on, and folds each long hunt that found no way out.
+    pub fn fold_hunts(&mut self) -> Option<()> {
         let root = self.root?;
-        let supports = self.unfold_standing(root);
-        let ((last, fold), step) = (self.trails.bursts?.hunt()?, self.step_at(root)?);
-        let is_way_out = step.record.entry.event()?.present && supports == Supports::Standing;
-        if step.record.position != last || step.is_baseless() || is_way_out {
-            return None;
+        let (node, supports) = (self.vertices[root].id.node(), self.unfold_standing(root));
+        for (burst, fold) in self.trails.bursts?.hunts() {
+            let Some(last) = self.index_of(&Id::Record(node, burst.last)) else { continue };
+            let step = self.step_at(last).filter(|step| !step.is_baseless());
+            let Some(event) = step.and_then(|step| step.record.entry.event()) else { continue };
+            if event.present && (last != root || supports == Supports::Standing) {
+                continue;
+            }
+            self.trails.hunt_ends.push(last);
+            self.vertices[last].trigger = None;
+            // The complete answer may have no such fold, and must have all that this one verifies.
+            if !event.present || supports == Supports::Dead || fold.first == burst.first {
+                self.add_fold(last, fold, burst);
+            }
         }
-        self.trails.hunt = Some(root);
-        self.vertices[root].trigger = None;
-        // The complete answer may have no such fold, and must have all that this one verifies.
-        if supports == Supports::Unknown && fold.first != self.trails.bursts?.latest[0].first {
-            return None;
-        }
-        let first = self.expanded(self.vertices[root].id.node(), fold.first, root)?;
-        self.set_trigger(root, first);
-        self.trails.folds.insert(root, fold);
-        let span = &self.trails.bursts?.latest[0].span;
-        let trust =
-            self.verify_span(self.vertices[root].id.node(), &span.keys, span.from, span.to, None);
-        self.tie(root, trust);
+        Some(())
+    }
+
+    /// Whether the key was left with no value, or a dead one, after many changes.
+    pub fn ends_in_a_hunt(&self) -> bool {
+        let mut bursts = self.trails.bursts.iter().flat_map(|bursts| bursts.explained());
+        bursts.any(|it| it.is_long() && (it.after.is_none() || !self.trails.dead_ends.is_empty()))
+    }
+
+    fn add_fold(&mut self, last: usize, fold: &'w Fold, Burst { span, .. }: &Burst) -> Option<()> {
+        let node = self.vertices[last].id.node();
+        let first = self.expanded(node, fold.first, last)?;
+        self.set_trigger(last, first);
+        self.trails.folds.insert(last, fold);
+        let trust = self.verify_span(node, &span.keys, span.from, span.to, None);
+        self.tie(last, trust);
         Some(())
     }
 
