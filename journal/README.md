@@ -35,6 +35,7 @@ A patch beside an entry has the code that it discusses.
 - [Copies are pulled, newest block first](copies-are-pulled-newest-first.md)
 - [Depth: prefetch by key, not shortcuts in messages](depth.md)
 - [Evidence is a claim with the pages that testing it reads](claims.md)
+- [Folding the hunt](folding-the-hunt.md)
 - [From one machine to a fleet](scale.md)
 - [Giving up on a task, and not on its log](giving-up.md)
 - [Holding the load to the asked rate](load-pacing.md)

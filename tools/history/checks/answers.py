@@ -128,7 +128,7 @@ def _is_undelivered(send: Vertex, reset: Vertex) -> bool:
 
 
 def _fell_back(vertex: Vertex, causes: list[Vertex]) -> bool:
-    """Only its trigger is shown. `a_false_route_names_a_liar` adds its cost up from the true links."""
+    """Only its trigger is shown. `a_false_route_names_a_liar` adds up its true cost."""
     route = Route.parse(vertex.tuple)
     if vertex.kind != "replace" or not route or [cause.id for cause in causes] != [vertex.trigger]:
         return False

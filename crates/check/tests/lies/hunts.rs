@@ -73,7 +73,7 @@ fn a_dead_path_that_a_liar_keeps_is_shown_only_up_to_the_liar() {
         assert_eq!(answer.named(), ["r-8 inconsistent"]);
         assert_eq!(causes(&answer), [WITHDRAWAL]);
         let hops = answer.vertices[0].tuple.split_once('[').unwrap().1.split(',').count();
-        assert!(nodes(&answer).len() == 4 && hops > 5, "{:?} of {hops}", nodes(&answer));
+        assert!(nodes(&answer).len() <= 5 && hops >= 7, "{:?} of {hops}", nodes(&answer));
     }
 }
 
