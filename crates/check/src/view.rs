@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use inquest_log::{
-    Batch, Commitment, Cursor, Entry, Head, LinkKey, Log, Message, Pages, Read, Record, Unread,
-    Version,
+    Batch, Commitment, Cursor, Entry, Head, LinkKey, Log, Message, Pages, Reach, Read, Record,
+    Unread, Version,
 };
 use inquest_roster::short::Short;
 use inquest_roster::{NodeId, Position, Signed, Time, Timing};
@@ -17,6 +17,7 @@ use crate::queries::Session;
 use crate::rule::{Listings, Moment, Progress, outdated};
 use crate::{Claim, Cluster, Lookup, Reader};
 
+const RECENT_SNAPSHOTS: usize = 32;
 const MAX_REMEMBERED: usize = 256;
 
 pub struct View<'a> {
@@ -239,6 +240,12 @@ impl<'a> View<'a> {
     pub fn standing(&self, key: &[u8], before: Position) -> Read<Option<Record>> {
         let version = self.log.version(key, before)?;
         version.map(|version| self.log.standing(version.position, before)).transpose()
+    }
+
+    /// A key's last version in a span, unless that lies behind many snapshots.
+    pub(crate) fn recent_change(&self, key: &[u8], span: Range<Position>) -> Read<Option<Version>> {
+        let reach = Reach { only_last: true, whole_key: true, snapshots: RECENT_SNAPSHOTS };
+        Ok(self.log.changes_within(key, span, 1, reach)?.versions.pop())
     }
 
     /// Whether the records before a position are whole steps.

@@ -126,7 +126,7 @@ impl Receipt {
         sent_at: Option<Position>,
     ) -> Read<Self> {
         let last = match view.log.version(key, before)? {
-            None => view.log.last_change(key, before, view.floor.min(before))?,
+            None => view.recent_change(key, view.floor.min(before)..before)?,
             live => live,
         };
         let last = last.map(|version| view.log.record(version.position)).transpose()?;
