@@ -3,6 +3,7 @@
 mod chains;
 mod fetch;
 mod flat;
+mod index;
 mod own;
 mod unreturned;
 
@@ -15,7 +16,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::chains::Chain;
 pub use self::chains::{Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
-pub(crate) use self::own::in_own_pages;
+pub(crate) use self::index::mirror_image;
+pub(crate) use self::own::{in_own_pages, omits_receiver};
 pub(crate) use self::unreturned::unreturned;
 
 /// It costs each change after `from` and up to `to`, and one for each key before that.
@@ -30,7 +32,7 @@ pub struct NotesQuery {
 }
 
 /// Each note is its node's own word.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FleetNotes {
     /// By node and position: the last note of each key that stands at `from`, or was removed after
     /// `since`, and each reset after `since` of a session that has not been opened again by `from`.
@@ -41,6 +43,7 @@ pub struct FleetNotes {
     pub unknown: Vec<(NodeId, Unknown)>,
     /// Set if some log was not searched for removals and resets up to this time.
     pub unsearched: Option<Time>,
+    index: index::Index,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

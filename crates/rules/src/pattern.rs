@@ -49,6 +49,11 @@ impl Pattern {
         TableId(self.space() / 2)
     }
 
+    /// Whether it gives no column.
+    pub fn is_whole_table(&self) -> bool {
+        self.given().all(|column| column.is_none())
+    }
+
     pub fn is_message(&self) -> bool {
         self.shape.is_message()
     }

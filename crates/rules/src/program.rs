@@ -1,5 +1,7 @@
 //! A compiled rule file, and the tuples that it admits.
 
+use inquest_roster::NodeId;
+
 use crate::explain::Explanation;
 use crate::plan::{Probe, Step};
 use crate::rule::{Occurrence, Role, Rule};
@@ -134,6 +136,14 @@ impl Program {
     /// the tuple is invalid.
     pub fn values(&self, tuple: &Tuple) -> Vec<Option<Value>> {
         self.pattern_of(tuple).map(|pattern| self.pattern_values(&pattern)).unwrap_or_default()
+    }
+
+    /// The nodes in a tuple's columns of that type, in stored order.
+    pub fn nodes_named<'a>(&'a self, tuple: &'a Tuple) -> impl Iterator<Item = NodeId> + 'a {
+        let types = self.table(tuple.table()).map_or(&[][..], |table| &table.types);
+        let columns = types.iter().scan(tuple.columns(), |rest, &ty| Some((ty, ty.take(rest)?)));
+        let nodes = columns.filter(|&(ty, _)| ty == Type::Node);
+        nodes.filter_map(|(_, bytes)| Some(NodeId(u16::from_be_bytes(*bytes.first_chunk()?))))
     }
 
     /// Builds a pattern from columns in declared order. Those left off the end match anything.

@@ -62,8 +62,8 @@ pub(crate) enum Chain {
 
 #[derive(Debug, Default)]
 struct Senders {
-    /// Each receiver with a sender, in order.
-    marks: Vec<(NodeId, NodeId, Tables)>,
+    /// Each receiver with a sender, in order, and when the page that says so opened.
+    marks: Vec<(NodeId, NodeId, Tables, Time)>,
     /// Those whose pages do not decode.
     malformed: Vec<NodeId>,
 }
@@ -206,11 +206,18 @@ impl Chains {
         })
     }
 
-    /// The nodes whose notes say that they may have sent `receiver` something in a table.
-    pub(crate) fn senders(&self, receiver: NodeId, table: TableId) -> impl Iterator<Item = NodeId> {
+    /// The nodes whose notes say that they may have sent `receiver` something in a table by a time.
+    pub(crate) fn senders(
+        &self,
+        receiver: NodeId,
+        table: TableId,
+        by: Time,
+    ) -> impl Iterator<Item = NodeId> {
         let marks = &self.all_senders().marks;
         let own = marks[marks.partition_point(|it| it.0 < receiver)..].iter();
-        own.take_while(move |it| it.0 == receiver).filter(move |it| it.2.has(table)).map(|it| it.1)
+        own.take_while(move |it| it.0 == receiver)
+            .filter(move |it| it.2.has(table) && it.3 < by)
+            .map(|it| it.1)
     }
 
     /// The nodes whose notes do not say whom they have sent to between two times.
@@ -231,8 +238,10 @@ impl Chains {
                     senders.malformed.push(node);
                     continue;
                 };
-                let marks = changes.into_iter().chain([&book.list]).flat_map(|list| &list.sent);
-                senders.marks.extend(marks.map(|&(receiver, tables)| (receiver, node, tables)));
+                let opened = period.pages().iter().skip(1).map(|page| page.opened());
+                for (list, time) in changes.into_iter().zip(opened).chain([(&book.list, Time(0))]) {
+                    senders.marks.extend(list.sent.iter().map(|it| (it.0, node, it.1, time)));
+                }
             }
             senders.marks.sort_by_key(|&(receiver, ..)| receiver);
             senders

@@ -1,29 +1,54 @@
 //! One node's pages of notes, found through its log and not through its row of the seal.
 
-use inquest_log::notes::pages_for;
+use std::sync::Arc;
+
+use inquest_log::notes::{NotesPage, Period, pages_for};
 use inquest_log::{Read, Unread};
+use inquest_roster::Time;
 
 use super::chains::{MAX_CHAIN_BYTES, on_grid};
 use super::flat::Flat;
 use super::{FleetNotes, NotesQuery};
-use crate::View;
+use crate::{View, Window};
 
-/// What a walk from a row would give, but from the header of the block in which the period ends.
 /// None if the pages do not tell all that is asked.
 pub(crate) fn in_own_pages(view: &View, query: &NotesQuery) -> Read<Option<FleetNotes>> {
+    from_header(view, [query.from, query.to], |period| {
+        let flat = Flat::of([(view.node(), period)].into_iter());
+        let tells = flat.falling_short(query, view.cluster.latest_program()).is_empty();
+        tells.then(|| flat.pick(query, &[]))
+    })
+}
+
+/// Whether the pages say that the node sent a window's peer nothing in its table.
+pub(crate) fn omits_receiver(view: &View, window: &Window) -> Read<bool> {
+    let Some(peer) = window.keys.peer() else { return Ok(false) };
+    let times = [window.from, window.to].map(|it| it.min(view.head.body.closed));
+    let has_sent = from_header(view, times, |period| {
+        let (book, changes) = period.read().ok()?;
+        let mut marks = changes.into_iter().chain([&book.list]).flat_map(|list| &list.sent);
+        Some(marks.any(|it| it.0 == peer && it.1.has(window.keys.table())))
+    });
+    Ok(has_sent? == Some(false))
+}
+
+/// Reads what a walk from a row would give, but from the header of the block in which the period ends.
+fn from_header<T>(
+    view: &View,
+    [from, to]: [Time; 2],
+    read: impl Fn(&Period<Arc<NotesPage>>) -> Option<T>,
+) -> Read<Option<T>> {
     let log = &view.log;
-    let Some(last) = log.last_notes(log.block_by_time(query.to)?.number)? else { return Ok(None) };
+    let Some(last) = log.last_notes(log.block_by_time(to)?.number)? else { return Ok(None) };
     // A row's walk starts on the grid, unless its chain starts later.
-    for from in [on_grid(query.from), query.from] {
-        let period =
-            match pages_for(last, [from, query.to], MAX_CHAIN_BYTES, |it| log.notes_page(it)) {
-                Ok(Some(period)) if period.cut_at.is_none() => period,
-                Err(lack @ (Unread::Missing(_) | Unread::Wrong(_))) => return Err(lack),
-                _ => continue,
-            };
-        let flat = Flat::of([(view.node(), &period)].into_iter());
-        if flat.falling_short(query, view.cluster.latest_program()).is_empty() {
-            return Ok(Some(flat.pick(query, &[])));
+    for from in [on_grid(from), from] {
+        let period = match pages_for(last, [from, to], MAX_CHAIN_BYTES, |it| log.notes_page(it)) {
+            Ok(Some(period)) if period.cut_at.is_none() => period,
+            Err(lack @ (Unread::Missing(_) | Unread::Wrong(_))) => return Err(lack),
+            _ => continue,
+        };
+        if let Some(found) = read(&period) {
+            return Ok(Some(found));
         }
     }
     Ok(None)

@@ -44,7 +44,7 @@ pub(crate) fn unreturned(
 }
 
 pub(super) fn whole_tables(query: &NotesQuery) -> Vec<TableId> {
-    let whole = query.keys.iter().filter(|keys| keys.prefix().len() == 1);
+    let whole = query.keys.iter().filter(|keys| keys.is_whole_table());
     whole.map(Pattern::table).sorted().dedup().collect()
 }
 

@@ -2,7 +2,9 @@
 //! until a caller says that it matters.
 //!
 //! False notes can hide a cause at another node. So the log is read beside notes that leave out a
-//! link which its other end has.
+//! link which its other end has, and `suspects` says where else.
+
+mod suspects;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use inquest_roster::{Hash, NodeId, Position, Time};
 use inquest_rules::Tuple;
 use parking_lot::Mutex;
 
+pub(super) use self::suspects::{disagree, region};
 use super::gaps::GapReason;
 use super::graph::Graph;
 use crate::notes::{Chain, Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown, unreturned};
@@ -107,18 +110,16 @@ impl<'w> Graph<'w> {
             false if self.wanted.len() > wanted => Vec::new(),
             false => unreturned(&fleet, query, program, chains.nodes.len()),
         };
+        fleet.sort();
         suspects.retain(|&node| reaches(chains, node));
         let has_read_logs =
             self.compare_with_records(suspects, query, &mut fleet) || !in_logs.is_empty();
         self.read = read;
-        if has_read_logs {
-            fleet.earlier.sort_by_key(|it| it.node);
-        }
-        fleet.changes.sort_by_key(|it| (it.time, it.node, it.position));
         (self.wanted.len() == wanted).then_some((fleet, !has_read_logs && unserved.is_empty()))
     }
 
-    /// Holds the notes of some nodes against their records. Returns whether it has read any.
+    /// Takes the records of some nodes in place of their notes, where those are false. True notes are kept,
+    /// since they reach further back than a search of the log. Returns whether it has read any log.
     fn compare_with_records(
         &mut self,
         mut nodes: Vec<NodeId>,
@@ -129,14 +130,20 @@ impl<'w> Graph<'w> {
         nodes.retain(|&node| fleet.unknown.iter().filter(is_unread).all(|it| it.0 != node));
         for row in nodes.iter().filter_map(|&node| self.seal.row(node)) {
             let (node, query) = (row.head.signer, Box::new(query.until(row.head.body.closed)));
+            let since = query.since;
             match self.notes_in_log(node, LogQuery::Notes(query)) {
-                Some(Ok(notes)) => correct(node, notes, fleet),
+                Some(Ok(notes)) if differs(node, notes, fleet, since) => {
+                    fleet.earlier.retain(|it| it.node != node);
+                    fleet.changes.retain(|it| it.node != node);
+                    add(notes, fleet);
+                    fleet.sort();
+                }
                 Some(Err(unknown)) => {
                     fleet.unknown.retain(|it| it.0 != node);
                     let at = fleet.unknown.partition_point(|it| it.0 < node);
                     fleet.unknown.insert(at, (node, unknown));
                 }
-                None => {}
+                _ => {}
             }
         }
         !nodes.is_empty()
@@ -219,7 +226,6 @@ impl<'w> Graph<'w> {
     }
 
     /// Lists a node of [`FleetNotes::unknown`] as a gap.
-    #[allow(dead_code)]
     pub fn notes_gap(&mut self, node: NodeId, unknown: &Unknown, under: Option<usize>) {
         let reason = match *unknown {
             Unknown::Unsealed { .. } | Unknown::Unread(Unread::Unsealed) => {
@@ -251,19 +257,20 @@ fn add(from_log: &NodeNotes, fleet: &mut FleetNotes) {
     fleet.unsearched = fleet.unsearched.max(from_log.unsearched);
 }
 
-/// Takes a node's log in place of its notes if they lack one of its inputs. True notes are kept, since
-/// they reach further back than a search of the log.
-fn correct(node: NodeId, from_log: &NodeNotes, fleet: &mut FleetNotes) {
-    fn input(noted: &Noted) -> Option<(Position, &Tuple, bool)> {
-        let Note::Input { tuple, present, .. } = &noted.what else { return None };
-        Some((noted.position, tuple, *present))
+/// Whether a node's notes and its records tell of other inputs or resets. The records have been searched
+/// for removals and resets after `since`.
+fn differs(node: NodeId, from_log: &NodeNotes, fleet: &FleetNotes, since: Time) -> bool {
+    fn fact(noted: &Noted) -> Option<(Position, Result<(&Tuple, bool), NodeId>)> {
+        match &noted.what {
+            Note::Input { tuple, present, .. } => Some((noted.position, Ok((tuple, *present)))),
+            Note::Reset { peer, .. } => Some((noted.position, Err(*peer))),
+            Note::Opened { .. } => None,
+        }
     }
-    let own = fleet.earlier.iter().chain(&fleet.changes).filter(|it| it.node == node);
-    let noted: HashSet<_> = own.filter_map(input).collect();
-    let mut logged = from_log.earlier.iter().chain(&from_log.changes).filter_map(input);
-    if logged.any(|it| !noted.contains(&it)) {
-        fleet.earlier.retain(|it| it.node != node);
-        fleet.changes.retain(|it| it.node != node);
-        add(from_log, fleet);
-    }
+    let since = from_log.unsearched.unwrap_or(since).max(since);
+    let is_sought = |it: &&Noted| it.time > since || it.what.is_standing_input();
+    let dated = |it| Some((fact(it)?, it.time));
+    let noted: HashSet<_> = fleet.by(node).filter(is_sought).filter_map(dated).collect();
+    let logged = from_log.earlier.iter().chain(&from_log.changes);
+    noted != logged.filter(is_sought).filter_map(dated).collect()
 }

@@ -37,8 +37,15 @@ impl Graph<'_> {
         let is_stranger = |node: &NodeId| strangers.heard.binary_search(node).is_err();
         let mut nodes = nodes.iter().copied().filter(is_stranger).collect_vec();
         self.wanted.extend(pending.clone());
-        let senders = chains.iter().flat_map(|it| it.senders(strangers.node, window.keys.table()));
-        for sender in senders.dedup().filter(is_stranger).collect_vec() {
+        let senders =
+            chains.iter().flat_map(|it| it.senders(strangers.node, window.keys.table(), window.to));
+        let senders = senders.dedup().filter(is_stranger).collect_vec();
+        // The same notes must give the same answer, whether a row leads to them or only the log does.
+        let to_it = Window { keys: window.keys.with_peer(strangers.node), ..window };
+        let in_notes = Task::Query(LogQuery::QuietInNotes(Box::new(to_it)));
+        let has_notes = self.cluster.plan_for_notes(self.cluster.roster().version).is_some();
+        nodes.retain(|&node| !has_notes || self.is_unquiet(node, &in_notes, window.from));
+        for sender in senders {
             nodes.extend(self.is_unquiet(sender, &question, window.from).then_some(sender));
         }
         nodes.sort_unstable();

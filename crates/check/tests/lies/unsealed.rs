@@ -2,6 +2,7 @@
 
 use inquest_check::{Answer, Row, Seal, Subject};
 use inquest_find::Walk;
+use inquest_rules::STANDARD;
 
 use crate::bursts::ORIGIN;
 use crate::stage::{ROUTE, Stage, id};
@@ -88,6 +89,64 @@ fn a_node_that_passes_the_route_on_is_no_gap() {
     });
 }
 
+/// In both stories the peer of `r-3` hears nothing from it, so no answer may tell them apart.
+#[test]
+fn a_silent_node_is_a_gap_whether_or_not_it_has_hidden_a_fallback() {
+    let [idle, hiding] = [&[][..], &[ORIGIN, "deny(r-2, 10.0.0.0/8)"]].map(|inputs| {
+        let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1), (2, 3, 9)]);
+        stage.wait(7);
+        before_and_after_sealing(stage, &[3], (0, ROUTE), |stage| {
+            stage.wait(7);
+            inputs.iter().for_each(|input| _ = stage.put(3, input));
+            stage.retract(0, ORIGIN);
+        })
+    });
+    assert_ne!(idle[1].root_causes, hiding[1].root_causes);
+    assert!([idle, hiding].iter().all(|[early, _]| gaps(early) == [("r-3", true)]));
+}
+
+/// `r-2` offers a route to `r-1` that shows it to be no origin, and has a filter towards `r-4`.
+#[test]
+fn an_origin_behind_another_unsealed_node_is_a_gap() {
+    let rules = STANDARD
+        .replace(":- originate(Prefix).", ":- originate(Prefix), N = count link(_, _), N < 2.");
+    let mut stage = Stage::of(5, &rules, &LINKS);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let [early, whole] = before_and_after_sealing(stage, &[2, 3], (1, ROUTE), |stage| {
+        stage.wait(7);
+        stage.retract(0, ORIGIN);
+        stage.put(3, ORIGIN);
+        stage.put(3, "deny(r-2, 10.0.0.0/8)");
+    });
+    assert_ne!(whole.root_causes, early.root_causes);
+    assert_eq!(gaps(&early), [("r-2", true)]);
+}
+
+/// With the cost that any other origin has, `r-2` would lose.
+#[test]
+fn a_hidden_value_that_beats_all_others_is_a_gap() {
+    let rules = STANDARD
+        .replace("input originate(prefix: prefix)", "input originate(prefix: prefix -> cost: int)");
+    let rules =
+        rules.replace("0, [me]) :- originate(Prefix)", "Cost, [me]) :- originate(Prefix, Cost)");
+    let mut stage = Stage::of(5, &rules, &LINKS[..3]);
+    stage.put(0, "originate(10.0.0.0/8, 50)");
+    stage.wait(7);
+    let [early, whole] = before_and_after_sealing(stage, &[2], (1, ROUTE), |stage| {
+        stage.wait(7);
+        stage.put(0, "originate(10.0.0.0/8, 51)");
+        stage.put(2, "originate(10.0.0.0/8, 3)");
+        stage.put(2, DENY);
+    });
+    assert_ne!(whole.root_causes, early.root_causes);
+    assert_eq!(gaps(&early), [("r-2", true)]);
+}
+
+fn gaps(answer: &Answer) -> Vec<(&str, bool)> {
+    answer.missing.iter().map(|gap| (&*gap.node, gap.retry)).collect()
+}
+
 fn withdraw_both(stage: &mut Stage) {
     stage.retract(0, ORIGIN);
     stage.retract(3, ORIGIN);
@@ -97,8 +156,7 @@ fn withdraw_both(stage: &mut Stage) {
 fn assert_gap_hides_a_cause(sealed: Story, unsealed: Story) {
     for [early, whole] in answers(sealed, unsealed) {
         assert!(whole.is_clean() && whole.root_causes != early.root_causes, "{whole:#?}");
-        let gaps = Vec::from_iter(early.missing.iter().map(|gap| (&*gap.node, gap.retry)));
-        assert_eq!(gaps, [("r-2", true)]);
+        assert_eq!(gaps(&early), [("r-2", true)]);
     }
 }
 
@@ -115,21 +173,32 @@ fn answers(sealed: Story, unsealed: Story) -> [[Answer; 2]; 2] {
         let mut stage = Stage::new(&LINKS);
         sealed(&mut stage);
         stage.wait(7);
-        let row = |stage: &Stage, node: usize| Row {
-            notes: stage.nodes[node].notes,
-            ..Row::new(stage.head(node), Vec::new())
-        };
-        let lagging = row(&stage, 2);
-        stage.wait(lag);
-        unsealed(&mut stage);
-        stage.wait(1);
-        let subject = Subject::Burst { node: id(1), pattern: stage.pattern(ROUTE) };
-        let (question, rosters) = (stage.question(subject), stage.cluster.rosters());
-        let rows = (0..5).map(|node| if node == 2 { lagging.clone() } else { row(&stage, node) });
-        let signers = stage.nodes.iter().map(|node| &node.signer);
-        let seal = Seal::signed_by(signers, rosters, 1, question.scope.to, rows);
-        let early =
-            Walk::new(stage.cluster.clone(), seal.certify(rosters).unwrap(), question.clone());
-        [stage.finish(early.unwrap()).1.answer, stage.walk(question).1.answer]
+        before_and_after_sealing(stage, &[2], (1, ROUTE), |stage| {
+            stage.wait(lag);
+            unsealed(stage);
+        })
     })
+}
+
+/// Asks about a `story`: first with the logs of some `lagging` nodes ending before it, and then with all.
+fn before_and_after_sealing(
+    mut stage: Stage,
+    lagging: &[usize],
+    (node, asked): (usize, &str),
+    story: impl FnOnce(&mut Stage),
+) -> [Answer; 2] {
+    let row = |stage: &Stage, node: usize| Row {
+        notes: stage.nodes[node].notes,
+        ..Row::new(stage.head(node), Vec::new())
+    };
+    let early = Vec::from_iter(lagging.iter().map(|&node| row(&stage, node)));
+    story(&mut stage);
+    stage.wait(1);
+    let subject = Subject::Burst { node: id(node), pattern: stage.pattern(asked) };
+    let (question, rosters) = (stage.question(subject), stage.cluster.rosters());
+    let rows = (0..5).filter(|node| !lagging.contains(node)).map(|node| row(&stage, node));
+    let signers = stage.nodes.iter().map(|node| &node.signer);
+    let seal = Seal::signed_by(signers, rosters, 1, question.scope.to, rows.chain(early));
+    let early = Walk::new(stage.cluster.clone(), seal.certify(rosters).unwrap(), question.clone());
+    [stage.finish(early.unwrap()).1.answer, stage.walk(question).1.answer]
 }

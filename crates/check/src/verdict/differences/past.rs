@@ -3,13 +3,13 @@
 //! Inputs and choices are a node's own word, so a liar gains nothing here that it could not gain by
 //! really giving them. Where a change anywhere can matter, they come from the whole fleet's notes.
 //! Otherwise they come from the logs of the nodes upstream. `settled` runs the notes, `links` says
-//! who could be heard, `fit` makes a model agree with what the logs have, and `unsealed` says what
+//! who could be heard, `fit` makes a model agree with what the logs have, and `hidden` says what
 //! the notes may lack.
 
 mod fit;
+mod hidden;
 mod links;
 mod settled;
-mod unsealed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,9 +21,9 @@ use inquest_rules::{KeySet, Pattern, Program, Slice, TableId};
 use itertools::Itertools;
 
 use self::fit::Pinned;
+pub(super) use self::hidden::Hidden;
 use self::links::Link;
 pub(super) use self::links::Upholder;
-pub(super) use self::unsealed::Unsealed;
 use super::trial::MAX_CHANGES;
 use crate::notes::{FleetNotes, NotesQuery, Unknown};
 use crate::queries::{Course, Finding, Loss, Period, TrailFinding, Upgrades};
@@ -61,8 +61,12 @@ pub(super) struct Past<'w> {
     upgrades: BTreeMap<NodeId, &'w Upgrades>,
     /// The whole fleet's inputs, in parts that questions share. Empty if only logs are read.
     notes: Vec<Arc<FleetNotes>>,
+    /// One for each part.
+    queries: Vec<NotesQuery>,
     /// The nodes whose notes end early, or are missing.
     unknown: BTreeMap<NodeId, Unknown>,
+    /// Those of them that could not alter the trials.
+    cleared: Vec<NodeId>,
     /// From the logs: inputs and choices, unless it has notes.
     given: BTreeMap<Keys, &'w Courses>,
     /// Beliefs, in courses that have the start of the period and its end.
@@ -105,7 +109,9 @@ impl<'w> Past<'w> {
             programs: vec![program],
             upgrades,
             notes,
+            queries: Vec::new(),
             unknown,
+            cleared: Vec::new(),
             given,
             heard,
             read,
@@ -130,17 +136,32 @@ impl<'w> Past<'w> {
             (self.period, graph.question.scope.cutoff());
         // Whole tables, such as the links, are the same for many questions.
         let (whole, parts): (Vec<_>, Vec<_>) =
-            self.slice().given().into_iter().partition(|keys| keys.prefix().len() == 1);
+            self.slice().given().into_iter().partition(|keys| keys.is_whole_table());
         let queries = [whole, parts].into_iter().filter(|keys| !keys.is_empty());
         // The first part tells which links were down already.
         let queries = queries.zip([since, from]);
-        let notes =
-            queries.map(|(keys, since)| graph.fleet_notes(&NotesQuery { keys, since, from, to }));
+        self.queries = queries.map(|(keys, since)| NotesQuery { keys, since, from, to }).collect();
+        let notes = self.queries.iter().map(|query| graph.fleet_notes(query));
         let notes: Option<Vec<_>> = notes.collect_vec().into_iter().collect();
         self.notes = notes.filter(|_| graph.wanted.is_empty()).ok_or(Unfit::Unread)?;
-        self.unknown = self.notes.iter().flat_map(|it| it.unknown.iter().copied()).collect();
-        self.hear_unsealed(graph);
+        self.use_notes(graph);
         Ok(self.has_notes())
+    }
+
+    /// Holds the notes of some nodes against their records. Returns whether the trials must run again.
+    pub fn check_notes(&mut self, graph: &mut Graph<'w>, nodes: &[NodeId]) -> bool {
+        let parts = self.queries.iter().zip(&mut self.notes);
+        let changed = parts.map(|(query, notes)| graph.check_notes(query, notes, nodes)).max();
+        if changed == Some(true) {
+            self.use_notes(graph);
+        }
+        changed == Some(true)
+    }
+
+    fn use_notes(&mut self, graph: &mut Graph<'w>) {
+        self.unknown = self.notes.iter().flat_map(|it| it.unknown.iter().copied()).collect();
+        self.pinned = None;
+        self.hear_hidden(graph);
     }
 
     pub fn has_notes(&self) -> bool {
@@ -289,7 +310,9 @@ impl<'w> Past<'w> {
         let scope = Scope { from, to, ..graph.question.scope };
         self.logs.keys().for_each(|&node| graph.note_losses_in(node, scope));
         // An unsealed node is a gap only where it matters, since there is always one in a large fleet.
-        self.unknown.retain(|_, it| !matches!(it, Unknown::Unsealed { .. }));
+        self.unknown.retain(|node, it| {
+            !matches!(it, Unknown::Unsealed { .. }) && !self.cleared.contains(node)
+        });
         match found {
             Err(Unfit::Unlike) if self.logs.values().all(Option::is_none) => {
                 return Err(Unfit::Unlike);

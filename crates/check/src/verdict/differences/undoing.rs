@@ -8,7 +8,7 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::{Kind, Program, Tuple};
 use itertools::Itertools;
 
-use super::past::{Past, Unfit};
+use super::past::{Hidden, Past, Unfit};
 use super::search::Place;
 use super::trial::{MAX_CHANGES, Trial, Tried};
 use super::trials::End;
@@ -217,8 +217,11 @@ impl<'w> Undoing<'w> {
             if needs_logs && past.has_notes() && past.check(graph, &asked, &trial.upholders)? {
                 continue;
             }
-            if matches!(tried, Ok(Some(_))) && self.change.before != self.change.after {
-                self.doubt_unsealed(graph, past, &mut trial)?;
+            if let Ok(Some(tried)) = &tried {
+                if self.has_false_notes(graph, past, &mut trial, tried) {
+                    continue;
+                }
+                self.doubt_hidden(graph, past, &mut trial)?;
             }
             match tried {
                 Err(Unfit::Unlike) if start == End::Last && !past.is_layered(&asked.1) => {
@@ -229,21 +232,55 @@ impl<'w> Undoing<'w> {
         }
     }
 
-    /// Makes a gap of each unsealed node that could alter the trials through a peer that hears it.
-    fn doubt_unsealed(
+    /// Checks the notes that could have hidden a cause, and puts right those that are false.
+    fn has_false_notes(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &mut Past<'w>,
+        trial: &mut Trial<'w>,
+        tried: &Tried,
+    ) -> bool {
+        if !past.has_notes() || self.change.before == self.change.after {
+            return false;
+        }
+        let is_cause = |place| {
+            tried.roots.contains(&place)
+                || self.on_trails.contains(&place) && !tried.bystanders.contains(&place)
+        };
+        let suspects = trial.suspects(graph, past, is_cause).unwrap_or_default();
+        graph.wanted.is_empty() && past.check_notes(graph, &suspects)
+    }
+
+    /// Makes a gap of each hidden node that could alter the trials, by itself or with the others.
+    fn doubt_hidden(
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
         trial: &mut Trial<'w>,
     ) -> Result<(), Unfit> {
-        for unsealed in past.unsealed(graph) {
+        // Trials add no cause to a burst that ended as it began.
+        let is_net = self.change.before != self.change.after;
+        let (all, mut rest) = (past.hidden(graph), Hidden::default());
+        let mut is_gap = |hidden: &Hidden<'w>| {
             // What there is no work left to rule out stays possible.
-            let beliefs = trial.open_to(&unsealed).unwrap_or_else(|_| unsealed.beliefs.clone());
-            for (receiver, keys) in beliefs {
-                if past.hears(graph, receiver, unsealed.node)? {
-                    past.read_upstream(graph, (unsealed.node, keys.mirrored(receiver)))?;
+            let beliefs = trial.open_to(hidden).unwrap_or_else(|_| hidden.beliefs.clone());
+            let mut is_gap = hidden.is_unread && !beliefs.is_empty();
+            for (receiver, keys) in beliefs.into_iter().filter(|_| !hidden.is_unread) {
+                let Some(sender) = keys.peer() else { continue };
+                if past.hears(graph, receiver, sender)? {
+                    past.read_upstream(graph, (sender, keys.mirrored(receiver)))?;
+                    is_gap = true;
                 }
             }
+            Ok::<_, Unfit>(is_gap)
+        };
+        for hidden in all.into_iter().filter(|it| is_net || it.is_unread) {
+            if !is_gap(&hidden)? {
+                rest.join(hidden);
+            }
+        }
+        if rest.nodes.len() < 2 || !is_gap(&rest)? {
+            past.clear(rest.nodes);
         }
         graph.spend(self.node, trial.trials.spent() as usize);
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_check::notes::Note;
 use inquest_check::{Answer, Claim, Evidence, KnownLie, LogQuery, Subject, Task};
 use inquest_log::Log;
-use inquest_log::notes::{NotesPage, NotesProof, SealedNotes};
+use inquest_log::notes::{Body, NotesPage, NotesProof, SealedNotes};
 use inquest_roster::Time;
 use inquest_rules::STANDARD;
 use itertools::Itertools;
@@ -49,22 +49,71 @@ fn notes_that_are_proven_false_do_not_hide_a_correct_nodes_filter_from_why_not()
     assert_names(&stage.finish(walk).1.answer, &filter);
 }
 
-/// A gateway learns of the evidence only after its first verdict.
 #[test]
-#[should_panic(expected = "the cause is left out")]
-fn known_issue_a_cost_that_is_proven_false_hides_a_correct_nodes_filter_from_why() {
-    let (stage, filter) = detour_with_a_false_cost();
+fn a_false_cost_in_notes_hides_no_filter_from_why_and_its_proof_changes_no_cause() {
+    let mut stage = misnoted(&DETOUR, 0, note_a_dear_link);
+    take_detour(&mut stage);
+    stage.wait(2);
     let subject = Subject::Burst { node: id(4), pattern: stage.pattern(ROUTE) };
-    let (mut walk, _) = stage.finish(stage.start(stage.question(subject)));
+    let (mut walk, first) = stage.finish(stage.start(stage.question(subject)));
+    assert_names(&first.answer, &format!("r-6@{}", stage.held(6, &format!("deny(r-5, {PREFIX})"))));
     assert!(walk.know(misnoting(&stage, 0, "link(r-5, 1)")));
-    assert_names_or_is_marked(&stage.finish(walk).1.answer, &filter);
+    assert_eq!(stage.finish(walk).1.answer.root_causes, first.answer.root_causes);
 }
 
 #[test]
-#[should_panic(expected = "the cause is left out")]
-fn known_issue_a_false_cost_in_notes_hides_a_filter_from_why() {
-    let (stage, filter) = detour_with_a_false_cost();
-    assert_names_or_is_marked(&burst(&stage, 4, ROUTE), &filter);
+fn a_false_cost_in_notes_hides_no_cut_from_why() {
+    let mut stage = misnoted(&DETOUR, 0, note_a_dear_link);
+    stage.put(6, ORIGIN);
+    let cut = format!("r-6@{}", stage.retract(6, "link(r-5, 1)"));
+    stage.wait(2);
+    assert_names(&burst(&stage, 4, ROUTE), &cut);
+}
+
+#[test]
+fn an_invented_filter_in_notes_hides_no_filter_from_why() {
+    let mut stage = misnoted(&DETOUR, 0, |body| {
+        renote(body, "deny(r-1, 11.0.0.0/8)", &format!("deny(r-1, {PREFIX})"));
+    });
+    stage.put(0, "deny(r-1, 11.0.0.0/8)");
+    stage.wait(70);
+    take_detour(&mut stage);
+    stage.wait(2);
+    let filter = format!("r-6@{}", stage.held(6, &format!("deny(r-5, {PREFIX})")));
+    assert_names(&burst(&stage, 4, ROUTE), &filter);
+}
+
+/// Without the filter, `r-4` would have fallen back on `r-7`.
+#[test]
+fn an_origin_that_notes_leave_out_hides_no_filter_from_why() {
+    let (stage, filter) = unnoted_origin();
+    assert_names(&burst(&stage, 4, ROUTE), &filter);
+}
+
+/// `r-2` has sent a vote that `r-0` acknowledges, and does not log.
+#[test]
+fn notes_without_a_receiver_give_one_answer_whether_or_not_the_row_speaks() {
+    let rules = "input to(peer: node). input on(k: text). message vote(peer: node, k: text).
+        derived won(k: text). rule cast: vote(P, K) :- to(P), on(K). rule win: won(K) :- vote(_, K).";
+    let mut stage = Stage::of(20, rules, &[]);
+    stage.nodes[2].misnotes = Some(|body| {
+        body.changes.iter_mut().for_each(|list| list.sent.clear());
+        body.book.iter_mut().for_each(|book| book.list.sent.clear());
+    });
+    stage.wait(2);
+    stage.put(2, "to(r-0)");
+    stage.put(2, "on(k)");
+    let inquest_log::Span { session, until, .. } = stage.tell(2, 0).commitment.body.sent.unwrap();
+    stage.nodes[0].incoming[2] = Some(inquest_log::Cursor { session, until });
+    stage.deliver(0, 2);
+    stage.close(1_000);
+    let question = stage.question(Subject::Get { node: id(0), pattern: stage.pattern("won(k)") });
+    let [by_row, by_log] = [stage.nodes[2].notes, None].map(|notes| {
+        stage.nodes[2].notes = notes;
+        let answer = stage.walk(question.clone()).1.answer;
+        (answer.complete, answer.is_clean(), answer.digest)
+    });
+    assert_eq!(by_row, by_log);
 }
 
 #[test]
@@ -170,12 +219,33 @@ fn a_cause_among_too_many_changes_of_its_node_gives_a_limit() {
 }
 
 #[test]
-#[should_panic(expected = "a bystander is a gap")]
-fn known_issue_a_bystander_that_hides_its_log_and_notes_makes_why_partial() {
+fn a_bystander_that_hides_its_log_and_notes_is_no_gap() {
     let (mut stage, _) = detour(None, |_| {});
     stage.nodes[19].notes = None;
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(19)).then_some(reply));
     assert!(burst(&stage, 4, ROUTE).complete, "a bystander is a gap");
+}
+
+/// `r-19` is a peer of `r-0`, and would be the better origin only over the cheap link.
+#[test]
+fn a_peer_that_hides_its_log_and_notes_is_a_gap_only_if_it_could_win() {
+    for (cost, gaps) in [(50, &[][..]), (2, &["r-19"])] {
+        let mut stage = fleet(&[&DETOUR[..], &[(0, 19, cost)]].concat(), None);
+        stage.wait(7);
+        take_detour(&mut stage);
+        stage.wait(2);
+        let whole = burst(&stage, 4, ROUTE);
+        stage.nodes[19].notes = None;
+        stage.meddle =
+            Box::new(|_, request, reply| (request.head.signer != id(19)).then_some(reply));
+        let answer = burst(&stage, 4, ROUTE);
+        let mut missing = Vec::from_iter(answer.missing.iter().map(|gap| &*gap.node));
+        missing.dedup();
+        assert_eq!(missing, gaps, "{:?}", answer.missing);
+        assert!(answer.root_causes.iter().all(|it| whole.root_causes.contains(it)));
+        assert!(!answer.complete || answer.root_causes == whole.root_causes);
+        assert_eq!(answer.digest, whole.digest);
+    }
 }
 
 /// The `liar` runs the rules truly, and notes none of its inputs.
@@ -206,28 +276,41 @@ fn detour(liar: Option<usize>, meanwhile: fn(&mut Stage)) -> (Stage, String) {
     (stage, filter)
 }
 
-/// `r-0` notes its link to `r-5` at a cost that makes the filtered way no better than the other.
-fn detour_with_a_false_cost() -> (Stage, String) {
-    let mut stage = Stage::of(20, STANDARD, &[]);
-    stage.nodes[0].misnotes = Some(|body| {
-        let dear = Stage::of(20, STANDARD, &[]).tuple("link(r-5, 99)");
-        let lists = body.changes.iter_mut().chain(body.book.iter_mut().map(|it| &mut it.list));
-        for noted in lists.flat_map(|list| &mut list.notes) {
-            if let Note::Input { tuple, .. } = &mut noted.what
-                && tuple.key() == dear.key()
-            {
-                *tuple = dear.clone();
-            }
-        }
-    });
-    for (one, other, cost) in DETOUR {
-        stage.put(one, &format!("link(r-{other}, {cost})"));
-        stage.put(other, &format!("link(r-{one}, {cost})"));
-    }
+fn misnoted(links: &[(usize, usize, u32)], liar: usize, lie: fn(&mut Body)) -> Stage {
+    let mut stage = fleet(links, None);
+    stage.nodes[liar].misnotes = Some(lie);
     stage.wait(7);
-    take_detour(&mut stage);
+    stage
+}
+
+/// For `r-0`. It makes the way through `r-5` no better than the other.
+fn note_a_dear_link(body: &mut Body) {
+    renote(body, "link(r-5, 1)", "link(r-5, 99)");
+}
+
+fn renote(body: &mut Body, given: &str, noted: &str) {
+    let names = Stage::of(20, STANDARD, &[]);
+    let lists = body.changes.iter_mut().chain(body.book.iter_mut().map(|it| &mut it.list));
+    for note in lists.flat_map(|list| &mut list.notes) {
+        if let Note::Input { tuple, .. } = &mut note.what
+            && *tuple == names.tuple(given)
+        {
+            *tuple = names.tuple(noted);
+        }
+    }
+}
+
+/// `r-7` is an origin and does not note that. Also gives the filter at `r-5`, two hops from it.
+fn unnoted_origin() -> (Stage, String) {
+    let links = [(7, 6, 1), (6, 5, 1), (5, 4, 9), (4, 3, 1)];
+    let mut stage = misnoted(&links, 7, |body| renote(body, ORIGIN, "originate(11.0.0.0/8)"));
+    stage.put(3, ORIGIN);
+    stage.put(7, ORIGIN);
+    stage.wait(7);
+    let filter = format!("r-5@{}", stage.put(5, &format!("deny(r-4, {PREFIX})")));
+    stage.wait(1);
+    stage.retract(3, ORIGIN);
     stage.wait(2);
-    let filter = format!("r-6@{}", stage.held(6, &format!("deny(r-5, {PREFIX})")));
     (stage, filter)
 }
 
@@ -278,13 +361,4 @@ fn assert_outlasts_a_restart_of_notes(mut stage: Stage) {
 
 fn assert_names(answer: &Answer, cause: &str) {
     assert!(answer.root_causes.iter().any(|it| it == cause), "the cause is left out");
-}
-
-fn assert_names_or_is_marked(answer: &Answer, cause: &str) {
-    if answer.is_clean()
-        && answer.limits.is_empty()
-        && answer.known_liars.iter().flatten().count() == 0
-    {
-        assert_names(answer, cause);
-    }
 }

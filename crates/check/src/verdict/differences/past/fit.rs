@@ -54,7 +54,7 @@ impl<'w> Past<'w> {
     fn script(&self, graph: &Graph<'w>, sessions: &Sessions) -> Script<'w> {
         let (mut script, slice) = (Script::default(), self.slice());
         // An input that is there for the asked key alone is the likeliest to change it everywhere.
-        let whole = slice.given().into_iter().filter(|keys| keys.prefix().len() == 1);
+        let whole = slice.given().into_iter().filter(|keys| keys.is_whole_table());
         let whole = whole.map(|keys| keys.table()).collect_vec();
         for ((node, key), (first, turns)) in self.changed_keys() {
             let table = graph.cluster.latest_program().table(key.table());
@@ -212,7 +212,7 @@ impl<'w> Past<'w> {
         const DOWN: Session = Session { was_up: false, is_up: false, reset: None };
         let mut sessions = BTreeMap::new();
         for notes in self.notes.iter().take(1) {
-            for noted in &notes.earlier {
+            for noted in notes.eventful() {
                 if let Note::Reset { peer, .. } = noted.what {
                     sessions.insert((noted.node, peer), DOWN);
                 }

@@ -2,12 +2,12 @@
 
 use inquest_log::{Key, Record};
 use inquest_roster::NodeId;
-use inquest_rules::Tuple;
+use inquest_rules::{Model, Tuple};
 use itertools::Itertools;
 
 use super::{Keys, Past, Unfit};
 use crate::TrailQuery;
-use crate::notes::{FleetNotes, Note, Noted, Unknown};
+use crate::notes::{Note, Noted, Unknown};
 use crate::queries::{Period, TrailFinding, is_exclusion};
 use crate::verdict::graph::Graph;
 
@@ -80,6 +80,26 @@ impl<'w> Past<'w> {
         has_read.map(|()| known(self) != before || !graph.wanted.is_empty())
     }
 
+    /// The nodes that are named by what a node believed at the end, and does not in a model.
+    pub fn off_the_model(
+        &mut self,
+        graph: &mut Graph<'w>,
+        model: &Model,
+        node: NodeId,
+    ) -> Vec<NodeId> {
+        let (end, mut named) = (Period { since: self.period.until, ..self.period }, Vec::new());
+        if self.is_unknown(graph, node) {
+            return named;
+        }
+        for keys in model.slice().messages() {
+            let held = self.courses_in(graph, &(node, keys), end).into_iter().flatten();
+            let held = held.filter_map(|(_, course)| course.last());
+            let others = held.filter(|&it| model.get(node, it.key()) != Some(it));
+            named.extend(others.flat_map(|it| graph.nodes_in(it)));
+        }
+        named
+    }
+
     /// The peers that the asked node's inputs name, and whose logs end before the period. Nothing
     /// tells what they held.
     pub fn unsealed_neighbours(&self, graph: &Graph) -> Vec<Keys> {
@@ -104,13 +124,7 @@ impl<'w> Past<'w> {
     }
 
     pub(super) fn noted_by(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Noted> {
-        self.notes.iter().map(|it| &**it).flat_map(
-            move |FleetNotes { earlier, changes, .. }: &FleetNotes| {
-                let [first, end] = [node.0.into(), u32::from(node.0) + 1]
-                    .map(|bound| earlier.partition_point(|it| u32::from(it.node.0) < bound));
-                earlier[first..end].iter().chain(changes.iter().filter(move |it| it.node == node))
-            },
-        )
+        self.notes.iter().flat_map(move |it| it.by(node))
     }
 
     /// Whether a node's log ends before the period, so that it can have had no part in it.
