@@ -37,7 +37,10 @@ pub use evaluate::Facts;
 pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;
 pub use ipnet::IpNet;
-pub use model::{Candidate, Changed, Checkpoint, KeySet, Model, Pin, Settled, Slice, Unsettled};
+pub use model::{
+    Candidate, Changed, Checkpoint, KeySet, Model, Pin, Recall, Selections, Settled, Slice,
+    Unsettled,
+};
 pub use obstacles::{Needs, Obstacle, Way};
 pub use pattern::Pattern;
 pub use program::{Invalid, Program};

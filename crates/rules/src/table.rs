@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use inquest_roster::short;
 
 use crate::pattern::Shape;
-use crate::{Derivation, TableId, Type};
+use crate::{Derivation, TableId, Tuple, Type};
 
 pub(crate) const MAX_COLUMNS: usize = 16;
 
@@ -132,6 +132,16 @@ impl Table {
         self.deciding(a, b).map_or_else(|| short::order(a, b), |(_, order)| order)
     }
 
+    /// Returns whether `tuple` has taken the place of the `best` so far.
+    pub(crate) fn keep_better(&self, best: &mut Option<Tuple>, tuple: Tuple) -> bool {
+        let wins =
+            best.as_ref().is_none_or(|it| self.rank_values(tuple.value(), it.value()).is_lt());
+        if wins {
+            *best = Some(tuple);
+        }
+        wins
+    }
+
     /// Orders values as [`Self::rank_values`] does, as far as eight bytes can tell them apart.
     pub(crate) fn rank_in_a_word(&self, value: &[u8]) -> u64 {
         let measures = self.preferences.iter().flat_map(|preference| {
@@ -154,7 +164,11 @@ impl Table {
         })
     }
 
-    fn measure<'a>(&self, preference: &Preference, mut rest: &'a [u8]) -> Option<&'a [u8]> {
+    pub(crate) fn measure<'a>(
+        &self,
+        preference: &Preference,
+        mut rest: &'a [u8],
+    ) -> Option<&'a [u8]> {
         let types = &self.types[self.key_columns..=preference.column];
         let bytes = types.iter().try_fold(rest, |_, ty| ty.take(&mut rest))?;
         if preference.by_length { bytes.get(..1) } else { Some(bytes) }

@@ -1,9 +1,10 @@
 //! Lookups in a fleet's notes that do not pass over all of them.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use inquest_roster::NodeId;
-use inquest_rules::{Program, Tuple, Value};
+use inquest_rules::{Program, TableId, Tuple, Value};
 use itertools::Itertools;
 
 use super::{FleetNotes, Note, Noted};
@@ -15,6 +16,8 @@ pub(crate) struct Index {
     by_named: OnceLock<Vec<(Option<NodeId>, u32)>>,
     changes_by_node: OnceLock<Vec<(NodeId, u32)>>,
     eventful: OnceLock<Vec<usize>>,
+    tables: OnceLock<Vec<TableId>>,
+    serial: OnceLock<u64>,
 }
 
 impl FleetNotes {
@@ -23,6 +26,12 @@ impl FleetNotes {
         self.earlier.sort_by_key(|it| it.node);
         self.changes.sort_by_key(|it| (it.time, it.node, it.position));
         self.index = Index::default();
+    }
+
+    /// A number that no other notes in this process have.
+    pub(crate) fn serial(&self) -> u64 {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        *self.index.serial.get_or_init(|| NEXT.fetch_add(1, Relaxed))
     }
 
     /// One node's notes, oldest first.
@@ -59,6 +68,12 @@ impl FleetNotes {
             let later = || &self.changes[at as usize - self.earlier.len()];
             self.earlier.get(at as usize).unwrap_or_else(later)
         })
+    }
+
+    /// Those that its earlier notes have values of.
+    pub(crate) fn tables(&self) -> &[TableId] {
+        let all = || self.earlier.iter().flat_map(Noted::values).map(Tuple::table);
+        self.index.tables.get_or_init(|| all().dedup().unique().collect())
     }
 
     /// The earlier notes but those of inputs that have had no other value.

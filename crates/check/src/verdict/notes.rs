@@ -4,6 +4,7 @@
 //! False notes can hide a cause at another node. So the log is read beside notes that leave out a
 //! link which its other end has, and `suspects` says where else.
 
+mod models;
 mod suspects;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use inquest_roster::{Hash, NodeId, Position, Time};
 use inquest_rules::Tuple;
 use parking_lot::Mutex;
 
+pub(super) use self::models::End;
 pub(super) use self::suspects::{disagree, region};
 use super::gaps::GapReason;
 use super::graph::Graph;

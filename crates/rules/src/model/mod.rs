@@ -4,12 +4,15 @@
 //! slice    the keys that matter, by the rules alone
 //! tables   every node's tuples
 //! settle   follows changes until none is left
+//! paths    does that faster for rules that compute shortest paths
 //! ```
 //!
 //! It keeps no causes and no times, and gives the state in which every message has arrived. Where
 //! the rules have several such states, pins choose among them.
 
+mod chunked;
 mod keys;
+mod paths;
 mod settle;
 mod slice;
 mod tables;
@@ -20,13 +23,17 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
+use itertools::Itertools;
 
+use self::chunked::Chunked;
 pub use self::keys::KeySet;
+use self::paths::{Messages, Paths, Shape};
+pub use self::paths::{Recall, Selections};
 use self::settle::{Mark, Offer, Rank};
 pub use self::slice::Slice;
 use self::tables::{NodeRows, Tables};
 use crate::solve::Scratch;
-use crate::{Facts, Kind, Pattern, Program, RuleId, Tuple};
+use crate::{Facts, Kind, Pattern, Program, RuleId, TableId, Tuple};
 
 /// How much work the edits between two calls of [`Model::settle`] may take.
 const WORK_IN_EDITS: u64 = 1 << 25;
@@ -39,7 +46,7 @@ const WORK_IN_EDITS: u64 = 1 << 25;
 pub struct Model<'p> {
     slice: Arc<Slice<'p>>,
     tables: Tables,
-    nodes: Vec<Node>,
+    nodes: Chunked<Node>,
     /// The nodes that have marks, or are stale.
     due: VecDeque<NodeId>,
     /// By node and key.
@@ -50,16 +57,24 @@ pub struct Model<'p> {
     journal: Option<Vec<Undo>>,
     scratch: Scratch,
     taken: Vec<Mark>,
+    /// Set if the slice computes shortest paths. Its table and message are then not in `tables`.
+    shape: Option<Arc<Shape<'p>>>,
+    paths: Paths,
+    /// The nodes whose changes `paths` has yet to follow.
+    edited: Vec<NodeId>,
+    messages: Messages,
+    recall: Option<Arc<dyn Recall>>,
 }
 
 /// The state of a settled [`Model`], without its programs.
 pub struct Settled {
-    rows: Vec<NodeRows>,
-    nodes: Vec<Node>,
+    rows: Chunked<NodeRows>,
+    paths: Paths,
+    nodes: Chunked<Node>,
 }
 
 /// What a node believes under one key, in place of what its sender gives. Tuples are as received.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Pin {
     Always(Option<Tuple>),
     /// Only while the sender gives `sent`.
@@ -94,7 +109,7 @@ pub struct Candidate {
 
 /// One node's tuples, for [`Program::evaluate`].
 struct ModelFacts<'a> {
-    tables: &'a Tables,
+    model: &'a Model<'a>,
     node: NodeId,
     /// A tuple's position is its place here.
     read: Vec<&'a Tuple>,
@@ -124,31 +139,77 @@ enum Undo {
     Version(NodeId, Option<usize>),
     Session { receiver: NodeId, sender: NodeId, was_up: bool },
     Pin(NodeId, Box<(Tuple, Option<Pin>)>),
+    Paths(Box<Paths>),
 }
 
 impl<'p> Model<'p> {
     /// All nodes are under the slice's first version, and hear one another.
     pub fn new(slice: Slice<'p>, nodes: usize) -> Self {
+        let shape = Shape::of(&slice);
+        Self::with_shape(slice, nodes, shape)
+    }
+
+    /// One that stores and follows every message, whatever the rules. For tests.
+    pub fn without_shortcuts(slice: Slice<'p>, nodes: usize) -> Self {
+        Self::with_shape(slice, nodes, None)
+    }
+
+    fn with_shape(slice: Slice<'p>, nodes: usize, shape: Option<Shape<'p>>) -> Self {
         let tables = Tables::new(&slice, nodes);
         tables.work_left.set(WORK_IN_EDITS);
         let version = (!slice.versions.is_empty()).then_some(0);
-        let node = || Node { version, is_due: true, is_stale: true, ..Node::default() };
-        let (offers, turns, journal, scratch, taken) = Default::default();
-        let due = (0..=u16::MAX).take(nodes).map(NodeId).collect();
-        let nodes = std::iter::repeat_with(node).take(nodes).collect();
-        Self { slice: Arc::new(slice), tables, nodes, due, offers, turns, journal, scratch, taken }
+        let node = Node { version, is_due: true, is_stale: true, ..Node::default() };
+        let (all, on_paths) = ((0..=u16::MAX).map(NodeId), shape.as_ref().map_or(0, |_| nodes));
+        Self {
+            slice: Arc::new(slice),
+            tables,
+            nodes: Chunked::new(&node, nodes),
+            due: all.clone().take(nodes).collect(),
+            offers: HashMap::default(),
+            turns: BinaryHeap::new(),
+            journal: None,
+            scratch: Scratch::default(),
+            taken: Vec::new(),
+            shape: shape.map(Arc::new),
+            paths: Paths::new(on_paths),
+            edited: all.take(on_paths).collect(),
+            messages: Messages::default(),
+            recall: None,
+        }
     }
 
     /// Goes on from a state that was saved under the same slice. It copies only what it changes.
     pub fn resume(slice: Slice<'p>, saved: &Settled) -> Self {
         let mut model = Self::new(slice, 0);
-        (model.tables.nodes, model.nodes) = (saved.rows.clone(), saved.nodes.clone());
+        model.restore(saved);
         model
+    }
+
+    /// The same, for a model that is new or settled.
+    pub fn restore(&mut self, saved: &Settled) {
+        self.due.clear();
+        self.edited.clear();
+        (self.tables.nodes, self.nodes) = (saved.rows.clone(), saved.nodes.clone());
+        (self.paths, self.messages, self.journal) =
+            (saved.paths.clone(), Messages::default(), None);
     }
 
     /// Call this only when the model is settled.
     pub fn save(&self) -> Settled {
-        Settled { rows: self.tables.nodes.clone(), nodes: self.nodes.clone() }
+        let (rows, paths) = (self.tables.nodes.clone(), self.paths.clone());
+        Settled { rows, paths, nodes: self.nodes.clone() }
+    }
+
+    /// The table that it finds shortest paths for, if a state in which only whole tables have been given
+    /// is the same for every key of that. It is then also the same whatever edits led to it.
+    pub fn shares_topology(&self) -> Option<TableId> {
+        let table = self.shape.as_ref()?.table;
+        self.slice.is_like_its_siblings(table).then_some(table.id)
+    }
+
+    /// It changes no result, and no count of work.
+    pub fn recall_from(&mut self, recall: Arc<dyn Recall>) {
+        self.recall = Some(recall);
     }
 
     pub fn slice(&self) -> &Slice<'p> {
@@ -172,12 +233,13 @@ impl<'p> Model<'p> {
 
     /// Puts a node under one of the slice's versions. Under none, it derives and sends nothing.
     pub fn set_rules(&mut self, node: NodeId, program: Option<&Program>) {
-        let Some(state) = self.nodes.get_mut(node.index()) else { return };
+        let Some(before) = self.nodes.get(node).map(|it| it.version) else { return };
         let mut versions = self.slice.versions.iter();
         let version = program.and_then(|new| versions.position(|it| std::ptr::eq(it.program, new)));
-        let before = std::mem::replace(&mut state.version, version);
         if before != version {
-            state.is_stale = true;
+            let state = &mut self.nodes[node];
+            (state.version, state.is_stale) = (version, true);
+            self.mark_edited(node);
             self.make_due(node);
             self.record(Undo::Version(node, before));
         }
@@ -186,23 +248,26 @@ impl<'p> Model<'p> {
     /// Has a node send only these keys from now on, such as those for which it has been given all
     /// inputs. Call this before any checkpoint.
     pub fn limit_sends(&mut self, node: NodeId, keys: Arc<KeySet>) {
-        let Some(state) = self.nodes.get_mut(node.index()) else { return };
-        state.sends = Some(keys);
-        if !state.is_stale {
+        let Some(is_stale) = self.nodes.get(node).map(|it| it.is_stale) else { return };
+        self.nodes[node].sends = Some(keys);
+        self.mark_edited(node);
+        if !is_stale {
             self.sends_of(node).into_iter().for_each(|sent| self.set(node, sent, true));
         }
     }
 
     pub fn rules(&self, node: NodeId) -> Option<&'p Program> {
-        Some(self.slice.versions[self.nodes.get(node.index())?.version?].program)
+        Some(self.slice.versions[self.nodes.get(node)?.version?].program)
     }
 
     /// Without a session, the receiver believes nothing from the sender, whatever is pinned.
     pub fn set_session(&mut self, receiver: NodeId, sender: NodeId, is_up: bool) {
-        let Some(state) = self.nodes.get_mut(receiver.index()) else { return };
-        if state.set_session(sender, is_up) == is_up {
+        if self.nodes.get(receiver).is_none_or(|it| it.is_deaf_to.contains(&sender) != is_up) {
             return;
         }
+        self.mark_edited(receiver);
+        let state = &mut self.nodes[receiver];
+        state.set_session(sender, is_up);
         let mut keys = Vec::from_iter(state.pins.keys().filter(|it| it.peer() == sender).cloned());
         self.record(Undo::Session { receiver, sender, was_up: !is_up });
         let sends = self.sends_of(sender).into_iter().filter(|it| it.peer() == receiver);
@@ -219,7 +284,7 @@ impl<'p> Model<'p> {
         let fits =
             |it: &Tuple| it.key() == key.key() && self.admits(node, it, true, &[Kind::Message]);
         if self.admits(node, &key, false, &[Kind::Message]) && believed.is_none_or(fits) {
-            let before = self.nodes[node.index()].set_pin(&key, pin);
+            let before = self.nodes[node].set_pin(&key, pin);
             self.record(Undo::Pin(node, Box::new((key.clone(), before))));
             self.redeliver(node, key);
         }
@@ -235,7 +300,7 @@ impl<'p> Model<'p> {
         self.journal = None;
     }
 
-    /// The keys that have other values than at a checkpoint, in the order of their first changes.
+    /// The keys that have other values than at a checkpoint.
     pub fn changes_since(&self, Checkpoint(first): Checkpoint) -> Vec<Changed> {
         let (mut changes, mut seen) = (Vec::new(), HashSet::default());
         for undo in self.journal.iter().flat_map(|it| it.get(first..)).flatten() {
@@ -246,6 +311,11 @@ impl<'p> Model<'p> {
                 changes.push(Changed { node, key: tuple.key_only(), before, after });
             }
         }
+        if let Some(shape) = &self.shape {
+            let mut old = self.clone();
+            old.roll_back(Checkpoint(first));
+            changes.extend(self.path_changes(shape, &old));
+        }
         changes
     }
 
@@ -253,12 +323,14 @@ impl<'p> Model<'p> {
     /// checkpoint stays of use, and later ones do not.
     pub fn roll_back(&mut self, Checkpoint(first): Checkpoint) {
         for node in self.due.drain(..) {
-            let state = &mut self.nodes[node.index()];
+            let state = &mut self.nodes[node];
             (state.is_due, state.is_stale) = (false, false);
             state.marks.clear();
         }
         self.offers.clear();
         self.turns.clear();
+        self.edited.clear();
+        self.messages.clear();
         self.tables.work_left.set(WORK_IN_EDITS);
         let Some(journal) = self.journal.as_mut().filter(|it| first <= it.len()) else { return };
         for undo in journal.drain(first..).rev() {
@@ -266,17 +338,21 @@ impl<'p> Model<'p> {
                 Undo::Row(node, tuple, was_present) => {
                     _ = self.tables.set(node, tuple, was_present)
                 }
-                Undo::Version(node, version) => self.nodes[node.index()].version = version,
+                Undo::Version(node, version) => self.nodes[node].version = version,
                 Undo::Session { receiver, sender, was_up } => {
-                    self.nodes[receiver.index()].set_session(sender, was_up);
+                    self.nodes[receiver].set_session(sender, was_up);
                 }
-                Undo::Pin(node, pin) => _ = self.nodes[node.index()].set_pin(&pin.0, pin.1),
+                Undo::Paths(paths) => self.paths = *paths,
+                Undo::Pin(node, pin) => _ = self.nodes[node].set_pin(&pin.0, pin.1),
             }
         }
     }
 
     pub fn get(&self, node: NodeId, key: &[u8]) -> Option<&Tuple> {
-        self.tables.get(node, key)
+        let &space = key.first()?;
+        let Some(shape) = self.shape_for(space) else { return self.tables.get(node, key) };
+        let peer = Tuple::new(key, &[]).peer();
+        self.path_rows(shape, node, space, Some(peer)).pop().filter(|it| it.key() == key)
     }
 
     /// In key order.
@@ -285,7 +361,7 @@ impl<'p> Model<'p> {
         node: NodeId,
         pattern: &'k Pattern,
     ) -> impl Iterator<Item = &'a Tuple> + use<'a, 'k, 'p> {
-        self.tables.starting_with(node, pattern.prefix()).filter(|it| pattern.matches(it))
+        self.near(node, pattern).filter(|it| pattern.matches(it))
     }
 
     /// As [`Program::evaluate`]. It takes from `work_left` as [`Self::settle`] does.
@@ -296,7 +372,7 @@ impl<'p> Model<'p> {
         work_left: &mut u64,
     ) -> Result<Vec<Candidate>, Unsettled> {
         let Some(program) = self.rules(node) else { return Ok(Vec::new()) };
-        let mut facts = ModelFacts { tables: &self.tables, node, read: Vec::new(), work_left };
+        let mut facts = ModelFacts { model: self, node, read: Vec::new(), work_left };
         let derivations = program.evaluate(node, pattern, &mut facts)?;
         let candidates = derivations.into_iter().map(|it| Candidate {
             support: it.support.iter().filter_map(|&at| facts.tuple_at(at)).cloned().collect(),
@@ -304,6 +380,23 @@ impl<'p> Model<'p> {
             rule: it.rule,
         });
         Ok(candidates.collect())
+    }
+
+    /// In key order, some tuples among which are all that match.
+    fn near<'a>(
+        &'a self,
+        node: NodeId,
+        keys: &Pattern,
+    ) -> impl Iterator<Item = &'a Tuple> + use<'a> {
+        let space = keys.prefix().first().copied().unwrap_or_default();
+        let on_paths = self.shape_for(space).map(|it| self.path_rows(it, node, space, keys.peer()));
+        on_paths.into_iter().flatten().chain(self.tables.starting_with(node, keys.prefix()))
+    }
+
+    fn mark_edited(&mut self, node: NodeId) {
+        if self.shape.is_some() && self.edited.last() != Some(&node) {
+            self.edited.push(node);
+        }
     }
 
     fn admits(&self, node: NodeId, tuple: &Tuple, is_whole: bool, kinds: &[Kind]) -> bool {
@@ -322,6 +415,9 @@ impl<'p> Model<'p> {
     }
 
     fn redeliver(&mut self, node: NodeId, key: Tuple) {
+        if self.shape.is_some() {
+            return self.mark_edited(node);
+        }
         match self.get(key.peer(), key.mirrored(node).key()) {
             Some(sent) => self.deliver(node, sent.mirrored(key.peer()), true),
             None => self.deliver(node, key, false),
@@ -335,6 +431,22 @@ impl<'p> Model<'p> {
     }
 }
 
+impl Changed {
+    /// The differences between two lists of a node's tuples, each in key order.
+    pub fn between<'a>(
+        node: NodeId,
+        before: impl IntoIterator<Item = &'a Tuple>,
+        after: impl IntoIterator<Item = &'a Tuple>,
+    ) -> impl Iterator<Item = Self> {
+        let pairs = before.into_iter().merge_join_by(after, |old, new| old.key().cmp(new.key()));
+        let changed = pairs.map(|it| it.left_and_right()).filter(|(old, new)| old != new);
+        changed.filter_map(move |(before, after)| {
+            let key = before.or(after)?.key_only();
+            Some(Self { node, key, before: before.cloned(), after: after.cloned() })
+        })
+    }
+}
+
 impl Settled {
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
@@ -345,12 +457,30 @@ impl Settled {
 }
 
 impl Node {
-    /// Returns whether it was up.
-    fn set_session(&mut self, sender: NodeId, is_up: bool) -> bool {
-        let was_up = !self.is_deaf_to.contains(&sender);
+    /// What it believes under a key from a sender that gives `sent`.
+    #[inline]
+    fn belief<'a>(
+        &'a self,
+        sender: NodeId,
+        key: impl FnOnce() -> Tuple,
+        sent: Option<&'a Tuple>,
+    ) -> Option<&'a Tuple> {
+        if self.is_deaf_to.contains(&sender) {
+            return None;
+        }
+        match (!self.pins.is_empty()).then(|| self.pins.get(&key())).flatten() {
+            Some(Pin::Always(believed)) => believed.as_ref(),
+            Some(Pin::While { sent: usual, believed }) if usual.as_ref() == sent => {
+                believed.as_ref()
+            }
+            _ => sent,
+        }
+    }
+
+    fn set_session(&mut self, sender: NodeId, is_up: bool) {
         self.is_deaf_to.retain(|&it| it != sender);
         self.is_deaf_to.extend((!is_up).then_some(sender));
-        was_up
+        self.is_deaf_to.sort();
     }
 
     fn set_pin(&mut self, key: &Tuple, pin: Option<Pin>) -> Option<Pin> {
@@ -373,7 +503,7 @@ impl Facts for ModelFacts<'_> {
 
     fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Unsettled> {
         let first = self.read.len();
-        for tuple in self.tables.starting_with(self.node, pattern.prefix()) {
+        for tuple in self.model.near(self.node, pattern) {
             self.pass_over(1)?;
             self.read.extend(pattern.matches(tuple).then_some(tuple));
         }

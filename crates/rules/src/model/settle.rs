@@ -11,8 +11,8 @@ use inquest_roster::NodeId;
 use inquest_roster::short::{order, same};
 
 use super::tables::At;
-use super::{KeySet, Model, Pin, Undo, Unsettled};
-use crate::rule::Role;
+use super::{KeySet, Model, Undo, Unsettled};
+use crate::rule::{Role, Rule};
 use crate::solve::Solver;
 use crate::{Table, Tuple};
 
@@ -59,6 +59,10 @@ impl Model<'_> {
                 self.run(node);
             } else if let Some(Reverse((rank, node, key))) = self.turns.pop() {
                 self.take_offer(node, key, rank);
+            } else if !self.edited.is_empty() {
+                if self.settle_paths().is_err() {
+                    break;
+                }
             } else {
                 *work_left = self.tables.work_left.replace(super::WORK_IN_EDITS);
                 return Ok(());
@@ -70,7 +74,7 @@ impl Model<'_> {
 
     /// Makes a key of the slice have `tuple`, or nothing.
     pub(super) fn set(&mut self, node: NodeId, tuple: Tuple, is_present: bool) {
-        let state = &self.nodes[node.index()];
+        let state = &self.nodes[node];
         let may_send = |keys: &Arc<KeySet>| !tuple.is_outgoing() || keys.contains(tuple.key());
         let is_present = is_present && state.sends.as_ref().is_none_or(may_send);
         if tuple.is_outgoing() || state.is_stale || state.version.is_none() {
@@ -95,26 +99,16 @@ impl Model<'_> {
 
     /// Has a node believe what its sender gives for a key, unless a pin or a reset is in the way.
     pub(super) fn deliver(&mut self, node: NodeId, sent: Tuple, is_present: bool) {
-        let Some(state) = self.nodes.get(node.index()) else { return };
-        if state.is_deaf_to.contains(&sent.peer()) {
-            return self.set(node, sent, false);
-        }
-        let pin = (!state.pins.is_empty()).then(|| state.pins.get(&sent.key_only())).flatten();
-        let pinned = pin.and_then(|pin| match pin {
-            Pin::Always(believed) => Some(believed),
-            Pin::While { sent: usual, believed } => {
-                (usual.as_ref() == is_present.then_some(&sent)).then_some(believed)
-            }
-        });
-        match pinned.cloned() {
-            None => self.set(node, sent, is_present),
-            Some(None) => self.set(node, sent, false),
-            Some(Some(believed)) => self.set(node, believed, true),
+        let Some(state) = self.nodes.get(node) else { return };
+        match state.belief(sent.peer(), || sent.key_only(), is_present.then_some(&sent)) {
+            Some(believed) if std::ptr::eq(believed, &sent) => self.set(node, sent, true),
+            Some(believed) => self.set(node, believed.clone(), true),
+            None => self.set(node, sent, false),
         }
     }
 
     pub(super) fn make_due(&mut self, node: NodeId) {
-        if !std::mem::replace(&mut self.nodes[node.index()].is_due, true) {
+        if !std::mem::replace(&mut self.nodes[node].is_due, true) {
             self.due.push_back(node);
         }
     }
@@ -122,6 +116,7 @@ impl Model<'_> {
     #[inline]
     fn note(&mut self, node: NodeId, tuple: &Tuple, before: Option<Tuple>) {
         self.tables.spend(WORK_PER_CHANGE);
+        self.mark_edited(node);
         if let Some(journal) = &mut self.journal {
             let is_present = before.is_some();
             journal.push(Undo::Row(node, before.unwrap_or_else(|| tuple.key_only()), is_present));
@@ -137,8 +132,9 @@ impl Model<'_> {
         other: Option<&Tuple>,
         news: News,
     ) {
-        let Self { slice, tables, nodes, scratch, .. } = self;
-        let state = &mut nodes[node.index()];
+        let Self { slice, tables, nodes, scratch, shape, .. } = self;
+        let is_stored = |rule: &Rule| shape.as_ref().is_none_or(|it| !it.has(rule.head.space));
+        let state = &mut nodes[node];
         let (Some(version), Some(either)) = (state.version, standing.or(other)) else { return };
         let (program, source) = (slice.versions[version].program, At(tables, node));
         let marks = &mut state.marks;
@@ -146,7 +142,7 @@ impl Model<'_> {
             let rule = &program.rules[usize::from(reader.rule.0)];
             let is_plain = matches!(reader.role, Role::Plain(_));
             let seeds = [standing, other.filter(|_| !is_plain)].into_iter().flatten();
-            for seed in seeds.filter(|_| slice.has_space(rule.head.space)) {
+            for seed in seeds.filter(|_| slice.has_space(rule.head.space) && is_stored(rule)) {
                 let mut solver = Solver::new(rule, node, &source, scratch);
                 if !reader.seed.unify(seed, &mut solver.scratch.env) {
                     continue;
@@ -172,15 +168,18 @@ impl Model<'_> {
 
     /// Doubts all that a node has worked out, and marks all that its rules give.
     fn mark_all(&mut self, node: NodeId) {
-        let Self { slice, tables, nodes, scratch, .. } = self;
-        let (state, source) = (&mut nodes[node.index()], At(tables, node));
+        let Self { slice, tables, nodes, scratch, shape, .. } = self;
+        let is_stored = |rule: &Rule| shape.as_ref().is_none_or(|it| !it.has(rule.head.space));
+        let (state, source) = (&mut nodes[node], At(tables, node));
         state.marks.clear();
         for space in slice.worked_out().filter(|&space| !tables.is_empty(node, space)) {
             let held = tables.starting_with(node, &[space]).cloned();
             state.marks.extend(held.map(|tuple| Mark { tuple, news: News::Lost }));
         }
         for (rule, plan) in state.version.iter().flat_map(|&it| &slice.versions[it].rules) {
-            if rule.body.atoms.iter().all(|atom| !tables.is_empty(node, atom.space)) {
+            if is_stored(rule)
+                && rule.body.atoms.iter().all(|atom| !tables.is_empty(node, atom.space))
+            {
                 Solver::new(rule, node, &source, scratch).solve(plan, |solver| {
                     let mark = Mark { tuple: solver.head(), news: News::Gained };
                     state.marks.extend(slice.contains(mark.tuple.key()).then_some(mark));
@@ -191,12 +190,12 @@ impl Model<'_> {
 
     /// Works out a node's marked keys, each table after those that it reads.
     fn run(&mut self, node: NodeId) {
-        if std::mem::take(&mut self.nodes[node.index()].is_stale) {
+        if std::mem::take(&mut self.nodes[node].is_stale) {
             self.mark_all(node);
         }
         let mut taken = std::mem::take(&mut self.taken);
         while self.tables.work_left.get() > 0 {
-            let state = &mut self.nodes[node.index()];
+            let state = &mut self.nodes[node];
             let levels = state.version.map(|it| &self.slice.versions[it].levels);
             let level = |mark: &Mark| levels.map_or(0, |it| it[usize::from(mark.tuple.space())]);
             let Some(lowest) = state.marks.iter().map(level).min() else { break };
@@ -208,7 +207,7 @@ impl Model<'_> {
             taken.clear();
         }
         self.taken = taken;
-        let state = &mut self.nodes[node.index()];
+        let state = &mut self.nodes[node];
         state.is_due = false;
         state.marks.clear();
     }
@@ -216,7 +215,7 @@ impl Model<'_> {
     /// `marks` are all of one key, oldest first.
     fn revise(&mut self, node: NodeId, marks: &[Mark]) {
         let key = &marks[0].tuple;
-        let Some(version) = self.nodes[node.index()].version else {
+        let Some(version) = self.nodes[node].version else {
             return self.set(node, key.clone(), false);
         };
         let version = &self.slice.versions[version];
@@ -294,7 +293,7 @@ impl Model<'_> {
         if entry.get().rank == rank {
             let ((_, key), offer) = entry.remove_entry();
             if offer.is_doubted {
-                self.nodes[node.index()].marks.push(Mark { tuple: key, news: News::Unknown });
+                self.nodes[node].marks.push(Mark { tuple: key, news: News::Unknown });
                 self.make_due(node);
             } else {
                 self.set(node, offer.tuple, true);
@@ -304,22 +303,8 @@ impl Model<'_> {
 
     /// What a node's rules give for a key, from all its candidates.
     fn best(&mut self, node: NodeId, key: &Tuple) -> Option<Tuple> {
-        let program = self.slice.versions[self.nodes[node.index()].version?].program;
+        let program = self.slice.versions[self.nodes[node].version?].program;
         let (table, source) = (program.table(key.table())?, At(&self.tables, node));
-        let mut best: Option<Tuple> = None;
-        for rule in program.writers_of(key.space()) {
-            let mut solver = Solver::new(rule, node, &source, &mut self.scratch);
-            let columns = &key.key()[1..];
-            if rule.head.assume_bytes(columns, rule.body.known, &mut solver.scratch.env).is_some() {
-                solver.solve(&rule.by_key, |solver| {
-                    let tuple = solver.head();
-                    let wins = |it: &Tuple| table.rank_values(tuple.value(), it.value()).is_lt();
-                    if best.as_ref().is_none_or(wins) {
-                        best = Some(tuple);
-                    }
-                });
-            }
-        }
-        best
+        source.best(table, program.writers_of(key.space()), key, &mut self.scratch)
     }
 }

@@ -71,6 +71,19 @@ impl<'p> Slice<'p> {
         patterns.iter().any(|keys| keys.matches_key(key))
     }
 
+    pub fn programs(&self) -> impl Iterator<Item = &'p Program> {
+        self.versions.iter().map(|it| it.program)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Pattern> {
+        self.keys.iter().flatten()
+    }
+
+    /// Whether its rules select shortest paths. They then have one settled state, which is cheap to find.
+    pub fn has_shortest_paths(&self) -> bool {
+        super::paths::Shape::of(self).is_some()
+    }
+
     /// Its inputs and choices.
     pub fn given(&self) -> Vec<Pattern> {
         self.of_kinds(&[Kind::Input, Kind::Choice])
@@ -118,6 +131,23 @@ impl<'p> Slice<'p> {
             rules.iter().any(|(rule, _)| takes_from_anyone(rule))
                 && self.given().iter().filter_map(|it| program.table(it.table())).any(is_untold)
         })
+    }
+
+    /// Whether it is about one prefix or text, and its tables that are given whole can tell none from
+    /// another. A model with only those inputs then serves for the slice of any other.
+    pub(super) fn is_like_its_siblings(&self, asked: &Table) -> bool {
+        let [ty @ (Type::Prefix | Type::Text)] = asked.types[..asked.key_columns] else {
+            return false;
+        };
+        let mut whole = self.given().into_iter().filter(|keys| keys.is_whole_table());
+        let lacks_it = |keys: Pattern| Some(!self.names()?.table_of(&keys)?.types.contains(&ty));
+        self.worked_out.len() == 2
+            && self.versions.iter().flat_map(|it| &it.rules).all(|(it, _)| only_passes_on(it, ty))
+            && whole.all(|keys| lacks_it(keys) == Some(true))
+    }
+
+    pub(super) fn patterns(&self, space: u8) -> &[Pattern] {
+        &self.keys[usize::from(space)]
     }
 
     pub(super) fn has_space(&self, space: u8) -> bool {
@@ -202,4 +232,12 @@ fn always_tells(rule: &Rule, table: &Table, column: usize) -> bool {
         && (atom.slots() & !body.known).count_ones() as usize == variables
         // The one is the test that the peer is another node.
         && may_fail.count() == 1
+}
+
+/// Whether a rule neither tests nor computes the columns of one type, nor has a constant in one.
+fn only_passes_on(rule: &Rule, ty: Type) -> bool {
+    let terms = rule.body.reads().map(|it| it.1).chain([&rule.head]).flat_map(|it| &it.terms);
+    let computing = rule.body.filters.iter().filter(|it| it.check.probes().next().is_none());
+    let used = computing.fold(rule.body.known, |all, it| all | it.needs | it.check.gives());
+    terms.filter(|it| it.0 == ty).filter_map(|it| it.1).all(|slot| used >> slot & 1 == 0)
 }

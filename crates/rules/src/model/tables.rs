@@ -9,17 +9,19 @@ use inquest_roster::NodeId;
 use inquest_roster::short::{copy, order, same};
 
 use super::Slice;
-use crate::Tuple;
+use super::chunked::Chunked;
 use crate::expr::Env;
 use crate::plan::Probe;
-use crate::solve::{Row, Rows, Source};
+use crate::rule::Rule;
+use crate::solve::{Row, Rows, Scratch, Solver, Source};
+use crate::{Table, Tuple};
 
 /// By the place of a space. Clones of a model share it until one of them writes.
 pub(super) type NodeRows = Arc<[BTreeSet<ByKey>]>;
 
 #[derive(Clone)]
 pub(super) struct Tables {
-    pub nodes: Vec<NodeRows>,
+    pub nodes: Chunked<NodeRows>,
     /// By space. Place 0 stays empty, for spaces outside the slice.
     places: [u8; 256],
     /// How many more lookups and rows may be read. At zero, the rules are given no more rows.
@@ -52,7 +54,7 @@ impl Tables {
             places[usize::from(space)] = last;
         }
         let empty = NodeRows::from(vec![BTreeSet::new(); usize::from(last) + 1]);
-        Self { nodes: vec![empty; nodes], places, work_left: Cell::new(0) }
+        Self { nodes: Chunked::new(&empty, nodes), places, work_left: Cell::new(0) }
     }
 
     #[inline]
@@ -72,6 +74,10 @@ impl Tables {
         rows.map(|rows| Found::From(rows.range(&first..), first)).into_iter().flatten()
     }
 
+    pub fn all_of(&self, node: NodeId) -> impl Iterator<Item = &Tuple> {
+        self.nodes[node].iter().flatten().map(|row| &row.0)
+    }
+
     #[inline]
     pub fn is_empty(&self, node: NodeId, space: u8) -> bool {
         self.rows(node, space).is_none_or(BTreeSet::is_empty)
@@ -81,8 +87,7 @@ impl Tables {
     #[inline]
     pub fn set(&mut self, node: NodeId, tuple: Tuple, is_present: bool) -> Option<Tuple> {
         let place = usize::from(self.places[usize::from(tuple.space())]);
-        let (rows, row) =
-            (&mut Arc::make_mut(&mut self.nodes[node.index()])[place], ByKey::new(tuple));
+        let (rows, row) = (&mut Arc::make_mut(&mut self.nodes[node])[place], ByKey::new(tuple));
         if is_present { rows.replace(row) } else { rows.take(&row) }.map(|row| row.0)
     }
 
@@ -93,7 +98,27 @@ impl Tables {
 
     #[inline]
     fn rows(&self, node: NodeId, space: u8) -> Option<&BTreeSet<ByKey>> {
-        self.nodes.get(node.index())?.get(usize::from(self.places[usize::from(space)]))
+        self.nodes.get(node)?.get(usize::from(self.places[usize::from(space)]))
+    }
+}
+
+impl At<'_> {
+    /// What some rules give for a key, from all its candidates.
+    pub fn best<'r>(
+        &self,
+        table: &Table,
+        rules: impl Iterator<Item = &'r Rule>,
+        key: &Tuple,
+        scratch: &mut Scratch,
+    ) -> Option<Tuple> {
+        let (columns, mut best) = (&key.key()[1..], None);
+        for rule in rules {
+            let mut solver = Solver::new(rule, self.1, self, scratch);
+            if rule.head.assume_bytes(columns, rule.body.known, &mut solver.scratch.env).is_some() {
+                solver.solve(&rule.by_key, |it| _ = table.keep_better(&mut best, it.head()));
+            }
+        }
+        best
     }
 }
 

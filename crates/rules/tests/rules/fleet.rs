@@ -15,7 +15,7 @@ use crate::network::{Network, roster};
 
 const PLENTY: u64 = 1 << 30;
 
-fn settle(model: &mut Model) -> u64 {
+pub fn settle(model: &mut Model) -> u64 {
     let mut left = PLENTY;
     model.settle(&mut left).unwrap();
     PLENTY - left
@@ -26,7 +26,7 @@ fn all_keys(program: &Program) -> Vec<Pattern> {
     received.flat_map(|keys| [keys.outgoing(), keys]).collect()
 }
 
-fn state(model: &Model, program: &Program, nodes: u16) -> Vec<Vec<Tuple>> {
+pub fn state(model: &Model, program: &Program, nodes: u16) -> Vec<Vec<Tuple>> {
     let keys = all_keys(program);
     let at = |node| keys.iter().flat_map(|it| model.select(NodeId(node), it)).cloned().collect();
     (0..nodes).map(at).collect()

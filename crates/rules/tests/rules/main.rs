@@ -11,5 +11,6 @@ mod limits;
 mod long_values;
 mod model;
 mod network;
+mod paths;
 mod routing;
 mod triggers;

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use inquest_roster::{NodeId, Roster};
-use inquest_rules::{Model, Pattern, Program, Slice, Tuple, Value};
-use itertools::Itertools;
+use inquest_rules::{Model, Pattern, Program, Slice, Tuple};
+use itertools::{Either, Itertools};
 
 use crate::notes::{FleetNotes, Note, Noted, NotesQuery, Unknown};
 use crate::queries::{Finding, LastChange, SMALL_FLEET, floods};
 use crate::verdict::graph::Graph;
+use crate::verdict::notes::End;
 use crate::{LogQuery, Task};
 
 /// What the nodes have noted of the inputs of a slice.
@@ -93,22 +94,20 @@ impl<'w> Graph<'w> {
 
     /// The inputs of a slice that belong to one thing, and those that do not.
     pub(super) fn own_and_shared(&self, slice: &Slice) -> (Vec<Pattern>, Vec<Pattern>) {
-        let names = self.cluster.latest_program();
-        slice
-            .given()
-            .into_iter()
-            .partition(|it| names.pattern_values(it).iter().any(Option::is_some))
+        slice.given().into_iter().partition(|it| !it.is_whole_table())
     }
 
-    /// Gives a model the inputs of all nodes. One that has not sealed the window runs on its last ones.
+    /// A model with the inputs of all nodes. One that has not sealed the window runs on its last ones.
     pub(super) fn load_fleet(
         &mut self,
         roster: &'w Roster,
-        model: &mut Model<'w>,
-    ) -> Option<Fleet<'w>> {
-        let (own, shared) = self.own_and_shared(model.slice());
+        slice: Slice<'w>,
+    ) -> Option<(Fleet<'w>, Model<'w>)> {
+        let (own, shared) = self.own_and_shared(&slice);
         let (own, shared) = (self.noted(own), self.noted(shared));
         let fleet = Fleet { roster, own: own?, shared: shared? };
+        let mut model =
+            self.model_of(slice, &[fleet.shared.clone(), fleet.own.clone()], End::First);
         let usual = self.cluster.program(roster.version).map(|it| &**it);
         let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();
         for (node, _) in self.cluster.roster().members() {
@@ -117,14 +116,7 @@ impl<'w> Graph<'w> {
         let known = roster.active().filter(|node| !unknown.contains(node)).collect_vec();
         let programs = self.programs_at(&known, self.question.scope.to, self.root);
         known.into_iter().zip(programs).for_each(|(node, program)| model.set_rules(node, program));
-        for noted in fleet.notes() {
-            match &noted.what {
-                Note::Input { tuple, present: true, .. } => model.give(noted.node, tuple),
-                &Note::Reset { peer, .. } => model.set_session(noted.node, peer, false),
-                _ => {}
-            }
-        }
-        Some(fleet)
+        Some((fleet, model))
     }
 
     /// Lists the gaps and losses of those members that `matter` and whose notes may lack something.
@@ -151,8 +143,14 @@ impl<'w> Graph<'w> {
 }
 
 impl Fleet<'_> {
-    pub fn notes(&self) -> impl Iterator<Item = &Noted> {
-        self.own.earlier.iter().chain(&self.shared.earlier)
+    /// All notes but the first values of shared inputs that forbid nothing.
+    pub fn changes(&self, program: &Program) -> impl Iterator<Item = &Noted> {
+        let mut tables = self.shared.tables().iter();
+        let shared = match tables.any(|&it| program.is_negated(it)) {
+            true => Either::Left(self.shared.earlier.iter()),
+            false => Either::Right(self.shared.eventful()),
+        };
+        self.own.earlier.iter().chain(shared)
     }
 
     pub fn unknown(&self) -> impl Iterator<Item = &(NodeId, Unknown)> {
@@ -165,22 +163,14 @@ impl Fleet<'_> {
             Note::Reset { peer, .. } => Some((noted.node, peer)),
             _ => None,
         };
-        self.notes().filter_map(link).unique()
+        self.own.eventful().chain(self.shared.eventful()).filter_map(link).unique()
     }
 
-    /// For each node, those whose standing inputs name it. Unless a rule takes a message from anyone,
-    /// no others act on what it sends.
-    pub fn listeners(&self, names: &Program) -> HashMap<NodeId, Vec<NodeId>> {
-        let mut listeners = HashMap::<_, Vec<_>>::default();
-        for noted in self.notes() {
-            let Note::Input { tuple, present: true, .. } = &noted.what else { continue };
-            for value in names.values(tuple) {
-                if let Some(Value::Node(named)) = value {
-                    listeners.entry(named).or_default().push(noted.node);
-                }
-            }
-        }
-        listeners
+    /// The nodes whose standing inputs name a sender. Unless a rule takes a message from anyone, no
+    /// others act on what it sends.
+    pub fn listeners(&self, names: &Program, sender: NodeId) -> impl Iterator<Item = NodeId> {
+        let naming = [&self.own, &self.shared].map(|it| it.naming(names, Some(sender)));
+        naming.into_iter().flatten().filter(|it| it.what.is_standing_input()).map(|it| it.node)
     }
 }
 

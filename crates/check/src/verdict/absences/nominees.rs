@@ -88,8 +88,7 @@ impl<'w> Graph<'w> {
                 if sources.is_empty() { Nominees::NoSource } else { Nominees::Links(vec![]) };
             return Some((nominees, 0));
         }
-        let mut model = Model::new(slice, self.cluster.roster().nodes.len());
-        let fleet = self.load_fleet(roster, &mut model)?;
+        let (fleet, mut model) = self.load_fleet(roster, slice)?;
         let mut work_left = self.verifier.max_tried as u64;
         if model.settle(&mut work_left).is_err() {
             return Some((Nominees::All, 0));
@@ -103,7 +102,7 @@ impl<'w> Graph<'w> {
             return Some((Nominees::Underway(trials.links), 0));
         }
         let cut_off = self.doubt_listened_to(roster, &fleet, &trials.model, &found.lacking);
-        let undoings = fleet.notes().filter(is_new).filter_map(|it| Undo::of(it, program, roster));
+        let undoings = fleet.changes(program).filter(is_new).filter_map(|it| Undo::of(it, program, roster));
         // The answer is partial, and each further link from such a node would only add a lead.
         let is_silent = |sender| {
             found.is_unheard && fleet.unknown().any(|it| it.0 == sender && roster.is_active(sender))
@@ -209,13 +208,12 @@ impl<'w> Graph<'w> {
         let names = self.cluster.latest_program();
         let is_open =
             model.slice().messages().iter().any(|it| names.is_taken_from_anyone(it.table()));
-        let listeners = std::cell::LazyCell::new(|| fleet.listeners(names));
         let severed = HashSet::from_iter(fleet.severed());
         let lacks =
-            |&&node: &&NodeId| lacking.iter().any(|it| model.select(node, it).next().is_none());
-        let listeners = |sender| listeners.get(&sender).into_iter().flatten().filter(lacks);
+            |&node: &NodeId| lacking.iter().any(|it| model.select(node, it).next().is_none());
+        let listeners = |sender| fleet.listeners(names, sender).filter(lacks);
         let is_heard =
-            |sender| is_open || listeners(sender).any(|&it| !severed.contains(&(it, sender)));
+            |sender| is_open || listeners(sender).any(|it| !severed.contains(&(it, sender)));
         let notes = [&*fleet.own, &*fleet.shared];
         self.doubt_notes(roster, &notes, is_heard);
         let gaps = self.gaps.len();

@@ -115,9 +115,10 @@ impl<'g, 'w> Runner<'g, 'w> {
     }
 
     fn new(graph: &'g mut Graph<'w>, root: usize, keys: &Pattern) -> Self {
-        let mut model = Model::new(graph.slice(keys), graph.cluster.roster().nodes.len());
         let large = graph.large_fleet(graph.vertices[root].id.node(), keys);
-        let fleet = large.and_then(|roster| graph.load_fleet(roster, &mut model));
+        let (fleet, model) = large.and_then(|it| graph.load_fleet(it, graph.slice(keys))).unzip();
+        let blank = || Model::new(graph.slice(keys), graph.cluster.roster().nodes.len());
+        let mut model = model.unwrap_or_else(blank);
         let mut unread = HashSet::default();
         if fleet.is_none() {
             for (node, _) in graph.cluster.roster().members() {

@@ -2,14 +2,13 @@
 //!
 //! Inputs and choices are a node's own word, so a liar gains nothing here that it could not gain by
 //! really giving them. Where a change anywhere can matter, they come from the whole fleet's notes.
-//! Otherwise they come from the logs of the nodes upstream. `settled` runs the notes, `links` says
+//! Otherwise they come from the logs of the nodes upstream. `links` says
 //! who could be heard, `fit` makes a model agree with what the logs have, and `hidden` says what
 //! the notes may lack.
 
 mod fit;
 mod hidden;
 mod links;
-mod settled;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -313,8 +312,9 @@ impl<'w> Past<'w> {
         self.unknown.retain(|node, it| {
             !matches!(it, Unknown::Unsealed { .. }) && !self.cleared.contains(node)
         });
+        let is_unread = self.unknown.values().any(|it| matches!(it, Unknown::Unread(_)));
         match found {
-            Err(Unfit::Unlike) if self.logs.values().all(Option::is_none) => {
+            Err(Unfit::Unlike) if !is_unread && self.logs.values().all(Option::is_none) => {
                 return Err(Unfit::Unlike);
             }
             Err(Unfit::TooLarge) => self.limits = [TOO_LARGE.to_owned()].into(),

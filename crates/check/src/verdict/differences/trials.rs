@@ -11,6 +11,7 @@ use itertools::Itertools;
 
 use super::past::Unfit;
 use super::search::Place;
+pub(super) use crate::verdict::notes::End;
 
 /// The outcome of a trial that took more work than this is kept, for others to set out from.
 const HEAVY_WORK: u64 = 1 << 13;
@@ -20,12 +21,6 @@ const MAX_LATE: usize = 256;
 
 /// A bit for each of [`Trials::changes`].
 pub(super) type Set = FixedBitSet;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum End {
-    First,
-    Last,
-}
 
 /// What counts as one change. The first two are messages that changed, although no change of the period
 /// accounts for that.

@@ -139,10 +139,9 @@ impl<'g, 'w> Runner<'g, 'w> {
         let (messages, severed) =
             (self.model.slice().messages(), HashSet::from_iter(fleet.severed()));
         let is_open = messages.iter().any(|it| names.is_taken_from_anyone(it.table()));
-        let listeners = std::cell::LazyCell::new(|| fleet.listeners(names));
         let is_heard = |sender| {
-            let mut listeners = listeners.get(&sender).into_iter().flatten();
-            is_open || listeners.any(|&node| !severed.contains(&(node, sender)))
+            let mut listeners = fleet.listeners(names, sender);
+            is_open || listeners.any(|node| !severed.contains(&(node, sender)))
         };
         self.graph.doubt_notes(fleet.roster, &[&fleet.own, &fleet.shared], is_heard);
         let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();

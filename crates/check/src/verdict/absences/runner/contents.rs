@@ -146,11 +146,12 @@ impl<'w> Runner<'_, 'w> {
     /// The last change of each of some inputs or choices.
     pub fn changes_of(&mut self, node: NodeId, keys: &Pattern) -> Vec<Change> {
         let at = self.loaded_cell(node, keys);
-        let is_meant = |it: &&Noted| {
-            it.node == node
-                && matches!(&it.what, Note::Input { tuple, .. } if keys.matches_key(tuple.key()))
-        };
-        let noted = self.fleet.iter().flat_map(|it| it.notes()).filter(is_meant);
+        let is_meant = |it: &&Noted| matches!(&it.what, Note::Input { tuple, .. } if keys.matches_key(tuple.key()));
+        let noted = self
+            .fleet
+            .iter()
+            .flat_map(|it| it.own.by(node).chain(it.shared.by(node)))
+            .filter(is_meant);
         let noted = noted.filter_map(|it| Some((node, Arc::new(change_in(it)?))));
         self.cells[at].changes().chain(noted).collect()
     }
@@ -169,17 +170,14 @@ impl<'w> Runner<'_, 'w> {
     fn noted_changes(&self) -> impl Iterator<Item = Change> {
         self.fleet.iter().flat_map(|fleet| {
             let (shown, program) = (self.graph.owners(), self.program());
-            let negated = program.tables().iter().map(|it| program.is_negated(it.id)).collect_vec();
-            let has_all = self.has_all_inputs();
-            let counts = move |it: &&Noted| match &it.what {
-                _ if has_all => true,
-                Note::Input { tuple, present: true, before: None } => {
-                    shown.contains(&it.node)
-                        || negated.get(usize::from(tuple.table().0)) == Some(&true)
-                }
-                _ => true,
+            let nodes = match self.has_all_inputs() {
+                true => fleet.shared.earlier.iter().map(|it| it.node).collect(),
+                false => shown,
             };
-            let noted = fleet.own.earlier.iter().chain(fleet.shared.earlier.iter().filter(counts));
+            let mut noted = fleet.changes(program).collect_vec();
+            noted.extend(nodes.into_iter().flat_map(|node| fleet.shared.by(node)));
+            noted[fleet.own.earlier.len()..].sort_by_key(|it| (it.node, it.position));
+            let noted = noted.into_iter().dedup();
             let noted = noted.filter(|it| fleet.roster.is_active(it.node));
             noted.filter_map(|it| Some((it.node, Arc::new(change_in(it)?))))
         })

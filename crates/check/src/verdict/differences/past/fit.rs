@@ -18,6 +18,8 @@ use crate::verdict::graph::Graph;
 
 /// How many turns of one key are weighed from before the focus, if it has another value at the end.
 const MAX_EARLY_TURNS: usize = 8;
+/// The start is worked out from the end if that takes no more than this share of the work.
+const NEAR_SHARE: u64 = 8;
 
 const ENDS: [End; 2] = [End::First, End::Last];
 
@@ -157,6 +159,33 @@ impl<'w> Past<'w> {
             untaken.extend(self.account_for(graph, &mut script, (node, key), belief, is_down));
         }
         Trials::new(models, script, start, untaken, (work, budget))
+    }
+
+    /// The fleet on its notes alone, at both ends of the period. Trials will `start` from one.
+    fn settled_ends(
+        &self,
+        graph: &Graph<'w>,
+        script: &Script,
+        start: End,
+        work: &mut u64,
+    ) -> Result<[Model<'w>; 2], Unfit> {
+        let settled = |end, work: &mut u64| {
+            graph
+                .settled_model_of(self.slice(), &self.notes, end, work)
+                .map_err(|_| Unfit::TooLarge)
+        };
+        let before = *work;
+        let last = settled(End::Last, work)?;
+        let (mut first, mut allowed) = (last.clone(), (before - *work) / NEAR_SHARE);
+        // With one settled state, it cannot matter where the start is worked out from.
+        if !last.slice().has_shortest_paths() {
+            *work -= allowed.min(*work);
+            script.set_up(&mut first, End::First);
+            if start == End::First || first.settle(&mut allowed).is_err() {
+                first = settled(End::First, work)?;
+            }
+        }
+        Ok([first, last])
     }
 
     /// A model with the inputs at the start, in which a node sends only what they are enough for.

@@ -1,0 +1,216 @@
+//! Mends the tree of selected values after some edits.
+//!
+//! All that rests on a value is dropped as soon as that changes, so nobody hunts. A node is then
+//! looked at once the least distance that it could get is the least of all.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use inquest_roster::NodeId;
+
+use super::links::Link;
+use super::shape::{Distance, Shape, UNREACHABLE};
+use super::{Paths, Selected};
+use crate::Tuple;
+use crate::model::chunked::Chunked;
+use crate::model::tables::{At, Tables};
+use crate::model::{Model, Node, Unsettled};
+use crate::solve::Scratch;
+
+/// Pins can make values go round for ever.
+const MAX_TURNS_PER_NODE: usize = 256;
+
+pub(super) struct Search<'m> {
+    shape: &'m Shape<'m>,
+    tables: &'m Tables,
+    nodes: &'m Chunked<Node>,
+    links: &'m Chunked<std::sync::Arc<super::Links>>,
+    watched: &'m [(NodeId, NodeId)],
+    selections: &'m mut Chunked<Option<Selected>>,
+    scratch: &'m mut Scratch,
+    /// By node.
+    due: Vec<Due>,
+    turns: BinaryHeap<Reverse<Link>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Due {
+    /// One more than the distance of its next turn, as far as that fits. Zero if it has none.
+    after: u32,
+    /// Its rules have turned down an offer, so each further one is worked out at once.
+    is_choosy: bool,
+}
+
+impl<'m> Search<'m> {
+    pub fn new(model: &'m mut Model, shape: &'m Shape) -> Self {
+        let Model { tables, nodes, scratch, paths, .. } = model;
+        let Paths { links, watched, selections, .. } = paths;
+        let (due, turns) = (vec![Due::default(); nodes.len()], BinaryHeap::new());
+        Self {
+            shape,
+            tables,
+            nodes,
+            links,
+            watched,
+            selections: &mut selections.0,
+            scratch,
+            due,
+            turns,
+        }
+    }
+
+    /// The values of the `doubted` nodes may have lost their grounds. The `edited` are among them.
+    pub fn run(mut self, edited: &[NodeId], doubted: &[NodeId]) -> Result<(), Unsettled> {
+        let mut emptied = doubted.to_vec();
+        for &node in doubted {
+            if let Some(Selected { tuple, from, .. }) = self.selections[node].clone()
+                && self.offer(node, from) != Some(tuple)
+            {
+                self.selections[node] = None;
+                emptied.push(node);
+                self.drop_below(node, &mut emptied);
+            }
+        }
+        emptied.drain(..).for_each(|node| self.schedule(node, self.least_distance(node)));
+        edited.iter().for_each(|&node| self.spread(node));
+
+        let mut turns_left = MAX_TURNS_PER_NODE * self.nodes.len();
+        while let Some(Reverse(turn)) = self.turns.pop() {
+            let (node, due) = (turn.node(), &mut self.due[turn.node().index()]);
+            if due.after != after(turn.length()) {
+                continue;
+            }
+            due.after = 0;
+            turns_left = turns_left.checked_sub(1).ok_or(Unsettled)?;
+            let Some(best) = self.take_turn(node, turn.length()) else { continue };
+            let is_new = self.selections[node].as_ref().map(|it| it.tuple != best.tuple);
+            self.selections[node] = Some(best);
+            if is_new != Some(false) {
+                if is_new.is_some() || !self.watched.is_empty() {
+                    self.drop_below(node, &mut emptied);
+                    emptied.drain(..).for_each(|it| self.schedule(it, self.least_distance(it)));
+                }
+                self.spread(node);
+            }
+        }
+        (self.tables.work_left.get() > 0).then_some(()).ok_or(Unsettled)
+    }
+
+    /// A node's best value, unless that is beyond a `distance` and has to wait.
+    fn take_turn(&mut self, node: NodeId, distance: Distance) -> Option<Selected> {
+        let best = self.best_within(node, distance);
+        let found = best.as_ref().map_or(UNREACHABLE, |it| it.distance);
+        if found <= distance {
+            return best;
+        }
+        let mut next = self.least_over_links(node);
+        if next <= distance {
+            self.due[node.index()].is_choosy = true;
+            next = self.best_within(node, UNREACHABLE - 1).map_or(UNREACHABLE, |it| it.distance);
+        }
+        self.schedule(node, next.min(found));
+        None
+    }
+
+    /// The best of a node's own value, its pins, and the offers that may be within a distance.
+    fn best_within(&mut self, node: NodeId, most: Distance) -> Option<Selected> {
+        let (links, nodes, mut best, mut from) = (&self.links[node], self.nodes, None, None);
+        let mut weigh = |search: &mut Self, sender| {
+            let offer = search.offer(node, sender);
+            if offer.is_some_and(|it| search.shape.table.keep_better(&mut best, it)) {
+                from = sender;
+            }
+        };
+        if links.has_own {
+            weigh(self, None);
+            nodes[node].pins.keys().for_each(|key| weigh(self, Some(key.peer())));
+        }
+        for link in &links.incoming {
+            if self.distance(link.node()) + link.length() <= most {
+                weigh(self, Some(link.node()));
+            }
+        }
+        best.map(|tuple| Selected { distance: self.shape.distance(&tuple), tuple, from })
+    }
+
+    /// What a node's rules make of what it has from a sender, or of no message.
+    fn offer(&mut self, node: NodeId, sender: Option<NodeId>) -> Option<Tuple> {
+        let (shape, state, at) = (self.shape, &self.nodes[node], At(self.tables, node));
+        state.version?;
+        let Some(sender) = sender else { return shape.own(&at, self.scratch) };
+        let is_linked = super::links::find(&self.links[node].incoming, sender).is_ok();
+        let value = is_linked.then(|| self.selections[sender].as_ref()).flatten();
+        let sent =
+            value.and_then(|it| shape.send(&At(at.0, sender), &it.tuple, node, self.scratch));
+        let sent = sent.map(|it| it.mirrored(sender));
+        let belief = state.belief(sender, || shape.belief_key(sender), sent.as_ref())?;
+        shape.learn(&at, belief, self.scratch)
+    }
+
+    /// Empties all that rested on a node's former value, and lists the nodes that have to choose again.
+    fn drop_below(&mut self, node: NodeId, emptied: &mut Vec<NodeId>) {
+        let mut senders = vec![node];
+        while let Some(sender) = senders.pop() {
+            let watching = self.watched.iter().filter(|it| it.0 == sender).map(|it| it.1);
+            emptied.extend(watching.clone());
+            let links = self.links[sender].outgoing.iter().filter(|it| it.length() < UNREACHABLE);
+            for peer in links.map(|it| it.node()).chain(watching) {
+                if self.selections[peer].as_ref().is_some_and(|it| it.from == Some(sender)) {
+                    self.selections[peer] = None;
+                    emptied.push(peer);
+                    senders.push(peer);
+                }
+            }
+        }
+    }
+
+    /// Gives a turn to each peer that may take a node's value.
+    fn spread(&mut self, node: NodeId) {
+        let (links, distance) = (self.links, self.distance(node));
+        for link in &links[node].outgoing {
+            let (peer, mut least) = (link.node(), distance + link.length());
+            if self.due[peer.index()].is_choosy && self.is_earlier(peer, least) {
+                let offer = self.offer(peer, Some(node));
+                least = offer.map_or(UNREACHABLE, |it| self.shape.distance(&it));
+            }
+            self.schedule(peer, least);
+        }
+    }
+
+    #[inline]
+    fn schedule(&mut self, node: NodeId, least: Distance) {
+        if self.is_earlier(node, least) {
+            self.due[node.index()].after = after(least);
+            self.turns.push(Reverse(Link::new(least, node)));
+        }
+    }
+
+    /// Whether a value at this distance could win before the node's next turn.
+    #[inline]
+    fn is_earlier(&self, node: NodeId, least: Distance) -> bool {
+        let due = self.due[node.index()].after;
+        least < UNREACHABLE
+            && (due == 0 || due == u32::MAX || after(least) < due)
+            && least <= self.distance(node)
+    }
+
+    fn least_distance(&self, node: NodeId) -> Distance {
+        if self.links[node].has_own { 0 } else { self.least_over_links(node) }
+    }
+
+    fn least_over_links(&self, node: NodeId) -> Distance {
+        let links = self.links[node].incoming.iter();
+        links.map(|it| self.distance(it.node()) + it.length()).min().unwrap_or(UNREACHABLE)
+    }
+
+    #[inline]
+    fn distance(&self, node: NodeId) -> Distance {
+        self.selections[node].as_ref().map_or(UNREACHABLE, |it| it.distance)
+    }
+}
+
+/// See [`Due::after`].
+#[inline]
+fn after(distance: Distance) -> u32 {
+    u32::try_from(distance + 1).unwrap_or(u32::MAX)
+}

@@ -1,0 +1,147 @@
+//! The search for shortest paths, against a model that follows every message.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use inquest_roster::NodeId;
+use inquest_rules::{Changed, Model, Pin, Program, ROUTING, Recall, Selections, Slice, Tuple};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::fleet::{settle, state};
+use crate::network::roster;
+
+const NODES: u16 = 9;
+
+/// Edits to the standard rules, and whether they still compute shortest paths on a shared topology.
+const VARIANTS: [(&[(&str, &str)], bool); 9] = [
+    (&[], true),
+    (&[("min cost, min len(path)", "min len(path), min cost")], true),
+    (&[("len(Path) < 128", "len(Path) < 3, Cost % 3 != 1")], true),
+    (&[("Cost + LinkCost", "Cost + LinkCost + len(Path) * 2")], true),
+    (
+        &[
+            ("export: advert(Peer, Prefix, Cost,", "export: advert(Peer, Prefix, Cost + 2 * Out,"),
+            ("link(Peer, _)", "link(Peer, Out)"),
+        ],
+        true,
+    ),
+    (
+        &[
+            ("link(Peer, _)", "cheap(Peer)"),
+            (
+                "rule origin",
+                "derived cheap(peer: node). rule cheap: cheap(P) :- link(P, C), C < 4. rule origin",
+            ),
+        ],
+        false,
+    ),
+    (&[("len(Path) < 128", "Prefix in \"10.0.0.0/8\"")], false),
+    (&[("min cost, min len(path)", "min cost"), ("Cost + LinkCost", "Cost + LinkCost + 1")], true),
+    (&[("Cost + LinkCost", "2 * Cost + LinkCost")], false),
+];
+
+#[derive(Default)]
+struct Kept(Mutex<HashMap<u64, Arc<Selections>>>);
+
+impl Recall for Kept {
+    fn get(&self, fingerprint: u64) -> Option<Arc<Selections>> {
+        self.0.lock().unwrap().get(&fingerprint).cloned()
+    }
+
+    fn keep(&self, fingerprint: u64, selections: Selections) {
+        self.0.lock().unwrap().insert(fingerprint, Arc::new(selections));
+    }
+}
+
+fn slice(program: &Program) -> Slice<'_> {
+    let key = program.parse_key("route(10.0.0.0/8)", &roster(1)).unwrap();
+    Slice::new(&[program], &[program.pattern_of(&key).unwrap()])
+}
+
+fn edit<'p>(
+    model: &mut Model<'p>,
+    program: &'p Program,
+    tuple: &dyn Fn(String) -> Tuple,
+    nodes: u16,
+    rng: &mut ChaCha8Rng,
+) {
+    let [node, peer, far] = [(); 3].map(|()| rng.random_range(0..nodes));
+    let (node, cost) = (NodeId(node), [0, 1, 1, 2, 3, 5, 1 << 40, u64::MAX].choose(rng).unwrap());
+    let (text, odds) = match rng.random_range(0..20) {
+        0 => return model.set_rules(node, rng.random_bool(0.8).then_some(program)),
+        1 => return model.set_session(node, NodeId(peer), rng.random_bool(0.7)),
+        2 | 3 => {
+            let offer = tuple(format!("advert(r-{peer}, 10.0.0.0/8, {cost}, [r-{peer}, r-{far}])"));
+            let pin = Pin::Always(rng.random_bool(0.5).then(|| offer.clone()));
+            return model.pin(node, &offer, rng.random_bool(0.2).then_some(pin));
+        }
+        4..7 => ("originate(10.0.0.0/8)".to_owned(), 0.2),
+        7 => (format!("deny(r-{peer}, 10.0.0.0/8)"), 0.5),
+        _ => {
+            let back = tuple(format!("link(r-{}, {cost})", node.0));
+            rng.random_bool(0.7).then(|| model.give(NodeId(peer), &back));
+            (format!("link(r-{peer}, {cost})"), 0.7)
+        }
+    };
+    (if rng.random_bool(odds) { Model::give } else { Model::take })(model, node, &tuple(text));
+}
+
+#[test]
+fn it_ends_as_a_model_that_follows_every_message_does() {
+    let (roster, mut changes) = (roster(NODES), 0);
+    for (seed, (edits, is_shared)) in (0..90).zip(VARIANTS.iter().cycle()) {
+        let text = edits.iter().fold(ROUTING.to_owned(), |text, (old, new)| {
+            assert!(text.contains(old), "{old}");
+            text.replace(old, new)
+        });
+        let program = &Program::parse(&text).unwrap();
+        let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
+        let mut runs = [Model::new, Model::without_shortcuts]
+            .map(|new| (new(slice(program), NODES.into()), ChaCha8Rng::seed_from_u64(seed)));
+        assert_eq!(runs[0].0.shares_topology().is_some(), *is_shared, "{edits:?}");
+        for _ in 0..100 {
+            let [fast, plain] = runs.each_mut().map(|(model, rng)| {
+                settle(model);
+                let checkpoint = model.checkpoint();
+                (0..rng.random_range(1..5)).for_each(|_| edit(model, program, &tuple, NODES, rng));
+                settle(model);
+                let (held, mut changed) =
+                    (state(model, program, NODES), model.changes_since(checkpoint));
+                changed.sort_by_key(|Changed { node, key, .. }| (*node, key.clone()));
+                rng.random_bool(0.3).then(|| model.roll_back(checkpoint));
+                model.commit();
+                (held, changed)
+            });
+            assert_eq!(fast, plain, "seed {seed}");
+            changes += fast.1.len();
+        }
+    }
+    assert!(changes > 50_000, "{changes}");
+}
+
+#[test]
+fn what_it_recalls_alters_no_result_and_no_count_of_work() {
+    let (program, roster) = (&Program::parse(ROUTING).unwrap(), roster(60));
+    let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
+    let (kept, origin) = (Arc::new(Kept::default()), tuple("originate(10.0.0.0/8)".into()));
+    let run = |recalls: bool| {
+        let (mut model, rng) = (Model::new(slice(program), 60), &mut ChaCha8Rng::seed_from_u64(1));
+        recalls.then(|| model.recall_from(kept.clone()));
+        for (node, peer) in (1..60).flat_map(|node| [(node, node / 2), (node / 2, node)]) {
+            model.give(NodeId(node), &tuple(format!("link(r-{peer}, 1)")));
+        }
+        settle(&mut model);
+        let checkpoint = model.checkpoint();
+        Vec::from_iter((0..300).map(|_| {
+            model.roll_back(checkpoint);
+            model.give(NodeId(0), &origin);
+            edit(&mut model, program, &tuple, 4, rng);
+            (settle(&mut model), state(&model, program, 60))
+        }))
+    };
+    let alone = run(false);
+    assert!(alone == run(true) && alone == run(true));
+    assert!(kept.0.lock().unwrap().len() > 30);
+}
