@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 pub(super) use self::models::End;
 pub(super) use self::suspects::{disagree, region};
+use super::differences::Outcomes;
 use super::gaps::GapReason;
 use super::graph::Graph;
 use crate::notes::{Chain, Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown, unreturned};
@@ -31,6 +32,7 @@ pub(crate) struct NotesRead {
     /// The pages of a proof, which then stand in for the cluster's shelf.
     pub offered: Option<NoteShelf>,
     pub chains: Mutex<BTreeMap<Span, Arc<Chains>>>,
+    pub outcomes: Outcomes,
     found: Mutex<HashMap<NotesQuery, Arc<FleetNotes>>>,
 }
 

@@ -42,6 +42,13 @@ impl<T: Clone> Chunked<T> {
     }
 }
 
+impl<T> Chunked<Arc<T>> {
+    /// The nodes that had other items in an `old` list.
+    pub fn replaced_since(&self, old: &Self) -> impl Iterator<Item = NodeId> {
+        self.apart_from(old).filter(move |&node| !Arc::ptr_eq(&self[node], &old[node]))
+    }
+}
+
 impl<T> Index<NodeId> for Chunked<T> {
     type Output = T;
 

@@ -19,7 +19,7 @@ mod tables;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
@@ -27,7 +27,7 @@ use itertools::Itertools;
 
 use self::chunked::Chunked;
 pub use self::keys::KeySet;
-use self::paths::{Messages, Paths, Shape};
+use self::paths::{Aim, Messages, Paths, Shape};
 pub use self::paths::{Recall, Selections};
 use self::settle::{Mark, Offer, Rank};
 pub use self::slice::Slice;
@@ -63,6 +63,8 @@ pub struct Model<'p> {
     /// The nodes whose changes `paths` has yet to follow.
     edited: Vec<NodeId>,
     messages: Messages,
+    /// Clones share it.
+    aim: Arc<Mutex<Option<Aim>>>,
     recall: Option<Arc<dyn Recall>>,
 }
 
@@ -174,6 +176,7 @@ impl<'p> Model<'p> {
             paths: Paths::new(on_paths),
             edited: all.take(on_paths).collect(),
             messages: Messages::default(),
+            aim: Arc::default(),
             recall: None,
         }
     }
@@ -205,6 +208,17 @@ impl<'p> Model<'p> {
     pub fn shares_topology(&self) -> Option<TableId> {
         let table = self.shape.as_ref()?.table;
         self.slice.is_like_its_siblings(table).then_some(table.id)
+    }
+
+    /// Where the slice has shortest paths, a number that differs for settled models with other inputs,
+    /// pins or values. It is of use only within this process.
+    pub fn fingerprint(&self) -> Option<u64> {
+        self.shape.as_ref().map(|_| self.paths.history)
+    }
+
+    /// Whether [`Self::settle_at`] has stopped early.
+    pub fn is_partial(&self) -> bool {
+        self.paths.is_partial
     }
 
     /// It changes no result, and no count of work.

@@ -4,21 +4,24 @@
 //! shape      which rules those are
 //! links      the least that each link adds, going by the inputs at its ends
 //! search     Dijkstra's algorithm on those, which runs the rules only for an offer that could win
+//! aim        makes that head for one node
 //! messages   works out a message when it is read, since none is stored
 //! ```
 //!
 //! The results are those of [`Model::settle`](super::Model::settle) for any other rules.
 
+mod aim;
 mod links;
 mod messages;
 mod search;
 mod shape;
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError};
 
 use inquest_roster::NodeId;
 
+pub(super) use self::aim::Aim;
 use self::links::{KEYED, Links};
 pub(super) use self::messages::Messages;
 use self::search::Search;
@@ -30,6 +33,7 @@ use crate::Tuple;
 
 /// What an edited node or a changed value counts for.
 const WORK_PER_NODE: u64 = 48;
+const CHANGES_ON_A_PATH: usize = 8;
 /// A search that changes more values than this is worth remembering.
 const MANY_CHANGES: usize = 32;
 
@@ -47,12 +51,16 @@ pub struct Selections(Chunked<Option<Selected>>);
 pub(super) struct Paths {
     links: Chunked<Arc<Links>>,
     selections: Selections,
+    /// Only one node's value has been sought, so others may lack theirs.
+    pub is_partial: bool,
+    /// The nodes that have a value or a pin of their own.
+    sources: Vec<NodeId>,
     /// The sender and the receiver of each [`Pin::While`](super::Pin::While).
     watched: Vec<(NodeId, NodeId)>,
     /// Of all inputs, pins and sessions. Its key is secret, so nobody can make two alike.
     fingerprint: u64,
     /// Of all that has decided the selections. A watched link can leave several settled states.
-    history: u64,
+    pub history: u64,
 }
 
 #[derive(Clone)]
@@ -68,7 +76,15 @@ impl Paths {
         let (links, selections) =
             (Chunked::new(&Arc::default(), nodes), Chunked::new(&None, nodes));
         let selections = Selections(selections);
-        Self { links, selections, watched: Vec::new(), fingerprint: 0, history: 0 }
+        Self {
+            links,
+            selections,
+            is_partial: false,
+            sources: Vec::new(),
+            watched: Vec::new(),
+            fingerprint: 0,
+            history: 0,
+        }
     }
 
     fn value(&self, node: NodeId) -> Option<&Tuple> {
@@ -89,10 +105,12 @@ impl Selections {
 }
 
 impl Model<'_> {
-    /// Follows the edits. The work that it counts is the same whether or not it recalls the result.
-    pub(super) fn settle_paths(&mut self) -> Result<(), Unsettled> {
+    /// Follows the edits, as far as the value of the `asked` node needs if there is one. The work that it
+    /// counts is the same whether or not it recalls the result.
+    pub(super) fn settle_paths(&mut self, asked: Option<NodeId>) -> Result<(), Unsettled> {
         let mut edited = std::mem::take(&mut self.edited);
-        let Some(shape) = self.shape.clone().filter(|_| !edited.is_empty()) else { return Ok(()) };
+        let is_due = !edited.is_empty() || self.paths.is_partial;
+        let Some(shape) = self.shape.clone().filter(|_| is_due) else { return Ok(()) };
         edited.sort_unstable();
         edited.dedup();
         self.messages.clear();
@@ -102,25 +120,60 @@ impl Model<'_> {
         let Paths { watched, fingerprint, history, .. } = &mut self.paths;
         let watching = watched.iter().filter(|it| edited.binary_search(&it.0).is_ok());
         doubted.extend(watching.map(|it| it.1));
-        *history = KEYED.hash_one((*fingerprint, (!watched.is_empty()).then_some(*history)));
-        let (history, work_left) = (*history, self.tables.work_left.replace(super::WORK_IN_EDITS));
-        let recalled = self.recall.as_ref().and_then(|it| it.get(history));
-        let ended = match &recalled {
-            Some(selections) => {
-                self.paths.selections = Selections::clone(selections);
-                Ok(())
-            }
-            None => Search::new(self, &shape).run(&edited, &doubted),
-        };
-        let changes = self.paths.changed_since(&before).count();
-        if let Some(recall) = &self.recall
-            && (recalled.is_none() && ended.is_ok() && changes > MANY_CHANGES)
-        {
-            recall.keep(history, self.paths.selections.clone());
+        let start = (!watched.is_empty() && !before.is_partial).then_some(*history);
+        *history = KEYED.hash_one((*fingerprint, start));
+        let asked = asked.filter(|it| watched.is_empty() && it.index() < self.nodes.len());
+        if asked.is_some() || before.is_partial {
+            self.paths.selections.0 = Chunked::new(&None, self.nodes.len());
+            doubted.clone_from(&self.paths.sources);
         }
+        self.paths.is_partial = asked.is_some();
+        let work_left = self.tables.work_left.replace(super::WORK_IN_EDITS);
+        let changes = match asked {
+            Some(node) => self.search_for(&shape, node, &doubted).map(|()| CHANGES_ON_A_PATH),
+            None => self.search_all(&shape, [&edited, &doubted], &before),
+        };
         self.record(Undo::Paths(Box::new(before)));
         self.tables.work_left.set(work_left);
-        self.tables.spend(WORK_PER_NODE * (edited.len() + changes) as u64);
-        ended
+        self.tables.spend(WORK_PER_NODE * (edited.len() + changes?) as u64);
+        Ok(())
+    }
+
+    fn search_for(
+        &mut self,
+        shape: &Shape,
+        node: NodeId,
+        sources: &[NodeId],
+    ) -> Result<(), Unsettled> {
+        let shared = self.aim.clone();
+        let mut aim = shared.lock().unwrap_or_else(PoisonError::into_inner);
+        aim.take_if(|it| it.node != node);
+        let aim = aim.get_or_insert_with(|| Aim::new(node, &self.paths.links));
+        aim.allow_for(&self.paths.links);
+        Search::new(self, shape, Some(aim)).run(&[], sources)
+    }
+
+    /// Returns how many values differ from those `before`.
+    fn search_all(
+        &mut self,
+        shape: &Shape,
+        [edited, doubted]: [&[NodeId]; 2],
+        before: &Paths,
+    ) -> Result<usize, Unsettled> {
+        let recalled = self.recall.as_ref().and_then(|it| it.get(self.paths.history));
+        match &recalled {
+            Some(selections) => self.paths.selections = Selections::clone(selections),
+            None => Search::new(self, shape, None).run(edited, doubted)?,
+        }
+        let changes = match before.is_partial {
+            true => self.nodes.len(),
+            false => self.paths.changed_since(before).count(),
+        };
+        if let Some(recall) =
+            self.recall.as_ref().filter(|_| recalled.is_none() && changes > MANY_CHANGES)
+        {
+            recall.keep(self.paths.history, self.paths.selections.clone());
+        }
+        Ok(changes)
     }
 }

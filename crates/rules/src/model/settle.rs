@@ -51,6 +51,20 @@ impl Model<'_> {
     /// Runs the rules until no node has anything more to do, and takes from `work_left` about one
     /// for each row that they read. After an error, all that is of use is [`Self::roll_back`].
     pub fn settle(&mut self, work_left: &mut u64) -> Result<(), Unsettled> {
+        self.settle_as_far_as(None, work_left)
+    }
+
+    /// The same, but it may stop once a node's derived tuples and all that they rest on are final. Until
+    /// [`Self::settle`], other derived tuples and messages may then be lacking.
+    pub fn settle_at(&mut self, node: NodeId, work_left: &mut u64) -> Result<(), Unsettled> {
+        self.settle_as_far_as(Some(node), work_left)
+    }
+
+    fn settle_as_far_as(
+        &mut self,
+        asked: Option<NodeId>,
+        work_left: &mut u64,
+    ) -> Result<(), Unsettled> {
         let editing = self.tables.work_left.get();
         *work_left = work_left.saturating_sub(super::WORK_IN_EDITS - editing);
         self.tables.work_left.set(if editing == 0 { 0 } else { *work_left });
@@ -59,10 +73,8 @@ impl Model<'_> {
                 self.run(node);
             } else if let Some(Reverse((rank, node, key))) = self.turns.pop() {
                 self.take_offer(node, key, rank);
-            } else if !self.edited.is_empty() {
-                if self.settle_paths().is_err() {
-                    break;
-                }
+            } else if self.settle_paths(asked).is_err() || self.tables.work_left.get() == 0 {
+                break;
             } else {
                 *work_left = self.tables.work_left.replace(super::WORK_IN_EDITS);
                 return Ok(());

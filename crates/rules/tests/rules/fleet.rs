@@ -388,6 +388,17 @@ fn measure_one_prefix_on_2400_nodes() {
         lap("4 withdraw");
         model.roll_back(checkpoint);
         lap("5 roll that back");
+        for (node, _) in links.iter().step_by(19) {
+            model.take(NodeId(0), &origin);
+            model.give(*node, &origin);
+            model.settle_at(NodeId(2399), &mut { PLENTY }).unwrap();
+            model.roll_back(checkpoint);
+        }
+        lap("5a a thousand other origins, at one node");
+        model.take(NodeId(0), &origin);
+        model.give(NodeId(2399), &origin);
+        settle(&mut model);
+        lap("5b another origin, at all nodes");
         let slice = Slice::new(&[&routers.program], &model.slice().messages());
         drop(Model::resume(slice, &model.save()));
         lap("6 save and resume");

@@ -106,13 +106,19 @@ fn it_ends_as_a_model_that_follows_every_message_does() {
                 settle(model);
                 let checkpoint = model.checkpoint();
                 (0..rng.random_range(1..5)).for_each(|_| edit(model, program, &tuple, NODES, rng));
+                let route = tuple("route(10.0.0.0/8, r-0, 0, [r-0])".into());
+                let aimed = Vec::from_iter((0..rng.random_range(0..3)).map(|_| {
+                    let node = NodeId(rng.random_range(0..2));
+                    model.settle_at(node, &mut 1_000_000).unwrap();
+                    model.get(node, route.key()).cloned()
+                }));
                 settle(model);
                 let (held, mut changed) =
                     (state(model, program, NODES), model.changes_since(checkpoint));
                 changed.sort_by_key(|Changed { node, key, .. }| (*node, key.clone()));
                 rng.random_bool(0.3).then(|| model.roll_back(checkpoint));
                 model.commit();
-                (held, changed)
+                (held, changed, aimed)
             });
             assert_eq!(fast, plain, "seed {seed}");
             changes += fast.1.len();

@@ -1,12 +1,14 @@
 //! Runs a [`Model`] with any of a period's changes undone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::mem::take;
+use std::sync::LazyLock;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Changed, Checkpoint, Model, Pin, Program, Tuple};
+use inquest_rules::{Changed, Checkpoint, Model, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
 
 use super::past::Unfit;
@@ -72,6 +74,7 @@ pub(super) struct Script<'w> {
 }
 
 /// The values of one thing at one node.
+#[derive(Hash)]
 struct Track<'w> {
     node: NodeId,
     first: Edit<'w>,
@@ -101,6 +104,8 @@ pub(super) struct Trials<'w> {
     late: BTreeMap<usize, Vec<usize>>,
     /// What their senders give, by the changes that are undone.
     late_sends: HashMap<Set, Vec<Option<Tuple>>>,
+    /// Each trial has one settled state, from whichever base it sets out. No further base is then kept.
+    is_unique: bool,
     work_left: u64,
     budget: u64,
     reported: u64,
@@ -130,10 +135,15 @@ impl Untaken {
         self.is_layered && self.sent[0] == self.believed[0]
     }
 
+    /// Whether trials leave it as it was, whatever its sender gives.
+    fn is_fixed(&self) -> bool {
+        self.is_layered || self.is_suspect || self.believed[0] == self.believed[1]
+    }
+
     fn add_pins(&self, script: &mut Script) {
         let Self { node, key, believed: [first, last], sent, .. } = self;
         let pin = |pin| Edit::Pin(key.clone(), pin);
-        if self.is_layered || self.is_suspect || first == last {
+        if self.is_fixed() {
             let [first, last] = [first, last].map(|it| pin(Some(Pin::Always(it.clone()))));
             return script.add_to(Group::Unexplained, *node, first, last);
         }
@@ -167,6 +177,18 @@ impl<'w> Edit<'w> {
             (Self::Rules(one), Self::Rules(other)) => std::ptr::eq(*one, *other),
             (Self::Pin(_, one), Self::Pin(_, other)) => one == other,
             _ => false,
+        }
+    }
+}
+
+impl Hash for Edit<'_> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        std::mem::discriminant(self).hash(state);
+        match self {
+            Self::Given(key, tuple) => (key, tuple).hash(state),
+            Self::Session(sender, is_up) => (sender, is_up).hash(state),
+            Self::Rules(program) => std::ptr::hash(*program, state),
+            Self::Pin(key, pin) => (key, pin).hash(state),
         }
     }
 }
@@ -287,9 +309,18 @@ impl<'w> Trials<'w> {
         untaken: Vec<Untaken>,
         (work_left, budget): (u64, u64),
     ) -> Result<Self, Unfit> {
-        let (bases, late, late_sends) = Default::default();
-        let mut trials =
-            Self { script, bases, untaken, late, late_sends, work_left, budget, reported: budget };
+        let (bases, late, late_sends, is_unique) = Default::default();
+        let mut trials = Self {
+            script,
+            bases,
+            untaken,
+            late,
+            late_sends,
+            is_unique,
+            work_left,
+            budget,
+            reported: budget,
+        };
         if trials.untaken.iter().any(Untaken::may_be_late) {
             trials.find_late(last.clone())?;
         }
@@ -297,12 +328,15 @@ impl<'w> Trials<'w> {
         for (_, it) in trials.untaken.iter().enumerate().filter(|(at, _)| !late.contains(at)) {
             it.add_pins(&mut trials.script);
         }
+        let is_fixed = |it: &Untaken| it.is_fixed() && !it.may_be_late();
+        let is_unique = last.fingerprint().is_some() && trials.untaken.iter().all(is_fixed);
+        trials.is_unique = is_unique;
         let mut ends = [(first, End::First), (last, End::Last)];
         ends.rotate_left(start as usize);
         trials.bases.clear();
         // Where all trials are cheap they set out from one state, so that their order cannot matter.
         for (model, end) in
-            ends.into_iter().take(if budget - work_left > HEAVY_WORK { 2 } else { 1 })
+            ends.into_iter().take(if is_unique || budget - work_left > HEAVY_WORK { 2 } else { 1 })
         {
             trials.set_out(model, end)?;
         }
@@ -412,6 +446,34 @@ impl<'w> Trials<'w> {
         edits: &[(NodeId, Edit<'w>)],
         read: impl FnOnce(&Model<'w>, Checkpoint) -> T,
     ) -> Result<T, Unfit> {
+        self.run(undone, edits, None, read)
+    }
+
+    /// The same for one that reads only some keys of a node, and what they rest on.
+    pub fn at_one<T>(
+        &mut self,
+        (node, keys): (NodeId, &Pattern),
+        undone: &Set,
+        edits: &[(NodeId, Edit<'w>)],
+        read: impl FnOnce(&Model<'w>) -> T,
+    ) -> Result<T, Unfit> {
+        self.run(undone, edits, (!keys.is_message()).then_some(node), |model, _| read(model))
+    }
+
+    /// A number that differs for trials that could end otherwise. None unless each has the same outcome
+    /// and cost whichever others have been run.
+    pub fn fingerprint(&self) -> Option<u64> {
+        let bases = self.bases.iter().map(|it| (&it.undone, it.model.fingerprint())).collect_vec();
+        self.is_unique.then(|| fingerprint(&(bases, &self.script.tracks)))
+    }
+
+    fn run<T>(
+        &mut self,
+        undone: &Set,
+        edits: &[(NodeId, Edit<'w>)],
+        asked: Option<NodeId>,
+        read: impl FnOnce(&Model<'w>, Checkpoint) -> T,
+    ) -> Result<T, Unfit> {
         let pins = self.late_pins(undone)?;
         let script = &self.script;
         let routes =
@@ -426,9 +488,14 @@ impl<'w> Trials<'w> {
             track.without(undone).apply(model, track.node);
         }
         pins.iter().chain(edits).for_each(|(node, edit)| edit.apply(model, *node));
-        let seen = model.settle(&mut self.work_left).map(|()| read(model, *checkpoint));
+        let settled = match asked {
+            Some(node) => model.settle_at(node, &mut self.work_left),
+            None => model.settle(&mut self.work_left),
+        };
+        let seen = settled.map(|()| read(model, *checkpoint));
         let work = work - self.work_left;
-        if work > HEAVY_WORK && seen.is_ok() && pins.is_empty() && edits.is_empty() {
+        let may_keep = seen.is_ok() && !self.is_unique && !model.is_partial();
+        if work > HEAVY_WORK && may_keep && pins.is_empty() && edits.is_empty() {
             for &at in &tracks {
                 let weight = &mut self.script.tracks[at].weight;
                 *weight = (*weight).max(work / tracks.len() as u64);
@@ -521,4 +588,10 @@ pub(super) fn minus(set: &Set, others: &Set) -> Set {
     let mut rest = set.clone();
     rest.difference_with(others);
     rest
+}
+
+/// Its key is secret, so nobody can make two values share one.
+pub(super) fn fingerprint(value: &impl Hash) -> u64 {
+    static KEYED: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    KEYED.hash_one(value)
 }

@@ -167,8 +167,7 @@ impl<'w> Undoing<'w> {
         if !graph.wanted.is_empty() {
             return Err(Unfit::Unread);
         }
-        let names = graph.cluster.latest_program();
-        Ok(Trial::new(past.trials(graph, start, MAX_CHANGES)?, names, self.node, self.change))
+        Ok(Trial::new(past.trials(graph, start, MAX_CHANGES)?, graph, self.node, self.change))
     }
 
     fn attempt(

@@ -89,9 +89,11 @@ impl Model<'_> {
         let links = Arc::make_mut(&mut self.paths.links[node]);
         links.fingerprint = KEYED.hash_one((node, hasher.finish()));
         links.has_own = state.version.is_some()
-            && (!state.pins.is_empty()
+            && (state.pins.values().any(|it| *it != Pin::Always(None))
                 || shape.own(&At(&self.tables, node), &mut self.scratch).is_some());
         self.paths.fingerprint ^= old.fingerprint ^ links.fingerprint;
+        self.paths.sources.retain(|&it| it != node);
+        self.paths.sources.extend(links.has_own.then_some(node));
         self.paths.watched.retain(|it| it.1 != node);
         let watched = state.pins.iter().filter(|it| matches!(it.1, Pin::While { .. }));
         self.paths.watched.extend(watched.map(|(key, _)| (key.peer(), node)));

@@ -1,7 +1,6 @@
 //! Reads the selected values, and the messages that follow from them.
 
 use std::cell::{OnceCell, RefCell};
-use std::sync::Arc;
 
 use inquest_roster::NodeId;
 
@@ -78,9 +77,7 @@ impl<'p> Model<'p> {
     /// The values and messages that were otherwise in an `old` state of this model.
     pub(in crate::model) fn path_changes(&self, shape: &Shape, old: &Self) -> Vec<Changed> {
         let [new_links, old_links] = [self, old].map(|it| &it.paths.links);
-        let edited = new_links.apart_from(old_links);
-        let edited =
-            Vec::from_iter(edited.filter(|&it| !Arc::ptr_eq(&new_links[it], &old_links[it])));
+        let edited = Vec::from_iter(new_links.replaced_since(old_links));
         let (received, sent) = (shape.message.space(), shape.message.head_space());
         let mut places = Vec::from_iter(edited.iter().map(|&node| (node, received, None)));
         for node in self.paths.changed_since(&old.paths).chain(edited.iter().copied()) {

@@ -10,7 +10,7 @@ use inquest_roster::NodeId;
 
 use super::links::Link;
 use super::shape::{Distance, Shape, UNREACHABLE};
-use super::{Paths, Selected};
+use super::{Aim, Paths, Selected};
 use crate::Tuple;
 use crate::model::chunked::Chunked;
 use crate::model::tables::{At, Tables};
@@ -28,6 +28,7 @@ pub(super) struct Search<'m> {
     watched: &'m [(NodeId, NodeId)],
     selections: &'m mut Chunked<Option<Selected>>,
     scratch: &'m mut Scratch,
+    aim: Option<&'m Aim>,
     /// By node.
     due: Vec<Due>,
     turns: BinaryHeap<Reverse<Link>>,
@@ -42,7 +43,7 @@ struct Due {
 }
 
 impl<'m> Search<'m> {
-    pub fn new(model: &'m mut Model, shape: &'m Shape) -> Self {
+    pub fn new(model: &'m mut Model, shape: &'m Shape, aim: Option<&'m Aim>) -> Self {
         let Model { tables, nodes, scratch, paths, .. } = model;
         let Paths { links, watched, selections, .. } = paths;
         let (due, turns) = (vec![Due::default(); nodes.len()], BinaryHeap::new());
@@ -54,6 +55,7 @@ impl<'m> Search<'m> {
             watched,
             selections: &mut selections.0,
             scratch,
+            aim,
             due,
             turns,
         }
@@ -76,16 +78,19 @@ impl<'m> Search<'m> {
 
         let mut turns_left = MAX_TURNS_PER_NODE * self.nodes.len();
         while let Some(Reverse(turn)) = self.turns.pop() {
-            let (node, due) = (turn.node(), &mut self.due[turn.node().index()]);
-            if due.after != after(turn.length()) {
+            let (node, distance) = (turn.node(), turn.length() - self.remaining(turn.node()));
+            let due = &mut self.due[node.index()];
+            if due.after != after(distance) {
                 continue;
             }
             due.after = 0;
             turns_left = turns_left.checked_sub(1).ok_or(Unsettled)?;
-            let Some(best) = self.take_turn(node, turn.length()) else { continue };
+            let Some(best) = self.take_turn(node, distance) else { continue };
             let is_new = self.selections[node].as_ref().map(|it| it.tuple != best.tuple);
             self.selections[node] = Some(best);
-            if is_new != Some(false) {
+            if self.aim.is_some_and(|it| it.node == node) {
+                break;
+            } else if is_new != Some(false) {
                 if is_new.is_some() || !self.watched.is_empty() {
                     self.drop_below(node, &mut emptied);
                     emptied.drain(..).for_each(|it| self.schedule(it, self.least_distance(it)));
@@ -181,7 +186,7 @@ impl<'m> Search<'m> {
     fn schedule(&mut self, node: NodeId, least: Distance) {
         if self.is_earlier(node, least) {
             self.due[node.index()].after = after(least);
-            self.turns.push(Reverse(Link::new(least, node)));
+            self.turns.push(Reverse(Link::new(least + self.remaining(node), node)));
         }
     }
 
@@ -189,9 +194,14 @@ impl<'m> Search<'m> {
     #[inline]
     fn is_earlier(&self, node: NodeId, least: Distance) -> bool {
         let due = self.due[node.index()].after;
-        least < UNREACHABLE
+        least + self.remaining(node) < UNREACHABLE
             && (due == 0 || due == u32::MAX || after(least) < due)
             && least <= self.distance(node)
+    }
+
+    #[inline]
+    fn remaining(&self, node: NodeId) -> Distance {
+        self.aim.map_or(0, |it| it.remaining[node.index()])
     }
 
     fn least_distance(&self, node: NodeId) -> Distance {

@@ -1,0 +1,51 @@
+//! How far each node is at least from the one that is asked, so that a search can head for that (A*).
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+
+use inquest_roster::NodeId;
+
+use super::links::{Link, Links};
+use super::shape::{Distance, UNREACHABLE};
+use crate::model::chunked::Chunked;
+
+/// Its distances only fall, so they hold for all links that it has seen. They alter no result.
+pub(in crate::model) struct Aim {
+    pub(super) node: NodeId,
+    pub(super) remaining: Vec<Distance>,
+    seen: Chunked<Arc<Links>>,
+}
+
+impl Aim {
+    pub(super) fn new(node: NodeId, links: &Chunked<Arc<Links>>) -> Self {
+        let mut aim = Self { node, remaining: vec![UNREACHABLE; links.len()], seen: links.clone() };
+        aim.remaining[node.index()] = 0;
+        aim.lower_before(vec![node]);
+        aim
+    }
+
+    pub(super) fn allow_for(&mut self, links: &Chunked<Arc<Links>>) {
+        let changed = Vec::from_iter(links.replaced_since(&self.seen));
+        self.seen = links.clone();
+        self.lower_before(changed);
+    }
+
+    fn lower_before(&mut self, nodes: Vec<NodeId>) {
+        let Self { remaining, seen, .. } = self;
+        let first = nodes.into_iter().map(|it| Reverse(Link::new(remaining[it.index()], it)));
+        let mut queue = BinaryHeap::from_iter(first);
+        while let Some(Reverse(next)) = queue.pop() {
+            if next.length() > remaining[next.node().index()] {
+                continue;
+            }
+            for link in &seen[next.node()].incoming {
+                let (distance, sender) = (next.length() + link.length(), link.node());
+                if distance < remaining[sender.index()] {
+                    remaining[sender.index()] = distance;
+                    queue.push(Reverse(Link::new(distance, sender)));
+                }
+            }
+        }
+    }
+}
