@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use foldhash::HashMap;
 use inquest_roster::NodeId;
 use inquest_rules::{Program, TableId, Tuple, Value};
 use itertools::Itertools;
@@ -17,6 +18,7 @@ pub(crate) struct Index {
     changes_by_node: OnceLock<Vec<(NodeId, u32)>>,
     eventful: OnceLock<Vec<usize>>,
     tables: OnceLock<Vec<TableId>>,
+    is_lopsided: OnceLock<bool>,
     serial: OnceLock<u64>,
 }
 
@@ -74,6 +76,22 @@ impl FleetNotes {
     pub(crate) fn tables(&self) -> &[TableId] {
         let all = || self.earlier.iter().flat_map(Noted::values).map(Tuple::table);
         self.index.tables.get_or_init(|| all().dedup().unique().collect())
+    }
+
+    /// Whether some two known nodes end with other values in their inputs that name each other.
+    pub(crate) fn is_lopsided(&self, names: &Program) -> bool {
+        *self.index.is_lopsided.get_or_init(|| {
+            let mut links = HashMap::<_, [Option<&[u8]>; 2]>::default();
+            for Noted { node, what, .. } in self.earlier.iter().chain(&self.changes) {
+                let Note::Input { tuple, present, .. } = what else { continue };
+                for peer in names.nodes_named(tuple) {
+                    let ends = links.entry((tuple.table(), [peer.min(*node), peer.max(*node)]));
+                    ends.or_default()[usize::from(peer < *node)] = present.then(|| tuple.value());
+                }
+            }
+            let mut unlike = links.iter().filter(|(_, [one, other])| one != other);
+            unlike.any(|((_, ends), _)| self.unknown.iter().all(|it| !ends.contains(&it.0)))
+        })
     }
 
     /// The earlier notes but those of inputs that have had no other value.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use inquest_log::notes::NoteShelf;
 use inquest_log::{PageRef, Unread};
-use inquest_roster::{Hash, NodeId, Position, Time};
+use inquest_roster::{Hash, NodeId, Time};
 use inquest_rules::Tuple;
 use parking_lot::Mutex;
 
@@ -264,16 +264,16 @@ fn add(from_log: &NodeNotes, fleet: &mut FleetNotes) {
 /// Whether a node's notes and its records tell of other inputs or resets. The records have been searched
 /// for removals and resets after `since`.
 fn differs(node: NodeId, from_log: &NodeNotes, fleet: &FleetNotes, since: Time) -> bool {
-    fn fact(noted: &Noted) -> Option<(Position, Result<(&Tuple, bool), NodeId>)> {
+    fn fact(noted: &Noted) -> Option<Result<(&Tuple, bool), NodeId>> {
         match &noted.what {
-            Note::Input { tuple, present, .. } => Some((noted.position, Ok((tuple, *present)))),
-            Note::Reset { peer, .. } => Some((noted.position, Err(*peer))),
+            Note::Input { tuple, present, .. } => Some(Ok((tuple, *present))),
+            Note::Reset { peer, .. } => Some(Err(*peer)),
             Note::Opened { .. } => None,
         }
     }
     let since = from_log.unsearched.unwrap_or(since).max(since);
     let is_sought = |it: &&Noted| it.time > since || it.what.is_standing_input();
-    let dated = |it| Some((fact(it)?, it.time));
+    let dated = |it| Some((fact(it)?, it.position, it.time));
     let noted: HashSet<_> = fleet.by(node).filter(is_sought).filter_map(dated).collect();
     let logged = from_log.earlier.iter().chain(&from_log.changes);
     noted != logged.filter(is_sought).filter_map(dated).collect()

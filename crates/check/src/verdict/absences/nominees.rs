@@ -304,7 +304,10 @@ impl Nominating<'_> {
                 Undo::Readmit(node) => self.model.set_rules(node, Some(self.program)),
             }
         }
-        self.model.settle(&mut self.work_left).ok()?;
+        match self.asked.is_message() {
+            true => self.model.settle(&mut self.work_left).ok()?,
+            false => self.model.settle_at(self.node, &mut self.work_left).ok()?,
+        }
         Some(self.model.select(self.node, &self.asked).next().is_some())
     }
 

@@ -163,6 +163,10 @@ impl<'w> Past<'w> {
         self.hear_hidden(graph);
     }
 
+    pub fn is_lopsided(&self, names: &Program) -> bool {
+        self.notes.first().is_some_and(|it| it.is_lopsided(names))
+    }
+
     pub fn has_notes(&self) -> bool {
         !self.notes.is_empty()
     }

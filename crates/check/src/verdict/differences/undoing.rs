@@ -213,8 +213,14 @@ impl<'w> Undoing<'w> {
                 Ok(None) => false,
                 Err(unfit) => *unfit == Unfit::Unlike,
             };
-            if needs_logs && past.has_notes() && past.check(graph, &asked, &trial.upholders)? {
-                continue;
+            if needs_logs && past.has_notes() {
+                // A message that the model lacks may be true, and its sender's notes false.
+                let pinned = trial.upholders.iter().filter(|it| it.is_pinned);
+                let senders = pinned.map(|it| it.belief.peer()).unique().collect_vec();
+                if past.check(graph, &asked, &trial.upholders)? | past.check_notes(graph, &senders)
+                {
+                    continue;
+                }
             }
             if let Ok(Some(tried)) = &tried {
                 if self.has_false_notes(graph, past, &mut trial, tried) {

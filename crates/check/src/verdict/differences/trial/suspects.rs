@@ -25,8 +25,7 @@ impl<'w> Trial<'w> {
         past: &mut Past<'w>,
         is_cause: impl Fn(Place) -> bool,
     ) -> Result<Vec<NodeId>, Unfit> {
-        let pinned = self.upholders.iter().filter(|it| it.is_pinned);
-        let mut suspects = pinned.map(|it| it.belief.peer()).collect_vec();
+        let mut suspects = Vec::new();
         let rejected = self.those(|it| !it.is_undoing && it.place().is_some());
         let mut keys = self.by_key(&rejected);
         keys.retain(|(_, all)| !self.changes_in(all).filter_map(|it| it.place()).any(&is_cause));
@@ -57,7 +56,8 @@ impl<'w> Trial<'w> {
             suspects.extend(past.off_the_model(graph, &actual, node));
             suspects.extend(near.into_iter().map(|it| it.0));
         }
-        links.retain(|(ends, _)| ends.iter().all(|&it| !past.is_unknown(graph, it)));
+        let is_lopsided = !links.is_empty() && past.is_lopsided(self.names);
+        links.retain(|(ends, _)| is_lopsided && ends.iter().all(|&it| !past.is_unknown(graph, it)));
         links.sort_by_key(|it| it.0);
         for changes in links.chunk_by(|one, other| one.0 == other.0) {
             let [one, other] = changes[0].0;
