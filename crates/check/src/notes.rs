@@ -18,7 +18,6 @@ pub use self::chains::{Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
 pub(crate) use self::index::mirror_image;
 pub(crate) use self::own::{in_own_pages, omits_receiver};
-pub(crate) use self::unreturned::unreturned;
 
 /// It costs each change after `from` and up to `to`, and one for each key before that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,7 +45,7 @@ pub struct FleetNotes {
     index: index::Index,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Noted {
     pub node: NodeId,
     /// Of the record in that node's log.

@@ -7,10 +7,11 @@ mod loss;
 mod row;
 mod table;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
 use inquest_roster::{Hash, NodeId, Rosters, Signed, Signer, Time};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,8 @@ pub struct Certified {
     seal: Arc<Seal>,
     /// The nodes whose rows list a loss.
     with_losses: Arc<[NodeId]>,
+    /// Where the logs end, in order.
+    ends: Arc<OnceLock<Vec<Time>>>,
     /// The nodes whose heads have been checked too.
     signed: Arc<Mutex<HashSet<NodeId>>>,
 }
@@ -139,7 +142,12 @@ impl Seal {
         }
         let with_losses = self.table.rows().filter(|row| !row.lost.is_empty());
         let with_losses = with_losses.map(|row| row.head.signer).collect();
-        Ok(Certified { seal: Arc::new(self), with_losses, signed: Arc::default() })
+        Ok(Certified {
+            seal: Arc::new(self),
+            with_losses,
+            ends: Arc::default(),
+            signed: Arc::default(),
+        })
     }
 
     /// A seal over `rows`, signed by those of `signers` that are notaries. For tests and tools that
@@ -203,6 +211,13 @@ impl Certified {
     /// The nodes whose rows list a loss.
     pub(crate) fn with_losses(&self) -> &[NodeId] {
         &self.with_losses
+    }
+
+    /// The latest end of a log that ends before `time`.
+    pub(crate) fn last_end_before(&self, time: Time) -> Option<Time> {
+        let all = || self.rows().map(|row| row.head.body.closed).sorted_unstable().collect();
+        let ends = self.ends.get_or_init(all);
+        ends[..ends.partition_point(|&end| end < time)].last().copied()
     }
 
     /// Checks that these nodes signed their heads. Correct notaries see to that, but nobody can know

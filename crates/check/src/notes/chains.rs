@@ -71,9 +71,12 @@ struct Senders {
 impl Span {
     /// One that has `from` and `to` in it. `ended_by` is lowered as far as that changes nothing, so that more questions have one span.
     pub fn under(seal: &Certified, [from, to]: [Time; 2], ended_by: Time) -> Self {
-        let ends = seal.rows().map(|row| row.head.body.closed).filter(|&end| end < ended_by);
         let (from, to) = (on_grid(from), on_grid(to).plus_ms(GRID_MS));
-        Self { from, to, ended_by: ends.max().map_or(Time(0), |end| end.plus_ms(1)) }
+        Self {
+            from,
+            to,
+            ended_by: seal.last_end_before(ended_by).map_or(Time(0), |end| end.plus_ms(1)),
+        }
     }
 
     /// What to read of a row's chain, if that speaks for any of the span, or for the end of a log that

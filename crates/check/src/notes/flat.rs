@@ -10,7 +10,6 @@ use inquest_rules::{Kind, Pattern, Program, TableId};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::unreturned::{Unreturned, whole_tables};
 use super::{FleetNotes, Note, Noted, NotesQuery};
 
 #[derive(Debug, Default)]
@@ -21,8 +20,8 @@ pub(crate) struct Flat {
     by_table: BTreeMap<Option<TableId>, Vec<Entry>>,
     /// Each different list of noted tables, with the nodes whose checkpoints have it.
     books: BTreeMap<BTreeMap<TableId, Time>, Vec<NodeId>>,
-    /// By the tables that were compared.
-    unreturned: Mutex<BTreeMap<Vec<TableId>, Unreturned>>,
+    /// The dates of each table's notes, in order.
+    times: Mutex<BTreeMap<Option<TableId>, Vec<Time>>>,
 }
 
 #[derive(Debug)]
@@ -82,15 +81,20 @@ impl Flat {
         short.flat_map(|(_, nodes)| nodes).copied().sorted_unstable().collect()
     }
 
-    /// What [`unreturned`](super::unreturned) finds among its notes. All queries share the work.
-    pub fn unreturned(&self, query: &NotesQuery, program: &Program) -> Vec<NodeId> {
-        let mut known = self.unreturned.lock();
-        let unreturned = known.entry(whole_tables(query)).or_insert_with_key(|tables| {
-            let entries = tables.iter().filter_map(|&it| self.by_table.get(&Some(it))).flatten();
-            let notes = entries.map(|it| (&self.notes[it.at], it.superseded));
-            Unreturned::of(notes, program, self.books.values().map(Vec::len).sum())
-        });
-        unreturned.at(query)
+    /// The earliest times for a query's `since`, `from` and `to` that pick the same notes.
+    pub fn least_times(&self, query: &NotesQuery) -> [Time; 3] {
+        let (mut known, mut least) = (self.times.lock(), [Time(0); 3]);
+        for table in query.keys.iter().map(|keys| Some(keys.table())).chain([None]) {
+            let times = known.entry(table).or_insert_with(|| {
+                let entries = self.by_table.get(&table).into_iter().flatten();
+                entries.map(|it| self.notes[it.at].time).dedup().sorted_unstable().dedup().collect()
+            });
+            for (least, time) in least.iter_mut().zip([query.since, query.from, query.to]) {
+                let last = times[..times.partition_point(|&it| it <= time)].last();
+                *least = last.map_or(*least, |&it| it.max(*least));
+            }
+        }
+        least
     }
 
     /// What a query asks for, of all nodes but those in `apart`, which are in order. The changes are by node.

@@ -8,7 +8,8 @@ use inquest_roster::NodeId;
 use inquest_rules::{Program, TableId, Tuple, Value};
 use itertools::Itertools;
 
-use super::{FleetNotes, Note, Noted};
+use super::unreturned::unreturned;
+use super::{FleetNotes, Note, Noted, NotesQuery};
 
 /// Each part is made when it is first needed, and lists places among the earlier notes and the changes.
 #[derive(Debug, Default)]
@@ -19,6 +20,7 @@ pub(crate) struct Index {
     eventful: OnceLock<Vec<usize>>,
     tables: OnceLock<Vec<TableId>>,
     is_lopsided: OnceLock<bool>,
+    unreturned: OnceLock<Vec<NodeId>>,
     serial: OnceLock<u64>,
 }
 
@@ -92,6 +94,16 @@ impl FleetNotes {
             let mut unlike = links.iter().filter(|(_, [one, other])| one != other);
             unlike.any(|((_, ends), _)| self.unknown.iter().all(|it| !ends.contains(&it.0)))
         })
+    }
+
+    /// See [`unreturned`]. `query` is one that they answer.
+    pub(crate) fn unreturned(
+        &self,
+        query: &NotesQuery,
+        names: &Program,
+        nodes: usize,
+    ) -> &[NodeId] {
+        self.index.unreturned.get_or_init(|| unreturned(self, query, names, nodes))
     }
 
     /// The earlier notes but those of inputs that have had no other value.

@@ -15,7 +15,7 @@ use crate::notes::{FleetNotes, Note, Noted, NotesQuery, in_own_pages};
 const LAST_OF_EACH: Reach = Reach { only_last: true, snapshots: SNAPSHOTS_FOR_ONE, ..Reach::ALL };
 
 /// See [`FleetNotes`](crate::notes::FleetNotes). Both lists are by position.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Serialize)]
 pub(crate) struct NodeNotes {
     pub earlier: Vec<Noted>,
     pub changes: Vec<Noted>,

@@ -22,7 +22,7 @@ pub(super) use self::suspects::{disagree, region};
 use super::differences::Outcomes;
 use super::gaps::GapReason;
 use super::graph::Graph;
-use crate::notes::{Chain, Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown, unreturned};
+use crate::notes::{Chain, Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
 use crate::queries::{Finding, NodeNotes};
 use crate::{LogQuery, Scope, Task, lost_spans};
 
@@ -48,20 +48,7 @@ impl<'w> Graph<'w> {
         let ended_by = query.since.min(self.question.scope.cutoff());
         let span = Span::under(self.seal, [query.from, query.to], ended_by);
         let (chains, unserved) = self.chains(span)?;
-        let (memo, rosters) = (self.cluster.memo(), self.cluster.rosters().fingerprint());
-        let doubts = BTreeMap::from_iter(&self.verifier.doubts);
-        let basis = (self.seal.seal().header.table, rosters, doubts);
-        let key = Hash::of_value("notes", &(basis, span, query));
-        let fleet = match memo.get(key).filter(|_| unserved.is_empty()) {
-            Some(known) => known,
-            None => match self.gather(query, &chains, &unserved)? {
-                (fleet, true) => {
-                    let bytes = (fleet.earlier.len() + fleet.changes.len()) * size_of::<Noted>();
-                    memo.keep(key, fleet, bytes)
-                }
-                (fleet, false) => Arc::new(fleet),
-            },
-        };
+        let fleet = self.gather(query, &chains, &unserved)?;
         // A page that nobody has served may yet come for another task.
         if !fleet.unknown.iter().any(|(_, unknown)| matches!(unknown, Unknown::Unread(_))) {
             self.verifier.notes.found.lock().insert(query.clone(), fleet.clone());
@@ -69,13 +56,12 @@ impl<'w> Graph<'w> {
         Some(fleet)
     }
 
-    /// Also says whether the pages of notes had it all, so that no log was read.
     fn gather(
         &mut self,
         query: &NotesQuery,
         chains: &Chains,
         unserved: &Unserved,
-    ) -> Option<(FleetNotes, bool)> {
+    ) -> Option<Arc<FleetNotes>> {
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
         let mut in_logs = chains.flat().falling_short(query, self.cluster.latest_program());
         let is_in_log = |(_, chain): &&(NodeId, Chain)| {
@@ -85,7 +71,7 @@ impl<'w> Graph<'w> {
         in_logs.extend(chains.nodes.iter().filter(is_in_log).map(|(node, _)| node));
         in_logs.sort_unstable();
         let period = Scope { from: query.from, to: query.to, lookback_ms: 0 };
-        let mut fleet = chains.flat().pick(query, &in_logs);
+        let (mut from_logs, mut all_unknown) = (Vec::new(), Vec::new());
         for (row, &(node, ref chain)) in self.seal.rows().zip(&chains.nodes) {
             let end = row.head.body.closed;
             let unknown = match chain {
@@ -96,7 +82,7 @@ impl<'w> Graph<'w> {
                 _ if in_logs.binary_search(&node).is_ok() => {
                     let read = LogQuery::NotesAsWritten(Box::new(query.until(end)));
                     let found = self.notes_in_log(node, read);
-                    found.and_then(|found| found.map(|notes| add(notes, &mut fleet)).err())
+                    found.and_then(|found| found.map(|notes| from_logs.push(notes)).err())
                 }
                 _ => None,
             };
@@ -106,30 +92,55 @@ impl<'w> Graph<'w> {
             let unknown = unknown
                 .or(may_lack.then_some(Unknown::Lost))
                 .or((end < query.to).then_some(Unknown::Unsealed { end }));
-            fleet.unknown.extend(unknown.map(|unknown| (node, unknown)));
+            all_unknown.extend(unknown.map(|unknown| (node, unknown)));
         }
-        let program = self.cluster.latest_program();
-        let mut suspects = match in_logs.is_empty() {
-            true => chains.flat().unreturned(query, program),
-            false if self.wanted.len() > wanted => Vec::new(),
-            false => unreturned(&fleet, query, program, chains.nodes.len()),
-        };
-        fleet.sort();
-        suspects.retain(|&node| reaches(chains, node));
-        let has_read_logs =
-            self.compare_with_records(suspects, query, &mut fleet) || !in_logs.is_empty();
+        let fleet = (self.wanted.len() == wanted).then(|| {
+            let mut fleet = self.put_together(query, chains, &in_logs, &from_logs, all_unknown);
+            let mut suspects =
+                fleet.unreturned(query, self.cluster.latest_program(), chains.nodes.len()).to_vec();
+            suspects.retain(|&node| reaches(chains, node));
+            self.compare_with_records(suspects, query, &mut fleet);
+            fleet
+        });
         self.read = read;
-        (self.wanted.len() == wanted).then_some((fleet, !has_read_logs && unserved.is_empty()))
+        fleet.filter(|_| self.wanted.len() == wanted)
+    }
+
+    /// All queries that come to the same notes share them, and so share what is worked out from them.
+    fn put_together(
+        &self,
+        query: &NotesQuery,
+        chains: &Chains,
+        in_logs: &[NodeId],
+        from_logs: &[&NodeNotes],
+        unknown: Vec<(NodeId, Unknown)>,
+    ) -> Arc<FleetNotes> {
+        let (memo, flat) = (self.cluster.memo(), chains.flat());
+        let lacking = Vec::from_iter(chains.wanted().map(|it| it.0));
+        let pages =
+            (self.seal.seal().header.table, self.cluster.roster().version, chains.span(), lacking);
+        let key = Hash::of_value(
+            "notes",
+            &(pages, &query.keys, flat.least_times(query), in_logs, from_logs),
+        );
+        memo.get::<FleetNotes>(key).filter(|it| it.unknown == unknown).unwrap_or_else(|| {
+            let mut fleet = flat.pick(query, in_logs);
+            from_logs.iter().for_each(|notes| add(notes, &mut fleet));
+            fleet.unknown = unknown;
+            fleet.sort();
+            let bytes = (fleet.earlier.len() + fleet.changes.len()) * size_of::<Noted>();
+            memo.keep(key, fleet, bytes)
+        })
     }
 
     /// Takes the records of some nodes in place of their notes, where those are false. True notes are kept,
-    /// since they reach further back than a search of the log. Returns whether it has read any log.
+    /// since they reach further back than a search of the log.
     fn compare_with_records(
         &mut self,
         mut nodes: Vec<NodeId>,
         query: &NotesQuery,
-        fleet: &mut FleetNotes,
-    ) -> bool {
+        fleet: &mut Arc<FleetNotes>,
+    ) {
         let is_unread = |it: &&(NodeId, Unknown)| !matches!(it.1, Unknown::Unsealed { .. });
         nodes.retain(|&node| fleet.unknown.iter().filter(is_unread).all(|it| it.0 != node));
         for row in nodes.iter().filter_map(|&node| self.seal.row(node)) {
@@ -137,20 +148,20 @@ impl<'w> Graph<'w> {
             let since = query.since;
             match self.notes_in_log(node, LogQuery::Notes(query)) {
                 Some(Ok(notes)) if differs(node, notes, fleet, since) => {
+                    let fleet = Arc::make_mut(fleet);
                     fleet.earlier.retain(|it| it.node != node);
                     fleet.changes.retain(|it| it.node != node);
                     add(notes, fleet);
                     fleet.sort();
                 }
                 Some(Err(unknown)) => {
-                    fleet.unknown.retain(|it| it.0 != node);
-                    let at = fleet.unknown.partition_point(|it| it.0 < node);
-                    fleet.unknown.insert(at, (node, unknown));
+                    let all = &mut Arc::make_mut(fleet).unknown;
+                    all.retain(|it| it.0 != node);
+                    all.insert(all.partition_point(|it| it.0 < node), (node, unknown));
                 }
                 _ => {}
             }
         }
-        !nodes.is_empty()
     }
 
     /// None while the finding is wanted.

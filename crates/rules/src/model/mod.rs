@@ -49,6 +49,8 @@ pub struct Model<'p> {
     nodes: Chunked<Node>,
     /// The nodes that have marks, or are stale.
     due: VecDeque<NodeId>,
+    /// It has never been settled, so a node runs its rules only once it has all its inputs.
+    is_new: bool,
     /// By node and key.
     offers: HashMap<(NodeId, Tuple), Offer>,
     /// The offers, best first, among some that have been replaced.
@@ -146,35 +148,37 @@ enum Undo {
 
 impl<'p> Model<'p> {
     /// All nodes are under the slice's first version, and hear one another.
-    pub fn new(slice: Slice<'p>, nodes: usize) -> Self {
-        let shape = Shape::of(&slice);
+    pub fn new(slice: impl Into<Arc<Slice<'p>>>, nodes: usize) -> Self {
+        let slice = slice.into();
+        let shape = slice.shape.clone();
         Self::with_shape(slice, nodes, shape)
     }
 
     /// One that stores and follows every message, whatever the rules. For tests.
     pub fn without_shortcuts(slice: Slice<'p>, nodes: usize) -> Self {
-        Self::with_shape(slice, nodes, None)
+        Self::with_shape(slice.into(), nodes, None)
     }
 
-    fn with_shape(slice: Slice<'p>, nodes: usize, shape: Option<Shape<'p>>) -> Self {
+    fn with_shape(slice: Arc<Slice<'p>>, nodes: usize, shape: Option<Arc<Shape<'p>>>) -> Self {
         let tables = Tables::new(&slice, nodes);
         tables.work_left.set(WORK_IN_EDITS);
         let version = (!slice.versions.is_empty()).then_some(0);
-        let node = Node { version, is_due: true, is_stale: true, ..Node::default() };
-        let (all, on_paths) = ((0..=u16::MAX).map(NodeId), shape.as_ref().map_or(0, |_| nodes));
+        let node = Node { version, ..Node::default() };
+        let on_paths = shape.as_ref().map_or(0, |_| nodes);
         Self {
-            slice: Arc::new(slice),
+            slice,
             tables,
             nodes: Chunked::new(&node, nodes),
-            due: all.clone().take(nodes).collect(),
+            due: VecDeque::new(),
+            is_new: true,
             offers: HashMap::default(),
             turns: BinaryHeap::new(),
             journal: None,
             scratch: Scratch::default(),
             taken: Vec::new(),
-            shape: shape.map(Arc::new),
+            shape,
             paths: Paths::new(on_paths),
-            edited: all.take(on_paths).collect(),
+            edited: Vec::new(),
             messages: Messages::default(),
             aim: Arc::default(),
             recall: None,
@@ -182,7 +186,7 @@ impl<'p> Model<'p> {
     }
 
     /// Goes on from a state that was saved under the same slice. It copies only what it changes.
-    pub fn resume(slice: Slice<'p>, saved: &Settled) -> Self {
+    pub fn resume(slice: impl Into<Arc<Slice<'p>>>, saved: &Settled) -> Self {
         let mut model = Self::new(slice, 0);
         model.restore(saved);
         model
@@ -190,6 +194,7 @@ impl<'p> Model<'p> {
 
     /// The same, for a model that is new or settled.
     pub fn restore(&mut self, saved: &Settled) {
+        self.is_new = false;
         self.due.clear();
         self.edited.clear();
         (self.tables.nodes, self.nodes) = (saved.rows.clone(), saved.nodes.clone());
@@ -216,7 +221,7 @@ impl<'p> Model<'p> {
         self.shape.as_ref().map(|_| self.paths.history)
     }
 
-    /// Whether [`Self::settle_at`] has stopped early.
+    /// Whether [`Self::settle_as_far_as`] has stopped early.
     pub fn is_partial(&self) -> bool {
         self.paths.is_partial
     }
@@ -268,6 +273,17 @@ impl<'p> Model<'p> {
         if !is_stale {
             self.sends_of(node).into_iter().for_each(|sent| self.set(node, sent, true));
         }
+    }
+
+    /// Puts every node of a model that has had no edit under no rules.
+    pub fn stop_all(&mut self) {
+        self.nodes = Chunked::new(&Node::default(), self.nodes.len());
+    }
+
+    /// Has every node of a model that has had no edit send nothing.
+    pub fn silence_all(&mut self) {
+        let usual = self.nodes.iter().next().cloned().unwrap_or_default();
+        self.nodes = Chunked::new(&Node { sends: Some(Arc::default()), ..usual }, self.nodes.len());
     }
 
     pub fn rules(&self, node: NodeId) -> Option<&'p Program> {

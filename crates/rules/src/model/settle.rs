@@ -54,17 +54,16 @@ impl Model<'_> {
         self.settle_as_far_as(None, work_left)
     }
 
-    /// The same, but it may stop once a node's derived tuples and all that they rest on are final. Until
+    /// The same, but it may stop once the `asked` node's derived tuples and all that they rest on are final. Until
     /// [`Self::settle`], other derived tuples and messages may then be lacking.
-    pub fn settle_at(&mut self, node: NodeId, work_left: &mut u64) -> Result<(), Unsettled> {
-        self.settle_as_far_as(Some(node), work_left)
-    }
-
-    fn settle_as_far_as(
+    pub fn settle_as_far_as(
         &mut self,
         asked: Option<NodeId>,
         work_left: &mut u64,
     ) -> Result<(), Unsettled> {
+        if std::mem::take(&mut self.is_new) {
+            self.due.make_contiguous().sort_unstable();
+        }
         let editing = self.tables.work_left.get();
         *work_left = work_left.saturating_sub(super::WORK_IN_EDITS - editing);
         self.tables.work_left.set(if editing == 0 { 0 } else { *work_left });
@@ -86,6 +85,9 @@ impl Model<'_> {
 
     /// Makes a key of the slice have `tuple`, or nothing.
     pub(super) fn set(&mut self, node: NodeId, tuple: Tuple, is_present: bool) {
+        if self.is_new && !std::mem::replace(&mut self.nodes[node].is_stale, true) {
+            self.make_due(node);
+        }
         let state = &self.nodes[node];
         let may_send = |keys: &Arc<KeySet>| !tuple.is_outgoing() || keys.contains(tuple.key());
         let is_present = is_present && state.sends.as_ref().is_none_or(may_send);

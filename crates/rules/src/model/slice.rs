@@ -1,10 +1,12 @@
 //! The keys that some others depend on, at any node, going by the rules alone.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use inquest_roster::NodeId;
 
 use super::keys::covers;
+use super::paths::Shape;
 use crate::expr::{Env, ME};
 use crate::plan::{Goal, Plan, Start};
 use crate::rule::{Atom, Check, Role, Rule};
@@ -20,6 +22,7 @@ pub struct Slice<'p> {
     /// By space. None has a message's peer, or lies within another.
     keys: Vec<Vec<Pattern>>,
     worked_out: Vec<u8>,
+    pub(super) shape: Option<Arc<Shape<'p>>>,
 }
 
 /// One program, and how a model runs it.
@@ -38,7 +41,7 @@ impl<'p> Slice<'p> {
     /// about also brings in what allows it.
     pub fn new(versions: &[&'p Program], asked: &[Pattern]) -> Self {
         let keys = vec![Vec::new(); 256];
-        let mut slice = Self { versions: Vec::new(), keys, worked_out: Vec::new() };
+        let mut slice = Self { versions: Vec::new(), keys, worked_out: Vec::new(), shape: None };
         let mut queue = Vec::from_iter(asked.iter().map(|keys| (keys.clone(), true)));
         let (mut seen, env) = (BTreeSet::new(), &mut Env::default());
         while let Some((keys, is_asked)) = queue.pop() {
@@ -62,6 +65,7 @@ impl<'p> Slice<'p> {
             slice.add(keys);
         }
         slice.versions = versions.iter().map(|it| Version::new(it, versions, &slice)).collect();
+        slice.shape = Shape::of(&slice).map(Arc::new);
         slice
     }
 
@@ -81,7 +85,7 @@ impl<'p> Slice<'p> {
 
     /// Whether its rules select shortest paths. They then have one settled state, which is cheap to find.
     pub fn has_shortest_paths(&self) -> bool {
-        super::paths::Shape::of(self).is_some()
+        self.shape.is_some()
     }
 
     /// Its inputs and choices.

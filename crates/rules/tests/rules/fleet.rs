@@ -391,7 +391,7 @@ fn measure_one_prefix_on_2400_nodes() {
         for (node, _) in links.iter().step_by(19) {
             model.take(NodeId(0), &origin);
             model.give(*node, &origin);
-            model.settle_at(NodeId(2399), &mut { PLENTY }).unwrap();
+            model.settle_as_far_as(Some(NodeId(2399)), &mut { PLENTY }).unwrap();
             model.roll_back(checkpoint);
         }
         lap("5a a thousand other origins, at one node");

@@ -109,7 +109,7 @@ fn it_ends_as_a_model_that_follows_every_message_does() {
                 let route = tuple("route(10.0.0.0/8, r-0, 0, [r-0])".into());
                 let aimed = Vec::from_iter((0..rng.random_range(0..3)).map(|_| {
                     let node = NodeId(rng.random_range(0..2));
-                    model.settle_at(node, &mut 1_000_000).unwrap();
+                    model.settle_as_far_as(Some(node), &mut 1_000_000).unwrap();
                     model.get(node, route.key()).cloned()
                 }));
                 settle(model);

@@ -107,7 +107,7 @@ impl<'w> Graph<'w> {
         let (own, shared) = (self.noted(own), self.noted(shared));
         let fleet = Fleet { roster, own: own?, shared: shared? };
         let mut model =
-            self.model_of(slice, &[fleet.shared.clone(), fleet.own.clone()], End::First);
+            self.model_of(slice.into(), &[fleet.shared.clone(), fleet.own.clone()], End::First);
         let usual = self.cluster.program(roster.version).map(|it| &**it);
         let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();
         for (node, _) in self.cluster.roster().members() {
@@ -164,6 +164,15 @@ impl Fleet<'_> {
             _ => None,
         };
         self.own.eventful().chain(self.shared.eventful()).filter_map(link).unique()
+    }
+
+    /// In order, the nodes that one's standing inputs name.
+    pub fn heard_by(&self, names: &Program, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let named = self.own.by(node).chain(self.shared.by(node)).filter_map(|it| match &it.what {
+            Note::Input { tuple, present: true, .. } => Some(names.nodes_named(tuple)),
+            _ => None,
+        });
+        named.flatten().sorted()
     }
 
     /// The nodes whose standing inputs name a sender. Unless a rule takes a message from anyone, no

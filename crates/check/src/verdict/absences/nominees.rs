@@ -102,7 +102,8 @@ impl<'w> Graph<'w> {
             return Some((Nominees::Underway(trials.links), 0));
         }
         let cut_off = self.doubt_listened_to(roster, &fleet, &trials.model, &found.lacking);
-        let undoings = fleet.changes(program).filter(is_new).filter_map(|it| Undo::of(it, program, roster));
+        let undoings =
+            fleet.changes(program).filter(is_new).filter_map(|it| Undo::of(it, program, roster));
         // The answer is partial, and each further link from such a node would only add a lead.
         let is_silent = |sender| {
             found.is_unheard && fleet.unknown().any(|it| it.0 == sender && roster.is_active(sender))
@@ -304,10 +305,8 @@ impl Nominating<'_> {
                 Undo::Readmit(node) => self.model.set_rules(node, Some(self.program)),
             }
         }
-        match self.asked.is_message() {
-            true => self.model.settle(&mut self.work_left).ok()?,
-            false => self.model.settle_at(self.node, &mut self.work_left).ok()?,
-        }
+        let asked = (!self.asked.is_message()).then_some(self.node);
+        self.model.settle_as_far_as(asked, &mut self.work_left).ok()?;
         Some(self.model.select(self.node, &self.asked).next().is_some())
     }
 
@@ -325,16 +324,13 @@ impl Nominating<'_> {
     /// that inputs name. None if few nodes lack it.
     fn border(&mut self, fleet: &Fleet) -> Option<Vec<Link>> {
         self.model.roll_back(self.base);
-        let (keys, listeners) = (self.asked.keys_only(), fleet.listeners(self.program));
+        let keys = self.asked.keys_only();
         let has = |node| self.model.select(node, &keys).next().is_some();
-        let heard =
-            listeners.iter().flat_map(|(&peer, nodes)| nodes.iter().map(move |&it| (it, peer)));
-        let heard = heard.sorted().into_group_map();
         let (mut reached, mut border) = (HashMap::from_iter([(self.node, None)]), Vec::new());
         let mut queue = VecDeque::from_iter((!has(self.node)).then_some(self.node));
         while let Some(node) = queue.pop_front() {
-            let unheard = listeners.get(&node).into_iter().flatten().filter(|&&it| has(it));
-            for &peer in heard.get(&node).into_iter().flatten().chain(unheard) {
+            let unheard = fleet.listeners(self.program, node).filter(|&it| has(it));
+            for peer in fleet.heard_by(self.program, node).chain(unheard) {
                 if has(peer) {
                     border.push((node, peer));
                 } else if let Entry::Vacant(entry) = reached.entry(peer) {

@@ -59,6 +59,8 @@ pub(super) struct Runner<'g, 'w> {
     /// Those of the last trial, and by node what they have changed.
     edits: Option<Vec<Edit>>,
     changed: OnceCell<HashMap<NodeId, Vec<Changed>>>,
+    /// See [`Self::settled`].
+    settled: OnceCell<Model<'w>>,
     /// Set while each trial goes on from the last: the edits that take that one back.
     way_back: Option<Vec<Edit>>,
     /// The rows that have been read.
@@ -121,10 +123,9 @@ impl<'g, 'w> Runner<'g, 'w> {
         let mut model = model.unwrap_or_else(blank);
         let mut unread = HashSet::default();
         if fleet.is_none() {
-            for (node, _) in graph.cluster.roster().members() {
-                model.set_rules(node, None);
-                unread.extend(large.map(|_| node));
-            }
+            model.stop_all();
+            unread
+                .extend(large.iter().flat_map(|_| graph.cluster.roster().members()).map(|it| it.0));
         }
         let (cells, index, by_node, loaded, departed, lagging) = Default::default();
         let (logged, start, edits, changed, work) = Default::default();
@@ -147,6 +148,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             start,
             edits,
             changed,
+            settled: OnceCell::new(),
             way_back: None,
             work,
         }
@@ -202,7 +204,7 @@ impl<'g, 'w> Runner<'g, 'w> {
         }
         let Cell { node, ref keys, .. } = self.cells[0];
         let is_read = self.unread.len() == unread && !self.unread.contains(&node);
-        is_read.then(|| self.rows(node, keys, true)).ok_or(Stop::Unread)
+        is_read.then(|| self.model.select(node, keys).cloned().collect()).ok_or(Stop::Unread)
     }
 
     /// Whether the rules would allow a choice under the asked key, after some edits.
@@ -215,7 +217,7 @@ impl<'g, 'w> Runner<'g, 'w> {
     /// Makes the edits of the last trial.
     fn run(&mut self) -> Result<(), Stop> {
         let logged = self.logged.ok_or(Stop::TooLong)?;
-        self.changed.take();
+        (self.changed, self.settled) = Default::default();
         let edits = self.edits.clone().unwrap_or_default();
         let mut way_back = self.way_back.as_mut().map(std::mem::take).unwrap_or_default();
         let is_apart = way_back.iter().chain(&edits).map(|it| (it.node, &it.key)).all_unique();
@@ -253,16 +255,33 @@ impl<'g, 'w> Runner<'g, 'w> {
                 self.model.take(*node, key);
             }
         }
-        self.settle()
+        let Cell { node, ref keys, .. } = self.cells[0];
+        self.settle_as_far_as((self.fleet.is_some() && !keys.is_message()).then_some(node))
+    }
+
+    /// The model after the last trial. Most trials are run only as far as the asked node.
+    fn settled(&self) -> &Model<'w> {
+        if !self.model.is_partial() {
+            return &self.model;
+        }
+        self.settled.get_or_init(|| {
+            let mut model = self.model.clone();
+            let _such_rules_always_settle = model.settle(&mut { u64::MAX });
+            model
+        })
     }
 
     fn settle(&mut self) -> Result<(), Stop> {
+        self.settle_as_far_as(None)
+    }
+
+    fn settle_as_far_as(&mut self, asked: Option<NodeId>) -> Result<(), Stop> {
         let nodes = self.fleet.as_ref().map_or(0, |it| it.roster.nodes.len());
         let most =
             WORK_IN_ONE + WORK_IN_ONE_PER_CELL * self.cells.len() + WORK_IN_ONE_PER_NODE * nodes;
         let allowed = most.min(self.graph.verifier.max_tried.saturating_sub(self.work)) as u64;
         let mut left = allowed;
-        let settled = self.model.settle(&mut left);
+        let settled = self.model.settle_as_far_as(asked, &mut left);
         self.spend(WORK_PER_TRIAL + (allowed - left) as usize);
         settled.map_err(|_| Stop::TooLong)
     }
@@ -279,7 +298,7 @@ impl<'g, 'w> Runner<'g, 'w> {
 
     fn changes(&self) -> &HashMap<NodeId, Vec<Changed>> {
         self.changed.get_or_init(|| {
-            let changes = self.logged.into_iter().flat_map(|it| self.model.changes_since(it));
+            let changes = self.logged.into_iter().flat_map(|it| self.settled().changes_since(it));
             changes.into_group_map_by(|it| it.node).into_iter().collect()
         })
     }
@@ -287,7 +306,7 @@ impl<'g, 'w> Runner<'g, 'w> {
     /// The tuples under some keys, in key order: as they are, or after the last trial.
     fn rows(&self, node: NodeId, keys: &Pattern, is_trial: bool) -> Vec<Tuple> {
         let keys = keys.keys_only();
-        let mut rows = self.model.select(node, &keys).cloned().collect_vec();
+        let mut rows = self.settled().select(node, &keys).cloned().collect_vec();
         let changes = if is_trial { &[] } else { self.changes_at(node) };
         let changes = changes.iter().filter(|it| keys.matches_key(it.key.key())).collect_vec();
         if !changes.is_empty() {

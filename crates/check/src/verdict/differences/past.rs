@@ -55,6 +55,7 @@ pub(super) struct Past<'w> {
     pub focus: Period,
     /// The keys whose slice the trials run.
     asked: Vec<Pattern>,
+    slice: Arc<Slice<'w>>,
     /// Those that its nodes were under. The first is the asked node's.
     programs: Vec<&'w Program>,
     upgrades: BTreeMap<NodeId, &'w Upgrades>,
@@ -104,6 +105,7 @@ impl<'w> Past<'w> {
             under,
             period,
             focus: period,
+            slice: Arc::new(Slice::new(&[program], &asked)),
             asked,
             programs: vec![program],
             upgrades,
@@ -337,8 +339,8 @@ impl<'w> Past<'w> {
         Ok(found.ok())
     }
 
-    fn slice(&self) -> Slice<'w> {
-        Slice::new(&self.programs, &self.asked)
+    fn slice(&self) -> Arc<Slice<'w>> {
+        self.slice.clone()
     }
 
     /// Asks the nodes that may have been under other rules than the asked one. A node that cannot say is
@@ -380,6 +382,7 @@ impl<'w> Past<'w> {
         for &program in &programs {
             if !self.programs.iter().any(|&known| std::ptr::eq(known, program)) {
                 self.programs.push(program);
+                self.slice = Arc::new(Slice::new(&self.programs, &self.asked));
                 self.layered.clear();
                 self.pinned = None;
             }

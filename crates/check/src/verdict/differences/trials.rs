@@ -488,10 +488,7 @@ impl<'w> Trials<'w> {
             track.without(undone).apply(model, track.node);
         }
         pins.iter().chain(edits).for_each(|(node, edit)| edit.apply(model, *node));
-        let settled = match asked {
-            Some(node) => model.settle_at(node, &mut self.work_left),
-            None => model.settle(&mut self.work_left),
-        };
+        let settled = model.settle_as_far_as(asked, &mut self.work_left);
         let seen = settled.map(|()| read(model, *checkpoint));
         let work = work - self.work_left;
         let may_keep = seen.is_ok() && !self.is_unique && !model.is_partial();

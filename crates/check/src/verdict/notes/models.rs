@@ -31,7 +31,12 @@ struct SliceMemo(Memo, Hash);
 impl<'w> Graph<'w> {
     /// A model with the inputs and resets that stand at one end, which has yet to be settled. The first
     /// of the `parts` has the whole tables, if there are any.
-    pub fn model_of(&self, slice: Slice<'w>, parts: &[Arc<FleetNotes>], end: End) -> Model<'w> {
+    pub fn model_of(
+        &self,
+        slice: Arc<Slice<'w>>,
+        parts: &[Arc<FleetNotes>],
+        end: End,
+    ) -> Model<'w> {
         let mut model = self.blank_model(slice);
         let loaded = usize::from(self.load_topology(&mut model, parts, end).is_some());
         parts[loaded..]
@@ -44,7 +49,7 @@ impl<'w> Graph<'w> {
     /// The same, settled. It takes as much of `work` as if nothing were shared.
     pub fn settled_model_of(
         &self,
-        slice: Slice<'w>,
+        slice: Arc<Slice<'w>>,
         parts: &[Arc<FleetNotes>],
         end: End,
         work: &mut u64,
@@ -67,7 +72,7 @@ impl<'w> Graph<'w> {
         Ok(model)
     }
 
-    fn blank_model(&self, slice: Slice<'w>) -> Model<'w> {
+    fn blank_model(&self, slice: Arc<Slice<'w>>) -> Model<'w> {
         let recall = SliceMemo(self.cluster.memo().clone(), self.name_of(&slice));
         let mut model = Model::new(slice, self.cluster.roster().nodes.len());
         model.recall_from(Arc::new(recall));

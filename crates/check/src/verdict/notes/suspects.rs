@@ -79,16 +79,9 @@ impl Graph<'_> {
                     found.ok().is_none_or(|found| differs(node, found, notes, since))
                 })
         });
-        let mut is_changed = false;
-        if !nodes.is_empty() {
-            let mut fleet = FleetNotes::clone(notes);
-            self.compare_with_records(nodes, query, &mut fleet);
-            is_changed = self.wanted.len() == wanted && fleet != **notes;
-            if is_changed {
-                *notes = Arc::new(fleet);
-            }
-        }
+        let before = notes.clone();
+        self.compare_with_records(nodes, query, notes);
         self.read = read;
-        is_changed
+        self.wanted.len() == wanted && !Arc::ptr_eq(&before, notes)
     }
 }

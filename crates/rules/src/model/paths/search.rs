@@ -17,6 +17,9 @@ use crate::model::tables::{At, Tables};
 use crate::model::{Model, Node, Unsettled};
 use crate::solve::Scratch;
 
+/// The distance that remains weighs this much, and the distance so far one more. So of two nodes on equally
+/// short paths, the one that may send to the other has its turn first.
+const AIM: Distance = 255;
 /// Pins can make values go round for ever.
 const MAX_TURNS_PER_NODE: usize = 256;
 
@@ -78,7 +81,8 @@ impl<'m> Search<'m> {
 
         let mut turns_left = MAX_TURNS_PER_NODE * self.nodes.len();
         while let Some(Reverse(turn)) = self.turns.pop() {
-            let (node, distance) = (turn.node(), turn.length() - self.remaining(turn.node()));
+            let (node, distance) =
+                (turn.node(), (turn.length() - AIM * self.remaining(turn.node())) / (AIM + 1));
             let due = &mut self.due[node.index()];
             if due.after != after(distance) {
                 continue;
@@ -186,7 +190,8 @@ impl<'m> Search<'m> {
     fn schedule(&mut self, node: NodeId, least: Distance) {
         if self.is_earlier(node, least) {
             self.due[node.index()].after = after(least);
-            self.turns.push(Reverse(Link::new(least + self.remaining(node), node)));
+            self.turns
+                .push(Reverse(Link::new((AIM + 1) * least + AIM * self.remaining(node), node)));
         }
     }
 

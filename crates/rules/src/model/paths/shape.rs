@@ -18,7 +18,7 @@ use crate::{Kind, Table, Tuple, Type};
 
 /// The leading preferences of a value as one number: lower is better.
 pub(super) type Distance = u128;
-pub(super) const UNREACHABLE: Distance = 1 << 108;
+pub(super) const UNREACHABLE: Distance = 1 << 100;
 /// The second preference is a length, which is in the lowest bits.
 const SECOND_BITS: u32 = 8;
 

@@ -202,7 +202,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             rows.map(|(node, it)| ((node, it.key_only()), Some(it.clone()))).collect_vec();
         let mut pins = BTreeMap::new();
         (self.logged, self.start) = (None, None);
-        self.changed.take();
+        (self.changed, self.settled) = Default::default();
         loop {
             for ((node, key), row) in new.drain(..) {
                 self.model.pin(node, &key, Some(Pin::Always(row.clone())));
@@ -236,7 +236,7 @@ impl<'g, 'w> Runner<'g, 'w> {
 
     /// What a sender stands by under the key of a belief, as its receiver would have it.
     pub(super) fn sent_to(&self, node: NodeId, key: &Tuple) -> Option<Tuple> {
-        self.model.get(key.peer(), key.mirrored(node).key()).map(|it| it.mirrored(key.peer()))
+        self.settled().get(key.peer(), key.mirrored(node).key()).map(|it| it.mirrored(key.peer()))
     }
 
     /// Notes what the rules read now for each cell that the last trial has touched.

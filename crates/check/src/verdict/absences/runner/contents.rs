@@ -51,7 +51,7 @@ impl<'w> Runner<'_, 'w> {
     /// Whether there is a match after the last trial.
     pub fn holds(&mut self, node: NodeId, pattern: &Pattern) -> bool {
         self.loaded_cell(node, pattern);
-        self.model.select(node, pattern).next().is_some()
+        self.settled().select(node, pattern).next().is_some()
     }
 
     /// Whether the last trial has changed a tuple's key.

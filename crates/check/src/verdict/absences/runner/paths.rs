@@ -56,7 +56,7 @@ impl Runner<'_, '_> {
         };
         let given = self.grounds_of(node, tuples, true).into_iter().filter(|it| is_given(&it.1));
         given
-            .filter_map(|(node, key, _)| Some((node, self.model.get(node, key.key())?.clone())))
+            .filter_map(|(node, key, _)| Some((node, self.settled().get(node, key.key())?.clone())))
             .collect()
     }
 
@@ -66,7 +66,7 @@ impl Runner<'_, '_> {
         let grounds = self.grounds_of(node, self.rows(node, keys, true), true).into_iter();
         let stale = grounds.map(|it| (it.0, it.1)).filter(|it| self.lagging.contains(it));
         stale
-            .filter_map(|(node, key)| Some((node, self.model.get(node, key.key())?.clone())))
+            .filter_map(|(node, key)| Some((node, self.settled().get(node, key.key())?.clone())))
             .collect()
     }
 

@@ -190,11 +190,9 @@ impl<'w> Past<'w> {
 
     /// A model with the inputs at the start, in which a node sends only what they are enough for.
     fn as_read(&self, graph: &Graph<'w>) -> Model<'w> {
-        let (nodes, nothing) = (graph.cluster.roster().nodes.len(), Arc::default());
-        let mut model = Model::new(self.slice(), nodes);
-        for node in (0..=u16::MAX).take(nodes).map(NodeId) {
-            model.limit_sends(node, self.read.get(&node).unwrap_or(&nothing).clone());
-        }
+        let mut model = Model::new(self.slice(), graph.cluster.roster().nodes.len());
+        model.silence_all();
+        self.read.iter().for_each(|(&node, keys)| model.limit_sends(node, keys.clone()));
         for ((node, _), courses) in &self.given {
             courses.values().flat_map(|it| &it.first).for_each(|it| model.give(*node, it));
         }
