@@ -81,6 +81,11 @@ impl Flat {
         short.flat_map(|(_, nodes)| nodes).copied().sorted_unstable().collect()
     }
 
+    pub fn by(&self, node: NodeId) -> impl Iterator<Item = &Noted> {
+        let rest = &self.notes[self.notes.partition_point(|it| it.node < node)..];
+        rest.iter().take_while(move |it| it.node == node)
+    }
+
     /// The earliest times for a query's `since`, `from` and `to` that pick the same notes.
     pub fn least_times(&self, query: &NotesQuery) -> [Time; 3] {
         let (mut known, mut least) = (self.times.lock(), [Time(0); 3]);

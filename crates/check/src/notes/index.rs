@@ -9,7 +9,7 @@ use inquest_rules::{Program, TableId, Tuple, Value};
 use itertools::Itertools;
 
 use super::unreturned::unreturned;
-use super::{FleetNotes, Note, Noted, NotesQuery};
+use super::{Chains, FleetNotes, Note, Noted, NotesQuery};
 
 /// Each part is made when it is first needed, and lists places among the earlier notes and the changes.
 #[derive(Debug, Default)]
@@ -101,9 +101,9 @@ impl FleetNotes {
         &self,
         query: &NotesQuery,
         names: &Program,
-        nodes: usize,
+        chains: &Chains,
     ) -> &[NodeId] {
-        self.index.unreturned.get_or_init(|| unreturned(self, query, names, nodes))
+        self.index.unreturned.get_or_init(|| unreturned(self, query, names, chains))
     }
 
     /// The earlier notes but those of inputs that have had no other value.

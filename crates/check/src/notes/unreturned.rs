@@ -8,19 +8,19 @@ use inquest_roster::NodeId;
 use inquest_rules::{Pattern, Program};
 use itertools::Itertools;
 
-use super::{FleetNotes, Note, NotesQuery};
+use super::{Chains, FleetNotes, Note, NotesQuery};
 
 /// A table names nodes in one direction only, as a list of trusted ones does, if nobody names back
 /// over a third of the fleet and more nodes than this.
 const FEW: usize = 8;
 
-/// In order: those of so many `nodes` that another names in the whole tables of a query, and that do not
+/// In order: the nodes that another names in the whole tables of a query, and that do not
 /// name it back.
 pub(super) fn unreturned(
     fleet: &FleetNotes,
     query: &NotesQuery,
     program: &Program,
-    nodes: usize,
+    chains: &Chains,
 ) -> Vec<NodeId> {
     let tables =
         query.keys.iter().filter(|it| it.is_whole_table()).map(Pattern::table).collect_vec();
@@ -38,6 +38,14 @@ pub(super) fn unreturned(
     let mutual: HashSet<_> = mutual.iter().map(|it| (it.0, it.1)).dedup().collect();
     let one_way = open.iter().map(|it| (it.0, it.1)).filter(|it| !mutual.contains(it));
     let one_way = one_way.unique().counts_by(|(table, _)| table);
-    open.retain(|it| one_way.get(&it.0).is_none_or(|&it| it <= FEW.max(nodes / 3)));
+    open.retain(|it| one_way.get(&it.0).is_none_or(|&it| it <= FEW.max(chains.nodes.len() / 3)));
+    // A removal may be too old for the query.
+    open.retain(|&(_, by, named)| {
+        !chains.flat().by(named).any(|it| {
+            matches!(&it.what, Note::Input { tuple, .. } if program.nodes_named(tuple).contains(&by))
+                && it.time <= query.since
+                && !it.what.is_standing_input()
+        })
+    });
     open.into_iter().map(|it| it.2).sorted_unstable().dedup().collect()
 }

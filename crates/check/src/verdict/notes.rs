@@ -97,7 +97,7 @@ impl<'w> Graph<'w> {
         let fleet = (self.wanted.len() == wanted).then(|| {
             let mut fleet = self.put_together(query, chains, &in_logs, &from_logs, all_unknown);
             let mut suspects =
-                fleet.unreturned(query, self.cluster.latest_program(), chains.nodes.len()).to_vec();
+                fleet.unreturned(query, self.cluster.latest_program(), chains).to_vec();
             suspects.retain(|&node| reaches(chains, node));
             self.compare_with_records(suspects, query, &mut fleet);
             fleet

@@ -37,7 +37,7 @@ const VARIANTS: [(&[(&str, &str)], bool); 9] = [
         ],
         false,
     ),
-    (&[("len(Path) < 128", "Prefix in \"10.0.0.0/8\"")], false),
+    (&[("len(Path) < 128", "len(Prefix) < 25")], false),
     (&[("min cost, min len(path)", "min cost"), ("Cost + LinkCost", "Cost + LinkCost + 1")], true),
     (&[("Cost + LinkCost", "2 * Cost + LinkCost")], false),
 ];

@@ -56,9 +56,11 @@ pub(super) struct Runner<'g, 'w> {
     /// start from.
     logged: Option<Checkpoint>,
     start: Option<Checkpoint>,
+    /// With a large fleet, a copy of the first.
+    as_logged: Option<Model<'w>>,
     /// Those of the last trial, and by node what they have changed.
     edits: Option<Vec<Edit>>,
-    changed: OnceCell<HashMap<NodeId, Vec<Changed>>>,
+    changed: OnceCell<Vec<OnceCell<Vec<Changed>>>>,
     /// See [`Self::settled`].
     settled: OnceCell<Model<'w>>,
     /// Set while each trial goes on from the last: the edits that take that one back.
@@ -149,6 +151,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             edits,
             changed,
             settled: OnceCell::new(),
+            as_logged: None,
             way_back: None,
             work,
         }
@@ -293,19 +296,36 @@ impl<'g, 'w> Runner<'g, 'w> {
 
     /// What the last trial has changed at a node.
     fn changes_at(&self, node: NodeId) -> &[Changed] {
-        self.changes().get(&node).map_or(&[], Vec::as_slice)
+        let Some(changes) = self.changes().get(node.index()) else { return &[] };
+        changes.get_or_init(|| {
+            let compared =
+                self.as_logged.iter().flat_map(|old| old.slice().keys().map(move |it| (old, it)));
+            let changes = compared.flat_map(|(old, keys)| {
+                Changed::between(node, old.select(node, keys), self.settled().select(node, keys))
+            });
+            changes.collect()
+        })
     }
 
-    fn changes(&self) -> &HashMap<NodeId, Vec<Changed>> {
+    /// By node. With a large fleet, each part is filled when it is first read.
+    fn changes(&self) -> &[OnceCell<Vec<Changed>>] {
         self.changed.get_or_init(|| {
-            let changes = self.logged.into_iter().flat_map(|it| self.settled().changes_since(it));
-            changes.into_group_map_by(|it| it.node).into_iter().collect()
+            let mut by_node = vec![OnceCell::new(); self.graph.cluster.roster().nodes.len()];
+            let since = self.logged.filter(|_| self.as_logged.is_none());
+            let changes = since.into_iter().flat_map(|it| self.model.changes_since(it));
+            for (node, changes) in changes.into_group_map_by(|it| it.node) {
+                by_node[node.index()] = changes.into();
+            }
+            by_node
         })
     }
 
     /// The tuples under some keys, in key order: as they are, or after the last trial.
     fn rows(&self, node: NodeId, keys: &Pattern, is_trial: bool) -> Vec<Tuple> {
         let keys = keys.keys_only();
+        if let Some(old) = self.as_logged.as_ref().filter(|_| !is_trial) {
+            return old.select(node, &keys).cloned().collect();
+        }
         let mut rows = self.settled().select(node, &keys).cloned().collect_vec();
         let changes = if is_trial { &[] } else { self.changes_at(node) };
         let changes = changes.iter().filter(|it| keys.matches_key(it.key.key())).collect_vec();

@@ -201,7 +201,7 @@ impl<'g, 'w> Runner<'g, 'w> {
         let mut new =
             rows.map(|(node, it)| ((node, it.key_only()), Some(it.clone()))).collect_vec();
         let mut pins = BTreeMap::new();
-        (self.logged, self.start) = (None, None);
+        (self.logged, self.start, self.as_logged) = (None, None, None);
         (self.changed, self.settled) = Default::default();
         loop {
             for ((node, key), row) in new.drain(..) {
@@ -232,6 +232,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             }
         }
         self.logged = self.settle().ok().map(|()| self.model.checkpoint());
+        self.as_logged = self.logged.filter(|_| self.fleet.is_some()).map(|_| self.model.clone());
     }
 
     /// What a sender stands by under the key of a belief, as its receiver would have it.
@@ -245,9 +246,10 @@ impl<'g, 'w> Runner<'g, 'w> {
             return;
         }
         let mut touched = Vec::new();
-        for (node, changes) in self.changes() {
+        let changes = (0..=u16::MAX).map(NodeId).zip(self.changes());
+        for (node, changes) in changes.filter_map(|(node, it)| Some((node, it.get()?))) {
             let own =
-                self.by_node.get(node).into_iter().flatten().filter(|&&at| self.is_derived(at));
+                self.by_node.get(&node).into_iter().flatten().filter(|&&at| self.is_derived(at));
             for &at in own {
                 let reads = self.cells[at].reads.iter().map(|&it| &self.cells[it].keys);
                 let read = changes
