@@ -99,6 +99,11 @@ impl Scope {
         Self { from: self.from.min(end), to: self.to.min(end), ..*self }
     }
 
+    /// Its last instant, with the same cutoff.
+    pub(crate) fn end(&self) -> Self {
+        Self { from: self.to, to: self.to, lookback_ms: self.to.ms_since(self.cutoff()) }
+    }
+
     pub fn cutoff(&self) -> Time {
         self.from.minus_ms(self.lookback_ms)
     }

@@ -79,8 +79,7 @@ pub(crate) struct Absence {
     /// the `deciding` beliefs.
     pub needs_replay: bool,
     pub deciding: BTreeSet<Pattern>,
-    /// The records under each value that outranked a match. None unless the rules gave no match at any
-    /// instant of the window, by the log.
+    /// The records under each value that outranks a match. None if the rules give one, by the log.
     outranked_by: Option<BTreeSet<Position>>,
     /// What to ask further up the paths that it lacks.
     ahead: Vec<(NodeId, LogQuery)>,
@@ -103,27 +102,33 @@ impl Absence {
     /// Up to this many missing tuples, other than messages, are always followed.
     pub const FEW: usize = 16;
 
-    pub(super) fn read(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Self> {
-        let in_blocks = match quiet_blocks(view, scope, pattern)? {
-            Some(blocks) => {
-                let absence =
-                    Sweep::new(view, scope, pattern, Vec::new()).if_quiet(blocks.clone())?;
-                absence.map(|absence| (absence, blocks.end))
-            }
-            None => None,
-        };
+    /// With the time at which the question's tuple `stood`, it is for [`LogQuery::Lacking`].
+    pub(super) fn read(
+        view: &View,
+        scope: &Scope,
+        pattern: &Pattern,
+        stood: Option<Time>,
+    ) -> Read<Self> {
+        let sweep = |held| Sweep::new(view, scope, pattern, held, stood);
+        let swept = &if stood.is_some() { scope.end() } else { *scope };
+        let in_blocks =
+            match stood.map_or_else(|| quiet_blocks(view, scope, pattern), |_| Ok(None))? {
+                Some(blocks) => {
+                    sweep(Vec::new()).if_quiet(blocks.clone())?.map(|absence| (absence, blocks.end))
+                }
+                None => None,
+            };
         let (mut absence, end) = match in_blocks {
             Some(found) => found,
             None => {
-                let window = view.position_after(scope.from)?..view.position_after(scope.to)?;
-                let held = held_during(view, scope, pattern)?;
-                (Sweep::new(view, scope, pattern, held).across(window.clone())?, window.end)
+                let window = view.position_after(swept.from)?..view.position_after(scope.to)?;
+                (sweep(held_during(view, swept, pattern)?).across(window.clone())?, window.end)
             }
         };
         if !absence.held.is_empty() {
             absence.standing = held_before(view, pattern, end)?;
         }
-        if absence.missing.len() + absence.ways.len() > 0 && floods_at(view, scope, pattern)? {
+        if stood.is_some() && !absence.ways.is_empty() && floods_at(view, scope, pattern)? {
             absence.narrow(view.node(), view.program_at_time(scope.to)?);
             if absence.needs_replay
                 && let Some(deciding) = absence.deciding(view, scope, pattern, end)?
@@ -133,12 +138,12 @@ impl Absence {
             let beliefs =
                 absence.lacking().filter(|it| it.is_message() && !absence.spare.contains(it));
             absence.ahead = beliefs
-                .flat_map(|it| ahead::along(view.cluster.latest_program(), it, false))
+                .flat_map(|it| ahead::along(view.cluster.latest_program(), it, stood))
                 .collect();
         }
         if pattern.is_outgoing() {
             absence.is_unacknowledged =
-                absence.held.is_empty() && is_unacknowledged(view, scope, pattern)?;
+                absence.held.is_empty() && is_unacknowledged(view, swept, pattern)?;
             absence.find_grounds(view, scope, end)?;
         } else if pattern.is_message() {
             absence.senders = senders(view, scope, pattern)?;
@@ -203,7 +208,7 @@ impl Absence {
             && let Some(rival) = view.indexed(pattern, end)?.pop()
         {
             let mut history = History::new(view, scope, end);
-            self.rival = Some((rival.position, !history.last_matches(pattern)?.is_empty()));
+            self.rival = Some((rival.position, !history.last_matches(pattern, None)?.is_empty()));
             self.unsearched = self.unsearched.max(history.unsearched);
         }
         Ok(())
@@ -254,11 +259,12 @@ impl Absence {
         node: NodeId,
         pattern: &Pattern,
         scope: &Scope,
+        stood: Option<Time>,
     ) -> Vec<(NodeId, LogQuery)> {
         if !self.ever_absent {
             return Vec::new();
         }
-        let absence = |pattern: &Pattern| LogQuery::Absence(Box::new(pattern.clone()));
+        let absence = |pattern: &Pattern| LogQuery::absence(pattern, stood);
         let mut own = Vec::new();
         own.extend(self.is_given.then(|| LogQuery::Removal(Box::new(pattern.clone()))));
         own.extend(self.needs_replay.then(|| LogQuery::interval(pattern, scope.from, scope.to)));
@@ -387,7 +393,7 @@ pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Rem
     let mut took_a_match = before.is_some();
     // An input may have had another value in between.
     if !took_a_match && !is_choice && is_given(view, pattern) && pattern.is_exact() {
-        took_a_match = !history.last_matches(pattern)?.is_empty();
+        took_a_match = !history.last_matches(pattern, None)?.is_empty();
     }
     if let Some(choice) = before.filter(|_| is_choice).and_then(|it| program.pattern_of(&it)) {
         let mut state = Instant::new(view, scope, view.position_after(scope.to)?)?;

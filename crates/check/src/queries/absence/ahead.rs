@@ -2,7 +2,7 @@
 //! guess only costs bytes.
 
 use inquest_log::Read;
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, Program, Value};
 
 use super::history::{History, row_of};
@@ -13,7 +13,11 @@ use crate::{LogQuery, Scope, View, WhyNotQuery};
 const MAX_HOPS: usize = 16;
 
 /// For each node on the path in a belief after its sender, a query about the send with its part of that path.
-pub(super) fn along(program: &Program, belief: &Pattern, is_held: bool) -> Vec<(NodeId, LogQuery)> {
+pub(super) fn along(
+    program: &Program,
+    belief: &Pattern,
+    stood: Option<Time>,
+) -> Vec<(NodeId, LogQuery)> {
     let mut values = program.pattern_values(belief).into_iter().enumerate();
     let path = values.find_map(|(column, value)| match value? {
         Value::Path(path) if path.first().copied() == belief.peer() => Some((column, path)),
@@ -24,7 +28,7 @@ pub(super) fn along(program: &Program, belief: &Pattern, is_held: bool) -> Vec<(
     let sends = (1..path.len().min(MAX_HOPS)).filter_map(|hop| {
         values[column] = Some(Value::Path(path[hop..].to_vec()));
         let send = Box::new(program.pattern(belief.table(), &values).ok()?.mirrored(path[hop - 1]));
-        Some((path[hop], WhyNotQuery::Ahead { send, is_held }.into()))
+        Some((path[hop], WhyNotQuery::Ahead { send, stood }.into()))
     });
     sends.collect()
 }
@@ -34,15 +38,16 @@ pub(super) fn query_for(
     view: &View,
     scope: &Scope,
     send: &Pattern,
-    is_held: bool,
+    stood: Option<Time>,
 ) -> Read<Option<LogQuery>> {
     let end = view.position_after(scope.to)?;
-    if !send.is_exact() || matching(view, send, end)?.is_some() != is_held {
+    if !send.is_exact() || matching(view, send, end)?.is_some() == stood.is_some() {
         return Ok(None);
-    } else if is_held {
-        return Ok(Some(WhyNotQuery::Holding(Box::new(send.keys_only())).into()));
     }
-    let last = History::new(view, scope, end).last_matches(send)?.pop();
-    let last = last.and_then(|it| view.cluster.latest_program().pattern_of(&row_of(&it.0)?.1));
-    Ok(last.map(|it| LogQuery::Absence(Box::new(it))))
+    let Some(time) = stood else {
+        return Ok(Some(WhyNotQuery::Holding(Box::new(send.keys_only())).into()));
+    };
+    let last = History::new(view, scope, end).match_at(send, time)?;
+    let last = last.and_then(|it| view.cluster.latest_program().pattern_of(&row_of(&it)?.1));
+    Ok(last.map(|it| LogQuery::absence(&it, stood)))
 }

@@ -2,7 +2,7 @@
 //!
 //! A replay shows what a key holds, which takes every peer that could have offered a value. That it does
 //! not hold a certain value mostly takes far less. Each rule that could give that value has to be ruled
-//! out, throughout the window:
+//! out:
 //!
 //! | the rule | is ruled out by |
 //! |---|---|
@@ -18,7 +18,7 @@ use inquest_rules::Pattern;
 
 use super::holding::{derivation_now, keys_of};
 use super::outset::matching;
-use super::{Absence, held_before, held_during, is_given, logged_during};
+use super::{Absence, held_before, is_given};
 use crate::{Scope, View};
 
 impl Absence {
@@ -36,13 +36,9 @@ impl Absence {
         for rule in rules {
             let (beliefs, own): (Vec<_>, Vec<_>) =
                 rule.present.iter().partition(|it| it.is_message());
-            let mut is_out = false;
-            for lacking in own.iter().filter(|it| self.missing.contains(it)) {
-                is_out = is_out || held_during(view, scope, lacking)?.is_empty();
-            }
+            let mut is_out = own.iter().any(|it| self.missing.contains(it));
             for forbidden in &rule.absent {
-                let start = logged_during(view, scope)?.start;
-                is_out |= matching(view, forbidden, end)?.is_some_and(|since| since < start);
+                is_out |= matching(view, forbidden, end)?.is_some();
             }
             read.extend(beliefs.into_iter().map(Pattern::keys_only));
             for derived in own.into_iter().filter(|it| !is_given(view, it)) {

@@ -6,6 +6,7 @@ use inquest_log::{Reach, Read, Record, Unread, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
 
+use super::outset::matching;
 use crate::queries::PAUSE_MS;
 use crate::queries::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, belongs, under_prefix, unsearched};
 use crate::{Scope, View};
@@ -15,9 +16,8 @@ const MAX_CHANGES: usize = 4096;
 /// How many are read where all of their values are wanted.
 const RECENT: usize = 64;
 /// A value that lasted so long was none of the dead paths that a node tries, even behind a link that
-/// stalled. So many values are gone through to find one.
+/// stalled.
 const STEADY_MS: u64 = 15_000;
-const MAX_UNSTEADY: usize = 256;
 
 pub(super) type Row = (Position, Tuple);
 
@@ -82,9 +82,18 @@ impl<'a> History<'a> {
 
     /// The last record that matched a pattern with a whole key, and the change that ended it. If that
     /// lasted only a moment, as while a node tries dead paths, also the last one that lasted longer.
-    pub fn last_matches(&mut self, pattern: &Pattern) -> Read<Vec<(Record, Position)>> {
+    /// One that `stood` at a given time takes their place, and saves the search.
+    pub fn last_matches(
+        &mut self,
+        pattern: &Pattern,
+        stood: Option<Time>,
+    ) -> Read<Vec<(Record, Position)>> {
         let (view, mut found) = (self.view, Vec::new());
         let matches = |it: &Record| row_of(it).is_some_and(|(_, tuple)| pattern.matches(&tuple));
+        if let Some(record) = stood.map(|time| self.match_at(pattern, time)).transpose()?.flatten()
+        {
+            return Ok(vec![(record.clone(), record.position)]);
+        }
         self.find(pattern, |change| {
             let Some(record) = replaced_by(view, change)?.filter(matches) else { return Ok(None) };
             let has_lasted = view.cause(change.position)?.time.ms_since(record.time) >= PAUSE_MS;
@@ -94,8 +103,19 @@ impl<'a> History<'a> {
         Ok(found)
     }
 
+    pub fn match_at(&self, pattern: &Pattern, time: Time) -> Read<Option<Record>> {
+        if time <= self.scope.cutoff()
+            || time > self.scope.to
+            || self.view.log.loss_before(self.scope.to)?.is_some()
+        {
+            return Ok(None);
+        }
+        let found = matching(self.view, pattern, self.view.position_after(time)?)?;
+        found.map(|it| self.view.cause(it)).transpose()
+    }
+
     /// The value that a key held longest, among those of its last spell that came after it last settled.
-    pub fn steadiest(&mut self, key: &Pattern) -> Read<Option<Tuple>> {
+    pub fn steadiest(&mut self, key: &Pattern) -> Read<Option<Record>> {
         let (view, mut found, mut came) = (self.view, Vec::new(), None::<Time>);
         self.find(key, |change| {
             let time = view.cause(change.position)?.time;
@@ -103,8 +123,8 @@ impl<'a> History<'a> {
             came = Some(time);
             let before = replaced_by(view, change)?.filter(|_| !was_gone);
             let ms = before.as_ref().map_or(0, |before| time.ms_since(before.time));
-            found.extend(before.as_ref().and_then(row_of).map(|(_, tuple)| (ms, tuple)));
-            Ok((was_gone || ms >= STEADY_MS || found.len() >= MAX_UNSTEADY).then_some(()))
+            found.extend(before.map(|before| (ms, before)));
+            Ok((was_gone || ms >= STEADY_MS).then_some(()))
         })?;
         Ok(found.into_iter().max_by_key(|it| it.0).map(|it| it.1))
     }

@@ -111,7 +111,7 @@ impl Holding {
                 message_in(record).and_then(|it| names.pattern_of(&it.tuple))
             {
                 others.extend(belief.peer().map(|peer| (peer, holding(&belief.mirrored(node)))));
-                others.extend(along(names, &belief, true));
+                others.extend(along(names, &belief, None));
             }
         }
         own.into_iter().map(|query| (node, query)).chain(others).collect()

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use foldhash::HashSet;
 use inquest_log::{Read, Record, Unread};
-use inquest_roster::Position;
+use inquest_roster::{Position, Time};
 use inquest_rules::{Facts, Kind, Obstacle, Pattern, Program, Tuple, Way};
 
 use super::ways::Ways;
@@ -28,6 +28,7 @@ pub(super) struct Sweep<'a> {
     scope: &'a Scope,
     pattern: &'a Pattern,
     kind: Kind,
+    stood: Option<Time>,
     found: Absence,
     /// What was missing at the latest instant.
     lately_missing: HashSet<Pattern>,
@@ -51,6 +52,7 @@ impl<'a> Sweep<'a> {
         scope: &'a Scope,
         pattern: &'a Pattern,
         held: Vec<Record>,
+        stood: Option<Time>,
     ) -> Self {
         let table = view.cluster.latest_program().table(pattern.table());
         let is_given = is_given(view, pattern);
@@ -59,6 +61,7 @@ impl<'a> Sweep<'a> {
             view,
             scope,
             pattern,
+            stood,
             kind: table.map_or(Kind::Input, |table| table.kind),
             found: Absence {
                 is_given,
@@ -83,7 +86,7 @@ impl<'a> Sweep<'a> {
         let rules = |before| Instant::new(self.view, self.scope, before).map(|it| it.program);
         let has_new_rules =
             self.has_rules() && !std::ptr::eq(rules(window.start)?, rules(window.end)?);
-        self.skips(has_new_rules);
+        self.found.needs_replay |= has_new_rules;
         loop {
             let mut instant = Instant::new(self.view, self.scope, at)?;
             let is_absent =
@@ -107,7 +110,7 @@ impl<'a> Sweep<'a> {
                 Some(&change) if cost <= MAX_COST => self.view.step_end(change)?.min(window.end),
                 _ => window.end,
             };
-            self.skips(cost > MAX_COST);
+            self.found.needs_replay |= cost > MAX_COST;
         }
     }
 
@@ -128,6 +131,7 @@ impl<'a> Sweep<'a> {
     fn complete(&mut self, end: &mut Instant<'a>, ways: Vec<Way>) -> Read<()> {
         if !ways.is_empty() {
             let mut search = Ways::new(self.view, self.scope, self.pattern, end);
+            search.stood = self.stood;
             self.found.ways = search.complete(ways)?;
             (self.found.unsearched, self.found.ranges) = (search.history.unsearched, search.ranges);
             if !self.found.is_wide() {
@@ -135,12 +139,6 @@ impl<'a> Sweep<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Notes that the obstacles do not account for every instant.
-    fn skips(&mut self, does: bool) {
-        self.found.needs_replay |= does;
-        self.found.outranked_by.take_if(|_| does);
     }
 
     fn has_rules(&self) -> bool {
@@ -163,7 +161,9 @@ impl<'a> Sweep<'a> {
                     self.found.needs_replay = true;
                     self.found.outranked_by.iter_mut().for_each(|it| it.extend(&winner.support));
                 }
-                Obstacle::Owed(_) => self.skips(true),
+                Obstacle::Owed(_) => {
+                    (self.found.needs_replay, self.found.outranked_by) = (true, None)
+                }
                 _ => {}
             }
         }

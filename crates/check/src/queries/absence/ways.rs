@@ -16,7 +16,7 @@ use itertools::Itertools;
 use super::history::{History, Row, replaced_by, row_of};
 use super::holding::{keys_of, sends_under};
 use super::sweep::Instant;
-use super::{floods_at, is_given, roster_at};
+use super::{is_given, roster_at};
 use crate::queries::changes::SNAPSHOTS_FOR_ALL;
 use crate::{Claim, Scope, View};
 
@@ -90,6 +90,8 @@ pub(super) struct Ways<'a, 'i> {
     pub history: History<'a>,
     /// The inputs that the rules range over.
     pub ranges: BTreeSet<Pattern>,
+    /// See [`LogQuery::Lacking`](crate::LogQuery::Lacking).
+    pub stood: Option<Time>,
     /// The change that ended the last match, if that was looked for.
     ending: Option<Position>,
     /// A match stands although the rules no longer give it, so they would not call it owed.
@@ -125,6 +127,7 @@ impl<'a, 'i> Ways<'a, 'i> {
             state,
             history,
             ranges: BTreeSet::new(),
+            stood: None,
             ending: None,
             is_held: false,
             found: Vec::new(),
@@ -159,7 +162,10 @@ impl<'a, 'i> Ways<'a, 'i> {
         let mut former =
             self.found.iter().filter(|way| !way.is_guess).flat_map(|it| &it.hindrances);
         let contest = former.find(|it| matches!(it, Hindrance::Outranked(_))).cloned();
-        self.with_one_change(&present, is_explained && has_values)?;
+        // In a large fleet, the trials find what else would do.
+        if !(is_explained && has_values && self.stood.is_some()) {
+            self.with_one_change(&present, is_explained && has_values)?;
+        }
         let mut gone = Vec::new();
         for inputs in &self.ranges {
             for change in self.history.retractions(inputs, SNAPSHOTS_FOR_ALL)? {
@@ -198,7 +204,9 @@ impl<'a, 'i> Ways<'a, 'i> {
 
     /// Adds a way for each of the last matches that no rule gave.
     fn as_it_was_falsely(&mut self) -> Read<()> {
-        for (Record { position, .. }, _) in self.history.clone().last_matches(self.pattern)? {
+        for (Record { position, .. }, _) in
+            self.history.clone().last_matches(self.pattern, self.stood)?
+        {
             if position >= self.view.floor
                 && (Claim::DoesNotFollow { position }).holds(self.view)?
             {
@@ -211,12 +219,13 @@ impl<'a, 'i> Ways<'a, 'i> {
 
     /// Adds the ways in which the last matches came about. Returns whether the rules still have one.
     fn as_it_was(&mut self) -> Read<bool> {
-        let last = self.pattern.is_exact().then(|| self.history.last_matches(self.pattern));
+        let last =
+            self.pattern.is_exact().then(|| self.history.last_matches(self.pattern, self.stood));
         let (last, mut is_explained) = (last.transpose()?.unwrap_or_default(), false);
         self.ending = last.first().map(|&(_, ending)| ending);
         for (record, _) in last.iter().rev() {
             // A value that only passed leads down a dead path, and then down those of each node on it.
-            if is_explained && floods_at(self.view, self.scope, self.pattern)? {
+            if is_explained && self.stood.is_some() {
                 break;
             }
             let first = self.found.len();

@@ -154,7 +154,8 @@ impl<'w> Graph<'w> {
 
     /// Asks for both ends of an absent message at once, since no log leads there by itself.
     fn look_ahead(&mut self, node: NodeId, belief: &Pattern) {
-        let absence = |keys: Pattern| Task::Query(LogQuery::Absence(Box::new(keys)));
+        let stood = self.why_not.stood;
+        let absence = |keys: Pattern| Task::Query(LogQuery::absence(&keys, stood));
         if let Some(peer) = belief.peer().filter(|&peer| self.is_in_fleet(peer)) {
             self.find(node, &absence(belief.clone()));
             self.find(peer, &absence(belief.mirrored(node)));

@@ -1,7 +1,7 @@
 //! Why a tuple never went away: what held it up, down to inputs and to withdrawals in flight.
 
 use foldhash::HashSet;
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Kind, Pattern};
 
 use super::Reason;
@@ -20,6 +20,7 @@ impl<'w> Graph<'w> {
     ) -> Option<()> {
         let went = self.went(node, asked);
         let (pattern, _) = self.resolve(node, asked)?;
+        self.why_not.stood = self.large_fleet(node, pattern).map(|_| Time(0));
         let holding = self.holding(node, pattern, None);
         self.verify_patterns(node, asked.address().then_some(asked), self.question.scope.from);
         if let Some(position) = went? {
