@@ -104,6 +104,11 @@ impl Scope {
         Self { from: self.to, to: self.to, lookback_ms: self.to.ms_since(self.cutoff()) }
     }
 
+    /// Unlike that of its last instant, a check of this is not followed upstream.
+    pub(crate) fn last_ms(&self) -> Self {
+        Self { from: self.to.minus_ms(1), ..*self }
+    }
+
     pub fn cutoff(&self) -> Time {
         self.from.minus_ms(self.lookback_ms)
     }

@@ -81,6 +81,8 @@ pub(crate) struct Absence {
     pub deciding: BTreeSet<Pattern>,
     /// The records under each value that outranks a match. None if the rules give one, by the log.
     outranked_by: Option<BTreeSet<Position>>,
+    /// For a message in a large fleet, the record that matched when the question's tuple stood.
+    pub former: Option<Position>,
     /// What to ask further up the paths that it lacks.
     ahead: Vec<(NodeId, LogQuery)>,
     /// The messages that it lacks, and that are [followed only if need be](spare).
@@ -140,6 +142,12 @@ impl Absence {
             absence.ahead = beliefs
                 .flat_map(|it| ahead::along(view.cluster.latest_program(), it, stood))
                 .collect();
+        }
+        if let Some(stood) =
+            stood.filter(|_| pattern.is_message() && pattern.keys_only() != *pattern)
+        {
+            absence.former =
+                History::new(view, scope, end).match_at(pattern, stood)?.map(|it| it.position);
         }
         if pattern.is_outgoing() {
             absence.is_unacknowledged =
@@ -269,6 +277,7 @@ impl Absence {
         own.extend(self.is_given.then(|| LogQuery::Removal(Box::new(pattern.clone()))));
         own.extend(self.needs_replay.then(|| LogQuery::interval(pattern, scope.from, scope.to)));
         own.extend(self.deciding.iter().map(|it| LogQuery::interval(it, scope.from, scope.to)));
+        own.extend(self.reset.map(|(_, went)| LogQuery::step(went)));
         own.extend(
             self.blockers.iter().copied().chain(self.rival.map(|it| it.0)).flat_map(obstacle),
         );

@@ -44,6 +44,9 @@ impl<'w> Graph<'w> {
             if !belief.standing.is_empty() || belief.excluded.is_some() {
                 continue;
             }
+            if sends.is_some_and(|it| it.former.is_none()) {
+                self.doubt_former(at, pattern, belief);
+            }
             let mut way = Way::to(at);
             match (sends, reset_of(*peer)) {
                 (Some(sends), reset) if !sends.standing.is_empty() => {
@@ -70,6 +73,18 @@ impl<'w> Graph<'w> {
         self.why_not.ways.push(Way { leaves: vec![leaf], ..Way::to(at) });
         self.why_not.excluded.push((at, leaf.1));
         Some(format!("the roster excludes {}", self.cluster.roster().name(peer)))
+    }
+
+    /// The node once believed what its sender did not stand by then. It may have made that up.
+    fn doubt_former(&mut self, at: usize, pattern: &Pattern, belief: &Absence) -> Option<()> {
+        let (node, position, stood) =
+            (self.vertices[at].id.node(), belief.former?, self.why_not.stood?);
+        if let Trust::Faulty(_) = self.verify_span(node, pattern, stood, stood, Some(at)) {
+            let mut way = Way::to(at);
+            self.blame(at, position, Reason::WasFalse, &mut way);
+            self.why_not.ways.push(way);
+        }
+        Some(())
     }
 
     /// A choice is not all that is awaited if its message could not arrive. So where one is, each way

@@ -15,7 +15,7 @@ use super::super::Reason;
 use super::super::cures::{Goal, Leaf, Search, Way};
 use super::super::runner::{Difference, Edit, Runner, Stop};
 use super::{Suspect, Values};
-use crate::verdict::graph::Graph;
+use crate::verdict::graph::{Graph, Trust};
 
 /// How many absences one answer looks behind, and which part of its trials' work that may take.
 const MAX_DEAD_ENDS: usize = 64;
@@ -114,6 +114,8 @@ impl<'w> Graph<'w> {
         work: &mut usize,
     ) -> Option<Vec<Suspect>> {
         let (node, absent) = (self.vertices[at].id.node(), self.pattern_of(at)?.clone());
+        // No input is to blame for what a liar makes of it.
+        (!matches!(*self.vertices[at].trust, Trust::Faulty(_))).then_some(())?;
         let awaited = awaited.iter().filter_map(|&it| self.pattern_of(it).cloned()).collect_vec();
         // Any other absence tells more than an input that cannot lift its obstacle.
         let weakest = if self.root == Some(at) { Effect::Preempts } else { Effect::Lifts };
@@ -125,7 +127,9 @@ impl<'w> Graph<'w> {
             && !self.is_given(&absent)
             && self.root != Some(at);
         let mut runner = Runner::of(self, at, &absent, is_recursive);
-        let before = Stoppage::of(&runner.ways(node, &absent, false)?);
+        // What a message in flight will alter is the effect of no edit.
+        runner.graph.wanted.is_empty().then(|| runner.trial(&[]).ok())?;
+        let before = Stoppage::of(&runner.ways(node, &absent, true)?);
         if !runner.graph.wanted.is_empty() {
             return None;
         }
@@ -219,7 +223,7 @@ impl<'w> DeadEnd<'_, 'w> {
         };
         let effect = if after.ways.difference(&self.before.ways).any(is_eased) {
             Effect::Lifts
-        } else if !after.ways.iter().flatten().any(is_meant) {
+        } else if !after.ways.iter().flatten().any(is_meant) && after.ways != self.before.ways {
             Effect::Preempts
         } else if after.values.len() == self.before.values.len()
             && after.values != self.before.values

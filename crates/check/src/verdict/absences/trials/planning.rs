@@ -167,11 +167,8 @@ impl<'w> Graph<'w> {
     ) -> Option<Planner<'_, 'w>> {
         let asked = (self.vertices[root].id.node(), self.pattern_of(root)?.clone());
         let nodes = [asked.0].into_iter().chain(nodes).collect();
-        Some(Planner::new(
-            Runner::as_logged(self, root, &asked.1).with_share(WORK_SHARE),
-            asked,
-            nodes,
-        ))
+        let runner = Runner::as_logged(self, root, &asked.1).with_share(WORK_SHARE);
+        runner.graph.wanted.is_empty().then(|| Planner::new(runner, asked, nodes))
     }
 
     /// The keys of an input or a choice, for its record or its absence.
