@@ -98,8 +98,12 @@ impl<'w> Graph<'w> {
         causes: &[Leaf],
         confirmed: &HashSet<usize>,
     ) -> Option<(Vec<usize>, Vec<Suspect>)> {
-        let is_dead_end = |reason| matches!(reason, Reason::Condition | Reason::Cycle);
-        let inputs = causes.iter().filter(|it| !is_dead_end(it.0)).map(|it| it.2).collect_vec();
+        // A choice that a condition forbids can be tried like any other.
+        let is_dead_end = |&&(reason, _, at): &&Leaf| {
+            matches!(reason, Reason::Condition | Reason::Cycle)
+                && (at == root || self.given_keys(at).is_none())
+        };
+        let inputs = causes.iter().filter(|it| !is_dead_end(it)).map(|it| it.2).collect_vec();
         let named: Vec<_> = inputs.iter().map(|&at| self.given_keys(at)).collect::<Option<_>>()?;
         let doubted = inputs.into_iter().zip(&named).filter(|it| !confirmed.contains(&it.0));
         let doubted = doubted.collect_vec();
