@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use inquest_check::answer::{Kind, Outcome, Status};
 use inquest_check::{Answer, Subject};
+use inquest_log::Message;
 use inquest_rules::STANDARD;
 use itertools::Itertools;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -164,6 +165,46 @@ fn a_liar_that_starves_the_fleet_is_named_from_one_path() {
             );
             assert!(answer.vertices.len() < 300, "{}", answer.vertices.len());
         }
+    }
+}
+
+/// A tree in which `r-199` hears of the origin at `r-0` through `r-1`, `r-3`, `r-6` and so on.
+fn tree() -> Stage {
+    Stage::of(NODES, STANDARD, &(1..NODES).map(|node| (node, node / 2, 1)).collect_vec())
+}
+
+#[test]
+fn a_liar_that_made_up_the_old_cost_is_named_beside_the_withdrawal() {
+    let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
+    stage.put(0, &origin);
+    stage.flush(0);
+    stage.deliver(0, 1);
+    let batch = stage.tell(1, 3);
+    stage.admit(3, &batch);
+    let tuple = stage.tuple(&format!("advert(r-1, {PREFIX}, 0, [r-1, r-0])"));
+    stage.receive(3, &Message { tuple, ..batch.messages[0].clone() });
+    stage.wait(3);
+    let withdrawal = format!("r-0@{}", stage.retract(0, &origin));
+    stage.wait(3);
+    let answer = stage.why_not(199, &Asked(199, Some(99), Some(7)).tuple());
+    assert!(answer.faults.iter().map(|it| &it.node).dedup().eq(["r-3"]), "{:?}", answer.faults);
+    assert_eq!(answer.root_causes, [withdrawal]);
+}
+
+#[test]
+fn a_filter_on_a_route_that_a_liar_only_pretends_to_have_is_no_cause() {
+    let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
+    stage.put(0, &origin);
+    stage.wait(3);
+    stage.put(3, &format!("deny(r-6, {PREFIX})"));
+    stage.wait(1);
+    stage.nodes[3].conduct = Conduct::Deaf;
+    stage.retract(0, &origin);
+    stage.wait(3);
+    for asked in [Asked(199, None, None), Asked(199, Some(99), Some(8))] {
+        let answer = stage.why_not(199, &asked.tuple());
+        assert!(answer.faults.iter().map(|it| &it.node).dedup().eq(["r-3"]), "{:?}", answer.faults);
+        assert!(answer.root_causes.iter().all(|it| !it.starts_with("r-3@")));
     }
 }
 
