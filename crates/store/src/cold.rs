@@ -57,6 +57,7 @@ pub(crate) struct Cooler {
     model: Model,
     /// It sees only what a later reader will.
     proof: Rebuilder,
+    content_bytes: usize,
     max_bytes: usize,
 }
 
@@ -70,7 +71,14 @@ impl Cooler {
     ) -> Option<Self> {
         let proof = Rebuilder::after(snapshot, (cluster, owner), Some(max_bytes))?;
         let (head, model) = (proof.head(), proof.model().clone());
-        Some(Self { first: head.blocks, start: head.end, model, proof, max_bytes })
+        Some(Self {
+            first: head.blocks,
+            start: head.end,
+            model,
+            proof,
+            content_bytes: 0,
+            max_bytes,
+        })
     }
 
     /// None if the block has to stay whole, and then so has the rest of the span.
@@ -80,7 +88,11 @@ impl Cooler {
         pages: &PageSet,
         cluster: &Cluster,
     ) -> Option<Stored> {
-        (block.head().end.checked_sub(self.start)? <= MAX_SPAN_RECORDS).then_some(())?;
+        // The packer's index holds the span, whatever the rules have kept of it.
+        self.content_bytes += block.content_bytes();
+        let fits = block.head().end.checked_sub(self.start)? <= MAX_SPAN_RECORDS
+            && self.content_bytes <= self.max_bytes;
+        (fits && block.label.previous == self.proof.head()).then_some(())?;
         let (log, mut cold) = (Log::new(block.head(), pages), Stored(block.clone()));
         if block.label.previous.end < block.head().end {
             let (kept, mut recipe) = (log.summary_pages().ok()?, Vec::new());

@@ -81,20 +81,23 @@ impl LogStore {
                     Box::new(Rebuilder::after(snapshot.as_ref(), (&cluster, self.owner()), None)?)
                 }
             };
-        let mut last: Option<Arc<[Packed]>> = None;
-        while let Some(head) = heads.pop_if(|_| is_wanted()) {
-            let stored = self.stored_of(&head)?;
-            // A node can start with an older roster than it once had.
-            cluster.program(stored.0.label.head.roster_version)?;
-            let Some(pages) = rebuilder.next(&stored, &cluster) else {
-                let (log, block) = (cluster.roster().name(self.owner()), stored.0.number());
-                tracing::error!(%log, block, "a compacted block does not rebuild to its signed head");
-                self.0.state.lock().note_damage(end.blocks - 1, false);
-                return None;
-            };
-            workshop.keep(&head, last.insert(Arc::from(pages)).clone());
+        let wanted = heads.iter().rev().take_while(|_| is_wanted());
+        // A node can start with an older roster than it once had.
+        let has_rules = |it: &Stored| cluster.program(it.0.label.head.roster_version).is_some();
+        let blocks = wanted.map_while(|head| self.stored_of(head).filter(has_rules));
+        let mut found = None;
+        let keep = |head: &Head, pages: Vec<Packed>| {
+            let pages = Arc::<[Packed]>::from(pages);
+            found = (head == end).then(|| pages.clone());
+            workshop.keep(head, pages);
+        };
+        if rebuilder.write_all(blocks, &cluster, keep).ok()?.is_some() {
+            *place = Some(rebuilder);
+        } else {
+            let (log, block) = (cluster.roster().name(self.owner()), rebuilder.head().blocks);
+            tracing::error!(%log, block, "a compacted block does not rebuild to its signed head");
+            self.0.state.lock().note_damage(end.blocks - 1, false);
         }
-        *place = Some(rebuilder);
-        last.filter(|_| heads.is_empty())
+        found
     }
 }
