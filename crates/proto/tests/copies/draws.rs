@@ -69,6 +69,19 @@ fn a_drawn_replay_of_correct_logs_finds_nothing_and_leaves_no_copy() {
 }
 
 #[test]
+fn seals_that_come_early_bring_no_more_replays_and_miss_no_lie() {
+    let mut fleet = with_few_blocks(8, 0);
+    (fleet.replays_copies, fleet.seal_ms) = (false, 60);
+    fleet.run(35_000);
+    (0..8).for_each(|owner| lie(&mut fleet, owner));
+    fleet.run(2 * DRAWN_WITHIN_MS);
+    assert_eq!(accused(&fleet).len(), 8);
+    for replays in (0..8).map(|node| fleet.replays(node)) {
+        assert!(replays.replayed_spans <= 6 && replays.missed_spans == 0, "{replays:?}");
+    }
+}
+
+#[test]
 fn any_one_correct_witness_proves_a_lie_at_once() {
     for correct in 1..=3 {
         let mut fleet = running(8, 0);

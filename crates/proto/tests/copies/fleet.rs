@@ -35,6 +35,7 @@ pub struct Fleet {
     pub evidence: Vec<Evidence>,
     pub loss: f64,
     pub sealing: bool,
+    pub seal_ms: u64,
     /// How long a reply to a starting owner's fetch is on its way.
     pub fetch_ms: u64,
     /// For nodes that start from now on.
@@ -143,6 +144,7 @@ impl Fleet {
             evidence: Vec::new(),
             loss: 0.0,
             sealing: true,
+            seal_ms: 1_000,
             fetch_ms: 0,
             replay_bytes: 1 << 30,
             meddler: Box::new(|from, to, message| Some((from, to, message))),
@@ -400,7 +402,7 @@ impl Fleet {
                 Owner::Recording(own) => own.replicator.receive(now, from, message, sends),
             });
         }
-        let sealed = self.sealing && self.now.0.is_multiple_of(1_000);
+        let sealed = self.sealing && self.now.0.is_multiple_of(self.seal_ms);
         if sealed {
             self.make_seal();
         }
@@ -447,7 +449,7 @@ impl Fleet {
     }
 
     fn height(&self) -> u64 {
-        self.sealed_at.ms_since(START) / 1_000
+        self.sealed_at.ms_since(START) / self.seal_ms
     }
 
     pub fn certified(&mut self) -> Certified {

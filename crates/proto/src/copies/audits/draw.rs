@@ -12,7 +12,7 @@ use inquest_roster::{Hash, NodeId, Position, Rosters, Time};
 use super::span::Span;
 use super::{AuditMessage, AuditOutput};
 
-/// In seals, so about two minutes, and less among urgent writes.
+/// In seals, so about two minutes. Urgent writes bring seals sooner, and a node then passes draws over.
 pub const DRAW_EVERY: u64 = 128;
 /// A span ends at a multiple of this many records, since each costs a start from a snapshot.
 const SPAN_RECORDS: Position = 1 << 18;
@@ -25,12 +25,14 @@ const ASK_EVERY_MS: u64 = 8_000;
 const MIN_DELAY_MS: u64 = ASK_EVERY_MS + 1_000;
 /// How many seals are kept for nodes that ask, and how many orders for nodes that fetch.
 const KEPT_SEALS: usize = 2;
-const KEPT_ORDERS: usize = 16;
+const KEPT_ORDERS: usize = 64;
 
 pub(super) struct Draws {
     me: NodeId,
     seals: VecDeque<Certified>,
     orders: VecDeque<Vec<NodeId>>,
+    /// The last draw that was not passed over.
+    replayed: Option<Certified>,
     /// When the last draw came.
     heard: Option<Time>,
     next_ask: Time,
@@ -41,8 +43,17 @@ pub(super) struct Draws {
 
 impl Draws {
     pub fn new(me: NodeId) -> Self {
-        let (seals, orders) = Default::default();
-        Self { me, seals, orders, heard: None, next_ask: Time(0), turn: me.index(), asked: None }
+        let (seals, orders, replayed) = Default::default();
+        Self {
+            me,
+            seals,
+            orders,
+            replayed,
+            heard: None,
+            next_ask: Time(0),
+            turn: me.index(),
+            asked: None,
+        }
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -89,15 +100,21 @@ impl Draws {
     /// Takes a [new](Self::is_new) seal. Gives what this node is to replay, and when to start.
     pub fn take(&mut self, now: Time, seal: Certified, rosters: &Rosters) -> Option<(Span, Time)> {
         self.seals.retain(|kept| kept.height() < seal.height());
-        let (order, earlier) = (shuffled(&seal, rosters), self.seals.back());
-        let drawn = next_in(&order, self.me).and_then(|(place, owner)| {
+        self.replayed.take_if(|kept| kept.height() >= seal.height());
+        let (order, earlier) = (shuffled(&seal, rosters), self.replayed.as_ref());
+        // All nodes must pass over the same draws, or some spans would fall to nobody.
+        let window = |seal: &Certified| seal.time().0 / (period_ms(rosters) / 8 * 7).max(1);
+        let counts = earlier.is_none_or(|earlier| window(earlier) != window(&seal));
+        let drawn = next_in(&order, self.me).filter(|_| counts).and_then(|(place, owner)| {
             let row = seal.row(owner)?;
             let (head, whole) = (row.head.body, |end: Position| end - end % SPAN_RECORDS);
             let before = match earlier {
                 Some(earlier) => earlier.row(owner).map_or(0, |row| row.head.body.end),
                 None => head.end.saturating_sub(GUESSED_RECORDS),
             };
-            let is_whole_draw = seal.height() / DRAW_EVERY % WHOLE_DRAW_EVERY == 1;
+            let round = |height: u64| (height / DRAW_EVERY).div_ceil(WHOLE_DRAW_EVERY);
+            let last = earlier.map_or(seal.height().saturating_sub(DRAW_EVERY), Certified::height);
+            let is_whole_draw = round(last) != round(seal.height());
             let positions = whole(before)..if is_whole_draw { head.end } else { whole(head.end) };
             let sources = row.holders.iter().copied().chain([owner]).collect();
             // The fleet's replays are spread over the time until the next draw.
@@ -107,6 +124,9 @@ impl Draws {
             (!positions.is_empty()).then_some((Span { owner, head, positions, sources }, start))
         });
         self.heard = Some(now);
+        if counts {
+            self.replayed = Some(seal.clone());
+        }
         self.seals.push_back(seal);
         self.seals.drain(..self.seals.len().saturating_sub(KEPT_SEALS));
         self.orders.push_back(order);
