@@ -1,6 +1,7 @@
 //! Starting and stopping a node's threads.
 
 mod host;
+mod jobs;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -279,26 +280,13 @@ pub fn raise_open_file_limit() {
 }
 
 fn tuning() -> Tuning {
-    let tuning = Tuning { aside, background, listen_ms: LISTEN_MS, ..Tuning::default() };
+    let tuning = Tuning {
+        aside: jobs::aside,
+        background: jobs::background,
+        listen_ms: LISTEN_MS,
+        ..Tuning::default()
+    };
     // The replay that is at work may hold twice as much again.
     let shares = |bytes| Tuning { state_bytes: bytes / 2, replay_bytes: bytes / 4, ..tuning };
     host::memory_bytes().map_or(tuning, shares)
-}
-
-/// If no thread can start, the job is dropped, and the recorder starts over as after a failed write.
-fn aside(job: Box<dyn FnOnce() + Send>) {
-    spawn_job("packing", job);
-}
-
-fn background(job: Box<dyn FnOnce() + Send>) {
-    spawn_job("compacting", || {
-        host::give_way();
-        job();
-    });
-}
-
-fn spawn_job(name: &str, job: impl FnOnce() + Send + 'static) {
-    if let Err(error) = thread::Builder::new().name(name.into()).spawn(job) {
-        tracing::error!("cannot start a thread: {error}");
-    }
 }
