@@ -45,7 +45,16 @@ the rest only once one of those has answered.
 In the simulator, 16 nodes: a node that is killed together with a witness records again within 3 s, and within 3.7 s from an old disk. Before, it
 waited for as long as the witness was away. Tests are in `crates/lab/src/sim/losses/silent.rs`.
 
+## Empty disks and long absences
+
+An empty disk has no milestone. So every 32 seals a node signs one for its witnesses, which keep it in memory and give it back. An old one is no less true, so they need not be
+trusted, and the node takes the latest under its present key. That is one signature in half a minute. To send each would have cost an idle node a signature and three messages every 2 s.
+
+The first try still waited. An emptied disk has only the blocks since a snapshot, and so could not show that it has M. But a node deposits only while C has its own incarnation, so M is part of
+any longer head that a correct notary gives.
+
+A notary forgot seals after 18 hours. It now keeps the 128 around the last move of each row that stands still, which is 5 KB for each absent node.
+
 ## What is left
 
-An empty disk has no milestone. Witnesses could keep a signed one for their owner: an old one is harmless, so they need not be trusted.
-A fleet of four needs three answers, and has only two beside the node and its silent witness.
+A fleet of four needs three answers, and has only two beside the node and its silent witness. Witnesses that restart while the owner is down forget its milestone.

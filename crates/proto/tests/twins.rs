@@ -44,6 +44,7 @@ struct Site {
     unheard: Option<usize>,
     /// This one tells a starting owner that it has no copy.
     hides_copy: Option<usize>,
+    hides_milestones: bool,
     write_every_ms: u64,
     /// Of the processes that start from now on.
     tuning: Tuning,
@@ -138,7 +139,7 @@ fn a_twin_on_a_copy_of_the_disk_takes_over_beyond_a_partition() {
     }
 }
 
-/// Its disk has no milestone.
+/// Its disk has no milestone, and no witness gives it one.
 #[test]
 fn a_twin_waits_for_witnesses_that_are_beyond_a_partition() {
     for (seed, (apart, witnesses)) in (0..).zip(CUTS) {
@@ -147,7 +148,7 @@ fn a_twin_waits_for_witnesses_that_are_beyond_a_partition() {
         let notary = copy.folder().subfolder("notary").unwrap();
         notary.list().unwrap().iter().for_each(|file| notary.remove(file).unwrap());
         drop(notary);
-        site.apart = apart.to_vec();
+        (site.apart, site.hides_milestones) = (apart.to_vec(), true);
         site.run(2_000);
         site.start(NODES, &copy);
         site.write_every_ms = 500;
@@ -283,6 +284,7 @@ impl Site {
             paused: None,
             unheard: None,
             hides_copy: None,
+            hides_milestones: false,
             write_every_ms: 300,
             tuning: Tuning::default(),
         }
@@ -407,6 +409,11 @@ impl Site {
         if let Message::Copy(CopyMessage::Tail(tail) | CopyMessage::Claimed(_, tail)) = &mut message
         {
             tail.take_if(|_| self.hides_copy == Some(index));
+        }
+        if self.hides_milestones
+            && matches!(message, Message::Seal(inquest_seal::Message::AskDeposit))
+        {
+            return;
         }
         let hears = |&other: &usize| node_of(other) == to && (to != from || other == index);
         let side = |index: &usize| self.apart.contains(index);

@@ -3,6 +3,7 @@
 //!
 //! A node that records saves a [`Milestone`] every few seals: a seal that it has seen, and its log's head
 //! at that moment. After a start it asks the notaries about the last one on its disk, however old that is.
+//! In case it loses that disk, it now and then signs one for its witnesses to keep. An old one is no less true.
 //! A notary answers only from the memory of its process, and only if:
 //!
 //! - it has followed that seal, and the seal had a head of the notary's own present process. So the
@@ -20,13 +21,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use inquest_check::seal::{Header, Table};
 use inquest_log::Head;
-use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Time};
+use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Statement, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
 
 /// About 18 hours of seals.
 const MAX_HEADERS: usize = 1 << 16;
+/// In seals: how often a node gives its witnesses a milestone.
+pub(crate) const DEPOSIT_EVERY: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Milestone {
@@ -54,11 +57,17 @@ struct Run {
     /// No table from this height on had another.
     since: u64,
     longest: Head,
+    /// The height at which that last grew, and the seals near it that are too old for the common list.
+    moved: u64,
+    last_headers: Vec<(u64, Hash)>,
 }
 
 /// A starting node's questions to the notaries, and their answers.
 pub(crate) struct Inquiry {
-    milestone: Milestone,
+    milestone: Option<Milestone>,
+    /// A deposit's seal has the incarnation of its head. So that head is part of any longer one that a
+    /// correct notary gives, and an emptied disk need not reach back to it.
+    is_deposit: bool,
     nonce: u64,
     /// With the latest roster version of each notary.
     answers: BTreeMap<NodeId, (u32, Head)>,
@@ -72,15 +81,26 @@ impl Milestone {
     }
 }
 
+impl Statement for Milestone {
+    const KIND: &'static str = "milestone";
+}
+
 impl Recollection {
     pub fn precommitted(&mut self, height: u64, table: &Table) {
         for head in table.rows().map(|row| &row.head) {
-            let new = Run { incarnation: head.incarnation, since: height, longest: head.body };
-            let run = self.runs.entry(head.signer).or_insert(Run { ..new });
+            let (incarnation, longest) = (head.incarnation, head.body);
+            let new = |since| Run {
+                incarnation,
+                since,
+                longest,
+                moved: height,
+                last_headers: Vec::new(),
+            };
+            let run = self.runs.entry(head.signer).or_insert_with(|| new(height));
             if run.incarnation != head.incarnation {
-                *run = Run { since: height.max(run.since.saturating_add(1)), ..new };
+                *run = new(height.max(run.since.saturating_add(1)));
             } else if run.longest.blocks < head.body.blocks {
-                run.longest = head.body;
+                *run = new(run.since);
             }
         }
     }
@@ -89,7 +109,10 @@ impl Recollection {
         self.precommitted(header.height, table);
         if table.row(me).is_some_and(|row| Some(row.head.incarnation) == self.incarnation) {
             self.headers.push_back((header.height, header.hash()));
-            self.headers.drain(..self.headers.len().saturating_sub(MAX_HEADERS));
+        }
+        for old in self.headers.drain(..self.headers.len().saturating_sub(MAX_HEADERS)) {
+            let is_near = |run: &&mut Run| run.moved.abs_diff(old.0) <= 2 * DEPOSIT_EVERY;
+            self.runs.values_mut().filter(is_near).for_each(|run| run.last_headers.push(old));
         }
     }
 
@@ -99,24 +122,37 @@ impl Recollection {
     }
 
     pub fn longest_since(&self, node: NodeId, milestone: &Milestone) -> Option<Head> {
-        self.headers.binary_search(&(milestone.height, milestone.header)).ok()?;
-        self.runs.get(&node).filter(|run| run.since <= milestone.height).map(|run| run.longest)
+        let (run, seal) = (self.runs.get(&node)?, (milestone.height, milestone.header));
+        let is_known =
+            self.headers.binary_search(&seal).is_ok() || run.last_headers.contains(&seal);
+        (is_known && run.since <= milestone.height).then_some(run.longest)
     }
 }
 
 impl Inquiry {
-    pub fn new(milestone: Milestone, nonce: u64, now: Time) -> Self {
-        Self { milestone, nonce, answers: BTreeMap::new(), ask_at: now }
+    pub fn new(milestone: Option<Milestone>, nonce: u64, now: Time) -> Self {
+        Self { milestone, is_deposit: false, nonce, answers: BTreeMap::new(), ask_at: now }
+    }
+
+    pub fn about_deposit(milestone: Milestone, nonce: u64, now: Time) -> Self {
+        Self { is_deposit: true, ..Self::new(Some(milestone), nonce, now) }
+    }
+
+    /// More notaries can answer for a later one.
+    pub fn would_prefer(&self, other: &Milestone) -> bool {
+        self.milestone
+            .is_none_or(|it| (it.roster_version, it.height) < (other.roster_version, other.height))
     }
 
     /// After a cold start nobody can answer, so the rest are asked only once one of `first` has.
     pub fn questions(&self, first: Vec<NodeId>, rosters: &Rosters) -> Vec<(NodeId, Message)> {
+        let Some(milestone) = self.milestone else { return Vec::new() };
         let mut asked = first;
         if !self.answers.is_empty() {
             asked = rosters.duties().notaries().to_vec();
         }
         asked.retain(|notary| !self.answers.contains_key(notary));
-        let ask = Message::AskLongest { nonce: self.nonce, since: Box::new(self.milestone) };
+        let ask = Message::AskLongest { nonce: self.nonce, since: Box::new(milestone) };
         asked.into_iter().map(|notary| (notary, ask.clone())).collect()
     }
 
@@ -131,10 +167,16 @@ impl Inquiry {
 
     /// Whether a log has every confirmed write. `has` says which heads are in it.
     pub fn clears(&self, rosters: &Rosters, has: impl Fn(&Head) -> bool) -> bool {
-        let (first, latest) = (self.milestone.roster_version, rosters.latest().version);
+        let Some(milestone) = self.milestone else { return false };
+        let (first, latest) = (milestone.roster_version, rosters.latest().version);
+        let has_marked = has(&milestone.head);
+        let covers =
+            |head: &Head| has_marked || self.is_deposit && head.blocks >= milestone.head.blocks;
         // A notary that has a later version may have handed over to others, which sealed more.
         let backs = |notary: &&NodeId| {
-            self.answers.get(notary).is_some_and(|(version, head)| *version <= latest && has(head))
+            self.answers
+                .get(notary)
+                .is_some_and(|(version, head)| *version <= latest && covers(head) && has(head))
         };
         let is_backed_under = |version| {
             rosters.duties_at(version).is_some_and(|duties| {
@@ -142,9 +184,7 @@ impl Inquiry {
                 self.answers.len() > spare && duties.notaries().iter().filter(backs).count() > spare
             })
         };
-        (rosters.era_of(latest)..=latest).contains(&first)
-            && (first..=latest).all(is_backed_under)
-            && has(&self.milestone.head)
+        (rosters.era_of(latest)..=latest).contains(&first) && (first..=latest).all(is_backed_under)
     }
 }
 
@@ -206,5 +246,20 @@ mod tests {
         memory.precommitted(4, &table([(2, 4), (8, 12)]));
         memory.followed(NOTARY, &header(4), &table([(2, 4), (7, 11)]));
         assert_eq!([2, 3, 4].map(|it| since(&memory, &header(it))), [None; 3]);
+    }
+
+    #[test]
+    fn a_notary_keeps_the_seals_of_the_time_at_which_a_node_went_away() {
+        let mut memory =
+            Recollection { incarnation: Some(Incarnation([2; 8])), ..Default::default() };
+        for height in 1..MAX_HEADERS as u64 + 1_000 {
+            memory.followed(NOTARY, &header(height), &table([(2, height), (7, height.min(500))]));
+        }
+        let since = |node, height| {
+            memory.longest_since(node, &Milestone::new(&header(height), Head::EMPTY))
+        };
+        let blocks =
+            [100, 500 - DEPOSIT_EVERY, 501].map(|height| Some(since(NODE, height)?.blocks));
+        assert_eq!((blocks, since(NOTARY, 500)), ([None, Some(500), Some(500)], None));
     }
 }

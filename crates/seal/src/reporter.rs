@@ -1,15 +1,15 @@
 //! The part of sealing that every node runs: it reports its head, and learns what is sealed.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal, SealedLoss};
 use inquest_log::notes::NotesProof;
 use inquest_log::{Extension, Head};
-use inquest_roster::{Incarnation, NodeId, Rosters, Signed, Signer, Time};
+use inquest_roster::{Format, Incarnation, NodeId, Rosters, Signed, Signer, Time};
 
 use crate::circle::{CIRCLE, Circle};
-use crate::continuity::Inquiry;
+use crate::continuity::{DEPOSIT_EVERY, Inquiry};
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, takes_loss};
 use crate::lots::Lots;
@@ -51,6 +51,10 @@ pub struct Reporter {
     admit_at: Option<Time>,
     /// The last one, with the incarnation that marked it if that was of this process.
     milestone: Option<(Milestone, Option<Incarnation>)>,
+    /// The height of the last that went to the witnesses, and how many seals later the next does.
+    deposited: Option<(u64, u64)>,
+    /// The last that each other node has left here.
+    deposits: BTreeMap<NodeId, Box<Signed<Milestone>>>,
     inquiry: Option<Inquiry>,
 }
 
@@ -101,6 +105,8 @@ impl Reporter {
             losses: Vec::new(),
             admit_at: None,
             milestone: None,
+            deposited: None,
+            deposits: BTreeMap::new(),
             inquiry: None,
         }
     }
@@ -166,15 +172,48 @@ impl Reporter {
         });
         if !is_recent {
             let milestone = Milestone::new(seen, tail.body);
-            self.milestone = Some((milestone, Some(tail.incarnation)));
+            let last = self.milestone.replace((milestone, Some(tail.incarnation)));
             out.push(ReporterOutput::Send(self.signer.node, Message::Mark(Box::new(milestone))));
+            self.deposited.take_if(|_| last.is_none_or(|(_, by)| by != Some(tail.incarnation)));
+            if self.row().is_some_and(|row| row.head.incarnation == tail.incarnation) {
+                self.deposit(milestone, out);
+            }
+        }
+    }
+
+    /// The first few come sooner, since after a cold start the notaries may be younger than they are.
+    fn deposit(&mut self, milestone: Milestone, out: &mut Vec<ReporterOutput>) {
+        let (height, wait) = self.deposited.unwrap_or((milestone.height, 0));
+        if height.abs_diff(milestone.height) >= wait {
+            self.deposited =
+                Some((milestone.height, (2 * wait).clamp(MILESTONE_EVERY, DEPOSIT_EVERY)));
+            self.tell_witnesses(Message::Deposit(Box::new(self.signer.sign(milestone))), out);
+        }
+    }
+
+    /// Under an earlier roster format, they may be of a release that cannot read it.
+    fn tell_witnesses(&self, message: Message, out: &mut Vec<ReporterOutput>) {
+        let row = self.row().filter(|_| self.rosters.format() >= Format::Third);
+        let witnesses = row.into_iter().flat_map(|row| &row.holders);
+        out.extend(witnesses.map(|&to| ReporterOutput::Send(to, message.clone())));
+    }
+
+    /// A thief of a former key could sign a false one.
+    fn take_back(&mut self, now: Time, deposit: &Signed<Milestone>) {
+        let (me, version) = (self.signer.node, self.rosters.latest().version);
+        if self.inquiry.as_ref().is_some_and(|it| it.would_prefer(&deposit.body))
+            && deposit.signer == me
+            && !self.rosters.is_rotated(me, deposit.roster_version, version)
+            && deposit.verify(&self.rosters).is_ok()
+        {
+            self.inquiry = Some(Inquiry::about_deposit(deposit.body, self.circle.nonce(), now));
         }
     }
 
     /// Whether a starting node's log is known to have every confirmed write. `has` says which heads are
     /// in it. The first call begins to ask the notaries.
     pub fn clears(&mut self, now: Time, has: impl Fn(&Head) -> bool) -> bool {
-        let Some((milestone, _)) = self.milestone else { return false };
+        let milestone = self.milestone.map(|(it, _)| it);
         let begin = || Inquiry::new(milestone, self.circle.nonce(), now);
         self.inquiry.get_or_insert_with(begin).clears(&self.rosters, has)
     }
@@ -207,6 +246,14 @@ impl Reporter {
             Message::Marked(milestone) if from == self.signer.node => {
                 self.milestone.get_or_insert((*milestone, None));
             }
+            Message::Deposit(deposit) if deposit.signer == from => {
+                _ = self.deposits.insert(from, deposit)
+            }
+            Message::Deposit(deposit) => self.take_back(now, &deposit),
+            Message::AskDeposit => {
+                let kept = self.deposits.get(&from).cloned();
+                out.extend(kept.map(|it| ReporterOutput::Send(from, Message::Deposit(it))));
+            }
             Message::Longest { nonce, roster_version, head } => {
                 if let Some(inquiry) = &mut self.inquiry {
                     inquiry.hear(now, from, nonce, (roster_version, head));
@@ -236,6 +283,7 @@ impl Reporter {
             inquiry.ask_at = now.plus_ms(repeat_ms);
             let questions = inquiry.questions(self.circle.some(CIRCLE), &self.rosters);
             out.extend(questions.into_iter().map(|(to, ask)| ReporterOutput::Send(to, ask)));
+            self.tell_witnesses(Message::AskDeposit, out);
         }
         if self.send_at.is_some_and(|at| at <= now) {
             self.send(now, out);

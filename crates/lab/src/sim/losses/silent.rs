@@ -1,6 +1,7 @@
 //! A node that starts while one of its witnesses says nothing.
 
 use inquest_proto::Message;
+use inquest_proto::copies::CopyMessage;
 use inquest_roster::NodeId;
 
 use super::{Action, Stop, Trial};
@@ -36,6 +37,44 @@ fn a_node_on_an_old_disk_catches_up_beside_a_silent_witness() {
     trial.back_up_all();
     trial.confirm_writes();
     trial.restart_beside_a_silent_witness(Stop::Restore, RESTART_MS + SEAL_MS);
+}
+
+#[test]
+fn a_node_on_an_empty_disk_catches_up_beside_a_silent_witness() {
+    let mut trial = Trial::of_plain_node(57);
+    trial.confirm_writes();
+    trial.restart_beside_a_silent_witness(Stop::Wipe, RESTART_MS + SEAL_MS);
+}
+
+/// The other two witnesses give back its milestone, and show none of its last blocks.
+#[test]
+fn a_node_on_an_empty_disk_waits_for_the_only_witness_that_shows_its_writes() {
+    let mut trial = Trial::of_plain_node(58);
+    let owner = trial.owner;
+    trial.confirm_writes();
+    trial.world.meddler = Box::new(|_, _, message| match message {
+        Message::Copy(CopyMessage::Fetched(fetch, _)) => {
+            Some(Message::Copy(CopyMessage::Fetched(fetch, Vec::new())))
+        }
+        other => Some(other),
+    });
+    trial.stop_with_a_witness(Stop::Wipe);
+    assert!(!trial.world.run_while_waiting(20_000, |world| world.is_recording(owner)));
+}
+
+#[test]
+fn a_milestone_that_its_node_did_not_sign_excuses_no_witness() {
+    let mut trial = Trial::of_plain_node(57);
+    let owner = trial.owner;
+    trial.confirm_writes();
+    trial.world.meddler = Box::new(|_, _, mut message| {
+        if let Message::Seal(inquest_seal::Message::Deposit(deposit)) = &mut message {
+            deposit.signature.0[0][0] ^= 1;
+        }
+        Some(message)
+    });
+    trial.stop_with_a_witness(Stop::Wipe);
+    assert!(!trial.world.run_while_waiting(20_000, |world| world.is_recording(owner)));
 }
 
 /// The restored notaries seal for a long time before the node starts. Those that kept their disks were
