@@ -166,3 +166,19 @@ We did not look at a node of a large fleet.
 
 - Fewer bytes. [Larger pages](log-encoding.md) are the only known gain, and they slow every question.
 - A tighter encoding of batches. By estimate it saves 0.05 MB/s, which would not reach the target.
+
+## Why 0.4.0 cost more than 0.3.0
+
+`lab bench record --nodes 8 --rate 20000 --seconds 40 --seed 1`, one run of each on three busy cores, split by `perf` samples. The machine has no instruction counters.
+
+| µs an event, by thread | 0.3.0 | `4398fc64` | cause |
+|---|---|---|---|
+| notary | 0.11 | 0.61 | The benchmark makes five urgent writes a second, so it seals six times as often, and seven of its eight nodes are notaries. |
+| network | 0.98 | 1.16 | The same. |
+| replays | 3.41 | 3.91 | Notes and directories are 0.08 of it. Draws were counted in seals, so they came every 20 s. |
+| owner, witness, packing | 3.09 | 3.17 | |
+| the whole process | 7.93 | 9.41 | |
+
+Small blocks, directories and notes were the suspects, and together they are under 0.2 µs. A run of 40 s ends before 0.3.0's first draw, so its figure also lacks a cost that it has.
+
+Each drawn span starts from a snapshot, which doubled the cost of such short ones. A node now passes over all but the first draw in each 112 s. Each vote also started a thread to save it, and those threads now stay.

@@ -16,9 +16,9 @@ What cannot be computed again is the inputs and receives, the peers' signatures,
 |---|---|---|
 | Larger zstd frames, or columns over many blocks | 38 to 42 | Too little, and every read gets slower. |
 | Erasure coding at the witnesses | 35, by estimate | No single witness could serve a page. |
-| **The cold form at the three witnesses** | about 25 | Taken. Questions go to the owner, and are as quick as before. |
-| At the owner too | about 16, by arithmetic | Every old question would take seconds for each log that it reads. |
-| Two witnesses keep one snapshot in 16 | about 21, by arithmetic | A question would take minutes once the owner and one witness are gone. |
+| **The cold form at the three witnesses** | about 27 | Taken. Questions go to the owner, and are as quick as before. |
+| At the owner too | about 18, by arithmetic | Every old question would take seconds for each log that it reads. |
+| Two witnesses keep one snapshot in 16 | about 23, by arithmetic | A question would take minutes once the owner and one witness are gone. |
 
 | choice | rejected | why |
 |---|---|---|
@@ -44,6 +44,10 @@ The last span of four logs on 8 nodes at 20,000 events a second, and of five on 
 | µs an event to compact; to rebuild | 1.73; 1.41 | 1.95; 1.45 |
 
 At a low rate, signatures are most of what is left, since a link signs one for each tick however few messages it has.
+
+With link-time optimization, compacting takes 1.35 µs and rebuilding 1.16. With the engine and the packer on two threads, the wait for that was 0.90 µs, on cores that were shared.
+
+`lab bench old` on 8 nodes, whose past is thinned, had a p99 of 237 ms for recent questions, 321 for old ones, and 273 for those with the largest hub down.
 
 ## What nearly went wrong
 
