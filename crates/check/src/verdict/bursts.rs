@@ -7,8 +7,8 @@ use inquest_roster::NodeId;
 use inquest_rules::{Cause, Pattern};
 use itertools::Itertools;
 
-use super::graph::Graph;
-use crate::queries::{Burst, Period, RACE_MS, TrailFinding};
+use super::graph::{Graph, Trust};
+use crate::queries::{Burst, Period, RACE_MS, Span, TrailFinding};
 use crate::view::message_in;
 use crate::{LogQuery, Subject, TrailQuery};
 
@@ -27,7 +27,7 @@ impl<'w> Graph<'w> {
             let ends = burst.ends().into_iter().map_while(|end| self.record(node, end, None));
             let ends: Vec<_> = ends.collect();
             // Only the changes in between tie the first one to the question.
-            let mut trust = self.verify_span(node, &span.keys, span.from, span.to, None);
+            let mut trust = self.verify_burst(node, span);
             // A send replaces what was owed at the flush before it, which the span may not reach.
             if span.keys.is_outgoing() && !burst.ends().contains(&burst.first) {
                 let first = LogQuery::Replay { position: burst.first };
@@ -52,6 +52,16 @@ impl<'w> Graph<'w> {
             self.doubt_question(node, trust);
         }
         Some(())
+    }
+
+    /// The trust due to a burst's changes. They are checked by themselves only if a wider span fails.
+    pub fn verify_burst(&mut self, node: NodeId, span: &Span) -> Trust {
+        let wanted = self.wanted.len();
+        let wider = self.trails.bursts.and_then(|bursts| bursts.around(span));
+        match wider.map(|it| self.verify_span(node, &it.keys, it.from, it.to, None)) {
+            Some(trust) if trust == Trust::Verified || self.wanted.len() > wanted => trust,
+            _ => self.verify_span(node, &span.keys, span.from, span.to, None),
+        }
     }
 
     /// Goes down what the last burst's value rests on, to each send that had been superseded.

@@ -20,6 +20,8 @@ const BEFORE_WINDOW_MS: u64 = 60_000;
 const MAX_STRETCHES: usize = 256;
 /// Of a burst that is cut and has more changes than this, only the end is checked.
 const MAX_CHECKED_CHANGES: usize = 256;
+/// The same for a window's net change, if its key has quiet times. A few hunts fit.
+const MAX_NET_CHANGES: usize = 1024;
 const MAX_BURSTS: usize = 20;
 /// How many of the latest changes are read at a time. It is what `why` lists anyway.
 const AT_A_TIME: u16 = 10;
@@ -124,6 +126,12 @@ impl Bursts {
     pub fn explained(&self) -> impl Iterator<Item = &Burst> {
         let longest_absence = self.longest_absence.map(|at| &self.latest[at]);
         self.latest.first().into_iter().chain(longest_absence).chain(self.net_change.as_deref())
+    }
+
+    /// The span that is checked in place of one that it holds.
+    pub fn around(&self, span: &Span) -> Option<&Span> {
+        let holds = |it: &&Span| it.keys == span.keys && it.from <= span.from && span.to <= it.to;
+        self.listed.iter().find(holds)
     }
 
     /// The bursts that end with a long hunt, each with its fold.
@@ -232,7 +240,7 @@ impl Burst {
             }
             (first, changes) = (record, changes + 1);
         }
-        let is_cut = changes > MAX_CHECKED_CHANGES;
+        let is_cut = changes > if self.is_cut { MAX_CHECKED_CHANGES } else { MAX_NET_CHANGES };
         let checked_from = if is_cut { last.time } else { first.time };
         Ok(Some(Self {
             span: Span::quiet_before(keys.clone(), checked_from, last.time, scope),

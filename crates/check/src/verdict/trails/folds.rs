@@ -51,7 +51,7 @@ impl<'w> Graph<'w> {
         let first = self.expanded(node, fold.first, last)?;
         self.set_trigger(last, first);
         self.trails.folds.insert(last, fold);
-        let trust = self.verify_span(node, &span.keys, span.from, span.to, None);
+        let trust = self.verify_burst(node, span);
         self.tie(last, trust);
         Some(())
     }
@@ -109,7 +109,10 @@ impl<'w> Graph<'w> {
                 }
             }
             if self.vertices[at].next.len() < edges {
-                supports = Supports::Unknown;
+                match self.wanted.is_empty() && self.gaps.iter().all(|gap| gap.under != Some(at)) {
+                    true => self.trails.dead_ends.push(at),
+                    false => supports = Supports::Unknown,
+                }
             }
             due.extend(self.vertices[at].next.iter().filter(|&&next| seen.insert(next)));
         }
