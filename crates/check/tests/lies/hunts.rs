@@ -2,11 +2,11 @@
 
 use inquest_check::Answer;
 use inquest_check::answer::Kind;
-use inquest_rules::STANDARD;
+use inquest_rules::{Cause, STANDARD};
 use itertools::Itertools;
 
 use crate::bursts::{ORIGIN, burst, causes};
-use crate::stage::{Conduct, ROUTE, Reading, Stage};
+use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage};
 
 const ASKED: usize = 9;
 const WITHDRAWAL: (&str, Kind, &str) = ("r-0", Kind::Retract, ORIGIN);
@@ -74,6 +74,30 @@ fn a_dead_path_that_a_liar_keeps_is_shown_only_up_to_the_liar() {
         assert_eq!(causes(&answer), [WITHDRAWAL]);
         let hops = answer.vertices[0].tuple.split_once('[').unwrap().1.split(',').count();
         assert!(nodes(&answer).len() <= 5 && hops >= 7, "{:?} of {hops}", nodes(&answer));
+    }
+}
+
+#[test]
+fn the_middle_of_a_long_hunt_is_marked_and_replayed() {
+    for is_false in [false, true] {
+        let mut stage = mesh();
+        stage.retract(0, ORIGIN);
+        rounds(&mut stage, 4);
+        if is_false {
+            let old = stage.event(ASKED, stage.held(ASKED, ROUTE));
+            let Cause::Rule { trigger, support, .. } = old.cause else { panic!("{old:?}") };
+            let dear = format!("route({PREFIX}, r-2, 99, [r-9, r-2, r-0])");
+            stage.forge(ASKED, stage.derived(ASKED, "learn", &dear, trigger, &support));
+        }
+        rounds(&mut stage, 10);
+        let answer = burst(&stage, ASKED, ROUTE);
+        let last = &answer.bursts.as_ref().unwrap()[0];
+        assert!(last.changes > 33, "{is_false}: {}", last.changes);
+        if is_false {
+            assert!(answer.names_a_liar() && causes(&answer).is_empty(), "{:?}", answer.named());
+        } else {
+            assert!(answer.is_clean() && answer.checked_from.as_ref() == Some(&last.to));
+        }
     }
 }
 
