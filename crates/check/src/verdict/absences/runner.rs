@@ -63,8 +63,7 @@ pub(super) struct Runner<'g, 'w> {
     changed: OnceCell<Vec<OnceCell<Vec<Changed>>>>,
     /// See [`Self::settled`].
     settled: OnceCell<Model<'w>>,
-    /// Set while each trial goes on from the last: the edits that take that one back.
-    way_back: Option<Vec<Edit>>,
+
     /// The rows that have been read.
     pub work: usize,
 }
@@ -152,7 +151,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             changed,
             settled: OnceCell::new(),
             as_logged: None,
-            way_back: None,
+
             work,
         }
     }
@@ -178,12 +177,6 @@ impl<'g, 'w> Runner<'g, 'w> {
             self.start = None;
         }
         !self.lagging.is_empty()
-    }
-
-    /// Whether each trial goes on from the last. Cutting a path at one link after another then reroutes
-    /// the fleet once, and not for each. It takes edits of inputs, and rules with one stable state.
-    pub fn go_on(&mut self, goes_on: bool) {
-        self.way_back = goes_on.then(Vec::new);
     }
 
     /// What was asked about, as it is.
@@ -221,13 +214,7 @@ impl<'g, 'w> Runner<'g, 'w> {
     fn run(&mut self) -> Result<(), Stop> {
         let logged = self.logged.ok_or(Stop::TooLong)?;
         (self.changed, self.settled) = Default::default();
-        let edits = self.edits.clone().unwrap_or_default();
-        let mut way_back = self.way_back.as_mut().map(std::mem::take).unwrap_or_default();
-        let is_apart = way_back.iter().chain(&edits).map(|it| (it.node, &it.key)).all_unique();
-        if way_back.is_empty() || self.start.is_none() || !is_apart {
-            way_back.clear();
-            self.model.roll_back(self.start.unwrap_or(logged));
-        }
+        self.model.roll_back(self.start.unwrap_or(logged));
         if self.start.is_none() {
             for (node, key) in self.lagging.iter().filter(|_| !self.keeps_lag) {
                 self.model.pin(*node, key, None);
@@ -235,19 +222,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             self.settle()?;
             self.start = Some(self.model.checkpoint());
         }
-        let undone =
-            |it: &Edit| Edit { to: self.model.get(it.node, it.key.key()).cloned(), ..it.clone() };
-        let next = self.way_back.as_ref().map(|_| edits.iter().map(undone).collect());
-        self.make(&edits)?;
-        if !way_back.is_empty() {
-            self.make(&way_back)?;
-        }
-        self.way_back = next;
-        Ok(())
-    }
-
-    fn make(&mut self, edits: &[Edit]) -> Result<(), Stop> {
-        for Edit { node, key, to } in edits {
+        for Edit { node, key, to } in self.edits.iter().flatten() {
             if self.graph.is_message_table(key) {
                 // A belief catches up with its sender, if that can say.
                 let is_unheard = self.model.rules(key.peer()).is_none();

@@ -148,18 +148,7 @@ impl<'w> Trials<'_, 'w> {
                 }
                 _ => true,
             });
-        let depth = |at: &usize| match self.suspects[*at].leaf {
-            Some((Reason::Holds, _, vertex)) if !self.runner.has_all_inputs() => {
-                Some(graph.vertices[vertex].depth)
-            }
-            _ => None,
-        };
-        let (mut on_path, likely): (Vec<_>, Vec<_>) =
-            likely.into_iter().partition(|at| depth(at).is_some());
-        on_path.sort_by_key(depth);
-        self.runner.go_on(true);
-        self.try_in_turn(on_path);
-        self.runner.go_on(false);
+
         self.try_in_turn(likely);
         self.try_in_turn(others);
     }
