@@ -132,7 +132,9 @@ impl Absence {
         }
         if stood.is_some() && !absence.ways.is_empty() && floods_at(view, scope, pattern)? {
             absence.narrow(view.node(), view.program_at_time(scope.to)?);
-            if absence.needs_replay
+            if !deciding::is_as_ruled(view, scope, pattern, end)? {
+                absence.needs_replay = true;
+            } else if absence.needs_replay
                 && let Some(deciding) = absence.deciding(view, scope, pattern, end)?
             {
                 (absence.needs_replay, absence.deciding) = (false, deciding);

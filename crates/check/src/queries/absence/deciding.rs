@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use inquest_log::Read;
 use inquest_roster::Position;
-use inquest_rules::Pattern;
+use inquest_rules::{Derivation, Pattern};
 
 use super::holding::{derivation_now, keys_of};
 use super::outset::matching;
@@ -33,6 +33,14 @@ impl Absence {
         let needs = view.program_at_time(scope.to)?.needs(view.node(), pattern);
         let Some((rules, winners)) = needs.zip(self.outranked_by.as_ref()) else { return Ok(None) };
         let mut read = keys_of(view, &Vec::from_iter(winners.iter().copied()), end)?;
+        // The answer may cite what the key holds instead.
+        for held in
+            held_before(view, &pattern.keys_only(), end)?.iter().filter_map(|it| it.entry.event())
+        {
+            let grounds =
+                derivation_now(view, &held.tuple, end)?.map(|it| it.support).unwrap_or_default();
+            read.extend(keys_of(view, &grounds, end)?.into_iter().filter(Pattern::is_message));
+        }
         for rule in rules {
             let (beliefs, own): (Vec<_>, Vec<_>) =
                 rule.present.iter().partition(|it| it.is_message());
@@ -66,4 +74,20 @@ impl Absence {
             .all(|it| it.is_message() && it.is_exact())
             .then(|| read.into_iter().collect()))
     }
+}
+
+/// Whether the keys of a pattern hold what the rules give from the node's own records.
+pub(super) fn is_as_ruled(
+    view: &View,
+    scope: &Scope,
+    pattern: &Pattern,
+    end: Position,
+) -> Read<bool> {
+    let given =
+        view.program_at_time(scope.to)?.evaluate(view.node(), pattern, &mut view.facts(end))?;
+    let held = held_before(view, &pattern.keys_only(), end)?;
+    Ok(Derivation::winners(given)
+        .iter()
+        .map(|it| &it.tuple)
+        .eq(held.iter().filter_map(|it| Some(&it.entry.event()?.tuple))))
 }

@@ -89,8 +89,7 @@ impl<'a> Sweep<'a> {
         self.found.needs_replay |= has_new_rules;
         loop {
             let mut instant = Instant::new(self.view, self.scope, at)?;
-            let is_absent =
-                self.found.held.is_empty() || instant.matching(self.pattern)?.is_empty();
+            let is_absent = instant.matching(self.pattern)?.is_empty();
             let ways = if is_absent { self.visit(&mut instant)? } else { Vec::new() };
             if at == window.end {
                 self.forget_what_came(window.end, is_absent)?;

@@ -209,6 +209,20 @@ fn a_filter_on_a_route_that_a_liar_only_pretends_to_have_is_no_cause() {
 }
 
 #[test]
+fn a_liar_on_the_old_path_is_named_for_what_it_holds_instead() {
+    let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
+    stage.put(0, &origin);
+    stage.wait(3);
+    stage.put(1, "link(r-0, 5)");
+    stage.wait(3);
+    stage.nodes[12].conduct = Conduct::Deaf;
+    stage.retract(0, &origin);
+    stage.wait(3);
+    let answer = stage.why_not(199, &Asked(199, Some(99), Some(8)).tuple());
+    assert!(answer.faults.iter().map(|it| &it.node).dedup().eq(["r-12"]), "{:?}", answer.faults);
+}
+
+#[test]
 fn an_origin_that_no_link_leads_to_is_found_without_following_the_fleet() {
     for has_half_a_link in [false, true] {
         let links = (2..NODES).map(|node| (node, node / 2, 1)).collect_vec();
