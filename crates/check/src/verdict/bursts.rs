@@ -127,8 +127,12 @@ impl<'w> Graph<'w> {
                     queue.extend(self.vertices[at].next.iter().filter(is_asked));
                 }
                 Some(TrailFinding::Record(Some(next))) if self.root != Some(at) => {
-                    let leaf = self.in_flight(at, node, next);
-                    self.trails.in_flight.extend(leaf);
+                    if !self.ends_in_a_hunt() || self.is_kept_by_a_liar(at) == Some(false) {
+                        // A send has edges to all of its causes, or none at all.
+                        self.unfold(at);
+                        let leaf = self.in_flight(at, node, next);
+                        self.trails.in_flight.extend(leaf);
+                    }
                     self.trails.outlived.push(at);
                 }
                 Some(TrailFinding::Record(None)) if message_in(&step.record).is_some() => {

@@ -590,6 +590,20 @@ fn a_false_value_in_flight_names_the_liar_upstream_of_its_sender() {
     }
 }
 
+/// The send is a condition, and on no trail.
+#[test]
+fn a_send_with_news_in_flight_is_shown_with_its_causes() {
+    let mut stage = quiet(&LINE);
+    stage.put(2, "link(r-1, 4)");
+    stage.put(1, "link(r-0, 4)");
+    stage.flush(1);
+    stage.close(200);
+    let answer = burst(&stage, 2, ROUTE);
+    let (send, news) = (answer.vertex(1, Kind::Send), answer.vertex(1, Kind::InFlight));
+    assert!(answer.is_clean() && send.causes.contains(&news.id), "{answer:#?}");
+    assert!(send.causes.contains(&answer.vertex(1, Kind::Appear).id));
+}
+
 #[test]
 fn only_a_fallback_that_still_stands_is_shown_with_its_path() {
     let mut stage = quiet(&[(0, 1, 1), (0, 2, 1), (2, 1, 5), (1, 3, 1)]);

@@ -23,7 +23,8 @@ impl Graph<'_> {
                     ..
                 } if message.present => (*node, *send),
                 &Vertex { id: Id::Record(node, position), .. }
-                    if !self.folded_causes(at).is_empty() && !self.is_kept_by_a_liar(at) =>
+                    if !self.folded_causes(at).is_empty()
+                        && self.is_kept_by_a_liar(at) != Some(true) =>
                 {
                     (node, position)
                 }
@@ -36,15 +37,19 @@ impl Graph<'_> {
     }
 
     /// Whether the root rests on a send only because its receiver's log is false. That names the liar,
-    /// and the dead path behind it can be as long as the hunt was.
-    fn is_kept_by_a_liar(&self, at: usize) -> bool {
-        let send = self.step_at(at).and_then(|step| step.record.entry.event()).map(|it| &it.tuple);
-        let send = send.filter(|it| it.is_outgoing() && self.trails.dead_ends.contains(&at));
-        let is_false = |(node, keys, time): &(NodeId, Pattern, Time)| {
-            let state = Task::Query(LogQuery::interval(keys, *time, *time));
-            matches!(self.peek(*node, &state), Some(Finding::Replay(it)) if it.offence.is_some())
+    /// and the dead path behind it can be as long as the hunt was. None if that state was not read.
+    pub fn is_kept_by_a_liar(&self, at: usize) -> Option<bool> {
+        let send = &self.step_at(at)?.record.entry.event()?.tuple;
+        if !send.is_outgoing() || !self.trails.dead_ends.contains(&at) {
+            return Some(false);
+        }
+        let is_false = |(node, keys, time): &(NodeId, Pattern, Time)| match self
+            .peek(*node, &Task::Query(LogQuery::interval(keys, *time, *time)))?
+        {
+            Finding::Replay(replay) => Some(replay.offence.is_some()),
+            _ => None,
         };
-        send.is_some_and(|send| self.upstream.keys().filter(|it| it.0 == send.peer()).any(is_false))
+        self.upstream.keys().filter(|it| it.0 == send.peer()).filter_map(is_false).max()
     }
 
     /// Adds a record whose own checks will name a node, or list a gap.
