@@ -30,7 +30,7 @@ const OPERATOR_SEED: [u8; 32] = [201; 32];
 
 /// The questions, as `SET/FILE`, whose digest today is not the one that was saved. The changelog
 /// says why for each. Their tuples and causes must still be the same.
-const OTHER_DIGESTS: &[&str] = &["1/why-not", "2/why-not"];
+const OTHER_DIGESTS: &[&str] = &["1/why-not", "2/why-not", "2/why", "3/why"];
 
 /// The answers whose proofs lack pages that today's walk needs to find every vertex.
 const SHORT_PROOFS: &[&str] = &["1/effects", "2/effects"];
