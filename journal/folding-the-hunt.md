@@ -40,6 +40,10 @@ Flips gained from the first two steps. A cost that rose went from 95 vertices an
 The way to a cause that is on no trail stopped at its first step that was still being checked, which took two round trips for each hop.
 Going on took the two slowest questions on 300 nodes from 29 and 25 round trips to 18 and 12, and their gateway CPU to about a third.
 
+Trials waited for every dispute, and for the trials of other bursts. Running them side by side took the most round trips on 300 nodes from 20 to 13, and a death on 1,000 from 13 to 10.
+
+A burst was replayed by itself, and again within the span of the window's bursts. It now is only if the wider span fails. That gain was not told apart from other work.
+
 ## Wrong guesses
 
 - **"The last trail is the cost."** On 300 nodes, 20 of an answer's 31 nodes were only on dead paths.
@@ -52,6 +56,7 @@ Going on took the two slowest questions on 300 nodes from 29 and 25 round trips 
 | option | why not |
 |---|---|
 | Keep a fallback's receive and its send, and cut there | Each fallback then adds a node with its peers: 15 nodes in place of 11 in one answer. |
+| [Hold only the ends of a hunt against the asked node's peers](ends-of-a-hunt.patch), and replay its middle on that node's log alone | It took the proof from 5.5 to 3.7 MB (8.1 to 5.2 at most), of which about 3% was other work. But a peer that made the middle up was no longer named, and could earn that by lying more often. |
 | Fold straight to the window's first change | If a cost rose earlier in the window, the withdrawal has no trail. |
 | Unfold the last trail whenever trials name a later cause | A flap comes first in about 7% of withdrawals, so the p99 would stay. The old path leads to that cause. |
 
@@ -67,4 +72,5 @@ Going on took the two slowest questions on 300 nodes from 29 and 25 round trips 
 
 - A burst that began with no value, or that is cut, keeps the short folds. Trials add no cause to it, so nothing would correct a fold that skips one.
 - The state at the window's end is checked upstream with every peer, beside the steps themselves.
-- Disputes, the trials' logs, ways and leads come one after another, at two to four round trips each.
+- The trials' logs, ways and leads come one after another, at two to five round trips each.
+- Each message of a hunt is held against its sender's log at the asked node. At a hub that is two thirds of the bytes. Pages filed by key would cut it.

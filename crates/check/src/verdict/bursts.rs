@@ -48,7 +48,7 @@ impl<'w> Graph<'w> {
             }
         }
         for span in &bursts.listed {
-            let trust = self.verify_parts(node, span);
+            let trust = self.verify_span(node, &span.keys, span.from, span.to, None);
             self.doubt_question(node, trust);
         }
         Some(())
@@ -58,50 +58,10 @@ impl<'w> Graph<'w> {
     pub fn verify_burst(&mut self, node: NodeId, span: &Span) -> Trust {
         let wanted = self.wanted.len();
         let wider = self.trails.bursts.and_then(|bursts| bursts.around(span));
-        match wider.map(|it| self.verify_parts(node, it)) {
+        match wider.map(|it| self.verify_span(node, &it.keys, it.from, it.to, None)) {
             Some(trust) if trust == Trust::Verified || self.wanted.len() > wanted => trust,
-            _ => self.verify_parts(node, span),
+            _ => self.verify_span(node, &span.keys, span.from, span.to, None),
         }
-    }
-
-    /// Where no trials of the fleet tie the ends of a hunt together, all of its changes have to.
-    pub fn verify_untried_hunts(&mut self) -> Option<()> {
-        let (bursts, node) = (self.trails.bursts?, self.question.subject.about().0?);
-        for (hunt, _) in bursts.middles() {
-            let explained = || bursts.explained().positions(|it| it.last == hunt.last);
-            if !self.wanted.is_empty() || explained().any(|at| self.trails.others[at].is_tried) {
-                continue;
-            }
-            let trust = self.verify_span(node, &hunt.span.keys, hunt.span.from, hunt.span.to, None);
-            let ends = explained().flat_map(|at| self.trails.burst_ends[at].clone()).collect_vec();
-            ends.into_iter().for_each(|end| self.tie(end, trust.clone()));
-        }
-        Some(())
-    }
-
-    /// The middle of a long hunt has most of the bytes that a question could read. It is held against
-    /// the peers' logs only if the node's own contradicts it.
-    fn verify_parts(&mut self, node: NodeId, span: &Span) -> Trust {
-        let mut parts = vec![span.clone()];
-        if let Some(bursts) = self.trails.bursts {
-            let wanted = self.wanted.len();
-            let mut middles = bursts.middles().map(|(_, middle)| middle.replay_alone());
-            let is_sound = |query| {
-                matches!(
-                    self.trail_query(node, query, None),
-                    Some(TrailFinding::Contradicts(false))
-                )
-            };
-            if middles.all(is_sound) || self.wanted.len() > wanted {
-                parts = bursts.parts_of(span);
-            }
-        }
-        self.checked_from = self.checked_from.max(parts[1..].last().map(|part| part.from));
-        let mut trust = Trust::Verified;
-        for Span { keys, from, to } in parts {
-            trust.lower_to(self.verify_span(node, &keys, from, to, None));
-        }
-        trust
     }
 
     /// Goes down what the last burst's value rests on, to each send that had been superseded.

@@ -2,10 +2,11 @@
 
 use inquest_check::Answer;
 use inquest_check::answer::Kind;
-use inquest_rules::{Cause, STANDARD};
+use inquest_log::{Entry, Message};
+use inquest_rules::STANDARD;
 use itertools::Itertools;
 
-use crate::bursts::{ORIGIN, burst, causes};
+use crate::bursts::{ORIGIN, burst, causes, quiet};
 use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage};
 
 const ASKED: usize = 9;
@@ -77,28 +78,28 @@ fn a_dead_path_that_a_liar_keeps_is_shown_only_up_to_the_liar() {
     }
 }
 
+/// `r-1` keeps the traffic of `r-2` with offers that it signs and does not log. Both ends of the burst are true.
 #[test]
-fn the_middle_of_a_long_hunt_is_marked_and_replayed() {
-    for is_false in [false, true] {
-        let mut stage = mesh();
-        stage.retract(0, ORIGIN);
-        rounds(&mut stage, 4);
-        if is_false {
-            let old = stage.event(ASKED, stage.held(ASKED, ROUTE));
-            let Cause::Rule { trigger, support, .. } = old.cause else { panic!("{old:?}") };
-            let dear = format!("route({PREFIX}, r-2, 99, [r-9, r-2, r-0])");
-            stage.forge(ASKED, stage.derived(ASKED, "learn", &dear, trigger, &support));
-        }
-        rounds(&mut stage, 10);
-        let answer = burst(&stage, ASKED, ROUTE);
-        let last = &answer.bursts.as_ref().unwrap()[0];
-        assert!(last.changes > 33, "{is_false}: {}", last.changes);
-        if is_false {
-            assert!(answer.names_a_liar() && causes(&answer).is_empty(), "{:?}", answer.named());
-        } else {
-            assert!(answer.is_clean() && answer.checked_from.as_ref() == Some(&last.to));
-        }
+fn false_offers_in_the_middle_of_a_hunt_name_their_sender() {
+    let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 500)]);
+    stage.retract(0, ORIGIN);
+    stage.settle();
+    for cost in 10..=60 {
+        let (sent_at, present) = (stage.log(1, Entry::Flush), cost < 60);
+        let offer = stage.tuple(&format!("advert(r-1, {PREFIX}, {cost}, [r-1, r-0])"));
+        let tuple = if present { offer } else { offer.key_only() };
+        stage.nodes[1].outgoing[2].as_mut().unwrap().1.push(Message { tuple, present, sent_at });
+        stage.settle();
+        stage.wait(cost % 2);
     }
+    stage.close(200);
+    for write in [Stage::put, Stage::retract] {
+        write(&mut stage, 3, ORIGIN);
+        stage.wait(2);
+    }
+    let answer = burst(&stage, 2, ROUTE);
+    assert!(answer.vertices[0].folded.as_ref().is_some_and(|it| it.changes > 50));
+    assert_eq!(answer.named(), ["r-1 sent-otherwise"]);
 }
 
 /// `r-1` to `r-9` all have links to one another. The origin is behind `r-1`, and `r-10` far behind `r-2`.

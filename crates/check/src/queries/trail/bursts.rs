@@ -22,8 +22,6 @@ const MAX_STRETCHES: usize = 256;
 const MAX_CHECKED_CHANGES: usize = 256;
 /// The same for a window's net change, if its key has quiet times. A few hunts fit.
 const MAX_NET_CHANGES: usize = 1024;
-/// Of a hunt with more changes than this, only the ends are held against the logs of the node's peers.
-const MAX_CONFRONTED_CHANGES: usize = 32;
 const MAX_BURSTS: usize = 20;
 /// How many of the latest changes are read at a time. It is what `why` lists anyway.
 const AT_A_TIME: u16 = 10;
@@ -132,30 +130,12 @@ impl Bursts {
 
     /// The span that is checked in place of one that it holds.
     pub fn around(&self, span: &Span) -> Option<&Span> {
-        self.listed.iter().find(|it| it.holds(span))
-    }
-
-    /// The middles of the longest hunts, each with its burst.
-    pub fn middles(&self) -> impl DoubleEndedIterator<Item = (&Burst, Span)> {
-        let longest = self.hunts().filter(|(_, fold)| fold.skipped.len() > MAX_CONFRONTED_CHANGES);
-        longest.map(|(burst, fold)| (burst, Span { from: fold.began, ..fold.span.clone() }))
-    }
-
-    /// What is left of a span without those.
-    pub fn parts_of(&self, span: &Span) -> Vec<Span> {
-        let (mut parts, mut rest) = (Vec::new(), span.clone());
-        for (_, middle) in self.middles().rev() {
-            if rest.holds(&middle) && middle.from < middle.to {
-                parts.push(Span { to: middle.from, ..rest.clone() });
-                rest.from = middle.to;
-            }
-        }
-        parts.push(rest);
-        parts
+        let holds = |it: &&Span| it.keys == span.keys && it.from <= span.from && span.to <= it.to;
+        self.listed.iter().find(holds)
     }
 
     /// The bursts that end with a long hunt, each with its fold.
-    pub fn hunts(&self) -> impl DoubleEndedIterator<Item = (&Burst, &Fold)> {
+    pub fn hunts(&self) -> impl Iterator<Item = (&Burst, &Fold)> {
         self.latest.iter().filter_map(|burst| Some((burst, burst.hunt.as_ref()?)))
     }
 

@@ -25,7 +25,6 @@ const MAX_FOLDED: usize = 1024;
 pub(crate) struct Fold {
     /// The change that ended the key's best value since it last held still.
     pub first: Position,
-    pub began: Time,
     /// Over which the key's records must be true.
     pub span: Span,
     /// The changes after that one, latest first, from the one whose trigger is skipped.
@@ -111,7 +110,6 @@ impl Fold {
                 let keys = program.pattern_of_key(best.key())?;
                 Some(Self {
                     first,
-                    began: from,
                     span: Span::quiet_before(keys, from, record.time, scope),
                     skipped,
                 })
