@@ -18,7 +18,7 @@ use inquest_rules::Tuple;
 use parking_lot::Mutex;
 
 pub(super) use self::models::End;
-pub(super) use self::suspects::{disagree, region};
+pub(super) use self::suspects::{MAX_REGIONS, disagree, region};
 use super::differences::Outcomes;
 use super::gaps::GapReason;
 use super::graph::Graph;

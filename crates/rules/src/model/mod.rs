@@ -81,7 +81,8 @@ pub struct Settled {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Pin {
     Always(Option<Tuple>),
-    /// Only while the sender gives `sent`.
+    /// Only while the sender gives `sent`. Under shortest paths, one that would come and go for ever is
+    /// released.
     While {
         sent: Option<Tuple>,
         believed: Option<Tuple>,

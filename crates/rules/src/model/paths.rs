@@ -24,7 +24,7 @@ use inquest_roster::NodeId;
 pub(super) use self::aim::Aim;
 use self::links::{KEYED, Links};
 pub(super) use self::messages::Messages;
-use self::search::Search;
+use self::search::{Flapping, Search};
 use self::shape::Distance;
 pub(super) use self::shape::Shape;
 use super::chunked::Chunked;
@@ -134,8 +134,15 @@ impl Model<'_> {
             None => self.search_all(&shape, [&edited, &doubted], &before),
         };
         self.record(Undo::Paths(Box::new(before)));
-        self.tables.work_left.set(work_left);
-        self.tables.spend(WORK_PER_NODE * (edited.len() + changes?) as u64);
+        if self.tables.work_left.replace(work_left) == 0 {
+            return Err(Unsettled);
+        }
+        let changes = changes.unwrap_or_else(|Flapping(sender, receiver)| {
+            self.paths.is_partial = true;
+            self.pin(receiver, &shape.belief_key(sender), None);
+            self.nodes.len()
+        });
+        self.tables.spend(WORK_PER_NODE * (edited.len() + changes) as u64);
         Ok(())
     }
 
@@ -144,7 +151,7 @@ impl Model<'_> {
         shape: &Shape,
         node: NodeId,
         sources: &[NodeId],
-    ) -> Result<(), Unsettled> {
+    ) -> Result<(), Flapping> {
         let shared = self.aim.clone();
         let mut aim = shared.lock().unwrap_or_else(PoisonError::into_inner);
         aim.take_if(|it| it.node != node);
@@ -159,7 +166,7 @@ impl Model<'_> {
         shape: &Shape,
         [edited, doubted]: [&[NodeId]; 2],
         before: &Paths,
-    ) -> Result<usize, Unsettled> {
+    ) -> Result<usize, Flapping> {
         let recalled = self.recall.as_ref().and_then(|it| it.get(self.paths.history));
         match &recalled {
             Some(selections) => self.paths.selections = Selections::clone(selections),
@@ -169,9 +176,9 @@ impl Model<'_> {
             true => self.nodes.len(),
             false => self.paths.changed_since(before).count(),
         };
-        if let Some(recall) =
-            self.recall.as_ref().filter(|_| recalled.is_none() && changes > MANY_CHANGES)
-        {
+        if let Some(recall) = self.recall.as_ref().filter(|_| {
+            recalled.is_none() && self.tables.work_left.get() > 0 && changes > MANY_CHANGES
+        }) {
             recall.keep(self.paths.history, self.paths.selections.clone());
         }
         Ok(changes)

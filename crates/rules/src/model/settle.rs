@@ -74,7 +74,7 @@ impl Model<'_> {
                 self.take_offer(node, key, rank);
             } else if self.settle_paths(asked).is_err() || self.tables.work_left.get() == 0 {
                 break;
-            } else {
+            } else if self.edited.is_empty() {
                 *work_left = self.tables.work_left.replace(super::WORK_IN_EDITS);
                 return Ok(());
             }

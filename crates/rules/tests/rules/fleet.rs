@@ -308,6 +308,25 @@ fn pins_resets_and_stopped_nodes_decide_what_is_believed() {
     assert_eq!(*support, [key, routers.tuple("link(r-1, 1)")]);
 }
 
+/// Each stale offer reaches the sender of the other, and so ends that.
+#[test]
+fn pins_that_end_each_other_are_released() {
+    let routers = Routers::line(4);
+    let mut model = routers.model(&routers.link_tuples());
+    model.take(NodeId(0), &routers.tuple("originate(10.0.0.0/8)"));
+    for (node, sender) in [(0, 3), (2, 1)] {
+        model.give(NodeId(node), &routers.tuple(&format!("link(r-{sender}, 1)")));
+        model.give(NodeId(sender), &routers.tuple(&format!("link(r-{node}, 1)")));
+        let stale = routers.tuple(&format!("advert(r-{sender}, 10.0.0.0/8, 1, [r-{sender}])"));
+        model.pin(
+            NodeId(node),
+            &stale,
+            Some(Pin::While { sent: None, believed: Some(stale.clone()) }),
+        );
+    }
+    assert!(settle(&mut model) < 2_000);
+}
+
 #[test]
 fn a_resumed_model_leaves_the_saved_state_as_it_was() {
     let routers = Routers::line(3);

@@ -10,7 +10,7 @@ use itertools::{Either, Itertools};
 use crate::notes::{FleetNotes, Note, Noted, NotesQuery, Unknown};
 use crate::queries::{Finding, LastChange, SMALL_FLEET, floods};
 use crate::verdict::graph::Graph;
-use crate::verdict::notes::End;
+use crate::verdict::notes::{End, MAX_REGIONS, region};
 use crate::{LogQuery, Task};
 
 /// What the nodes have noted of the inputs of a slice.
@@ -105,9 +105,10 @@ impl<'w> Graph<'w> {
     ) -> Option<(Fleet<'w>, Model<'w>)> {
         let (own, shared) = self.own_and_shared(&slice);
         let (own, shared) = (self.noted(own), self.noted(shared));
-        let fleet = Fleet { roster, own: own?, shared: shared? };
-        let mut model =
-            self.model_of(slice.into(), &[fleet.shared.clone(), fleet.own.clone()], End::First);
+        let (mut notes, slice) = ([shared?, own?], Arc::new(slice));
+        self.check_around_filters(&slice, &mut notes);
+        let (mut model, [shared, own]) = (self.model_of(slice, &notes, End::First), notes);
+        let fleet = Fleet { roster, own, shared };
         let usual = self.cluster.program(roster.version).map(|it| &**it);
         let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();
         for (node, _) in self.cluster.roster().members() {
@@ -117,6 +118,56 @@ impl<'w> Graph<'w> {
         let programs = self.programs_at(&known, self.question.scope.to, self.root);
         known.into_iter().zip(programs).for_each(|(node, program)| model.set_rules(node, program));
         Some((fleet, model))
+    }
+
+    /// The standing inputs that forbid something, the latest first.
+    pub(super) fn filters_in(&self, notes: &FleetNotes) -> Vec<(NodeId, Tuple)> {
+        let names = self.cluster.latest_program();
+        let latest = notes.earlier.iter().sorted_by_key(|it| it.time).rev();
+        let filters = latest.filter_map(|noted| match &noted.what {
+            Note::Input { tuple, present: true, .. } if names.is_negated(tuple.table()) => {
+                Some((noted.node, tuple.clone()))
+            }
+            _ => None,
+        });
+        filters.collect()
+    }
+
+    /// False notes can make a filter seem idle. So those around each one that does are held against the
+    /// logs. The shared `notes` come first.
+    fn check_around_filters(
+        &mut self,
+        slice: &Arc<Slice<'w>>,
+        notes: &mut [Arc<FleetNotes>; 2],
+    ) -> Option<()> {
+        let mut filters = self.filters_in(&notes[1]);
+        filters.retain(|(node, _)| notes[1].unknown.iter().all(|it| it.0 != *node));
+        let root = self.root.filter(|_| !filters.is_empty())?;
+        let (asked, keys) = (self.vertices[root].id.node(), self.pattern_of(root)?.keys_only());
+        let mut work = self.verifier.max_tried as u64;
+        let actual = self.settled_model_of(slice.clone(), notes, End::First, &mut work).ok()?;
+        let mut suspects = Vec::new();
+        for (node, filter) in filters.into_iter().take(MAX_REGIONS) {
+            let mut trial = actual.clone();
+            trial.take(node, &filter);
+            trial.settle(&mut work).ok()?;
+            if trial.select(asked, &keys).ne(actual.select(asked, &keys)) {
+                continue;
+            }
+            for beliefs in slice.messages() {
+                let held =
+                    self.state(node, &beliefs, Some(root)).into_iter().flat_map(|it| &it.held);
+                let held = held.filter_map(|it| Some(&it.entry.event()?.tuple));
+                suspects.extend(self.named_off_the_model(&actual, node, held));
+            }
+            suspects.extend(region(&actual, &trial, &[(node, None)]).into_iter().map(|it| it.0));
+        }
+        let (since, to) = (self.question.scope.cutoff(), self.question.scope.to);
+        let (own, shared) = self.own_and_shared(slice);
+        for (keys, part) in [shared, own].into_iter().zip(notes).filter(|it| !it.0.is_empty()) {
+            self.check_notes(&NotesQuery { keys, since, from: to, to }, part, &suspects);
+        }
+        Some(())
     }
 
     /// Lists the gaps and losses of those members that `matter` and whose notes may lack something.

@@ -78,7 +78,10 @@ impl<'w> Graph<'w> {
         let Some(roster) = self.large_fleet(node, &asked) else { return Some((Nominees::All, 0)) };
         let (slice, program) = (self.slice(&asked), &**self.cluster.program(roster.version)?);
         let (own, shared) = self.own_and_shared(&slice);
-        let notes = self.noted(own)?;
+        let mut notes = self.noted(own)?;
+        if !self.filters_in(&notes).is_empty() {
+            notes = self.load_fleet(roster, self.slice(&asked))?.0.own;
+        }
         let is_new = |it: &&Noted| !found.cures.contains(&(it.node, it.position));
         if let Some(sources) = self.sources_in(&notes, program, &shared)
             && !sources.iter().any(is_new)

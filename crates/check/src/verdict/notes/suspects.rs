@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use inquest_roster::NodeId;
-use inquest_rules::{Model, Pattern, Program};
+use inquest_rules::{Model, Pattern, Program, Tuple};
 use itertools::Itertools;
 
 use super::differs;
@@ -18,6 +18,10 @@ use crate::verdict::graph::Graph;
 
 /// How much of a region is checked, from its edits outwards.
 const MAX_REGION: usize = 32;
+/// Around how many of the latest inputs that are for the asked key alone.
+pub(in crate::verdict) const MAX_REGIONS: usize = 8;
+/// The most logs that one check reads.
+const MAX_SUSPECTS: usize = 64;
 
 /// Where a trial has other messages than the `actual` run: each node with the sender through which that
 /// reached it. The `edited` nodes come first.
@@ -58,6 +62,17 @@ pub(in crate::verdict) fn disagree(
 }
 
 impl Graph<'_> {
+    /// The nodes that are named by those of a node's `logged` beliefs that a model lacks.
+    pub fn named_off_the_model<'a>(
+        &self,
+        model: &Model,
+        node: NodeId,
+        logged: impl Iterator<Item = &'a Tuple>,
+    ) -> Vec<NodeId> {
+        let others = logged.filter(|&it| model.get(node, it.key()) != Some(it));
+        others.flat_map(|it| self.nodes_in(it)).collect()
+    }
+
     /// Holds some nodes' part of the answer to a query against their records. Returns whether it has
     /// changed the `notes`, since some are false or could not be checked.
     pub fn check_notes(
@@ -67,7 +82,7 @@ impl Graph<'_> {
         nodes: &[NodeId],
     ) -> bool {
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
-        let mut nodes = nodes.to_vec();
+        let mut nodes = nodes.iter().copied().unique().take(MAX_SUSPECTS).collect_vec();
         nodes.retain(|&node| {
             // What stands is found without a search, unless it is a reset.
             let is_down = notes.eventful().any(|it| it.node == node && it.values().count() == 0);

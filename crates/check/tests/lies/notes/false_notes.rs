@@ -85,9 +85,11 @@ fn an_invented_filter_in_notes_hides_no_filter_from_why() {
 
 /// Without the filter, `r-4` would have fallen back on `r-7`.
 #[test]
-fn an_origin_that_notes_leave_out_hides_no_filter_from_why() {
-    let (stage, filter) = unnoted_origin();
+fn an_origin_that_notes_leave_out_hides_no_filter() {
+    let (mut stage, filter) = unnoted_origin();
     assert_names(&burst(&stage, 4, ROUTE), &filter);
+    stage.wait(7);
+    assert_names(&stage.why_not(4, ROUTE), &filter);
 }
 
 /// `r-2` has sent a vote that `r-0` acknowledges, and does not log.

@@ -14,14 +14,17 @@ use super::{Aim, Paths, Selected};
 use crate::Tuple;
 use crate::model::chunked::Chunked;
 use crate::model::tables::{At, Tables};
-use crate::model::{Model, Node, Unsettled};
+use crate::model::{Model, Node, Pin};
 use crate::solve::Scratch;
 
 /// The distance that remains weighs this much, and the distance so far one more. So of two nodes on equally
 /// short paths, the one that may send to the other has its turn first.
 const AIM: Distance = 255;
-/// Pins can make values go round for ever.
-const MAX_TURNS_PER_NODE: usize = 256;
+/// How often a [`Pin::While`] may start or cease to hold in one search.
+const MAX_FLIPS: u8 = 12;
+
+/// The sender and the receiver of a pin that comes and goes for ever.
+pub(super) struct Flapping(pub NodeId, pub NodeId);
 
 pub(super) struct Search<'m> {
     shape: &'m Shape<'m>,
@@ -29,6 +32,8 @@ pub(super) struct Search<'m> {
     nodes: &'m Chunked<Node>,
     links: &'m Chunked<std::sync::Arc<super::Links>>,
     watched: &'m [(NodeId, NodeId)],
+    /// For each of those. It is odd while the pin holds.
+    flips: Vec<u8>,
     selections: &'m mut Chunked<Option<Selected>>,
     scratch: &'m mut Scratch,
     aim: Option<&'m Aim>,
@@ -55,6 +60,7 @@ impl<'m> Search<'m> {
             tables,
             nodes,
             links,
+            flips: vec![0; watched.len()],
             watched,
             selections: &mut selections.0,
             scratch,
@@ -65,7 +71,7 @@ impl<'m> Search<'m> {
     }
 
     /// The values of the `doubted` nodes may have lost their grounds. The `edited` are among them.
-    pub fn run(mut self, edited: &[NodeId], doubted: &[NodeId]) -> Result<(), Unsettled> {
+    pub fn run(mut self, edited: &[NodeId], doubted: &[NodeId]) -> Result<(), Flapping> {
         let mut emptied = doubted.to_vec();
         for &node in doubted {
             if let Some(Selected { tuple, from, .. }) = self.selections[node].clone()
@@ -79,7 +85,6 @@ impl<'m> Search<'m> {
         emptied.drain(..).for_each(|node| self.schedule(node, self.least_distance(node)));
         edited.iter().for_each(|&node| self.spread(node));
 
-        let mut turns_left = MAX_TURNS_PER_NODE * self.nodes.len();
         while let Some(Reverse(turn)) = self.turns.pop() {
             let (node, distance) =
                 (turn.node(), (turn.length() - AIM * self.remaining(turn.node())) / (AIM + 1));
@@ -88,7 +93,11 @@ impl<'m> Search<'m> {
                 continue;
             }
             due.after = 0;
-            turns_left = turns_left.checked_sub(1).ok_or(Unsettled)?;
+            if let Some(at) = self.flips.iter().position(|&it| it > MAX_FLIPS) {
+                return Err(Flapping(self.watched[at].0, self.watched[at].1));
+            } else if self.tables.work_left.get() == 0 {
+                break;
+            }
             let Some(best) = self.take_turn(node, distance) else { continue };
             let is_new = self.selections[node].as_ref().map(|it| it.tuple != best.tuple);
             self.selections[node] = Some(best);
@@ -102,7 +111,7 @@ impl<'m> Search<'m> {
                 self.spread(node);
             }
         }
-        (self.tables.work_left.get() > 0).then_some(()).ok_or(Unsettled)
+        Ok(())
     }
 
     /// A node's best value, unless that is beyond a `distance` and has to wait.
@@ -147,19 +156,34 @@ impl<'m> Search<'m> {
         let (shape, state, at) = (self.shape, &self.nodes[node], At(self.tables, node));
         state.version?;
         let Some(sender) = sender else { return shape.own(&at, self.scratch) };
-        let is_linked = super::links::find(&self.links[node].incoming, sender).is_ok();
-        let value = is_linked.then(|| self.selections[sender].as_ref()).flatten();
-        let sent =
-            value.and_then(|it| shape.send(&At(at.0, sender), &it.tuple, node, self.scratch));
-        let sent = sent.map(|it| it.mirrored(sender));
+        let sent = self.sent(sender, node);
         let belief = state.belief(sender, || shape.belief_key(sender), sent.as_ref())?;
         shape.learn(&at, belief, self.scratch)
+    }
+
+    /// What a sender gives, as its receiver would have it.
+    fn sent(&mut self, sender: NodeId, receiver: NodeId) -> Option<Tuple> {
+        super::links::find(&self.links[receiver].incoming, sender).ok()?;
+        let (at, value) = (At(self.tables, sender), self.selections[sender].as_ref()?);
+        Some(self.shape.send(&at, &value.tuple, receiver, self.scratch)?.mirrored(sender))
+    }
+
+    fn count_flips(&mut self, sender: NodeId) {
+        for (at, &(_, node)) in self.watched.iter().enumerate().filter(|it| it.1.0 == sender) {
+            let (pin, now) = (
+                self.nodes[node].pins.get(&self.shape.belief_key(sender)),
+                self.sent(sender, node),
+            );
+            let holds = matches!(pin, Some(Pin::While { sent, .. }) if *sent == now);
+            self.flips[at] = self.flips[at].saturating_add((self.flips[at] % 2) ^ u8::from(holds));
+        }
     }
 
     /// Empties all that rested on a node's former value, and lists the nodes that have to choose again.
     fn drop_below(&mut self, node: NodeId, emptied: &mut Vec<NodeId>) {
         let mut senders = vec![node];
         while let Some(sender) = senders.pop() {
+            self.count_flips(sender);
             let watching = self.watched.iter().filter(|it| it.0 == sender).map(|it| it.1);
             emptied.extend(watching.clone());
             let links = self.links[sender].outgoing.iter().filter(|it| it.length() < UNREACHABLE);

@@ -94,8 +94,7 @@ impl<'w> Past<'w> {
         for keys in model.slice().messages() {
             let held = self.courses_in(graph, &(node, keys), end).into_iter().flatten();
             let held = held.filter_map(|(_, course)| course.last());
-            let others = held.filter(|&it| model.get(node, it.key()) != Some(it));
-            named.extend(others.flat_map(|it| graph.nodes_in(it)));
+            named.extend(graph.named_off_the_model(model, node, held));
         }
         named
     }

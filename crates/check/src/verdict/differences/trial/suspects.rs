@@ -9,12 +9,7 @@ use crate::verdict::differences::past::{Past, Unfit};
 use crate::verdict::differences::search::Place;
 use crate::verdict::differences::trials::Edit;
 use crate::verdict::graph::Graph;
-use crate::verdict::notes::{disagree, region};
-
-/// Around how many of the latest changes of the asked key's own inputs the logs are read.
-const MAX_OWN: usize = 8;
-/// The most logs that are read in all.
-const MAX_SUSPECTS: usize = 64;
+use crate::verdict::notes::{MAX_REGIONS, disagree, region};
 
 impl<'w> Trial<'w> {
     /// Those around each lasting change that is no cause. Links change all the time, so around a change of
@@ -51,7 +46,7 @@ impl<'w> Trial<'w> {
                 None => own.push((node, all)),
             }
         }
-        for (node, all) in own.into_iter().take(MAX_OWN) {
+        for (node, all) in own.into_iter().take(MAX_REGIONS) {
             let near = self.trials.without(&all, |it, _| region(&actual, it, &[(node, None)]))?;
             suspects.extend(past.off_the_model(graph, &actual, node));
             suspects.extend(near.into_iter().map(|it| it.0));
@@ -70,6 +65,6 @@ impl<'w> Trial<'w> {
                     .extend(near.filter(|&it| disagree(trial, self.names, &whole, it)).flatten());
             })?;
         }
-        Ok(suspects.into_iter().unique().take(MAX_SUSPECTS).collect())
+        Ok(suspects)
     }
 }
