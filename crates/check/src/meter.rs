@@ -65,6 +65,20 @@ impl Meter {
         self.spent() > self.most
     }
 
+    pub(crate) fn records(&self) -> u64 {
+        self.records.load(Relaxed)
+    }
+
+    /// Whether the question has read many records, in all logs together.
+    pub fn is_large(&self) -> bool {
+        self.records() > MANY_RECORDS
+    }
+
+    /// For a question that is known to read many.
+    pub(crate) fn set_large(&self) {
+        self.records.fetch_max(MANY_RECORDS + 1, Relaxed);
+    }
+
     pub(crate) fn spend(&self, work: usize) {
         self.total.fetch_add(work as u64, Relaxed);
     }
@@ -87,9 +101,8 @@ impl LogMeter {
         self.question.records.fetch_add(records, Relaxed);
     }
 
-    /// Whether its question has read many records, in all logs together.
     pub fn is_large(&self) -> bool {
-        self.question.records.load(Relaxed) > MANY_RECORDS
+        self.question.is_large()
     }
 
     /// Spends it, and says whether to go on.

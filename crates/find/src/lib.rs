@@ -8,6 +8,7 @@
 mod cache;
 mod chase;
 mod count;
+mod dense;
 mod family;
 mod fetched;
 mod job;
@@ -20,6 +21,7 @@ mod walk;
 
 pub use cache::{Cache, Kept};
 pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, reset_peer};
+pub use dense::Call;
 pub use family::{Family, Wanted};
 pub use job::{Job, Progress, keepers};
 pub use path::Hop;

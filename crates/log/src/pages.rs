@@ -37,6 +37,11 @@ pub trait Pages: Sync {
     fn spend(&self, _work: usize) -> Read<()> {
         Ok(())
     }
+
+    /// May wait for a page that it lacks, for a reader that has much to lose. True if it has the page now.
+    fn wait_for(&self, _reference: &PageRef) -> bool {
+        false
+    }
 }
 
 impl<P: Pages + ?Sized> Pages for &P {
@@ -46,6 +51,10 @@ impl<P: Pages + ?Sized> Pages for &P {
 
     fn spend(&self, work: usize) -> Read<()> {
         (**self).spend(work)
+    }
+
+    fn wait_for(&self, reference: &PageRef) -> bool {
+        (**self).wait_for(reference)
     }
 }
 
@@ -250,6 +259,10 @@ impl<P: Pages> Pages for Touched<P> {
 
     fn spend(&self, work: usize) -> Read<()> {
         self.source.spend(work)
+    }
+
+    fn wait_for(&self, reference: &PageRef) -> bool {
+        self.source.wait_for(reference)
     }
 }
 

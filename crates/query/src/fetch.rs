@@ -5,6 +5,8 @@
 //! one reply takes the job as far as a reply can. Only checked progress counts, since a liar can say
 //! "working" for ever.
 
+mod blocks;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,6 +97,7 @@ impl Fetcher {
 
     async fn work_on(self, mut job: Job, mut called_off: watch::Receiver<()>) -> Job {
         job.limit(self.allowance.for_job());
+        job.fetch_blocks_with(self.clone().blocking_call());
         job = self.lane.run(Size::Pages(job.page_count()), job, Job::work).await.0;
         while !job.is_done() {
             let advanced;
@@ -139,12 +142,16 @@ impl Fetcher {
         if size.is_long() {
             self.lane.set_large();
         }
-        self.received.send_if_modified(|sum| {
-            *sum += served.bytes() as u64;
-            self.allowance.note_moved(*sum);
-            served.bytes() > SMALL_REPLY_BYTES
-        });
+        self.note_received(served.bytes());
         self.lane.run(size, job, move |job| served.give_to(job, source)).await
+    }
+
+    fn note_received(&self, bytes: usize) {
+        self.received.send_if_modified(|sum| {
+            *sum += bytes as u64;
+            self.allowance.note_moved(*sum);
+            bytes > SMALL_REPLY_BYTES
+        });
     }
 
     /// The owner and its witnesses, those in good standing first; and all others that may have the log.

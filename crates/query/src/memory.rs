@@ -5,6 +5,7 @@
 //! again. Waiting questions so hold nothing, and none waits for a question of a larger class.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
@@ -13,8 +14,14 @@ const MIB: u64 = 1 << 20;
 /// The most that a question holds without a slot.
 const SMALL_BYTES: u64 = 16 * MIB;
 /// The most that a question of each further class holds, and how many of them run at once on a small machine.
-const CLASSES: [(u64, usize); 5] =
-    [(32 * MIB, 64), (128 * MIB, 16), (512 * MIB, 4), (2048 * MIB, 1), (u64::MAX, 1)];
+const CLASSES: [(u64, usize); 6] = [
+    (32 * MIB, 64),
+    (128 * MIB, 16),
+    (512 * MIB, 4),
+    (2048 * MIB, 1),
+    (4096 * MIB, 0),
+    (u64::MAX, 1),
+];
 /// On a larger one, each large class but the last may take this part of the memory.
 const ONE_CLASS_IN: u64 = 6;
 /// With fewer cores each, more large questions at once would only all finish later.
@@ -25,7 +32,8 @@ pub(crate) const LARGE: usize = 2;
 const PER_BYTE: u64 = 10;
 const PER_FINDING: u64 = 1 << 10;
 
-pub(crate) struct Budget([Arc<Semaphore>; CLASSES.len()]);
+/// The slots of each class, and whether there are any.
+pub(crate) struct Budget([Arc<Semaphore>; CLASSES.len()], [AtomicBool; CLASSES.len()]);
 
 /// The right to hold so much.
 #[derive(Default)]
@@ -33,16 +41,19 @@ pub(crate) struct Slot(Option<(usize, OwnedSemaphorePermit)>);
 
 impl Default for Budget {
     fn default() -> Self {
-        Self(CLASSES.map(|(_, slots)| Arc::new(Semaphore::new(slots))))
+        let slots = CLASSES.map(|(_, slots)| slots);
+        Self(slots.map(|it| Arc::new(Semaphore::new(it))), slots.map(|it| (it > 0).into()))
     }
 }
 
 impl Budget {
     /// Call this at most once.
     pub fn grow_to_fit(&self, memory_bytes: u64, cores: usize) {
-        for (slots, (bytes, least)) in self.0.iter().zip(CLASSES).skip(LARGE) {
+        for (class, (bytes, least)) in CLASSES.into_iter().enumerate().skip(LARGE) {
             let fitting = (memory_bytes / ONE_CLASS_IN / bytes) as usize;
-            slots.add_permits(fitting.min(cores / CORES_PER_SLOT).saturating_sub(least));
+            let more = fitting.min(cores / CORES_PER_SLOT).saturating_sub(least);
+            self.0[class].add_permits(more);
+            self.1[class].fetch_or(more > 0, Relaxed);
         }
     }
 
@@ -51,6 +62,7 @@ impl Budget {
     pub fn try_take(&self, class: usize, is_large: bool) -> Result<Slot, usize> {
         let is_spare = class == 0 && 2 * self.0[0].available_permits() > CLASSES[0].1;
         let class = if is_large && !is_spare { class.max(LARGE) } else { class };
+        let class = class + usize::from(!self.1[class].load(Relaxed));
         let permit = self.0[class].clone().try_acquire_owned().map_err(|_| class)?;
         Ok(Slot(Some((class, permit))))
     }
@@ -92,25 +104,26 @@ mod tests {
         assert_eq!(slot.outgrown_by(MIB, 0, 1_000), None);
         assert_eq!(slot.outgrown_by(MIB, 100 * MIB, 0), Some(1));
         for (bytes, class) in
-            [(2 * MIB, 0), (10 * MIB, 1), (20 * MIB, 2), (200 * MIB, 3), (300 * MIB, 4)]
+            [(2 * MIB, 0), (10 * MIB, 1), (20 * MIB, 2), (200 * MIB, 3), (500 * MIB, 5)]
         {
             assert_eq!(slot.outgrown_by(bytes, 0, 0), Some(class));
             slot = budget.try_take(class, false).ok().unwrap();
             assert_eq!(slot.outgrown_by(bytes, 0, 0), None);
         }
         let free = budget.0.each_ref().map(|slots| slots.available_permits());
-        assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, CLASSES[2].1, CLASSES[3].1, 0]);
+        assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, CLASSES[2].1, CLASSES[3].1, 0, 0]);
+        assert_eq!(budget.try_take(4, true).err(), Some(5), "a class without slots is passed over");
     }
 
     #[test]
     fn more_large_questions_run_at_once_as_far_as_both_memory_and_cores_allow() {
         for (gib, cores, slots) in
-            [(8, 32, [4, 1]), (128, 2, [4, 1]), (32, 32, [10, 2]), (128, 32, [16, 10])]
+            [(8, 32, [4, 1, 0]), (128, 2, [4, 1, 1]), (32, 32, [10, 2, 1]), (128, 32, [16, 10, 5])]
         {
             let budget = Budget::default();
             budget.grow_to_fit(gib << 30, cores);
             let free = budget.0.each_ref().map(|slots| slots.available_permits());
-            assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, slots[0], slots[1], 1]);
+            assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, slots[0], slots[1], slots[2], 1]);
         }
     }
 

@@ -89,21 +89,21 @@ impl LogCheck {
     pub fn adopt(&mut self, mut lookup: impl FnMut(Basis, &Task) -> Option<Arc<Finished>>) {
         self.accept_added();
         let mut tasks = std::mem::take(&mut self.pending);
-        while let Some(task) = tasks.pop() {
-            let basis = self.basis(&task);
-            let known = self.is_open().then(|| lookup(basis, &task)).flatten();
-            let Some(known) = known.filter(|it| it.basis == basis && it.task == task) else {
-                self.pending.push(task);
+        while let Some(at) = tasks.pop() {
+            let task = self.agenda.task(at);
+            let basis = self.basis(task);
+            let known = self.is_open().then(|| lookup(basis, task)).flatten();
+            let Some(known) = known.filter(|it| it.basis == basis && it.task == *task) else {
+                self.pending.push(at);
                 continue;
             };
             for (node, query) in known.follow_ups.iter().cloned() {
-                if node != self.node() {
-                    self.follow_ups.push((node, query));
-                } else if self.seen.insert(Task::Query(query.clone())) {
-                    tasks.push(Task::Query(query));
+                match node == self.node() {
+                    true => tasks.extend(self.agenda.add(Task::Query(query))),
+                    false => self.follow_ups.push((node, query)),
                 }
             }
-            self.keep(task, &known);
+            self.keep(at, &known);
         }
         self.pending.reverse();
     }
@@ -112,8 +112,10 @@ impl LogCheck {
     pub fn adopt_used(&mut self, used: impl IntoIterator<Item = Arc<Finished>>) {
         for known in used {
             if known.basis == self.basis(&known.task) {
-                self.seen.insert(known.task.clone());
-                self.keep(known.task.clone(), &known);
+                let at = self.agenda.add(known.task.clone());
+                let at = at.or_else(|| self.agenda.number(&known.task)).expect("it was added");
+                self.agenda.mark_used(at);
+                self.keep(at, &known);
             }
         }
     }
@@ -123,9 +125,9 @@ impl LogCheck {
         self.cut.is_none() && self.listed() <= self.max_listed && !self.meter.is_spent()
     }
 
-    fn keep(&mut self, task: Task, known: &Finished) {
+    fn keep(&mut self, at: usize, known: &Finished) {
         *self.listed.get_mut() += known.found.as_deref().map_or(0, messages_listed);
         self.meter.spend(known.work);
-        self.found.insert(task, known.found.clone());
+        self.agenda.finish(at, known.found.clone());
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct Cells<'w> {
     acquitted: Vec<Vec<(usize, &'w Step)>>,
     /// Whether a step was taken to pass although its cell lacked a finding. No answer is made of such a graph.
     pub has_guessed: bool,
+    /// On a blank graph: whether it screens a large cell.
+    pub is_large: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -69,11 +71,27 @@ impl<'w> Graph<'w> {
         };
         let (cells, wanted) = (parts.map(cell).collect_vec(), self.wanted.len());
         self.cells.steps.reserve(places.len());
-        self.screen_all(&cells);
-        cells.iter().for_each(|(node, cell)| self.open_cell(*node, cell));
+        let left = self.open_cells(&cells);
+        self.screen_all(&left);
         if self.wanted.len() > wanted {
-            self.retries.push(Retry::Replays(cells));
+            self.retries.push(Retry::Cells(cells));
         }
+    }
+
+    /// Gives the replays of the steps that they do not acquit.
+    pub fn open_cells(&mut self, cells: &[(NodeId, LogQuery)]) -> Vec<(NodeId, LogQuery)> {
+        self.screen_all(cells);
+        let mut replays = Vec::new();
+        for (node, cell) in cells {
+            self.open_cell(*node, cell);
+            let LogQuery::Cell(positions) = cell else { continue };
+            let is_doubted = |&at: &Position| {
+                matches!(self.cells.steps.get(&(*node, at)), Some(InCell::Doubted))
+            };
+            let doubted = positions.iter().copied().filter(is_doubted);
+            replays.extend(doubted.map(|position| (*node, LogQuery::Replay { position })));
+        }
+        replays
     }
 
     /// The trust due to a step, unless it has to be checked by itself.
@@ -123,7 +141,7 @@ impl<'w> Graph<'w> {
         match self.find(node, &Task::Query(query.clone())) {
             None => rest = InCell::Pending,
             Some(Ok(Finding::Replay(replay))) => match self.screened(node, query, replay) {
-                Some(screened) if screened.is_pending => rest = InCell::Pending,
+                Some(screened) if screened.lacked.is_some() => rest = InCell::Pending,
                 Some(screened) => {
                     let cell = self.cells.acquitted.len();
                     self.cells.acquitted.push(Vec::new());

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
-use crate::queries::{Finding, Found};
+use crate::queries::Found;
 use crate::{Basis, Finished, LogCheck, LogQuery, Meter, Task, Verifier};
 
 /// How much work one try does itself: some milliseconds. More is better spread over cores.
@@ -20,8 +20,6 @@ const WORK_AT_ONCE: u64 = 1 << 20;
 const WORK_PER_FINDING: u64 = 8;
 /// How many results one try takes from what is at hand.
 const MAX_TAKEN: usize = 1 << 14;
-/// Among more findings than this, a try does not note which it uses.
-const MAX_NOTED: usize = 1 << 15;
 
 /// Results that can be had without a wait. It is not trusted: only a [`LogCheck`] makes a [`Finished`].
 pub trait AtHand: Sync {
@@ -44,19 +42,9 @@ pub trait AtHand: Sync {
 /// What a try has taken from [`AtHand`]. Give these to [`LogCheck::adopt_used`].
 pub type Taken = BTreeMap<NodeId, Vec<Arc<Finished>>>;
 
-/// The findings that some try has looked at, by their addresses. What a try makes of one may be kept for
-/// the next, which then does not look again.
-#[derive(Default)]
-pub(crate) struct Used {
-    /// Each is kept, so that no other gets its address.
-    addresses: HashMap<usize, Arc<Finding>>,
-    /// Whether a try had too many findings to note them.
-    is_all: bool,
-}
-
 pub(crate) struct Findings<'w> {
     verifier: &'w Verifier,
-    pub logs: BTreeMap<NodeId, &'w LogCheck>,
+    pub logs: HashMap<NodeId, &'w LogCheck>,
     at_hand: &'w dyn AtHand,
     meter: Meter,
     /// Whether some task was not at hand.
@@ -66,8 +54,6 @@ pub(crate) struct Findings<'w> {
     taken: boxcar::Vec<(NodeId, Arc<Finished>)>,
     /// Where each is among those, or None if it was not at hand.
     places: Mutex<HashMap<NodeId, HashMap<Task, Option<usize>>>>,
-    /// For [`Used`].
-    used: Option<Mutex<Vec<Arc<Finding>>>>,
 }
 
 impl AtHand for () {}
@@ -75,14 +61,12 @@ impl AtHand for () {}
 impl<'w> Findings<'w> {
     pub fn new(
         verifier: &'w Verifier,
-        logs: BTreeMap<NodeId, &'w LogCheck>,
+        logs: HashMap<NodeId, &'w LogCheck>,
         at_hand: &'w dyn AtHand,
     ) -> Self {
         let finished: usize = logs.values().map(|log| log.finished()).sum();
-        let (is_small, work) =
-            (finished <= MAX_NOTED, WORK_AT_ONCE + WORK_PER_FINDING * finished as u64);
-        let (taken, places, used) =
-            (boxcar::Vec::new(), Mutex::default(), is_small.then(<_>::default));
+        let work = WORK_AT_ONCE + WORK_PER_FINDING * finished as u64;
+        let (taken, places) = (boxcar::Vec::new(), Mutex::default());
         Self {
             verifier,
             logs,
@@ -92,15 +76,14 @@ impl<'w> Findings<'w> {
             is_building: false.into(),
             taken,
             places,
-            used,
         }
     }
 
     /// The result of a task that has been run.
     pub fn get(&self, node: NodeId, task: &Task) -> Option<&Found> {
-        let found = self.logs.get(&node).and_then(|log| log.found.get(task));
+        let found = self.logs.get(&node).and_then(|log| log.agenda.use_found(task));
         let taken = || self.taken_at((*self.places.lock().get(&node)?.get(task)?)?);
-        found.inspect(|found| self.note(found)).or_else(taken)
+        found.or_else(taken)
     }
 
     /// Runs a task that has not been, if that takes no wait.
@@ -123,7 +106,6 @@ impl<'w> Findings<'w> {
             may_wait.then(|| self.at_hand.fetch(node, task))?
         });
         let finished = finished.filter(|it| it.basis == basis && it.task == *task);
-        finished.iter().for_each(|finished| self.note(&finished.found));
         self.is_lost.fetch_or(finished.is_none(), Relaxed);
         let place = finished.map(|finished| self.taken.push((node, finished)));
         self.places.lock().entry(node).or_default().insert(task.clone(), place);
@@ -131,30 +113,12 @@ impl<'w> Findings<'w> {
     }
 
     pub fn into_taken(self) -> Taken {
-        let all = &mut *self.verifier.used.lock();
-        all.is_all |= self.used.is_none();
-        let used = self.used.into_iter().flat_map(Mutex::into_inner);
-        all.addresses.extend(used.map(|finding| (Arc::as_ptr(&finding).addr(), finding)));
         let mut taken = Taken::new();
         self.taken.into_iter().for_each(|(node, it)| taken.entry(node).or_default().push(it));
         taken
     }
 
-    fn note(&self, found: &Found) {
-        if let (Some(used), Ok(finding)) = (&self.used, found) {
-            used.lock().push(finding.clone());
-        }
-    }
-
     fn taken_at(&self, place: usize) -> Option<&Found> {
         Some(&self.taken.get(place)?.1.found)
-    }
-}
-
-impl Used {
-    pub fn may_have(&self, found: &Found) -> bool {
-        let is_noted =
-            |finding: &Arc<Finding>| self.addresses.contains_key(&Arc::as_ptr(finding).addr());
-        self.is_all || found.as_ref().map_or(true, is_noted)
     }
 }

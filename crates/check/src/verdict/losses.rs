@@ -139,7 +139,8 @@ impl<'w> Graph<'w> {
     }
 
     pub fn may_have_lost(&self, node: NodeId) -> bool {
-        self.lost_spans(node).next().is_some()
+        let has_any = !self.verifier.doubts.is_empty() || !self.seal.with_losses().is_empty();
+        has_any && self.lost_spans(node).next().is_some()
             || !self.cluster.seals_losses()
                 && (self.losses_of(node).next().is_some()
                     || self.lost_seals_of(node).next().is_some())

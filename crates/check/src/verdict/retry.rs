@@ -4,6 +4,7 @@
 //! asks for findings early. No verdict is ever made from that graph.
 
 use inquest_roster::{NodeId, Position};
+use itertools::Itertools;
 
 use super::graph::Graph;
 use crate::rule::{Beliefs, Moment};
@@ -16,7 +17,8 @@ pub(crate) struct Retries(pub(super) Vec<Retry>);
 pub(super) enum Retry {
     /// The replay of one step.
     Record(NodeId, Position),
-    Replays(Vec<(NodeId, LogQuery)>),
+    Cells(Vec<(NodeId, LogQuery)>),
+    Span(NodeId, LogQuery),
     /// The match of a receive with its send.
     Receive(NodeId, Position),
     /// An account that lacks a send, although the one given had arrived by that moment.
@@ -40,12 +42,14 @@ impl<'w> Graph<'w> {
 
     /// On a blank graph: what those checks still lack.
     pub fn lacked_by(mut self, retries: &[Retry]) -> Vec<(NodeId, Task)> {
+        let mut replays = Vec::new();
         for retry in retries {
             match *retry {
                 Retry::Record(node, position) => {
-                    self.verify_replay(node, LogQuery::Replay { position }, None);
+                    replays.push((node, LogQuery::Replay { position }))
                 }
-                Retry::Replays(ref replays) => self.screen_all(replays),
+                Retry::Cells(ref cells) => replays.extend(self.open_cells(cells)),
+                Retry::Span(node, ref query) => replays.push((node, query.clone())),
                 Retry::Receive(node, position) => {
                     self.record(node, position, None).and_then(|at| self.settle_receive(at));
                 }
@@ -53,6 +57,11 @@ impl<'w> Graph<'w> {
                     self.confront(beliefs, moment, Some(arrived), None);
                 }
             }
+        }
+        let replays = replays.into_iter().unique().collect_vec();
+        self.screen_all(&replays);
+        for (node, query) in replays {
+            self.verify_replay(node, query, None);
         }
         self.wanted
     }

@@ -13,11 +13,13 @@ use rayon::prelude::*;
 use super::gaps::Gap;
 use super::graph::{Graph, Trust};
 use crate::queries::Finding;
-use crate::rule::Replay;
-use crate::{LogQuery, Task};
+use crate::rule::{Beliefs, Replay};
+use crate::{Claim, LogQuery, Task};
 
 /// Fewer replays than this are not worth spreading over cores.
 const PARALLEL_REPLAYS: usize = 16;
+/// The accounts of one replay are compared in runs of this many, which cores can share.
+const ACCOUNTS_RUN: usize = 2048;
 
 /// The replays of one question that have been screened.
 #[derive(Default)]
@@ -29,8 +31,8 @@ pub(super) struct Screened {
     /// For each account that passed, the first send that had not arrived by its end.
     pub accounts: Vec<Option<Option<Position>>>,
     pub strangers: Vec<bool>,
-    /// Whether it lacked a finding, which has been asked for.
-    pub is_pending: bool,
+    /// The first of the findings that it lacked, which have been asked for.
+    pub lacked: Option<Box<(NodeId, Task)>>,
     /// Whether it lacked a page, which may yet come.
     lacked_pages: bool,
     read: Vec<NodeId>,
@@ -51,7 +53,7 @@ impl Screenings {
     /// Forgets what the next try may find otherwise.
     pub fn end_try(&mut self) {
         for log in self.0.values_mut() {
-            log.retain(|_, it| !it.is_pending && !it.lacked_pages);
+            log.retain(|_, it| it.lacked.is_none() && !it.lacked_pages);
         }
     }
 
@@ -72,6 +74,7 @@ impl<'w> Graph<'w> {
             return None;
         }
         let known = self.verifier.screenings.read().get(node, query);
+        self.wanted.extend(known.as_ref().and_then(|it| it.lacked.as_deref().cloned()));
         let screened = known.unwrap_or_else(|| {
             let mut blank = self.blank_for_screening();
             blank.unquiet = std::mem::take(&mut self.unquiet);
@@ -112,13 +115,24 @@ impl<'w> Graph<'w> {
 
     /// Whether a screening has ended, by this task or an earlier one that only a dispute needs.
     pub fn stops_screening(&mut self, task: &Task) -> bool {
+        use Claim::{FalseAck, Unreached};
         use LogQuery::{Away, Batches, LastSent, Missed, Settle};
-        if self.screening == Screening::Plain
-            && let None
-            | Some(
-                Away { .. } | Batches { .. } | LastSent { .. } | Missed { .. } | Settle { .. },
-            ) = task.query()
-        {
+        // A correct node is suspected too, as when its peer shows an acknowledgement from a session that
+        // has run out. In a large cell, such a claim is no dispute until it holds.
+        let is_dispute = || match task {
+            Task::Prove(claim) => {
+                !(self.cells.is_large
+                    && self.is_blank()
+                    && matches!(**claim, FalseAck { .. } | Unreached { .. }))
+            }
+            _ => matches!(
+                task.query(),
+                None | Some(
+                    Away { .. } | Batches { .. } | LastSent { .. } | Missed { .. } | Settle { .. }
+                )
+            ),
+        };
+        if self.screening == Screening::Plain && (!self.faults.is_empty() || is_dispute()) {
             self.screening = Screening::Disputed;
         }
         self.screening == Screening::Disputed
@@ -126,7 +140,7 @@ impl<'w> Graph<'w> {
 
     fn blank_for_screening(&self) -> Self {
         let mut blank = self.blank();
-        blank.screening = Screening::Plain;
+        (blank.screening, blank.cells.is_large) = (Screening::Plain, self.cells.is_large);
         blank
     }
 
@@ -141,23 +155,44 @@ impl<'w> Graph<'w> {
         let (mut screened, wanted) = (Screened::default(), self.wanted.len());
         (self.work, self.has_asked_fleet) = (0, false);
         self.read.clear();
-        for account in replay.beliefs.iter().filter(|_| !replay.is_false) {
-            let passed = self.passes(&mut screened, |it| it.verify_beliefs(account, None));
-            screened.accounts.push(passed);
-        }
+        self.cells.is_large = replay.is_large_cell();
+        self.screen_accounts(&mut screened, if replay.is_false { &[] } else { &replay.beliefs });
         for strangers in replay.strangers.iter().filter(|_| !replay.is_false) {
             let passed =
                 self.passes(&mut screened, |it| (it.verify_strangers(strangers, None), ()));
             screened.strangers.push(passed.is_some());
         }
         total.fetch_add(self.work, Relaxed);
-        screened.is_pending = self.wanted.len() > wanted;
+        screened.lacked = self.wanted.get(wanted).cloned().map(Box::new);
         (screened.work, screened.has_asked_fleet) = (self.work, self.has_asked_fleet);
         screened.read.extend(&self.read);
         let screened = Arc::new(screened);
         let all = &mut self.verifier.screenings.write().0;
         all.entry(node).or_default().insert(query.clone(), screened.clone());
         screened
+    }
+
+    fn screen_accounts(&mut self, screened: &mut Screened, accounts: &'w [Beliefs]) {
+        if accounts.len() <= ACCOUNTS_RUN {
+            for account in accounts {
+                let passed = self.passes(screened, |it| it.verify_beliefs(account, None));
+                screened.accounts.push(passed);
+            }
+            return;
+        }
+        let runs = accounts.par_chunks(ACCOUNTS_RUN).map(|run| {
+            let (mut blank, mut part) = (self.blank_for_screening(), Screened::default());
+            blank.screen_accounts(&mut part, run);
+            (blank, part)
+        });
+        for (mut blank, mut part) in runs.collect::<Vec<_>>() {
+            screened.accounts.append(&mut part.accounts);
+            screened.lacked_pages |= part.lacked_pages;
+            self.wanted.append(&mut blank.wanted);
+            self.read.extend(blank.read);
+            self.work = self.work.saturating_add(blank.work);
+            self.has_asked_fleet |= blank.has_asked_fleet;
+        }
     }
 
     /// Runs a check, and leaves the graph blank again.

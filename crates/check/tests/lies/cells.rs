@@ -77,6 +77,20 @@ fn several_sessions_in_one_cell_are_no_lie() {
 }
 
 #[test]
+fn a_session_that_begins_in_a_large_cell_costs_no_replay_of_single_steps() {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+    stage.wait(1);
+    stage.reset(1, 0);
+    stage.reopen(0, 1);
+    (10..16).for_each(|first| _ = stage.put(0, &format!("originate({first}.0.0.0/8)")));
+    stage.wait(1);
+    let question = stage.question(Subject::Effects { node: id(0), pattern: None });
+    let (walk, verdict) = stage.finish(stage.start(question).as_if_large());
+    assert!(verdict.answer.is_clean() && verdict.answer.vertices.len() >= 30);
+    assert!(!walk.hints().iter().any(|it| matches!(it.1, Task::Query(LogQuery::Replay { .. }))));
+}
+
+#[test]
 fn a_belief_that_outlives_a_reset_is_found_although_the_next_session_brings_it_again() {
     let mut stage = line();
     stage.log(1, Entry::Reset { peer: id(0), reason: ResetReason::Silent });

@@ -15,9 +15,7 @@ use crate::fetch::Fetcher;
 use crate::lane::{Lane, Size};
 
 /// A try that is shorter is worth only a few requests.
-const LONG_TRY: Duration = Duration::from_millis(100);
-/// After a try that lacked more, the next is likely to need a whole wave too.
-const FEW_LACKED: usize = 2_000;
+const LONG_TRY: Duration = Duration::from_millis(20);
 
 pub(super) struct Tries {
     fetcher: Fetcher,
@@ -33,7 +31,7 @@ impl Tries {
 
     pub async fn conclude(&mut self, walk: Walk) -> (Walk, Option<Verdict>) {
         // Only a large question's work is sure to run on a thread that may block.
-        let waits = self.lane.is_large() && self.longest >= LONG_TRY && walk.lacked() <= FEW_LACKED;
+        let waits = self.lane.is_large() && self.longest >= LONG_TRY;
         let (fetcher, runtime, patience) =
             (self.fetcher.clone(), Handle::current(), self.longest / 2);
         let conclude = move |walk: &mut Walk| {

@@ -1,0 +1,67 @@
+//! Logs with a tuple that rests on very many, such as that of a large job's coordinator.
+//!
+//! A node picks pages by running the tasks, and an asker starts a task again if it lacks one. Both take
+//! seconds there, and whole blocks take milliseconds to send. So the node stops early, and the asker's
+//! tasks wait for each block that they lack.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use inquest_check::{LogQuery, Task};
+use inquest_log::{PageId, PageRef, PageSet, Pages};
+use inquest_roster::NodeId;
+
+use crate::{Reply, Request};
+
+/// Blocks may take so many times the bytes of the pages that are needed, and this many more.
+const FETCHED_PER_NEEDED: usize = 3;
+const FREE_BYTES: usize = 4 << 20;
+/// About the memory that a page takes beside its bytes.
+const PAGE_BYTES: usize = 128;
+
+/// Waits for a source's reply.
+pub type Call = Arc<dyn Fn(NodeId, Request) -> Option<Reply> + Send + Sync>;
+
+/// The blocks that one log's tasks have waited for.
+#[derive(Default)]
+pub(crate) struct Waited {
+    pub call: Option<Call>,
+    /// Who has last served the log, and a request without tasks. None once that has failed.
+    pub source: Option<(NodeId, Request)>,
+    sent: HashMap<u64, Vec<PageId>>,
+    weight: usize,
+    /// What its job has yet to count.
+    pub round_trips: u32,
+    pub bytes: u64,
+}
+
+impl Waited {
+    /// Adds more of a page's block to `blocks`, but for the pages that the job has.
+    pub fn fetch(
+        &mut self,
+        page: &PageRef,
+        blocks: &PageSet,
+        has: &[PageId],
+        needed_bytes: usize,
+    ) -> Option<()> {
+        while blocks.page(page).is_err() {
+            let is_thrifty = self.weight <= FREE_BYTES + FETCHED_PER_NEEDED * needed_bytes;
+            let call = self.call.as_ref().filter(|_| is_thrifty)?;
+            let (source, bare) = self.source.take()?;
+            let sent = self.sent.entry(page.id.block).or_default();
+            let mut have = [has, sent].concat();
+            have.sort_unstable();
+            let tasks = vec![Task::Query(LogQuery::Block(page.id.block))];
+            let pages = call(source, Request { tasks, have, ..bare.clone() })?.pages;
+            let bytes: usize = pages.iter().map(|page| page.bytes.len()).sum();
+            self.weight += bytes + PAGE_BYTES * pages.len();
+            self.bytes += bytes as u64;
+            self.round_trips += 1;
+            sent.extend(pages.iter().map(|page| page.id));
+            pages.into_iter().for_each(|page| _ = blocks.insert(page));
+            let is_of_use = bytes > crate::MAX_REPLY_BYTES || blocks.page(page).is_ok();
+            self.source = is_of_use.then_some((source, bare));
+        }
+        Some(())
+    }
+}
