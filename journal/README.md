@@ -53,6 +53,7 @@ A patch beside an entry has the code that it discusses.
 - [Observed tables](observed-tables.md)
 - [Old blocks as inputs and snapshots](the-cold-form.md)
 - [One replay for many steps](cells.md)
+- [What a peer's log costs](one-question-for-each-account.md)
 - [One rule for "verified"](one-rule.md)
 - [One set of plans, run in both directions](one-solver.md)
 - [One sync a write](one-sync-a-write.md)
