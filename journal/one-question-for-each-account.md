@@ -79,6 +79,12 @@ The verifier grew by about 280 lines, since disputes still need all that was the
 | Records filed by key | A peer reads one or two records of the key, in different blocks. It helps only hops, hunts and hot prefixes. |
 | A short hash of each send in its run | A liar picks the false value, so it would take 16 bytes a send. |
 
+## The search of two edits
+
+`--edits 2 --reach 6` ran for the first time with lies in directories: 20,905 cases, of which 12 broke a promise. It printed ten, and each also fails before this work. All ten hide a record from
+directories only: `coordinator:29,35/2`, `cut:10,14/2`, `cut:11,14/2`, `reset:7,9/2`, `reset:24,26/2`, `reset:25,27/2`, `reset:50,52/2`, `stranger:6,12/0`, `stranger:10,16/0` and `worker:4,7/2`.
+The last three verify something false. They are open. We suspect that two searches from different positions ask different directories, so that one check relies on another which never saw the record.
+
 ## What is left
 
 On 1,000 nodes, an account at one instant takes 3 KB at the median, and one for a step 4.3 KB. That is the floor above, so further gains must come from fewer accounts, or from another format.
