@@ -66,6 +66,7 @@ only with the pages that are read. It was left as it is.
 
 - The targets for waits are not shown: 0.5 s for `wide`, 1 s for `deep`, and fifty at once.
 - Large questions share pages and no findings. Fifty about jobs of 50,000 tasks would take over 2,000 s of CPU, unless they are identical.
+  Fifty different questions at once about three jobs of 2,000 tasks gave 31 complete answers and 19 refusals in 60 s, from a gateway that got about two cores. It used 125 s of CPU and 2.1 GB.
 - `done` covers at most 131,000 tasks, by the limit on one record's causes. Over 50,000 were not run.
 - At the coordinator, `WhatIf::that_matter` evaluates the rule up to 256 times, on one core. That is the longest task.
 - The withdrawal past liars still takes 29 s of CPU, and has a proof of 52 MB.
