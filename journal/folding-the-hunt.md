@@ -44,6 +44,12 @@ Trials waited for every dispute, and for the trials of other bursts. Running the
 
 A burst was replayed by itself, and again within the span of the window's bursts. It now is only if the wider span fails. That gain was not told apart from other work.
 
+## When the asked node lies
+
+Thirty questions seldom ask a liar. Of 451, one was wrong: the asked node hid better offers, so no trial ended as it did, and the search key by key then sought the end of every offer in the hunt.
+That took 147 MB and ended in gaps at correct nodes. The search for what the new value needs is now left out after a hunt, and at a liar if it leads to over 64 comparisons. Leads in a hunt are sought earliest first, one at a time.
+That question then took 8.7 MB and had the withdrawal as a lead. Two others went from 117 to 8.7 MB and from 50 to 12. The two changes were not measured apart, nor again with the bound of 64, and no small test has this shape.
+
 ## Wrong guesses
 
 - **"The last trail is the cost."** On 300 nodes, 20 of an answer's 31 nodes were only on dead paths.
@@ -70,6 +76,8 @@ A burst was replayed by itself, and again within the span of the window's bursts
 
 ## Left
 
+- At a liar, or beside one, trials are run again for each round of pins and for each period. Such a question still takes 30 to 40 round trips, and 2 to 12 s at the gateway.
+- `why --last` through a whole hunt was not measured.
 - A burst that began with no value, or that is cut, keeps the short folds. Trials add no cause to it, so nothing would correct a fold that skips one.
 - The state at the window's end is checked upstream with every peer, beside the steps themselves.
 - The trials' logs, ways and leads come one after another, at two to five round trips each.

@@ -23,6 +23,7 @@ pub(crate) const RACE_MS: u64 = 250;
 /// A value that stood for less is a step of a hunt, if its node went through more than so many.
 pub(crate) const SETTLED_MS: u64 = 200;
 pub(crate) const FEW_VALUES: usize = 64;
+const FEW_RIVALS: usize = 2;
 
 /// One half of the question why a key's value differs across a period.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +65,8 @@ pub(crate) struct Differed {
     pub is_resend: bool,
     /// The passing offers of a hunt were left out.
     pub is_sampled: bool,
+    /// Its key rests on a loop, and the value needs more than a few changes.
+    pub has_many_rivals: bool,
     pub next: Vec<(NodeId, Difference)>,
     /// The replays that check the states which it compared.
     pub checks: Vec<LogQuery>,
@@ -188,7 +191,9 @@ impl Difference {
         let is_choice = found.cause.is_some() && matches!(event.cause, Cause::Choice { .. });
         let cause = found.cause.map(|(position, _)| view.cause(position)).transpose()?;
         let is_resend = cause.is_some_and(|cause| matches!(cause.entry, Entry::Open { .. }));
-        Ok(Differed { is_choice, is_resend, ..found })
+        let has_many_rivals = found.next.len() > FEW_RIVALS
+            && view.cluster.latest_program().is_recursive(event.tuple.table());
+        Ok(Differed { is_choice, is_resend, has_many_rivals, ..found })
     }
 }
 
