@@ -8,7 +8,10 @@ use inquest_roster::NodeId;
 use super::furthest::is_given;
 use crate::expr::{Env, Relation, Slots};
 use crate::rule::{Check, Filter, Role, Rule};
-use crate::{Pattern, Program};
+use crate::{Pattern, Program, Tuple, Type};
+
+/// Through how many tuples of one node a path is traced.
+const MAX_TRACED: usize = 64;
 
 /// What one rule reads to give a match of some pattern, with all the values that follow from that.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -19,6 +22,28 @@ pub struct Needs {
 }
 
 impl Program {
+    /// A belief with no value but its path, if every path says which peer a tuple has come from.
+    pub fn pattern_by_path(&self, me: NodeId, belief: &Tuple) -> Option<Pattern> {
+        let pattern = self.with_paths_only(&self.pattern_of(belief)?)?;
+        let (sender, mut queue) = (belief.peer(), vec![pattern.mirrored(me)]);
+        for _ in 0..MAX_TRACED {
+            let Some(next) = queue.pop() else { return Some(pattern) };
+            let needs = self.needs(sender, &next)?.into_iter().flat_map(|it| it.present);
+            let (beliefs, own): (Vec<_>, Vec<_>) = needs.partition(Pattern::is_message);
+            queue.extend(beliefs.iter().all(Pattern::is_exact).then_some(own)?);
+        }
+        None
+    }
+
+    /// The key and the paths of a pattern. None if it has no path.
+    pub fn with_paths_only(&self, pattern: &Pattern) -> Option<Pattern> {
+        let (keys, values) = (pattern.keys_only(), self.pattern_values(pattern).into_iter());
+        let paths = values.map(|it| it.filter(|it| it.ty() == Type::Path));
+        let kept = paths.zip(self.pattern_values(&keys)).map(|(path, key)| key.or(path));
+        let kept = self.pattern(pattern.table(), &Vec::from_iter(kept)).ok()?;
+        Some(if pattern.is_outgoing() { kept.outgoing() } else { kept }).filter(|it| *it != keys)
+    }
+
     /// For each rule that could give a match. None if a rule for that table counts or negates anything
     /// but inputs and choices.
     pub fn needs(&self, me: NodeId, pattern: &Pattern) -> Option<Vec<Needs>> {

@@ -11,7 +11,7 @@ use inquest_roster::{NodeId, Roster};
 use inquest_rules::{Pattern, Program};
 use itertools::Itertools;
 
-use super::{Absence, Hindrance, roster_at};
+use super::{Absence, Way, roster_at};
 use crate::{Scope, View};
 
 /// In a fleet of up to this many nodes, the peers of one path are most of it, so all are followed.
@@ -33,9 +33,8 @@ impl Absence {
     /// Leaves out what no way needs at the end of the window, and finds the spare messages.
     pub(super) fn narrow(&mut self, node: NodeId, program: &Program) {
         // An earlier tuple may have a value more than the rules ask for, which follows from the others.
-        for hindrance in self.ways.iter_mut().flat_map(|way| &mut way.hindrances) {
-            if let Hindrance::Missing { pattern, .. } = hindrance
-                && !pattern.is_message()
+        for pattern in self.ways.iter_mut().flat_map(Way::missing_mut) {
+            if !pattern.is_message()
                 && !self.missing.contains(pattern)
                 && let Some(needs) = program.needs(node, pattern).filter(|it| !it.is_empty())
             {

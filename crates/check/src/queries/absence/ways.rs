@@ -112,6 +112,15 @@ enum Supposition<'r> {
 
 struct Supposed<'a, 'i>(&'i mut Instant<'a>, Supposition<'i>);
 
+impl Way {
+    pub fn missing_mut(&mut self) -> impl Iterator<Item = &mut Pattern> {
+        self.hindrances.iter_mut().filter_map(|it| match it {
+            Hindrance::Missing { pattern, .. } => Some(pattern),
+            _ => None,
+        })
+    }
+}
+
 impl<'a, 'i> Ways<'a, 'i> {
     pub fn new(
         view: &'a View<'a>,
@@ -155,7 +164,11 @@ impl<'a, 'i> Ways<'a, 'i> {
             // A cure is rehearsed against the rivals that are read here.
             program.evaluate(self.view.node(), &keys, self.state)?;
         }
-        if is_taken || present.iter().any(|way| way.is_guess || turns_on_values(way)) {
+        // A path alone says where to go, and the search for its last match could pass a whole hunt.
+        let is_path = self.stood.is_some()
+            && program.with_paths_only(self.pattern).as_ref() == Some(self.pattern);
+        if !is_path && (is_taken || present.iter().any(|way| way.is_guess || turns_on_values(way)))
+        {
             is_explained = self.as_it_was()?;
         }
         // If it would lose even as it was, it is not enough to supply what is missing.
@@ -188,7 +201,7 @@ impl<'a, 'i> Ways<'a, 'i> {
                 self.found[first..].iter_mut().for_each(|it| it.hindrances.extend(contest.clone()));
             }
         }
-        if has_values && keys.is_exact() {
+        if has_values && keys.is_exact() && !is_path {
             self.as_it_was_falsely()?;
         }
         Ok(std::mem::take(&mut self.found).into_iter().unique().collect())

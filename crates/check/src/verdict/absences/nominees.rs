@@ -16,8 +16,8 @@ use super::fleet::{Fleet, grounds};
 use crate::notes::{FleetNotes, Note, Noted};
 use crate::verdict::graph::Graph;
 
-/// With more cures of several changes than this, all messages are followed.
-const MAX_LONG_CURES: usize = 64;
+/// How many cures of several changes are sought, besides those that share all but one.
+const MAX_LONG_CURES: usize = 256;
 
 /// How often the logs are asked where they part from the model.
 const MAX_HOLDUPS: usize = 8;
@@ -28,7 +28,8 @@ const SMALL_REGION: usize = 32;
 pub(super) type Link = (NodeId, NodeId);
 
 pub(super) enum Nominees {
-    Links(Vec<Link>),
+    /// And the beliefs that are followed by their paths alone, each with its node.
+    Links(Vec<Link>, Vec<(NodeId, Pattern)>),
     /// No node has had an input that the tuple could come from.
     NoSource,
     /// The inputs give the tuple, and it is held up on more links than these.
@@ -68,6 +69,7 @@ struct Nominating<'w> {
     asked: Pattern,
     work_left: u64,
     links: Vec<Link>,
+    paths: Vec<(NodeId, Pattern)>,
 }
 
 impl<'w> Graph<'w> {
@@ -87,8 +89,11 @@ impl<'w> Graph<'w> {
             && !sources.iter().any(is_new)
         {
             self.doubt_notes(roster, &[&notes], |_| true);
-            let nominees =
-                if sources.is_empty() { Nominees::NoSource } else { Nominees::Links(vec![]) };
+            let nominees = if sources.is_empty() {
+                Nominees::NoSource
+            } else {
+                Nominees::Links(vec![], vec![])
+            };
             return Some((nominees, 0));
         }
         let (fleet, mut model) = self.load_fleet(roster, slice)?;
@@ -96,8 +101,8 @@ impl<'w> Graph<'w> {
         if model.settle(&mut work_left).is_err() {
             return Some((Nominees::All, 0));
         }
-        let (base, links) = (model.checkpoint(), Vec::new());
-        let mut trials = Nominating { model, base, program, node, asked, work_left, links };
+        let (base, (links, paths)) = (model.checkpoint(), Default::default());
+        let mut trials = Nominating { model, base, program, node, asked, work_left, links, paths };
         let is_as_logged = self.pin_holdups(root, &mut trials, &found.spare);
         if !self.wanted.is_empty() {
             return None;
@@ -116,11 +121,11 @@ impl<'w> Graph<'w> {
         let undoings = undoings.chain(severed.map(Undo::Mend)).chain(excluded.map(Undo::Readmit));
         let is_done = trials.try_all(undoings.collect()).is_some();
         self.spend(node, self.verifier.max_tried - trials.work_left as usize);
-        let is_hopeless = trials.links.is_empty() && !found.has_cure;
+        let is_hopeless = trials.links.is_empty() && trials.paths.is_empty() && !found.has_cure;
         let nominees = match is_hopeless.then(|| trials.border(&fleet)).flatten() {
             _ if !is_done => Nominees::All,
             Some(border) => Nominees::Border(border),
-            None => Nominees::Links(trials.links),
+            None => Nominees::Links(trials.links, trials.paths),
         };
         Some((nominees, cut_off))
     }
@@ -144,14 +149,14 @@ impl<'w> Graph<'w> {
             };
             let way = trials.beliefs_under(*node, owed)?;
             trials.links.extend(way.iter().map(|(node, key)| (*node, key.peer())));
-            let mut pins = vec![self.unlike(root, &trials.model, way)?.pop()?];
+            let mut pins = vec![self.unlike(root, way)?.pop()?];
             let (sender, sends) = (pins[0].1.peer(), trials.model.slice().messages());
             // One that has failed two peers has likely failed all.
             if !senders.insert(sender) {
                 let sends = sends.iter().map(Pattern::outgoing).collect_vec();
                 let sent = sends.iter().flat_map(|keys| trials.model.select(sender, keys));
-                let beliefs = sent.map(|it| (it.peer(), it.mirrored(sender).key_only())).collect();
-                pins.extend(self.unlike(root, &trials.model, beliefs)?);
+                let beliefs = sent.map(|it| (it.peer(), it.mirrored(sender))).collect();
+                pins.extend(self.unlike(root, beliefs)?);
             }
             for (node, key, logged) in pins {
                 trials.model.pin(node, &key, Some(Pin::Always(logged)));
@@ -161,12 +166,11 @@ impl<'w> Graph<'w> {
         None
     }
 
-    /// Those of some beliefs that the logs have otherwise than the model, each as it is logged. None while a
+    /// Those of some beliefs that the logs do not have, each as it is logged. None while a
     /// finding is wanted.
     fn unlike(
         &mut self,
         root: usize,
-        model: &Model,
         beliefs: Vec<(NodeId, Tuple)>,
     ) -> Option<Vec<(NodeId, Tuple, Option<Tuple>)>> {
         let unlike = beliefs.into_iter().filter_map(|(node, key)| {
@@ -176,7 +180,7 @@ impl<'w> Graph<'w> {
                 Some(root),
             )?;
             let logged = state.held.first().and_then(|it| Some(it.entry.event()?.tuple.clone()));
-            (logged.as_ref() != model.get(node, key.key())).then_some((node, key, logged))
+            (logged.as_ref() != Some(&key)).then_some((node, key, logged))
         });
         Some(unlike.collect()).filter(|_| self.wanted.is_empty())
     }
@@ -254,14 +258,8 @@ impl<'n> Undo<'n> {
 impl Nominating<'_> {
     /// Nominates the way of each change that is a cure by itself, and of cures among the rest. None if
     /// that takes too long.
-    fn try_all(&mut self, undoings: Vec<Undo>) -> Option<()> {
-        let mut rest = Vec::new();
-        for undo in undoings {
-            match self.cures(&[undo])? {
-                true => self.nominate_way()?,
-                false => rest.push(undo),
-            }
-        }
+    fn try_all(&mut self, mut rest: Vec<Undo>) -> Option<()> {
+        self.try_with(&[], &mut rest)?;
         for _ in 0..MAX_LONG_CURES {
             if rest.len() < 2 || !self.cures(&rest)? {
                 return Some(());
@@ -272,20 +270,35 @@ impl Nominating<'_> {
             let cure = if self.cures(&cure)? { cure } else { rest.clone() };
             let cure = self.pared(cure)?;
             self.cures(&cure)?;
-            self.nominate_way()?;
+            self.nominate_way(&cure)?;
             // Further cures may share what none can do without, such as the origin.
-            let left = rest.len();
-            for undo in cure {
+            let mut shared = Vec::new();
+            for &undo in &cure {
                 let others = rest.iter().copied().filter(|it| *it != undo).collect_vec();
-                if self.cures(&others)? {
-                    rest = others;
-                }
+                if self.cures(&others)? { rest = others } else { shared.push(undo) }
             }
-            if rest.len() == left {
-                return Some(());
+            if shared == cure {
+                break;
+            } else if shared.len() + 1 == cure.len() {
+                self.try_with(&shared, &mut rest)?;
             }
         }
-        None
+        Some(())
+    }
+
+    /// Nominates each of the `rest` that is a cure with the `shared` ones, and takes it out.
+    fn try_with<'n>(&mut self, shared: &[Undo<'n>], rest: &mut Vec<Undo<'n>>) -> Option<()> {
+        self.cures(shared)?;
+        self.model.settle(&mut self.work_left).ok()?;
+        let base = std::mem::replace(&mut self.base, self.model.checkpoint());
+        for undo in std::mem::take(rest) {
+            match self.cures(&[undo])? {
+                true => self.nominate_way(&[shared, &[undo]].concat())?,
+                false => rest.push(undo),
+            }
+        }
+        self.base = base;
+        Some(())
     }
 
     fn pared<'n>(&mut self, mut cure: Vec<Undo<'n>>) -> Option<Vec<Undo<'n>>> {
@@ -313,8 +326,19 @@ impl Nominating<'_> {
         Some(self.model.select(self.node, &self.asked).next().is_some())
     }
 
-    fn nominate_way(&mut self) -> Option<()> {
-        self.way().map(|way| self.links.extend(way))
+    /// Many cures share the links up to their nearest change. If there is another, all nodes between the
+    /// two may lack the tuple, and a path spares reading their peers.
+    fn nominate_way(&mut self, cure: &[Undo]) -> Option<()> {
+        let way = self.beliefs_under(self.node, &self.asked.clone())?;
+        let is_changed = |node| cure.iter().any(|it| it.node() == node);
+        let near = way.iter().position(|(node, _)| is_changed(*node)).unwrap_or(0);
+        for (hop, (node, belief)) in way.into_iter().enumerate() {
+            match self.program.pattern_by_path(node, &belief).filter(|_| hop >= near) {
+                Some(path) => self.paths.push((node, path)),
+                None => self.links.push((node, belief.peer())),
+            }
+        }
+        Some(())
     }
 
     /// The links that the tuple has come over in the last trial. None if the work runs out.
@@ -348,13 +372,13 @@ impl Nominating<'_> {
         (reached.len() > SMALL_REGION).then(|| ways.collect())
     }
 
-    /// The keys of the beliefs that a match rests on, the nearest first.
+    /// The beliefs that a match rests on, the nearest first.
     fn beliefs_under(&mut self, node: NodeId, pattern: &Pattern) -> Option<Vec<(NodeId, Tuple)>> {
         let (mut links, tuples) = (Vec::new(), self.model.select(node, pattern).take(1));
         grounds(node, tuples.cloned(), |node, key| {
             let Some(keys) = self.program.pattern_of_key(key.key()) else { return Vec::new() };
             if let Some(peer) = keys.peer().filter(|_| !keys.is_outgoing()) {
-                links.push((node, key.clone()));
+                links.extend(self.model.get(node, key.key()).map(|it| (node, it.clone())));
                 return vec![(peer, key.mirrored(node))];
             }
             let winner = self

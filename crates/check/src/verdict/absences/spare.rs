@@ -86,12 +86,15 @@ impl<'w> Graph<'w> {
             self.nominees(root, &found).filter(|_| self.wanted.is_empty())?;
         let harmless = self.gaps.split_off(self.gaps.len() - harmless);
         let mut first = self.vertices.len();
-        if let Nominees::Links(links) | Nominees::Underway(links) | Nominees::Border(links) =
+        if let Nominees::Links(links, _) | Nominees::Underway(links) | Nominees::Border(links) =
             &nominees
         {
             self.why_not.spare.links.extend(links);
             self.look_along(links, &found.spare);
             self.widen();
+            if let Nominees::Links(_, paths) = &nominees {
+                self.follow_paths_of(paths);
+            }
             self.note_tentative(first);
             first = self.vertices.len();
         }
@@ -133,6 +136,31 @@ impl<'w> Graph<'w> {
                 self.look_ahead(node, &belief);
             }
         }
+    }
+
+    /// Follows each of some beliefs in place of the spare message that has its key.
+    fn follow_paths_of(&mut self, beliefs: &[(NodeId, Pattern)]) {
+        let by_key = beliefs.iter().unique().into_group_map_by(|it| (it.0, it.1.keys_only()));
+        let (first, mut found) = (self.vertices.len(), Vec::new());
+        for Waiting { at, absence, left } in &self.why_not.spare.waiting {
+            let node = self.vertices[*at].id.node();
+            for (_, belief) in
+                left.iter().filter_map(|&it| by_key.get(&(node, it.clone()))).flatten()
+            {
+                let key = belief.keys_only();
+                for mut way in absence.ways.iter().filter(|way| lacks_any(way, &[&key])).cloned() {
+                    way.missing_mut().filter(|it| **it == key).for_each(|it| *it = belief.clone());
+                    found.extend((!lacks_any(&way, left)).then_some((*at, way)));
+                }
+            }
+        }
+        for (node, belief) in beliefs.iter().unique().filter(|_| !found.is_empty()) {
+            self.look_ahead(*node, belief);
+        }
+        for (at, way) in found {
+            self.follow_ways(at, [&way].into_iter(), |_| false);
+        }
+        self.expand_from(first);
     }
 
     /// Follows what is no longer spare, and all that it leads to.

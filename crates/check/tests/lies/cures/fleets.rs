@@ -223,6 +223,28 @@ fn a_liar_on_the_old_path_is_named_for_what_it_holds_instead() {
 }
 
 #[test]
+fn a_withdrawal_behind_many_filters_reads_no_other_peers_of_their_paths() {
+    let (filters, leaves) = (4..84, 84..NODES);
+    let links = filters.clone().flat_map(|node| [(2, node, 1), (node, 3, 1)]);
+    let links = links.chain(leaves.map(|leaf| (leaf, 1, 1))).chain([(0, 1, 1), (1, 2, 1)]);
+    let (mut stage, origin) =
+        (Stage::of(NODES, STANDARD, &links.collect_vec()), format!("originate({PREFIX})"));
+    stage.put(0, &origin);
+    stage.wait(2);
+    let filter = |node| format!("r-{node}@{}", stage.put(node, &format!("deny(r-3, {PREFIX})")));
+    let mut causes = filters.map(filter).collect_vec();
+    causes.push(format!("r-0@{}", stage.retract(0, &origin)));
+    stage.wait(2);
+    let answer = stage.why_not(3, ROUTE);
+    assert!(answer.is_clean() && answer.stats.nodes == 84, "{:?}", answer.stats);
+    assert!(
+        answer.root_causes.iter().sorted().eq(causes.iter().sorted()),
+        "{:?}",
+        answer.root_causes
+    );
+}
+
+#[test]
 fn an_origin_that_no_link_leads_to_is_found_without_following_the_fleet() {
     for has_half_a_link in [false, true] {
         let links = (2..NODES).map(|node| (node, node / 2, 1)).collect_vec();
