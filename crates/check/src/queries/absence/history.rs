@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use inquest_log::{Reach, Read, Record, Unread, Version};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Pattern, Tuple};
+use inquest_rules::{Derivation, Pattern, Tuple};
 
 use super::outset::matching;
+use super::ways::derivation_of;
 use crate::queries::PAUSE_MS;
 use crate::queries::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, belongs, under_prefix, unsearched};
 use crate::{Scope, View};
@@ -15,9 +16,9 @@ use crate::{Scope, View};
 const MAX_CHANGES: usize = 4096;
 /// How many are read where all of their values are wanted.
 const RECENT: usize = 64;
-/// A value that lasted so long was none of the dead paths that a node tries, even behind a link that
-/// stalled.
+/// So long without a value ends a spell, and a value that lasted so long was no dead path.
 const STEADY_MS: u64 = 15_000;
+const SETTLED_MS: u64 = 60_000;
 
 pub(super) type Row = (Position, Tuple);
 
@@ -114,19 +115,35 @@ impl<'a> History<'a> {
         found.map(|it| self.view.cause(it)).transpose()
     }
 
-    /// The value that a key held longest, among those of its last spell that came after it last settled.
+    /// The value that a key had before its node began to try dead paths. Those only get worse, but one can
+    /// last a while behind a link that stalls.
     pub fn steadiest(&mut self, key: &Pattern) -> Read<Option<Record>> {
-        let (view, mut found, mut came) = (self.view, Vec::new(), None::<Time>);
+        let (view, mut best, mut came) = (self.view, None, None::<Time>);
         self.find(key, |change| {
             let time = view.cause(change.position)?.time;
-            let was_gone = !change.live && came.is_some_and(|came| came.ms_since(time) >= PAUSE_MS);
-            came = Some(time);
-            let before = replaced_by(view, change)?.filter(|_| !was_gone);
-            let ms = before.as_ref().map_or(0, |before| time.ms_since(before.time));
-            found.extend(before.map(|before| (ms, before)));
-            Ok((was_gone || ms >= STEADY_MS).then_some(()))
+            if came
+                .replace(time)
+                .is_some_and(|came| !change.live && came.ms_since(time) >= STEADY_MS)
+            {
+                return Ok(Some(()));
+            }
+            let before = replaced_by(view, change)?;
+            let Some((value, before)) = before.as_ref().and_then(derivation_of).zip(before) else {
+                return Ok(None);
+            };
+            let ms = time.ms_since(before.time);
+            match &best {
+                Some((true, ..)) if ms < PAUSE_MS => {}
+                Some((true, Derivation { tuple, .. }, _)) if *tuple == value.tuple => {
+                    return Ok(Some(()));
+                }
+                Some((true, later, _)) if view.cluster.latest_program().outranks(later, &value) => {
+                }
+                _ => best = Some((ms >= PAUSE_MS, value, before)),
+            }
+            Ok((ms >= SETTLED_MS).then_some(()))
         })?;
-        Ok(found.into_iter().max_by_key(|it| it.0).map(|it| it.1))
+        Ok(best.map(|it| it.2))
     }
 
     /// The retractions of inputs that match and have not been given again.

@@ -523,7 +523,7 @@ fn turns_on_values(way: &rules::Way) -> bool {
         .any(|it| matches!(it, Obstacle::Condition { .. } | Obstacle::Outranked { .. }))
 }
 
-fn derivation_of(record: &Record) -> Option<Derivation> {
+pub(super) fn derivation_of(record: &Record) -> Option<Derivation> {
     let event = record.entry.event().filter(|event| event.present)?;
     let Cause::Rule { rule, support, .. } = &event.cause else { return None };
     Some(Derivation { tuple: event.tuple.clone(), rule: *rule, support: support.clone() })

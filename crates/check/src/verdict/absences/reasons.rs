@@ -193,6 +193,8 @@ impl Graph<'_> {
             leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
             (leaves, confirmed) = self.try_causes(root, leaves, &ways);
         }
+        // A value that was made up fails some condition, and no input is to blame for that.
+        leaves.retain(|it| lies.is_empty() || it.0 != Reason::Condition);
         leaves = self.behind_dead_ends(leaves, &cycles, &ways);
         let confirmed = confirmed.or_else(|| self.rehearsed(&leaves));
         if let Some(confirmed) = confirmed.filter(|_| !self.is_about_staying()) {

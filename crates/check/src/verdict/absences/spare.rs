@@ -2,7 +2,7 @@
 
 use foldhash::HashSet;
 use inquest_roster::NodeId;
-use inquest_rules::Pattern;
+use inquest_rules::{Pattern, Value};
 use itertools::Itertools;
 
 use super::cures::{Cost, Goal, Search, Toll};
@@ -141,20 +141,26 @@ impl<'w> Graph<'w> {
     /// Follows each of some beliefs in place of the spare message that has its key.
     fn follow_paths_of(&mut self, beliefs: &[(NodeId, Pattern)]) {
         let by_key = beliefs.iter().unique().into_group_map_by(|it| (it.0, it.1.keys_only()));
-        let (first, mut found) = (self.vertices.len(), Vec::new());
+        let (first, mut found, mut on_paths) =
+            (self.vertices.len(), Vec::new(), HashSet::default());
         for Waiting { at, absence, left } in &self.why_not.spare.waiting {
             let node = self.vertices[*at].id.node();
             for (_, belief) in
                 left.iter().filter_map(|&it| by_key.get(&(node, it.clone()))).flatten()
             {
                 let key = belief.keys_only();
+                for value in self.cluster.latest_program().pattern_values(belief) {
+                    if let Some(Value::Path(path)) = value {
+                        on_paths.extend(path);
+                    }
+                }
                 for mut way in absence.ways.iter().filter(|way| lacks_any(way, &[&key])).cloned() {
                     way.missing_mut().filter(|it| **it == key).for_each(|it| *it = belief.clone());
                     found.extend((!lacks_any(&way, left)).then_some((*at, way)));
                 }
             }
         }
-        for (node, belief) in beliefs.iter().unique().filter(|_| !found.is_empty()) {
+        for (node, belief) in beliefs.iter().unique().filter(|it| on_paths.contains(&it.0)) {
             self.look_ahead(*node, belief);
         }
         for (at, way) in found {

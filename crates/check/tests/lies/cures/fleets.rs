@@ -245,6 +245,19 @@ fn a_withdrawal_behind_many_filters_reads_no_other_peers_of_their_paths() {
 }
 
 #[test]
+fn a_liar_that_keeps_the_asked_route_does_not_hide_the_better_origin() {
+    let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
+    stage.put(0, &origin);
+    stage.wait(8);
+    stage.nodes[49].conduct = Conduct::Deaf;
+    let better = format!("r-199@{}", stage.put(199, &origin));
+    stage.wait(8);
+    let answer = stage.why_not(49, &Asked(49, Some(24), Some(6)).tuple());
+    assert!(answer.faults.iter().map(|it| &it.node).dedup().eq(["r-49"]), "{:?}", answer.faults);
+    assert!(answer.leads.iter().flatten().contains(&better), "{:?}", answer.leads);
+}
+
+#[test]
 fn an_origin_that_no_link_leads_to_is_found_without_following_the_fleet() {
     for has_half_a_link in [false, true] {
         let links = (2..NODES).map(|node| (node, node / 2, 1)).collect_vec();
