@@ -118,7 +118,7 @@ impl<'a> History<'a> {
     /// The value that a key had before its node began to try dead paths. Those only get worse, but one can
     /// last a while behind a link that stalls.
     pub fn steadiest(&mut self, key: &Pattern) -> Read<Option<Record>> {
-        let (view, mut best, mut came) = (self.view, None, None::<Time>);
+        let (view, mut best, mut came) = (self.view, None::<(_, Derivation, _)>, None::<Time>);
         self.find(key, |change| {
             let time = view.cause(change.position)?.time;
             if came

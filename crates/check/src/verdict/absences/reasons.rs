@@ -175,6 +175,8 @@ impl Graph<'_> {
             ways.extend(self.without_rules(root, &ways));
             cycles = cut_cycles(&mut ways, root, self.vertices.len());
             leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
+            // Beside what no rule can give, nothing else would help.
+            leaves.retain(|it| !cycles.is_empty() || it.0 == Reason::Condition);
         }
         // An exclusion that is known to hold the thing up counts like any other change.
         let held_up = self.held_up_by_exclusion(&leaves);

@@ -138,7 +138,8 @@ impl<'w> Graph<'w> {
         let (mut vacancies, mut changes) = (runner.vacancies(), runner.last_changes());
         let mut ranges =
             if before.is_short { runner.given_under(node, &absent) } else { Vec::new() };
-        ranges.retain(|it| !it.1.is_exact() && weakest > Effect::Lifts);
+        ranges.retain(|it| !it.1.is_exact());
+        let is_root = weakest > Effect::Lifts;
         vacancies.retain(|it| it.1.is_exact());
         let standing = changes.iter().filter(|it| it.1.now.is_some());
         let standing: HashSet<_> = standing.map(|it| (it.0, it.1.key.clone())).collect();
@@ -172,6 +173,9 @@ impl<'w> Graph<'w> {
                 let edit = values
                     .new_members(*node, keys, standing.len())
                     .find(|it| !standing.contains(&(*node, it.key.clone())));
+                let edit = edit.filter(|it| {
+                    is_root || end.effect_of(it).is_some_and(|it| it.0 == Effect::Lifts)
+                });
                 suspects.extend(
                     edit.and_then(|it| end.raised_by(&program.pattern_of_key(it.key.key())?, it)),
                 );
