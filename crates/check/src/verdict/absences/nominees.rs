@@ -292,9 +292,6 @@ impl Nominating<'_> {
         self.model.settle(&mut self.work_left).ok()?;
         let base = std::mem::replace(&mut self.base, self.model.checkpoint());
         for undo in std::mem::take(rest) {
-            if self.nominate_beside(undo)? {
-                continue;
-            }
             match self.cures(&[undo])? {
                 true => self.nominate_way(&[shared, &[undo]].concat())?,
                 false => rest.push(undo),
@@ -302,23 +299,6 @@ impl Nominating<'_> {
         }
         self.base = base;
         Some(())
-    }
-
-    /// A filter on a link to a node whose absence is followed anyway needs no trial, if the node that has it
-    /// holds the key. Returns whether it was one.
-    fn nominate_beside(&mut self, undo: Undo) -> Option<bool> {
-        let Undo::Take(sender, filter) = undo else { return Some(false) };
-        self.model.roll_back(self.base);
-        let (keys, mut named) = (self.asked.keys_only(), self.program.nodes_named(filter));
-        let has = |node| self.model.select(node, &keys).next().is_some();
-        let receiver = named.find(|&node| self.links.iter().any(|it| it.0 == node) && !has(node));
-        let Some(receiver) = receiver.filter(|_| keys == self.asked && has(sender)) else {
-            return Some(false);
-        };
-        self.links.push((receiver, sender));
-        let way = self.beliefs_under(sender, &keys)?;
-        self.nominate(way, 0);
-        Some(true)
     }
 
     fn pared<'n>(&mut self, mut cure: Vec<Undo<'n>>) -> Option<Vec<Undo<'n>>> {
@@ -341,7 +321,9 @@ impl Nominating<'_> {
                 Undo::Readmit(node) => self.model.set_rules(node, Some(self.program)),
             }
         }
-        let asked = (!self.asked.is_message()).then_some(self.node);
+        // A search for a node that nothing reaches would go through the whole fleet.
+        let is_reached = !self.asked.is_message() && self.asked.keys_only() != self.asked;
+        let asked = is_reached.then_some(self.node);
         self.model.settle_as_far_as(asked, &mut self.work_left).ok()?;
         Some(self.model.select(self.node, &self.asked).next().is_some())
     }
@@ -352,18 +334,14 @@ impl Nominating<'_> {
         let way = self.beliefs_under(self.node, &self.asked.clone())?;
         let is_changed = |node| cure.iter().any(|it| it.node() == node);
         let near = way.iter().position(|(node, _)| is_changed(*node)).unwrap_or(0);
-        self.nominate(way, near);
-        Some(())
-    }
 
-    /// So many of the beliefs by their links, and the rest by their paths.
-    fn nominate(&mut self, way: Vec<(NodeId, Tuple)>, near: usize) {
         for (hop, (node, belief)) in way.into_iter().enumerate() {
             match self.program.pattern_by_path(node, &belief).filter(|_| hop >= near) {
                 Some(path) => self.paths.push((node, path)),
                 None => self.links.push((node, belief.peer())),
             }
         }
+        Some(())
     }
 
     /// The links that the tuple has come over in the last trial. None if the work runs out.
