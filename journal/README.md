@@ -22,6 +22,7 @@ A patch beside an entry has the code that it discusses.
 - [A start on two witnesses](hearing-every-witness.md)
 - [A tuple that cites an input need not depend on it](effects-and-other-grounds.md)
 - [A why-not that does not grow with the fleet](why-not-in-a-large-fleet.md)
+- [A why-not reads one path, and not its peers](why-not-along-one-path.md)
 - [Agreement among 397 notaries](seal-votes.md)
 - [Askers read losses from the roster and the seal](askers-read-losses-from-the-seal.md)
 - [Audits have their own thread](audits-have-their-own-thread.md)
