@@ -15,4 +15,5 @@
 **Why that is a limit.** `blocks_that_only_a_replaced_key_vouches_for_look_the_same_as_those_of_a_thief` runs both histories. In the first the node confirms a write, and the one copy loses the block with the
 only way to it. In the second the node never had that write, and the keeper shows the very bytes of the first. Under a key that is trusted, the second puts a made-up write into the log.
 A correct keeper cannot help: it copies what a thief offers too, and nobody can check its word. To store each header twice would close one damaged block, but not a keeper that was away.
-Only the operator knows whether the key was stolen, and says so by accepting the loss before rotating it.
+Only the operator knows whether the key was stolen, and says so with `accept-loss --trust-former-keys`. The waiting node advises it.
+The first advice was to accept the loss before rotating the key, but a machine that burns takes its key with it.

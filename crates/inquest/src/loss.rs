@@ -20,6 +20,9 @@ pub struct Args {
     /// The reason, which is logged with your name
     #[arg(long)]
     why: String,
+    /// No thief had the node's former keys: also take the inputs in blocks that only they vouch for
+    #[arg(long)]
+    trust_former_keys: bool,
 }
 
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
@@ -27,7 +30,11 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let read = |cluster: &Cluster| Ok((find_node(cluster.roster(), &args.node)?, ()));
     let (node, ()) = resolve_at_node(&asker, &[&args.node], read).await?;
     let name = asker.cluster().roster().name(node);
-    let request = Request::AcceptLoss { why: args.why };
+    // Off by default, since a thief could have made those inputs up: journal/parts-under-a-replaced-key.md.
+    let request = match args.trust_former_keys {
+        true => Request::AcceptLossTrusting { why: args.why },
+        false => Request::AcceptLoss { why: args.why },
+    };
     let Ok(reply) = tokio::time::timeout(PATIENCE, asker.client().call(node, &request)).await
     else {
         anyhow::bail!(

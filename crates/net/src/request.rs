@@ -112,6 +112,10 @@ pub enum Request {
     },
     /// Recent pages of any nodes' notes, which a notary has. Gives [`Response::Notes`].
     Notes(NotesRequest),
+    /// As [`Request::AcceptLoss`], with the operator's word that no thief had the node's former keys.
+    AcceptLossTrusting {
+        why: String,
+    },
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.

@@ -11,7 +11,7 @@ use inquest_net::{
     Change, Holdings, MAX_MESSAGE_BYTES, Refusal, Request, Responder, Response, Written,
 };
 use inquest_proto::copies::Wholeness;
-use inquest_proto::{Author, Input};
+use inquest_proto::{Author, FormerKeys, Input};
 use inquest_roster::{Format, NodeId, Operator, SecretKey, Signer};
 use inquest_seal::Sealing;
 use inquest_store::{LogStore, Shelf};
@@ -166,10 +166,19 @@ impl RequestHandler {
                 Some(why) => Response::Refused(Refusal::NotRecording(why)),
                 None => Response::LogTime(board.status.borrow().time),
             },
-            Request::AcceptLoss { why } => {
+            Request::AcceptLoss { why } | Request::AcceptLossTrusting { why } => {
+                let keys = match request {
+                    Request::AcceptLoss { .. } => FormerKeys::MayBeStolen,
+                    _ => FormerKeys::Trusted,
+                };
                 let author = Author { who: operator.name.clone(), why: why.clone() };
                 let Err(reason) = author.check() else {
-                    return self.later(loss::accept(board.clone(), self.inboxes.clone(), author));
+                    return self.later(loss::accept(
+                        board.clone(),
+                        self.inboxes.clone(),
+                        author,
+                        keys,
+                    ));
                 };
                 invalid(reason.to_string())
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inquest_net::{Refusal, Response};
-use inquest_proto::{Author, Input, Phase, Status};
+use inquest_proto::{Author, FormerKeys, Input, Phase, Status};
 use tokio::time::timeout;
 
 use crate::board::Board;
@@ -16,7 +16,12 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Refused unless the node has waited in vain, so that the word cannot be given in advance.
-pub(crate) async fn accept(board: Arc<Board>, inboxes: Arc<Inboxes>, operator: Author) -> Response {
+pub(crate) async fn accept(
+    board: Arc<Board>,
+    inboxes: Arc<Inboxes>,
+    operator: Author,
+    keys: FormerKeys,
+) -> Response {
     let mut updates = board.status.subscribe();
     let has_searched =
         |status: &Status| status.awaits_lost_data || status.phase != Phase::CatchingUp;
@@ -24,7 +29,7 @@ pub(crate) async fn accept(board: Arc<Board>, inboxes: Arc<Inboxes>, operator: A
     let status = updates.borrow().clone();
     match status.waiting_for.filter(|_| status.awaits_lost_data) {
         Some(awaited) => {
-            inboxes.tell(&Input::AcceptLoss(operator));
+            inboxes.tell(&Input::AcceptLoss(operator, keys));
             let is_hole = status.phase == Phase::Recording;
             let sealed = async {
                 let records =

@@ -131,6 +131,7 @@ impl<'a> Crew<'a> {
         };
         match (&request, self.patient) {
             (Request::Write { .. } | Request::Custom(_) | Request::AcceptLoss { .. }, _)
+            | (Request::AcceptLossTrusting { .. }, _)
                 if !call.operator.may_write =>
             {
                 return refuse(call, Refusal::ReadOnly);
@@ -138,6 +139,7 @@ impl<'a> Crew<'a> {
             (Request::Read(_) | Request::Blocks { .. } | Request::Count(_), _)
             | (Request::Notes(_) | Request::Losses { .. } | Request::BlockOf { .. }, _)
             | (Request::Write { .. } | Request::AcceptLoss { .. } | Request::Liars, _)
+            | (Request::AcceptLossTrusting { .. }, _)
                 if may_be_behind(handler) =>
             {
                 return put_off(handler.clone(), call);

@@ -25,3 +25,4 @@ pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;
 pub use node::{Boot, Config, Node};
 pub use recorder::{Aside, Tuning};
+pub use salvage::FormerKeys;

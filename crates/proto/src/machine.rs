@@ -7,7 +7,7 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
 
 use crate::copies::{Grown, Replays};
-use crate::{Author, Change, Message, Now, Outcome, Status, Write};
+use crate::{Author, Change, FormerKeys, Message, Now, Outcome, Status, Write};
 
 /// The deadline of a machine that waits for nothing.
 pub const NEVER: Time = Time(u64::MAX);
@@ -73,7 +73,7 @@ pub enum Input {
     /// Answered by [`Output::Written`].
     Write(Write),
     /// An operator's word that a starting node is to go on without the data that it waits for.
-    AcceptLoss(Author),
+    AcceptLoss(Author, FormerKeys),
     /// Asks for [`Output::Standing`], and from then on for the changes to these tables.
     Watch {
         id: u64,
@@ -101,7 +101,7 @@ impl Input {
         match self {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
-            Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
+            Self::AcceptLoss(..) | Self::RolledBack(_) => &[Role::Owner],
             Self::Seal(_) | Self::OwnRow(_) => &[Role::Witness],
             Self::Announced(_) => &[Role::Witness, Role::Notary],
             Self::Grown(_) => &[Role::Auditor],

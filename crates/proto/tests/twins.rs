@@ -7,8 +7,8 @@ use inquest_check::{Certified, Claim, Cluster, Evidence, FaultKind};
 use inquest_log::{Batch, Log};
 use inquest_proto::copies::CopyMessage;
 use inquest_proto::{
-    Boot, Config, Honest, Input, LinkMessage, Machine, Message, Node, Now, Outcome, Output, Phase,
-    Role, Status, Tuning, Write,
+    Boot, Config, FormerKeys, Honest, Input, LinkMessage, Machine, Message, Node, Now, Outcome,
+    Output, Phase, Role, Status, Tuning, Write,
 };
 use inquest_roster::{
     Format, Hash, Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing,
@@ -204,7 +204,7 @@ fn a_node_whose_reset_can_never_fit_starts_again_from_its_inputs_on_an_operators
     assert!(status.phase == Phase::Halted && status.awaits_lost_data, "{status:?}");
 
     let operator = inquest_proto::Author { who: "ops".into(), why: "stuck".into() };
-    site.post(0, Input::AcceptLoss(operator));
+    site.post(0, Input::AcceptLoss(operator, FormerKeys::MayBeStolen));
     site.run(5_000);
     site.assert_one_goes_on_with_all_that_was_confirmed();
     site.assert_no_liar(0);

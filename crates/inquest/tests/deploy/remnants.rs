@@ -11,6 +11,15 @@ const EARLY: &str = "originate(10.0.0.0/16)";
 
 #[test]
 fn a_retired_witness_gives_back_the_start_of_a_lost_log() {
+    accept_a_loss_beside_a_retired_witness(false);
+}
+
+#[test]
+fn a_retired_witness_gives_back_the_start_of_a_log_under_a_former_key_that_is_trusted() {
+    accept_a_loss_beside_a_retired_witness(true);
+}
+
+fn accept_a_loss_beside_a_retired_witness(is_rotated: bool) {
     let mut site = Site::running(5);
     let witness = site.node("r-1");
     eventually("a copy at r-1", || site.status("r-0").unwrap().holders.contains(&witness));
@@ -18,6 +27,16 @@ fn a_retired_witness_gives_back_the_start_of_a_lost_log() {
     site.run(&["roster", "retire", "r-1"]);
     site.kill("r-1");
     site.put("r-0", "originate(10.1.0.0/16)");
+
+    let mut accept = vec!["accept-loss", "r-0", "--why", "all disks"];
+    if is_rotated {
+        site.run(&["roster", "rotate", "r-0"]);
+        site.await_exit("r-0");
+        site.start("r-0");
+        site.await_ready("r-0");
+        fs::copy(site.dir.roster_path(), site.path("r-1.json")).unwrap();
+        accept.push("--trust-former-keys");
+    }
 
     let active = ["r-4", "r-3", "r-2", "r-0"];
     active.iter().for_each(|name| site.kill(name));
@@ -32,7 +51,7 @@ fn a_retired_witness_gives_back_the_start_of_a_lost_log() {
     eventually("r-1 to show its part", || site.page("r-0", "/ready").contains("are with r-1"));
     eventually("r-0 to record", || {
         if site.page("r-0", "/ready").contains("waiting for an operator") {
-            site.command(&["accept-loss", "r-0", "--why", "all disks"]).output().unwrap();
+            site.command(&accept).output().unwrap();
         }
         site.status("r-0").is_some_and(|status| status.recording)
     });

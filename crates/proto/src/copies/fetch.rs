@@ -27,16 +27,17 @@ impl Fetch {
     }
 
     /// The label of the last block that a store has before the one that is asked for. A replaced key
-    /// proves nothing, so under one it is the last that the pages with it link to the `sealed` head or the tail.
+    /// proves nothing, so under one that follows the last which the pages with it link to the `sealed` head or the tail.
     pub(super) fn next_best(
         &self,
         store: &LogStore,
         rosters: &Rosters,
         sealed: Option<Head>,
-    ) -> Option<SignedBlock> {
+    ) -> Option<Vec<SignedBlock>> {
         let label = store.label(store.last_before(self.head.blocks.checked_sub(1)?)?)?;
-        if rosters.later_keys(self.owner, label.head.roster_version).is_empty() {
-            return Some(SignedBlock { label, pages: Vec::new() });
+        let last = SignedBlock { label, pages: Vec::new() };
+        if rosters.later_keys(self.owner, last.label.head.roster_version).is_empty() {
+            return Some(vec![last]);
         }
         let tail = store.head()?.body;
         let linked = |blocks: u64| {
@@ -47,8 +48,8 @@ impl Fetch {
             (links.count() > 0).then(|| SignedBlock { label, pages: pages.packed() })
         };
         // Where a taller subtree of the history ends, fewer of the missing pages are needed.
-        successors(Some(label.head.body.blocks), |it| Some(it & it.checked_sub(1)?))
-            .find_map(linked)
+        let mut ends = successors(Some(last.head().blocks), |it| Some(it & it.checked_sub(1)?));
+        Some(ends.find_map(linked).into_iter().chain([last]).collect())
     }
 
     /// The blocks of a reply, up to the first that is not what was asked for or fails `check`.

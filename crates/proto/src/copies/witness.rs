@@ -360,7 +360,9 @@ impl Witness {
         }
         if blocks.is_empty() && fetch.recovering && from == fetch.owner {
             blocks.extend(
-                store.and_then(|store| fetch.next_best(&store, self.cluster.rosters(), sealed)),
+                store
+                    .and_then(|store| fetch.next_best(&store, self.cluster.rosters(), sealed))
+                    .unwrap_or_default(),
             );
         }
         let bytes = blocks.iter().map(|block| block.packed_bytes()).sum();

@@ -215,7 +215,10 @@ impl Owner {
                     out.push(Output::Written { id, outcome: Outcome::Refused(refusal) });
                 }
             }
-            Input::AcceptLoss(operator) => self.accept_loss(now, operator, out)?,
+            Input::AcceptLoss(operator, former_keys) => {
+                self.gathering.set_former_keys(former_keys);
+                self.accept_loss(now, operator, out)?;
+            }
             Input::RolledBack(span) => self.rolled_back.push(span),
             Input::Watch { id, tables } => self.watches.push((id, tables)),
             Input::Cluster(cluster) => {
@@ -404,7 +407,17 @@ impl Owner {
         if self.is_gathering() {
             format!("the parts of its log from {keepers}")
         } else if recovery.at_stake() == Some(Loss::Everything) && !keepers.is_empty() {
-            format!("{awaited}; parts of it are with {keepers}")
+            let (rosters, me) = (self.credentials.cluster.rosters(), self.credentials.me);
+            let first = rosters.versions().find(|it| it.member(me).is_some());
+            let advice = match first
+                .is_some_and(|it| !rosters.later_keys(me, it.version).is_empty())
+            {
+                true => {
+                    "; if no thief had its former keys, accept the loss with --trust-former-keys"
+                }
+                false => "",
+            };
+            format!("{awaited}; parts of it are with {keepers}{advice}")
         } else {
             awaited
         }

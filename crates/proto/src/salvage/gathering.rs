@@ -1,8 +1,9 @@
 //! Collects what the keepers have left of a log, before its node goes on without the whole.
 //!
 //! Each run of blocks must lead to the sealed head, or to another that is [genuine](branch::is_genuine).
+//! Only the operator can know that no thief had a former key, and that what it signed is genuine too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use inquest_log::Head;
@@ -29,7 +30,17 @@ pub(crate) struct Gathering {
     store: LogStore,
     /// Those that have shown a part, and have yet to give all of it.
     keepers: BTreeMap<NodeId, Keeper>,
+    /// Where the copies end that a former key has signed.
+    former_tails: BTreeMap<NodeId, Head>,
+    former_keys: FormerKeys,
     remnants: Option<Remnants>,
+}
+
+/// Whether blocks count for which only a key that the node no longer has can vouch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FormerKeys {
+    MayBeStolen,
+    Trusted,
 }
 
 struct Keeper {
@@ -64,11 +75,20 @@ impl Keeper {
 impl Gathering {
     /// `store` is the node's own log.
     pub fn new(store: LogStore) -> Self {
-        Self { store, keepers: BTreeMap::new(), remnants: None }
+        let (keepers, former_tails) = Default::default();
+        Self { store, keepers, former_tails, former_keys: FormerKeys::MayBeStolen, remnants: None }
+    }
+
+    /// It has no effect once the gathering has begun.
+    pub fn set_former_keys(&mut self, former_keys: FormerKeys) {
+        if self.remnants.is_none() {
+            self.former_keys = former_keys;
+        }
     }
 
     pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
-        self.keepers.keys().copied()
+        BTreeSet::from_iter(self.keepers.keys().chain(self.former_tails.keys()).copied())
+            .into_iter()
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -84,6 +104,13 @@ impl Gathering {
     ) {
         let owner = self.store.owner();
         let is_genuine = |head: &Signed<Head>| branch::is_genuine(rosters, owner, head);
+        let is_signed = |head: &Signed<Head>| head.signer == owner && head.verify(rosters).is_ok();
+        if let (CopyMessage::Tail(tail), None) = (message, &self.remnants) {
+            let former = tail.as_ref().filter(|it| !is_genuine(it) && is_signed(it));
+            self.former_tails.remove(&from);
+            self.former_tails.extend(former.map(|tail| (from, tail.body)));
+        }
+        let trusts = self.former_keys == FormerKeys::Trusted;
         match (message, &mut self.remnants) {
             (CopyMessage::Tail(Some(tail)), None) if is_genuine(tail) => {
                 self.keepers.insert(from, Keeper::at(tail.body));
@@ -100,9 +127,12 @@ impl Gathering {
                 let is_true = |block: &&SignedBlock| {
                     let is_linked = |later| leads_to(block.head(), later, &block.page_set());
                     block.head().blocks < fetch.head.blocks
-                        && (is_genuine(&block.label.head) || is_linked(&sealed) || is_linked(&top))
+                        && (is_genuine(&block.label.head)
+                            || trusts && is_signed(&block.label.head)
+                            || is_linked(&sealed)
+                            || is_linked(&top))
                 };
-                let mut next = blocks.first().filter(is_true).map(|block| *block.head());
+                let mut next = blocks.iter().take(2).rfind(is_true).map(|block| *block.head());
                 let mut earned_ms = 0;
                 for (block, _) in fetch.verified(rosters, blocks.clone(), SignedBlock::outline) {
                     remnants.add(&block, None);
@@ -128,7 +158,13 @@ impl Gathering {
     ) -> io::Result<Option<Vec<Tuple>>> {
         let remnants = match &mut self.remnants {
             Some(remnants) => remnants,
-            unread => unread.insert(Remnants::read(&self.store)?),
+            unread => {
+                let remnants = unread.insert(Remnants::read(&self.store)?);
+                let tails = std::mem::take(&mut self.former_tails).into_iter();
+                let trusted = tails.filter(|_| self.former_keys == FormerKeys::Trusted);
+                self.keepers.extend(trusted.map(|(node, tail)| (node, Keeper::at(tail))));
+                remnants
+            }
         };
         self.keepers.retain(|&node, keeper| {
             let waited_ms = now.ms_since(*keeper.first_asked.get_or_insert(now));

@@ -28,6 +28,7 @@ use inquest_store::LogStore;
 use crate::copies::{CopyMessage, Outbox};
 use crate::recorder::{Moment, Recorder};
 use branch::{Branch, was_quarantined};
+pub use gathering::FormerKeys;
 pub(crate) use gathering::Gathering;
 pub(crate) use remnants::carry_past_oversize;
 pub(crate) use unchanged::RELOG_MS;

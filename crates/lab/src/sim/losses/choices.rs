@@ -1,6 +1,6 @@
 //! Choices that rest on a peer's word, at a node whose log cannot be rebuilt.
 
-use inquest_proto::{Author, Input, Message};
+use inquest_proto::{Author, FormerKeys, Input, Message};
 use inquest_store::SEGMENT_BLOCKS;
 
 use super::{Fault, Trial};
@@ -90,7 +90,7 @@ fn a_node_signs_no_head_until_its_row_shows_a_loss_that_its_log_does_not() {
     };
     let before = tail(&mut trial);
     let operator = Author { who: "operator".into(), why: "accepted".into() };
-    trial.world.tell(owner, Input::AcceptLoss(operator));
+    trial.world.tell(owner, Input::AcceptLoss(operator, FormerKeys::MayBeStolen));
     trial.run(10_000);
     assert_eq!(tail(&mut trial), before);
 
@@ -159,7 +159,7 @@ impl Trial {
             world.hosts[owner.index()].process.iter().all(|it| it.status.awaits_lost_data)
         });
         let operator = Author { who: "operator".into(), why: "accepted".into() };
-        self.world.tell(owner, Input::AcceptLoss(operator));
+        self.world.tell(owner, Input::AcceptLoss(operator, FormerKeys::MayBeStolen));
         self.wait(|world| world.is_recording(owner));
     }
 }

@@ -1,6 +1,6 @@
 //! Old and empty disks anywhere in the fleet, together with whatever else can happen to the owner.
 
-use inquest_proto::{Author, Input};
+use inquest_proto::{Author, FormerKeys, Input};
 use inquest_roster::{COPIES, LogEnds, NodeId, NotedHead, SecretKey, Standing};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -199,7 +199,7 @@ impl Trial {
         for node in self.world.nodes().filter(|&node| node != owner) {
             if self.world.host(node).process.iter().any(|it| it.status.awaits_lost_data) {
                 let operator = Author { who: "operator".into(), why: "no copy is left".into() };
-                self.world.tell(node, Input::AcceptLoss(operator));
+                self.world.tell(node, Input::AcceptLoss(operator, FormerKeys::MayBeStolen));
                 self.world.history.confirmed.retain(|&(writer, ..)| writer != node);
             }
         }

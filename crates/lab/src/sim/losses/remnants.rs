@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::{Log, Packer};
 use inquest_proto::copies::CopyMessage;
-use inquest_proto::{Author, Input, Message, Role};
+use inquest_proto::{Author, FormerKeys, Input, Message, Role};
 use inquest_roster::{COPIES, NodeId, Signer, Standing};
 use inquest_seal::recovery::Inventory;
 use inquest_store::{Label, MemoryDisk, Shelf, SignedBlock};
@@ -160,6 +160,38 @@ fn blocks_that_only_a_replaced_key_vouches_for_look_the_same_as_those_of_a_thief
         trial.accept_loss();
         assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [!is_replaced, true]);
     }
+}
+
+#[test]
+fn a_loss_is_accepted_with_the_blocks_that_a_gap_hides_if_the_former_key_is_trusted() {
+    let mut trial = Trial::of_plain_node(35);
+    let keeper = trial.plain_witness();
+    trial.leave_a_gap_in(keeper, FIRST, |next| next | 1);
+    trial.rotate_key();
+    trial.lose_all_copies_but(keeper);
+    trial.accept_loss_with(FormerKeys::Trusted);
+    assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
+}
+
+#[test]
+fn a_node_says_how_to_get_the_start_of_its_log_that_only_a_former_key_vouches_for() {
+    let mut trial = Trial::of_plain_node(30);
+    let (keeper, owner) = (trial.plain_witness(), trial.owner);
+    trial.confirm_each(&[(FIRST, true)]);
+    trial.take_out(keeper, false);
+    trial.confirm_each(&[(LOST, true)]);
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.rotate_key();
+    trial.lose_all_copies_but(keeper);
+    trial.wait(|world| {
+        let awaited =
+            world.hosts[owner.index()].process.iter().flat_map(|it| &it.status.waiting_for);
+        { awaited }.any(|it| {
+            it.contains(&format!("with r-{};", keeper.0)) && it.ends_with("--trust-former-keys")
+        })
+    });
+    trial.accept_loss_with(FormerKeys::Trusted);
+    assert_eq!([FIRST, LOST].map(|it| trial.stands(it)), [true, false]);
 }
 
 #[test]
@@ -515,9 +547,13 @@ impl Trial {
     }
 
     pub(super) fn accept_loss(&mut self) {
+        self.accept_loss_with(FormerKeys::MayBeStolen);
+    }
+
+    fn accept_loss_with(&mut self, former_keys: FormerKeys) {
         self.await_operator();
         let operator = Author { who: "operator".into(), why: "a fire".into() };
-        self.world.tell(self.owner, Input::AcceptLoss(operator));
+        self.world.tell(self.owner, Input::AcceptLoss(operator, former_keys));
         self.recover();
     }
 
