@@ -33,6 +33,8 @@ pub(super) struct Draws {
     orders: VecDeque<Vec<NodeId>>,
     /// The last draw that was not passed over.
     replayed: Option<Certified>,
+    /// Whether the draw before that was seen too. If not, others may have passed that one over.
+    is_in_step: bool,
     /// When the last draw came.
     heard: Option<Time>,
     next_ask: Time,
@@ -43,12 +45,13 @@ pub(super) struct Draws {
 
 impl Draws {
     pub fn new(me: NodeId) -> Self {
-        let (seals, orders, replayed) = Default::default();
+        let (seals, orders, replayed, is_in_step) = Default::default();
         Self {
             me,
             seals,
             orders,
             replayed,
+            is_in_step,
             heard: None,
             next_ask: Time(0),
             turn: me.index(),
@@ -103,15 +106,20 @@ impl Draws {
         self.replayed.take_if(|kept| kept.height() >= seal.height());
         let (order, earlier) = (shuffled(&seal, rosters), self.replayed.as_ref());
         // All nodes must pass over the same draws, or some spans would fall to nobody.
-        let window = |seal: &Certified| seal.time().0 / (period_ms(rosters) / 8 * 7).max(1);
+        let window_ms = (period_ms(rosters) / 8 * 7).max(1);
+        let window = |seal: &Certified| seal.time().0 / window_ms;
         let counts = earlier.is_none_or(|earlier| window(earlier) != window(&seal));
+        let follows = |last: &Certified| seal.height() - last.height() == DRAW_EVERY;
+        let is_regular =
+            |last: &Certified| follows(last) && seal.time().ms_since(last.time()) >= window_ms;
+        let agreed = earlier.filter(|earlier| self.is_in_step || is_regular(earlier));
         let drawn = next_in(&order, self.me).filter(|_| counts).and_then(|(place, owner)| {
             let row = seal.row(owner)?;
             let (head, whole) = (row.head.body, |end: Position| end - end % SPAN_RECORDS);
-            let before = match earlier {
-                Some(earlier) => earlier.row(owner).map_or(0, |row| row.head.body.end),
-                None => head.end.saturating_sub(GUESSED_RECORDS),
-            };
+            let known =
+                earlier.map_or(head.end, |it| it.row(owner).map_or(0, |row| row.head.body.end));
+            let guessed = head.end.saturating_sub(GUESSED_RECORDS);
+            let before = if agreed.is_some() { known } else { known.min(guessed) };
             let round = |height: u64| (height / DRAW_EVERY).div_ceil(WHOLE_DRAW_EVERY);
             let last = earlier.map_or(seal.height().saturating_sub(DRAW_EVERY), Certified::height);
             let is_whole_draw = round(last) != round(seal.height());
@@ -125,6 +133,7 @@ impl Draws {
         });
         self.heard = Some(now);
         if counts {
+            self.is_in_step = self.seals.back().map_or(seal.height() == DRAW_EVERY, follows);
             self.replayed = Some(seal.clone());
         }
         self.seals.push_back(seal);
