@@ -62,6 +62,7 @@ impl Bench {
         let delays_ms = self.ask_after(&confirmed, from).await?;
         self.figures.waits("message_delay_", &delays_ms);
         self.figures.waits("confirmed_write_", &waits_ms);
+        self.measure_compaction()?;
         self.figures.measure("cpu_us_per_event", cpu_us);
         Ok(())
     }

@@ -30,7 +30,6 @@ impl Bench {
             self.figures.put("nodes_killed", nodes.len());
         }
         let cpu_us = meter.finish(cases.len(), &mut self.figures).await;
-        self.measure_compaction()?;
         self.figures.measure("cpu_us_per_event", cpu_us);
 
         way.put_costs(cases.len(), &mut self.figures).await;
