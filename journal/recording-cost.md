@@ -182,3 +182,6 @@ We did not look at a node of a large fleet.
 Small blocks, directories and notes were the suspects, and together they are under 0.2 µs. A run of 40 s ends before 0.3.0's first draw, so its figure also lacks a cost that it has.
 
 Each drawn span starts from a snapshot, which doubled the cost of such short ones. A node now passes over all but the first draw in each 112 s. Each vote also started a thread to save it, and those threads now stay.
+
+With both changes, a run of 90 s took 9.75 µs: 0.45 for the notary, and 4.35 for replays. So the notary gained 0.16, and no gain is shown for the whole. That run has all of a node's first draw, which replays
+the log from its start. Only a run of many minutes would show what passing over draws gains. Three replays alone are 3.4 µs on this machine, and no function has over 4% of the process.

@@ -49,6 +49,11 @@ With link-time optimization, compacting takes 1.35 µs and rebuilding 1.16. With
 
 `lab bench old` on 8 nodes, whose past is thinned, had a p99 of 237 ms for recent questions, 321 for old ones, and 273 for those with the largest hub down.
 
+On five minutes of a log at the full rate, four questions from the command line took 0.3 to 0.4 s with the owner up. With it down they had the same digests, and took 0.3, 0.4, 0.4 and 4.9 s.
+The last was about a whole minute, and all three witnesses shared three busy cores. A hub's spans are up to five times as long, and were not measured.
+
+A wiped node on those cores got each of its three copies at about 17 MB/s, and its own log from cold copies at about 5 MB/s. For 30 days that would be 11 and 37 hours, against a target of 8.
+
 ## What nearly went wrong
 
 - Expiry looked up an exact position by time, at each seal. That reads records, so it would have rebuilt a span on the thread that acknowledges offers.
