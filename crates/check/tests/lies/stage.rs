@@ -512,10 +512,11 @@ impl Stage {
         (walk, verdict)
     }
 
-    /// Every answer must also check offline.
+    /// Every answer must also check offline, without the asker's caches.
     pub fn finish(&self, mut walk: Walk) -> (Walk, Verdict) {
         let verdict = walk.run(|source, request| self.reply(source, request));
-        let offline = walk.proof().check(&self.cluster).unwrap().answer;
+        let fresh = Arc::new(Cluster::new(self.cluster.rosters().clone()).unwrap());
+        let offline = walk.proof().check(&fresh).unwrap().answer;
         assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);
         (walk, verdict)
     }
