@@ -14,7 +14,7 @@ time differs by a third from run to run. **No wait was measured on free cores.**
 
 | cause | change | before | after |
 |---|---|---|---|
-| An idle link's next session begins with a reset, and its sender still holds an old acknowledgement. Either put a whole cell in doubt. | A cell of over nine steps passes over a reset before an account's first record, and tests the two claims about the acknowledgement. | 8,336 steps of the shuffle were replayed singly | not counted again; a test has none |
+| An idle link's next session begins with a reset, and its sender still holds an old acknowledgement. Either put a whole cell in doubt. | **[Taken back](#what-failed).** A cell of over nine steps passed over a reset before an account's first record, and tested the two claims about the acknowledgement. | 8,336 steps of the shuffle were replayed singly | such steps are replayed singly again |
 | Hints named every task. | A large proof names what the tries asked for, and the client follows those. Saved answers get them too. | 9.0 MB | 0.5 to 0.8 MB |
 | The coordinator ran the whole check, to pick 0.8 MB of pages. | It stops at a tuple that rests on 1,024 others. The asker's tasks then wait for whole blocks. | 6.5 s of its CPU, live, for 20,000 tasks | 0.5 s |
 | The few long tasks over that tuple ran in turn. | Each gets a core. | 4.3 s of waiting | 2.9 s |
@@ -25,7 +25,7 @@ time differs by a third from run to run. **No wait was measured on free cores.**
 The harness did not wait at all in the runs before, and the product did at times, so the row about builds flatters. Waiting also sends its requests one by one. At 0.5 ms each, the shuffle
 took 12 to 31 round trips, and the withdrawal 550. It stops after half a try, so a slow network sees few.
 
-Together with the other changes of that day, in three alternating runs:
+Together with the other changes of that day, in three alternating runs. **These and the later figures include the change that was taken back**, so jobs now cost more:
 
 | 50,000 vertices | tasks | asker's CPU, s | of that in tries, on one core | client's CPU, s |
 |---|---|---|---|---|
@@ -59,7 +59,10 @@ only with the pages that are read. It was left as it is.
   ran for 3 s all the same, and workers fetched dozens of blocks in turn.
 - **Passing over every claim that does not hold, in every cell.** The search over single edits then found 5 cases, and 3 with only the two claims, in which the answer depends on which steps share a cell.
   In those that I read, a liar leaves a record out of a directory. A single step's lookup meets the false entry and names the liar. The cell looks up other entries, and verifies what did happen.
-  Those cells had been in doubt only by chance. Small cells therefore stay as they were. **The difference remains possible in any cell that passes**, and the search has few large ones.
+  Those cells had been in doubt only by chance. **The difference remains possible in any cell that passes.**
+- **The same, only in cells of over nine steps** ([relaxed-large-cells.patch](relaxed-large-cells.patch)). The search has few such cells, so the threshold only hid the weaker check from it.
+  Without the patch, a new session in a cell has its steps replayed singly, as 8,336 of the shuffle's were. Jobs were not measured again.
+  Incident questions were, [together with another change](one-question-for-each-account.md#taken-back-only-the-signatures-that-decide-something). The gain can return once a cell looks up all that its steps would.
 - **A copy of the graph after each stage**, to resume from. By the profile it would save a third of the tries' time. Not built.
 
 ## What is left

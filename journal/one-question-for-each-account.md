@@ -32,14 +32,31 @@ Fifteen of the pages are forks. A message in the span adds its own chunk, and tw
 An account brings its sessions with it, and its sender gets one question. If the sender's log bears the session out, the two lists of messages are compared directly. Anything else is settled as before,
 and the sender serves the pages for that in the same reply.
 
-Where the lists agree, a signature adds only that the link was up. So one is checked, at the account's end, and only if a belief changed, is cited, is asked about or is read by a negation or a count, or if a send is still on its way.
+The commitments at both ends are checked, in one batch for each replay. Each date is held against the sender's records. While a send is on its way, so are the receiver's acknowledgements against its cursor.
 
-| no longer named by such an answer | why the answer is still true | who proves it |
+## Taken back: only the signatures that decide something
+
+Where the lists agree, a signature adds only that the link was up. So [deciding-signatures.patch](deciding-signatures.patch) checks one, at the account's end, and only if a belief changed, is cited, is asked about or is read by a negation or a count, or if a send is still on its way.
+It lost because it is a weaker check. Answers stayed true, but stopped naming four kinds of lie. Each now has a test in `lies/accounts.rs`.
+
+| not named with the patch | why the answer is still true | who proves it |
 |---|---|---|
 | A forged commitment at the start of a span | Those inside a span were never read. The sender's log and the last signature give the same beliefs. | Witnesses |
 | A forged heartbeat behind an offer that lost | The result is the same without the offer. | Witnesses, or a question that rests on it |
 | A commitment that is dated too early within its block, but after the sends that are read | It covers the same messages. | A question about a send that it misdates |
 | An acknowledgement of more than the cursor, but of no send that is read | The same. | A question about a send that it covers |
+
+Taking it out costs this much, for a mean question of 30 on 300 nodes. Runs alternated, at a load of about 150. The second column also lacks the [relaxed large cells](large-jobs.md#what-failed).
+
+| | with the patch | without |
+|---|---|---|
+| proof, KB | 1,774 | 2,031 |
+| the same, with another seed | 1,614 | 1,867 |
+| client's CPU, ms | 78, 88, 81 | 91, 89, 90 |
+| gateway's | 111, 125, 104 | 115, 115, 119 |
+| nodes' | 57, 60, 54 | 59, 62, 62 |
+
+**All figures below were taken with the weaker check**, so they overstate the gains that remain.
 
 ## Each change's own gain
 
@@ -52,8 +69,8 @@ Where the lists agree, a signature adds only that the link was up. So one is che
 
 | change | gain |
 |---|---|
-| Signatures in one batch for each replay, and none for empty accounts or at a span's start | From 38 ms of the client to 25, on 300 nodes |
-| None for offers that lost | From 25 ms to 5, but other work had halved the accounts by then |
+| Signatures in one batch for each replay, and (taken back) none for empty accounts or at a span's start | From 38 ms of the client to 25, on 300 nodes |
+| None for offers that lost (taken back) | From 25 ms to 5, but other work had halved the accounts by then |
 | A client frees each log's pages once its tasks are done | Page faults fell from 15% of the client to under 4% |
 | A send's `replaces` stands for a search of the index | About 12 pages where it applies, by the traces. Not measured alone. |
 | A dispute prefetches no trail behind the send that it finds | 130 to 310 accounts in two answers with a liar, on 1,000 nodes |

@@ -4,7 +4,7 @@ use inquest_roster::NodeId;
 
 use crate::explain::Explanation;
 use crate::plan::{Probe, Step};
-use crate::rule::{Occurrence, Role, Rule};
+use crate::rule::{Occurrence, Rule};
 use crate::{Kind, ParseError, Pattern, RuleId, Table, TableId, Tuple, Type, Value};
 
 #[derive(Debug)]
@@ -95,12 +95,6 @@ impl Program {
         let [our_rules, their_rules] = [self, other]
             .map(|it| it.writers_of(ours.head_space()).map(|rule| (&rule.head, &rule.body)));
         ours.preferences == theirs.preferences && our_rules.eq(their_rules)
-    }
-
-    /// Whether a tuple under these keys can matter to a rule without being in the support of its result.
-    pub fn negates_or_gathers(&self, keys: &Pattern) -> bool {
-        let mut readers = self.readers.get(usize::from(keys.space())).into_iter().flatten();
-        readers.any(|it| !matches!(it.role, Role::Plain(_)))
     }
 
     /// Checks that `tuple` is canonical: a whole tuple if `present`, and otherwise a key alone.

@@ -116,7 +116,7 @@ fn is_long_open(view: &View, block: &BlockInfo, date: Time) -> bool {
 }
 
 /// The last commitments from `peer` before a position: the one with its sends, and the bare one.
-pub(super) fn latest_acks(
+pub(crate) fn latest_acks(
     view: &View,
     peer: NodeId,
     now: Position,

@@ -17,8 +17,6 @@ use crate::queries::last_reset;
 
 /// More steps of one block go into several cells, which cores can share.
 pub(crate) const MAX_CELL_STEPS: usize = 1024;
-/// So many cost little one by one, and then look up more of a liar's index.
-const FEW_STEPS: usize = 9;
 /// A cell follows its keys through its whole span. Past this much work for each step, the steps are
 /// cheaper one by one.
 const WORK_PER_STEP: usize = 1 << 14;
@@ -73,14 +71,9 @@ impl Replay {
         let is_within = |time: Time| (start.time..=end.time).contains(&time);
         cell.is_false |=
             !steps.iter().all(|it| is_within(it.start.time) && is_within(it.record.time));
-        let unsteady = unsteady(view, &cell.beliefs, cell.is_large_cell())?;
+        let unsteady = unsteady(view, &cell.beliefs)?;
         cell.reads.iter_mut().for_each(|reads| reads.unsteady.clone_from(&unsteady));
         Ok(cell)
-    }
-
-    /// Whether it would take long to check its steps one by one.
-    pub fn is_large_cell(&self) -> bool {
-        self.steps.len() > FEW_STEPS
     }
 
     /// For each step, whether it rests on nothing in doubt, given the accounts and strangers that are.
@@ -144,14 +137,12 @@ impl Reads {
 }
 
 /// A step's own check shows that its links were up at its moment. An account does that for a whole
-/// cell if its link had no reset, and the first commitment that counts lasts to the end. Up to its first
-/// record it is like an account without any, which needs no link. So a large cell passes over a reset there.
-fn unsteady(view: &View, accounts: &[Beliefs], is_large: bool) -> Read<Vec<usize>> {
+/// cell if its link had no reset, and the first commitment that counts lasts to the end.
+fn unsteady(view: &View, accounts: &[Beliefs]) -> Read<Vec<usize>> {
     let (mut unsteady, mut known) = (Vec::new(), HashMap::<(NodeId, Position), bool>::default());
     for (index, Beliefs { peer, span: [start, end], records, .. }) in accounts.iter().enumerate() {
         let Some(first) = records.first() else { continue };
         let since = start.before.max(first.at.before + 1);
-        let from = if is_large { since } else { start.before };
         let is_steady = match known.get(&(*peer, since)) {
             Some(&is_steady) => is_steady,
             None => {
@@ -159,7 +150,7 @@ fn unsteady(view: &View, accounts: &[Beliefs], is_large: bool) -> Read<Vec<usize
                 let hold_ms = hold_ms.min(view.rules_at(since - 1)?.1.hold_ms);
                 let signed = view.link(*peer, since)?.map(|link| link.commitment.body.time);
                 signed.is_some_and(|signed| end.time.ms_since(signed) <= hold_ms)
-                    && last_reset(view, *peer, from..end.before)?.is_none()
+                    && last_reset(view, *peer, start.before..end.before)?.is_none()
             }
         };
         known.insert((*peer, since), is_steady);

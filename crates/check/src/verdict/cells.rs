@@ -24,8 +24,6 @@ pub(super) struct Cells<'w> {
     acquitted: Vec<Vec<(usize, &'w Step)>>,
     /// Whether a step was taken to pass although its cell lacked a finding. No answer is made of such a graph.
     pub has_guessed: bool,
-    /// On a blank graph: whether it screens a large cell.
-    pub is_large: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -14,7 +14,7 @@ use super::gaps::Gap;
 use super::graph::{Graph, Trust};
 use crate::queries::Finding;
 use crate::rule::{Beliefs, Replay};
-use crate::{Claim, LogQuery, Task};
+use crate::{LogQuery, Task};
 
 /// Fewer replays than this are not worth spreading over cores.
 const PARALLEL_REPLAYS: usize = 16;
@@ -115,24 +115,14 @@ impl<'w> Graph<'w> {
 
     /// Whether a screening has ended, by this task or an earlier one that only a dispute needs.
     pub fn stops_screening(&mut self, task: &Task) -> bool {
-        use Claim::{FalseAck, Unreached};
         use LogQuery::{Away, Batches, LastSent, Missed, Settle};
-        // A correct node is suspected too, as when its peer shows an acknowledgement from a session that
-        // has run out. In a large cell, such a claim is no dispute until it holds.
-        let is_dispute = || match task {
-            Task::Prove(claim) => {
-                !(self.cells.is_large
-                    && self.is_blank()
-                    && matches!(**claim, FalseAck { .. } | Unreached { .. }))
-            }
-            _ => matches!(
-                task.query(),
-                None | Some(
-                    Away { .. } | Batches { .. } | LastSent { .. } | Missed { .. } | Settle { .. }
-                )
-            ),
-        };
-        if self.screening == Screening::Plain && (!self.faults.is_empty() || is_dispute()) {
+        let is_dispute = matches!(
+            task.query(),
+            None | Some(
+                Away { .. } | Batches { .. } | LastSent { .. } | Missed { .. } | Settle { .. }
+            )
+        );
+        if self.screening == Screening::Plain && (!self.faults.is_empty() || is_dispute) {
             self.screening = Screening::Disputed;
         }
         self.screening == Screening::Disputed
@@ -140,7 +130,7 @@ impl<'w> Graph<'w> {
 
     fn blank_for_screening(&self) -> Self {
         let mut blank = self.blank();
-        (blank.screening, blank.cells.is_large) = (Screening::Plain, self.cells.is_large);
+        blank.screening = Screening::Plain;
         blank
     }
 
@@ -155,7 +145,6 @@ impl<'w> Graph<'w> {
         let (mut screened, wanted) = (Screened::default(), self.wanted.len());
         (self.work, self.has_asked_fleet) = (0, false);
         self.read.clear();
-        self.cells.is_large = replay.is_large_cell();
         self.screen_accounts(&mut screened, if replay.is_false { &[] } else { &replay.beliefs });
         for strangers in replay.strangers.iter().filter(|_| !replay.is_false) {
             let passed =

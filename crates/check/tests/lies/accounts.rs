@@ -1,7 +1,7 @@
 //! Accounts that agree with their senders' logs, and the signatures that they still need.
 
 use inquest_check::{LogQuery, Subject, Task};
-use inquest_log::Log;
+use inquest_log::{Cursor, Log};
 use inquest_roster::Signature;
 
 use crate::stage::{ROUTE, Reading, Stage, id};
@@ -43,11 +43,11 @@ fn a_sender_is_asked_once_for_each_account() {
 }
 
 #[test]
-fn forged_heartbeats_are_found_once_their_offer_wins() {
+fn forged_heartbeats_are_found_whether_their_offer_loses_or_wins() {
     let mut stage = Stage::converged(&[(0, 1, 1), (0, 2, 5), (1, 2, 1)]);
     forge_heartbeats(&mut stage, (0, 2), &[(0, 1), (0, 2), (1, 2)]);
     let get = Subject::Get { node: id(2), pattern: stage.pattern(ROUTE) };
-    assert!(stage.ask(get.clone()).is_clean());
+    assert_eq!(stage.ask(get.clone()).named(), ["r-2 bad-batch"]);
     let offer = Subject::Get { node: id(2), pattern: stage.pattern("advert(r-0, 10.0.0.0/8)") };
     assert_eq!(stage.ask(offer).named(), ["r-2 bad-batch"]);
     stage.put(2, "link(r-1, 9)");
@@ -72,6 +72,50 @@ fn forged_heartbeats_are_found_where_their_message_only_blocks_a_rule() {
     assert!(stage.ask(get.clone()).is_clean());
     forge_heartbeats(&mut stage, (0, 1), &[(0, 1)]);
     assert_eq!(stage.ask(get).named(), ["r-1 bad-batch"]);
+}
+
+#[test]
+fn a_forged_heartbeat_at_the_start_of_a_span_is_found_although_true_ones_follow() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    forge_heartbeats(&mut stage, (0, 1), &[(0, 1)]);
+    let from = stage.now.minus_ms(500);
+    stage.wait(3);
+    let mut question =
+        stage.question(Subject::History { node: id(1), pattern: stage.pattern(ROUTE) });
+    question.scope.from = from;
+    assert_eq!(stage.walk(question).1.answer.named(), ["r-1 bad-batch"]);
+}
+
+#[test]
+fn a_commitment_that_is_dated_too_early_is_found_although_it_misdates_no_send() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let early = stage.now.plus_ms(50);
+    stage.now = stage.now.plus_ms(100);
+    stage.put(0, "job(meanwhile)");
+    let mut heartbeat = stage.tell(0, 1);
+    heartbeat.commitment.body.time = early;
+    heartbeat.commitment = stage.nodes[0].signer.sign(heartbeat.commitment.body);
+    stage.accept(1, &heartbeat);
+    stage.close(100);
+    let get = Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) };
+    assert_eq!(stage.ask(get).named(), ["r-0 unreached"]);
+}
+
+#[test]
+fn a_false_acknowledgement_is_found_although_it_stops_short_of_the_send_on_its_way() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.put(0, "job(meanwhile)");
+    let undelivered = stage.tell(0, 1).commitment.body.sent.unwrap();
+    let mut ack = stage.batch(1, 0);
+    ack.commitment.body.received =
+        Some(Cursor { session: undelivered.session, until: undelivered.until });
+    ack.commitment = stage.nodes[1].signer.sign(ack.commitment.body);
+    stage.accept(0, &ack);
+    stage.retract(0, "originate(10.0.0.0/8)");
+    stage.flush(0);
+    stage.close(100);
+    let get = Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) };
+    assert_eq!(stage.ask(get).named(), ["r-1 false-ack"]);
 }
 
 #[test]

@@ -77,7 +77,7 @@ fn several_sessions_in_one_cell_are_no_lie() {
 }
 
 #[test]
-fn a_session_that_begins_in_a_large_cell_costs_no_replay_of_single_steps() {
+fn a_session_that_begins_in_a_large_cell_has_its_steps_replayed_singly() {
     let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
     stage.wait(1);
     stage.reset(1, 0);
@@ -87,7 +87,7 @@ fn a_session_that_begins_in_a_large_cell_costs_no_replay_of_single_steps() {
     let question = stage.question(Subject::Effects { node: id(0), pattern: None });
     let (walk, verdict) = stage.finish(stage.start(question).as_if_large());
     assert!(verdict.answer.is_clean() && verdict.answer.vertices.len() >= 30);
-    assert!(!walk.hints().iter().any(|it| matches!(it.1, Task::Query(LogQuery::Replay { .. }))));
+    assert!(walk.hints().iter().any(|it| matches!(it.1, Task::Query(LogQuery::Replay { .. }))));
 }
 
 #[test]
