@@ -34,6 +34,9 @@ use crate::Tuple;
 /// What an edited node or a changed value counts for.
 const WORK_PER_NODE: u64 = 48;
 const CHANGES_ON_A_PATH: usize = 8;
+/// After so many searches in a row that each passed so many nodes, it is cheaper to mend all values.
+const MAX_LONG_SEARCHES: usize = 4;
+const LONG_SEARCH: usize = 200;
 /// A search that changes more values than this is worth remembering.
 const MANY_CHANGES: usize = 32;
 
@@ -123,6 +126,12 @@ impl Model<'_> {
         let start = (!watched.is_empty() && !before.is_partial).then_some(*history);
         *history = KEYED.hash_one((*fingerprint, start));
         let asked = asked.filter(|it| watched.is_empty() && it.index() < self.nodes.len());
+        let aim = self.aim.lock().unwrap_or_else(PoisonError::into_inner);
+        let asked = asked.filter(|_| {
+            before.is_partial
+                || !aim.as_ref().is_some_and(|it| it.long_searches >= MAX_LONG_SEARCHES)
+        });
+        drop(aim);
         if asked.is_some() || before.is_partial {
             self.paths.selections.0 = Chunked::new(&None, self.nodes.len());
             doubted.clone_from(&self.paths.sources);
@@ -157,7 +166,9 @@ impl Model<'_> {
         aim.take_if(|it| it.node != node);
         let aim = aim.get_or_insert_with(|| Aim::new(node, &self.paths.links));
         aim.allow_for(&self.paths.links);
-        Search::new(self, shape, Some(aim)).run(&[], sources)
+        let turns = Search::new(self, shape, Some(aim)).run(&[], sources)?;
+        aim.long_searches = if turns > LONG_SEARCH { aim.long_searches + 1 } else { 0 };
+        Ok(())
     }
 
     /// Returns how many values differ from those `before`.
@@ -170,7 +181,7 @@ impl Model<'_> {
         let recalled = self.recall.as_ref().and_then(|it| it.get(self.paths.history));
         match &recalled {
             Some(selections) => self.paths.selections = Selections::clone(selections),
-            None => Search::new(self, shape, None).run(edited, doubted)?,
+            None => _ = Search::new(self, shape, None).run(edited, doubted)?,
         }
         let changes = match before.is_partial {
             true => self.nodes.len(),

@@ -1,5 +1,6 @@
 //! Runs a [`Model`] with any of a period's changes undone.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::mem::take;
@@ -13,11 +14,15 @@ use itertools::Itertools;
 
 use super::past::Unfit;
 use super::search::Place;
+use crate::verdict::MAX_TRIED;
 pub(super) use crate::verdict::notes::End;
 
 /// The outcome of a trial that took more work than this is kept, for others to set out from.
 const HEAVY_WORK: u64 = 1 << 13;
 const MAX_BASES: usize = 8;
+/// What a trial counts for that follows one shortest path. It is kept if it took more edits than this.
+const WORK_AT_ONE: usize = 256;
+const MANY_EDITS: usize = 8;
 /// Among how many of the last changes those are sought that a late message had not brought yet.
 const MAX_LATE: usize = 256;
 
@@ -104,8 +109,10 @@ pub(super) struct Trials<'w> {
     late: BTreeMap<usize, Vec<usize>>,
     /// What their senders give, by the changes that are undone.
     late_sends: HashMap<Set, Vec<Option<Tuple>>>,
-    /// Each trial has one settled state, from whichever base it sets out. No further base is then kept.
+    /// Each trial has one settled state, from whichever base it sets out.
     is_unique: bool,
+    /// See [`Track::numbers`].
+    numbers: OnceCell<Vec<Vec<u32>>>,
     work_left: u64,
     budget: u64,
     reported: u64,
@@ -295,6 +302,13 @@ impl<'w> Script<'w> {
 }
 
 impl<'w> Track<'w> {
+    /// One for each turn, which those with the same value share. The first value has 0.
+    fn numbers(&self) -> Vec<u32> {
+        let mut known = HashMap::from_iter([(fingerprint(&self.first), 0)]);
+        let turns = self.turns.iter().zip(1..);
+        turns.map(|(turn, number)| *known.entry(fingerprint(&turn.1)).or_insert(number)).collect()
+    }
+
     fn without(&self, undone: &Set) -> &Edit<'w> {
         self.turns.iter().rfind(|it| !undone.contains(it.0)).map_or(&self.first, |it| &it.1)
     }
@@ -317,6 +331,7 @@ impl<'w> Trials<'w> {
             late,
             late_sends,
             is_unique,
+            numbers: OnceCell::new(),
             work_left,
             budget,
             reported: budget,
@@ -457,7 +472,31 @@ impl<'w> Trials<'w> {
         edits: &[(NodeId, Edit<'w>)],
         read: impl FnOnce(&Model<'w>) -> T,
     ) -> Result<T, Unfit> {
-        self.run(undone, edits, (!keys.is_message()).then_some(node), |model, _| read(model))
+        let (asked, before) = ((!keys.is_message()).then_some(node), self.work_left);
+        if !self.is_unique || asked.is_none() {
+            return self.run(undone, edits, asked, |model, _| read(model));
+        }
+        // It must count the same from whichever base it sets out.
+        self.work_left = MAX_TRIED as u64;
+        let seen = self.run(undone, edits, asked, |model, _| read(model));
+        self.work_left = before;
+        self.spend(WORK_AT_ONE + undone.len() + edits.len()).and(seen)
+    }
+
+    /// Which of its values each key, session and pin has. Many sets leave a flapping key with the same one.
+    pub fn state_without(&self, undone: &Set) -> Vec<u32> {
+        let tracks = &self.script.tracks;
+        let numbers = self.numbers.get_or_init(|| tracks.iter().map(Track::numbers).collect());
+        let number = |(track, numbers): (&Track, &Vec<u32>)| {
+            track.turns.iter().rposition(|it| !undone.contains(it.0)).map_or(0, |at| numbers[at])
+        };
+        tracks.iter().zip(numbers).map(number).collect()
+    }
+
+    /// Whether a receiver has no session with a sender.
+    pub fn is_down(&self, undone: &Set, receiver: NodeId, sender: NodeId) -> bool {
+        let mut own = self.script.tracks.iter().filter(|it| it.node == receiver);
+        own.any(|it| matches!(it.without(undone), &Edit::Session(peer, false) if peer == sender))
     }
 
     /// A number that differs for trials that could end otherwise. None unless each has the same outcome
@@ -476,9 +515,13 @@ impl<'w> Trials<'w> {
     ) -> Result<T, Unfit> {
         let pins = self.late_pins(undone)?;
         let script = &self.script;
-        let routes =
-            self.bases.iter().map(|base| script.between(&base.undone, undone).collect_vec());
-        let weight = |tracks: &[usize]| tracks.iter().map(|&at| script.tracks[at].weight).sum();
+        let is_aimed = self.is_unique && asked.is_some();
+        let bases =
+            self.bases.iter().take(if self.is_unique && !is_aimed { 2 } else { usize::MAX });
+        let routes = bases.map(|base| script.between(&base.undone, undone).collect_vec());
+        let weight = |tracks: &[usize]| {
+            tracks.iter().map(|&at| if is_aimed { 1 } else { script.tracks[at].weight }).sum()
+        };
         let nearest = routes.enumerate().min_by_key(|(_, tracks)| -> u64 { weight(tracks) });
         let (nearest, tracks) = nearest.ok_or(Unfit::Unlike)?;
         self.spend(1 + undone.len() / 64 + tracks.len())?;
@@ -502,7 +545,13 @@ impl<'w> Trials<'w> {
             }
         }
         let Base { model, checkpoint, .. } = &mut self.bases[nearest];
+        let is_far = is_aimed && seen.is_ok() && edits.is_empty() && tracks.len() > MANY_EDITS;
+        let base = is_far.then(|| Base::new(undone.clone(), model.clone()));
         model.roll_back(*checkpoint);
+        self.bases.extend(base);
+        if self.bases.len() > MAX_BASES {
+            self.bases.remove(2);
+        }
         seen.map_err(|_| Unfit::TooLarge)
     }
 

@@ -14,12 +14,19 @@ use crate::model::chunked::Chunked;
 pub(in crate::model) struct Aim {
     pub(super) node: NodeId,
     pub(super) remaining: Vec<Distance>,
+    /// How many in a row have passed much of the fleet, as they do if the rules turn down the shortest paths.
+    pub(super) long_searches: usize,
     seen: Chunked<Arc<Links>>,
 }
 
 impl Aim {
     pub(super) fn new(node: NodeId, links: &Chunked<Arc<Links>>) -> Self {
-        let mut aim = Self { node, remaining: vec![UNREACHABLE; links.len()], seen: links.clone() };
+        let mut aim = Self {
+            node,
+            long_searches: 0,
+            remaining: vec![UNREACHABLE; links.len()],
+            seen: links.clone(),
+        };
         aim.remaining[node.index()] = 0;
         aim.lower_before(vec![node]);
         aim

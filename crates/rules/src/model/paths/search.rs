@@ -70,8 +70,9 @@ impl<'m> Search<'m> {
         }
     }
 
-    /// The values of the `doubted` nodes may have lost their grounds. The `edited` are among them.
-    pub fn run(mut self, edited: &[NodeId], doubted: &[NodeId]) -> Result<(), Flapping> {
+    /// The values of the `doubted` nodes may have lost their grounds. The `edited` are among them. Returns
+    /// how many turns it took.
+    pub fn run(mut self, edited: &[NodeId], doubted: &[NodeId]) -> Result<usize, Flapping> {
         let mut emptied = doubted.to_vec();
         for &node in doubted {
             if let Some(Selected { tuple, from, .. }) = self.selections[node].clone()
@@ -85,6 +86,7 @@ impl<'m> Search<'m> {
         emptied.drain(..).for_each(|node| self.schedule(node, self.least_distance(node)));
         edited.iter().for_each(|&node| self.spread(node));
 
+        let mut turns = 0;
         while let Some(Reverse(turn)) = self.turns.pop() {
             let (node, distance) =
                 (turn.node(), (turn.length() - AIM * self.remaining(turn.node())) / (AIM + 1));
@@ -92,7 +94,7 @@ impl<'m> Search<'m> {
             if due.after != after(distance) {
                 continue;
             }
-            due.after = 0;
+            (due.after, turns) = (0, turns + 1);
             if let Some(at) = self.flips.iter().position(|&it| it > MAX_FLIPS) {
                 return Err(Flapping(self.watched[at].0, self.watched[at].1));
             } else if self.tables.work_left.get() == 0 {
@@ -111,7 +113,7 @@ impl<'m> Search<'m> {
                 self.spread(node);
             }
         }
-        Ok(())
+        Ok(turns)
     }
 
     /// A node's best value, unless that is beyond a `distance` and has to wait.
