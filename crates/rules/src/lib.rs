@@ -38,7 +38,7 @@ pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;
 pub use ipnet::IpNet;
 pub use model::{
-    Candidate, Changed, Checkpoint, KeySet, Model, Pin, Recall, Selections, Settled, Slice,
+    Bounds, Candidate, Changed, Checkpoint, KeySet, Model, Pin, Recall, Selections, Settled, Slice,
     Unsettled,
 };
 pub use obstacles::{Needs, Obstacle, Way};

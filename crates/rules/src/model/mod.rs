@@ -28,7 +28,7 @@ use itertools::Itertools;
 use self::chunked::Chunked;
 pub use self::keys::KeySet;
 use self::paths::{Aim, Messages, Paths, Shape};
-pub use self::paths::{Recall, Selections};
+pub use self::paths::{Bounds, Recall, Selections};
 use self::settle::{Mark, Offer, Rank};
 pub use self::slice::Slice;
 use self::tables::{NodeRows, Tables};

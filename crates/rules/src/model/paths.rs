@@ -5,12 +5,14 @@
 //! links      the least that each link adds, going by the inputs at its ends
 //! search     Dijkstra's algorithm on those, which runs the rules only for an offer that could win
 //! aim        makes that head for one node
+//! bounds     which edits are too far off its way to matter
 //! messages   works out a message when it is read, since none is stored
 //! ```
 //!
 //! The results are those of [`Model::settle`](super::Model::settle) for any other rules.
 
 mod aim;
+mod bounds;
 mod links;
 mod messages;
 mod search;
@@ -22,11 +24,12 @@ use std::sync::{Arc, PoisonError};
 use inquest_roster::NodeId;
 
 pub(super) use self::aim::Aim;
+pub use self::bounds::Bounds;
 use self::links::{KEYED, Links};
 pub(super) use self::messages::Messages;
 use self::search::{Flapping, Search};
 use self::shape::Distance;
-pub(super) use self::shape::Shape;
+pub(super) use self::shape::{Shape, UNREACHABLE};
 use super::chunked::Chunked;
 use super::{Model, Undo, Unsettled};
 use crate::Tuple;

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use inquest_roster::NodeId;
+use itertools::Itertools;
 
 use super::keys::covers;
-use super::paths::Shape;
+use super::paths::{Shape, UNREACHABLE};
 use crate::expr::{Env, ME};
 use crate::plan::{Goal, Plan, Start};
 use crate::rule::{Atom, Check, Role, Rule};
-use crate::{Kind, Pattern, Program, Table, TableId, Type};
+use crate::{Kind, Pattern, Program, Table, TableId, Tuple, Type};
 
 /// The level of the sends, which come after every derived table.
 const SENDS: u8 = u8::MAX;
@@ -86,6 +87,21 @@ impl<'p> Slice<'p> {
     /// Whether its rules select shortest paths. They then have one settled state, which is cheap to find.
     pub fn has_shortest_paths(&self) -> bool {
         self.shape.is_some()
+    }
+
+    /// Under shortest paths, the one peer whose links an input's key can alter, if it alters nothing else.
+    pub fn peer_of(&self, key: &Tuple) -> Option<NodeId> {
+        let (shape, version) = (self.shape.as_ref()?, self.versions.iter().exactly_one().ok()?);
+        let is_narrow = version.rules.iter().all(|(rule, _)| {
+            let mut reads = rule.body.reads().filter(|it| it.1.space == key.space());
+            reads.all(|(_, atom)| shape.is_about_the_peer(rule, atom))
+        });
+        version.program.nodes_named(&key.key_only()).next().filter(|_| is_narrow)
+    }
+
+    /// Under shortest paths, a number that is no higher for a better value.
+    pub fn rank(&self, value: Option<&Tuple>) -> u128 {
+        self.shape.as_ref().zip(value).map_or(UNREACHABLE - 1, |(shape, it)| shape.distance(it))
     }
 
     /// Its inputs and choices.

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use inquest_roster::NodeId;
-use inquest_rules::{Changed, Model, Pin, Program, ROUTING, Recall, Selections, Slice, Tuple};
+use inquest_rules::{
+    Bounds, Changed, Model, Pin, Program, ROUTING, Recall, Selections, Slice, Tuple,
+};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -150,4 +152,30 @@ fn what_it_recalls_alters_no_result_and_no_count_of_work() {
     let alone = run(false);
     assert!(alone == run(true) && alone == run(true));
     assert!(kept.0.lock().unwrap().len() > 30);
+}
+
+#[test]
+fn an_edit_whose_bound_is_above_a_value_does_not_alter_it() {
+    let (program, roster) = (&Program::parse(ROUTING).unwrap(), roster(NODES));
+    let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
+    let (route, asked) = (tuple("route(10.0.0.0/8, r-0, 0, [r-0])".into()), NodeId(0));
+    let (mut model, mut counts) = (Model::new(slice(program), NODES.into()), [0; 2]);
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..5_000 {
+        edit(&mut model, program, &tuple, NODES, rng);
+        settle(&mut model);
+        let ([node, peer, cost], mut both) =
+            ([(); 3].map(|()| rng.random_range(0..NODES)), [model.clone(), model.clone()]);
+        let link = tuple(format!("link(r-{peer}, {cost})"));
+        (if rng.random() { Model::give } else { Model::take })(&mut both[1], NodeId(node), &link);
+        settle(&mut both[1]);
+        let bounds = Bounds::over(&mut both, asked).unwrap();
+        let bound = bounds.at(NodeId(node), Some(model.slice().peer_of(&link).unwrap()));
+        let values = both.each_ref().map(|it| it.get(asked, route.key()));
+        let is_off_the_way = values.iter().any(|&it| bound > model.slice().rank(it));
+        assert!(!is_off_the_way || values[0] == values[1]);
+        counts[0] += usize::from(is_off_the_way);
+        counts[1] += usize::from(values[0] != values[1]);
+    }
+    assert!(counts[0] > 2_000 && counts[1] > 50, "{counts:?}");
 }

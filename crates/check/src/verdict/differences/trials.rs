@@ -1,5 +1,7 @@
 //! Runs a [`Model`] with any of a period's changes undone.
 
+mod reach;
+
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
@@ -480,7 +482,7 @@ impl<'w> Trials<'w> {
         self.work_left = MAX_TRIED as u64;
         let seen = self.run(undone, edits, asked, |model, _| read(model));
         self.work_left = before;
-        self.spend(WORK_AT_ONE + undone.len() + edits.len()).and(seen)
+        self.spend(WORK_AT_ONE + undone.len() / 16 + edits.len()).and(seen)
     }
 
     /// Which of its values each key, session and pin has. Many sets leave a flapping key with the same one.

@@ -103,6 +103,16 @@ impl<'w> Undoing<'w> {
         None
     }
 
+    /// Asks for what the notes of the whole window take, while the trails are still being followed.
+    pub fn ask_ahead(self, graph: &mut Graph<'w>) {
+        let period = self.window.unwrap_or(self.near[0]);
+        if self.change.spans_window && period.since.plus_ms(1) == graph.question.scope.from {
+            let others = std::mem::take(&mut graph.wanted);
+            let _asked_again_later = self.past(graph, period).take_notes(graph);
+            graph.wanted.splice(..0, others);
+        }
+    }
+
     pub fn lawful(self, graph: &mut Graph<'w>) -> Option<Lawful<'w>> {
         let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
         past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;

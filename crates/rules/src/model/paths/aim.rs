@@ -28,30 +28,34 @@ impl Aim {
             seen: links.clone(),
         };
         aim.remaining[node.index()] = 0;
-        aim.lower_before(vec![node]);
+        lower(&mut aim.remaining, vec![node], |it| &links[it].incoming);
         aim
     }
 
     pub(super) fn allow_for(&mut self, links: &Chunked<Arc<Links>>) {
         let changed = Vec::from_iter(links.replaced_since(&self.seen));
         self.seen = links.clone();
-        self.lower_before(changed);
+        lower(&mut self.remaining, changed, |it| &links[it].incoming);
     }
+}
 
-    fn lower_before(&mut self, nodes: Vec<NodeId>) {
-        let Self { remaining, seen, .. } = self;
-        let first = nodes.into_iter().map(|it| Reverse(Link::new(remaining[it.index()], it)));
-        let mut queue = BinaryHeap::from_iter(first);
-        while let Some(Reverse(next)) = queue.pop() {
-            if next.length() > remaining[next.node().index()] {
-                continue;
-            }
-            for link in &seen[next.node()].incoming {
-                let (distance, sender) = (next.length() + link.length(), link.node());
-                if distance < remaining[sender.index()] {
-                    remaining[sender.index()] = distance;
-                    queue.push(Reverse(Link::new(distance, sender)));
-                }
+/// Dijkstra's algorithm on the lengths alone, from some nodes on.
+pub(super) fn lower<'a>(
+    distances: &mut [Distance],
+    from: Vec<NodeId>,
+    links: impl Fn(NodeId) -> &'a [Link],
+) {
+    let first = from.into_iter().map(|it| Reverse(Link::new(distances[it.index()], it)));
+    let mut queue = BinaryHeap::from_iter(first);
+    while let Some(Reverse(next)) = queue.pop() {
+        if next.length() > distances[next.node().index()] {
+            continue;
+        }
+        for link in links(next.node()) {
+            let (distance, peer) = (next.length() + link.length(), link.node());
+            if distance < distances[peer.index()] {
+                distances[peer.index()] = distance;
+                queue.push(Reverse(Link::new(distance, peer)));
             }
         }
     }

@@ -131,7 +131,7 @@ pub(super) fn find(links: &[Link], peer: NodeId) -> Result<usize, usize> {
     links.binary_search_by_key(&peer, |it| it.node())
 }
 
-fn set(links: &mut Vec<Link>, peer: NodeId, length: Option<Distance>) {
+pub(super) fn set(links: &mut Vec<Link>, peer: NodeId, length: Option<Distance>) {
     match (find(links, peer), length.map(|it| Link::new(it, peer))) {
         (Ok(at), Some(link)) => links[at] = link,
         (Ok(at), None) => _ = links.remove(at),

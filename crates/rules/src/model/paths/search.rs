@@ -133,7 +133,7 @@ impl<'m> Search<'m> {
     }
 
     /// The best of a node's own value, its pins, and the offers that may be within a distance.
-    fn best_within(&mut self, node: NodeId, most: Distance) -> Option<Selected> {
+    pub fn best_within(&mut self, node: NodeId, most: Distance) -> Option<Selected> {
         let (links, nodes, mut best, mut from) = (&self.links[node], self.nodes, None, None);
         let mut weigh = |search: &mut Self, sender| {
             let offer = search.offer(node, sender);

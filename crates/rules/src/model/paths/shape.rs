@@ -10,7 +10,7 @@ use crate::expr::{Expr, Function, Slot, Slots};
 use crate::model::Slice;
 use crate::model::tables::At;
 use crate::plan::{Goal, Plan, Probe, Start, Step};
-use crate::rule::{Body, Check, Role, Rule};
+use crate::rule::{Atom, Body, Check, Role, Rule};
 use crate::solve::{Scratch, Solver};
 use crate::table::Preference;
 use crate::value::read_int;
@@ -18,7 +18,7 @@ use crate::{Kind, Table, Tuple, Type};
 
 /// The leading preferences of a value as one number: lower is better.
 pub(super) type Distance = u128;
-pub(super) const UNREACHABLE: Distance = 1 << 100;
+pub(in crate::model) const UNREACHABLE: Distance = 1 << 100;
 /// The second preference is a length, which is in the lowest bits.
 const SECOND_BITS: u32 = 8;
 
@@ -105,6 +105,16 @@ impl<'p> Shape<'p> {
     /// Whether a space is that of its table or its message.
     pub fn has(&self, space: u8) -> bool {
         [self.table.id.0, self.message.id.0].contains(&(space / 2))
+    }
+
+    /// Whether an atom is in a rule for one link, and has that link's peer in each column of nodes.
+    pub fn is_about_the_peer(&self, rule: &Rule, atom: &Atom) -> bool {
+        let hop = self.sends.iter().chain(&self.learns).find(|it| std::ptr::eq(it.rule, rule));
+        hop.is_some_and(|hop| {
+            let message = if rule.head.is_message { &rule.head } else { &hop.seed.atom };
+            let peer = message.terms[message.key_columns - 1];
+            peer.1.is_some() && atom.terms.iter().all(|it| it.0 != Type::Node || *it == peer)
+        })
     }
 
     pub fn distance(&self, tuple: &Tuple) -> Distance {
