@@ -94,7 +94,7 @@ node's filter made no difference, and the answer dropped it and was clean. Even 
 | Read the records of a node whose notes are proven false | none; an asker that has read notes fetches each listed liar's evidence once | [Taken back](notes-that-are-proven-false.patch): the cause then appeared in answers about the past, which must not change (simulator seed 4200000002). It should come back as a lead. A proof listed those nodes, since nothing else leads a check to their parts. |
 | The same for every proven liar | none, but 120 logs for each question at 2,400 nodes, and each one that is hidden is a gap | Dropped. |
 | Read the records of a node that a peer's input names, if its notes never name that peer | one pass over the links for each span and seal, not timed; one log for each link that is half set up | Built. True notes are kept, since they reach further back than a search of the records. |
-| Check against logs all that blocks a rejected cure | the logs around every change that makes no difference | Not built. A false cost or a missing origin still hides a cause. |
+| Check against logs all that blocks a rejected cure | the logs around every change that makes no difference | Built for filters and origins: the 32 nearest nodes that the trial reaches, and those named by a logged belief that the model lacks. It uses no evidence, so no past answer changes. Around links that would be an estimated 40 to 200 logs a question, so only peers that disagree about a link are read. |
 
 Open sessions would be a better witness than the peer's input, but notes list only resets. A liar can now make questions read one log for each stranger that its inputs name.
 

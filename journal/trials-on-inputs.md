@@ -63,7 +63,7 @@ The model and the trials' own code are 2% of that profile, and the rest was not 
 
 ## Left
 
-- A client that has no cache settles one prefix once or twice, and again for each round of pins. On 2,400 nodes that alone is about its whole budget of 40 ms. No whole question was timed at that size.
+- What trials cost now is in [a later entry](shortest-paths-in-the-model.md).
 - The comparison of the old value and the search for leads still go hop by hop. A `why` beside a liar takes up to 21 round trips on 150 nodes.
 - `leads/owed.rs` and `queries/trail/what_if.rs` still evaluate rules on their own.
 - An unsealed node that both gave and dropped a filter, or a link, after its log ended leaves no sign in its peers' logs.
@@ -73,3 +73,13 @@ The model and the trials' own code are 2% of that profile, and the rest was not 
 [One change](effects-that-end-the-same.patch) left out of `effects` what ends the same without the input, and made a node with unreadable notes a gap only where a trial showed that it could matter.
 An old simulator seed then lost a true effect. A review found a cause for that: outside messages were undone as one group. It also found two ways in which the second part dropped a needed gap,
 since it tried a hidden node only with other nodes' values. A bystander and a needless gap are the lesser faults, so both stay known issues.
+
+## Hidden nodes, again
+
+The second part is back, in `past/hidden.rs`. A hidden node is now also tried with extreme numbers in its links and origins, and all hidden nodes together. One whose notes cannot be read stays a gap
+if a value rests on it, or if the rules have inputs that those trials do not stand for.
+
+A silent, unsealed node beside a lost route must be a gap. `a_silent_node_is_a_gap_whether_or_not_it_has_hidden_a_fallback` has two stories with other causes, in which no peer hears anything from it.
+That was the commonest reason for a partial answer on 300 nodes with 50 prefixes: one peer of a dead node had logged no reset that the notes show, and so still counted as hearing it.
+Counting such a node as down once most peers have given it up would end those gaps, but would drop a true filter at a node that has only lost some links. It was not built.
+On 1,000 nodes, 13 of 90 answers were partial, all at dead nodes, and most were about the death itself.

@@ -131,8 +131,7 @@ impl Model<'_> {
         let asked = asked.filter(|it| watched.is_empty() && it.index() < self.nodes.len());
         let aim = self.aim.lock().unwrap_or_else(PoisonError::into_inner);
         let asked = asked.filter(|_| {
-            before.is_partial
-                || !aim.as_ref().is_some_and(|it| it.long_searches >= MAX_LONG_SEARCHES)
+            before.is_partial || aim.as_ref().is_none_or(|it| it.long_searches < MAX_LONG_SEARCHES)
         });
         drop(aim);
         if asked.is_some() || before.is_partial {
