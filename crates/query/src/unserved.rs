@@ -70,7 +70,8 @@ impl Asker {
     }
 
     async fn serves(&self, Row { head, .. }: &Row) -> Option<NodeId> {
-        let top = Task::Query(LogQuery::Version(head.body.closed));
+        let last = head.body.end.saturating_sub(1);
+        let top = Task::Query(LogQuery::Dated { position: last, kept_from: head.body.closed });
         let request = Request::Read(Box::new(bare_request(head, vec![top])));
         let reply = match self.client().call(head.signer, &request).await {
             Ok(Response::Read(reply)) => reply,
