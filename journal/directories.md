@@ -67,6 +67,19 @@ the record out of its run did not, and the same witnesses prove it.
 but that, or of the lanes. No such case verified anything false, but 21 of 1,655 broke a promise. In three, a replay started from a state that one directory hid and another showed, so the step was unverified and nobody was named; it now
 also suspects the record that the step replaces. In 18, a list of changes from the start of an epoch asked no directory, and one from later did, so naming the liar depended on which steps shared a cell.
 
+**What pairs of edits found.** `--edits 2 --reach 6` broke a promise in 12 of 20,905 cases, and printed ten. Several directories speak for one block, so a liar can show a record to one search
+and hide it from another. That had four effects, which `pairs_of_edits_that_once_broke_a_promise` pins.
+
+| effect | fix |
+|---|---|
+| A link was open at its acknowledgement and gone just after, which passed for a reset. | Within a hold time of a true acknowledgement, a lookup must find its batch or a later record of the link. |
+| A choice was hidden, and its retraction was not. | A retraction of nothing starts a search for a hidden record. |
+| A replay was false, and no claim about one position proved it. | The same search: each of the last 16 blocks by itself, held against a search from the end. A difference is proved by a probe of the directory. |
+| A cell took its first state from the last block's directory, and its steps from their own. | Both ask their own block's, unless its first record changes the keys. |
+
+A correct node pays one more claim when its link is reset. We did not measure that. Giving each block one directory that speaks for it would remove the cause, but a search would read a page in every block again.
+The whole search has not been run since. About 6,600 of its cases with false directories were. Three left the liar unnamed, until the search from the end was added.
+
 **Groups without types.** The log does not know whether a key's first byte is a text's length or a prefix's bits, so a key is listed under both readings where it is long enough. The wrong reading has few
 distinct values. A table whose first column is a small integer or a node below 256 gets little from this, and reads what it did before.
 

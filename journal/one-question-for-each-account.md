@@ -100,7 +100,7 @@ The verifier grew by about 280 lines, since disputes still need all that was the
 
 `--edits 2 --reach 6` ran for the first time with lies in directories: 20,905 cases, of which 12 broke a promise. It printed ten, and each also fails before this work. All ten hide a record from
 directories only: `coordinator:29,35/2`, `cut:10,14/2`, `cut:11,14/2`, `reset:7,9/2`, `reset:24,26/2`, `reset:25,27/2`, `reset:50,52/2`, `stranger:6,12/0`, `stranger:10,16/0` and `worker:4,7/2`.
-The last three verify something false. They are open. We suspect that two searches from different positions ask different directories, so that one check relies on another which never saw the record.
+The last three verified something false. [Reading less of each log](directories.md) has their causes and fixes.
 
 ## What is left
 

@@ -8,7 +8,10 @@ use crate::page::Kind;
 use crate::pages::require;
 use crate::reader::SKIPS;
 use crate::tree::Tree;
-use crate::{Key, Log, Read};
+use crate::{Key, Log, Read, Unread};
+
+/// How many directories are tried at each end of a span, for one that leaves a record out.
+const MAX_TRIED: u64 = 64;
 
 /// A check of one spot in a block. On an honest log, none is `Malformed`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,6 +64,27 @@ impl Log<'_> {
                 require(stands, "a snapshot has a copy of a record that does not stand")
             }
         }
+    }
+
+    /// Whether the block that holds `position` has a directory.
+    pub fn has_directory(&self, position: Position) -> Read<bool> {
+        Ok(self.locate(position)?.directory().is_some())
+    }
+
+    /// A probe of a directory that hides the record at `position` from a search that starts by `before`.
+    pub fn hiding(&self, position: Position, before: Position) -> Read<Option<Probe>> {
+        let first = self.locate(position)?.info.number;
+        let end = self.locate(before.saturating_sub(1))?.info.number.saturating_add(1);
+        let near = first.saturating_add(MAX_TRIED).min(end);
+        for block in (first..near).chain(end.saturating_sub(MAX_TRIED).max(near)..end) {
+            self.pages.spend(1)?;
+            let probe = Probe { block, target: Target::Listed(position) };
+            match self.probe(&probe) {
+                Err(Unread::Malformed(_)) => return Ok(Some(probe)),
+                read => read?,
+            }
+        }
+        Ok(None)
     }
 
     fn check_succession(&self, block: &Located) -> Read<()> {

@@ -11,7 +11,12 @@ use itertools::{EitherOrBoth, Itertools};
 
 pub(crate) use self::listing::Listings;
 use self::listing::{Entry, Listing};
-use crate::{Claim, View};
+use super::difference::is_claim;
+use crate::queries::all_versions;
+use crate::{Claim, Lookup, View};
+
+/// How many blocks before a contradiction are searched for a record that a directory hides.
+const MAX_SUSPECTED_BLOCKS: usize = 16;
 
 pub(super) struct Timeline {
     pub keys: Pattern,
@@ -25,13 +30,23 @@ pub(super) struct Timeline {
     /// A claim against an index entry that points at another key's record, or against a record that
     /// misstates what it replaces.
     pub flaw: Option<Claim>,
+    /// The first retraction of an input or a choice that did not stand. A correct node logs none.
+    pub idle_retraction: Option<Position>,
 }
 
 impl Timeline {
     pub fn read(view: &View, keys: Pattern, span: &Range<Position>) -> Read<Self> {
         if span.end == 0 {
             let (records, live) = Default::default();
-            return Ok(Self { keys, records, initial: 0, next: 0, live, flaw: None });
+            return Ok(Self {
+                keys,
+                records,
+                initial: 0,
+                next: 0,
+                live,
+                flaw: None,
+                idle_retraction: None,
+            });
         }
         let listing = Listing::covering(view, &keys, span)?;
         let standing = listing.standing(view, &keys, span.start)?;
@@ -51,7 +66,7 @@ impl Timeline {
         let initial = records.len();
         changes.iter().try_for_each(|it| keep(&mut records, it, it.version.position + 1))?;
         let live = (0..initial).collect();
-        Ok(Self { keys, records, initial, next: initial, live, flaw })
+        Ok(Self { keys, records, initial, next: initial, live, flaw, idle_retraction: None })
     }
 
     pub fn initial(&self) -> &[Record] {
@@ -84,7 +99,8 @@ impl Timeline {
                 (Ok(at), true) => self.live[at] = self.next,
                 (Ok(at), false) => _ = self.live.remove(at),
                 (Err(at), true) => self.live.insert(at, self.next),
-                (Err(_), false) => {}
+                (Err(_), false) if is_claim(event(change)) => {}
+                (Err(_), false) => _ = self.idle_retraction.get_or_insert(change.position),
             }
             self.next += 1;
         }
@@ -116,6 +132,32 @@ impl Timeline {
             replayed.merge_join_by(indexed.iter().map(|it| (&it.key[..], it.position)), Ord::cmp);
         let odd = pairs.find(|pair| !pair.is_both()).map(EitherOrBoth::into_left);
         Ok(odd.map(|(key, position)| (Key::from_slice(key), position)))
+    }
+
+    /// A claim that a directory up to `end` hides a record of these keys, at or shortly before `last`.
+    /// Each block is searched by itself and from the end, which asks different directories.
+    pub fn hidden(&self, view: &View, last: Position, end: Position) -> Read<Option<Claim>> {
+        let mut before = end.min(last.saturating_add(1));
+        for _ in 0..MAX_SUSPECTED_BLOCKS {
+            if before <= view.floor || !view.log.has_directory(before - 1)? {
+                break;
+            }
+            let block = view.log.block_at(before - 1)?;
+            let span = block.positions.start.max(view.floor)..block.positions.end.min(end);
+            let listed = all_versions(view, &self.keys, span.clone())?;
+            let from_end = all_versions(view, &self.keys, span.start..end)?;
+            let known = self.records.iter().map(|it| it.position);
+            let known = known.chain(from_end.iter().map(|it| it.position));
+            let known = known.filter(|it| span.contains(it)).sorted().dedup();
+            let pairs = listed.iter().map(|it| it.position).merge_join_by(known, Ord::cmp);
+            for position in pairs.filter(|it| !it.is_both()).map(EitherOrBoth::into_left) {
+                if let Some(probe) = view.log.hiding(position, end)? {
+                    return Ok(Some(Claim::Malformed(Lookup::Page(probe))));
+                }
+            }
+            before = if block.origin >= span.start { 0 } else { span.start };
+        }
+        Ok(None)
     }
 
     fn place_of(&self, key: &[u8]) -> Result<usize, usize> {

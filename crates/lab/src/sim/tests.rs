@@ -149,6 +149,19 @@ fn pairs_of_edits_that_once_broke_a_promise() {
         ("reset:49,52", "a faulty vertex was the effect of an ignored reset"),
         ("cut:1,77", "an attestation hid a send that was never signed"),
         ("cut:2,18", "a sender's false index left its receiver in doubt"),
+        ("stranger:6,12/0", "a link that a directory hid passed for one that was reset"),
+        ("stranger:10,16/0", "the same, after a receive that was left out"),
+        ("worker:4,7/2", "later directories hid a choice, and not its retraction"),
+        ("cut:10,14/2", "a cell and its steps started from different directories"),
+        ("cut:11,14/2", "the same, with a step dated into an earlier block"),
+        ("coordinator:29,35/2", "later directories hid a reset's effects, and nobody was named"),
+        ("reset:7,9/2", "the same, for an ignored batch"),
+        ("reset:24,26/2", "the same, for a receive without an effect"),
+        ("reset:25,27/2", "the same, with the next pair of edits"),
+        ("reset:50,52/2", "the same, for a false withdrawal"),
+        ("cut:14,15/1", "only its own directory hid the record that made a send owed"),
+        ("reset:59,62/1", "the same, for a belief that a reset took away"),
+        ("reset:61,62/1", "the same, for the route that went with it"),
     ];
     for (case, what) in cases {
         let findings = case.parse::<Case>().unwrap().run();

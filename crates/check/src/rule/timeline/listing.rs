@@ -22,6 +22,7 @@ const MAX_KEPT_ENTRIES: usize = 1 << 14;
 /// before it.
 pub(super) struct Listing {
     from: Position,
+    end: Position,
     /// What stood there, in key order.
     standing: OnceLock<Box<[Entry]>>,
     /// In order of position.
@@ -58,7 +59,7 @@ impl Listing {
             return Ok(Vec::from_iter(last.version.live.then_some(last)));
         }
         let standing = once(&self.standing, || {
-            let standing = view.indexed(keys, self.from)?;
+            let standing = view.indexed(keys, self.lookup_position(view)?)?;
             view.memo.listings.0.lock().1 += standing.len();
             Ok(standing.into_iter().map(Entry::new).collect())
         })?;
@@ -70,6 +71,17 @@ impl Listing {
             entries.retain(|entry| entry.version.live);
         }
         Ok(entries)
+    }
+
+    /// Where to look up what stood at the start. The listing of a whole block asks that block's
+    /// directory, as one from inside it does, so that a cell starts from the same state as its steps.
+    fn lookup_position(&self, view: &View) -> Read<Position> {
+        let block = view.log.block_at(self.end.saturating_sub(1))?;
+        let is_same_inside = block.positions.start == self.from
+            && block.origin < self.from
+            && self.changes_before(self.from + 1) == 0
+            && view.log.has_directory(self.from)?;
+        Ok(self.from + u64::from(is_same_inside))
     }
 
     pub fn changes_before(&self, position: Position) -> usize {
@@ -92,7 +104,8 @@ impl Listing {
             return Ok(known.clone());
         }
         let changes = all_versions(view, keys, span.clone())?.into_iter().map(Entry::new).collect();
-        let listing = Arc::new(Self { from: span.start, standing: OnceLock::new(), changes });
+        let listing =
+            Arc::new(Self { from: span.start, end: span.end, standing: OnceLock::new(), changes });
         let (known, entries) = &mut *listings.lock();
         if *entries > MAX_KEPT_ENTRIES {
             known.clear();
