@@ -21,6 +21,7 @@ A patch beside an entry has the code that it discusses.
 - [A roster change moves little](a-roster-change-moves-little.md)
 - [A start on two witnesses](hearing-every-witness.md)
 - [A tuple that cites an input need not depend on it](effects-and-other-grounds.md)
+- [What old history costs each verb](history-that-an-answer-does-not-show.md)
 - [A why-not that does not grow with the fleet](why-not-in-a-large-fleet.md)
 - [A why-not reads one path, and not its peers](why-not-along-one-path.md)
 - [Agreement among 397 notaries](seal-votes.md)
