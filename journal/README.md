@@ -113,6 +113,7 @@ A patch beside an entry has the code that it discusses.
 
 - [A model review of the one rule](review-of-the-rule.md)
 - [An independent review of the tests that 0.4.0 changed](runs/review-of-changed-tests-0.4.0.md)
+- [Costs of the smaller answers](runs/costs-of-the-smaller-answers.md)
 - [A review of the smaller answers](runs/review-of-the-smaller-answers.md)
 - [Attacks on the checker](checker-review.md)
 - [Checks of the promises after the new checker](runs/promise-checks-after-the-new-checker.md)

@@ -53,3 +53,8 @@ The lie tests checked each proof with the caches of the walk that made it, so a 
 
 The cold form, restarts from a milestone at a witness, the audit in parts, the search for shortest paths, and large answers. We found no way to lose or alter a page.
 When seals came early, a node that had restarted could count a draw that the others pass over. A part of one log would then fall to no drawn replayer. That is fixed in da27c600, with no test of its own.
+
+## After the last fixes
+
+The same independent check ran on a release build of `bcd8f83b`, on a quiet machine, with seed 725380059: 23 faults, 78,084 confirmed writes and 8,877 answers.
+All 27 promises that it judges held, and so did all 140 cases that are not slow. Nobody reviewed the changes after `a4dab09b`.
