@@ -58,3 +58,6 @@ When seals came early, a node that had restarted could count a draw that the oth
 
 The same independent check ran on a release build of `bcd8f83b`, on a quiet machine, with seed 725380059: 23 faults, 78,084 confirmed writes and 8,877 answers.
 All 27 promises that it judges held, and so did all 140 cases that are not slow. Nobody reviewed the changes after `a4dab09b`.
+
+A later run of `tools/history` through an upgrade failed `verified_is_connected`, for five askings of one question. The route had last appeared inside an earlier burst, and
+the answer's trail began there, at `net_change.first`. The judge knew only the ends of bursts. It now also starts at the net change's ends, if they are changes of the root's key.

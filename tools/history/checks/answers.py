@@ -74,7 +74,7 @@ def verified_is_connected(history: History) -> Findings:
         if not answer.vertices:
             continue
         verified = {v.id: v for v in answer.vertices if v.status == "verified"}
-        bursts = answer.reply.get("bursts", [])
+        bursts = [*answer.reply.get("bursts", []), *_net_change(answer)]
         waiting = [answer.reply["root"], *(b[end] for b in bursts for end in ("first", "last"))]
         lasts = {burst["last"] for burst in bursts if _has_verified_trail(burst["last"], answer)}
         while waiting:
@@ -87,6 +87,17 @@ def verified_is_connected(history: History) -> Findings:
                     waiting += [v.id for v in verified.values() if _is_undelivered(v, vertex)]
         stray = sorted({*verified, *(set(answer.reply["root_causes"]) - _verified(answer))})
         yield f"[{answer}] trusts {stray[:3]} with no verified path" if stray else None
+
+
+def _net_change(answer: Call) -> list[dict[str, str]]:
+    """It can begin inside a burst. It counts if its ends are changes of the root's own key."""
+    net, vertices = answer.reply.get("net_change"), {v.id: v for v in answer.vertices}
+    if not net:
+        return []
+    ids = {answer.reply["root"], net["first"], net["last"]}
+    ends = [v for v in vertices.values() if v.id in ids]
+    keys = {(v.node, v.tuple.split("(")[0], topic(v.tuple)) for v in ends}
+    return [net] if len(ends) == len(ids) and len(keys) == 1 else []
 
 
 def _is_compared(cause: Vertex, effect: Vertex) -> bool:
