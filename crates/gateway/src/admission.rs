@@ -1,11 +1,14 @@
 //! How many questions a gateway takes on. Past that it says "busy" at once, so that overload
 //! costs a retry and not everyone's latency.
 
+mod cores;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::cores::{Cores, Running};
 use crate::{Cause, Problem};
 
 /// How long a question may wait for its turn.
@@ -26,12 +29,13 @@ pub(crate) struct Admission {
     places: Arc<Semaphore>,
     turns: Arc<Semaphore>,
     large: Arc<Semaphore>,
+    cores: Cores,
 }
 
 /// A question that is let in. Dropping it frees all that it holds.
 pub(crate) struct Place {
     _place: OwnedSemaphorePermit,
-    _turn: Option<OwnedSemaphorePermit>,
+    _turn: Option<(OwnedSemaphorePermit, Running)>,
 }
 
 impl Limits {
@@ -49,6 +53,7 @@ impl Admission {
             places: places.into(),
             turns: turns.into(),
             large: Semaphore::new(MAX_LARGE).into(),
+            cores: Cores::of_this_process(),
         }
     }
 
@@ -58,6 +63,7 @@ impl Admission {
     }
 
     pub fn enter_large(&self) -> Result<Place, Problem> {
+        self.cores.excuse_queue();
         let place = self.large.clone().try_acquire_owned();
         Ok(Place { _place: place.map_err(|_| busy("of large questions is full"))?, _turn: None })
     }
@@ -68,14 +74,18 @@ impl Admission {
 
     /// First come, first served.
     pub async fn take_turn(&self, place: Place) -> Result<Place, Problem> {
-        match tokio::time::timeout(MAX_QUEUED, self.turns.clone().acquire_owned()).await {
-            Ok(Ok(turn)) => Ok(Place { _turn: Some(turn), ..place }),
+        let turn = async {
+            let turn = self.turns.clone().acquire_owned().await.ok()?;
+            Some((turn, self.cores.start().await?))
+        };
+        match tokio::time::timeout(MAX_QUEUED, turn).await {
+            Ok(Some(turn)) => Ok(Place { _turn: Some(turn), ..place }),
             _ => Err(busy("moves too slowly")),
         }
     }
 
     pub fn running(&self) -> usize {
-        usize::from(self.limits.running) - self.turns.available_permits()
+        self.cores.running()
     }
 
     pub fn waiting(&self) -> usize {

@@ -39,12 +39,15 @@ pub(crate) struct Allowance {
     is_ended: Arc<AtomicBool>,
     /// The time that the question has used itself: on free cores, or at sources that were prompt.
     free_ms: Arc<AtomicU64>,
+    /// How long it has waited for memory.
+    queued_ms: Arc<AtomicU64>,
     /// When each sample ended, and how much of it went to waits that are not counted so.
     idle: Arc<Mutex<Vec<(Instant, Duration)>>>,
 }
 
 /// The time of an attempt or a job.
 struct Term {
+    /// On a clock that stands still while the question waits for memory.
     began: Instant,
     allowed: Duration,
     free_before_ms: u64,
@@ -65,15 +68,15 @@ impl Deadlines {
     }
 
     pub fn attempt(self) -> Allowance {
-        let attempt = Arc::new(Term::starting_now(ATTEMPT_TIME, 0));
-        let (is_ended, free_ms, idle) = Default::default();
-        Allowance { attempt, end: self.end, is_ended, free_ms, idle }
+        let attempt = Arc::new(Term::new(Instant::now(), ATTEMPT_TIME, 0));
+        let (is_ended, free_ms, queued_ms, idle) = Default::default();
+        Allowance { attempt, end: self.end, is_ended, free_ms, queued_ms, idle }
     }
 }
 
 impl Term {
-    fn starting_now(allowed: Duration, free_before_ms: u64) -> Self {
-        Self { began: Instant::now(), allowed, free_before_ms, cut: OnceLock::new() }
+    fn new(began: Instant, allowed: Duration, free_before_ms: u64) -> Self {
+        Self { began, allowed, free_before_ms, cut: OnceLock::new() }
     }
 }
 
@@ -92,6 +95,14 @@ impl Allowance {
                 self.idle.lock().push((now, times.idle_time(earlier, span)));
             }
             last = (now, times);
+        }
+    }
+
+    /// Until this is dropped, only the question's own deadline comes nearer. Never returns.
+    pub async fn stand_still(&self) {
+        loop {
+            sleep(SAMPLE_EVERY).await;
+            self.queued_ms.fetch_add(SAMPLE_EVERY.as_millis() as u64, Relaxed);
         }
     }
 
@@ -123,17 +134,22 @@ impl Allowance {
 
     /// The same for a job that starts now.
     pub fn for_job(&self) -> impl Fn() -> Option<Cut> + Send + Sync + use<> {
-        let (whole, job) = (self.clone(), Term::starting_now(JOB_TIME, self.free_ms.load(Relaxed)));
+        let job = Term::new(Instant::now() - self.queued(), JOB_TIME, self.free_ms.load(Relaxed));
+        let whole = self.clone();
         move || whole.cut().or_else(|| whole.late(&job))
     }
 
+    fn queued(&self) -> Duration {
+        Duration::from_millis(self.queued_ms.load(Relaxed))
+    }
+
     fn late(&self, term: &Term) -> Option<Cut> {
-        let now = Instant::now();
-        if now > self.end.min(term.began + term.allowed) {
+        let (now, began) = (Instant::now(), term.began + self.queued());
+        if now > self.end.min(began + term.allowed) {
             let free = Duration::from_millis(self.free_ms.load(Relaxed) - term.free_before_ms);
             if free >= term.allowed {
                 term.cut.get_or_init(|| Cut::TooLarge);
-            } else if now > self.end || free < (now - term.began).mul_f64(FREE_SHARE) {
+            } else if now > self.end || free < (now - began).mul_f64(FREE_SHARE) {
                 term.cut.get_or_init(|| Cut::OutOfTime);
             }
         }
@@ -178,6 +194,17 @@ mod tests {
         assert_eq!(last.cut(), None);
         advance(moment).await;
         assert_eq!(last.cut(), Some(Cut::OutOfTime));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_memory_takes_none_of_a_jobs_time() {
+        let (allowance, moment) = (Deadlines::starting_now().attempt(), Duration::from_millis(1));
+        let job = allowance.for_job();
+        tokio::time::timeout(JOB_TIME + moment, allowance.stand_still()).await.unwrap_err();
+        advance(JOB_TIME - moment).await;
+        assert_eq!(job(), None);
+        advance(moment).await;
+        assert_eq!([job(), allowance.cut()], [Some(Cut::OutOfTime), None]);
     }
 
     /// An attempt whose process runs and waits for so many seconds in each second.

@@ -18,7 +18,7 @@ use futures_util::stream::{FuturesUnordered, once};
 use inquest_find::{Job, Progress};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::debug;
 
@@ -53,6 +53,8 @@ pub(crate) struct Fetcher {
     /// The bytes of all replies so far. One job alone can outgrow a question's memory.
     received: watch::Sender<u64>,
     called_off: watch::Sender<()>,
+    /// No request is sent while this is locked for writing.
+    gate: Arc<RwLock<()>>,
 }
 
 /// One job's calls.
@@ -77,8 +79,8 @@ struct Race<'a> {
 
 impl Fetcher {
     pub fn new(sources: Sources, lane: Lane, allowance: Allowance) -> Self {
-        let (dead_ends, pace, received, called_off) = Default::default();
-        Self { sources, lane, allowance, dead_ends, pace, received, called_off }
+        let (dead_ends, pace, received, called_off, gate) = Default::default();
+        Self { sources, lane, allowance, dead_ends, pace, received, called_off, gate }
     }
 
     /// Changes with each reply that is not small, before that is unpacked.
@@ -91,6 +93,12 @@ impl Fetcher {
         self.called_off.send_replace(());
     }
 
+    /// Until this is dropped, jobs begin no requests and use none of their time. Never returns.
+    pub async fn pause(&self) {
+        let _shut = self.gate.write().await;
+        self.allowance.stand_still().await;
+    }
+
     pub fn complete(&self, job: Job) -> impl Future<Output = Job> + use<> {
         self.clone().work_on(job, self.called_off.subscribe())
     }
@@ -100,6 +108,7 @@ impl Fetcher {
         job.fetch_blocks_with(self.clone().blocking_call());
         job = self.lane.run(Size::Pages(job.page_count()), job, Job::work).await.0;
         while !job.is_done() {
+            drop(self.gate.read().await);
             let advanced;
             (job, advanced) = match job.is_only_a_guess() {
                 true => (self.guess(job, &mut called_off).await, false),

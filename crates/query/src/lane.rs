@@ -1,14 +1,15 @@
 //! Where checking runs, so that a large question does not hold up small ones.
 //!
 //! A question starts on the async threads. Once it has used its allowance there, or has a larger
-//! piece of work, it goes to a pool that always serves the question that has had least time so far.
+//! piece of work, it goes to a pool. That serves the question that has had the fewest whole seconds, and of
+//! those the oldest: to share the cores evenly would have all finish late.
 //! Work cannot be interrupted, so long pieces have a pool of their own, which the system interrupts.
 
 mod in_place;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,7 @@ const NICENESS: i32 = 8;
 
 static PROMPT: LazyLock<Pool> = LazyLock::new(|| Pool::new("checking", 0));
 static PATIENT: LazyLock<Pool> = LazyLock::new(|| Pool::new("checking-large", NICENESS));
+static WANTING: AtomicUsize = AtomicUsize::new(0);
 
 /// The parallel loops of its work stay on its own threads.
 struct Pool {
@@ -38,13 +40,16 @@ struct Pool {
 
 #[derive(Default)]
 struct Queue {
-    /// By the time that its question has used, and then by arrival.
-    work: BTreeMap<(u64, u64), Box<dyn FnOnce() + Send>>,
+    /// By rank, and then by arrival.
+    work: BTreeMap<(Rank, u64), Box<dyn FnOnce() + Send>>,
     arrivals: u64,
     /// A thread that waits inside a parallel loop takes on other work, on the same stack. So the
     /// pool is never given more than it has threads for.
     workers: usize,
 }
+
+/// The seconds that a question has used, and when it began. Work that ends a question has none, and goes first.
+type Rank = (u64, Option<Instant>);
 
 /// One question's share of the machine. Clones count together.
 #[derive(Clone, Default)]
@@ -52,9 +57,15 @@ pub(crate) struct Lane(Arc<Used>);
 
 #[derive(Default)]
 struct Used {
+    began: Option<Instant>,
     microseconds: AtomicU64,
     is_large: AtomicBool,
+    /// How many of its [`Piece`]s there are.
+    pieces: Mutex<usize>,
 }
+
+/// Work that runs or waits for a core, and gives way to no other.
+struct Piece<'a>(&'a Used);
 
 /// How much one piece of work has to go through.
 #[derive(Clone, Copy)]
@@ -88,10 +99,36 @@ pub async fn in_lane<T: Send + 'static>(
 /// Runs work that is all that its process waits for. It gives way to nothing, and leaves the caller
 /// free to stop waiting.
 pub async fn in_front<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    PROMPT.run(0, work).await
+    PROMPT.run(Rank::default(), work).await
+}
+
+/// How many of this process's questions run on a core or wait for one, large ones apart.
+pub fn wanting_cores() -> usize {
+    WANTING.load(Relaxed)
+}
+
+impl<'a> Piece<'a> {
+    fn new(used: &'a Used) -> Self {
+        let pieces = &mut *used.pieces.lock();
+        WANTING.fetch_add(usize::from(*pieces == 0), Relaxed);
+        *pieces += 1;
+        Self(used)
+    }
+}
+
+impl Drop for Piece<'_> {
+    fn drop(&mut self) {
+        let pieces = &mut *self.0.pieces.lock();
+        *pieces -= 1;
+        WANTING.fetch_sub(usize::from(*pieces == 0), Relaxed);
+    }
 }
 
 impl Lane {
+    pub fn starting_now() -> Self {
+        Self(Arc::new(Used { began: Some(Instant::now()), ..Used::default() }))
+    }
+
     /// Whether the nodes should let other questions go first.
     pub fn is_large(&self) -> bool {
         self.0.is_large.load(Relaxed)
@@ -108,27 +145,29 @@ impl Lane {
         mut state: S,
         work: impl FnOnce(&mut S) -> T + Send + 'static,
     ) -> (S, T) {
-        let (lane, used) = (self.clone(), self.0.microseconds.load(Relaxed));
+        let (lane, used) = (self.clone(), Duration::from_micros(self.0.microseconds.load(Relaxed)));
         let run = move || {
             let started = Instant::now();
             let result = work(&mut state);
             lane.0.microseconds.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
             (state, result)
         };
-        let pool = if self.is_large() || size.is_long() {
+        let gives_way = self.is_large() || size.is_long();
+        let _piece = (!gives_way).then(|| Piece::new(&self.0));
+        let pool = if gives_way {
             &*PATIENT
-        } else if size.is_over(1) || Duration::from_micros(used) > INLINE_ALLOWANCE {
+        } else if size.is_over(1) || used > INLINE_ALLOWANCE {
             &*PROMPT
         } else {
             return in_place(run).await;
         };
-        pool.run(used, run).await
+        pool.run((used.as_secs(), self.0.began), run).await
     }
 }
 
 /// Frees a value without making the caller wait.
 pub(crate) fn discard(value: impl Send + 'static) {
-    PATIENT.submit(0, move || drop(value));
+    PATIENT.submit(Rank::default(), move || drop(value));
 }
 
 impl Pool {
@@ -146,11 +185,11 @@ impl Pool {
 
     async fn run<T: Send + 'static>(
         &'static self,
-        used: u64,
+        rank: Rank,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (done, outcome) = tokio::sync::oneshot::channel();
-        self.submit(used, move || {
+        self.submit(rank, move || {
             if !done.is_closed() {
                 drop(done.send(catch_unwind(AssertUnwindSafe(work))));
             }
@@ -159,10 +198,10 @@ impl Pool {
         outcome.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    fn submit(&'static self, used: u64, work: impl FnOnce() + Send + 'static) {
+    fn submit(&'static self, rank: Rank, work: impl FnOnce() + Send + 'static) {
         let queue = &mut *self.queue.lock();
         queue.arrivals += 1;
-        queue.work.insert((used, queue.arrivals), Box::new(work));
+        queue.work.insert((rank, queue.arrivals), Box::new(work));
         if queue.workers < self.threads.current_num_threads() {
             queue.workers += 1;
             self.threads.spawn(|| {

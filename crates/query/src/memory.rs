@@ -1,8 +1,8 @@
 //! The memory budget of an asker's questions.
 //!
-//! Nobody knows a question's size beforehand. So each starts in the smallest class, and takes a slot
-//! of the next as it grows. If none is free it gives up all that it holds, waits for one, and starts
-//! again. Waiting questions so hold nothing, and none waits for a question of a larger class.
+//! Nobody knows a question's size beforehand. An ordinary one takes bytes from a pool as it grows. A large
+//! one takes a slot of a class, and then of the next. If none is free, it waits and keeps its work. It
+//! only ever waits for a larger class than it holds, so there is no deadlock.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,80 +11,136 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 const MIB: u64 = 1 << 20;
-/// The most that a question holds without a slot.
+/// The most that a question holds without taking any.
 const SMALL_BYTES: u64 = 16 * MIB;
-/// The most that a question of each further class holds, and how many of them run at once on a small machine.
-const CLASSES: [(u64, usize); 6] = [
-    (32 * MIB, 64),
-    (128 * MIB, 16),
-    (512 * MIB, 4),
-    (2048 * MIB, 1),
-    (4096 * MIB, 0),
-    (u64::MAX, 1),
-];
-/// On a larger one, each large class but the last may take this part of the memory.
-const ONE_CLASS_IN: u64 = 6;
+/// The most that an ordinary question holds, and a large one that runs without a slot.
+const ORDINARY_BYTES: u64 = 256 * MIB;
+const SPARE_BYTES: u64 = 32 * MIB;
+/// The pool of ordinary questions, and that of large ones without a slot: on a small machine, and as a
+/// part of a larger one's memory.
+const ORDINARY_POOL: (u64, u64) = (3072 * MIB, 6);
+const SPARE_POOL: (u64, u64) = (1024 * MIB, 12);
+/// The most that a question of each class holds, and how many of them run at once on a small machine.
+const CLASSES: [(u64, usize); 4] =
+    [(512 * MIB, 4), (2048 * MIB, 1), (4096 * MIB, 0), (u64::MAX, 1)];
+/// On a larger one, each class but the last may take this part of the memory.
+const ONE_CLASS_IN: u64 = 8;
 /// With fewer cores each, more large questions at once would only all finish later.
 const CORES_PER_SLOT: usize = 2;
-/// From this class on, a question gives way to all others.
-pub(crate) const LARGE: usize = 2;
 /// What a byte that was moved, and a finding, take in memory.
 const PER_BYTE: u64 = 10;
 const PER_FINDING: u64 = 1 << 10;
 
-/// The slots of each class, and whether there are any.
-pub(crate) struct Budget([Arc<Semaphore>; CLASSES.len()], [AtomicBool; CLASSES.len()]);
+pub(crate) struct Budget {
+    /// Each permit of a pool is a MiB.
+    ordinary: Arc<Semaphore>,
+    spare: Arc<Semaphore>,
+    /// The slots of each class, and whether there are any.
+    classes: [(Arc<Semaphore>, AtomicBool); CLASSES.len()],
+}
 
 /// The right to hold so much.
 #[derive(Default)]
-pub(crate) struct Slot(Option<(usize, OwnedSemaphorePermit)>);
+pub(crate) struct Share {
+    bytes: u64,
+    source: Source,
+    _permit: Option<OwnedSemaphorePermit>,
+    /// For what it holds beyond its slot, while it waits for a larger one.
+    excess: Option<OwnedSemaphorePermit>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Source {
+    #[default]
+    Ordinary,
+    Spare,
+    Slot,
+}
+
+/// About what a walk holds. It has moved `bytes`, and the pages that it has read take `unpacked`.
+pub(crate) fn held(bytes: u64, unpacked: u64, findings: usize) -> u64 {
+    unpacked.max(bytes * PER_BYTE) + findings as u64 * PER_FINDING
+}
+
+/// Whether a question that holds so much gives way to all others.
+pub(crate) fn is_large(held: u64) -> bool {
+    held > ORDINARY_BYTES
+}
 
 impl Default for Budget {
     fn default() -> Self {
-        let slots = CLASSES.map(|(_, slots)| slots);
-        Self(slots.map(|it| Arc::new(Semaphore::new(it))), slots.map(|it| (it > 0).into()))
+        let pool = |(bytes, _)| Arc::new(Semaphore::new((bytes / MIB) as usize));
+        let classes = CLASSES.map(|(_, slots)| (Semaphore::new(slots).into(), (slots > 0).into()));
+        Self { ordinary: pool(ORDINARY_POOL), spare: pool(SPARE_POOL), classes }
     }
 }
 
 impl Budget {
     /// Call this at most once.
     pub fn grow_to_fit(&self, memory_bytes: u64, cores: usize) {
-        for (class, (bytes, least)) in CLASSES.into_iter().enumerate().skip(LARGE) {
+        for (pool, (least, part)) in [(&self.ordinary, ORDINARY_POOL), (&self.spare, SPARE_POOL)] {
+            pool.add_permits(((memory_bytes / part).saturating_sub(least) / MIB) as usize);
+        }
+        for ((slots, has_any), (bytes, least)) in self.classes.iter().zip(CLASSES) {
             let fitting = (memory_bytes / ONE_CLASS_IN / bytes) as usize;
             let more = fitting.min(cores / CORES_PER_SLOT).saturating_sub(least);
-            self.0[class].add_permits(more);
-            self.1[class].fetch_or(more > 0, Relaxed);
+            slots.add_permits(more);
+            has_any.fetch_or(more > 0, Relaxed);
         }
     }
 
-    /// A slot of this class, or else the class to wait for. A question that is known to be large holds
-    /// its slot for long, so below the large classes it gets only half of the first.
-    pub fn try_take(&self, class: usize, is_large: bool) -> Result<Slot, usize> {
-        let is_spare = class == 0 && 2 * self.0[0].available_permits() > CLASSES[0].1;
-        let class = if is_large && !is_spare { class.max(LARGE) } else { class };
-        let class = class + usize::from(!self.1[class].load(Relaxed));
-        let permit = self.0[class].clone().try_acquire_owned().map_err(|_| class)?;
-        Ok(Slot(Some((class, permit))))
+    /// Makes `share` cover what is `held`, or else gives the class to wait for. A question that is known to
+    /// be large holds its share for long, so it takes nothing from the pool of ordinary ones.
+    pub fn try_grow(&self, share: &mut Share, held: u64, is_large: bool) -> Result<(), usize> {
+        if held <= share.bytes.max(SMALL_BYTES) {
+            return Ok(());
+        }
+        let (source, pool, most) = match is_large {
+            false => (Source::Ordinary, &self.ordinary, ORDINARY_BYTES),
+            true => (Source::Spare, &self.spare, SPARE_BYTES),
+        };
+        let bytes = most.min(held + held / 4);
+        if let permit @ Some(_) = (held <= most).then(|| take_bytes(pool, bytes)).flatten() {
+            *share = Share { bytes, source, _permit: permit, excess: None };
+            return Ok(());
+        }
+        let fits = |&class: &usize| held <= CLASSES[class].0 && self.classes[class].1.load(Relaxed);
+        let class = (0..CLASSES.len()).find(fits).expect("the last class holds anything");
+        let permit = self.classes[class].0.clone().try_acquire_owned().map_err(|_| class)?;
+        *share = Share::slot(class, permit);
+        Ok(())
+    }
+
+    /// Makes `share` cover what is `held` by a question that waits. False if it has to give that up.
+    pub fn try_keep(&self, share: &mut Share, held: u64) -> bool {
+        if share.source != Source::Slot {
+            *share = Share { source: Source::Spare, ..Share::default() };
+        }
+        share.excess = None;
+        share.excess = take_bytes(&self.spare, held.saturating_sub(share.bytes));
+        share.excess.is_some()
     }
 
     /// First come, first served. None if the turn does not come by the `deadline`.
-    pub async fn take(&self, class: usize, deadline: Instant) -> Option<Slot> {
-        let permit = timeout_at(deadline, self.0[class].clone().acquire_owned()).await.ok()?;
-        Some(Slot(Some((class, permit.expect("the slots are never closed")))))
+    pub async fn take(&self, class: usize, deadline: Instant) -> Option<Share> {
+        let turn = self.classes[class].0.clone().acquire_owned();
+        let permit = timeout_at(deadline, turn).await.ok()?;
+        Some(Share::slot(class, permit.expect("the slots are never closed")))
     }
 }
 
-impl Slot {
-    pub fn is_taken(&self) -> bool {
-        self.0.is_some()
+fn take_bytes(pool: &Arc<Semaphore>, bytes: u64) -> Option<OwnedSemaphorePermit> {
+    pool.clone().try_acquire_many_owned(bytes.div_ceil(MIB).try_into().ok()?).ok()
+}
+
+impl Share {
+    /// Whether it takes turns with large questions.
+    pub fn is_large(&self) -> bool {
+        self.source != Source::Ordinary
     }
 
-    /// The class that a walk needs, if it has outgrown this slot. It has moved `bytes`, and the
-    /// pages that it has read take `unpacked`.
-    pub fn outgrown_by(&self, bytes: u64, unpacked: u64, findings: usize) -> Option<usize> {
-        let held = unpacked.max(bytes * PER_BYTE) + findings as u64 * PER_FINDING;
-        let most = self.0.as_ref().map_or(SMALL_BYTES, |(class, _)| CLASSES[*class].0);
-        CLASSES.iter().position(|&(limit, _)| held <= limit).filter(|_| held > most)
+    fn slot(class: usize, permit: OwnedSemaphorePermit) -> Self {
+        Self { bytes: CLASSES[class].0, source: Source::Slot, _permit: Some(permit), excess: None }
     }
 }
 
@@ -98,39 +154,56 @@ mod tests {
 
     const MAX_WAIT: Duration = Duration::from_secs(50);
 
+    fn grown(budget: &Budget, held: u64, is_large: bool) -> Result<Share, usize> {
+        let mut share = Share::default();
+        budget.try_grow(&mut share, held, is_large).map(|()| share)
+    }
+
+    fn fill(budget: &Budget, held: u64, is_large: bool) -> Vec<Share> {
+        std::iter::from_fn(|| grown(budget, held, is_large).ok()).collect()
+    }
+
+    fn free_slots(budget: &Budget) -> [usize; 4] {
+        budget.classes.each_ref().map(|(slots, _)| slots.available_permits())
+    }
+
     #[test]
-    fn a_growing_question_moves_up_one_slot_at_a_time() {
-        let (budget, mut slot) = (Budget::default(), Slot::default());
-        assert_eq!(slot.outgrown_by(MIB, 0, 1_000), None);
-        assert_eq!(slot.outgrown_by(MIB, 100 * MIB, 0), Some(1));
-        for (bytes, class) in
-            [(2 * MIB, 0), (10 * MIB, 1), (20 * MIB, 2), (200 * MIB, 3), (500 * MIB, 5)]
-        {
-            assert_eq!(slot.outgrown_by(bytes, 0, 0), Some(class));
-            slot = budget.try_take(class, false).ok().unwrap();
-            assert_eq!(slot.outgrown_by(bytes, 0, 0), None);
+    fn a_growing_question_holds_one_share_at_a_time() {
+        let (budget, mut share) = (Budget::default(), Share::default());
+        for (moved_mib, pooled_mib, slots) in [
+            (1, 0, [4, 1, 0, 1]),
+            (2, 25, [4, 1, 0, 1]),
+            (16, 200, [4, 1, 0, 1]),
+            (30, 0, [3, 1, 0, 1]),
+            (200, 0, [4, 0, 0, 1]),
+            // A class without slots is passed over.
+            (300, 0, [4, 1, 0, 0]),
+        ] {
+            let held = held(moved_mib * MIB, 0, 0);
+            assert_eq!(budget.try_grow(&mut share, held, is_large(held)), Ok(()));
+            assert_eq!(3072 - budget.ordinary.available_permits(), pooled_mib);
+            assert_eq!((free_slots(&budget), share.is_large()), (slots, moved_mib > 16));
         }
-        let free = budget.0.each_ref().map(|slots| slots.available_permits());
-        assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, CLASSES[2].1, CLASSES[3].1, 0, 0]);
-        assert_eq!(budget.try_take(4, true).err(), Some(5), "a class without slots is passed over");
     }
 
     #[test]
     fn more_large_questions_run_at_once_as_far_as_both_memory_and_cores_allow() {
-        for (gib, cores, slots) in
-            [(8, 32, [4, 1, 0]), (128, 2, [4, 1, 1]), (32, 32, [10, 2, 1]), (128, 32, [16, 10, 5])]
-        {
+        for (gib, cores, slots) in [
+            (8, 32, [4, 1, 0, 1]),
+            (128, 2, [4, 1, 1, 1]),
+            (32, 32, [8, 2, 1, 1]),
+            (128, 32, [16, 8, 4, 1]),
+        ] {
             let budget = Budget::default();
             budget.grow_to_fit(gib << 30, cores);
-            let free = budget.0.each_ref().map(|slots| slots.available_permits());
-            assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, slots[0], slots[1], slots[2], 1]);
+            assert_eq!(free_slots(&budget), slots);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn waits_for_slots_add_up_to_a_deadline() {
         let (budget, last, started) = (Budget::default(), CLASSES.len() - 1, Instant::now());
-        let (other, deadline) = (budget.try_take(last, true), started + MAX_WAIT);
+        let (other, deadline) = (grown(&budget, 5 << 30, true), started + MAX_WAIT);
         let leaves = tokio::time::sleep(MAX_WAIT / 2).map(|()| drop(other));
         let (first, ()) = tokio::join!(budget.take(last, deadline), leaves);
         assert!(first.is_some() && budget.take(last, deadline).await.is_none());
@@ -138,21 +211,31 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn large_questions_stay_within_the_budget_and_leave_room_for_middling_ones() {
+    async fn large_questions_stay_within_the_budget_and_leave_room_for_ordinary_ones() {
         let budget = Budget::default();
-        let fill = |is_large| -> Vec<_> {
-            (0..1_000).filter_map(|turn| budget.try_take(turn % LARGE, is_large).ok()).collect()
-        };
-        let (mut large, middling) = (fill(true), fill(false));
-        let most = |slot: &Slot| CLASSES[slot.0.as_ref().unwrap().0].0;
-        assert_eq!(large.iter().chain(&middling).map(most).sum::<u64>(), 6 << 30);
-        assert_eq!(middling.len(), 32 + 16);
+        let mut large = fill(&budget, 1 << 30, true);
+        large.extend(fill(&budget, SPARE_BYTES, true));
+        let ordinary = fill(&budget, 32 * MIB * 4 / 5 + 1, false);
+        assert_eq!(large.iter().chain(&ordinary).map(|it| it.bytes).sum::<u64>(), 8 << 30);
+        assert!(ordinary.len() == 96 && !ordinary.iter().any(Share::is_large));
 
-        let class = budget.try_take(0, true).err().unwrap();
+        let class = grown(&budget, SPARE_BYTES, true).err().unwrap();
         let mut waiting = Box::pin(budget.take(class, Instant::now() + MAX_WAIT));
         assert!((&mut waiting).now_or_never().is_none());
-        large.swap_remove(1);
-        assert!(budget.try_take(1, true).is_err(), "the one that waited goes first");
+        large.pop();
+        assert!(grown(&budget, 100 * MIB, true).is_err(), "the one that waited goes first");
         assert!(waiting.now_or_never().flatten().is_some());
+    }
+
+    #[test]
+    fn waiting_questions_keep_their_work_within_a_pool_of_their_own() {
+        let budget = Budget::default();
+        let mut shares = fill(&budget, ORDINARY_BYTES, false);
+        let (pooled, in_slots) = shares.split_at_mut(12);
+        let kept = pooled.iter_mut().map(|share| budget.try_keep(share, 300 * MIB));
+        assert_eq!(kept.filter(|&is_kept| is_kept).count(), 3);
+        assert_eq!(budget.ordinary.available_permits(), 3072);
+        assert!(budget.try_keep(&mut in_slots[0], (512 + 124) * MIB));
+        assert!(!budget.try_keep(&mut in_slots[1], (512 + 1) * MIB));
     }
 }

@@ -23,6 +23,7 @@ impl Fetcher {
             let left = (PATIENCE + began.elapsed() / 2).checked_sub(*waited.lock());
             let left = left.filter(|_| runtime.runtime_flavor() == RuntimeFlavor::MultiThread)?;
             self.lane.set_large();
+            drop(self.gate.try_read().ok()?);
             let (asked, client) = (Instant::now(), self.sources.client().clone());
             let reply = async { timeout(left, read(client, source, request, Vec::new())).await };
             let reply = tokio::task::block_in_place(|| runtime.block_on(reply));
