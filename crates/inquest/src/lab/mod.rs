@@ -156,6 +156,9 @@ async fn obey(command: Command, dir: &Dir, json: bool) -> Result<Outcome> {
         }
         Command::Start { nodes, all } => start(&Lab::open(dir)?, &nodes, all).await,
         Command::Bench(options) => {
+            if std::env::var_os("INQUEST_LOG").is_some() {
+                crate::admin::log_to_stderr()?;
+            }
             let figures = bench::run(dir, *options).await?;
             let broken = figures.broken_promises().join(", ");
             if !broken.is_empty() {

@@ -110,7 +110,7 @@ impl Bench {
         let last = workflow.tasks.last().map_or("", |task| &task.id);
         let pattern = self.pattern(&format!("partition({job}, {last})"))?;
         self.lab.submit(node, &job, workflow.clone(), false).await?;
-        self.lab.finish(node, &job).await?;
+        self.lab.finish_despite_resets(node, &job).await?;
         let scope = self.scope(from, Time::now().plus_ms(2_000));
         let question = Question { subject: Subject::Why { node, pattern, change: None }, scope };
         Ok(Case { question, expected: Expected { vertices, ..Expected::default() } })

@@ -66,6 +66,20 @@ impl Lab {
 
     /// Waits until a job is done, has failed, or has stood still for too long.
     pub async fn finish(&self, coordinator: NodeId, job: &str) -> Result<Progress> {
+        self.await_job(coordinator, job, Duration::ZERO).await
+    }
+
+    /// The same, but a lost task may come back. It does once a link that starved nodes have reset is up again.
+    pub async fn finish_despite_resets(&self, coordinator: NodeId, job: &str) -> Result<Progress> {
+        self.await_job(coordinator, job, STALL).await
+    }
+
+    async fn await_job(
+        &self,
+        coordinator: NodeId,
+        job: &str,
+        after_loss: Duration,
+    ) -> Result<Progress> {
         let (mut most, mut advanced) = (0, Instant::now());
         loop {
             let progress = self.progress(coordinator, job).await?;
@@ -75,7 +89,7 @@ impl Lab {
             if progress.finished > most {
                 (most, advanced) = (progress.finished, Instant::now());
             }
-            if progress.failed || advanced.elapsed() > STALL {
+            if advanced.elapsed() >= if progress.failed { after_loss } else { STALL } {
                 let Progress { finished, tasks, waiting, failed, .. } = progress;
                 let verdict = if failed { "failed, since retries are off" } else { "stands still" };
                 let cause = waiting.map(|cause| format!(": {cause}")).unwrap_or_default();
