@@ -1,13 +1,15 @@
 //! The other side of a question: which pages to send. An asker runs none of this.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::thread::available_parallelism;
 
 use foldhash::HashMap;
 use inquest_check::{CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Never, Signed, Signer, Time};
 use parking_lot::Mutex;
+use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
 
 use crate::family::Members;
@@ -20,6 +22,9 @@ pub const MAX_REPLY_BYTES: usize = 4 << 20;
 const MAX_UNSENT_BYTES: usize = 2 << 20;
 /// A request stops at the first level of causes past this many tasks.
 pub const MAX_REQUEST_TASKS: usize = 100_000;
+/// A request gets a core for so many tasks, but at most half of the machine's.
+const TASKS_PER_CORE: usize = 512;
+const MAX_CORES: usize = 16;
 
 /// The most families that one request is served.
 pub(crate) const MAX_FAMILIES: usize = 4;
@@ -71,7 +76,7 @@ impl Request {
     /// About how many tasks it takes to serve.
     pub fn work(&self) -> usize {
         let hops = self.hops.iter().map(Hop::work).sum::<usize>();
-        self.tasks.len() + TASKS_PER_FAMILY * self.families.len() + hops
+        size(&self.tasks) + TASKS_PER_FAMILY * self.families.len() + hops
     }
 }
 
@@ -106,7 +111,7 @@ pub fn serve_until(
     tasks.sort_by_key(window_end);
     let mut exits = Vec::new();
     let rehearse = |tasks| exits.extend(frame.rehearse(view(), tasks, MAX_REQUEST_TASKS));
-    run_enough(tasks, || bytes.load(Relaxed), rehearse);
+    on_cores(size(&tasks) / TASKS_PER_CORE, || run_enough(tasks, || bytes.load(Relaxed), rehearse));
     let exits = exits.iter().take(MAX_EXITS).flat_map(|task| Hop::after(&aside, frame, task));
     let next_hops = exits.flatten().take(MAX_HOPS).collect();
     // A guess leads to no further ones, or wrong ones would multiply.
@@ -122,6 +127,23 @@ pub fn serve_until(
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }
     reply
+}
+
+fn size(tasks: &[Task]) -> usize {
+    tasks.iter().map(Task::size).sum()
+}
+
+/// Gives the parallel loops of `work` up to so many cores, at its caller's priority. A job's coordinator has
+/// a third of a large answer, and all other logs would wait for it.
+fn on_cores(wanted: usize, work: impl FnOnce() + Send) {
+    static HALF: LazyLock<usize> =
+        LazyLock::new(|| available_parallelism().map_or(1, |it| it.get() / 2));
+    let cores = wanted.min(MAX_CORES).min(*HALF);
+    let pool = || ThreadPoolBuilder::new().num_threads(cores).build().ok();
+    match (cores > 1 && cores > rayon::current_num_threads()).then(pool).flatten() {
+        Some(pool) => pool.install(work),
+        None => work(),
+    }
 }
 
 fn window_end(task: &Task) -> Option<Time> {

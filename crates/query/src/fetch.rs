@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, once};
@@ -49,6 +49,8 @@ pub(crate) struct Fetcher {
     allowance: Allowance,
     /// The logs and sources for which this question has waited in vain, and will not wait again.
     dead_ends: Arc<Mutex<HashSet<(NodeId, NodeId)>>>,
+    /// Who has last served each log. A large question comes back often, and would wait for a stalling owner each time.
+    winners: Arc<Mutex<HashMap<NodeId, NodeId>>>,
     pace: Arc<Mutex<Pace>>,
     /// The bytes of all replies so far. One job alone can outgrow a question's memory.
     received: watch::Sender<u64>,
@@ -79,8 +81,8 @@ struct Race<'a> {
 
 impl Fetcher {
     pub fn new(sources: Sources, lane: Lane, allowance: Allowance) -> Self {
-        let (dead_ends, pace, received, called_off, gate) = Default::default();
-        Self { sources, lane, allowance, dead_ends, pace, received, called_off, gate }
+        let (dead_ends, winners, pace, received, called_off, gate) = Default::default();
+        Self { sources, lane, allowance, dead_ends, winners, pace, received, called_off, gate }
     }
 
     /// Changes with each reply that is not small, before that is unpacked.
@@ -173,7 +175,10 @@ impl Fetcher {
         }
         drop(dead_ends);
         self.sources.drop_empty_handed(job.node(), &mut others);
-        holders.sort_by_cached_key(|&node| self.sources.comes_last(node, self.lane.is_large()));
+        let (is_large, winner) =
+            (self.lane.is_large(), self.winners.lock().get(&job.node()).copied());
+        holders
+            .sort_by_cached_key(|&it| (self.sources.comes_last(it, is_large), Some(it) != winner));
         (holders, others)
     }
 }
@@ -232,6 +237,7 @@ impl<'a> Race<'a> {
                     latency.note_win(source, took, due);
                     drop(latency);
                     self.fetcher.pace.lock().note(took);
+                    self.fetcher.winners.lock().extend(self.is_large.then_some((log, source)));
                     if let Some(first) = self.calls.first().filter(|it| it.started <= started) {
                         sources.hear_out(first, self.replies);
                     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{Format, NodeId, Time};
 use itertools::Itertools;
 
 use super::graph::Graph;
@@ -43,7 +43,7 @@ impl Graph<'_> {
         // The same notes must give the same answer, whether a row leads to them or only the log does.
         let to_it = Window { keys: window.keys.with_peer(strangers.node), ..window };
         let in_notes = Task::Query(LogQuery::QuietInNotes(Box::new(to_it)));
-        let has_notes = self.cluster.plan_for_notes(self.cluster.roster().version).is_some();
+        let has_notes = self.cluster.rosters().format() >= Format::Third;
         nodes.retain(|&node| !has_notes || self.is_unquiet(node, &in_notes, window.from));
         for sender in senders {
             nodes.extend(self.is_unquiet(sender, &question, window.from).then_some(sender));
