@@ -65,7 +65,9 @@ def _run(options: argparse.Namespace) -> int:
         product.run("lab", "down")
     product.read_logs()
     if not judge(History.read(record), options.show):
-        print(f"The record is in {record}, and the cluster's folder is {product.folder}")
+        print(
+            f"Seed {options.seed} failed. Its record is {record}, and its cluster {product.folder}"
+        )
         return 1
     shutil.rmtree(folder)
     return 0

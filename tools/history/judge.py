@@ -103,20 +103,27 @@ EXPECTED_TO_FAIL: dict[Check, set[str]] = {
 
 
 def judge(history: History, shown: int) -> bool:
-    """Prints a line for each check, with its first `shown` violations. True if all passed."""
+    """Prints a line for each check, with its first `shown` violations. True if all passed.
+
+    The checks that failed come last.
+    """
     print(_summary(history))
-    passed, kinds = True, {fault.kind for fault in history.faults}
+    failures, kinds = list[str](), {fault.kind for fault in history.faults}
     for check in CHECKS:
         findings = list(check(history))
         violations = [finding for finding in findings if finding]
         failed = bool(violations) or (not findings and check in ESSENTIAL)
         is_known = failed and not kinds.isdisjoint(EXPECTED_TO_FAIL.get(check, ()))
-        passed &= is_known or not failed
         word = "KNOWN" if is_known else "FAIL" if failed else "ok" if findings else "-"
-        print(f"{word:5} {check.__name__:34} {len(findings):9,} cases {len(violations):7,} broken")
-        for violation in violations[:shown]:
-            print(f"       {violation[:700]}")
-    return passed
+        line = f"{word:5} {check.__name__:34} {len(findings):9,} cases {len(violations):7,} broken"
+        report = "\n       ".join([line, *(violation[:700] for violation in violations[:shown])])
+        if word == "FAIL":
+            failures.append(report)
+        else:
+            print(report)
+    for report in failures:
+        print(report)
+    return not failures
 
 
 def _summary(history: History) -> str:

@@ -50,5 +50,11 @@ def topic(text: str) -> str | None:
     return None if table in GENERAL else fields.split(", ")[table in PEER_FIRST]
 
 
+def key(text: str) -> tuple[str, ...]:
+    """A tuple's table, and its fields up to its prefix or job."""
+    table, _, fields = text.removesuffix(")").partition("(")
+    return table, *fields.split(", ")[: 1 + (table in PEER_FIRST)]
+
+
 def _path(text: str) -> tuple[str, ...]:
     return tuple(text.split(", "))

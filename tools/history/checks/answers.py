@@ -1,13 +1,29 @@
 """No false green, and no silent gaps."""
 
-from datetime import datetime, timedelta
-
-from ..record import QUESTIONS, READ_BACK, SUBMIT, TOO_NEW, TOO_OLD, WRITES, Call, History, Vertex
-from ..tuples import Advert, Link, Route, topic
+from ..record import (
+    QUESTIONS,
+    READ_BACK,
+    SUBMIT,
+    TOO_NEW,
+    TOO_OLD,
+    WRITES,
+    Call,
+    History,
+    Json,
+    Vertex,
+    rfc3339,
+    seconds,
+)
+from ..tuples import Advert, Link, Route, key, topic
 from . import Findings
+from .bursts import QUIET_S
 
 COMMANDS = (*QUESTIONS, *WRITES, READ_BACK, SUBMIT, "status", "faults", "audit", "changes")
-RECORDS = {"input", "retract", "choice", "appear", "replace", "disappear", "send", "receive"}
+CHANGES_OF_ONE_KEY = (
+    *({"input", "retract"}, {"choice", "retract"}, {"appear", "replace", "disappear"}),
+    *({"send"}, {"receive", "disappear"}),
+)
+RECORDS = {kind for kinds in CHANGES_OF_ONE_KEY for kind in kinds}
 
 
 def records_hold_still(history: History) -> Findings:
@@ -76,28 +92,53 @@ def verified_is_connected(history: History) -> Findings:
         verified = {v.id: v for v in answer.vertices if v.status == "verified"}
         bursts = [*answer.reply.get("bursts", []), *_net_change(answer)]
         waiting = [answer.reply["root"], *(b[end] for b in bursts for end in ("first", "last"))]
-        lasts = {burst["last"] for burst in bursts if _has_verified_trail(burst["last"], answer)}
+        sound = (burst for burst in bursts if _has_verified_trail(burst["last"], answer))
+        lasts = {burst["last"]: _weighed_until(burst, answer) for burst in sound}
         while waiting:
             if vertex := verified.pop(waiting.pop(), None):
                 waiting += vertex.causes
                 waiting += [v.id for v in verified.values() if _is_compared(v, vertex)]
-                if vertex.id in lasts:
-                    waiting += [v.id for v in verified.values() if _is_rerun(v, vertex)]
+                if until := lasts.get(vertex.id):
+                    waiting += [v.id for v in verified.values() if _is_rerun(v, vertex, until)]
                 if vertex.kind == "reset":
                     waiting += [v.id for v in verified.values() if _is_undelivered(v, vertex)]
         stray = sorted({*verified, *(set(answer.reply["root_causes"]) - _verified(answer))})
         yield f"[{answer}] trusts {stray[:3]} with no verified path" if stray else None
 
 
-def _net_change(answer: Call) -> list[dict[str, str]]:
-    """It can begin inside a burst. It counts if its ends are changes of the root's own key."""
+def _net_change(answer: Call) -> list[Json]:
+    """It can begin inside a burst, so its first change is a start of its own.
+
+    It must lie in the window, alter the value, and end with a listed burst. Both its ends must be
+    changes of the root's own key, at the times that it gives.
+    """
     net, vertices = answer.reply.get("net_change"), {v.id: v for v in answer.vertices}
-    if not net:
+    if not net or not {answer.reply["root"], net["first"], net["last"]} <= vertices.keys():
         return []
-    ids = {answer.reply["root"], net["first"], net["last"]}
-    ends = [v for v in vertices.values() if v.id in ids]
-    keys = {(v.node, v.tuple.split("(")[0], topic(v.tuple)) for v in ends}
-    return [net] if len(ends) == len(ids) and len(keys) == 1 else []
+    root, first, last = (vertices[one] for one in (answer.reply["root"], net["first"], net["last"]))
+    held = (
+        len({(v.node, key(v.tuple)) for v in (root, first, last)}) == 1
+        and any({root.kind, first.kind, last.kind} <= kinds for kinds in CHANGES_OF_ONE_KEY)
+        and (first.time, last.time) == (net["from"], net["to"])
+        and any(burst["last"] == last.id for burst in answer.reply["bursts"])
+        and _is_the_windows(net, answer)
+    )
+    return [net] if held else []
+
+
+def _is_the_windows(burst: Json, answer: Call) -> bool:
+    """Whether it can be the difference between the two ends of the question's window."""
+    start, end = answer.args["from"], answer.args["to"]
+    is_inside = start < end and start <= burst["from"] <= burst["to"] <= end
+    return bool(is_inside and burst["before"] != burst["after"])
+
+
+def _weighed_until(burst: Json, answer: Call) -> float:
+    """A window's difference is held against all its changes, and a burst against those near it."""
+    near = seconds(burst["to"]) + QUIET_S
+    is_net = burst is (answer.reply.get("net_change") or answer.reply["bursts"][0])
+    spans_window = is_net and _is_the_windows(burst, answer)
+    return max(near, seconds(answer.args["to"])) if spans_window else near
 
 
 def _is_compared(cause: Vertex, effect: Vertex) -> bool:
@@ -122,15 +163,14 @@ def _has_verified_trail(last: str, answer: Call) -> bool:
     return step is None
 
 
-def _is_rerun(cause: Vertex, last: Vertex) -> bool:
+def _is_rerun(cause: Vertex, last: Vertex, until: float) -> bool:
     """A rerun finds changes and untaken sends at any node, and puts them behind a burst's end.
 
-    Each is about the burst's prefix or job, or bears on all, and is at most 5 s after that end.
+    Each is about the burst's prefix or job, or bears on all, and is no later than `until`.
     """
     if cause.behind != last.id or cause.kind not in ("input", "retract", "choice", "reset", "send"):
         return False
-    later = datetime.fromisoformat(cause.time) - datetime.fromisoformat(last.time)
-    return topic(cause.tuple) in (None, topic(last.tuple)) and later <= timedelta(seconds=5)
+    return topic(cause.tuple) in (None, topic(last.tuple)) and cause.time <= rfc3339(until)
 
 
 def _is_undelivered(send: Vertex, reset: Vertex) -> bool:

@@ -301,6 +301,52 @@ class JudgeTest(unittest.TestCase):
         answer.vertices.append(found)
         self.assertIn("verified_is_connected", self.broken())
 
+    def test_a_late_cause_counts_only_for_the_difference_of_a_window_that_has_it(self) -> None:
+        answer = self.calls["bursts"]
+        late = answer.vertices[2]._replace(id="r-2@9", node="r-2", behind="r-1@2", time=rfc3339(20))
+        answer.vertices.append(late)
+        self.assertNotIn("verified_is_connected", self.broken())
+        for window in ({"to": rfc3339(19)}, {"from": rfc3339(11)}, {"from": rfc3339(20)}):
+            with mock.patch.dict(answer.args, window):
+                self.caught_by("verified_is_connected")
+        with mock.patch.dict(answer.reply["bursts"][0], before=LEARNED):
+            self.caught_by("verified_is_connected")
+        self.edit("bursts", -1, tuple="originate(10.0.0.2/32)")
+        self.caught_by("verified_is_connected")
+
+    def test_a_net_change_must_be_of_the_asked_key_and_window(self) -> None:
+        answer = self.calls["bursts"]
+        first = answer.vertices[0]._replace(id="r-1@7", time=rfc3339(2), trigger=None, causes=[])
+        answer.vertices.append(first)
+        self.caught_by("verified_is_connected")
+        net = answer.reply["bursts"][0] | {"first": first.id, "from": first.time}
+        answer.reply["net_change"] = net
+        self.assertNotIn("verified_is_connected", self.broken())
+        for fields, wrong in (
+            (answer.args, {"from": rfc3339(3)}),
+            (answer.args, {"to": rfc3339(9)}),
+            (net, {"from": rfc3339(3)}),
+            (net, {"before": LEARNED}),
+            (net, {"last": first.id, "to": first.time}),
+            (net, {"last": "r-1@8"}),
+        ):
+            with mock.patch.dict(fields, wrong):
+                self.caught_by("verified_is_connected")
+        for other in (
+            first._replace(node="r-2"),
+            first._replace(kind="input"),
+            first._replace(tuple=GIVEN[0]),
+            first._replace(tuple=LEARNED.replace("10.0.0.1", "10.0.0.2")),
+        ):
+            answer.vertices[-1] = other
+            self.caught_by("verified_is_connected")
+
+    def test_the_checks_that_fail_are_printed_last(self) -> None:
+        self.calls["put"].start = self.calls["put"].end = 5
+        with contextlib.redirect_stdout(io.StringIO()) as printed:
+            judge(self.history, 1)
+        self.assertRegex(printed.getvalue().splitlines()[-2], "^FAIL +recorded_time_is_true")
+
     def test_a_false_accusation(self) -> None:
         self.calls["healed"].reply["faults"].append({**LIED, "node": "r-3"})
         self.caught_by("no_correct_node_is_called_a_liar")
