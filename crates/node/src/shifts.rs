@@ -75,8 +75,8 @@ impl ShiftLog {
     }
 
     pub fn follow(&mut self, status: &Status) {
-        let wall = Time(status.time.0.wrapping_sub(status.clock_offset_ms.cast_unsigned()));
-        let (date, age_ms) = (status.time, Time::now().0.abs_diff(wall.0));
+        let wall = Time(status.clock.0.wrapping_sub(status.clock_offset_ms.cast_unsigned()));
+        let (date, age_ms) = (status.time.max(status.clock), Time::now().0.abs_diff(wall.0));
         let is_dating = matches!(status.phase, Phase::Announcing | Phase::Recording);
         // A late first sample is better than a leap that seems to cover records.
         if is_dating && (age_ms <= MAX_STATUS_AGE_MS || self.last.is_none()) {
@@ -109,8 +109,9 @@ impl ShiftLog {
     fn describe_at(&self, uptime_ms: u64, wall: Time) -> Shifts {
         let Some(Noted { since, shifts, mark }) = &self.noted else { return Shifts::default() };
         let pending = self.last.map(|last| mark.slew_to(last, self.daemon.unnoted_ms()));
-        let date =
-            self.last.map(|last| last.date.plus_ms(uptime_ms.saturating_sub(last.uptime_ms)));
+        // The wall clock may have been wrong at the mark, so the uptime is the better guide.
+        let last = self.last.or(Some(*mark).filter(|mark| mark.boot == self.boot));
+        let date = last.map(|last| last.date.plus_ms(uptime_ms.saturating_sub(last.uptime_ms)));
         Shifts {
             since: *since,
             shifts: shifts.iter().copied().chain(pending).collect(),
@@ -280,6 +281,28 @@ mod tests {
         machine.run(100, 1_000);
         moments.push((machine.now.wall, machine.now.date));
         machine.assert_dates(&moments);
+    }
+
+    #[test]
+    fn a_log_that_stands_still_after_a_restart_is_no_lead() {
+        let mut log = Machine::new().log;
+        let clock = Time::now();
+        let time = clock.minus_ms(HOUR_MS);
+        log.follow(&Status { phase: Phase::Recording, time, clock, ..Status::default() });
+        let mark = log.noted.unwrap().mark;
+        assert_eq!((mark.date, mark.wall), (clock, clock));
+    }
+
+    #[test]
+    fn a_clock_that_was_set_right_before_a_restart_leaves_no_lead() {
+        let mut machine = Machine::new();
+        machine.run(10, 1_000);
+        machine.now.wall = machine.now.wall.minus_ms(HOUR_MS);
+        machine.run(100, 1_000);
+        machine.now.wall = machine.now.wall.plus_ms(HOUR_MS);
+        let Sample { boot, date, .. } = machine.now;
+        machine.log = ShiftLog::open(machine.log.folder.clone(), boot, Some(date));
+        machine.assert_dates(&[(date, date)]);
     }
 
     /// At the rates of chrony and of ntpd.

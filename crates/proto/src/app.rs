@@ -90,7 +90,10 @@ pub struct Status {
     pub roster_version: u32,
     /// The node's log time.
     pub time: Time,
-    /// Log time minus the machine's wall clock, to match other logs from that machine.
+    /// The cluster's time as the node reads it. Log time stands behind that while the node catches up.
+    #[serde(skip)]
+    pub clock: Time,
+    /// That minus the machine's wall clock, to match other logs from that machine.
     pub clock_offset_ms: i64,
     /// Events in the whole log.
     pub events: u64,

@@ -538,6 +538,7 @@ impl Owner {
             waiting_for: self.trouble.clone(),
             roster_version: self.credentials.cluster.roster().version,
             time,
+            clock: time,
             clock_offset_ms: time.0.wrapping_sub(now.wall.0).cast_signed(),
             sealed_blocks: self.sealed_head().blocks,
             ..Status::default()
