@@ -392,6 +392,7 @@ A patch beside an entry has the code that it discusses.
 - [The demo's flip was printed as an appearance](demo-showed-no-flip.md)
 - [The exclusion of the last origin, behind an older withdrawal](exclusion-behind-an-older-withdrawal.md)
 - [The history checker could fail by chance](history-checker-races.md)
+- [What hundreds of short history runs found](history-runs-in-bulk.md)
 - [The new command got no complete answer from nodes of 0.2.0](new-command-distrusted-old-nodes.md)
 - [The page called a fleet healthy that lacked copies](page-hid-missing-copies.md)
 - [The page said something else than the command](page-agrees-with-command.md)

@@ -213,3 +213,18 @@ fn a_tuple_that_came_and_went_in_the_first_millisecond_happened() {
         assert!(answer.is_clean() && answer.outcome == Some(outcome), "{asked}: {answer:#?}");
     }
 }
+
+#[test]
+fn a_heartbeat_dated_before_an_earlier_send_leaves_its_receiver_in_no_doubt() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.settle();
+    stage.nodes[0].skew_ms = -500;
+    stage.deliver(0, 1);
+    stage.nodes[0].skew_ms = 0;
+    stage.close(1_000);
+    let answer = stage.why(1, ROUTE);
+    assert_eq!(answer.named(), ["r-0 unreached"]);
+    assert_eq!(answer.missing, []);
+    assert_eq!(answer.root_status(), Status::Verified);
+}

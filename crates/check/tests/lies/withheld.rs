@@ -1,6 +1,7 @@
 //! Whoever fetches the pages can leave any of them out, and must get no more than a gap for it.
 
-use inquest_check::{Answer, Cluster, Excerpt, Proof, Question, Subject, Verifier};
+use inquest_check::{Answer, Cluster, Damaged, Excerpt, Proof, Question, Subject, Verifier};
+use inquest_find::Reply;
 use inquest_log::{Packed, Page, PageSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -28,6 +29,24 @@ fn no_page_that_is_left_out_turns_a_lie_into_a_clean_answer() {
     question.scope.from = from;
     assert_eq!(stage.walk(question.clone()).1.answer.named(), ["r-1 bad-batch"]);
     assert_eq!(without_each_page(&stage, 2, question).iter().position(Answer::is_clean), None);
+}
+
+#[test]
+fn damage_to_an_owners_copy_is_listed_only_if_no_witness_makes_it_good() {
+    for has_witnesses in [true, false] {
+        let mut stage = Stage::converged(&[(0, 1, 1)]);
+        stage.meddle = Box::new(move |signer, request, reply| {
+            let (owner, page) = (request.head.signer, request.head.body.root_page()?);
+            if owner == id(0) && signer.node == owner {
+                let damaged = Some(signer.sign(Damaged { owner, page }));
+                return Some(Reply { damaged, pages: Vec::new(), served: None, ..reply });
+            }
+            (owner != id(0) || has_witnesses).then_some(reply)
+        });
+        let answer = stage.why(1, ROUTE);
+        assert_eq!(answer.is_clean(), has_witnesses, "{answer:#?}");
+        assert_eq!(answer.named() == ["r-0 damage"], !has_witnesses);
+    }
 }
 
 #[test]

@@ -102,6 +102,14 @@ impl<'w> Graph<'w> {
         Some(self.admit_fault(fault, evidence, under))
     }
 
+    /// Damage that a witness has made good is no part of the past, and must not change the answer.
+    pub fn admit_from_reply(&mut self, evidence: &'w Evidence) {
+        let mut gaps = self.gaps.iter().filter(|gap| gap.node == evidence.accused());
+        if !matches!(evidence, Evidence::Damage(_)) || gaps.any(|gap| gap.is_undone_lookup()) {
+            self.admit(evidence, None);
+        }
+    }
+
     pub fn admit_fault(
         &mut self,
         fault: Fault,

@@ -1,0 +1,19 @@
+# What hundreds of short history runs found
+
+CI's two history runs failed in about one CI run of three. We ran both with CI's flags, eight at a time on eight cores, on CI's seed and on fresh ones.
+A seed fixes the faults and the lies, but not the timing or the questions.
+
+## Fixed
+
+| symptom | cause | fix |
+|---|---|---|
+| An answer named a node for `lost_data`, and the same question later did not (P19) | The owner had signed that it could not read a page. A witness served the page, and the answer still listed the `damage`, and so exited 3. | It is listed only beside a gap in that log. |
+| A permanent gap at a liar's correct neighbour: they "disagree on what was sent" (P26) | The liar dated a heartbeat before an earlier, true batch. Its log was then compared as of that date, and no claim holds against the true batch. The record has no pages, so this is inferred from its offences and staged. | The proof against the heartbeat settles the dispute, if the receiver shows its signed batch. |
+| After a start of the whole fleet, times were refused as ambiguous by 3 to 6 s, with all clocks right | A node's log time stands still while it catches up. It took that for the time of its wall clock too, and so noted that the dates before had been ahead. | It samples the cluster's clock. |
+| After clocks had been a minute behind, a restart moved questions by that minute | Until it dated records again, a node reported the lead that it had last saved. | In the same boot it counts on from that date by the uptime. |
+
+## The judge
+
+`verified_is_connected` allowed a cause that a rerun found up to 5 s after the burst. For the difference between a window's ends that is wrong: the manual weighs every change in the window,
+and `a_change_that_took_over_from_an_undone_cause_long_after_is_named` demands one that came 20 s later. The limit is now the window's end for that one difference, and 5 s for every other burst.
+In return `net_change` must lie in the window, alter the value, end with a listed burst, and have two changes of the asked key as its ends. Each condition has a doctored record.
