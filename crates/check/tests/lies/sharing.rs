@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use inquest_check::{Answer, Basis, Subject, Task};
-use inquest_find::{Cache, Kept, serve};
+use inquest_find::{Cache, Kept, Progress, serve};
 use inquest_log::{Page, PageId};
 use inquest_roster::{Hash, NodeId};
 use rand::SeedableRng;
@@ -108,4 +108,53 @@ fn a_verdict_that_waits_for_what_it_lacks_gives_the_same_answer() {
             assert_eq!(Answer { stats: waited.stats, ..other }, waited);
         }
     }
+}
+
+#[derive(Default)]
+struct PagesOnly(Mutex<HashMap<(NodeId, PageId), Arc<Page>>>);
+
+impl Cache for PagesOnly {
+    fn page(&self, log: NodeId, id: PageId) -> Option<Arc<Page>> {
+        self.0.lock().unwrap().get(&(log, id)).cloned()
+    }
+
+    fn keep_page(&self, log: NodeId, page: Arc<Page>) {
+        self.0.lock().unwrap().insert((log, page.id()), page);
+    }
+
+    fn is_new(&self, _: Hash) -> bool {
+        true
+    }
+
+    fn get(&self, _: Basis, _: &Task) -> Option<Kept> {
+        None
+    }
+
+    fn keep(&self, _: Basis, _: Task, _: Kept, _: usize) {}
+}
+
+/// A node of another release sends whole blocks, and is not asked again if they were of no use.
+#[test]
+fn blocks_that_another_question_has_just_cached_count_as_progress() {
+    let (stage, cache) =
+        (random_run(&mut ChaCha8Rng::seed_from_u64(1)), Arc::<PagesOnly>::default());
+    let subject = Subject::Why { node: id(3), pattern: stage.pattern(ROUTE), change: None };
+    let verdict = stage.start(stage.question(subject)).with_cache(cache.clone()).drive(|jobs| {
+        for job in jobs {
+            job.work();
+            while !job.is_done() {
+                let blocks = job.lacking_blocks();
+                if !blocks.is_empty() {
+                    assert_eq!(job.accept_blocks(Vec::new(), 0), Progress::None);
+                }
+                let mut pages = stage.nodes[job.node().index()].pages.packed();
+                pages.retain(|page| blocks.contains(&page.id.block));
+                for page in &pages {
+                    cache.keep_page(job.node(), Arc::new(Page::unpack(page).unwrap()));
+                }
+                assert_ne!(job.accept_blocks(pages, 0), Progress::None);
+            }
+        }
+    });
+    assert!(verdict.answer.is_clean());
 }
