@@ -26,3 +26,25 @@ The rerunner is the same.
 **Cost.** A window reads the inputs upstream for all of its time, and needs those logs sealed to its end. Old time counts 1/64 towards the size of a loop's region. That share is a guess, and was not measured.
 
 **Tests.** `check/tests/lies/windows.rs`, and `query/tests/counterfactuals`.
+
+## Several trails in one answer
+
+Runs of `tools/history` found three wrong answers about windows. The simulator had found none, since its windows were at most 4 s long and so held one burst.
+It now also asks about windows of most of a run, which often end while news is on its way.
+
+| wrong answer | cause | fix |
+|---|---|---|
+| A route appeared, dropped out in a reset, and was being withdrawn. The reset was a cause, and the announcement was none. | The net change began at the last record with the old value, which was "none". Trials could not help, since the announcement had been undone. | It begins where the key last rested at that value. A reset there is dropped if the link was up at both ends of the window. |
+| Exit 0 with an unverified vertex | A send that was not taken counted only within 5 s of the burst, and the exit code ignored what lies outside the digest. | The window's trials tie such a send to the net change, as they do an input. The exit code goes by every vertex. |
+| A verified vertex with no verified path to it | The run's record is gone, and three things can give that. The judge allowed trials no cause later than 5 s after the burst. A link from trials stayed if its trail was doubted later. `behind` named the first trail that met a vertex, even a broken one. | The judge allows the window. Links are cut and leads marked until neither changes. `behind` names a link that holds. |
+
+The judge of random rules found three more in 20,000 questions. Each is now an example of its own.
+
+- A change on the first trail that was undone long before the last burst was left out of the trials, which so could not call it a bystander.
+- A flap had no trials at all, so a lasting change that cancels out further up stayed a cause. It now has them if the search names such a change.
+- `why-late` dropped a whole hold that began before the window. It now counts the part within.
+
+| option | why not |
+|---|---|
+| Begin the net change at the window's first change | A prefix that is withdrawn and announced every second would begin at a cause that was undone, and need logs to drop it. |
+| Drop every mended reset | On the last trail it is a repair that the new value needs, or the reason why the value has not settled. |

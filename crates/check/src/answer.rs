@@ -191,7 +191,7 @@ pub struct Vertex {
     /// The ids of the records that a passing fallback rested on. They are not among its `causes`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub folded_causes: Vec<String>,
-    /// The false step, gap or reset behind which this vertex was found.
+    /// The vertex behind which this one was found, although no edge leads here from there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub behind: Option<String>,
     /// Set if a feed saw it. `time` is then the feed's own.
@@ -311,11 +311,9 @@ impl Answer {
         self.faults.iter().any(|fault| fault.kind == FaultKind::Lied)
     }
 
-    /// Complete, with nobody at fault, and with every vertex under the digest verified. The rest
-    /// depend on the seal, and must not change this.
+    /// Complete, with nobody at fault, and with every vertex verified.
     pub fn is_clean(&self) -> bool {
-        let mut digested = self.vertices.iter().take(self.digested.unwrap_or(usize::MAX));
-        let verified = digested.all(|vertex| vertex.status == Status::Verified);
+        let verified = self.vertices.iter().all(|vertex| vertex.status == Status::Verified);
         self.complete && verified && self.faults.is_empty()
     }
 

@@ -92,7 +92,7 @@ fn facts(mut answer: Answer) -> Answer {
     }
     answer.missing.iter_mut().for_each(|gap| gap.reason.clear());
     answer.limits.iter_mut().for_each(String::clear);
-    for burst in answer.bursts.iter_mut().flatten() {
+    for burst in answer.bursts.iter_mut().flatten().chain(&mut answer.net_change) {
         (burst.sentence_before, burst.sentence_after) = (None, None);
     }
     let charges = |faults: Vec<Accusation>| faults.into_iter().map(charge).collect();

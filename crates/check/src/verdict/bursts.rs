@@ -2,13 +2,14 @@
 //! on the last one.
 
 use foldhash::HashSet;
-use inquest_log::Record;
+use inquest_log::{Entry, Record};
 use inquest_roster::NodeId;
 use inquest_rules::{Cause, Pattern};
 use itertools::Itertools;
 
 use super::graph::{Graph, Trust};
-use crate::queries::{Burst, Period, RACE_MS, Span, TrailFinding};
+use super::trails::Trail;
+use crate::queries::{Burst, Period, RACE_MS, Span, TrailFinding, Transition};
 use crate::view::message_in;
 use crate::{LogQuery, Subject, TrailQuery};
 
@@ -62,6 +63,24 @@ impl<'w> Graph<'w> {
             Some(trust) if trust == Trust::Verified || self.wanted.len() > wanted => trust,
             _ => self.verify_span(node, &span.keys, span.from, span.to, None),
         }
+    }
+
+    /// The reset or new session at which a window's net change began, if that link was up at both of
+    /// the window's ends. `trails` are those of the last change and the first.
+    pub fn passing_reset(&mut self, change: &Transition, trails: &[Trail]) -> Option<usize> {
+        let [last, first] = trails else { return None };
+        let is_idle = |at: &usize| {
+            first.last() == Some(at) && !last.contains(at) && self.first_doubt(first).is_none()
+        };
+        let reset = self.direct_cause(first).filter(|at| change.spans_window && is_idle(at))?;
+        let (node, scope) = (self.vertices[reset].id.node(), self.question.scope);
+        let (receiver, sender, other_end) = match self.step_at(reset)?.record.entry {
+            Entry::Reset { peer, .. } => (node, peer, scope.to),
+            Entry::Open { peer } => (peer, node, scope.from.minus_ms(1).max(scope.cutoff())),
+            _ => return None,
+        };
+        let found = self.trail_query(receiver, TrailQuery::Sessions(other_end), Some(reset))?;
+        matches!(found, TrailFinding::Senders(up, _) if up.contains(&sender)).then_some(reset)
     }
 
     /// Goes down what the last burst's value rests on, to each send that had been superseded.

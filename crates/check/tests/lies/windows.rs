@@ -91,6 +91,56 @@ fn a_spell_within_the_window_has_the_causes_of_both_its_ends() {
     assert_eq!(named(&instant, &instant.bursts.as_ref().unwrap()[0].causes), both);
 }
 
+/// The window ends while the withdrawal is on its way, so only a trail leads to the announcement.
+#[test]
+fn a_route_that_dropped_out_for_a_moment_is_explained_from_its_announcement() {
+    for is_withdrawn in [false, true] {
+        let mut stage = Stage::new(&DIAMOND);
+        stage.wait(6);
+        let from = stage.now;
+        stage.put(0, ORIGIN);
+        stage.wait(6);
+        bounce(&mut stage, 3, 4);
+        stage.wait(6);
+        stage.put(1, DRAIN.2);
+        stage.wait(1);
+        if is_withdrawn {
+            stage.retract(0, ORIGIN);
+            stage.flush(0);
+            stage.close(10);
+        }
+        let answer = why_since(&stage, 4, from);
+        assert_eq!(causes(&answer), [DRAIN, ("r-0", Kind::Input, ORIGIN)]);
+        assert_eq!(answer.net_change.unwrap().first, answer.bursts.unwrap()[2].first);
+    }
+}
+
+#[test]
+fn a_link_that_bounced_just_before_a_lasting_change_is_not_the_windows_cause() {
+    let mut stage = quiet(&DIAMOND);
+    let from = stage.now;
+    bounce(&mut stage, 3, 4);
+    stage.wait(2);
+    stage.put(1, DRAIN.2);
+    stage.wait(1);
+    assert_eq!(causes(&why_since(&stage, 4, from)), [DRAIN]);
+}
+
+#[test]
+fn news_on_its_way_long_after_the_net_change_is_verified() {
+    let mut stage = quiet(&DIAMOND);
+    let from = stage.now;
+    stage.put(1, DRAIN.2);
+    stage.wait(7);
+    stage.put(3, "deny(r-4, 10.0.0.0/8)");
+    stage.flush(3);
+    stage.close(10);
+    let answer = why_since(&stage, 4, from);
+    assert_eq!(causes(&answer), [DRAIN]);
+    let untaken = answer.vertices.iter().find(|it| it.kind == Kind::Send && it.note.is_some());
+    assert_eq!(untaken.unwrap().behind, answer.root);
+}
+
 /// Either end would have been enough, so neither is needed.
 #[test]
 fn a_cut_at_both_ends_soon_after_an_announcement_is_a_cause() {
@@ -122,7 +172,8 @@ fn the_time_behind_a_filter_is_its_nodes() {
         assert!(!answer.more_waits);
     }
     let narrow = since(&stage, asked, from.plus_ms(3_000));
-    assert!(long_waits(&narrow).is_empty() && narrow.more_waits, "{narrow:#?}");
+    assert_eq!(long_waits(&narrow), [("r-1", WaitKind::Held, 3)]);
+    assert!(narrow.more_waits && narrow.limits.len() == 1, "{narrow:#?}");
 }
 
 #[test]
@@ -155,6 +206,12 @@ fn flap(stage: &mut Stage, seconds: u64) {
     stage.wait(seconds);
     stage.put(4, "link(r-3, 1)");
     stage.wait(6);
+}
+
+fn bounce(stage: &mut Stage, sender: usize, receiver: usize) {
+    stage.reset(receiver, sender);
+    stage.settle();
+    stage.reopen(sender, receiver);
 }
 
 fn why_since(stage: &Stage, node: usize, from: Time) -> Answer {

@@ -8,9 +8,10 @@ use inquest_check::{
     Answer, Certified, Cluster, Evidence, FaultKind, KnownLie, Question, Scope, Subject, Verdict,
 };
 use inquest_find::{Reply, Request, Walk, serve};
+use inquest_log::Record;
 use inquest_net::Response;
 use inquest_roster::{NodeId, Position, Signer, Time, decode};
-use inquest_rules::{Kind, Tuple};
+use inquest_rules::{Kind, Pattern, Tuple};
 use itertools::Itertools;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -189,6 +190,37 @@ pub(super) fn aim(
     let to = record.time.plus_ms(span_ms()).min(seal.horizon());
     let from = if matches!(subject, Subject::Get { .. }) { to } else { to.minus_ms(span_ms()) };
     Some(Question { subject, scope: Scope { from, to, lookback_ms: lookback_ms(world, rng) } })
+}
+
+/// A `why` about a route that changed often, over a window that can hold several bursts. Some end
+/// just after a change of that route at any node, while its news is on the way.
+pub(super) fn window(
+    world: &World,
+    seal: &Certified,
+    since: Time,
+    rng: &mut ChaCha8Rng,
+) -> Option<Question> {
+    let (program, roster) = (world.cluster.latest_program(), world.cluster.roster());
+    let changes = |node, keys: &Pattern| {
+        let records = sealed_records(world, seal, node).into_iter();
+        let change = |it: Record| {
+            let key =
+                it.entry.event().map(|it| it.tuple.key()).filter(|it| keys.matches_key(it))?;
+            Some((it.time, program.pattern_of_key(key)?))
+        };
+        records.filter_map(change).collect_vec()
+    };
+    let (node, other) = (world.nodes().choose(rng)?, world.nodes().choose(rng)?);
+    let routes = changes(node, &program.parse_pattern("route(_)", roster).ok()?);
+    let (changed, pattern) = routes.choose_multiple(rng, 4).max()?.clone();
+    let later = changes(other, &pattern).into_iter().map(|it| it.0).filter(|&it| it >= changed);
+    let to = match later.choose(rng).filter(|_| rng.random_bool(0.7)) {
+        Some(time) => time.minus_ms(rng.random_range(0..2)).min(seal.horizon()),
+        None => seal.horizon(),
+    };
+    let from = since.plus_ms(rng.random_range(0..=to.ms_since(since) / 3)).min(to);
+    let scope = Scope { from, to, lookback_ms: roster.timing.lookback_ms };
+    Some(Question { subject: Subject::Burst { node, pattern }, scope })
 }
 
 /// A node that has committed one offence several times is shown with the first that is found.

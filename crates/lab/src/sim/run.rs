@@ -28,6 +28,7 @@ const MAX_RECOVERIES: usize = 4;
 const QUESTIONS_IN_TURMOIL: usize = 2;
 const QUESTIONS_IN_CALM: usize = 10;
 const QUESTIONS_ABOUT_LIES: usize = 12;
+const QUESTIONS_ABOUT_WINDOWS: usize = 6;
 
 struct Run {
     world: World,
@@ -97,6 +98,7 @@ pub(super) fn run_showing(
     run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
     run.ask_about_bursts();
     run.ask_in_haste(cuts, &mut seeded(seed, "cuts", 0));
+    run.ask_about_windows(&mut seeded(seed, "windows", 0));
     Report { placement, ..run.judge(seed, kind, healed) }
 }
 
@@ -251,12 +253,26 @@ impl Run {
             } else {
                 Subject::Burst { node, pattern }
             };
-            self.questions.push(Question { subject, scope });
-            let (number, some) = (self.questions.len() - 1, self.some_nodes());
-            self.ask(&seal, number, &[], true);
-            self.ask(&seal, number, &some, some.is_empty());
-            self.ask_again(&seal, number);
+            self.ask_in_all_ways(&seal, Question { subject, scope });
         }
+    }
+
+    fn ask_about_windows(&mut self, rng: &mut ChaCha8Rng) {
+        let Some(seal) = self.seal() else { return };
+        for _ in 0..QUESTIONS_ABOUT_WINDOWS {
+            if let Some(question) = asking::window(&self.world, &seal, self.began, rng) {
+                self.ask_in_all_ways(&seal, question);
+            }
+        }
+    }
+
+    /// With every node in reach, with some out of it, and with what is known of the liars.
+    fn ask_in_all_ways(&mut self, seal: &Certified, question: Question) {
+        self.questions.push(question);
+        let (number, some) = (self.questions.len() - 1, self.some_nodes());
+        self.ask(seal, number, &[], true);
+        self.ask(seal, number, &some, some.is_empty());
+        self.ask_again(seal, number);
     }
 
     /// Takes the question that showed most lies, asks it with every verb, and cuts each short.

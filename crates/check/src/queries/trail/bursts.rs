@@ -144,11 +144,13 @@ impl Bursts {
         let opened = scope.from.minus_ms(1).max(scope.cutoff());
         let keys = self.latest.iter().map(|burst| burst.span.keys.clone()).unique();
         for keys in keys.take(if pattern.address() { MAX_BURSTS } else { 1 }).collect_vec() {
-            let of_key = self.latest.iter().filter(|burst| burst.span.keys == keys);
-            let Some(last) = of_key.find_or_last(|it| it.before != it.after) else { continue };
-            let Some(net) = last.since(view, scope, view.search_start(opened, scope.to)?)? else {
+            let mut of_key = self.latest.iter().filter(|burst| burst.span.keys == keys);
+            let Some(last) = of_key.clone().find_or_last(|it| it.before != it.after) else {
                 continue;
             };
+            let start = view.search_start(opened, scope.to)?;
+            let under_way = of_key.find(|it| it.is_cut || it.first < start).map(|it| it.last);
+            let Some(net) = last.since(view, scope, start, under_way)? else { continue };
             let net = if (net.first, net.last) == (self.latest[0].first, self.latest[0].last) {
                 &mut self.latest[0]
             } else {
@@ -222,23 +224,33 @@ impl Burst {
 
     /// The changes from the value that its key had at `start` to its own last one. None if those
     /// are the same.
-    fn since(&self, view: &View, scope: &Scope, start: Position) -> Read<Option<Self>> {
+    ///
+    /// They begin where the key last rested at the old value, which it may have passed again in any
+    /// burst since. In a burst that was `under_way` at `start`, up to that position, a moment will do.
+    fn since(
+        &self,
+        view: &View,
+        scope: &Scope,
+        start: Position,
+        under_way: Option<Position>,
+    ) -> Read<Option<Self>> {
         let (keys, last) = (&self.span.keys, view.cause(self.last)?);
         let Some(key) = keys.exact_key().filter(|_| start <= self.last) else { return Ok(None) };
         let old = held(view, key, start)?;
         if tuple_of(&old) == tuple_in(&last) {
             return Ok(None);
         }
-        // The old value may have come back for a moment in the burst that ended it.
-        let is_whole =
-            start <= self.first && tuple_of(&held(view, key, self.first)?) == tuple_of(&old);
         let (mut first, mut changes) = (last.clone(), 1);
-        for version in versions(view, keys, start..self.last, MAX_VERSIONS)?.0.iter().rev() {
+        let earlier = versions(view, keys, start..self.last, MAX_VERSIONS)?.0;
+        for (version, count) in earlier.iter().rev().zip(2..) {
             let Some(record) = record_of(view, key, version.position)? else { continue };
-            if tuple_in(&record) == tuple_of(&old) && !(is_whole && self.first < record.position) {
+            if tuple_in(&record) != tuple_of(&old) {
+                (first, changes) = (record, count);
+            } else if first.time.ms_since(record.time) >= QUIET_MS
+                || Some(record.position) <= under_way
+            {
                 break;
             }
-            (first, changes) = (record, changes + 1);
         }
         let is_cut = changes > if self.is_cut { MAX_CHECKED_CHANGES } else { MAX_NET_CHANGES };
         let checked_from = if is_cut { last.time } else { first.time };

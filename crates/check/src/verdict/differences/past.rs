@@ -53,6 +53,8 @@ pub(super) struct Past<'w> {
     /// The part of it that the question is most about. A peer that was given up at another time is
     /// not asked, and a key that only came and went at another time is left out.
     pub focus: Period,
+    /// The changes that are weighed although they were undone before the focus.
+    pub on_trails: foldhash::HashSet<super::search::Place>,
     /// The keys whose slice the trials run.
     asked: Vec<Pattern>,
     slice: Arc<Slice<'w>>,
@@ -105,6 +107,7 @@ impl<'w> Past<'w> {
             under,
             period,
             focus: period,
+            on_trails: <_>::default(),
             slice: Arc::new(Slice::new(&[program], &asked)),
             asked,
             programs: vec![program],

@@ -12,7 +12,8 @@ use super::past::{Hidden, Past, Unfit};
 use super::search::Place;
 use super::trial::{MAX_CHANGES, Trial, Tried};
 use super::trials::End;
-use crate::queries::{Period, QUIET_MS, Transition};
+use crate::TrailQuery;
+use crate::queries::{Period, QUIET_MS, TrailFinding, Transition};
 use crate::verdict::graph::{Graph, Trust};
 
 const ONLY_NEAR: &str = "the rules could not be rerun over the whole window, so only changes within 5 s of the key's own were weighed";
@@ -21,8 +22,7 @@ const ONLY_NEAR: &str = "the rules could not be rerun over the whole window, so 
 pub(super) struct Missed {
     pub send: Place,
     pub receiver: NodeId,
-    /// Whether that log agrees with the sender's, and with what the receiver acknowledged, and the
-    /// send came no later than the burst could have taken it in.
+    /// Whether that log agrees with the sender's, and with what the receiver acknowledged.
     pub is_true: bool,
 }
 
@@ -136,6 +136,13 @@ impl<'w> Undoing<'w> {
     /// `named` are the root causes so far. None where the rules cannot be rerun.
     pub fn weigh(mut self, graph: &mut Graph<'w>, named: &HashSet<Place>) -> Option<Outcome> {
         if self.change.before == self.change.after {
+            // Trials add no cause to a flap, but a lasting change that the search met may cancel out.
+            let lasting = self.lasting_beside_trails(graph, named);
+            if !lasting.is_empty() {
+                let (Tried { bystanders, .. }, _) =
+                    self.attempt(graph, self.near[0], &lasting).ok()??;
+                return Some((Tried { bystanders, ..Tried::default() }, Vec::new()));
+            }
             // What could not be read may have kept the notes from settling it.
             self.begun.and_then(|(past, _)| past.finish(graph, Ok(())).ok());
             return None;
@@ -158,12 +165,24 @@ impl<'w> Undoing<'w> {
         tried?
     }
 
+    fn lasting_beside_trails(&self, graph: &mut Graph, named: &HashSet<Place>) -> HashSet<Place> {
+        let has_lasted = |&(node, position): &Place| {
+            let query = TrailQuery::Changes(Box::new(self.near[0]), position);
+            matches!(
+                graph.trail_query(node, query, Some(self.under)),
+                Some(TrailFinding::Changes(true))
+            )
+        };
+        named.difference(&self.on_trails).copied().sorted().filter(has_lasted).collect()
+    }
+
     fn past(&self, graph: &Graph, period: Period) -> Past<'w> {
         let mut past =
             Past::new(graph, self.under, self.program, vec![self.change.keys.clone()], period);
         if self.change.spans_window {
             let Period { since, until } = self.near[0];
             past.focus = Period { since: since.max(self.change.to.minus_ms(QUIET_MS)), until };
+            past.on_trails = self.on_trails.clone();
         }
         past
     }
@@ -352,9 +371,7 @@ impl<'w> Undoing<'w> {
         let Some(send) = last else { return Ok(None) };
         let mut receives = past.courses(graph, &(receiver, key))?.values().flat_map(|it| &it.turns);
         let is_taken = receives.any(|it| it.time >= send.time && it.sent_at >= Some(send.position));
-        // Nothing ties a later send to the burst, though a window's trials take it in.
-        let is_near = send.time <= self.change.to.plus_ms(QUIET_MS);
-        let (send, is_true) = ((sender, send.position), is_near && trust == Trust::Verified);
+        let (send, is_true) = ((sender, send.position), trust == Trust::Verified);
         Ok((!is_taken).then_some(Missed { send, receiver, is_true }))
     }
 }

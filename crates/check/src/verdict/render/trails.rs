@@ -85,7 +85,7 @@ impl Graph<'_> {
             let id = |position| event_id(self.roster(), self.vertices[at].id.node(), position);
             vertex.folded_causes = self.folded_causes(at).into_iter().map(id).collect();
         }
-        for (&at, &under) in &self.trails.behind {
+        for (at, under) in self.shown_behind() {
             answer.vertices[at].behind = Some(ids[under].clone());
         }
         answer.digested = self.trails.digested.filter(|&digested| digested < ids.len());

@@ -28,15 +28,19 @@ impl<'w> Graph<'w> {
         // All steps are asked about at once.
         let (ready, held) = held.collect_vec().into_iter().next()?;
         let (scope, Wait { from, vertex, .. }) = (self.question.scope, held[0]);
-        if !scope.is_instant() && from < scope.from {
-            let limit =
-                format!("it was held up from {from} on; start the window before that to count it");
+        let opened = if scope.is_instant() { Time(0) } else { scope.from };
+        let is_cut = from < opened;
+        if is_cut {
+            let limit = format!(
+                "it was held up from {from} on; start the window before that to count it all"
+            );
             self.trails.limits.insert(limit);
             self.trails.has_more_waits = true;
-            return None;
+            waits.push(Wait { from: opened, ..held[0] });
+        } else {
+            waits.extend(held.into_iter().map(|wait| Wait { to: wait.to.min(to), ..wait }));
         }
-        waits.extend(held.into_iter().map(|wait| Wait { to: wait.to.min(to), ..wait }));
-        self.add_condition(vertex, ready?)
+        self.add_condition(vertex, ready?).filter(|_| !is_cut)
     }
 
     /// The times in which the rules forbade a choice, and its application's between them. Latest first.

@@ -11,12 +11,12 @@ use inquest_rules::{Cause, Event, Value};
 use super::Finding;
 use super::answers::{Answers, Judged};
 use super::falsehoods::{logged_trigger, record_of};
-use super::no_false_green::is_authentic;
+use super::no_false_green::{bursts, is_authentic};
 
 pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     let answer = judged.answer;
     let by_id: BTreeMap<_, _> = answer.vertices.iter().map(|vertex| (&vertex.id, vertex)).collect();
-    let explained = answer.bursts.iter().flatten().flat_map(|burst| &burst.causes);
+    let explained = bursts(answer).flat_map(|burst| &burst.causes);
     let causes: Vec<_> = answer.root_causes.iter().chain(explained).collect();
     let mut broken = Vec::new();
     for id in

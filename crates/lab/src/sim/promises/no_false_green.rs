@@ -78,6 +78,7 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
                             && (bears_on(truth, answer, it, vertex)
                                 || bears_from_afar(truth, answer, it, vertex))
                         || trigger.as_ref() == Some(&it.id)
+                            && (answer.bursts.is_none() || it.behind.as_ref() == Some(&vertex.id))
                 };
                 // A choice also leads to the listed retries of its node, and each of those to its lapses.
                 let is_own = |id: &&String| id.split('@').next() == Some(&vertex.node);
@@ -96,7 +97,7 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
     }
 }
 
-fn bursts(answer: &Answer) -> impl Iterator<Item = &Burst> {
+pub(super) fn bursts(answer: &Answer) -> impl Iterator<Item = &Burst> {
     answer.bursts.iter().flatten().chain(&answer.net_change)
 }
 

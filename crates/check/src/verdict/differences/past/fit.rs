@@ -63,11 +63,13 @@ impl<'w> Past<'w> {
             let is_choice = table.is_some_and(|it| it.kind == Kind::Choice);
             let early = turns.partition_point(|&(_, time, _)| time <= self.focus.since);
             let is_net = turns.last().is_some_and(|(.., last)| *last != first);
-            if is_net || early < turns.len() {
+            let is_named = |turn: &(Position, _, _)| self.on_trails.contains(&(node, turn.0));
+            if is_net || early < turns.len() || turns.iter().any(is_named) {
                 let left_out = early.saturating_sub(MAX_EARLY_TURNS);
                 let edit = |tuple| Edit::Given(key.clone(), tuple);
-                let turns = turns.into_iter().skip(left_out);
-                let turns = turns.map(|(position, time, tuple)| (position, time, edit(tuple)));
+                let turns = turns.into_iter().enumerate();
+                let turns = turns.filter(|(index, turn)| *index >= left_out || is_named(turn));
+                let turns = turns.map(|(_, (position, time, tuple))| (position, time, edit(tuple)));
                 script.add(node, edit(first), turns, is_choice);
                 if !whole.contains(&key.table()) {
                     script.expect_heavy();
