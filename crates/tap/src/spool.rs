@@ -1,10 +1,10 @@
 //! What the tap has seen, on disk until the node has confirmed it.
 //!
-//! A segment is a file of records, each after its length in 4 little-endian bytes. Its name is the
-//! *offset* of its first byte, in hex. Offsets only grow, even if the folder is lost, since a run
-//! starts at one that follows from the clock. The node's lease holds the offset up to which it has
-//! logged, so nothing is given twice. Nothing is synced: a run that crashes ends with a gap anyway,
-//! and a torn record ends its segment.
+//! A segment is a file of records, each after its length and its CRC-32 in 4 little-endian bytes each.
+//! Its name is the *offset* of its first byte, in hex. Offsets only grow, even if the folder is lost,
+//! since a run starts at one that follows from the clock. The node's lease holds the offset up to which
+//! it has logged, so nothing is given twice. Nothing is synced: a run that crashes ends with a gap
+//! anyway, and a torn or damaged record ends its segment.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -19,6 +19,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::sighting::{Record, Sighting};
 
 const EXTENSION: &str = "spool";
+const HEADER_BYTES: u64 = 8;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 const MAX_RECORD_BYTES: u64 = 256 << 20;
 /// No tap spools this many bytes in a millisecond.
@@ -145,9 +146,10 @@ impl State {
 impl Writer<'_> {
     /// After an error the run must end.
     pub fn append(&mut self, record: &Record) -> io::Result<()> {
-        let mut bytes = postcard::to_extend(record, vec![0; 4]).map_err(io::Error::other)?;
+        let body = postcard::to_extend(record, Vec::new()).map_err(io::Error::other)?;
+        let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
+        let bytes = [header.as_flattened(), &body].concat();
         let length = bytes.len() as u64;
-        bytes[..4].copy_from_slice(&(length as u32 - 4).to_le_bytes());
         let mut state = self.spool.state.lock();
         if state.is_abandoned {
             return Err(io::Error::other("the node lacks a part of this run"));
@@ -210,15 +212,18 @@ impl Reader<'_> {
     fn read(&mut self, start: u64, end: u64) -> io::Result<Record> {
         let segment = self.segment.take().filter(|segment| segment.0 == start);
         let file = segment.map_or_else(|| File::open(self.spool.path(start)), |it| Ok(it.1))?;
-        let (file, mut length) = (&self.segment.insert((start, file)).1, [0; 4]);
-        file.read_exact_at(&mut length, self.offset - start)?;
-        let length = u64::from(u32::from_le_bytes(length));
+        let (file, mut header) = (&self.segment.insert((start, file)).1, [[0; 4]; 2]);
+        file.read_exact_at(header.as_flattened_mut(), self.offset - start)?;
+        let [length, checksum] = header.map(|it| u64::from(u32::from_le_bytes(it)));
         if length > MAX_RECORD_BYTES.min(end - self.offset) {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         let mut bytes = vec![0; length as usize];
-        file.read_exact_at(&mut bytes, self.offset - start + 4)?;
-        self.offset += 4 + length;
+        file.read_exact_at(&mut bytes, self.offset - start + HEADER_BYTES)?;
+        if u64::from(crc32fast::hash(&bytes)) != checksum {
+            return Err(io::Error::other("a record is damaged"));
+        }
+        self.offset += HEADER_BYTES + length;
         postcard::from_bytes(&bytes).map_err(io::Error::other)
     }
 }

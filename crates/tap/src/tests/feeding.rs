@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inquest_roster::Time;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use crate::sighting::{Record, Sighting};
@@ -54,6 +56,33 @@ fn a_torn_tail_ends_its_run_and_a_missing_segment_ends_all_of_the_run_after_it()
     std::fs::remove_file(&segments(folder.path())[2]).unwrap();
     write(2);
     assert_eq!(numbers(&Spool::open(folder.path(), 2_400).unwrap(), 0), [0, 1, 0, 1, 2, 3, 0, 1]);
+}
+
+/// A power cut can leave zeros in place of what was not synced.
+#[test]
+fn damage_to_a_segment_ends_its_run_and_alters_no_record() {
+    let (folder, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(1));
+    let spool = Spool::open(folder.path(), 1 << 20).unwrap();
+    for count in [5, 2] {
+        let mut writer = spool.begin_run().unwrap();
+        (0..count).for_each(|number| writer.append(&record(number)).unwrap());
+    }
+    let path = segments(folder.path()).remove(0);
+    let whole = std::fs::read(&path).unwrap();
+    for _ in 0..500 {
+        let (mut bytes, at) = (whole.clone(), rng.random_range(0..whole.len()));
+        match rng.random_range(0..3) {
+            0 => bytes[at..].fill(0),
+            1 => rng.fill(&mut bytes[at..]),
+            _ => bytes[at] ^= 1 << rng.random_range(0..8),
+        }
+        std::fs::write(&path, bytes).unwrap();
+        let mut reader = spool.read_from(0);
+        let read =
+            Vec::from_iter(std::iter::from_fn(|| Some(reader.next_record(Duration::ZERO)?.1)));
+        let kept = read.len() as u64 - 2;
+        assert_eq!(read, Vec::from_iter((0..kept).chain(0..2).map(record)), "byte {at}");
+    }
 }
 
 #[test]
