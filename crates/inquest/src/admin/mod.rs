@@ -253,5 +253,6 @@ fn rules(path: &std::path::Path) -> Result<(String, inquest_rules::Program)> {
         let hint = error.hint.as_ref().map(|hint| format!("; {hint}")).unwrap_or_default();
         anyhow!("{}:{}:{}: {}{hint}", path.display(), error.line, error.column, error.message)
     })?;
+    ensure!(!program.tables().is_empty(), "{} declares no tables", path.display());
     Ok((text, program))
 }

@@ -38,6 +38,9 @@ fn a_refused_change_leaves_the_roster_and_keys_alone() {
     fs::write(site.path("broken.rules"), "\ninput other(n: integer).").unwrap();
 
     site.refuse(&["roster", "init", "nodes.txt"], "exists");
+    fs::write(site.path("empty.rules"), "").unwrap();
+    let empty = ["--dir", "other", "roster", "init", "nodes.txt", "--program", "empty.rules"];
+    site.refuse(&empty, "declares no tables");
     site.refuse(&["keygen", "keys/r-1.key"], "exists");
     site.refuse(&["roster", "add", "r-1", "127.0.0.1:1"], "names are not reused");
     site.refuse(&["roster", "add", "r-2", "127.0.0.1"], "such as 10.0.0.7:7400");
