@@ -135,6 +135,7 @@ fn questions_about_the_hottest_prefixes_get_their_causes() {
     let ran =
         Cluster::empty().ask(&[&["lab", "bench", "incident"], &flags[..], &short].concat()).ok();
     assert_eq!(ran.json()["verified_cause_percent"], 100.0, "{ran}");
+    assert!(ran.json()["hot_churn_why_found"].is_string(), "{ran}");
 }
 
 #[test]

@@ -105,10 +105,19 @@ mod tests {
 
     const EVERY_WAVE: Cuts = Cuts { questions: usize::MAX, waves: usize::MAX, checks: 8 };
 
-    fn assert_sound_at_every_wave(seed: u64, lie: Kind) {
-        let report = run::run(seed, Some(lie), EVERY_WAVE);
-        assert_eq!(report.violations, []);
-        assert!(report.tally.named > 0 && report.tally.answers > report.tally.complete + 50);
+    fn assert_sound_at_every_wave(first: u64, lie: Kind) {
+        let mut partial = 0;
+        // Questions with few waves give few cuts, so it takes more seeds.
+        for seed in first..first + 4 {
+            let report = run::run(seed, Some(lie), EVERY_WAVE);
+            assert_eq!(report.violations, []);
+            assert!(seed > first || report.tally.named > 0);
+            partial += report.tally.answers - report.tally.complete;
+            if partial > 100 {
+                return;
+            }
+        }
+        panic!("only {partial} answers were cut short");
     }
 
     #[test]
