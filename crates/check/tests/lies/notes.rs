@@ -1,6 +1,7 @@
 //! The fleet's notes: what they list, and who is unknown.
 
 mod false_notes;
+mod garbled;
 mod scale;
 
 use std::sync::Arc;

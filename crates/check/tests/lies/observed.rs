@@ -7,6 +7,9 @@ use inquest_find::{CountRequest, Counted, count};
 use inquest_log::{Entry, Note};
 use inquest_roster::Time;
 use inquest_rules::{BGP, Cause, Event};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::stage::{PREFIX, ROUTE, Stage, id};
 
@@ -22,7 +25,11 @@ struct Lab {
 
 impl Lab {
     fn new() -> Self {
-        let mut lab = Self::under(BGP);
+        Self::linked_under(BGP)
+    }
+
+    fn linked_under(program: &str) -> Self {
+        let mut lab = Self::under(program);
         for (one, other) in (1..ROUTERS).flat_map(|node| [(node - 1, node), (node, node - 1)]) {
             lab.find(one, &format!("neighbor(r-{other}, r-{other}, r-{one})"));
             lab.see(one, &format!("session(r-{other}, up)"));
@@ -88,18 +95,21 @@ impl Lab {
         }
         self.stage.put(node, &format!("bgp({}, {}, 0)", since.0, stamp.seen.0));
         if !text.is_empty() {
-            let (tuple, present) =
-                (self.stage.tuple(text.trim_start_matches('-')), !text.starts_with('-'));
-            let tuple = if present { tuple } else { tuple.key_only() };
-            let mut who = String::new();
-            stamp.append_to(&mut who);
-            let (event, note) =
-                (Event { tuple, present, cause: Cause::Input }, Note { who, why: String::new() });
-            let position = self
-                .stage
-                .log(node, Entry::Event { event: event.clone(), note: Some(note.into()) });
-            self.stage.nodes[node].engine.restore(position, &event);
+            self.log(node, &stamp, text);
         }
+    }
+
+    fn log(&mut self, node: usize, stamp: &Stamp, text: &str) {
+        let (tuple, present) =
+            (self.stage.tuple(text.trim_start_matches('-')), !text.starts_with('-'));
+        let tuple = if present { tuple } else { tuple.key_only() };
+        let mut who = String::new();
+        stamp.append_to(&mut who);
+        let (event, note) =
+            (Event { tuple, present, cause: Cause::Input }, Note { who, why: String::new() });
+        let position =
+            self.stage.log(node, Entry::Event { event: event.clone(), note: Some(note.into()) });
+        self.stage.nodes[node].engine.restore(position, &event);
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -599,4 +609,59 @@ fn what_was_spooled_is_counted_in_the_window_in_which_it_was_seen() {
     };
     assert_eq!(times.map(|time| changes(time, 1_000)), [1; 3]);
     assert_eq!(changes(times[2].plus_ms(1_000), 7_000), 0);
+}
+
+#[test]
+fn random_stamps_and_leases_crash_no_asker_and_accuse_no_other_router() {
+    for seed in 0..30 {
+        let mut lab = Lab::linked_under(
+            &BGP.replace(") from bgp", [") from bgp", ") from bgp cites"][seed % 2]),
+        );
+        let (rng, from) = (&mut ChaCha8Rng::seed_from_u64(seed as u64), lab.stage.now);
+        for turn in 0..rng.random_range(1..4) {
+            lab.spread(0, &[], turn % 2 == 0);
+            (0..rng.random_range(1..6)).for_each(|_| give_nonsense(&mut lab, rng));
+            lab.wait(1);
+        }
+        let to = lab.stage.now;
+        lab.wait(7);
+        let (node, pattern) = (id(rng.random_range(1..ROUTERS)), || lab.stage.pattern(ROUTE));
+        for subject in [
+            Subject::Burst { node, pattern: pattern() },
+            Subject::WhyLate { node, pattern: pattern() },
+            Subject::WhyNot { node, pattern: pattern() },
+            Subject::WhyStill { node, pattern: pattern() },
+            Subject::History { node: id(1), pattern: pattern() },
+            Subject::Find { pattern: pattern() },
+            Subject::Effects { node: id(rng.random_range(0..2)), pattern: Some(pattern()) },
+        ] {
+            let answer = lab.ask_about(subject, *[from, to].choose(rng).unwrap(), to);
+            assert!(answer.faults.iter().all(|it| it.node == "r-1"), "{seed}: {answer:#?}");
+        }
+    }
+}
+
+/// At `r-1`: any time, and citations of any key at any node.
+fn give_nonsense(lab: &mut Lab, rng: &mut ChaCha8Rng) {
+    let now = lab.stage.now.0;
+    let times = [0, 1, now - 9_000, now - 5, now, now + 500, now + 99_000, 1 << 62, u64::MAX];
+    let [since, until, seen] = [(); 3].map(|()| *times.choose(rng).unwrap());
+    let values = values(0, &[65_000, 7][..rng.random_range(0..3)]);
+    let peer = rng.random_range(0..ROUTERS);
+    let texts = [
+        format!("route({PREFIX}, {values})"),
+        format!("heard({PREFIX}, r-{peer}, 0, {values})"),
+        format!("sent({PREFIX}, r-{peer}, 0, {values})"),
+        format!("session(r-{peer}, up)"),
+        format!("bgp({since}, {until}, 0)"),
+    ];
+    let cites = (0..rng.random_range(0..4)).map(|_| {
+        let mut key = lab.stage.tuple(texts.choose(rng).unwrap()).key().to_vec();
+        if rng.random_ratio(1, 3) {
+            key.resize(rng.random_range(0..20), rng.random());
+        }
+        (id(*[0, 1, 1, 2, 3, 999].choose(rng).unwrap()), key.into())
+    });
+    let stamp = Stamp { cites: cites.collect(), seen: Time(seen), is_found: rng.random() };
+    lab.log(1, &stamp, &format!("{}{}", sign(rng.random()), texts.choose(rng).unwrap()));
 }

@@ -1,10 +1,17 @@
-use inquest_roster::{Incarnation, NodeId, Roster, Rosters, SecretKey, Signer, Time};
+use std::sync::Arc;
+
+use inquest_roster::{
+    Incarnation, NodeId, Roster, Rosters, SecretKey, Signer, Time, decode, encode,
+};
 use inquest_rules::{Cause, Event, Program, ROUTING, TableId, Tuple};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::{Block, Commitment, Entry, Head, IndexAudit, Log, Packer, PageSet, Record, Unread};
+use crate::{
+    Block, Commitment, Entry, Head, IndexAudit, Log, Packed, Packer, PageRef, PageSet, Record,
+    Unread,
+};
 
 const REPORT_BYTES: usize = 12 << 10;
 const INPUTS: [u8; 3] = [1, 2, 3];
@@ -351,4 +358,61 @@ fn a_block_with_too_many_changes_cuts_a_period_short_and_spoils_no_earlier_time(
     assert_eq!(cut_at([2_000, 9_000]), Some(Some(Time(5_000))));
     assert_eq!(cut_at([5_500, 9_000]), None);
     assert_eq!(cut_at([6_000, 9_000]), Some(None));
+}
+
+#[test]
+fn a_mutated_proof_gives_the_true_row_or_none() {
+    let mut log = Writing::new(4);
+    log.write_some(5);
+    let sealed = log.seal(None);
+    log.write_some(5);
+    let proof = NotesProof::of(&log.log(), sealed.as_ref(), REPORT_BYTES).unwrap().unwrap();
+    let (truth, mut refused) = (log.check(&proof, sealed).unwrap(), 0);
+    for _ in 0..3_000 {
+        let Ok(mutated) = decode(&mutate(encode(&proof), &mut log.rng)) else { continue };
+        match log.check(&mutated, sealed) {
+            Some(row) => assert_eq!(row, truth),
+            None => refused += 1,
+        }
+    }
+    assert!(refused > 1_000, "{refused}");
+}
+
+#[test]
+fn a_mutated_page_is_refused_or_has_another_hash() {
+    let mut written = Writing::new(5);
+    let (mut read, mut refused) = (0, 0);
+    for _ in 0..40 {
+        written.write_some(2);
+        let last = written.seal(None).unwrap().last;
+        let bytes = written.log().notes_page(&last).unwrap().packed().bytes.clone();
+        for _ in 0..200 {
+            let mutated = mutate(bytes.to_vec(), &mut written.rng).into();
+            let Ok(page) = NotesPage::unpack(&Packed { id: last.id, bytes: mutated }).map(Arc::new)
+            else {
+                continue;
+            };
+            assert_eq!(page.reference() == last, page.packed().bytes == bytes);
+            let get = |wanted: &PageRef| match *wanted == page.reference() {
+                true => Ok(page.clone()),
+                false => written.log().notes_page(wanted),
+            };
+            match pages_for(page.reference(), [page.closed(); 2], REPORT_BYTES, get) {
+                Ok(Some(period)) if period.read().is_ok() => read += 1,
+                _ => refused += 1,
+            }
+        }
+    }
+    assert!(read > 500 && refused > 500, "{read}, {refused}");
+}
+
+fn mutate(mut bytes: Vec<u8>, rng: &mut ChaCha8Rng) -> Vec<u8> {
+    let at = rng.random_range(0..bytes.len());
+    match rng.random_range(0..8) {
+        0 => bytes.truncate(at),
+        1 => drop(bytes.splice(at..at, [0xff; 9])),
+        2 | 3 => bytes[at] = rng.random(),
+        _ => bytes[at] ^= 1 << rng.random_range(0..8),
+    }
+    bytes
 }

@@ -349,3 +349,6 @@ fn hash_batches(mut openers: &mut [Opener]) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -15,7 +15,7 @@ use crate::reruns::take_detour;
 use crate::stage::{PREFIX, ROUTE, Stage, id};
 
 /// `r-6` reaches `r-4` through `r-5`, `r-0` and `r-1`, or at a higher cost through `r-2`.
-const DETOUR: [(usize, usize, u32); 6] =
+pub const DETOUR: [(usize, usize, u32); 6] =
     [(6, 5, 1), (5, 0, 1), (0, 1, 1), (1, 4, 1), (6, 2, 5), (2, 4, 5)];
 /// `r-0` reaches `r-3` through `r-1`, or through `r-4` and `r-2`.
 const TWO_WAYS: [(usize, usize, u32); 5] = [(0, 1, 1), (1, 3, 1), (0, 4, 1), (4, 2, 1), (2, 3, 1)];
