@@ -8,6 +8,7 @@ A seed fixes the faults and the lies, but not the timing or the questions.
 | symptom | cause | fix |
 |---|---|---|
 | During an upgrade a gateway gave up on a log that four correct nodes served | Two questions fetched the same blocks from nodes of 0.3.0. The slower one found each page in the cache, used none of the reply, and so took each source for useless. | A reply counts if the job no longer stops at the same pages. |
+| Seven or eight copies after three notaries were killed | They were one node's witnesses. A last seal that came just after their last word passed for a sign that sealing went on. | The seventh copy needs a seal from after they were found silent. That can cost one seal's time. |
 | An answer named a node for `lost_data`, and the same question later did not (P19) | The owner had signed that it could not read a page. A witness served the page, and the answer still listed the `damage`, and so exited 3. | It is listed only beside a gap in that log. |
 | A permanent gap at a liar's correct neighbour: they "disagree on what was sent" (P26) | The liar dated a heartbeat before an earlier, true batch. Its log was then compared as of that date, and no claim holds against the true batch. The record has no pages, so this is inferred from its offences and staged. | The proof against the heartbeat settles the dispute, if the receiver shows its signed batch. |
 | After a start of the whole fleet, times were refused as ambiguous by 3 to 6 s, with all clocks right | A node's log time stands still while it catches up. It took that for the time of its wall clock too, and so noted that the dates before had been ahead. | It samples the cluster's clock. |
@@ -18,3 +19,14 @@ A seed fixes the faults and the lies, but not the timing or the questions.
 `verified_is_connected` allowed a cause that a rerun found up to 5 s after the burst. For the difference between a window's ends that is wrong: the manual weighs every change in the window,
 and `a_change_that_took_over_from_an_undone_cause_long_after_is_named` demands one that came 20 s later. The limit is now the window's end for that one difference, and 5 s for every other burst.
 In return `net_change` must lie in the window, alter the value, end with a listed burst, and have two changes of the asked key as its ends. Each condition has a doctored record.
+
+`gaps_fill_after_healing` let a lost tail explain a gap only from the answer's earliest vertex on. But a burst begins after 5 quiet seconds, and the answer has to check those too.
+In one run the neighbours held the lost commitments until 3.6 s before a burst. The check now counts the quiet time, and no more.
+
+## Open, on other seeds than CI's
+
+| check | fault | cause |
+|---|---|---|
+| `copies_stay_within_six` | `damaged-backlog`, `halves` | Three witnesses hold a tail that its owner has abandoned, or are cut off, so three spares are needed. To displace the tail at once [is less safe](when-a-witness-may-drop-blocks.md). |
+| `gaps_fill_after_healing`, `saved_files_check` | `old-quorum` | The fault runs `recover` without `--stopped`, so restored logs get the doubts that the manual gives them. The judge does not know those. |
+| `recorded_time_is_true` | `one-backup+every-clock` | The fleet started with clocks an hour behind, and so went on from its last seal. Writes were then dated 5 s early, where the judge allows 4. |

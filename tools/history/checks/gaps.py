@@ -8,6 +8,7 @@ from ..record import QUESTIONS, Call, History, Json, seconds
 from ..timeline import LOSE_A_TAIL, SEALING_S, Timeline
 from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
+from .bursts import QUIET_S
 
 
 def gaps_fill_after_healing(history: History) -> Findings:
@@ -132,11 +133,13 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
 
 
 def _earliest_step(call: Call, history: History) -> float:
-    """An answer that found no change says how far back it checked that.
+    """An answer that found no change says how far back it checked that. One with a burst also
+    vouches for the quiet time before it.
 
     `get` and `find` show no steps, but a route's are no older than its prefix.
     """
     times = [seconds(v.time) for v in call.vertices if v.kind != "input"]
+    times += [seconds(burst["from"]) - QUIET_S for burst in call.reply.get("bursts", [])]
     if not call.vertices and call.reply.get("checked_from"):
         times.append(seconds(call.reply["checked_from"]))
     if call.verb in ("get", "find"):

@@ -842,6 +842,14 @@ class JudgeTest(unittest.TestCase):
             self.edit("partial", index, time=rfc3339(165))
         self.caught_by("gaps_fill_after_healing")
 
+    def test_a_burst_reaches_back_to_a_lost_tail_only_by_its_quiet_time(self) -> None:
+        self.test_a_hurt_disk_excuses_a_permanent_gap_only_in_the_tail_that_it_lost()
+        burst = self.calls["bursts"].reply["bursts"][0] | {"from": rfc3339(165)}
+        self.calls["partial"].reply["bursts"] = [burst]
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        burst["from"] = rfc3339(165.1)
+        self.caught_by("gaps_fill_after_healing")
+
     def test_a_lost_acknowledgement_is_no_gap_just_because_its_sender_is_away(self) -> None:
         self.test_a_hurt_disk_excuses_a_permanent_gap_only_in_the_tail_that_it_lost()
         reason = "r-3 acknowledged messages from r-5 that its log does not have"

@@ -240,6 +240,18 @@ fn no_spare_is_enlisted_while_no_seal_could_name_it() {
 }
 
 #[test]
+fn a_seal_that_was_on_its_way_when_three_witnesses_died_makes_no_seventh_copy() {
+    for late_ms in (0..1_200).step_by(100) {
+        let mut fleet = running(8, late_ms);
+        (1..=3).for_each(|node| fleet.kill(node));
+        fleet.run(late_ms);
+        fleet.sealing = false;
+        fleet.run(20_000);
+        assert!((4..8).filter(|&node| fleet.store(node, 0).is_some()).count() <= 2, "{late_ms}");
+    }
+}
+
+#[test]
 fn an_owner_that_was_cut_off_goes_on_with_its_witnesses_though_others_answer_first() {
     let mut fleet = running(12, 0);
     let cut_from = |others: std::ops::RangeInclusive<u16>| {
