@@ -23,6 +23,8 @@ In return `net_change` must lie in the window, alter the value, end with a liste
 `gaps_fill_after_healing` let a lost tail explain a gap only from the answer's earliest vertex on. But a burst begins after 5 quiet seconds, and the answer has to check those too.
 In one run the neighbours held the lost commitments until 3.6 s before a burst. The check now counts the quiet time, and no more.
 
+The fault `damaged-backlog` ends with a kill, which was not recorded as beginning then. A witness that is killed explains a late seal for 20 s, and those had run out before it died. It is now a record of its own.
+
 ## Open, on other seeds than CI's
 
 | check | fault | cause |

@@ -107,6 +107,7 @@ class CompoundFaults(Backups, RosterFaults, Partitions, Guards, Extremes):
             finally:
                 self._resume(others)
         time.sleep(4 * WRITING_S)
+        self._go_on_as("flipped-bits")
         self._kill(nodes)
 
     def _pause_all(self, _: list[str]) -> None:
