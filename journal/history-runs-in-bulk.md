@@ -9,6 +9,7 @@ A seed fixes the faults and the lies, but not the timing or the questions.
 |---|---|---|
 | During an upgrade a gateway gave up on a log that four correct nodes served | Two questions fetched the same blocks from nodes of 0.3.0. The slower one found each page in the cache, used none of the reply, and so took each source for useless. | A reply counts if the job no longer stops at the same pages. |
 | Seven or eight copies after three notaries were killed | They were one node's witnesses. A last seal that came just after their last word passed for a sign that sealing went on. | The seventh copy needs a seal from after they were found silent. That can cost one seal's time. |
+| `why-late` said that a route was `held` for a link's flap, by a time that no vertex showed | The receiver took its end down first. So the route was lost before the hold began, and did not count as one that only comes back. | The loss is compared with when the offer was ready. That record is always a vertex. |
 | An answer named a node for `lost_data`, and the same question later did not (P19) | The owner had signed that it could not read a page. A witness served the page, and the answer still listed the `damage`, and so exited 3. | It is listed only beside a gap in that log. |
 | A permanent gap at a liar's correct neighbour: they "disagree on what was sent" (P26) | The liar dated a heartbeat before an earlier, true batch. Its log was then compared as of that date, and no claim holds against the true batch. The record has no pages, so this is inferred from its offences and staged. | The proof against the heartbeat settles the dispute, if the receiver shows its signed batch. |
 | After a start of the whole fleet, times were refused as ambiguous by 3 to 6 s, with all clocks right | A node's log time stands still while it catches up. It took that for the time of its wall clock too, and so noted that the dates before had been ahead. | It samples the cluster's clock. |

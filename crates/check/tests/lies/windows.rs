@@ -187,6 +187,30 @@ fn neither_a_fallback_nor_a_route_that_comes_back_was_held_up() {
     }
 }
 
+/// The link goes down at its receiving end first.
+#[test]
+fn a_link_that_flaps_holds_up_only_a_route_that_had_not_arrived() {
+    for had_arrived in [true, false] {
+        let mut stage = Stage::new(&LINE);
+        let from = stage.now;
+        stage.put(0, ORIGIN);
+        stage.wait(had_arrived.into());
+        stage.retract(2, "link(r-1, 1)");
+        stage.wait(1);
+        stage.retract(1, "link(r-2, 1)");
+        stage.wait(2);
+        stage.put(2, "link(r-1, 1)");
+        stage.put(1, "link(r-2, 1)");
+        stage.wait(1);
+        let asked = Subject::WhyLate { node: id(2), pattern: stage.pattern(ROUTE) };
+        let answer = since(&stage, asked, from);
+        let held = Vec::from_iter((!had_arrived).then_some(("r-1", WaitKind::Held, 2)));
+        assert_eq!(long_waits(&answer), held);
+        let earliest = answer.vertices.iter().map(|it| &it.time).min().unwrap();
+        assert!(answer.waits.iter().flatten().all(|wait| wait.from >= *earliest));
+    }
+}
+
 #[test]
 fn effects_list_only_the_losses_that_lasted() {
     let mut stage = quiet(&LINE);

@@ -30,8 +30,10 @@ pub struct HoldQuery {
 
 #[derive(Debug)]
 pub(crate) struct Hold {
-    /// The condition that was kept from having its effect, unless it had had one before the hold.
-    pub ready: Option<Record>,
+    /// The condition that was kept from having its effect.
+    pub ready: Record,
+    /// It had had one before the hold.
+    pub had_effect: bool,
     pub since: Time,
 }
 
@@ -66,11 +68,12 @@ impl HoldQuery {
         };
         let reach = Reach { whole_key: true, only_last: true, snapshots: SNAPSHOTS_FOR_WHY };
         let span = ready.position.max(view.floor)..position;
-        let hold = match view.log.changes_within(tuple.key(), span, 1, reach)?.versions.first() {
-            Some(last) => Hold { since: view.log.record(last.position)?.time, ready: None },
-            None => Hold { since: ready.time, ready: Some(ready) },
-        };
-        Ok((self.until.ms_since(hold.since) >= RACE_MS).then_some(hold))
+        let (since, had_effect) =
+            match view.log.changes_within(tuple.key(), span, 1, reach)?.versions.first() {
+                Some(last) => (view.log.record(last.position)?.time, true),
+                None => (ready.time, false),
+            };
+        Ok((self.until.ms_since(since) >= RACE_MS).then_some(Hold { ready, had_effect, since }))
     }
 
     /// The record before `end` since which each condition has had values that give the key a tuple.

@@ -10,6 +10,14 @@ use crate::answer::WaitKind;
 use crate::queries::{Hold, HoldQuery, TrailFinding};
 use crate::verdict::graph::Graph;
 
+struct Held<'w> {
+    ready: &'w Record,
+    /// What it waited for before an earlier effect is no part of this wait.
+    had_effect: bool,
+    /// Latest first.
+    held: Vec<Wait<'w>>,
+}
+
 impl<'w> Graph<'w> {
     /// Adds the waits of what a trail's cause set free, and gives the vertex that had been ready.
     pub(super) fn wait_behind(
@@ -26,7 +34,7 @@ impl<'w> Graph<'w> {
             if self.is_choice(vertex) { self.banned(wait) } else { self.blocked(wait) }
         });
         // All steps are asked about at once.
-        let (ready, held) = held.collect_vec().into_iter().next()?;
+        let Held { ready, had_effect, held } = held.collect_vec().into_iter().next()?;
         let (scope, Wait { from, vertex, .. }) = (self.question.scope, held[0]);
         let opened = if scope.is_instant() { Time(0) } else { scope.from };
         let is_cut = from < opened;
@@ -40,11 +48,11 @@ impl<'w> Graph<'w> {
         } else {
             waits.extend(held.into_iter().map(|wait| Wait { to: wait.to.min(to), ..wait }));
         }
-        self.add_condition(vertex, ready?).filter(|_| !is_cut)
+        self.add_condition(vertex, ready).filter(|_| !is_cut && !had_effect)
     }
 
-    /// The times in which the rules forbade a choice, and its application's between them. Latest first.
-    fn banned(&mut self, last: Wait<'w>) -> Option<(Option<&'w Record>, Vec<Wait<'w>>)> {
+    /// The times in which the rules forbade a choice, and its application's between them.
+    fn banned(&mut self, last: Wait<'w>) -> Option<Held<'w>> {
         let occasion = self.occasion(last.vertex)?;
         let met = occasion.met.as_ref().filter(|met| met.time <= last.to)?;
         let (ban, earlier) = occasion.bans.split_first()?;
@@ -59,10 +67,10 @@ impl<'w> Graph<'w> {
             to = ban.since;
         }
         waits.push(Wait { kind: WaitKind::Choice, from: met.time, to, ..own });
-        Some((Some(met), waits))
+        Some(Held { ready: met, had_effect: false, held: waits })
     }
 
-    fn blocked(&mut self, wait: Wait<'w>) -> Option<(Option<&'w Record>, Vec<Wait<'w>>)> {
+    fn blocked(&mut self, wait: Wait<'w>) -> Option<Held<'w>> {
         let step = self.step_at(wait.vertex).filter(|step| step.rule.is_some())?;
         let topic = self.step_at(self.root?)?.record.entry.key()?.0;
         let asked = HoldQuery { position: step.record.position, until: wait.to, topic };
@@ -70,9 +78,10 @@ impl<'w> Graph<'w> {
         let TrailFinding::Hold(hold) = self.trail_query(node, query, Some(wait.vertex))? else {
             return None;
         };
-        let Hold { ready, since } = hold.as_deref()?;
-        (self.had_arrived_until() < Some(*since))
-            .then(|| (ready.as_ref(), vec![Wait { from: *since, ..wait }]))
+        let &Hold { ref ready, had_effect, since } = hold.as_deref()?;
+        let held = vec![Wait { from: since, ..wait }];
+        // The value can be lost before the hold begins, as when a link goes down at its far end first.
+        (self.had_arrived_until() < Some(ready.time)).then_some(Held { ready, had_effect, held })
     }
 
     /// When the root's key last lost the very value that it gets. What comes back was not late.
