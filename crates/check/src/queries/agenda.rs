@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use indexmap::map::Entry;
+use inquest_roster::Position;
 
-use super::{Found, Task};
+use super::{Found, LogQuery, Task};
 
 #[derive(Default)]
 pub(crate) struct Agenda {
@@ -15,10 +16,16 @@ pub(crate) struct Agenda {
 }
 
 #[derive(Default)]
-struct Outcome {
-    found: Option<Found>,
+pub(crate) struct Outcome {
+    pub found: Option<Found>,
     /// Whether some try at the verdict has looked at it. What one makes of it may be kept for the next.
     is_used: AtomicBool,
+}
+
+impl Outcome {
+    pub fn mark_used(&self) {
+        self.is_used.store(true, Relaxed);
+    }
 }
 
 impl Agenda {
@@ -59,6 +66,14 @@ impl Agenda {
 
     pub fn mark_used(&mut self, number: usize) {
         *self.tasks[number].is_used.get_mut() = true;
+    }
+
+    /// The tasks that read a step.
+    pub fn steps(&self) -> impl Iterator<Item = (Position, &Outcome)> {
+        self.tasks.iter().filter_map(|(task, outcome)| match *task {
+            Task::Query(LogQuery::Step { position }) => Some((position, outcome)),
+            _ => None,
+        })
     }
 
     pub fn all_found(&self) -> impl Iterator<Item = (&Task, &Found)> {

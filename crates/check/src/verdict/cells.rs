@@ -37,6 +37,17 @@ enum InCell<'w> {
     Doubted,
 }
 
+/// Of one cell's steps.
+type States<'w> = Vec<(Position, InCell<'w>)>;
+
+impl<'w> Cells<'w> {
+    fn keep(&mut self, node: NodeId, states: States<'w>) {
+        states
+            .into_iter()
+            .for_each(|(at, state)| _ = self.steps.entry((node, at)).or_insert(state));
+    }
+}
+
 impl<'w> Graph<'w> {
     /// If the vertices from `first` on are many, opens a cell for each block that has steps of theirs.
     pub fn open_blocks(&mut self, first: usize) {
@@ -69,25 +80,31 @@ impl<'w> Graph<'w> {
         };
         let (cells, wanted) = (parts.map(cell).collect_vec(), self.wanted.len());
         self.cells.steps.reserve(places.len());
-        let left = self.open_cells(&cells);
+        let left = self.judge_cells(&cells, Cells::keep);
         self.screen_all(&left);
         if self.wanted.len() > wanted {
             self.retries.push(Retry::Cells(cells));
         }
     }
 
-    /// Gives the replays of the steps that they do not acquit.
-    pub fn open_cells(&mut self, cells: &[(NodeId, LogQuery)]) -> Vec<(NodeId, LogQuery)> {
+    /// The replays of the steps that some cells do not acquit.
+    pub fn left_by_cells(&mut self, cells: &[(NodeId, LogQuery)]) -> Vec<(NodeId, LogQuery)> {
+        self.judge_cells(cells, |_, _, _| {})
+    }
+
+    /// The same, with `keep` taking the state of each step.
+    fn judge_cells(
+        &mut self,
+        cells: &[(NodeId, LogQuery)],
+        keep: impl Fn(&mut Cells<'w>, NodeId, States<'w>),
+    ) -> Vec<(NodeId, LogQuery)> {
         self.screen_all(cells);
         let mut replays = Vec::new();
         for (node, cell) in cells {
-            self.open_cell(*node, cell);
-            let LogQuery::Cell(positions) = cell else { continue };
-            let is_doubted = |&at: &Position| {
-                matches!(self.cells.steps.get(&(*node, at)), Some(InCell::Doubted))
-            };
-            let doubted = positions.iter().copied().filter(is_doubted);
-            replays.extend(doubted.map(|position| (*node, LogQuery::Replay { position })));
+            let states = self.judge_cell(*node, cell);
+            let doubted = states.iter().filter(|it| matches!(it.1, InCell::Doubted));
+            replays.extend(doubted.map(|&(position, _)| (*node, LogQuery::Replay { position })));
+            keep(&mut self.cells, *node, states);
         }
         replays
     }
@@ -100,7 +117,8 @@ impl<'w> Graph<'w> {
         };
         let place = (node, position);
         if !self.cells.steps.contains_key(&place) {
-            self.open_cell(place.0, &step.cell()?);
+            let states = self.judge_cell(node, &step.cell()?);
+            self.cells.keep(node, states);
         }
         match *self.cells.steps.get(&place)? {
             InCell::Clear { cell, replayed } => {
@@ -133,13 +151,14 @@ impl<'w> Graph<'w> {
     }
 
     /// A cell that cannot be read leaves no gap, since its steps are then checked one by one.
-    fn open_cell(&mut self, node: NodeId, query: &LogQuery) {
-        let LogQuery::Cell(positions) = query else { return };
-        let mut rest = InCell::Doubted;
+    fn judge_cell(&mut self, node: NodeId, query: &LogQuery) -> States<'w> {
+        let LogQuery::Cell(positions) = query else { return Vec::new() };
+        let all = |state| positions.iter().map(|&at| (at, state)).collect_vec();
+        let mut states = all(InCell::Doubted);
         match self.find(node, &Task::Query(query.clone())) {
-            None => rest = InCell::Pending,
+            None => return all(InCell::Pending),
             Some(Ok(Finding::Replay(replay))) => match self.screened(node, query, replay) {
-                Some(screened) if screened.lacked.is_some() => rest = InCell::Pending,
+                Some(screened) if screened.lacked.is_some() => return all(InCell::Pending),
                 Some(screened) => {
                     let cell = self.cells.acquitted.len();
                     self.cells.acquitted.push(Vec::new());
@@ -147,8 +166,9 @@ impl<'w> Graph<'w> {
                     let strangers = screened.strangers.iter().positions(|&passed| !passed);
                     let is_clear = replay.clear_steps(accounts, strangers);
                     for (replayed, _) in replay.steps.iter().zip(is_clear).filter(|it| it.1) {
-                        let clear = InCell::Clear { cell, replayed };
-                        self.cells.steps.entry((node, replayed.position)).or_insert(clear);
+                        if let Ok(at) = positions.binary_search(&replayed.position) {
+                            states[at].1 = InCell::Clear { cell, replayed };
+                        }
                     }
                     let accounts = replay.beliefs.iter().zip(&screened.accounts);
                     self.compared.extend(accounts.filter_map(|(beliefs, &passed)| {
@@ -159,6 +179,6 @@ impl<'w> Graph<'w> {
             },
             Some(_) => {}
         }
-        positions.iter().for_each(|&at| _ = self.cells.steps.entry((node, at)).or_insert(rest));
+        states
     }
 }

@@ -118,7 +118,7 @@ impl<'w> Graph<'w> {
             Err(_) => (None, None),
         };
         let delay = matching.and_then(|send| delay_ms(send, receive));
-        if delay.is_some_and(|delay| delay <= PROMPT_MS) {
+        if matching.is_some_and(|send| is_prompt(send, receive)) {
             return self.record(peer, sent_at, under);
         }
 
@@ -178,6 +178,10 @@ impl<'w> Graph<'w> {
         self.vertices[send].trust.replace_doubt(trust);
         Some(send)
     }
+}
+
+pub(super) fn is_prompt(send: &Step, receive: &Step) -> bool {
+    delay_ms(send, receive).is_some_and(|delay| delay <= PROMPT_MS)
 }
 
 fn delay_ms(send: &Step, receive: &Step) -> Option<u64> {

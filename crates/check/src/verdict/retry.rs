@@ -48,7 +48,7 @@ impl<'w> Graph<'w> {
                 Retry::Record(node, position) => {
                     replays.push((node, LogQuery::Replay { position }))
                 }
-                Retry::Cells(ref cells) => replays.extend(self.open_cells(cells)),
+                Retry::Cells(ref cells) => replays.extend(self.left_by_cells(cells)),
                 Retry::Span(node, ref query) => replays.push((node, query.clone())),
                 Retry::Receive(node, position) => {
                     self.record(node, position, None).and_then(|at| self.settle_receive(at));

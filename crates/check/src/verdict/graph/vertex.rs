@@ -66,7 +66,26 @@ impl Id {
     }
 }
 
-impl Vertex<'_> {
+impl<'w> Vertex<'w> {
+    pub fn new(id: Id, body: Body<'w>, depth: usize, cited_at: Time) -> Self {
+        let (block, before, runner_up, next, trigger, note, live) = Default::default();
+        let trust = Mark::UNCHECKED;
+        Self {
+            id,
+            body,
+            block,
+            before,
+            runner_up,
+            cited_at,
+            next,
+            trigger,
+            depth,
+            trust,
+            note,
+            live,
+        }
+    }
+
     pub fn add_note(&mut self, note: String) {
         self.note = Some(match self.note.take() {
             Some(earlier) => format!("{earlier}; {note}"),
