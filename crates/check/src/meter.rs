@@ -13,8 +13,10 @@ pub(crate) const MAX_WORK: u64 = 1 << 33;
 pub(crate) const TASK_WORK: usize = 256;
 pub(crate) const PAGE_WORK: usize = 16;
 pub(crate) const FINDING_WORK: usize = 16;
-/// A log adds to the total in pieces of this size, so that cores seldom queue for it.
+/// Every core reads the total for every page, and each change makes them all queue for it. So a log adds
+/// to it in pieces of at least this size, and of about this part of its own work.
 const PIECE: u64 = 256;
+const PIECES: u64 = 32;
 const MANY_RECORDS: u64 = 2048;
 
 /// One question's work. Clones count together.
@@ -91,10 +93,16 @@ impl Meter {
 impl LogMeter {
     pub fn spend(&self, work: usize) {
         let before = self.own.fetch_add(work as u64, Relaxed);
-        let pieces = (before + work as u64) / PIECE - before / PIECE;
-        if pieces > 0 {
-            self.question.total.fetch_add(pieces * PIECE, Relaxed);
+        let added = Self::counted(before + work as u64) - Self::counted(before);
+        if added > 0 {
+            self.question.total.fetch_add(added, Relaxed);
         }
+    }
+
+    /// How much of its own work is in the total.
+    fn counted(own: u64) -> u64 {
+        let shift = (own / PIECES).max(PIECE).ilog2();
+        own >> shift << shift
     }
 
     pub fn count_records(&self, records: u64) {

@@ -105,6 +105,7 @@ impl<'w> Graph<'w> {
                 }
                 conditions.extend(replay.conditions().map(|query| (*node, query)));
             }
+            blank.spend_screening(*node);
             (std::mem::take(&mut blank.wanted), conditions)
         };
         let (wanted, conditions): (Vec<_>, Vec<_>) =
@@ -152,6 +153,7 @@ impl<'w> Graph<'w> {
             screened.strangers.push(passed.is_some());
         }
         total.fetch_add(self.work, Relaxed);
+        self.spend_screening(node);
         screened.lacked = self.wanted.get(wanted).cloned().map(Box::new);
         (screened.work, screened.has_asked_fleet) = (self.work, self.has_asked_fleet);
         screened.read.extend(&self.read);
@@ -179,6 +181,7 @@ impl<'w> Graph<'w> {
             screened.lacked_pages |= part.lacked_pages;
             self.wanted.append(&mut blank.wanted);
             self.read.extend(blank.read);
+            *self.unspent.get_mut() += blank.unspent.into_inner();
             self.work = self.work.saturating_add(blank.work);
             self.has_asked_fleet |= blank.has_asked_fleet;
         }
@@ -202,6 +205,7 @@ impl<'w> Graph<'w> {
             (self.wanted, self.unquiet, self.read) =
                 (stained.wanted, stained.unquiet, stained.read);
             (self.work, self.has_asked_fleet) = (stained.work, stained.has_asked_fleet);
+            self.unspent = stained.unspent;
         }
         None
     }

@@ -4,10 +4,13 @@
 //! doubt, so the work can be far more than the findings list. It is counted in messages, in the
 //! graph's own order. An offline check therefore stops at the same place.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use inquest_roster::NodeId;
 
 use super::gaps::{Gap, GapReason};
 use super::graph::{Graph, Trust};
+use super::screen::Screening;
 use crate::{Cut, Task};
 
 /// How many messages one verdict goes through: a few seconds of work.
@@ -40,6 +43,19 @@ impl Graph<'_> {
 
     /// Counts work against the whole question. That ends no try, but may make this one the last.
     pub fn spend(&self, node: NodeId, work: usize) {
+        match self.screening {
+            Screening::No => self.spend_now(node, work),
+            _ => _ = self.unspent.fetch_add(work, Relaxed),
+        }
+    }
+
+    /// Counts the work of a screening against its log, at once. Cores would queue for a busy log's meter.
+    pub fn spend_screening(&mut self, node: NodeId) {
+        let work = std::mem::take(self.unspent.get_mut());
+        self.spend_now(node, work);
+    }
+
+    fn spend_now(&self, node: NodeId, work: usize) {
         match self.logs.get(&node) {
             Some(log) => log.meter.spend(work),
             None => self.verifier.meter.spend(work),
