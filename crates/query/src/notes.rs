@@ -26,6 +26,8 @@ const MAX_FRUITLESS: usize = 3;
 const FEW_WALKS: usize = 256;
 /// Following starts with this much of the past, which most questions are about.
 const FOLLOWED_MS: u64 = 120_000;
+/// A step's check looks about so far back for who may have sent to it.
+const IN_TRANSIT_MS: u64 = 90_000;
 
 pub(crate) struct Notes {
     client: Client,
@@ -65,9 +67,34 @@ impl Notes {
     ) {
         let needs_notes =
             matches!(question.subject, Subject::Burst { .. } | Subject::WhyNot { .. });
-        if needs_notes && !self.is_prepared.swap(true, Relaxed) {
-            let scope @ Scope { from, to, .. } = question.scope;
-            let span = Span::under(seal, [from, to], scope.cutoff());
+        if needs_notes {
+            self.fetch_ahead(cluster, seal, question.scope, 0);
+        }
+    }
+
+    /// The same once it has turned out wide. Some rule on its way then probably takes a message from anyone.
+    pub fn prepare_large(
+        self: &Arc<Self>,
+        cluster: &Arc<Cluster>,
+        seal: &Certified,
+        question: &Question,
+    ) {
+        let is_short = question.scope.to.ms_since(question.scope.from) <= FOLLOWED_MS;
+        if is_short && matches!(question.subject, Subject::Why { .. }) {
+            self.fetch_ahead(cluster, seal, question.scope, IN_TRANSIT_MS);
+        }
+    }
+
+    fn fetch_ahead(
+        self: &Arc<Self>,
+        cluster: &Arc<Cluster>,
+        seal: &Certified,
+        scope: Scope,
+        earlier_ms: u64,
+    ) {
+        if !self.is_prepared.swap(true, Relaxed) {
+            let span =
+                Span::under(seal, [scope.from.minus_ms(earlier_ms), scope.to], scope.cutoff());
             let (notes, cluster, seal) = (self.clone(), cluster.clone(), seal.clone());
             tokio::spawn(async move {
                 let fetched = notes.fetch(&cluster, &seal, vec![span]).await;

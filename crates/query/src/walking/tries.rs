@@ -22,11 +22,13 @@ pub(super) struct Tries {
     lane: Lane,
     /// Without its waits.
     longest: Duration,
+    /// Whether the known lies have been asked for.
+    pub has_prefetched: bool,
 }
 
 impl Tries {
     pub fn new(fetcher: Fetcher, lane: Lane) -> Self {
-        Self { fetcher, lane, longest: Duration::ZERO }
+        Self { fetcher, lane, longest: Duration::ZERO, has_prefetched: false }
     }
 
     pub async fn conclude(&mut self, walk: Walk) -> (Walk, Option<Verdict>) {
