@@ -5,7 +5,7 @@
 //! it repeats the same tasks in another order. So only a made-up proof is refused for its work.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The most work that an asker does for one question.
 pub(crate) const MAX_WORK: u64 = 1 << 33;
@@ -25,6 +25,8 @@ pub struct Meter {
     total: Arc<AtomicU64>,
     /// How many records the question has read.
     records: Arc<AtomicU64>,
+    /// See [`Meter::is_wide`].
+    is_wide: Arc<AtomicBool>,
     most: u64,
     /// Once half of `most` is spent, a log that has had more than this gets no more. So a few heavy
     /// logs cut only themselves.
@@ -43,6 +45,7 @@ impl Meter {
         Self {
             total: Arc::default(),
             records: Arc::default(),
+            is_wide: Arc::default(),
             most,
             share: most / 2 / logs.max(1) as u64,
         }
@@ -53,6 +56,7 @@ impl Meter {
         Self {
             total: Arc::default(),
             records: Arc::default(),
+            is_wide: Arc::default(),
             most: most.saturating_mul(2),
             share: u64::MAX,
         }
@@ -74,6 +78,11 @@ impl Meter {
     /// Whether the question has read many records, in all logs together.
     pub fn is_large(&self) -> bool {
         self.records() > MANY_RECORDS
+    }
+
+    /// Whether it has met a tuple that rests on very many. That shows before the run that reads them has ended.
+    pub fn is_wide(&self) -> bool {
+        self.is_wide.load(Relaxed)
     }
 
     /// For a question that is known to read many.
@@ -103,6 +112,10 @@ impl LogMeter {
     fn counted(own: u64) -> u64 {
         let shift = (own / PIECES).max(PIECE).ilog2();
         own >> shift << shift
+    }
+
+    pub fn set_wide(&self) {
+        self.question.is_wide.store(true, Relaxed);
     }
 
     pub fn count_records(&self, records: u64) {

@@ -110,7 +110,7 @@ pub fn wanting_cores() -> usize {
 impl<'a> Piece<'a> {
     fn new(used: &'a Used) -> Self {
         let pieces = &mut *used.pieces.lock();
-        WANTING.fetch_add(usize::from(*pieces == 0), Relaxed);
+        WANTING.fetch_add(usize::from(*pieces == 0 && !used.is_large.load(Relaxed)), Relaxed);
         *pieces += 1;
         Self(used)
     }
@@ -120,7 +120,7 @@ impl Drop for Piece<'_> {
     fn drop(&mut self) {
         let pieces = &mut *self.0.pieces.lock();
         *pieces -= 1;
-        WANTING.fetch_sub(usize::from(*pieces == 0), Relaxed);
+        WANTING.fetch_sub(usize::from(*pieces == 0 && !self.0.is_large.load(Relaxed)), Relaxed);
     }
 }
 
@@ -135,7 +135,9 @@ impl Lane {
     }
 
     pub fn set_large(&self) {
-        self.0.is_large.store(true, Relaxed);
+        let pieces = self.0.pieces.lock();
+        let was_large = self.0.is_large.swap(true, Relaxed);
+        WANTING.fetch_sub(usize::from(*pieces > 0 && !was_large), Relaxed);
     }
 
     /// Runs `work` on `state`, and gives both back. Work that has not begun ends with the future.
