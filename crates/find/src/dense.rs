@@ -4,6 +4,7 @@
 //! seconds there, and whole blocks take milliseconds to send. So the node stops early, and the asker's
 //! tasks wait for each block that they lack.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -18,6 +19,8 @@ const FETCHED_PER_NEEDED: usize = 3;
 const FREE_BYTES: usize = 4 << 20;
 /// About the memory that a page takes beside its bytes.
 const PAGE_BYTES: usize = 128;
+/// A search that only passes a block reads fewer of its pages.
+const FEW_PAGES: u64 = 4;
 
 /// Waits for a source's reply.
 pub type Call = Arc<dyn Fn(NodeId, Request) -> Option<Reply> + Send + Sync>;
@@ -33,6 +36,20 @@ pub(crate) struct Waited {
     /// What its job has yet to count.
     pub round_trips: u32,
     pub bytes: u64,
+}
+
+/// The blocks that have a quarter of their pages among these, going by the highest index in each. The next
+/// tasks would lack one of the others, and then run again at both ends.
+pub(crate) fn mostly_read(pages: impl Iterator<Item = PageId>) -> impl Iterator<Item = u64> {
+    let mut blocks = BTreeMap::<u64, (u64, u64)>::new();
+    for page in pages {
+        let (count, highest) = blocks.entry(page.block).or_default();
+        (*count, *highest) = (*count + 1, u64::from(page.index).max(*highest));
+    }
+    blocks
+        .into_iter()
+        .filter(|&(_, (count, highest))| count >= FEW_PAGES.max(highest / 4))
+        .map(|it| it.0)
 }
 
 impl Waited {

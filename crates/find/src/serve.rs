@@ -8,12 +8,14 @@ use foldhash::HashMap;
 use inquest_check::{CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Never, Signed, Signer, Time};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
 
+use crate::dense::mostly_read;
 use crate::family::Members;
-use crate::sample::run_enough;
+use crate::sample::{SAMPLED_TASKS, run_enough};
 use crate::{Family, Hop};
 
 /// A reply stops at the first page past this size. The asker comes back for the rest.
@@ -25,6 +27,8 @@ pub const MAX_REQUEST_TASKS: usize = 100_000;
 /// A request gets a core for so many tasks, but at most half of the machine's.
 const TASKS_PER_CORE: usize = 512;
 const MAX_CORES: usize = 16;
+/// About how much a large reply adds to make its blocks whole.
+const MAX_FILLED_BYTES: usize = 1 << 20;
 
 /// The most families that one request is served.
 pub(crate) const MAX_FAMILIES: usize = 4;
@@ -109,6 +113,8 @@ pub fn serve_until(
     tasks.truncate(MAX_REQUEST_TASKS);
     // In any other order, a long job's confirmations push one another's pages out of the cache.
     tasks.sort_by_key(window_end);
+    // Confirmations come last, so no later task needs more of their blocks.
+    let is_dense = size(tasks.iter().filter(|it| !it.only_confirms())) >= SAMPLED_TASKS;
     let mut exits = Vec::new();
     let rehearse = |tasks| exits.extend(frame.rehearse(view(), tasks, MAX_REQUEST_TASKS));
     on_cores(size(&tasks) / TASKS_PER_CORE, || run_enough(tasks, || bytes.load(Relaxed), rehearse));
@@ -117,6 +123,14 @@ pub fn serve_until(
     // A guess leads to no further ones, or wrong ones would multiply.
     let guessed = hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten();
     frame.rehearse(view(), guessed.collect(), MAX_GUESSED_TASKS);
+    if is_dense {
+        let sent = touched.listed.lock().to_send.iter().map(|page| page.id()).collect_vec();
+        let (view, most) = (view(), bytes.load(Relaxed) + MAX_FILLED_BYTES);
+        let blocks = mostly_read(have.iter().copied().chain(sent));
+        blocks
+            .take_while(|_| bytes.load(Relaxed) < most)
+            .for_each(|it| _ = view.log.visit_block(it));
+    }
 
     let mut pages = touched.listed.into_inner().to_send;
     pages.sort_unstable_by_key(|page| page.reference());
@@ -129,8 +143,8 @@ pub fn serve_until(
     reply
 }
 
-fn size(tasks: &[Task]) -> usize {
-    tasks.iter().map(Task::size).sum()
+fn size<'a>(tasks: impl IntoIterator<Item = &'a Task>) -> usize {
+    tasks.into_iter().map(Task::size).sum()
 }
 
 /// Gives the parallel loops of `work` up to so many cores, at its caller's priority. A job's coordinator has
