@@ -16,6 +16,8 @@ use crate::{LogQuery, Task};
 
 /// With this many new vertices, their steps are checked by blocks.
 pub(crate) const MANY_VERTICES: usize = 256;
+/// The cells of so many are more than a try can run itself.
+const MANY_STEPS: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct Cells<'w> {
@@ -79,6 +81,12 @@ impl<'w> Graph<'w> {
             (part[0].0, LogQuery::Cell(part.iter().map(|it| it.2).collect()))
         };
         let (cells, wanted) = (parts.map(cell).collect_vec(), self.wanted.len());
+        let is_new = |(node, cell): &&(NodeId, LogQuery)| {
+            self.findings.get(*node, &Task::Query(cell.clone())).is_none()
+        };
+        if places.len() >= MANY_STEPS && cells.iter().filter(is_new).count() > cells.len() / 2 {
+            self.findings.close();
+        }
         self.cells.steps.reserve(places.len());
         let left = self.judge_cells(&cells, Cells::keep);
         self.screen_all(&left);

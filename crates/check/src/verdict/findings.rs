@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use inquest_roster::NodeId;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 
+use super::strangers::Unquiet;
 use crate::queries::Found;
 use crate::{Basis, Finished, LogCheck, LogQuery, Meter, Task, Verifier};
 
@@ -49,11 +50,15 @@ pub(crate) struct Findings<'w> {
     meter: Meter,
     /// Whether some task was not at hand.
     is_lost: AtomicBool,
+    /// See [`Findings::close`].
+    is_closed: AtomicBool,
     /// Whether it has begun on the graph, and so has much to lose.
     pub is_building: AtomicBool,
     taken: boxcar::Vec<(NodeId, Arc<Finished>)>,
     /// Where each is among those, or None if it was not at hand.
-    places: Mutex<HashMap<NodeId, HashMap<Task, Option<usize>>>>,
+    places: RwLock<HashMap<NodeId, HashMap<Task, Option<usize>>>>,
+    /// All graphs of the try share these.
+    pub(super) unquiet: RwLock<HashMap<Task, Arc<Unquiet>>>,
 }
 
 impl AtHand for () {}
@@ -66,7 +71,7 @@ impl<'w> Findings<'w> {
     ) -> Self {
         let finished: usize = logs.values().map(|log| log.finished()).sum();
         let work = WORK_AT_ONCE + WORK_PER_FINDING * finished as u64;
-        let (taken, places) = (boxcar::Vec::new(), Mutex::default());
+        let (taken, places, unquiet) = Default::default();
         Self {
             verifier,
             logs,
@@ -76,29 +81,34 @@ impl<'w> Findings<'w> {
             is_building: false.into(),
             taken,
             places,
+            unquiet,
+            is_closed: false.into(),
         }
     }
 
     /// The result of a task that has been run.
     pub fn get(&self, node: NodeId, task: &Task) -> Option<&Found> {
         let found = self.logs.get(&node).and_then(|log| log.agenda.use_found(task));
-        let taken = || self.taken_at((*self.places.lock().get(&node)?.get(task)?)?);
+        let taken = || self.taken_at((*self.places.read().get(&node)?.get(task)?)?);
         found.or_else(taken)
     }
 
     /// Runs a task that has not been, if that takes no wait.
     pub fn take(&self, node: NodeId, task: &Task) -> Option<&Found> {
+        // A confirmation leads to nothing new, so a try that is lost leaves it to other cores.
+        let is_left_to_jobs = task.only_confirms() && self.is_lost.load(Relaxed);
         // The window of a question about one record is set between tries, from this finding.
         let is_barred = matches!(task, Task::Query(LogQuery::Dated { .. }))
+            || self.is_closed.load(Relaxed)
+            || is_left_to_jobs && self.verifier.meter.is_large()
             || self.taken.count() >= MAX_TAKEN
             || self.logs.get(&node).is_some_and(|log| !log.is_open())
-            || self.places.lock().get(&node).is_some_and(|tried| tried.contains_key(task));
+            || self.places.read().get(&node).is_some_and(|tried| tried.contains_key(task));
         if is_barred {
             return None;
         }
         let log = self.verifier.open_under(node, &self.meter)?;
-        // A confirmation leads to nothing new, so a try that is lost leaves it to other cores.
-        let is_due = !(self.meter.is_spent() || task.only_confirms() && self.is_lost.load(Relaxed));
+        let is_due = !(self.meter.is_spent() || is_left_to_jobs);
         let basis = log.basis(task);
         let run = || is_due.then(|| self.at_hand.run(log, task))?;
         let finished = self.at_hand.kept(basis, task).or_else(run).or_else(|| {
@@ -108,8 +118,13 @@ impl<'w> Findings<'w> {
         let finished = finished.filter(|it| it.basis == basis && it.task == *task);
         self.is_lost.fetch_or(finished.is_none(), Relaxed);
         let place = finished.map(|finished| self.taken.push((node, finished)));
-        self.places.lock().entry(node).or_default().insert(task.clone(), place);
+        self.places.write().entry(node).or_default().insert(task.clone(), place);
         self.taken_at(place?)
+    }
+
+    /// For a try that lacks much. It runs no more tasks itself, since all cores can run them afterwards.
+    pub fn close(&self) {
+        self.is_closed.store(true, Relaxed);
     }
 
     pub fn into_taken(self) -> Taken {

@@ -77,9 +77,7 @@ impl<'w> Graph<'w> {
         self.wanted.extend(known.as_ref().and_then(|it| it.lacked.as_deref().cloned()));
         let screened = known.unwrap_or_else(|| {
             let mut blank = self.blank_for_screening();
-            blank.unquiet = std::mem::take(&mut self.unquiet);
             let screened = blank.screen(node, query, replay, &AtomicUsize::new(0));
-            self.unquiet = blank.unquiet;
             self.wanted.append(&mut blank.wanted);
             screened
         });
@@ -202,8 +200,7 @@ impl<'w> Graph<'w> {
         if !is_plain {
             screened.lacked_pages |= self.gaps.iter().any(Gap::is_undone_lookup);
             let stained = std::mem::replace(self, self.blank_for_screening());
-            (self.wanted, self.unquiet, self.read) =
-                (stained.wanted, stained.unquiet, stained.read);
+            (self.wanted, self.read) = (stained.wanted, stained.read);
             (self.work, self.has_asked_fleet) = (stained.work, stained.has_asked_fleet);
             self.unspent = stained.unspent;
         }

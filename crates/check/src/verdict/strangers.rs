@@ -29,11 +29,13 @@ impl Graph<'_> {
         let window = strangers.window(self.cluster, &self.question.scope);
         let question = Task::Query(LogQuery::Quiet(Box::new(window.clone())));
         self.has_asked_fleet = true;
-        if !self.unquiet.contains_key(&question) {
-            let unquiet = self.ask_fleet(&question, &window);
-            self.unquiet.insert(question.clone(), unquiet);
-        }
-        let Unquiet { chains, nodes, pending } = &self.unquiet[&question];
+        let known = self.findings.unquiet.read().get(&question).cloned();
+        let unquiet = known.unwrap_or_else(|| {
+            let unquiet = Arc::new(self.ask_fleet(&question, &window));
+            self.findings.unquiet.write().insert(question.clone(), unquiet.clone());
+            unquiet
+        });
+        let Unquiet { chains, nodes, pending } = &*unquiet;
         let is_stranger = |node: &NodeId| strangers.heard.binary_search(node).is_err();
         let mut nodes = nodes.iter().copied().filter(is_stranger).collect_vec();
         self.wanted.extend(pending.clone());
