@@ -48,6 +48,7 @@ A patch beside an entry has the code that it discusses.
 - [Large answers under the one rule](large-answers.md)
 - [Large jobs: what was done twice](large-jobs.md)
 - [A gateway past its cores](gateway-overload.md)
+- [What 32 cores wait for in a large answer](large-answers-on-many-cores.md)
 - [Large questions beside small ones](large-beside-small.md)
 - [Large questions: old inputs, long tries, and many at once](large-questions-together.md)
 - [Links that outlast a pause or a restart](links-through-absences.md)

@@ -25,3 +25,8 @@ With 600 ms of CPU each, 8 cores hold 13 a second. The floor for an accepted que
 
 In the model of `admission/cores.rs`, 25 such questions a second for 30 s would leave the last ones waiting for 26 s. With the limit, over 97% of what the cores can hold is answered,
 each within 2.5 s, and within 1.5 s after the first hundred. A refusal takes 250 ms.
+
+Live, 21 different questions at once about jobs of 2,000 tasks went to a gateway that got about one core. 17 waited for memory and none started again. 17 were answered in 58 s, and 4 were refused at 50 s.
+Small questions beside them took 13 to 54 ms, but the first waited 5 s for its turn, until the others had turned out large. So a question now counts as large as soon as it meets a tuple that rests on very many.
+
+The pool now serves the oldest of the questions that have used under a second. That was not timed alone, and nothing here was run on 2,400 nodes.
