@@ -14,7 +14,7 @@ The machine had a load of 200 to 700, so those times differ by a fifth from run 
 
 | cause | change | before | after |
 |---|---|---|---|
-| While notes were lacking, each of a try's blank graphs walked all nodes' chains again, and asked for each under one lock. | The graphs of a try share that. A wide `why` fetches its notes beside its trail. | 35,000 to 127,000 lacks in the first try, of 280 to 515 ms | see the waits |
+| While notes were lacking, each of a try's blank graphs walked all nodes' chains again, and asked for each under one lock. | The graphs of a try share that. A wide `why` fetches its notes beside its trail. | 35,000 to 127,000 lacks in the first try, of 280 to 515 ms | not timed alone |
 | The first try ran cells itself, until its allowance was spent. | It leaves them to the jobs. | 210 and 251 ms of CPU | 90 and 71 |
 | The graph grows on one core, with about eight cache misses a vertex. | Plain edges are looked up on all cores, into one table. | first try: 96 and 122 ms on one core; last: 198 and 183 | 44 and 57; 164 and 151 |
 | A coordinator's tasks each lacked one more page, and so ran three times. | A large reply makes the blocks whole of which a quarter is read. | 18,641 and 17,540 tasks in its last request | 6,680 and 1,120, for 0.2 MB. With a job of 35 s: 17,185 to 15,171, for 0.7 MB. |
@@ -23,8 +23,6 @@ The machine had a load of 200 to 700, so those times differ by a fifth from run 
 | Every core read the question's meter for each page, and changed it every 256 units. | Pieces grow with a log's work. A screening counts once. | that function took twice as long on 32 threads | not timed alone |
 
 ## Waits
-
-WAITS
 
 `deep` needs about 50 s to run its job first, which is why a limit of 35 s gave no figures. A job that "lost a task" on starved nodes had a link reset after 6 s of silence.
 It went on to finish, but the benchmark had given up at once. It now waits.

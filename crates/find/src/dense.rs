@@ -82,3 +82,16 @@ impl Waited {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_is_made_whole_only_if_much_of_it_is_read() {
+        let read =
+            |block, pages, every| (1..=pages).step_by(every).map(move |it| PageId::new(block, it));
+        let (dense, sparse, passed) = (read(1, 400, 3), read(2, 400, 5), read(3, 3, 1));
+        assert!(mostly_read(dense.chain(sparse).chain(passed)).eq([1]));
+    }
+}
