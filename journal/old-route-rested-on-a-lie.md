@@ -20,3 +20,16 @@ and the root cause if the unread node is further off.
 
 **What failed.** The check was first made only where the search already looked at the last match, which it does not for a send that was withdrawn. And the lie was first named only if it was the cheapest cure,
 which it is not if the liar's true offer happens to have the old cost.
+
+## The loser still rests on the lie
+
+**How it showed.** One of 2,000 answers on 300 nodes, and one of 750 on 200, did not verify a dropped filter. Neither was kept. Some 2,000 such questions to two recorded clusters were all right.
+Of six new clusters of 64 nodes with 14 to 20% liars, two gave wrong answers, and so did a recording of the 200 nodes. All were why-nots. The cluster of 300 could not be recorded again, so it is a guess that its answer had this cause.
+
+**Cause.** The old offer still stands and merely loses, so its way is not read and the liar is not met. By the rules that offer has another cost. So no trial brings the old value back, the filter was dropped as a bystander,
+and the answer named the origin or a link, without which the pinned offer wins.
+
+**Fix.** If the tuple has stood and no undoing of what came since brings it back, the trials do not account for it. The causes are then the changes that the winner rests on, from the 5 s before it won.
+That left 5 wrong of 257 questions, where there had been 44. Those met a false step on the old way, and found no change since the tuple stood. The trail of its end now gives a lead there too.
+
+**Wrong guess.** I first looked for it in the trials of `why`. The benchmark's line does not name the verb.

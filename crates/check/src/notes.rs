@@ -5,6 +5,7 @@ mod fetch;
 mod flat;
 mod index;
 mod own;
+mod pairs;
 mod unreturned;
 
 use inquest_log::Unread;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::chains::Chain;
 pub use self::chains::{Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
+pub(crate) use self::flat::Flat;
 pub(crate) use self::index::mirror_image;
 pub(crate) use self::own::{in_own_pages, omits_receiver};
 

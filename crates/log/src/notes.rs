@@ -35,7 +35,7 @@ pub use self::wrong::Misnoted;
 use crate::{Key, LinkKey, ResetReason};
 
 /// What one record of a log adds to the notes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Note {
     /// `tuple` is the key alone unless `present`. `before` is what it replaced or removed.
     Input { tuple: Tuple, present: bool, before: Option<Tuple> },

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::NotesRequest;
 use super::fetch::Wanted;
 use super::flat::Flat;
-use crate::{Certified, Cluster, Row};
+use crate::{Certified, Cluster, Memo, Row};
 
 /// One node's chain is read for this many times what it may bring to one seal, and as much again for
 /// each so many seconds of the span. A longer one is looked up in its log.
@@ -46,7 +46,7 @@ pub struct Chains {
     lacking: usize,
     /// Made when they are first needed.
     senders: OnceLock<Senders>,
-    flat: OnceLock<Flat>,
+    flat: OnceLock<Arc<Flat>>,
 }
 
 #[derive(Debug)]
@@ -198,8 +198,16 @@ impl Chains {
         has_begun.then_some(last.body().ok()?.roster_version)
     }
 
-    pub(crate) fn flat(&self) -> &Flat {
-        self.flat.get_or_init(|| Flat::of(self.read()))
+    /// It goes on from the list that was last made for its span, or else for any.
+    pub(crate) fn flat(&self, memo: &Memo) -> &Flat {
+        self.flat.get_or_init(|| {
+            let keys = [Some(self.span), None].map(|it| Hash::of_value("flat", &it));
+            let earlier = keys.iter().find_map(|&key| memo.get::<Arc<Flat>>(key));
+            let flat = Arc::new(Flat::of(self.read(), earlier.as_deref().map(|it| &**it)));
+            let bytes = flat.bytes();
+            keys.into_iter().for_each(|key| _ = memo.keep(key, flat.clone(), bytes));
+            flat
+        })
     }
 
     fn read(&self) -> impl Iterator<Item = (NodeId, &Period<Arc<NotesPage>>)> {

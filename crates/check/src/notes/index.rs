@@ -3,13 +3,13 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use foldhash::HashMap;
 use inquest_roster::NodeId;
 use inquest_rules::{Program, TableId, Tuple, Value};
 use itertools::Itertools;
 
+use super::pairs::Pairs;
 use super::unreturned::unreturned;
-use super::{Chains, FleetNotes, Note, Noted, NotesQuery};
+use super::{Flat, FleetNotes, Note, Noted, NotesQuery};
 
 /// Each part is made when it is first needed, and lists places among the earlier notes and the changes.
 #[derive(Debug, Default)]
@@ -19,7 +19,7 @@ pub(crate) struct Index {
     changes_by_node: OnceLock<Vec<(NodeId, u32)>>,
     eventful: OnceLock<Vec<usize>>,
     tables: OnceLock<Vec<TableId>>,
-    is_lopsided: OnceLock<bool>,
+    pairs: OnceLock<Pairs>,
     unreturned: OnceLock<Vec<NodeId>>,
     serial: OnceLock<u64>,
 }
@@ -64,7 +64,9 @@ impl FleetNotes {
                     all.push((None, at));
                 }
             }
-            all.sort_unstable();
+            all.sort_unstable_by_key(|&(node, at)| {
+                node.map_or(0, |it| u64::from(it.0) + 1) << 32 | u64::from(at)
+            });
             all.dedup();
             all
         });
@@ -80,19 +82,22 @@ impl FleetNotes {
         self.index.tables.get_or_init(|| all().dedup().unique().collect())
     }
 
-    /// Whether some two known nodes end with other values in their inputs that name each other.
-    pub(crate) fn is_lopsided(&self, names: &Program) -> bool {
-        *self.index.is_lopsided.get_or_init(|| {
-            let mut links = HashMap::<_, [Option<&[u8]>; 2]>::default();
-            for Noted { node, what, .. } in self.earlier.iter().chain(&self.changes) {
-                let Note::Input { tuple, present, .. } = what else { continue };
-                for peer in names.nodes_named(tuple) {
-                    let ends = links.entry((tuple.table(), [peer.min(*node), peer.max(*node)]));
-                    ends.or_default()[usize::from(peer < *node)] = present.then(|| tuple.value());
-                }
-            }
-            let mut unlike = links.iter().filter(|(_, [one, other])| one != other);
-            unlike.any(|((_, ends), _)| self.unknown.iter().all(|it| !ends.contains(&it.0)))
+    pub(crate) fn pairs(&self, names: &Program) -> &Pairs {
+        self.index.pairs.get_or_init(|| Pairs::of(self, names))
+    }
+
+    /// The inputs that forbid something and stood at some time, the latest changes first.
+    pub(crate) fn filters<'a>(
+        &'a self,
+        names: &Program,
+    ) -> impl Iterator<Item = &'a Noted> + use<'a> {
+        let tables =
+            names.tables().iter().map(|it| it.id).filter(|&it| names.is_negated(it)).collect_vec();
+        let has_earlier = self.tables().iter().any(|it| tables.contains(it));
+        let all =
+            self.changes.iter().rev().chain(if has_earlier { &self.earlier[..] } else { &[] });
+        all.filter(move |it| {
+            matches!(&it.what, Note::Input { tuple, present: true, .. } if tables.contains(&tuple.table()))
         })
     }
 
@@ -101,9 +106,10 @@ impl FleetNotes {
         &self,
         query: &NotesQuery,
         names: &Program,
-        chains: &Chains,
+        flat: &Flat,
+        rows: usize,
     ) -> &[NodeId] {
-        self.index.unreturned.get_or_init(|| unreturned(self, query, names, chains))
+        self.index.unreturned.get_or_init(|| unreturned(self, query, names, flat, rows))
     }
 
     /// The earlier notes but those of inputs that have had no other value.

@@ -8,7 +8,7 @@ use inquest_roster::NodeId;
 use inquest_rules::{Pattern, Program};
 use itertools::Itertools;
 
-use super::{Chains, FleetNotes, Note, NotesQuery};
+use super::{Flat, FleetNotes, Note, NotesQuery};
 
 /// A table names nodes in one direction only, as a list of trusted ones does, if nobody names back
 /// over a third of the fleet and more nodes than this.
@@ -20,7 +20,8 @@ pub(super) fn unreturned(
     fleet: &FleetNotes,
     query: &NotesQuery,
     program: &Program,
-    chains: &Chains,
+    flat: &Flat,
+    rows: usize,
 ) -> Vec<NodeId> {
     let tables =
         query.keys.iter().filter(|it| it.is_whole_table()).map(Pattern::table).collect_vec();
@@ -35,14 +36,19 @@ pub(super) fn unreturned(
     let pairs: HashSet<_> = namings.iter().map(|&(_, by, named)| (by, named)).collect();
     let (mutual, mut open): (Vec<_>, _) =
         namings.into_iter().partition(|&(_, by, named)| pairs.contains(&(named, by)));
+    if open.is_empty() {
+        return Vec::new();
+    }
     let mutual: HashSet<_> = mutual.iter().map(|it| (it.0, it.1)).dedup().collect();
     let one_way = open.iter().map(|it| (it.0, it.1)).filter(|it| !mutual.contains(it));
     let one_way = one_way.unique().counts_by(|(table, _)| table);
-    open.retain(|it| one_way.get(&it.0).is_none_or(|&it| it <= FEW.max(chains.nodes.len() / 3)));
+    open.retain(|it| one_way.get(&it.0).is_none_or(|&it| it <= FEW.max(rows / 3)));
     // A removal may be too old for the query.
     open.retain(|&(_, by, named)| {
-        !chains.flat().by(named).any(|it| {
-            matches!(&it.what, Note::Input { tuple, .. } if program.nodes_named(tuple).contains(&by))
+        !flat.by(named).any(|it| {
+            let Note::Input { tuple, .. } = &it.what else { return false };
+            tables.contains(&tuple.table())
+                && program.nodes_named(tuple).contains(&by)
                 && it.time <= query.since
                 && !it.what.is_standing_input()
         })

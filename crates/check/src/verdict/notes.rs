@@ -17,12 +17,12 @@ use inquest_roster::{Hash, NodeId, Time};
 use inquest_rules::Tuple;
 use parking_lot::Mutex;
 
-pub(super) use self::models::End;
+pub(super) use self::models::{End, Models};
 pub(super) use self::suspects::{MAX_REGIONS, disagree, region};
-use super::differences::Outcomes;
+use super::differences::{Outcomes, Steps};
 use super::gaps::GapReason;
 use super::graph::Graph;
-use crate::notes::{Chain, Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
+use crate::notes::{Chain, Chains, Flat, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
 use crate::queries::{Finding, NodeNotes};
 use crate::{LogQuery, Scope, Task, lost_spans};
 
@@ -33,6 +33,7 @@ pub(crate) struct NotesRead {
     pub offered: Option<NoteShelf>,
     pub chains: Mutex<BTreeMap<Span, Arc<Chains>>>,
     pub outcomes: Outcomes,
+    pub steps: Steps,
     found: Mutex<HashMap<NotesQuery, Arc<FleetNotes>>>,
 }
 
@@ -63,7 +64,8 @@ impl<'w> Graph<'w> {
         unserved: &Unserved,
     ) -> Option<Arc<FleetNotes>> {
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
-        let mut in_logs = chains.flat().falling_short(query, self.cluster.latest_program());
+        let flat = chains.flat(self.cluster.memo());
+        let mut in_logs = flat.falling_short(query, self.cluster.latest_program());
         let is_in_log = |(_, chain): &&(NodeId, Chain)| {
             matches!(chain, Chain::Read(..) | Chain::InLog)
                 && chain.covering([query.from, query.to]).is_none()
@@ -95,9 +97,10 @@ impl<'w> Graph<'w> {
             all_unknown.extend(unknown.map(|unknown| (node, unknown)));
         }
         let fleet = (self.wanted.len() == wanted).then(|| {
-            let mut fleet = self.put_together(query, chains, &in_logs, &from_logs, all_unknown);
-            let mut suspects =
-                fleet.unreturned(query, self.cluster.latest_program(), chains).to_vec();
+            let mut fleet = self.put_together(query, flat, &in_logs, &from_logs, all_unknown);
+            let mut suspects = fleet
+                .unreturned(query, self.cluster.latest_program(), flat, chains.nodes.len())
+                .to_vec();
             suspects.retain(|&node| reaches(chains, node));
             self.compare_with_records(suspects, query, &mut fleet);
             fleet
@@ -110,19 +113,15 @@ impl<'w> Graph<'w> {
     fn put_together(
         &self,
         query: &NotesQuery,
-        chains: &Chains,
+        flat: &Flat,
         in_logs: &[NodeId],
         from_logs: &[&NodeNotes],
         unknown: Vec<(NodeId, Unknown)>,
     ) -> Arc<FleetNotes> {
-        let (memo, flat) = (self.cluster.memo(), chains.flat());
-        let lacking = Vec::from_iter(chains.wanted().map(|it| it.0));
-        let pages =
-            (self.seal.seal().header.table, self.cluster.roster().version, chains.span(), lacking);
-        let key = Hash::of_value(
-            "notes",
-            &(pages, &query.keys, flat.least_times(query), in_logs, from_logs),
-        );
+        let (memo, size) =
+            (self.cluster.memo(), (self.cluster.roster().version, self.seal.rows().count()));
+        let key =
+            Hash::of_value("notes", &(size, &query.keys, flat.name_of(query), in_logs, from_logs));
         memo.get::<FleetNotes>(key).filter(|it| it.unknown == unknown).unwrap_or_else(|| {
             let mut fleet = flat.pick(query, in_logs);
             from_logs.iter().for_each(|notes| add(notes, &mut fleet));

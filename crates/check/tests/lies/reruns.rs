@@ -486,6 +486,42 @@ fn a_neighbour_with_nothing_to_say_is_a_gap_until_it_is_sealed() {
     }
 }
 
+/// `r-2` has all its routes from `r-1`, so only `r-3` has anything to drop when it falls silent.
+#[test]
+fn a_neighbour_that_answers_nothing_is_no_gap_once_another_has_given_it_up() {
+    let ask = |is_dead: bool, is_given_up: bool, answers: bool| {
+        let mut stage = Stage::new(&[(0, 1, 9), (1, 2, 1), (2, 3, 1)]);
+        stage.put(0, "originate(11.0.0.0/8)");
+        stage.wait(3);
+        stage.open(2, 1);
+        stage.deliver(2, 1);
+        stage.close(1_000);
+        stage.nodes[2].is_dead = is_dead;
+        for second in 0..20 {
+            if second == 5 && is_given_up {
+                stage.reset(3, 2);
+            }
+            let other = format!("originate(12.{second}.0.0/16)");
+            stage.put(0, if second == 19 { ORIGIN } else { &other });
+            let offer = stage.tell(0, 1);
+            stage.accept(1, &offer);
+            let offer = stage.tell(1, 2);
+            if answers {
+                stage.accept(2, &offer);
+                stage.deliver(2, 1);
+            }
+            stage.close(1_000);
+        }
+        burst(&stage, 1, ROUTE)
+    };
+    let [dead, cut_off] = [true, false].map(|is_dead| ask(is_dead, true, false));
+    assert!(dead.is_clean() && cut_off.is_clean(), "{dead:#?} {cut_off:#?}");
+    assert_eq!(dead.vertices, cut_off.vertices);
+    for partial in [ask(true, false, false), ask(true, true, true)] {
+        assert!(partial.missing.iter().any(|gap| gap.node == "r-2"), "{partial:#?}");
+    }
+}
+
 /// A node that is cut off is not sealed until it is back, and till then looks like a dead one.
 fn assert_cut_off_is_like_dead(cut_for_ms: u64) {
     let vertices = [false, true].map(|is_dead| {

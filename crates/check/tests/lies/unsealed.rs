@@ -126,17 +126,43 @@ fn an_origin_behind_another_unsealed_node_is_a_gap() {
 /// With the cost that any other origin has, `r-2` would lose.
 #[test]
 fn a_hidden_value_that_beats_all_others_is_a_gap() {
-    let rules = STANDARD
-        .replace("input originate(prefix: prefix)", "input originate(prefix: prefix -> cost: int)");
-    let rules =
-        rules.replace("0, [me]) :- originate(Prefix)", "Cost, [me]) :- originate(Prefix, Cost)");
+    assert_hidden_origin_is_a_gap(
+        "int",
+        "Given, [me]) :- originate(Prefix, Given)",
+        ["50", "51", "3"],
+    );
+}
+
+#[test]
+fn a_hidden_number_that_wins_only_within_a_range_is_a_gap() {
+    let rule = "Given, [me]) :- originate(Prefix, Given), Given > 2";
+    assert_hidden_origin_is_a_gap("int", rule, ["50", "51", "3"]);
+    let rule = "100 - Given, [me]) :- originate(Prefix, Given)";
+    assert_hidden_origin_is_a_gap("int", rule, ["50", "49", "97"]);
+}
+
+#[test]
+fn a_hidden_text_that_wins_is_a_gap() {
+    let rules = r#"50, [me]) :- originate(Prefix, "iron").
+        rule tin: route(Prefix, me, 51, [me]) :- originate(Prefix, "tin").
+        rule gold: route(Prefix, me, 3, [me]) :- originate(Prefix, "gold")"#;
+    assert_hidden_origin_is_a_gap("text", rules, ["iron", "tin", "gold"]);
+}
+
+/// An origin has a value, and `rule` goes on from the cost that this gives. `r-0` goes from the first of the
+/// values to the second, while `r-2` takes the third behind a filter.
+fn assert_hidden_origin_is_a_gap(ty: &str, rule: &str, values: [&str; 3]) {
+    let input = format!("input originate(prefix: prefix -> value: {ty})");
+    let rules = STANDARD.replace("input originate(prefix: prefix)", &input);
+    let rules = rules.replace("0, [me]) :- originate(Prefix)", rule);
+    let [old, new, hidden] = values.map(|it| format!("originate(10.0.0.0/8, {it})"));
     let mut stage = Stage::of(5, &rules, &LINKS[..3]);
-    stage.put(0, "originate(10.0.0.0/8, 50)");
+    stage.put(0, &old);
     stage.wait(7);
     let [early, whole] = before_and_after_sealing(stage, &[2], (1, ROUTE), |stage| {
         stage.wait(7);
-        stage.put(0, "originate(10.0.0.0/8, 51)");
-        stage.put(2, "originate(10.0.0.0/8, 3)");
+        stage.put(0, &new);
+        stage.put(2, &hidden);
         stage.put(2, DENY);
     });
     assert_ne!(whole.root_causes, early.root_causes);

@@ -20,6 +20,10 @@ impl KeySet {
         }
     }
 
+    pub fn patterns(&self) -> impl Iterator<Item = &Pattern> {
+        self.by_prefix.values().flatten()
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         self.under(key).any(|keys| keys.matches_key(key))
     }

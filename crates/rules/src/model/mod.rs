@@ -12,6 +12,7 @@
 
 mod chunked;
 mod keys;
+mod numbers;
 mod paths;
 mod settle;
 mod slice;
@@ -62,8 +63,8 @@ pub struct Model<'p> {
     /// Set if the slice computes shortest paths. Its table and message are then not in `tables`.
     shape: Option<Arc<Shape<'p>>>,
     paths: Paths,
-    /// The nodes whose changes `paths` has yet to follow.
-    edited: Vec<NodeId>,
+    /// The changes that `paths` has yet to follow: each node, with the one peer that its change concerns.
+    edited: Vec<(NodeId, Option<NodeId>)>,
     messages: Messages,
     /// Clones share it.
     aim: Arc<Mutex<Option<Aim>>>,
@@ -259,7 +260,7 @@ impl<'p> Model<'p> {
         if before != version {
             let state = &mut self.nodes[node];
             (state.version, state.is_stale) = (version, true);
-            self.mark_edited(node);
+            self.mark_edited(node, None);
             self.make_due(node);
             self.record(Undo::Version(node, before));
         }
@@ -270,7 +271,7 @@ impl<'p> Model<'p> {
     pub fn limit_sends(&mut self, node: NodeId, keys: Arc<KeySet>) {
         let Some(is_stale) = self.nodes.get(node).map(|it| it.is_stale) else { return };
         self.nodes[node].sends = Some(keys);
-        self.mark_edited(node);
+        self.mark_edited(node, None);
         if !is_stale {
             self.sends_of(node).into_iter().for_each(|sent| self.set(node, sent, true));
         }
@@ -296,7 +297,7 @@ impl<'p> Model<'p> {
         if self.nodes.get(receiver).is_none_or(|it| it.is_deaf_to.contains(&sender) != is_up) {
             return;
         }
-        self.mark_edited(receiver);
+        self.mark_edited(receiver, Some(sender));
         let state = &mut self.nodes[receiver];
         state.set_session(sender, is_up);
         let mut keys = Vec::from_iter(state.pins.keys().filter(|it| it.peer() == sender).cloned());
@@ -319,6 +320,10 @@ impl<'p> Model<'p> {
             self.record(Undo::Pin(node, Box::new((key.clone(), before))));
             self.redeliver(node, key);
         }
+    }
+
+    pub fn pin_of(&self, node: NodeId, belief: &Tuple) -> Option<&Pin> {
+        self.nodes.get(node)?.pins.get(&belief.key_only())
     }
 
     /// Take one only when the model is settled.
@@ -383,7 +388,7 @@ impl<'p> Model<'p> {
         let &space = key.first()?;
         let Some(shape) = self.shape_for(space) else { return self.tables.get(node, key) };
         let peer = Tuple::new(key, &[]).peer();
-        self.path_rows(shape, node, space, Some(peer)).pop().filter(|it| it.key() == key)
+        self.path_row(shape, node, space, peer).filter(|it| it.key() == key)
     }
 
     /// In key order.
@@ -424,9 +429,9 @@ impl<'p> Model<'p> {
         on_paths.into_iter().flatten().chain(self.tables.starting_with(node, keys.prefix()))
     }
 
-    fn mark_edited(&mut self, node: NodeId) {
-        if self.shape.is_some() && self.edited.last() != Some(&node) {
-            self.edited.push(node);
+    fn mark_edited(&mut self, node: NodeId, peer: Option<NodeId>) {
+        if self.shape.is_some() && self.edited.last() != Some(&(node, None)) {
+            self.edited.push((node, peer));
         }
     }
 
@@ -447,7 +452,7 @@ impl<'p> Model<'p> {
 
     fn redeliver(&mut self, node: NodeId, key: Tuple) {
         if self.shape.is_some() {
-            return self.mark_edited(node);
+            return self.mark_edited(node, Some(key.peer()));
         }
         match self.get(key.peer(), key.mirrored(node).key()) {
             Some(sent) => self.deliver(node, sent.mirrored(key.peer()), true),

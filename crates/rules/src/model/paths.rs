@@ -22,6 +22,7 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, PoisonError};
 
 use inquest_roster::NodeId;
+use itertools::Itertools;
 
 pub(super) use self::aim::Aim;
 pub use self::bounds::Bounds;
@@ -114,14 +115,18 @@ impl Model<'_> {
     /// Follows the edits, as far as the value of the `asked` node needs if there is one. The work that it
     /// counts is the same whether or not it recalls the result.
     pub(super) fn settle_paths(&mut self, asked: Option<NodeId>) -> Result<(), Unsettled> {
-        let mut edited = std::mem::take(&mut self.edited);
-        let is_due = !edited.is_empty() || self.paths.is_partial;
+        let mut edits = std::mem::take(&mut self.edited);
+        let is_due = !edits.is_empty() || self.paths.is_partial;
         let Some(shape) = self.shape.clone().filter(|_| is_due) else { return Ok(()) };
-        edited.sort_unstable();
-        edited.dedup();
+        edits.sort_unstable();
+        edits.dedup();
+        let edited = edits.iter().map(|it| it.0).dedup().collect_vec();
         self.messages.clear();
         let (before, mut doubted) = (self.paths.clone(), edited.clone());
-        edited.iter().for_each(|&node| self.update_links(&shape, node, &mut doubted));
+        for edits in edits.chunk_by(|one, other| one.0 == other.0) {
+            let peers = edits.iter().map(|it| it.1).collect();
+            self.update_links(&shape, edits[0].0, peers, &mut doubted);
+        }
 
         let Paths { watched, fingerprint, history, .. } = &mut self.paths;
         let watching = watched.iter().filter(|it| edited.binary_search(&it.0).is_ok());

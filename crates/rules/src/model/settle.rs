@@ -130,7 +130,7 @@ impl Model<'_> {
     #[inline]
     fn note(&mut self, node: NodeId, tuple: &Tuple, before: Option<Tuple>) {
         self.tables.spend(WORK_PER_CHANGE);
-        self.mark_edited(node);
+        self.mark_edited(node, if self.is_new { None } else { self.slice.peer_of(tuple) });
         if let Some(journal) = &mut self.journal {
             let is_present = before.is_some();
             journal.push(Undo::Row(node, before.unwrap_or_else(|| tuple.key_only()), is_present));

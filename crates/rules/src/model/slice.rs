@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use inquest_roster::NodeId;
-use itertools::Itertools;
 
 use super::keys::covers;
 use super::paths::{Shape, UNREACHABLE};
@@ -24,6 +23,8 @@ pub struct Slice<'p> {
     keys: Vec<Vec<Pattern>>,
     worked_out: Vec<u8>,
     pub(super) shape: Option<Arc<Shape<'p>>>,
+    /// The spaces that only the rules for one link read, and only under that link's peer.
+    narrow: Vec<u8>,
 }
 
 /// One program, and how a model runs it.
@@ -42,7 +43,8 @@ impl<'p> Slice<'p> {
     /// about also brings in what allows it.
     pub fn new(versions: &[&'p Program], asked: &[Pattern]) -> Self {
         let keys = vec![Vec::new(); 256];
-        let mut slice = Self { versions: Vec::new(), keys, worked_out: Vec::new(), shape: None };
+        let (worked_out, shape, narrow) = Default::default();
+        let mut slice = Self { versions: Vec::new(), keys, worked_out, shape, narrow };
         let mut queue = Vec::from_iter(asked.iter().map(|keys| (keys.clone(), true)));
         let (mut seen, env) = (BTreeSet::new(), &mut Env::default());
         while let Some((keys, is_asked)) = queue.pop() {
@@ -67,6 +69,7 @@ impl<'p> Slice<'p> {
         }
         slice.versions = versions.iter().map(|it| Version::new(it, versions, &slice)).collect();
         slice.shape = Shape::of(&slice).map(Arc::new);
+        slice.narrow = (0..=u8::MAX).filter(|&space| slice.is_narrow(space)).collect();
         slice
     }
 
@@ -91,12 +94,8 @@ impl<'p> Slice<'p> {
 
     /// Under shortest paths, the one peer whose links an input's key can alter, if it alters nothing else.
     pub fn peer_of(&self, key: &Tuple) -> Option<NodeId> {
-        let (shape, version) = (self.shape.as_ref()?, self.versions.iter().exactly_one().ok()?);
-        let is_narrow = version.rules.iter().all(|(rule, _)| {
-            let mut reads = rule.body.reads().filter(|it| it.1.space == key.space());
-            reads.all(|(_, atom)| shape.is_about_the_peer(rule, atom))
-        });
-        version.program.nodes_named(&key.key_only()).next().filter(|_| is_narrow)
+        self.narrow.contains(&key.space()).then_some(())?;
+        self.versions[0].program.nodes_named(&key.key_only()).next()
     }
 
     /// Under shortest paths, a number that is no higher for a better value.
@@ -182,6 +181,15 @@ impl<'p> Slice<'p> {
     /// The version that has the most tables, and so has all of them.
     pub(super) fn names(&self) -> Option<&'p Program> {
         self.versions.iter().map(|it| it.program).max_by_key(|it| it.tables.len())
+    }
+
+    fn is_narrow(&self, space: u8) -> bool {
+        let (Some(shape), [version]) = (&self.shape, &self.versions[..]) else { return false };
+        self.has_space(space)
+            && version.rules.iter().all(|(rule, _)| {
+                let mut reads = rule.body.reads().filter(|it| it.1.space == space);
+                reads.all(|(_, atom)| shape.is_about_the_peer(rule, atom))
+            })
     }
 
     fn of_kinds(&self, kinds: &[Kind]) -> Vec<Pattern> {

@@ -129,6 +129,31 @@ fn it_ends_as_a_model_that_follows_every_message_does() {
     assert!(changes > 50_000, "{changes}");
 }
 
+/// Each gives the other's sender a route, which that does not pass on.
+#[test]
+fn two_pins_that_go_on_holding_settle() {
+    let (program, roster) = (&Program::parse(ROUTING).unwrap(), roster(NODES));
+    let tuple = |text: &str| program.parse_tuple(text, &roster).unwrap();
+    let mut model = Model::new(slice(program), NODES.into());
+    for (node, peer) in
+        [(0, 1), (1, 2), (2, 3), (3, 0)].into_iter().flat_map(|(a, b)| [(a, b), (b, a)])
+    {
+        model.give(NodeId(node), &tuple(&format!("link(r-{peer}, 1)")));
+    }
+    for (node, sender) in [(0, 1), (2, 3)] {
+        let offer = tuple(&format!("advert(r-{sender}, 10.0.0.0/8, 1, [r-{sender}, r-8])"));
+        model.give(NodeId(sender), &tuple(&format!("deny(r-{node}, 10.0.0.0/8)")));
+        model.pin(
+            NodeId(node),
+            &offer,
+            Some(Pin::While { sent: None, believed: Some(offer.clone()) }),
+        );
+    }
+    model.settle(&mut 10_000).unwrap();
+    let route = tuple("route(10.0.0.0/8, r-2, 3, [r-1, r-2, r-3, r-8])");
+    assert_eq!(model.get(NodeId(1), route.key()), Some(&route));
+}
+
 #[test]
 fn what_it_recalls_alters_no_result_and_no_count_of_work() {
     let (program, roster) = (&Program::parse(ROUTING).unwrap(), roster(60));

@@ -106,8 +106,8 @@ impl<'w> Graph<'w> {
         let (own, shared) = self.own_and_shared(&slice);
         let (own, shared) = (self.noted(own), self.noted(shared));
         let (mut notes, slice) = ([shared?, own?], Arc::new(slice));
-        self.check_around_filters(&slice, &mut notes);
-        let (mut model, [shared, own]) = (self.model_of(slice, &notes, End::First), notes);
+        self.check_suspects(&slice, &mut notes);
+        let (mut model, [shared, own]) = (self.models().model_of(slice, &notes, End::First), notes);
         let fleet = Fleet { roster, own, shared };
         let usual = self.cluster.program(roster.version).map(|it| &**it);
         let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();
@@ -133,19 +133,19 @@ impl<'w> Graph<'w> {
         filters.collect()
     }
 
-    /// False notes can make a filter seem idle. So those around each one that does are held against the
-    /// logs. The shared `notes` come first.
-    fn check_around_filters(
+    /// False notes can make a filter seem idle. These are the nodes around each one that does.
+    fn around_filters(
         &mut self,
         slice: &Arc<Slice<'w>>,
-        notes: &mut [Arc<FleetNotes>; 2],
-    ) -> Option<()> {
+        notes: &[Arc<FleetNotes>; 2],
+    ) -> Option<Vec<NodeId>> {
         let mut filters = self.filters_in(&notes[1]);
         filters.retain(|(node, _)| notes[1].unknown.iter().all(|it| it.0 != *node));
         let root = self.root.filter(|_| !filters.is_empty())?;
         let (asked, keys) = (self.vertices[root].id.node(), self.pattern_of(root)?.keys_only());
         let mut work = self.verifier.max_tried as u64;
-        let actual = self.settled_model_of(slice.clone(), notes, End::First, &mut work).ok()?;
+        let actual =
+            self.models().settled_model_of(slice.clone(), notes, End::First, &mut work).ok()?;
         let mut suspects = Vec::new();
         for (node, filter) in filters.into_iter().take(MAX_REGIONS) {
             let mut trial = actual.clone();
@@ -162,12 +162,18 @@ impl<'w> Graph<'w> {
             }
             suspects.extend(region(&actual, &trial, &[(node, None)]).into_iter().map(|it| it.0));
         }
+        Some(suspects)
+    }
+
+    /// Holds their notes against the logs, and those of peers that differ about a link. The shared come first.
+    fn check_suspects(&mut self, slice: &Arc<Slice<'w>>, notes: &mut [Arc<FleetNotes>; 2]) {
+        let mut suspects = self.around_filters(slice, notes).unwrap_or_default();
+        suspects.extend(&notes[0].pairs(self.cluster.latest_program()).disputed);
         let (since, to) = (self.question.scope.cutoff(), self.question.scope.to);
         let (own, shared) = self.own_and_shared(slice);
         for (keys, part) in [shared, own].into_iter().zip(notes).filter(|it| !it.0.is_empty()) {
             self.check_notes(&NotesQuery { keys, since, from: to, to }, part, &suspects);
         }
-        Some(())
     }
 
     /// Lists the gaps and losses of those members that `matter` and whose notes may lack something.

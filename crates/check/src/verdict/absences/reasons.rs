@@ -146,7 +146,8 @@ impl Graph<'_> {
         let leads: Vec<_> = self.reasons().into_iter().map(|(_, at)| at).filter(is_lead).collect();
         self.trails.leads.extend(leads);
         // Nothing shows what a liar would have done without the change that ended its value.
-        if self.why_not.reasons.iter().any(|it| it.0 == Reason::WasFalse)
+        let was_false = self.why_not.reasons.iter().any(|it| it.0 == Reason::WasFalse);
+        if (was_false || self.has_ended_behind_a_liar())
             && let Some(trail) = self.why_not.ending.and_then(|it| self.trails.from.get(&it))
             && self.first_doubt(trail).is_none()
         {

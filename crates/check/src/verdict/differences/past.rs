@@ -11,6 +11,7 @@ mod hidden;
 mod links;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -19,7 +20,6 @@ use inquest_roster::NodeId;
 use inquest_rules::{KeySet, Pattern, Program, Slice, TableId};
 use itertools::Itertools;
 
-use self::fit::Pinned;
 pub(super) use self::hidden::Hidden;
 use self::links::Link;
 pub(super) use self::links::Upholder;
@@ -28,7 +28,7 @@ use crate::notes::{FleetNotes, NotesQuery, Unknown};
 use crate::queries::{Course, Finding, Loss, Period, TrailFinding, Upgrades};
 use crate::verdict::gaps::GapReason;
 use crate::verdict::graph::Graph;
-use crate::{Scope, Task, TrailQuery};
+use crate::{Scope, Task, TrailQuery, Verifier};
 
 const TOO_LARGE: &str =
     "too much changed to rerun the rules, so changes were weighed one key at a time";
@@ -45,7 +45,9 @@ pub(super) enum Unfit {
     TooLarge,
 }
 
+#[derive(Clone)]
 pub(super) struct Past<'w> {
+    pub verifier: &'w Verifier,
     /// The node that is asked, and the vertex that gaps are listed under.
     node: NodeId,
     under: usize,
@@ -79,13 +81,15 @@ pub(super) struct Past<'w> {
     links: BTreeMap<(NodeId, NodeId), Link<'w>>,
     /// The logs that it has asked for, each with what first kept it from being read.
     logs: BTreeMap<NodeId, Option<Lack>>,
-    /// The models that were last pinned to the logs, to go on from.
-    pinned: Option<Pinned<'w>>,
+    /// See [`Self::take_stock`]. What the silent nodes sent is known only from their peers.
+    silent: Vec<NodeId>,
+    liars: BTreeSet<NodeId>,
     layered: HashMap<TableId, bool>,
     /// Sentences for the searches that stopped early.
     pub limits: BTreeSet<String>,
 }
 
+#[derive(Clone)]
 enum Lack {
     Unread(Task, Unread),
     Lost(Loss),
@@ -94,7 +98,7 @@ enum Lack {
 impl<'w> Past<'w> {
     /// It has read nothing yet. `program` is that of the node of the vertex `under`.
     pub fn new(
-        graph: &Graph,
+        graph: &Graph<'w>,
         under: usize,
         program: &'w Program,
         asked: Vec<Pattern>,
@@ -103,6 +107,7 @@ impl<'w> Past<'w> {
         let (upgrades, notes, unknown, given, heard) = Default::default();
         let (read, links, logs, layered, limits) = Default::default();
         Self {
+            verifier: graph.verifier,
             node: graph.vertices[under].id.node(),
             under,
             period,
@@ -121,7 +126,8 @@ impl<'w> Past<'w> {
             read,
             links,
             logs,
-            pinned: None,
+            silent: Vec::new(),
+            liars: BTreeSet::new(),
             layered,
             limits,
         }
@@ -164,12 +170,11 @@ impl<'w> Past<'w> {
 
     fn use_notes(&mut self, graph: &mut Graph<'w>) {
         self.unknown = self.notes.iter().flat_map(|it| it.unknown.iter().copied()).collect();
-        self.pinned = None;
         self.hear_hidden(graph);
     }
 
-    pub fn is_lopsided(&self, names: &Program) -> bool {
-        self.notes.first().is_some_and(|it| it.is_lopsided(names))
+    pub fn notes(&self) -> &[Arc<FleetNotes>] {
+        &self.notes
     }
 
     pub fn has_notes(&self) -> bool {
@@ -177,8 +182,8 @@ impl<'w> Past<'w> {
     }
 
     /// Whether a node's notes may lack a change of the period.
-    pub fn is_unknown(&self, graph: &Graph, node: NodeId) -> bool {
-        self.unknown.contains_key(&node) || graph.seal.row(node).is_none()
+    pub fn is_unknown(&self, node: NodeId) -> bool {
+        self.unknown.contains_key(&node) || self.verifier.seal().row(node).is_none()
     }
 
     pub fn has_read(&self, (node, keys): &Keys) -> bool {
@@ -387,7 +392,6 @@ impl<'w> Past<'w> {
                 self.programs.push(program);
                 self.slice = Arc::new(Slice::new(&self.programs, &self.asked));
                 self.layered.clear();
-                self.pinned = None;
             }
         }
         self.upgrades.insert(node, upgrades);
@@ -428,6 +432,46 @@ impl<'w> Past<'w> {
         };
         self.logs.entry(node).or_default().get_or_insert(lack);
         Err(Unfit::Unread)
+    }
+}
+
+/// Within one question, it has all that trials depend on: what a task has found stays the same.
+impl Hash for Past<'_> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let Self {
+            node,
+            period,
+            focus,
+            on_trails,
+            asked,
+            programs,
+            upgrades,
+            notes,
+            given,
+            heard,
+            read,
+            links,
+            silent,
+            liars,
+            verifier: _,
+            under: _,
+            slice: _,
+            queries: _,
+            unknown: _,
+            cleared: _,
+            logs: _,
+            layered: _,
+            limits: _,
+        } = self;
+        (node, period, focus, BTreeSet::from_iter(on_trails), asked, silent, liars).hash(state);
+        let programs = programs.iter().map(|&it| std::ptr::from_ref(it)).collect_vec();
+        let notes = notes.iter().map(|it| it.serial()).collect_vec();
+        (programs, notes, upgrades.keys().collect_vec(), given.keys().collect_vec()).hash(state);
+        let heard = heard.iter().map(|(keys, &[first, last])| (keys, std::ptr::eq(first, last)));
+        let read = read.iter().map(|(node, keys)| (node, BTreeSet::from_iter(keys.patterns())));
+        let links =
+            links.iter().map(|(ends, it)| (ends, it.is_followed, it.reset.map(|it| it.position)));
+        (heard.collect_vec(), read.collect_vec(), links.collect_vec()).hash(state);
     }
 }
 

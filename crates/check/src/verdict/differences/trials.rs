@@ -364,6 +364,10 @@ impl<'w> Trials<'w> {
         &self.script.changes
     }
 
+    pub fn is_unique(&self) -> bool {
+        self.is_unique
+    }
+
     pub fn none(&self) -> Set {
         Set::with_capacity(self.changes().len())
     }

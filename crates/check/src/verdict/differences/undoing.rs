@@ -3,14 +3,17 @@
 //! Trials on the fleet's notes only nominate. Where they add a cause, drop one or end otherwise than
 //! the asked node did, the links that their values rest on are read from the logs, and they run again.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashSet;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Kind, Program, Tuple};
 use itertools::Itertools;
 
-use super::past::{Hidden, Past, Unfit};
+use super::past::{Hidden, Past, Unfit, Upholder};
+use super::round::Round;
 use super::search::Place;
-use super::trial::{MAX_CHANGES, Trial, Tried};
+use super::trial::Tried;
 use super::trials::End;
 use crate::TrailQuery;
 use crate::queries::{Period, QUIET_MS, TrailFinding, Transition};
@@ -31,7 +34,7 @@ pub(super) type Outcome = (Tried, Vec<Missed>);
 
 /// Trials with no message pinned, which took the value away, or began as the asked node did and ended with another.
 pub(in crate::verdict) struct Lawful<'w> {
-    trial: Trial<'w>,
+    round: Round<'w>,
     /// The records on the burst's sound trails.
     named: HashSet<Place>,
     pub since: Time,
@@ -53,14 +56,15 @@ pub(super) struct Undoing<'w> {
     /// Each is tried if the rules do not account for the one before.
     near: Vec<Period>,
     /// The first attempt, once it has begun.
-    begun: Option<(Past<'w>, Option<Trial<'w>>)>,
+    begun: Option<(Past<'w>, Option<Round<'w>>)>,
 }
 
 impl Lawful<'_> {
     /// Whether the causes on the trails and some `leads` are all that its last value takes.
     pub fn is_explained_by(&mut self, leads: &[Place]) -> bool {
         self.named.extend(leads);
-        self.trial.suffice(&self.named) == Ok(true)
+        let named = self.named.clone();
+        self.round.step(("suffice", in_order(&named)), move |it, _| it.suffice(&named)) == Ok(true)
     }
 }
 
@@ -96,9 +100,13 @@ impl<'w> Undoing<'w> {
     pub fn confirm(&mut self, graph: &mut Graph<'w>) -> Option<Outcome> {
         let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
         past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;
-        match self.run(graph, &mut past, None, |trial| trial.confirm(&self.on_trails)) {
+        let confirm = |round: &mut Round| {
+            let named = self.on_trails.clone();
+            round.step(("confirm", in_order(&named)), move |trial, _| trial.confirm(&named))
+        };
+        match self.run(graph, &mut past, None, confirm) {
             Ok((_, Some(tried))) => return self.finish(graph, past, Ok(tried)).ok()?,
-            ran => self.begun = Some((past, ran.ok().map(|(trial, _)| trial))),
+            ran => self.begun = Some((past, ran.ok().map(|(round, _)| round))),
         }
         None
     }
@@ -116,12 +124,12 @@ impl<'w> Undoing<'w> {
     pub fn lawful(self, graph: &mut Graph<'w>) -> Option<Lawful<'w>> {
         let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
         past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;
-        let mut trial = self.trial(graph, &mut past, End::Last).ok()?;
-        let [last, first] = trial.ends().ok()?;
+        let mut round = self.round(graph, &mut past, End::Last).ok()?;
+        let [last, first] = ends(&mut round).ok()?;
         let is_telling = (first == self.change.before || last.is_none()) && first != last;
         let spans_window = self.change.spans_window;
         is_telling.then_some(Lawful {
-            trial,
+            round,
             named: self.on_trails,
             since: past.period.since,
             spans_window,
@@ -176,7 +184,7 @@ impl<'w> Undoing<'w> {
         named.difference(&self.on_trails).copied().sorted().filter(has_lasted).collect()
     }
 
-    fn past(&self, graph: &Graph, period: Period) -> Past<'w> {
+    fn past(&self, graph: &Graph<'w>, period: Period) -> Past<'w> {
         let mut past =
             Past::new(graph, self.under, self.program, vec![self.change.keys.clone()], period);
         if self.change.spans_window {
@@ -187,16 +195,16 @@ impl<'w> Undoing<'w> {
         past
     }
 
-    fn trial(
+    fn round(
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
         start: End,
-    ) -> Result<Trial<'w>, Unfit> {
+    ) -> Result<Round<'w>, Unfit> {
         if !graph.wanted.is_empty() {
             return Err(Unfit::Unread);
         }
-        Ok(Trial::new(past.trials(graph, start, MAX_CHANGES)?, graph, self.node, self.change))
+        Ok(Round::new(graph, past, start, self.node, self.change))
     }
 
     fn attempt(
@@ -205,11 +213,15 @@ impl<'w> Undoing<'w> {
         period: Period,
         named: &HashSet<Place>,
     ) -> Result<Option<Outcome>, Unfit> {
-        let (mut past, trial) =
+        let (mut past, round) =
             self.begun.take().unwrap_or_else(|| (self.past(graph, period), None));
-        let weigh = |trial: &mut Trial| trial.weigh(named, &self.on_trails, self.since).map(Some);
+        let weigh = |round: &mut Round| {
+            let (named, on_trails, since) = (named.clone(), self.on_trails.clone(), self.since);
+            let name = ("weigh", in_order(&named), in_order(&on_trails), since);
+            round.step(name, move |trial, _| trial.weigh(&named, &on_trails, since).map(Some))
+        };
         let ran =
-            self.read(graph, &mut past).and_then(|()| self.run(graph, &mut past, trial, weigh));
+            self.read(graph, &mut past).and_then(|()| self.run(graph, &mut past, round, weigh));
         self.finish(graph, past, ran.and_then(|(_, tried)| tried.ok_or(Unfit::Unlike)))
     }
 
@@ -228,40 +240,40 @@ impl<'w> Undoing<'w> {
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
-        mut begun: Option<Trial<'w>>,
-        weigh: impl Fn(&mut Trial) -> Result<Option<Tried>, Unfit>,
-    ) -> Result<(Trial<'w>, Option<Tried>), Unfit> {
+        mut begun: Option<Round<'w>>,
+        weigh: impl Fn(&mut Round) -> Result<Option<Tried>, Unfit>,
+    ) -> Result<(Round<'w>, Option<Tried>), Unfit> {
         let (asked, mut start) = ((self.node, self.change.keys.clone()), End::Last);
         loop {
-            let mut trial = begun.take().map_or_else(|| self.trial(graph, past, start), Ok)?;
-            let tried = self.compare_ends(graph, past, &mut trial).and_then(|()| weigh(&mut trial));
-            graph.spend(self.node, trial.trials.spent() as usize);
+            let mut round = begun.take().map_or_else(|| self.round(graph, past, start), Ok)?;
+            let tried = self.compare_ends(graph, past, &mut round).and_then(|()| weigh(&mut round));
+            let (upholders, is_unique) = round
+                .step("upholders", |it, _| Ok((it.upholders.clone(), it.trials.is_unique())))?;
+            graph.spend(self.node, round.spent());
             let is_news = |it: &Tried| !it.unnamed.is_empty() || !it.bystanders.is_empty();
             let needs_logs = match &tried {
-                Ok(Some(tried)) => is_news(tried) || is_in_doubt(graph, past, &trial),
+                Ok(Some(tried)) => is_news(tried) || is_in_doubt(graph, past, &upholders),
                 Ok(None) => false,
                 Err(unfit) => *unfit == Unfit::Unlike,
             };
             if needs_logs && past.has_notes() {
                 // A message that the model lacks may be true, and its sender's notes false.
-                let pinned = trial.upholders.iter().filter(|it| it.is_pinned);
+                let pinned = upholders.iter().filter(|it| it.is_pinned);
                 let senders = pinned.map(|it| it.belief.peer()).unique().collect_vec();
-                if past.check(graph, &asked, &trial.upholders)? | past.check_notes(graph, &senders)
-                {
+                if past.check(graph, &asked, &upholders)? | past.check_notes(graph, &senders) {
                     continue;
                 }
             }
             if let Ok(Some(tried)) = &tried {
-                if self.has_false_notes(graph, past, &mut trial, tried) {
+                if self.has_false_notes(graph, past, &mut round, tried) {
                     continue;
                 }
-                self.doubt_hidden(graph, past, &mut trial)?;
+                self.doubt_hidden(graph, past, &mut round)?;
             }
+            let has_other_start = start == End::Last && !is_unique && !past.is_layered(&asked.1);
             match tried {
-                Err(Unfit::Unlike) if start == End::Last && !past.is_layered(&asked.1) => {
-                    start = End::First;
-                }
-                tried => return Ok((trial, tried?)),
+                Err(Unfit::Unlike) if has_other_start => start = End::First,
+                tried => return Ok((round, tried?)),
             }
         }
     }
@@ -271,18 +283,22 @@ impl<'w> Undoing<'w> {
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
-        trial: &mut Trial<'w>,
+        round: &mut Round<'w>,
         tried: &Tried,
     ) -> bool {
         if !past.has_notes() || self.change.before == self.change.after {
             return false;
         }
-        let is_cause = |place| {
-            tried.roots.contains(&place)
-                || self.on_trails.contains(&place) && !tried.bystanders.contains(&place)
-        };
-        let suspects = trial.suspects(graph, past, is_cause).unwrap_or_default();
-        graph.wanted.is_empty() && past.check_notes(graph, &suspects)
+        let named = self.on_trails.difference(&tried.bystanders);
+        let causes = BTreeSet::from_iter(named.chain(&tried.roots).copied());
+        let found =
+            round.step(("suspects", causes.clone()), move |it, past| it.suspects(past, &causes));
+        let (found, mut suspects) = (found.unwrap_or_default(), Vec::new());
+        for (node, beliefs, near) in found.regions {
+            suspects.extend(past.off_the_model(graph, node, &beliefs).into_iter().chain(near));
+        }
+        suspects.extend(found.others);
+        past.check_notes(graph, &suspects)
     }
 
     /// Makes a gap of each hidden node that could alter the trials, by itself or with the others.
@@ -290,14 +306,16 @@ impl<'w> Undoing<'w> {
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
-        trial: &mut Trial<'w>,
+        round: &mut Round<'w>,
     ) -> Result<(), Unfit> {
         // Trials add no cause to a burst that ended as it began.
         let is_net = self.change.before != self.change.after;
         let (all, mut rest) = (past.hidden(graph), Hidden::default());
         let mut is_gap = |hidden: &Hidden<'w>| {
             // What there is no work left to rule out stays possible.
-            let beliefs = trial.open_to(hidden).unwrap_or_else(|_| hidden.beliefs.clone());
+            let (name, own) = (("hidden", &hidden.nodes, &hidden.beliefs), hidden.clone());
+            let beliefs = round.step(name, move |trial, _| trial.open_to(&own));
+            let beliefs = beliefs.unwrap_or_else(|_| hidden.beliefs.clone());
             let mut is_gap = hidden.is_unread && !beliefs.is_empty();
             for (receiver, keys) in beliefs.into_iter().filter(|_| !hidden.is_unread) {
                 let Some(sender) = keys.peer() else { continue };
@@ -316,7 +334,7 @@ impl<'w> Undoing<'w> {
         if rest.nodes.len() < 2 || !is_gap(&rest)? {
             past.clear(rest.nodes);
         }
-        graph.spend(self.node, trial.trials.spent() as usize);
+        graph.spend(self.node, round.spent());
         Ok(())
     }
 
@@ -324,9 +342,9 @@ impl<'w> Undoing<'w> {
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
-        trial: &mut Trial<'w>,
+        round: &mut Round<'w>,
     ) -> Result<(), Unfit> {
-        let ([actual, undone], asked) = (trial.ends()?, (self.node, self.change.keys.clone()));
+        let ([actual, undone], asked) = (ends(round)?, (self.node, self.change.keys.clone()));
         if actual != self.change.after {
             return Err(Unfit::Unlike);
         } else if undone == self.change.before {
@@ -377,8 +395,15 @@ impl<'w> Undoing<'w> {
 }
 
 /// Whether a node whose notes are missing could alter what the trials gave.
-fn is_in_doubt(graph: &Graph, past: &Past, trial: &Trial) -> bool {
-    let mut senders = trial.upholders.iter().map(|it| it.belief.peer());
-    senders.any(|sender| past.is_unknown(graph, sender))
+fn is_in_doubt(graph: &Graph, past: &Past, upholders: &[Upholder]) -> bool {
+    upholders.iter().any(|it| past.is_unknown(it.belief.peer()))
         || !past.unsealed_neighbours(graph).is_empty()
+}
+
+fn ends(round: &mut Round) -> Result<[Option<Tuple>; 2], Unfit> {
+    round.step("ends", |trial, _| trial.ends())
+}
+
+fn in_order(places: &HashSet<Place>) -> BTreeSet<Place> {
+    places.iter().copied().collect()
 }

@@ -7,13 +7,13 @@ use inquest_roster::{Hash, NodeId, encode};
 use inquest_rules::{Model, Recall, Selections, Settled, Slice, Tuple, Unsettled};
 use itertools::Itertools;
 
-use crate::Memo;
 use crate::notes::{FleetNotes, Note, Noted};
 use crate::verdict::MAX_TRIED;
 use crate::verdict::graph::Graph;
+use crate::{Cluster, Memo};
 
 /// Of the period that some notes are about.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(in crate::verdict) enum End {
     First,
     Last,
@@ -28,7 +28,18 @@ struct Topology(Settled, Arc<FleetNotes>, End);
 /// The memo, for one slice.
 struct SliceMemo(Memo, Hash);
 
+#[derive(Clone, Copy)]
+pub(in crate::verdict) struct Models<'w> {
+    pub cluster: &'w Cluster,
+}
+
 impl<'w> Graph<'w> {
+    pub fn models(&self) -> Models<'w> {
+        Models { cluster: self.cluster }
+    }
+}
+
+impl<'w> Models<'w> {
     /// A model with the inputs and resets that stand at one end, which has yet to be settled. The first
     /// of the `parts` has the whole tables, if there are any.
     pub fn model_of(

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use inquest_check::notes::Note;
+use inquest_check::notes::{Note, NotesQuery};
 use inquest_check::{Answer, Claim, Evidence, KnownLie, LogQuery, Subject, Task};
 use inquest_log::Log;
 use inquest_log::notes::{Body, NotesPage, NotesProof, SealedNotes};
-use inquest_roster::Time;
+use inquest_roster::{Position, Time};
 use inquest_rules::STANDARD;
 use itertools::Itertools;
 
@@ -72,15 +72,71 @@ fn a_false_cost_in_notes_hides_no_cut_from_why() {
 
 #[test]
 fn an_invented_filter_in_notes_hides_no_filter_from_why() {
-    let mut stage = misnoted(&DETOUR, 0, |body| {
-        renote(body, "deny(r-1, 11.0.0.0/8)", &format!("deny(r-1, {PREFIX})"));
-    });
-    stage.put(0, "deny(r-1, 11.0.0.0/8)");
-    stage.wait(70);
+    let mut stage = with_invented_filter(&DETOUR);
     take_detour(&mut stage);
     stage.wait(2);
     let filter = format!("r-6@{}", stage.held(6, &format!("deny(r-5, {PREFIX})")));
     assert_names(&burst(&stage, 4, ROUTE), &filter);
+}
+
+#[test]
+fn an_invented_filter_in_notes_hides_no_cut_from_why() {
+    let mut stage = with_invented_filter(&DETOUR);
+    stage.put(6, ORIGIN);
+    let cut = format!("r-6@{}", stage.retract(6, "link(r-5, 1)"));
+    stage.wait(2);
+    assert_names(&burst(&stage, 4, ROUTE), &cut);
+}
+
+/// The peers of `r-5` are all nearer to the filter than the liar is.
+#[test]
+fn false_notes_far_from_a_filter_do_not_hide_it() {
+    let way = [(6, 5, 1), (5, 1, 1), (1, 3, 1), (3, 0, 1), (0, 4, 1), (6, 2, 5), (2, 4, 5)];
+    let links = way.into_iter().chain((7..45).map(|leaf| (5, leaf, 1))).collect_vec();
+    let dear = |body: &mut Body| renote(body, "link(r-3, 1)", "link(r-3, 99)");
+    for mut stage in [misnoted(&links, 0, dear), with_invented_filter(&links)] {
+        take_detour(&mut stage);
+        stage.wait(2);
+        let filter = format!("r-6@{}", stage.held(6, &format!("deny(r-5, {PREFIX})")));
+        assert_names(&burst(&stage, 4, ROUTE), &filter);
+    }
+}
+
+#[test]
+fn a_false_cost_in_notes_hides_no_cut_from_why_not() {
+    let mut stage = misnoted(&DETOUR, 0, note_a_dear_link);
+    stage.wait(70);
+    let cut = format!("r-6@{}", stage.retract(6, "link(r-5, 1)"));
+    stage.put(6, ORIGIN);
+    stage.wait(7);
+    assert_names(&stage.why_not(4, &format!("route({PREFIX}, r-1)")), &cut);
+}
+
+#[test]
+#[should_panic(expected = "the cause is left out")]
+fn known_issue_an_origin_that_notes_leave_out_hides_no_cut() {
+    let (stage, cut) = cut_before_an_origin(leave_out_the_origin);
+    assert_names(&burst(&stage, 4, ROUTE), &cut);
+}
+
+/// The headers of `r-7` name its true notes, and its row at first names false ones.
+#[test]
+#[should_panic(expected = "the past has changed")]
+fn known_issue_a_row_with_other_notes_than_the_headers_changes_no_past_cause() {
+    let (lying, _) = cut_before_an_origin(leave_out_the_origin);
+    let (mut stage, cut) = cut_before_an_origin(|_| {});
+    let mut next = lying.nodes[7].notes.map(|it| it.last);
+    while let Some(page) = next.map(|it| NotesPage::read(&lying.nodes[7].pages, &it).unwrap()) {
+        next = page.previous();
+        stage.cluster.notes().insert(id(7), page);
+    }
+    let [first, later] = [lying.nodes[7].notes, None].map(|notes| {
+        stage.nodes[7].notes = notes;
+        burst(&stage, 4, ROUTE)
+    });
+    assert_names(&later, &cut);
+    assert!(first.complete && later.complete);
+    assert_eq!(first.root_causes, later.root_causes, "the past has changed");
 }
 
 /// Without the filter, `r-4` would have fallen back on `r-7`.
@@ -139,6 +195,28 @@ fn a_link_that_is_half_set_up_costs_one_log_and_changes_no_answer() {
     let (compared, causes) = ask(|_| {});
     assert_eq!(compared, []);
     assert_eq!(ask(|stage| _ = stage.put(18, "link(r-19, 1)")), (vec![id(19)], causes));
+}
+
+#[test]
+fn seals_share_the_notes_of_the_links_until_one_changes() {
+    let mut stage = fleet(&DETOUR, None);
+    stage.wait(1);
+    let from = stage.now;
+    let [first, second, third] = [ORIGIN, "originate(11.0.0.0/8)", "link(r-5, 2)"].map(|input| {
+        stage.put(6, input);
+        stage.wait(1);
+        let keys = vec![stage.pattern("link(_)")];
+        let query = NotesQuery { keys, since: Time(0), from, to: stage.now.minus_ms(1) };
+        let mut walk = stage.start(stage.question(Subject::Members));
+        loop {
+            match walk.fleet_notes(&query) {
+                Some(notes) => break notes,
+                None => _ = walk.run(|source, request| stage.reply(source, request)),
+            }
+        }
+    });
+    assert!(Arc::ptr_eq(&first, &second));
+    assert_eq!([first, third].map(|it| (it.earlier.len(), it.changes.len())), [(12, 0), (12, 1)]);
 }
 
 #[test]
@@ -252,7 +330,8 @@ fn a_peer_that_hides_its_log_and_notes_is_a_gap_only_if_it_could_win() {
 
 /// The `liar` runs the rules truly, and notes none of its inputs.
 fn fleet(links: &[(usize, usize, u32)], liar: Option<usize>) -> Stage {
-    let mut stage = Stage::of(20, STANDARD, &[]);
+    let nodes = links.iter().map(|it| it.0.max(it.1) + 1).fold(20, usize::max);
+    let mut stage = Stage::of(nodes, STANDARD, &[]);
     if let Some(liar) = liar {
         stage.nodes[liar].misnotes = Some(|body| {
             body.changes.iter_mut().for_each(|list| list.notes.clear());
@@ -285,6 +364,23 @@ fn misnoted(links: &[(usize, usize, u32)], liar: usize, lie: fn(&mut Body)) -> S
     stage
 }
 
+/// `r-0` notes that it keeps the prefix from the next node of its way.
+fn with_invented_filter(links: &[(usize, usize, u32)]) -> Stage {
+    let mut stage = misnoted(links, 0, |body| {
+        for peer in [1, 4] {
+            renote(
+                body,
+                &format!("deny(r-{peer}, 11.0.0.0/8)"),
+                &format!("deny(r-{peer}, {PREFIX})"),
+            );
+        }
+    });
+    let (_, next, _) = links.iter().find(|it| it.0 == 0).unwrap();
+    stage.put(0, &format!("deny(r-{next}, 11.0.0.0/8)"));
+    stage.wait(70);
+    stage
+}
+
 /// For `r-0`. It makes the way through `r-5` no better than the other.
 fn note_a_dear_link(body: &mut Body) {
     renote(body, "link(r-5, 1)", "link(r-5, 99)");
@@ -304,16 +400,28 @@ fn renote(body: &mut Body, given: &str, noted: &str) {
 
 /// `r-7` is an origin and does not note that. Also gives the filter at `r-5`, two hops from it.
 fn unnoted_origin() -> (Stage, String) {
-    let links = [(7, 6, 1), (6, 5, 1), (5, 4, 9), (4, 3, 1)];
-    let mut stage = misnoted(&links, 7, |body| renote(body, ORIGIN, "originate(11.0.0.0/8)"));
+    blocked_origin(leave_out_the_origin, |stage| stage.put(5, &format!("deny(r-4, {PREFIX})")))
+}
+
+fn cut_before_an_origin(lie: fn(&mut Body)) -> (Stage, String) {
+    blocked_origin(lie, |stage| stage.retract(5, "link(r-6, 1)"))
+}
+
+fn leave_out_the_origin(body: &mut Body) {
+    renote(body, ORIGIN, "originate(11.0.0.0/8)");
+}
+
+/// `r-5` keeps `r-4` from falling back on `r-7`. Also gives the record with which it does.
+fn blocked_origin(lie: fn(&mut Body), block: fn(&mut Stage) -> Position) -> (Stage, String) {
+    let mut stage = misnoted(&[(7, 6, 1), (6, 5, 1), (5, 4, 9), (4, 3, 1)], 7, lie);
     stage.put(3, ORIGIN);
     stage.put(7, ORIGIN);
     stage.wait(7);
-    let filter = format!("r-5@{}", stage.put(5, &format!("deny(r-4, {PREFIX})")));
+    let obstacle = format!("r-5@{}", block(&mut stage));
     stage.wait(1);
     stage.retract(3, ORIGIN);
     stage.wait(2);
-    (stage, filter)
+    (stage, obstacle)
 }
 
 /// The evidence that a node's notes do not have one of its inputs.

@@ -90,6 +90,23 @@ fn a_liar_with_cheap_offers_does_not_hide_the_change() {
     judge((0..10).chain([14, 34, 55, 110, 199]), Trouble::Cheap);
 }
 
+/// `r-4` still hears from `r-3` what rests on the cheap offer of `r-1`. By the rules, `r-3` would go through `r-4`.
+#[test]
+fn a_dropped_filter_is_named_although_the_loser_still_rests_on_a_lie() {
+    let links = [(0, 1, 5), (1, 2, 1), (2, 3, 1), (3, 4, 1), (0, 5, 2), (5, 4, 3)];
+    let mut stage = Stage::of(SIZES[1], STANDARD, &links);
+    let filter = format!("deny(r-4, {PREFIX})");
+    stage.put(5, &filter);
+    stage.put(0, ORIGIN);
+    stage.wait(6);
+    offer_cheaply(&mut stage, 1, &links);
+    stage.wait(7);
+    stage.retract(5, &filter);
+    stage.wait(7);
+    let answer = stage.why_not(4, &format!("route({PREFIX}, r-3, 7)"));
+    assert_eq!(causes(&answer), [format!("r-5 Retract {filter}")]);
+}
+
 #[test]
 fn a_shorter_prefix_does_not_hide_the_change() {
     judge(0..10, Trouble::Covers);

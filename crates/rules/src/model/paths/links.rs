@@ -5,7 +5,9 @@ use std::sync::{Arc, LazyLock};
 
 use inquest_roster::NodeId;
 
+use super::Selected;
 use super::shape::{Distance, Shape, UNREACHABLE};
+use crate::Tuple;
 use crate::model::tables::At;
 use crate::model::{Model, Pin};
 
@@ -18,8 +20,10 @@ pub(super) struct Links {
     pub incoming: Vec<Link>,
     /// The senders' share in the length of each incoming link, where they have any.
     shares: Vec<Link>,
-    /// Whether it has a value or a pin that rests on no link.
-    pub has_own: bool,
+    /// Its best value that rests on no link: on its inputs, or on a [`Pin::Always`].
+    pub own: Option<Selected>,
+    /// Whether it has a [`Pin::While`].
+    pub is_watching: bool,
     fingerprint: u64,
 }
 
@@ -45,40 +49,89 @@ impl Link {
 }
 
 impl Model<'_> {
-    /// Works out a node's links again, and adds the peers whose values rested on it to the `doubted`.
-    pub(super) fn update_links(&mut self, shape: &Shape, node: NodeId, doubted: &mut Vec<NodeId>) {
-        let (old, state) = (self.paths.links[node].clone(), self.nodes[node].clone());
-        let selections = &self.paths.selections.0;
+    /// Works out a node's links again, with some `peers` or else with all. Adds those whose values rested on
+    /// it to the `doubted`.
+    pub(super) fn update_links(
+        &mut self,
+        shape: &Shape,
+        node: NodeId,
+        peers: Option<Vec<NodeId>>,
+        doubted: &mut Vec<NodeId>,
+    ) {
+        let (old, selections) = (&self.paths.links[node], &self.paths.selections.0);
+        let peers = peers.filter(|_| old.fingerprint != 0);
+        let is_edited =
+            |peer: &NodeId| peers.as_ref().is_none_or(|it| it.binary_search(peer).is_ok());
         let follows =
             |&peer: &NodeId| selections[peer].as_ref().is_some_and(|it| it.from == Some(node));
-        doubted.extend(old.outgoing.iter().map(|it| it.node()).filter(follows));
+        doubted.extend(old.outgoing.iter().map(|it| it.node()).filter(is_edited).filter(follows));
+        let pinned = self.nodes[node].pins.keys().map(Tuple::peer);
+        let mut grounds = pinned.chain(old.own.as_ref().and_then(|it| it.from));
+        if peers.is_none() || old.is_watching || grounds.any(|it| is_edited(&it)) {
+            self.update_own(shape, node);
+        }
+        match peers {
+            Some(peers) => peers.into_iter().for_each(|peer| self.update_link(shape, node, peer)),
+            None => self.update_all_links(shape, node),
+        }
+        self.update_fingerprint(node);
+    }
 
+    /// In both directions.
+    fn update_link(&mut self, shape: &Shape, node: NodeId, peer: NodeId) {
+        if peer.index() >= self.nodes.len() {
+            return;
+        }
+        let share = shape.cost_to(&At(&self.tables, node), peer, &mut self.scratch);
+        self.set_share(shape, [node, peer], share.filter(|_| self.may_send(shape, node, peer)));
+        self.update_length(shape, [peer, node]);
+    }
+
+    fn update_all_links(&mut self, shape: &Shape, node: NodeId) {
+        let Links { outgoing, incoming, .. } = &*self.paths.links[node];
+        let [old, senders] =
+            [outgoing, incoming].map(|it| Vec::from_iter(it.iter().map(|it| it.node())));
         let mut receivers = shape.receivers(&At(&self.tables, node), &mut self.scratch);
-        receivers.retain(|&(peer, _)| {
-            let send = || shape.belief_key(node).mirrored(peer);
-            state.version.is_some()
-                && peer.index() < self.nodes.len()
-                && state.sends.as_ref().is_none_or(|keys| keys.contains(send().key()))
-        });
-        for peer in old.outgoing.iter().map(|it| it.node()) {
+        receivers.retain(|&(peer, _)| self.may_send(shape, node, peer));
+        for peer in old {
             if receivers.binary_search_by_key(&peer, |it| it.0).is_err() {
                 self.set_link(shape, [node, peer], None);
             }
         }
-        for (peer, share) in receivers {
-            let known = find(&old.outgoing, peer).map(|_| self.paths.links[peer].share_of(node));
-            if known != Ok(share) {
-                self.set_link(shape, [node, peer], Some(share));
-            }
-        }
-        for link in &old.incoming {
-            let (ends, share) = ([link.node(), node], old.share_of(link.node()));
-            if self.length(shape, ends, share) != link.length() {
-                self.set_link(shape, ends, Some(share));
-            }
-        }
+        receivers.into_iter().for_each(|it| self.set_share(shape, [node, it.0], Some(it.1)));
+        senders.into_iter().for_each(|sender| self.update_length(shape, [sender, node]));
+    }
 
-        let mut hasher = KEYED.build_hasher();
+    fn update_own(&mut self, shape: &Shape, node: NodeId) {
+        let (state, at) = (&self.nodes[node], At(&self.tables, node));
+        let (mut best, mut from) = (None, None);
+        self.paths.watched.retain(|it| it.1 != node);
+        if state.version.is_some() {
+            best = shape.own(&at, &mut self.scratch);
+        }
+        for (key, pin) in &state.pins {
+            let is_heard = state.version.is_some() && !state.is_deaf_to.contains(&key.peer());
+            match pin {
+                Pin::Always(Some(belief)) if is_heard => {
+                    let offer = shape.learn(&at, belief, &mut self.scratch);
+                    if offer.is_some_and(|it| shape.table.keep_better(&mut best, it)) {
+                        from = Some(key.peer());
+                    }
+                }
+                Pin::Always(_) => {}
+                Pin::While { .. } => self.paths.watched.push((key.peer(), node)),
+            }
+        }
+        self.paths.watched.sort_unstable();
+        let links = Arc::make_mut(&mut self.paths.links[node]);
+        links.own = best.map(|tuple| Selected { distance: shape.distance(&tuple), tuple, from });
+        links.is_watching = self.paths.watched.iter().any(|it| it.1 == node);
+        self.paths.sources.retain(|&it| it != node);
+        self.paths.sources.extend((links.own.is_some() || links.is_watching).then_some(node));
+    }
+
+    fn update_fingerprint(&mut self, node: NodeId) {
+        let (mut hasher, state) = (KEYED.build_hasher(), &self.nodes[node]);
         self.tables.all_of(node).for_each(|it| hasher.write(it.bytes()));
         // No tuple begins with this byte.
         (0u8, state.version, &state.is_deaf_to, &state.pins).hash(&mut hasher);
@@ -86,18 +139,37 @@ impl Model<'_> {
             self.paths.links[node].outgoing.iter().for_each(|it| it.node().hash(&mut hasher));
             hasher.write_u8(0);
         }
+        let new = KEYED.hash_one((node, hasher.finish()));
         let links = Arc::make_mut(&mut self.paths.links[node]);
-        links.fingerprint = KEYED.hash_one((node, hasher.finish()));
-        links.has_own = state.version.is_some()
-            && (state.pins.values().any(|it| *it != Pin::Always(None))
-                || shape.own(&At(&self.tables, node), &mut self.scratch).is_some());
-        self.paths.fingerprint ^= old.fingerprint ^ links.fingerprint;
-        self.paths.sources.retain(|&it| it != node);
-        self.paths.sources.extend(links.has_own.then_some(node));
-        self.paths.watched.retain(|it| it.1 != node);
-        let watched = state.pins.iter().filter(|it| matches!(it.1, Pin::While { .. }));
-        self.paths.watched.extend(watched.map(|(key, _)| (key.peer(), node)));
-        self.paths.watched.sort_unstable();
+        self.paths.fingerprint ^= new ^ std::mem::replace(&mut links.fingerprint, new);
+    }
+
+    fn may_send(&self, shape: &Shape, node: NodeId, peer: NodeId) -> bool {
+        let (state, send) = (&self.nodes[node], || shape.belief_key(node).mirrored(peer));
+        state.version.is_some()
+            && peer.index() < self.nodes.len()
+            && state.sends.as_ref().is_none_or(|keys| keys.contains(send().key()))
+    }
+
+    fn set_share(
+        &mut self,
+        shape: &Shape,
+        ends @ [sender, node]: [NodeId; 2],
+        new: Option<Distance>,
+    ) {
+        let links = &self.paths.links[node];
+        if find(&links.incoming, sender).ok().map(|_| links.share_of(sender)) != new {
+            self.set_link(shape, ends, new);
+        }
+    }
+
+    fn update_length(&mut self, shape: &Shape, ends @ [sender, node]: [NodeId; 2]) {
+        let links = &self.paths.links[node];
+        let Ok(at) = find(&links.incoming, sender) else { return };
+        let (old, share) = (links.incoming[at].length(), links.share_of(sender));
+        if self.length(shape, ends, share) != old {
+            self.set_link(shape, ends, Some(share));
+        }
     }
 
     /// `share` is what the sender adds, if it may send at all.

@@ -64,14 +64,24 @@ impl<'p> Model<'p> {
             peers.sort();
             peers.dedup();
         }
-        let row = |peer| match is_sent {
-            true => self.message(shape, node, peer).map(|it| &it[0]),
-            false => {
-                let sent = self.message(shape, peer, node).map(|it| &it[1]);
-                state.belief(peer, || shape.belief_key(peer), sent)
-            }
-        };
-        peers.into_iter().filter_map(row).collect()
+        peers.into_iter().filter_map(|peer| self.path_row(shape, node, space, peer)).collect()
+    }
+
+    /// A node's value, or else its message to or from a peer.
+    pub(in crate::model) fn path_row(
+        &self,
+        shape: &Shape,
+        node: NodeId,
+        space: u8,
+        peer: NodeId,
+    ) -> Option<&Tuple> {
+        if space / 2 == shape.table.id.0 {
+            return self.paths.value(node);
+        } else if space == shape.message.head_space() {
+            return self.message(shape, node, peer).map(|it| &it[0]);
+        }
+        let sent = self.message(shape, peer, node).map(|it| &it[1]);
+        self.nodes.get(node)?.belief(peer, || shape.belief_key(peer), sent)
     }
 
     /// The values and messages that were otherwise in an `old` state of this model.

@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 
 use inquest_roster::NodeId;
 
-use super::links::Link;
+use super::links::{Link, Links};
 use super::shape::{Distance, Shape, UNREACHABLE};
 use super::{Aim, Paths, Selected};
 use crate::Tuple;
@@ -30,7 +30,7 @@ pub(super) struct Search<'m> {
     shape: &'m Shape<'m>,
     tables: &'m Tables,
     nodes: &'m Chunked<Node>,
-    links: &'m Chunked<std::sync::Arc<super::Links>>,
+    links: &'m Chunked<std::sync::Arc<Links>>,
     watched: &'m [(NodeId, NodeId)],
     /// For each of those. It is odd while the pin holds.
     flips: Vec<u8>,
@@ -134,16 +134,17 @@ impl<'m> Search<'m> {
 
     /// The best of a node's own value, its pins, and the offers that may be within a distance.
     pub fn best_within(&mut self, node: NodeId, most: Distance) -> Option<Selected> {
-        let (links, nodes, mut best, mut from) = (&self.links[node], self.nodes, None, None);
+        let (links, watched) = (&self.links[node], self.watched);
+        let own = links.own.as_ref();
+        let (mut best, mut from) = (own.map(|it| it.tuple.clone()), own.and_then(|it| it.from));
         let mut weigh = |search: &mut Self, sender| {
             let offer = search.offer(node, sender);
             if offer.is_some_and(|it| search.shape.table.keep_better(&mut best, it)) {
                 from = sender;
             }
         };
-        if links.has_own {
-            weigh(self, None);
-            nodes[node].pins.keys().for_each(|key| weigh(self, Some(key.peer())));
+        if links.is_watching {
+            watched.iter().filter(|it| it.1 == node).for_each(|it| weigh(self, Some(it.0)));
         }
         for link in &links.incoming {
             if self.distance(link.node()) + link.length() <= most {
@@ -187,7 +188,13 @@ impl<'m> Search<'m> {
         while let Some(sender) = senders.pop() {
             self.count_flips(sender);
             let watching = self.watched.iter().filter(|it| it.0 == sender).map(|it| it.1);
-            emptied.extend(watching.clone());
+            let mut watching = Vec::from_iter(watching);
+            emptied.extend(&watching);
+            // The sender's new value may rest on a pin that still holds.
+            watching.retain(|&it| {
+                self.offer(it, Some(sender)).as_ref()
+                    != self.selections[it].as_ref().map(|it| &it.tuple)
+            });
             let links = self.links[sender].outgoing.iter().filter(|it| it.length() < UNREACHABLE);
             for peer in links.map(|it| it.node()).chain(watching) {
                 if self.selections[peer].as_ref().is_some_and(|it| it.from == Some(sender)) {
@@ -236,7 +243,9 @@ impl<'m> Search<'m> {
     }
 
     fn least_distance(&self, node: NodeId) -> Distance {
-        if self.links[node].has_own { 0 } else { self.least_over_links(node) }
+        let Links { own, is_watching, .. } = &*self.links[node];
+        let own = own.as_ref().map_or(UNREACHABLE, |it| it.distance);
+        if *is_watching { 0 } else { own.min(self.least_over_links(node)) }
     }
 
     fn least_over_links(&self, node: NodeId) -> Distance {

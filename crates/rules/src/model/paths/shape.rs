@@ -44,6 +44,8 @@ struct Hop<'p> {
     /// The rule without that tuple, which can only pass more often. It binds these slots.
     gate: Plan,
     gated: Slots,
+    /// The same, with the peer given.
+    gate_of_link: Plan,
     /// For each measure, some of what the rule adds to it.
     growth: Vec<Vec<&'p Expr>>,
 }
@@ -111,7 +113,7 @@ impl<'p> Shape<'p> {
     pub fn is_about_the_peer(&self, rule: &Rule, atom: &Atom) -> bool {
         let hop = self.sends.iter().chain(&self.learns).find(|it| std::ptr::eq(it.rule, rule));
         hop.is_some_and(|hop| {
-            let message = if rule.head.is_message { &rule.head } else { &hop.seed.atom };
+            let message = hop.message();
             let peer = message.terms[message.key_columns - 1];
             peer.1.is_some() && atom.terms.iter().all(|it| it.0 != Type::Node || *it == peer)
         })
@@ -126,7 +128,7 @@ impl<'p> Shape<'p> {
 
     /// The key under which a node holds the message from `sender`.
     pub fn belief_key(&self, sender: NodeId) -> Tuple {
-        Tuple::new(&[&[self.message.space()], &self.columns(sender)[..]].concat(), &[])
+        Tuple::new(&Short::joined(&[self.message.space()], &self.columns(sender)), &[])
     }
 
     /// The best value that a node has with no message.
@@ -166,14 +168,31 @@ impl<'p> Shape<'p> {
         found
     }
 
+    /// The same for one peer.
+    pub fn cost_to(&self, at: &At, receiver: NodeId, scratch: &mut Scratch) -> Option<Distance> {
+        self.least_growth(&self.sends, at, receiver, scratch)
+    }
+
     /// The least that a node adds to the distance of a message from `sender`.
     pub fn cost_from(&self, at: &At, sender: NodeId, scratch: &mut Scratch) -> Distance {
-        let (columns, mut least) = (self.columns(sender), UNREACHABLE);
-        for hop @ Hop { rule, seed, .. } in &self.learns {
+        self.least_growth(&self.learns, at, sender, scratch).unwrap_or(UNREACHABLE)
+    }
+
+    fn least_growth(
+        &self,
+        hops: &[Hop],
+        at: &At,
+        peer: NodeId,
+        scratch: &mut Scratch,
+    ) -> Option<Distance> {
+        let (columns, mut least) = (self.columns(peer), None);
+        for hop @ Hop { rule, .. } in hops {
             let mut solver = Solver::new(rule, at.1, at, scratch);
-            if seed.atom.assume_bytes(&columns, rule.body.known, &mut solver.scratch.env).is_some()
-            {
-                solver.solve(&hop.gate, |it| least = least.min(self.growth(hop, it.scratch)));
+            let env = &mut solver.scratch.env;
+            if hop.message().assume_bytes(&columns, rule.body.known, env).is_some() {
+                solver.solve(&hop.gate_of_link, |it| {
+                    least = Some(least.unwrap_or(UNREACHABLE).min(self.growth(hop, it.scratch)));
+                });
             }
         }
         least
@@ -204,14 +223,19 @@ impl<'p> Hop<'p> {
         let stem = head.stem().iter().filter_map(|it| it.1).fold(0, |all, slot| all | 1 << slot);
         let given = if head.is_message { stem } else { atom.key_slots() };
         let gate = plan(given);
+        let gate_of_link = plan(if head.is_message { head.key_slots() } else { given });
         let gated = gate.iter().fold(body.known | given, |bound, step| match step {
             Step::Join(probe) => bound | probe.atom.slots(),
             Step::Filter { filter, .. } => bound | body.filters[*filter].check.gives(),
         });
         let (seed, plan) =
             (Probe::new(atom, Some(place), body.known), plan(atom.slots() | head.key_slots()));
-        let hop = Self { rule, seed, plan, gate, gated, growth: Vec::new() };
+        let hop = Self { rule, seed, plan, gate, gated, gate_of_link, growth: Vec::new() };
         (!head.is_message || gated >> hop.peer()? & 1 == 1).then_some(hop)
+    }
+
+    fn message(&self) -> &Atom {
+        if self.rule.head.is_message { &self.rule.head } else { &self.seed.atom }
     }
 
     /// For a rule that sends.

@@ -14,6 +14,7 @@ use super::super::cures::{Leaf, Way};
 use super::super::runner::{Candidate, Runner};
 use super::{MAX_TOGETHER, Part, Suspect, Trials};
 use crate::answer::Outcome;
+use crate::queries::QUIET_MS;
 use crate::verdict::graph::Graph;
 
 impl<'w> Graph<'w> {
@@ -119,9 +120,12 @@ impl<'w> Trials<'_, 'w> {
             );
         }
         // Cutting off the winner may cure it, and yet be none of the changes that ended it.
-        if !may_wait {
+        if !may_wait || self.unexplained_since().is_some() {
             let tipping = self.rewind();
             self.note_tipping(tipping);
+        }
+        if self.blame_what_ended_it().is_some() {
+            return;
         }
         if !self.suspects.iter().any(Suspect::is_cure_if_undone) {
             let first = self.suspects.len();
@@ -132,6 +136,33 @@ impl<'w> Trials<'_, 'w> {
             let left = self.left(|it| it.leaf.is_some());
             left.into_iter().for_each(|at| self.try_against(winner, at));
         }
+    }
+
+    /// When the tuple last came to stay, unless a change since then has a part in a cure.
+    fn unexplained_since(&self) -> Option<Time> {
+        let stood = self.runner.graph.why_not.outset?.stood.filter(|&it| it > Time(0))?;
+        let mut later = self.suspects.iter().filter(|it| it.time() > Some(stood));
+        later.all(|it| it.part == Part::NoneFound).then_some(stood)
+    }
+
+    /// The tuple has stood, and no undoing of what came since brings it back. So it rested on something
+    /// that the rules do not give, such as a liar's offer, and trials acquit nothing. The causes are then the
+    /// changes that the winner rests on, and that came just before it won. None if there is no such change.
+    fn blame_what_ended_it(&mut self) -> Option<()> {
+        let (stood, ended) = (self.unexplained_since()?, self.runner.graph.ended()?);
+        let lately = Some(ended.minus_ms(QUIET_MS).max(stood.plus_ms(1)))..=Some(ended);
+        let did_it = |it: &Suspect| {
+            it.leaf.as_ref().is_some_and(is_of_selection) && lately.contains(&it.time())
+        };
+        self.suspects.iter().find(|it| did_it(it))?;
+        for suspect in &mut self.suspects {
+            if did_it(suspect) {
+                (suspect.part, suspect.has_tipped) = (Part::InPair, true);
+            } else if !suspect.is_off_the_sides() {
+                suspect.part = Part::NoneFound;
+            }
+        }
+        Some(())
     }
 
     /// From the suspect `first` on.

@@ -15,11 +15,14 @@ use crate::notes::{Note, Noted};
 use crate::queries::Course;
 use crate::verdict::differences::trials::{Edit, End, Group, Script, Trials, Untaken};
 use crate::verdict::graph::Graph;
+use crate::verdict::notes::Models;
 
 /// How many turns of one key are weighed from before the focus, if it has another value at the end.
 const MAX_EARLY_TURNS: usize = 8;
 /// The start is worked out from the end if that takes no more than this share of the work.
 const NEAR_SHARE: u64 = 8;
+/// After so many passes that each pin only the beliefs that differ, all are pinned.
+const MAX_PASSES: usize = 4;
 
 const ENDS: [End; 2] = [End::First, End::Last];
 
@@ -37,29 +40,35 @@ struct Session {
     reset: Option<(Position, Time)>,
 }
 
-/// At both ends, with the keys of their pins.
-pub(super) struct Pinned<'w>([Model<'w>; 2], Vec<At>);
-
 /// One belief at both ends of the period.
 #[derive(Default)]
 struct Belief<'w> {
     /// If a reset ended its link, the second is from just before that.
     logged: [Option<&'w Tuple>; 2],
     has_turned: bool,
+    is_pinned: [bool; 2],
     /// What its sender's rules give, as the receiver would have it.
     sent: [Option<Tuple>; 2],
+}
+
+impl Belief<'_> {
+    fn pin(&mut self, model: &mut Model, (node, key): &At, end: End) {
+        if !std::mem::replace(&mut self.is_pinned[end as usize], true) {
+            model.pin(*node, key, Some(Pin::Always(self.logged[end as usize].cloned())));
+        }
+    }
 }
 
 impl<'w> Past<'w> {
     /// The changes of the period, as far as it has read them. Inputs that stood throughout are left
     /// for [`Self::trials`].
-    fn script(&self, graph: &Graph<'w>, sessions: &Sessions) -> Script<'w> {
+    fn script(&self, sessions: &Sessions) -> Script<'w> {
         let (mut script, slice) = (Script::default(), self.slice());
         // An input that is there for the asked key alone is the likeliest to change it everywhere.
         let whole = slice.given().into_iter().filter(|keys| keys.is_whole_table());
         let whole = whole.map(|keys| keys.table()).collect_vec();
         for ((node, key), (first, turns)) in self.changed_keys() {
-            let table = graph.cluster.latest_program().table(key.table());
+            let table = self.verifier.cluster().latest_program().table(key.table());
             let is_choice = table.is_some_and(|it| it.kind == Kind::Choice);
             let early = turns.partition_point(|&(_, time, _)| time <= self.focus.since);
             let is_net = turns.last().is_some_and(|(.., last)| *last != first);
@@ -90,7 +99,7 @@ impl<'w> Past<'w> {
             }
         }
         for (&node, upgrades) in &self.upgrades {
-            let program = |version| graph.cluster.program(version).map(|it| &**it);
+            let program = |version| self.verifier.cluster().program(version).map(|it| &**it);
             let Some(first) = program(upgrades.first) else { continue };
             let mut in_force = first;
             let later = upgrades.later.iter().filter_map(|it| {
@@ -112,8 +121,22 @@ impl<'w> Past<'w> {
         start: End,
         most: usize,
     ) -> Result<Trials<'w>, Unfit> {
-        let (sessions, budget) = (self.sessions(), graph.verifier.max_tried as u64);
-        let (mut script, mut work) = (self.script(graph, &sessions), budget);
+        self.take_stock(graph);
+        self.set_up(start, most)
+    }
+
+    /// Notes what its trials need to know of the graph.
+    pub fn take_stock(&mut self, graph: &mut Graph<'w>) {
+        self.silent = self.silent(graph);
+        // A lie matters only to a belief that has been read.
+        let named = graph.faults.iter().map(|it| it.0.node).filter(|_| !self.read.is_empty());
+        self.liars = named.filter(|&it| graph.has_lied(it)).collect();
+    }
+
+    /// [`Self::trials`], once it has taken stock.
+    pub fn set_up(&self, start: End, most: usize) -> Result<Trials<'w>, Unfit> {
+        let (sessions, budget) = (self.sessions(), self.verifier.max_tried as u64);
+        let (mut script, mut work) = (self.script(&sessions), budget);
         script.group_busiest(most);
         let mut beliefs = BTreeMap::<At, Belief>::new();
         for ((node, _), [at_first, at_last]) in &self.heard {
@@ -132,22 +155,16 @@ impl<'w> Past<'w> {
                 beliefs.insert((*node, key), belief);
             }
         }
-        let Pinned(mut models, pins) = match self.pinned.take().filter(|_| start == End::Last) {
-            Some(pinned) => pinned,
-            None if self.has_notes() => {
-                Pinned(self.settled_ends(graph, &script, start, &mut work)?, Vec::new())
-            }
-            None => Pinned(ENDS.map(|_| self.as_read(graph)), Vec::new()),
+        let mut models = match self.has_notes() {
+            true => self.settled_ends(&script, start, &mut work)?,
+            false => ENDS.map(|_| self.as_read()),
         };
-        let (silent, nothing) = (self.silent(graph), Arc::default());
+        let nothing = Arc::default();
         for (model, end) in models.iter_mut().zip(ENDS) {
-            silent.iter().for_each(|&node| model.limit_sends(node, Arc::clone(&nothing)));
-            pins.iter().for_each(|(node, key)| model.pin(*node, key, None));
+            self.silent.iter().for_each(|&node| model.limit_sends(node, Arc::clone(&nothing)));
             script.set_up(model, end);
             self.pin_to_logs(model, &mut beliefs, end, &mut work)?;
         }
-        let pinned = || Pinned(models.clone(), beliefs.keys().cloned().collect());
-        self.pinned = self.has_notes().then(pinned);
         for ((node, key), belief) in &mut beliefs {
             let send = key.mirrored(*node);
             for (sent, model) in belief.sent.iter_mut().zip(&models) {
@@ -156,9 +173,10 @@ impl<'w> Past<'w> {
         }
         let mut untaken = Vec::new();
         for ((node, key), belief) in beliefs {
-            models.iter_mut().for_each(|model| model.pin(node, &key, None));
+            let pinned = models.iter_mut().zip(belief.is_pinned).filter(|it| it.1);
+            pinned.for_each(|(model, _)| model.pin(node, &key, None));
             let is_down = sessions.get(&(node, key.peer())).is_some_and(|it| !it.is_up);
-            untaken.extend(self.account_for(graph, &mut script, (node, key), belief, is_down));
+            untaken.extend(self.account_for(&mut script, (node, key), belief, is_down));
         }
         Trials::new(models, script, start, untaken, (work, budget))
     }
@@ -166,13 +184,12 @@ impl<'w> Past<'w> {
     /// The fleet on its notes alone, at both ends of the period. Trials will `start` from one.
     fn settled_ends(
         &self,
-        graph: &Graph<'w>,
         script: &Script,
         start: End,
         work: &mut u64,
     ) -> Result<[Model<'w>; 2], Unfit> {
         let settled = |end, work: &mut u64| {
-            graph
+            Models { cluster: self.verifier.cluster() }
                 .settled_model_of(self.slice(), &self.notes, end, work)
                 .map_err(|_| Unfit::TooLarge)
         };
@@ -191,8 +208,8 @@ impl<'w> Past<'w> {
     }
 
     /// A model with the inputs at the start, in which a node sends only what they are enough for.
-    fn as_read(&self, graph: &Graph<'w>) -> Model<'w> {
-        let mut model = Model::new(self.slice(), graph.cluster.roster().nodes.len());
+    fn as_read(&self) -> Model<'w> {
+        let mut model = Model::new(self.slice(), self.verifier.cluster().roster().nodes.len());
         model.silence_all();
         self.read.iter().for_each(|(&node, keys)| model.limit_sends(node, keys.clone()));
         for ((node, _), courses) in &self.given {
@@ -201,7 +218,7 @@ impl<'w> Past<'w> {
         model
     }
 
-    /// The nodes that are out, or cannot be read. What they sent is known only from their peers.
+    /// The nodes that are out, or cannot be read.
     fn silent(&self, graph: &mut Graph<'w>) -> Vec<NodeId> {
         let unread = self.logs.iter().filter(|(_, lack)| lack.is_some() && self.has_notes());
         let unfollowed = self.links.iter().filter(|(_, it)| !it.is_followed && it.reset.is_some());
@@ -276,30 +293,34 @@ impl<'w> Past<'w> {
         end: End,
         work: &mut u64,
     ) -> Result<(), Unfit> {
-        for ((node, key), belief) in &*beliefs {
-            let logged = belief.logged[end as usize].cloned();
-            model.pin(*node, key, Some(Pin::Always(logged)));
-        }
+        let mut passes = 0;
+        // With one settled state, a belief that the model has anyway needs no pin.
+        let pins_all_at = if model.slice().has_shortest_paths() { MAX_PASSES } else { 0 };
         loop {
+            if passes == pins_all_at {
+                beliefs.iter_mut().for_each(|(at, belief)| belief.pin(model, at, end));
+            }
+            passes += 1;
             model.settle(work).map_err(|_| Unfit::TooLarge)?;
             let held = self.heard.keys().flat_map(|(node, keys)| {
                 model.select(*node, keys).map(|tuple| (*node, tuple.key_only()))
             });
-            let others = held.filter(|at| !beliefs.contains_key(at)).collect_vec();
-            if others.is_empty() {
+            held.for_each(|at| _ = beliefs.entry(at).or_default());
+            let unlike = beliefs.iter_mut().filter(|((node, key), it)| {
+                !it.is_pinned[end as usize]
+                    && model.get(*node, key.key()) != it.logged[end as usize]
+            });
+            let unlike = unlike.collect_vec();
+            if unlike.is_empty() {
                 return Ok(());
             }
-            for (node, key) in others {
-                model.pin(node, &key, Some(Pin::Always(None)));
-                beliefs.insert((node, key), Belief::default());
-            }
+            unlike.into_iter().for_each(|(at, belief)| belief.pin(model, at, end));
         }
     }
 
     /// Adds the pins that a belief needs. Returns it if its sender gave something else at the end.
     fn account_for(
         &self,
-        graph: &Graph,
         script: &mut Script<'w>,
         (node, key): At,
         belief: Belief<'w>,
@@ -319,7 +340,7 @@ impl<'w> Past<'w> {
                 believed: [first.cloned(), last.cloned()],
                 sent: belief.sent,
                 is_layered: !Program::is_recursive_among(&self.programs, key.table()),
-                is_suspect: graph.has_lied(node) || graph.has_lied(sender),
+                is_suspect: self.liars.contains(&node) || self.liars.contains(&sender),
                 node,
                 key,
             });

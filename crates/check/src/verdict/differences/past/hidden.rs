@@ -20,11 +20,13 @@ const EXTREMES: [u64; 2] = [0, 1 << 60];
 type Edits<'w> = Vec<(NodeId, Edit<'w>)>;
 
 /// One such node, or several that act together.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(in crate::verdict::differences) struct Hidden<'w> {
     pub nodes: Vec<NodeId>,
     /// Nothing is known of the inputs of one of them.
     pub is_unread: bool,
+    /// A filter may hold back a value that none of the edits below stands for.
+    pub is_unguessable: bool,
     /// What each known peer that may hear them has from them.
     pub beliefs: Vec<Keys>,
     /// These let a node pass everything on: they take its inputs that are under `not`, and give it the
@@ -77,6 +79,8 @@ impl<'w> Past<'w> {
         let keys = slice.given().into_iter().filter(|it| !slice.negates(it.table()));
         let keys = keys.filter_map(|it| Some(Tuple::new(it.exact_key()?, &[])));
         let sources = given.chain(keys).unique_by(Tuple::key_only).collect_vec();
+        let has_filters = slice.keys().any(|keys| slice.negates(keys.table()));
+        let is_unguessable = has_filters && !self.has_plain_inputs(names);
         let hide = |node| {
             let mut own = BTreeMap::new();
             for noted in self.noted_by(node) {
@@ -104,6 +108,7 @@ impl<'w> Past<'w> {
             Hidden {
                 nodes: vec![node],
                 is_unread: matches!(self.unknown[&node], Unknown::Unread(_)),
+                is_unguessable,
                 beliefs: self.beliefs_from(graph, node),
                 as_relay: taken.chain(give(&links[known..], None)).collect(),
                 with_other_links: EXTREMES.map(|it| give(&links, Some(it))),
@@ -131,8 +136,14 @@ impl<'w> Past<'w> {
     }
 
     /// Whether the edits of a [`Hidden`] stand for all that a node could have been given: it is heard only
-    /// by those that name it, and its inputs are numbers under the asked key or under one peer.
+    /// by those that name it, and its inputs are plain.
     fn can_guess_inputs(&self, names: &Program) -> bool {
+        self.has_plain_inputs(names)
+            && !self.slice.messages().iter().any(|it| names.is_taken_from_anyone(it.table()))
+    }
+
+    /// Whether they are numbers under the asked key or under one peer, of which an extreme does best.
+    fn has_plain_inputs(&self, names: &Program) -> bool {
         let slice = self.slice();
         let is_plain = |keys: &Pattern| {
             let columns = names.table(keys.table()).into_iter().flat_map(|it| &it.columns);
@@ -144,14 +155,13 @@ impl<'w> Past<'w> {
                 false => matches!(open.collect_vec()[..], [] | [(true, Type::Node)]),
             }
         };
-        slice.given().iter().all(is_plain)
-            && !slice.messages().iter().any(|it| names.is_taken_from_anyone(it.table()))
+        slice.given().iter().all(is_plain) && slice.keeps_numbers_in_order()
     }
 
     fn beliefs_from(&self, graph: &Graph, sender: NodeId) -> Vec<Keys> {
         let naming = self.naming(graph.cluster.latest_program(), Some(sender)).map(|it| it.node);
         let peers = naming.chain(self.named_by(graph, sender)).sorted().dedup();
-        let peers = peers.filter(|&peer| self.may_hear(graph, peer, sender));
+        let peers = peers.filter(|&peer| self.may_hear(peer, sender));
         let beliefs = peers.cartesian_product(self.slice().messages());
         beliefs.map(|(peer, keys)| (peer, keys.with_peer(sender))).collect()
     }
@@ -161,14 +171,14 @@ impl<'w> Past<'w> {
     }
 
     /// False if the receiver's own notes are unknown, or it had given the sender up before the period.
-    fn may_hear(&self, graph: &Graph, receiver: NodeId, sender: NodeId) -> bool {
+    fn may_hear(&self, receiver: NodeId, sender: NodeId) -> bool {
         let last = self.noted_by(receiver).rfind(|it| {
             matches!(it.what, Note::Reset { peer, .. } | Note::Opened { peer } if peer == sender)
         });
         let is_down = last.is_some_and(|it| {
             it.time <= self.period.since && matches!(it.what, Note::Reset { .. })
         });
-        !is_down && !self.is_unknown(graph, receiver)
+        !is_down && !self.is_unknown(receiver)
     }
 }
 

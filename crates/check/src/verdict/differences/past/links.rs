@@ -1,20 +1,21 @@
 //! Whether a node could hear a peer, by its own log.
 
-use inquest_log::{Key, Record};
-use inquest_roster::NodeId;
-use inquest_rules::{Model, Tuple};
+use inquest_log::{Key, Record, ResetReason};
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Tuple;
 use itertools::Itertools;
 
 use super::{Keys, Past, Unfit};
-use crate::TrailQuery;
 use crate::notes::{Note, Noted, Unknown};
 use crate::queries::{Period, TrailFinding, is_exclusion};
 use crate::verdict::graph::Graph;
+use crate::{Task, TrailQuery};
 
 /// How long after the end of its sealed log a node may have stopped.
 const UNSEALED_MS: u64 = 2_000;
 
 /// A belief on which the value of some trial rested.
+#[derive(Clone)]
 pub(in crate::verdict::differences) struct Upholder {
     pub receiver: NodeId,
     pub belief: Tuple,
@@ -22,6 +23,7 @@ pub(in crate::verdict::differences) struct Upholder {
     pub is_pinned: bool,
 }
 
+#[derive(Clone)]
 pub(super) struct Link<'w> {
     /// The reset of the period that left it without a session, unless that can make no difference.
     pub reset: Option<&'w Record>,
@@ -58,43 +60,44 @@ impl<'w> Past<'w> {
         let known = |it: &Self| (it.heard.len(), it.given.len(), it.links.len(), it.read.len());
         let (before, names) = (known(self), graph.cluster.latest_program());
         let has_read = self.read_upstream(graph, asked.clone());
+        self.ask_for_courses(graph, asked);
         let mut beliefs = self.unsealed_neighbours(graph);
         for Upholder { receiver, belief, is_pinned } in upholders {
             let Some(key) = names.pattern_of_key(belief.key()) else { continue };
             // A message with a path tells where to look next, which saves a trial for each hop.
             let path = if *is_pinned { graph.nodes_in(belief) } else { Vec::new() };
-            for node in path.into_iter().filter(|&it| !self.is_unknown(graph, it)).collect_vec() {
+            for node in path.into_iter().filter(|&it| !self.is_unknown(it)).collect_vec() {
                 self.read_upstream(graph, (node, key.mirrored(*receiver))).ok();
             }
             beliefs.push((*receiver, key));
         }
         for (receiver, key) in beliefs {
-            let Some(sender) = key.peer().filter(|_| !self.is_unknown(graph, receiver)) else {
+            let Some(sender) = key.peer().filter(|_| !self.is_unknown(receiver)) else {
                 continue;
             };
             // Behind a link that is down, a node that cannot be read is no gap.
-            if self.hears(graph, receiver, sender)? || !self.is_unknown(graph, sender) {
+            if self.hears(graph, receiver, sender)? || !self.is_unknown(sender) {
                 self.read_upstream(graph, (sender, key.mirrored(receiver)))?;
             }
         }
         has_read.map(|()| known(self) != before || !graph.wanted.is_empty())
     }
 
-    /// The nodes that are named by what a node believed at the end, and does not in a model.
+    /// The nodes that are named by what a node believed at the end, besides what it does in a model.
     pub fn off_the_model(
         &mut self,
         graph: &mut Graph<'w>,
-        model: &Model,
         node: NodeId,
+        modelled: &[Tuple],
     ) -> Vec<NodeId> {
         let (end, mut named) = (Period { since: self.period.until, ..self.period }, Vec::new());
-        if self.is_unknown(graph, node) {
+        if self.is_unknown(node) {
             return named;
         }
-        for keys in model.slice().messages() {
+        for keys in self.slice.messages() {
             let held = self.courses_in(graph, &(node, keys), end).into_iter().flatten();
-            let held = held.filter_map(|(_, course)| course.last());
-            named.extend(graph.named_off_the_model(model, node, held));
+            let others = held.filter_map(|it| it.1.last()).filter(|it| !modelled.contains(it));
+            named.extend(others.flat_map(|it| graph.nodes_in(it)));
         }
         named
     }
@@ -132,20 +135,37 @@ impl<'w> Past<'w> {
         graph.sealed_until(node).is_none_or(|closed| closed < alive_at)
     }
 
+    /// For courses that would otherwise take a wave of their own.
+    fn ask_for_courses(&self, graph: &mut Graph, (node, keys): &Keys) {
+        let query = TrailQuery::Courses(Box::new((keys.clone(), self.period)));
+        graph.find(*node, &Task::Query(query.into()));
+    }
+
     fn link(
         &mut self,
         graph: &mut Graph<'w>,
         node: NodeId,
         peer: NodeId,
     ) -> Result<Link<'w>, Unfit> {
-        let sessions = self.finding(graph, node, TrailQuery::Sessions(self.period.until))?;
-        if matches!(sessions, TrailFinding::Senders(it, _) if it.binary_search(&peer).is_ok()) {
-            return Ok(Link { reset: None, is_followed: true });
-        }
         let queries = [
             TrailQuery::LastReset(Box::new((peer, self.period))),
             TrailQuery::GivenUp(peer, self.period.until),
         ];
+        // Such a peer has mostly been given up.
+        if self.has_notes() && self.is_unknown(peer) {
+            queries.iter().for_each(|it| _ = graph.find(node, &Task::Query(it.clone().into())));
+            for keys in self.slice.messages() {
+                self.ask_for_courses(graph, &(node, keys.with_peer(peer)));
+            }
+        }
+        let is_cut_off = self.was_cut_off(graph, node, peer);
+        let sessions = self.finding(graph, node, TrailQuery::Sessions(self.period.until))?;
+        if is_cut_off? && !self.was_heard(graph, node, peer) {
+            return Ok(Link { reset: None, is_followed: false });
+        }
+        if matches!(sessions, TrailFinding::Senders(it, _) if it.binary_search(&peer).is_ok()) {
+            return Ok(Link { reset: None, is_followed: true });
+        }
         let [reset, given_up] = queries.map(|query| self.finding(graph, node, query));
         let (TrailFinding::Record(reset), TrailFinding::Record(given_up)) = (reset?, given_up?)
         else {
@@ -165,6 +185,41 @@ impl<'w> Past<'w> {
         graph.silent_from(node, reset.time, None).is_none_or(|silent| {
             until < silent || (if was_heard { reset.time } else { silent }) < since
         })
+    }
+
+    /// The same for a peer that had offered the node nothing, so that no reset took anything. It must have
+    /// left the node's messages unanswered, and another node must have given it up for the same silence.
+    fn was_cut_off(
+        &mut self,
+        graph: &mut Graph<'w>,
+        node: NodeId,
+        peer: NodeId,
+    ) -> Result<bool, Unfit> {
+        let (mut given_up, until) = (Vec::new(), self.period.until);
+        for it in self.notes.iter().take(1).flat_map(|it| it.eventful().chain(&it.changes)) {
+            match it.what {
+                Note::Reset { peer: sender, reason: ResetReason::Silent } if sender == peer => {
+                    given_up.push(it.time);
+                }
+                Note::Opened { peer: sender } if sender == peer => return Ok(false),
+                _ => {}
+            }
+        }
+        if given_up.is_empty() {
+            return Ok(false);
+        }
+        let TrailFinding::Record(Some(send)) =
+            self.finding(graph, node, TrailQuery::Unanswered(peer, until))?
+        else {
+            return Ok(false);
+        };
+        // A sender gives its session up after two hold times.
+        let a_hold_before = graph.silent_from(node, send.time, None).ok_or(Unfit::Unread)?;
+        let patience_ms = send.time.ms_since(a_hold_before).saturating_mul(2);
+        let is_alike = |time: &Time| time.0.abs_diff(send.time.0) <= patience_ms;
+        Ok(send.time < self.focus.since
+            && send.time.plus_ms(patience_ms) < until
+            && given_up.iter().any(is_alike))
     }
 
     /// Whether a node believed anything that matters from a peer in the period.

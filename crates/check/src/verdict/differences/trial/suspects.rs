@@ -1,26 +1,31 @@
 //! The nodes whose false notes could have made a change seem to make no difference.
 
+use std::collections::BTreeSet;
+
 use inquest_roster::NodeId;
-use inquest_rules::Pattern;
+use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use super::Trial;
 use crate::verdict::differences::past::{Past, Unfit};
 use crate::verdict::differences::search::Place;
 use crate::verdict::differences::trials::Edit;
-use crate::verdict::graph::Graph;
 use crate::verdict::notes::{MAX_REGIONS, disagree, region};
 
-impl<'w> Trial<'w> {
-    /// Those around each lasting change that is no cause. Links change all the time, so around a change of
-    /// one only those count that disagree with a peer about their link.
-    pub fn suspects(
-        &mut self,
-        graph: &mut Graph<'w>,
-        past: &mut Past<'w>,
-        is_cause: impl Fn(Place) -> bool,
-    ) -> Result<Vec<NodeId>, Unfit> {
-        let mut suspects = Vec::new();
+#[derive(Clone, Default)]
+pub(in crate::verdict::differences) struct Suspects {
+    /// Each node whose input for the asked key made no difference, with its beliefs in the model and the nodes
+    /// around it.
+    pub regions: Vec<(NodeId, Vec<Tuple>, Vec<NodeId>)>,
+    pub others: Vec<NodeId>,
+}
+
+impl Trial<'_> {
+    /// Those around each lasting change that is not among the `causes`. Links change all the time, so around a
+    /// change of one only those count that disagree with a peer about their link. Anywhere else, a node counts
+    /// if it notes a filter that is no cause, or another value for a link than its peer.
+    pub fn suspects(&mut self, past: &Past, causes: &BTreeSet<Place>) -> Result<Suspects, Unfit> {
+        let (mut suspects, is_cause) = (Suspects::default(), |place| causes.contains(&place));
         let rejected = self.those(|it| !it.is_undoing && it.place().is_some());
         let mut keys = self.by_key(&rejected);
         keys.retain(|(_, all)| !self.changes_in(all).filter_map(|it| it.place()).any(&is_cause));
@@ -48,11 +53,13 @@ impl<'w> Trial<'w> {
         }
         for (node, all) in own.into_iter().take(MAX_REGIONS) {
             let near = self.trials.without(&all, |it, _| region(&actual, it, &[(node, None)]))?;
-            suspects.extend(past.off_the_model(graph, &actual, node));
-            suspects.extend(near.into_iter().map(|it| it.0));
+            let messages = actual.slice().messages();
+            let beliefs = messages.iter().flat_map(|keys| actual.select(node, keys)).cloned();
+            suspects.regions.push((node, beliefs.collect(), near.iter().map(|it| it.0).collect()));
         }
-        let is_lopsided = !links.is_empty() && past.is_lopsided(self.names);
-        links.retain(|(ends, _)| is_lopsided && ends.iter().all(|&it| !past.is_unknown(graph, it)));
+        let pairs = past.notes().first().map(|it| it.pairs(self.names));
+        let is_lopsided = pairs.is_some_and(|it| it.is_lopsided);
+        links.retain(|(ends, _)| is_lopsided && ends.iter().all(|&it| !past.is_unknown(it)));
         links.sort_by_key(|it| it.0);
         for changes in links.chunk_by(|one, other| one.0 == other.0) {
             let [one, other] = changes[0].0;
@@ -62,9 +69,15 @@ impl<'w> Trial<'w> {
                 let near = region(&actual, trial, &ends).into_iter();
                 let near = near.filter_map(|(node, sender)| Some([node, sender?]));
                 suspects
+                    .others
                     .extend(near.filter(|&it| disagree(trial, self.names, &whole, it)).flatten());
             })?;
         }
+        suspects.others.extend(pairs.iter().flat_map(|it| &it.disputed));
+        let filters = past.notes().iter().flat_map(|it| it.filters(self.names));
+        suspects
+            .others
+            .extend(filters.filter(|it| !is_cause((it.node, it.position))).map(|it| it.node));
         Ok(suspects)
     }
 }
