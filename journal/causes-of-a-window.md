@@ -38,6 +38,12 @@ It now also asks about windows of most of a run, which often end while news is o
 | Exit 0 with an unverified vertex | A send that was not taken counted only within 5 s of the burst, and the exit code ignored what lies outside the digest. | The window's trials tie such a send to the net change, as they do an input. The exit code goes by every vertex. |
 | A verified vertex with no verified path to it | The run's record is gone, and three things can give that. The judge allowed trials no cause later than 5 s after the burst. A link from trials stayed if its trail was doubted later. `behind` named the first trail that met a vertex, even a broken one. | The judge allows the window. Links are cut and leads marked until neither changes. `behind` names a link that holds. |
 
+The exit code once left out the vertices past the digest because they depended on the seal. They no longer do: a lookup for one that finds its log unsealed is a gap,
+which exits 3 anyway. The simulator demands the same vertices and statuses, of all of them, in any two complete answers without new evidence.
+
+`incident --hot` found a complete answer with no cause at all. Its window opened in the middle of a hunt, and every later change was undone, so trials called each a bystander.
+The last change's cause now stays if there is no other. Moving the windows of a recording at random gave 2 such answers in 134, and now gives none.
+
 The judge of random rules found three more in 20,000 questions. Each is now an example of its own.
 
 - A change on the first trail that was undone long before the last burst was left out of the trials, which so could not call it a bystander.

@@ -48,7 +48,21 @@ A burst was replayed by itself, and again within the span of the window's bursts
 
 Thirty questions seldom ask a liar. Of 451, one was wrong: the asked node hid better offers, so no trial ended as it did, and the search key by key then sought the end of every offer in the hunt.
 That took 147 MB and ended in gaps at correct nodes. The search for what the new value needs is now left out after a hunt, and at a liar if it leads to over 64 comparisons. Leads in a hunt are sought earliest first, one at a time.
-That question then took 8.7 MB and had the withdrawal as a lead. Two others went from 117 to 8.7 MB and from 50 to 12. The two changes were not measured apart, nor again with the bound of 64, and no small test has this shape.
+That question then took 8.7 MB and had the withdrawal as a lead. Two others went from 117 to 8.7 MB and from 50 to 12. The two changes were not measured apart, nor again with the bound of 64.
+
+## Searches that could add nothing
+
+Listing what each try at the verdict lacked showed three more shapes. In each, the search key by key followed passing offers to a cause that the answer had already.
+
+| shape | what it does now | before | after |
+|---|---|---|---|
+| A stalled link parts a hunt into two bursts, as in a fifth of the withdrawals on 1,000 nodes. | The second takes the net change's cause, if the fleet's inputs need no other. | 18 round trips, 11.7 MB, 149 vertices, 507 + 429 ms at gateway and client | 9, 6.7 MB, 99, 169 + 198 ms |
+| The asked node lies, and no trail is sound. | Trials with pinned messages could only give leads. They run only if the search for leads falls short. | 25 round trips, 3,616 + 816 ms, a `LIMIT` | 14, 308 + 250 ms, none |
+| A hot prefix flaps hundreds of times in one burst. | Passing changes of a key on the trails are not tried. A flap from before the window is not searched if there is a net change. | 47% of answers had a `LIMIT` | under 9% |
+
+Of 93 such questions after a withdrawal, 25 took over ten round trips, and now 8 do. All kept their root causes, leads and liars. Times are single runs on a loaded machine.
+
+Weighed and dropped: to mark a flapping burst as cut at the window's start, and check only its end. Its replay is most of a hot question's 6 MB. But a peer that made up its middle would no longer be named.
 
 ## Wrong guesses
 
@@ -76,7 +90,7 @@ That question then took 8.7 MB and had the withdrawal as a lead. Two others went
 
 ## Left
 
-- At a liar, or beside one, trials are run again for each round of pins and for each period. Such a question still takes 30 to 40 round trips, and 2 to 12 s at the gateway.
+- Beside a liar, trials are run again for each round of pins and for each period. Such a question still takes 30 to 40 round trips, and 2 to 12 s at the gateway.
 - `why --last` through a whole hunt was not measured.
 - A burst that began with no value, or that is cut, keeps the short folds. Trials add no cause to it, so nothing would correct a fold that skips one.
 - The state at the window's end is checked upstream with every peer, beside the steps themselves.

@@ -6,8 +6,9 @@ use inquest_log::{Entry, Message};
 use inquest_rules::STANDARD;
 use itertools::Itertools;
 
-use crate::bursts::{ORIGIN, burst, causes, quiet};
+use crate::bursts::{ORIGIN, burst, causes, leads, quiet};
 use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage};
+use crate::windows::why_since;
 
 const ASKED: usize = 9;
 const WITHDRAWAL: (&str, Kind, &str) = ("r-0", Kind::Retract, ORIGIN);
@@ -100,6 +101,101 @@ fn false_offers_in_the_middle_of_a_hunt_name_their_sender() {
     let answer = burst(&stage, 2, ROUTE);
     assert!(answer.vertices[0].folded.as_ref().is_some_and(|it| it.changes > 50));
     assert_eq!(answer.named(), ["r-1 sent-otherwise"]);
+}
+
+#[test]
+fn a_window_that_opens_at_a_passing_value_has_the_cause_of_its_last_change() {
+    for (away, is_withdrawn_again) in (2..4).cartesian_product([false, true]) {
+        let mut stage = mesh();
+        let flap = |stage: &mut Stage| {
+            stage.retract(0, ORIGIN);
+            rounds(stage, away);
+            let announcement = stage.put(0, ORIGIN);
+            rounds(stage, 1);
+            format!("r-0@{announcement}")
+        };
+        flap(&mut stage);
+        let from = stage.now.plus_ms(1);
+        rounds(&mut stage, 2);
+        stage.settle();
+        let last = flap(&mut stage);
+        stage.wait(1);
+        if is_withdrawn_again {
+            stage.retract(0, ORIGIN);
+            stage.flush(0);
+            stage.put(0, ORIGIN);
+            stage.flush(0);
+            stage.close(10);
+        }
+        assert_eq!(why_since(&stage, ASKED, from).root_causes, [last]);
+    }
+}
+
+#[test]
+fn a_prefix_that_flaps_many_times_needs_no_search_of_its_offers() {
+    let mut stage = mesh();
+    let mut starts = vec![stage.now];
+    for write in [Stage::retract, Stage::put].repeat(12) {
+        write(&mut stage, 0, ORIGIN);
+        stage.wait(1);
+        starts.push(stage.now);
+    }
+    for from in [starts[0], starts[3]] {
+        assert_eq!(causes(&why_since(&stage, ASKED, from))[0], ("r-0", Kind::Input, ORIGIN));
+    }
+}
+
+#[test]
+fn a_hunt_that_waits_for_a_reset_shows_one_way_to_the_withdrawal() {
+    let mut stage = mesh();
+    stage.put(0, "link(r-10, 1)");
+    stage.put(10, "link(r-0, 1)");
+    stage.wait(7);
+    let from = stage.now;
+    stage.deliver(0, 10);
+    stage.retract(0, ORIGIN);
+    stage.flush(0);
+    stage.nodes[0].outgoing[10] = None;
+    stage.wait(5);
+    stage.reset(10, 0);
+    stage.wait(1);
+    let answer = why_since(&stage, ASKED, from);
+    assert_eq!(causes(&answer), [("r-10", Kind::Reset, "reset(r-0)"), WITHDRAWAL]);
+    let bursts = answer.bursts.as_ref().unwrap();
+    assert_eq!((bursts.len(), &bursts[0].causes), (2, &answer.root_causes));
+    assert_eq!(answer.digested, None);
+}
+
+#[test]
+fn a_liars_own_false_route_after_a_hunt_has_the_withdrawal_as_its_lead() {
+    let mut stage = mesh();
+    let support = [stage.held(ASKED, "advert(r-1, _)"), stage.held(ASKED, "link(r-1)")];
+    let lie = |stage: &mut Stage| {
+        let route = format!("route({PREFIX}, r-1, 2, [r-9, r-1, r-0])");
+        let tick = stage.log(ASKED, Entry::Flush);
+        stage.forge(ASKED, stage.derived(ASKED, "learn", &route, tick, &support));
+        stage.wait(1);
+    };
+    lie(&mut stage);
+    stage.retract(0, ORIGIN);
+    rounds(&mut stage, 12);
+    lie(&mut stage);
+    let answer = burst(&stage, ASKED, ROUTE);
+    assert!(answer.names_a_liar() && answer.limits.is_empty(), "{answer:#?}");
+    assert_eq!((causes(&answer), leads(&answer)), (vec![], vec![WITHDRAWAL]));
+}
+
+#[test]
+#[should_panic(expected = "the liar is not named")]
+fn known_issue_a_lie_in_the_middle_of_a_folded_hunt_names_nobody() {
+    let mut stage = mesh();
+    stage.retract(0, ORIGIN);
+    rounds(&mut stage, 3);
+    let honest = std::mem::replace(&mut stage.nodes[8].conduct, Conduct::Mute);
+    rounds(&mut stage, 3);
+    stage.nodes[8].conduct = honest;
+    rounds(&mut stage, 12);
+    assert!(burst(&stage, ASKED, ROUTE).names_a_liar(), "the liar is not named");
 }
 
 /// `r-1` to `r-9` all have links to one another. The origin is behind `r-1`, and `r-10` far behind `r-2`.

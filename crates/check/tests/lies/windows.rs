@@ -238,7 +238,7 @@ fn bounce(stage: &mut Stage, sender: usize, receiver: usize) {
     stage.reopen(sender, receiver);
 }
 
-fn why_since(stage: &Stage, node: usize, from: Time) -> Answer {
+pub fn why_since(stage: &Stage, node: usize, from: Time) -> Answer {
     let answer =
         since(stage, Subject::Burst { node: id(node), pattern: stage.pattern(ROUTE) }, from);
     assert!(answer.limits.is_empty(), "{:?}", answer.limits);

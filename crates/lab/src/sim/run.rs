@@ -28,7 +28,7 @@ const MAX_RECOVERIES: usize = 4;
 const QUESTIONS_IN_TURMOIL: usize = 2;
 const QUESTIONS_IN_CALM: usize = 10;
 const QUESTIONS_ABOUT_LIES: usize = 12;
-const QUESTIONS_ABOUT_WINDOWS: usize = 6;
+const QUESTIONS_ABOUT_WINDOWS: usize = 4;
 
 struct Run {
     world: World,

@@ -1,0 +1,67 @@
+//! The bursts of a hunt that need no search of their own. Each would follow passing offers across the fleet.
+
+use itertools::Itertools;
+
+use super::Causes;
+use crate::queries::{Burst, FEW_VALUES};
+use crate::verdict::graph::Graph;
+
+impl<'w> Graph<'w> {
+    /// None if the burst has to be searched. `ends` are the vertices of its last and first change.
+    pub(super) fn without_search(&mut self, burst: &'w Burst, ends: &[usize]) -> Option<Causes> {
+        let last = *ends.first().filter(|_| burst.is_long())?;
+        let trails = ends.iter().map(|&end| self.trails_of(end)).collect_vec();
+        // Nothing is verified behind a liar's own change that is not.
+        if self.has_lied(self.vertices[last].id.node())
+            && self.first_doubt(&[last]).is_some()
+            && trails.iter().all(|trail| self.first_doubt(trail).is_some())
+        {
+            return self.lawful_runs().map(|_| Causes { is_put_off: true, ..Causes::default() });
+        }
+        let net = self.trails.bursts?.net_change.as_deref().filter(|net| net.last == burst.last)?;
+        let is_flap = burst.before == burst.after && burst.changes > FEW_VALUES as u64;
+        let is_reset =
+            |trail: &Vec<usize>| self.direct_cause(trail).is_some_and(|at| !self.is_event(at));
+        if burst.first < net.first && is_flap {
+            // It began before the window and changed nothing, so its causes are not the window's.
+            Some(Causes::default())
+        } else if net.first < burst.first && trails.iter().all(is_reset) {
+            self.causes_of_whole_hunt(net)
+        } else {
+            None
+        }
+    }
+
+    /// Runs the searches that were put off. False if there were none.
+    pub fn search_after_all(&mut self) -> bool {
+        let bursts = self.trails.bursts.into_iter().flat_map(|it| it.explained()).collect_vec();
+        let due = self.trails.others.iter().positions(|it| it.is_put_off).collect_vec();
+        for &index in &due {
+            let (change, ends) = (&bursts[index].transition, self.trails.burst_ends[index].clone());
+            let causes = change.as_ref().and_then(|change| self.other_causes(change, &ends));
+            self.trails.others[index] = causes.unwrap_or_default();
+        }
+        !due.is_empty()
+    }
+
+    /// A stalled link stops a hunt halfway, and its reset starts a second burst. That one also has the
+    /// cause of the `net` change, if the fleet's inputs show that it takes no other.
+    fn causes_of_whole_hunt(&mut self, net: &'w Burst) -> Option<Causes> {
+        // The complete answer may have no search, and must have all that this one verifies.
+        let may_fill = |graph: &Self| graph.gaps.iter().any(|gap| gap.retry());
+        self.sole_cause_of_hunt(net)
+            .map(|way| Causes { ways: vec![way], ..Causes::default() })
+            .or_else(|| may_fill(self).then(Causes::default))
+    }
+
+    fn sole_cause_of_hunt(&mut self, net: &'w Burst) -> Option<Vec<usize>> {
+        let ends = self.trails.burst_ends.last().filter(|_| self.ends_in_a_hunt())?.clone();
+        let way = self.trails_of(*ends.get(1)?);
+        let is_input =
+            self.direct_cause(&way).is_some_and(|at| self.is_event(at) && way.last() == Some(&at));
+        (is_input
+            && self.first_doubt(&way).is_none()
+            && self.lawful_run(net, &ends)?.is_explained_by(&[]))
+        .then_some(way)
+    }
+}
