@@ -1,14 +1,14 @@
 //! After a long hunt, `why` shows how it began and what still stands, and nothing in between.
 
-use inquest_check::Answer;
 use inquest_check::answer::Kind;
+use inquest_check::{Answer, Subject};
 use inquest_log::{Entry, Message};
 use inquest_rules::STANDARD;
 use itertools::Itertools;
 
 use crate::bursts::{ORIGIN, burst, causes, leads, quiet};
-use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage};
-use crate::windows::why_since;
+use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage, id};
+use crate::windows::{since, why_since};
 
 const ASKED: usize = 9;
 const WITHDRAWAL: (&str, Kind, &str) = ("r-0", Kind::Retract, ORIGIN);
@@ -150,6 +150,7 @@ fn a_hunt_that_waits_for_a_reset_shows_one_way_to_the_withdrawal() {
     let mut stage = mesh();
     stage.put(0, "link(r-10, 1)");
     stage.put(10, "link(r-0, 1)");
+    stage.put(1, "originate(0.0.0.0/0)");
     stage.wait(7);
     let from = stage.now;
     stage.deliver(0, 10);
@@ -159,11 +160,14 @@ fn a_hunt_that_waits_for_a_reset_shows_one_way_to_the_withdrawal() {
     stage.wait(5);
     stage.reset(10, 0);
     stage.wait(1);
-    let answer = why_since(&stage, ASKED, from);
-    assert_eq!(causes(&answer), [("r-10", Kind::Reset, "reset(r-0)"), WITHDRAWAL]);
-    let bursts = answer.bursts.as_ref().unwrap();
-    assert_eq!((bursts.len(), &bursts[0].causes), (2, &answer.root_causes));
-    assert_eq!(answer.digested, None);
+    for asked in [ROUTE, "route(10.1.2.3)"] {
+        let answer =
+            since(&stage, Subject::Burst { node: id(ASKED), pattern: stage.pattern(asked) }, from);
+        assert_eq!(causes(&answer), [("r-10", Kind::Reset, "reset(r-0)"), WITHDRAWAL]);
+        let bursts = answer.bursts.as_ref().unwrap();
+        assert_eq!((bursts.len(), &bursts[0].causes), (2, &answer.root_causes));
+        assert_eq!(answer.digested, None);
+    }
 }
 
 #[test]

@@ -245,7 +245,7 @@ pub fn why_since(stage: &Stage, node: usize, from: Time) -> Answer {
     answer
 }
 
-fn since(stage: &Stage, subject: Subject, from: Time) -> Answer {
+pub fn since(stage: &Stage, subject: Subject, from: Time) -> Answer {
     let mut question = stage.question(subject);
     question.scope.from = from;
     let answer = stage.walk(question).1.answer;

@@ -59,7 +59,7 @@ pub(crate) struct Burst {
     /// The long hunt that it ends with, if its last change is explained.
     pub hunt: Option<Fold>,
     /// Its key was left with no value, although an address may then have a shorter match.
-    is_gone: bool,
+    pub is_gone: bool,
 }
 
 /// Where a burst began.

@@ -43,7 +43,7 @@ impl<'w> Graph<'w> {
     /// Whether the key was left with no value, or a dead one, after many changes.
     pub fn ends_in_a_hunt(&self) -> bool {
         let mut bursts = self.trails.bursts.iter().flat_map(|bursts| bursts.explained());
-        bursts.any(|it| it.is_long() && (it.after.is_none() || !self.trails.dead_ends.is_empty()))
+        bursts.any(|it| it.is_long() && (it.is_gone || !self.trails.dead_ends.is_empty()))
     }
 
     fn add_fold(&mut self, last: usize, fold: &'w Fold, Burst { span, .. }: &Burst) -> Option<()> {
