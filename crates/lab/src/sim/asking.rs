@@ -75,7 +75,12 @@ impl Asked {
         let walk =
             regroup.zip(Walk::new(cluster.clone(), seal.clone(), self.question.clone()).ok());
         self.depends_on_cells = walk.is_some_and(|(regroup, walk)| {
-            without_exhibits(regroup(walk).run(served).answer) != without_exhibits(answer.clone())
+            let [usual, regrouped] =
+                [answer.clone(), regroup(walk).run(served).answer].map(without_exhibits);
+            if usual != regrouped {
+                tracing::debug!("with the usual cells: {usual:#?}\nwith others: {regrouped:#?}");
+            }
+            usual != regrouped
         });
         self
     }

@@ -127,6 +127,8 @@ impl<'w> Past<'w> {
     fn hidden_members(&self, graph: &mut Graph<'w>) -> Vec<NodeId> {
         let hidden = self.unknown.iter().filter(|it| match it.1 {
             Unknown::Unsealed { .. } => true,
+            // It would be a gap once its log is served.
+            Unknown::Unread(_) if graph.may_have_lost(*it.0) => false,
             Unknown::Unread(_) => self.can_guess_inputs(graph.cluster.latest_program()),
             Unknown::Lost => false,
         });
