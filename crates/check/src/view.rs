@@ -11,6 +11,7 @@ use inquest_log::{
 use inquest_roster::short::Short;
 use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
+use itertools::Itertools;
 use parking_lot::RwLock;
 
 use crate::queries::Session;
@@ -69,7 +70,7 @@ impl Link {
         })
     }
 
-    /// Does that for several at once, which is quicker. If one is forged, each is checked when it is asked about.
+    /// Does that for several at once, which is quicker. If one is forged, each is checked alone.
     pub(crate) fn check_all<'l>(
         links: impl IntoIterator<Item = &'l Self>,
         node: NodeId,
@@ -77,9 +78,10 @@ impl Link {
     ) {
         let is_open = |it: &&Self| it.is_genuine.get().is_none() && it.commitment.body.to == node;
         let links = Vec::from_iter(links.into_iter().filter(is_open));
-        let commitments = links.iter().map(|link| &*link.commitment);
-        if Signed::verify_all(commitments, cluster.rosters()).is_ok() {
-            links.iter().for_each(|link| _ = link.is_genuine.set(true));
+        let commitments = links.iter().map(|link| &*link.commitment).dedup();
+        match Signed::verify_all(commitments, cluster.rosters()) {
+            Ok(()) => links.iter().for_each(|link| _ = link.is_genuine.set(true)),
+            Err(_) => links.iter().for_each(|link| _ = link.is_genuine(node, cluster)),
         }
     }
 
