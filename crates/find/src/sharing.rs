@@ -1,22 +1,23 @@
 //! How a walk takes over the work of earlier ones, and leaves its own for later ones.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use inquest_check::{AtHand, Basis, Cut, Finished, LogCheck, Task, Verifier};
-use inquest_log::{Page, PageRef, Pages, Read, Touched, Unread};
+use inquest_log::{Hashed, Page, PageRef, Pages, Read, Touched, Unread};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
 use crate::fetched::Unpacked;
-use crate::{Cache, Job, Kept};
+use crate::{Cache, Job, Kept, PageList};
 
 /// More than this many at a time would weigh down the proofs of other questions.
 const MAX_TASKS: usize = 64;
 const MAX_FINDINGS: usize = 512;
-/// About the memory that it takes to name a page.
-const PAGE_BYTES: usize = 64;
+/// A job's limit reads the clock, which costs as much as a visit to a page.
+const VISITS_PER_LOOK: u32 = 16;
 
 /// What a walk can give a try at the verdict without a request.
 pub(crate) struct Shelf<'a> {
@@ -35,13 +36,9 @@ pub(crate) struct Shelf<'a> {
 /// Gets a job done while the verdict waits, or drops it.
 pub type Fetch<'a> = &'a (dyn Fn(Job) -> Option<Job> + Sync);
 
-/// The pages that a proof needs for findings that no job of its walk has run. Each is under its address.
+/// The pages that a proof needs for findings that no job of its walk has run. Each list is under its address.
 #[derive(Default)]
-pub(crate) struct Vouched {
-    pages: HashMap<usize, Arc<Page>>,
-    /// Findings of one run share a list.
-    last: Option<Arc<[Weak<Page>]>>,
-}
+pub(crate) struct Vouched(HashMap<usize, Arc<PageList>>);
 
 /// The cache's pages of one log.
 struct Cached<'a>(&'a dyn Cache, NodeId);
@@ -59,11 +56,13 @@ impl AtHand for Shelf<'_> {
             Some(job) => &job.pages as &dyn Pages,
             None => cached.as_ref()?,
         });
-        let kept = Kept { finished: log.run_alone(task, &touched)?.into(), pages: list(&touched) };
-        if let Some(cache) = cache.filter(|_| self.is_shared) {
-            kept.clone().share(&**cache, 1);
-        }
-        self.needed.lock().entry(node).or_default().take(kept)
+        let finished = Arc::new(log.run_alone(task, &touched)?);
+        let pages = match cache.filter(|_| self.is_shared) {
+            Some(cache) => share(&**cache, node, list(&touched), [finished.clone()]),
+            None => list(&touched).into(),
+        };
+        self.needed.lock().entry(node).or_default().add(pages);
+        Some(finished)
     }
 
     fn fetch(&self, node: NodeId, task: &Task) -> Option<Arc<Finished>> {
@@ -79,9 +78,10 @@ impl AtHand for Shelf<'_> {
         let touched = Touched::new(&job.pages);
         let finished = self.verifier.open(node).filter(|_| job.check.is_open());
         let finished = finished.and_then(|log| log.run_alone(task, &touched));
-        let kept = finished.map(|it| Kept { finished: it.into(), pages: list(&touched) });
+        let finished = finished
+            .map(Arc::new)
+            .inspect(|_| self.needed.lock().entry(node).or_default().add(list(&touched).into()));
         drop(touched);
-        let finished = kept.and_then(|kept| self.needed.lock().entry(node).or_default().take(kept));
         self.errands.lock().push(job);
         finished
     }
@@ -96,36 +96,27 @@ impl Shelf<'_> {
 
 impl Pages for Cached<'_> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        self.0.page(self.1, reference.id).ok_or(Unread::Missing(*reference))
+        Ok(self.0.page(self.1, reference.id).ok_or(Unread::Missing(*reference))?.unpack().into())
     }
 }
 
 impl Vouched {
-    pub fn pages(&self) -> impl Iterator<Item = &Arc<Page>> {
-        self.pages.values()
+    pub fn pages(&self) -> impl Iterator<Item = &Hashed> {
+        self.0.values().flat_map(|pages| pages.iter())
     }
 
     pub fn append(&mut self, other: Self) {
-        self.pages.extend(other.pages);
+        self.0.extend(other.0);
     }
 
-    /// The finding, unless one of its pages is gone.
+    fn add(&mut self, pages: Arc<PageList>) {
+        self.0.insert(Arc::as_ptr(&pages).addr(), pages);
+    }
+
+    /// The finding, unless its pages are gone.
     fn take(&mut self, Kept { finished, pages }: Kept) -> Option<Arc<Finished>> {
-        if self.last.as_ref().is_none_or(|last| !Arc::ptr_eq(last, &pages)) {
-            let new = pages.iter().filter(|page| !self.pages.contains_key(&page.as_ptr().addr()));
-            let new = new.map(|page| Some((page.as_ptr().addr(), page.upgrade()?)));
-            self.pages.extend(new.collect::<Option<Vec<_>>>()?);
-            self.last = Some(pages);
-        }
+        self.add(pages.upgrade()?);
         Some(finished)
-    }
-}
-
-impl Kept {
-    /// Its pages are those of so many findings.
-    fn share(self, cache: &dyn Cache, findings: usize) {
-        let bytes = self.finished.bytes() + PAGE_BYTES * self.pages.len() / findings;
-        cache.keep(self.finished.basis(), self.finished.task().clone(), self, bytes);
     }
 }
 
@@ -138,25 +129,49 @@ impl Job {
     /// Runs the check, and keeps what it finds if that is little.
     pub(crate) fn check_and_share(&mut self) {
         self.check.accept_added();
-        let limit = || self.pages.is_over_share().then_some(Cut::TooLarge).or_else(&self.limit);
+        let callers = seldom(&self.limit);
+        let limit = || self.pages.is_over_share().then_some(Cut::TooLarge).or_else(&callers);
         let tasks = self.check.pending().len();
         let is_shared = self.is_shared && (1..=MAX_TASKS).contains(&tasks);
         let Some(cache) = self.pages.cache().filter(|_| is_shared) else {
             return self.check.run(&self.pages, &limit);
         };
-        let touched = Touched::new(&self.pages);
+        let listing = self.pages.listing();
         self.check.collected = Some(Vec::new());
-        self.check.run(&touched, &limit);
+        self.check.run(&listing, &limit);
         let collected = self.check.collected.take().unwrap_or_default();
         if (1..=MAX_FINDINGS).contains(&collected.len()) {
-            let (pages, findings) = (list(&touched), collected.len());
-            for finished in collected.into_iter().map(Arc::new) {
-                Kept { finished, pages: pages.clone() }.share(&**cache, findings);
-            }
+            share(&**cache, self.node(), listing.into_pages(), collected.into_iter().map(Arc::new));
         }
     }
 }
 
-fn list(touched: &Touched<impl Pages>) -> Arc<[Weak<Page>]> {
-    touched.pages().iter().map(Arc::downgrade).collect()
+/// Caches some pages, and the findings that need no others.
+pub(crate) fn share(
+    cache: &dyn Cache,
+    log: NodeId,
+    mut pages: PageList,
+    findings: impl IntoIterator<Item = Arc<Finished>>,
+) -> Arc<PageList> {
+    Hashed::gather(&mut pages);
+    let pages = Arc::new(pages);
+    cache.keep_pages(log, pages.clone());
+    for finished in findings {
+        let (basis, task, bytes) = (finished.basis(), finished.task().clone(), finished.bytes());
+        cache.keep(basis, task, Kept { finished, pages: Arc::downgrade(&pages) }, bytes);
+    }
+    pages
+}
+
+fn list(touched: &Touched<impl Pages>) -> PageList {
+    touched.pages().iter().map(|page| Hashed::of(page)).collect()
+}
+
+fn seldom(limit: impl Fn() -> Option<Cut>) -> impl Fn() -> Option<Cut> {
+    let (visits, cut) = (AtomicU32::new(0), OnceLock::new());
+    move || {
+        let is_due = visits.fetch_add(1, Relaxed).is_multiple_of(VISITS_PER_LOOK);
+        let met = is_due.then(&limit).flatten();
+        met.map(|met| cut.get_or_init(|| met)).or(cut.get()).copied()
+    }
 }

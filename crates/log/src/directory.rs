@@ -105,8 +105,8 @@ impl Located {
 impl Tree<'_> {
     /// The entries of a directory's leaf, once they are checked.
     pub fn buckets<'l>(&self, leaf: &'l Leaf) -> Read<&'l [leaf::Bucket]> {
-        let Body::Buckets(buckets, extent) = leaf.page.body()? else { return Err(WRONG_KIND) };
-        self.check(leaf, extent).map(|()| &buckets[..])
+        let Body::Buckets(buckets) = leaf.page.body()? else { return Err(WRONG_KIND) };
+        self.check(leaf, &buckets.extent).map(|()| &buckets.all[..])
     }
 }
 

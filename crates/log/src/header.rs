@@ -135,7 +135,7 @@ impl Header {
 #[derive(Clone, Debug)]
 pub(crate) struct Located {
     pub info: BlockInfo,
-    pub header: Header,
+    pub header: Arc<Header>,
     pub supplement: Option<Arc<Supplement>>,
     /// As in the contents. An empty block has no use for these.
     pub epoch: Position,
@@ -145,7 +145,7 @@ pub(crate) struct Located {
 impl Located {
     pub fn new(
         mut info: BlockInfo,
-        header: Header,
+        header: Arc<Header>,
         supplement: Option<Arc<Supplement>>,
     ) -> Read<Self> {
         let start = info.positions.start;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::page::{Body, Kind, WRONG_KIND, content_of, hash_of};
 use crate::pages::{fetch, require};
+use crate::wire::Input;
 use crate::{Head, PageId, PageRef, Pages, Read, Unread};
 
 /// How many total losses a descent follows back.
@@ -55,6 +56,15 @@ impl Subtree {
 pub(crate) struct Fork(pub Summary, pub Summary);
 
 impl Fork {
+    /// A third of all pages are forks, and this is quicker than keeping them decoded.
+    pub fn decode(mut input: Input) -> Option<Self> {
+        let mut half = || {
+            let (end, closed) = (input.shortest_varint()?, Time(input.shortest_varint()?));
+            Some(Summary { end, closed, hash: Hash(input.take(32)?.try_into().ok()?) })
+        };
+        Some(Self(half()?, half()?)).filter(|_| input.is_empty())
+    }
+
     /// The subtree that this fork makes, and the content of its page.
     pub fn seal(&self, blocks: u64, level: u32) -> (Subtree, Vec<u8>) {
         let content = content_of(Kind::Fork, self);
@@ -180,7 +190,7 @@ pub(crate) fn peaks_of(head: &Head, pages: &dyn Pages) -> Read<Peaks> {
     let peaks = match head.root_page() {
         None => Peaks::default(),
         Some(root) => match fetch(pages, &root)?.body()? {
-            Body::Root(peaks) => peaks.clone(),
+            Body::Root(peaks) => Peaks::clone(peaks),
             _ => return Err(WRONG_KIND),
         },
     };
@@ -246,7 +256,7 @@ impl Descent {
         };
         while at.level > level {
             let page = fetch(pages, &at.reference())?;
-            let Body::Fork(fork) = page.body()? else { return Err(WRONG_KIND) };
+            let fork = page.fork()?;
             let fits = fork.0.precedes(&fork.1) && fork.1.ends_with(&at.summary);
             require(fits, "a fork disagrees with its parent")?;
             let [left, right] = fork.halves(page.id()).ok_or(Unread::Unsealed)?;

@@ -17,6 +17,8 @@ const FREE_PAGES: usize = 1024;
 const BYTES_PER_PAGE: usize = 16;
 /// Below this, compression saves less time than it takes.
 const MIN_COMPRESSED_BYTES: usize = 32 << 10;
+/// Small pages share buffers of this size. So one that is kept holds on to little else.
+pub(crate) const SHARED_BYTES: usize = 2 << 10;
 
 /// Pages in the same form, for a sender that has more bandwidth than time to compress them.
 pub struct Plain<'a>(pub &'a [Packed]);
@@ -66,13 +68,19 @@ fn write(pages: &[Packed]) -> Vec<u8> {
     plain
 }
 
-/// Each page gets bytes of its own, so that a cache that keeps one does not keep them all.
 fn read(mut input: Input, most: usize) -> Option<Vec<Packed>> {
-    let (mut pages, mut block) = (Vec::new(), 0);
+    let (mut pages, mut block) = (Vec::with_capacity(input.0.len() / 256), 0);
+    let (all, mut shared, mut start) = (input.0, Bytes::new(), 0);
     while !input.is_empty() && pages.len() < most {
         block = input.delta(block)?;
         let id = PageId { block, index: input.number()?, piece: input.byte()? };
-        pages.push(Packed { id, bytes: Bytes::copy_from_slice(input.sized()?) });
+        let (length, end) = (input.sized()?.len(), all.len() - input.0.len());
+        if end > start + shared.len() {
+            start = end - length;
+            shared =
+                Bytes::copy_from_slice(&all[start..(start + SHARED_BYTES).clamp(end, all.len())]);
+        }
+        pages.push(Packed { id, bytes: shared.slice(end - length - start..end - start) });
     }
     input.is_empty().then_some(pages)
 }

@@ -208,8 +208,8 @@ impl Tree<'_> {
     /// The entries of a run's leaf, once they are checked.
     pub fn rows<'l>(&self, leaf: &'l Leaf) -> Read<&'l Rows> {
         match leaf.page.body()? {
-            Body::Run(rows, extent) if self.kind == Kind::Run => {
-                self.check(leaf, extent).map(|()| rows)
+            Body::Run(run) if self.kind == Kind::Run => {
+                self.check(leaf, &run.extent).map(|()| &run.all)
             }
             _ => Err(WRONG_KIND),
         }
@@ -218,8 +218,8 @@ impl Tree<'_> {
     /// The same for a leaf of records.
     pub fn chunk<'l>(&self, leaf: &'l Leaf) -> Read<&'l Chunk> {
         match leaf.page.body()? {
-            Body::Chunk(kind, chunk, extent) if *kind == self.kind => {
-                self.check(leaf, extent).map(|()| chunk)
+            Body::Chunk(kind, chunk) if *kind == self.kind => {
+                self.check(leaf, &chunk.extent).map(|()| &chunk.all)
             }
             _ => Err(WRONG_KIND),
         }
@@ -272,8 +272,8 @@ impl Leaf {
 
     /// For a leaf that [`Tree::rows`] has checked.
     pub fn rows(&self) -> Read<&Rows> {
-        let Body::Run(rows, _) = self.page.body()? else { return Err(WRONG_KIND) };
-        Ok(rows)
+        let Body::Run(run) = self.page.body()? else { return Err(WRONG_KIND) };
+        Ok(&run.all)
     }
 }
 

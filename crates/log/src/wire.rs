@@ -38,8 +38,29 @@ impl<'a> Input<'a> {
         self.0.split_off_first().copied()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Option<u64> {
+        let (value, rest) = match *self.0 {
+            [only @ ..0x80, ref rest @ ..] => (only.into(), rest),
+            [low, high @ ..0x80, ref rest @ ..] => {
+                (u64::from(low & 0x7f) | u64::from(high) << 7, rest)
+            }
+            _ => return self.long_varint(),
+        };
+        self.0 = rest;
+        Some(value)
+    }
+
+    /// None unless it is written as [`Put::varint`] would.
+    pub fn shortest_varint(&mut self) -> Option<u64> {
+        let (bytes, value) = (self.0, self.long_varint()?);
+        let last = bytes.len() - self.0.len() - 1;
+        (last == 0 || bytes[last] > 0 && value >> (7 * last) == u64::from(bytes[last]))
+            .then_some(value)
+    }
+
+    #[inline]
+    fn long_varint(&mut self) -> Option<u64> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.byte()?;
@@ -51,12 +72,12 @@ impl<'a> Input<'a> {
         None
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number<T: TryFrom<u64>>(&mut self) -> Option<T> {
         self.varint()?.try_into().ok()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn delta(&mut self, base: u64) -> Option<u64> {
         Some(unzigzag(self.varint()?, base))
     }

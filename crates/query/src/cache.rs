@@ -1,13 +1,17 @@
 //! What an asker keeps between questions.
 
+mod pages;
+
 use std::sync::Arc;
 
 use inquest_check::{Basis, Task};
-use inquest_find::Kept;
-use inquest_log::{Page, PageId};
+use inquest_find::{Kept, PageList};
+use inquest_log::{Hashed, PageId};
 use inquest_roster::{Hash, NodeId};
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, Weighter};
+
+use self::pages::PageCache;
 
 const PAGE_BYTES: u64 = 1 << 30;
 const FINDING_BYTES: u64 = 512 << 20;
@@ -15,7 +19,7 @@ const EXPECTED_ITEMS: usize = 1 << 16;
 
 /// Pages and findings, up to a fixed size.
 pub struct Shared {
-    pages: Cache<(NodeId, PageId), Arc<Page>, ByMemory>,
+    pages: PageCache,
     /// With their weights.
     findings: Cache<(Basis, Task), (Kept, usize), ByMemory>,
     seen: Cache<Hash, ()>,
@@ -34,12 +38,6 @@ impl Equivalent<(Basis, Task)> for Borrowed<'_> {
     }
 }
 
-impl<K> Weighter<K, Arc<Page>> for ByMemory {
-    fn weight(&self, _: &K, page: &Arc<Page>) -> u64 {
-        page.weight() as u64
-    }
-}
-
 impl<K> Weighter<K, (Kept, usize)> for ByMemory {
     fn weight(&self, _: &K, (_, bytes): &(Kept, usize)) -> u64 {
         *bytes as u64
@@ -49,7 +47,7 @@ impl<K> Weighter<K, (Kept, usize)> for ByMemory {
 impl Default for Shared {
     fn default() -> Self {
         Self {
-            pages: Cache::with_weighter(EXPECTED_ITEMS, PAGE_BYTES, ByMemory),
+            pages: PageCache::new(PAGE_BYTES),
             findings: Cache::with_weighter(EXPECTED_ITEMS, FINDING_BYTES, ByMemory),
             seen: Cache::new(EXPECTED_ITEMS),
         }
@@ -57,12 +55,12 @@ impl Default for Shared {
 }
 
 impl inquest_find::Cache for Shared {
-    fn page(&self, log: NodeId, id: PageId) -> Option<Arc<Page>> {
-        self.pages.get(&(log, id))
+    fn page(&self, log: NodeId, id: PageId) -> Option<Hashed> {
+        self.pages.get(log, id)
     }
 
-    fn keep_page(&self, log: NodeId, page: Arc<Page>) {
-        self.pages.insert((log, page.id()), page);
+    fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {
+        self.pages.keep(log, pages);
     }
 
     fn is_new(&self, what: Hash) -> bool {
@@ -70,7 +68,9 @@ impl inquest_find::Cache for Shared {
     }
 
     fn get(&self, basis: Basis, task: &Task) -> Option<Kept> {
-        Some(self.findings.get(&Borrowed(basis, task))?.0)
+        let (kept, _) = self.findings.get(&Borrowed(basis, task))?;
+        self.pages.note_use(&kept.pages);
+        Some(kept)
     }
 
     fn keep(&self, basis: Basis, task: Task, kept: Kept, bytes: usize) {

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use inquest_check::{Answer, Basis, Subject, Task};
-use inquest_find::{Cache, Kept, Progress, serve};
-use inquest_log::{Page, PageId};
+use inquest_find::{Cache, Kept, PageList, Progress, serve};
+use inquest_log::{Hashed, Page, PageId};
 use inquest_roster::{Hash, NodeId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -15,15 +15,15 @@ use crate::stage::{ROUTE, id};
 
 /// Keeps findings, and has always just evicted the pages behind them, which another walk still holds.
 #[derive(Default)]
-struct FindingsOnly(Mutex<HashMap<(Basis, Task), Kept>>, Mutex<Vec<Arc<Page>>>);
+struct FindingsOnly(Mutex<HashMap<(Basis, Task), Kept>>, Mutex<Vec<Arc<PageList>>>);
 
 impl Cache for FindingsOnly {
-    fn page(&self, _: NodeId, _: PageId) -> Option<Arc<Page>> {
+    fn page(&self, _: NodeId, _: PageId) -> Option<Hashed> {
         None
     }
 
-    fn keep_page(&self, _: NodeId, page: Arc<Page>) {
-        self.1.lock().unwrap().push(page);
+    fn keep_pages(&self, _: NodeId, pages: Arc<PageList>) {
+        self.1.lock().unwrap().push(pages);
     }
 
     fn is_new(&self, _: Hash) -> bool {
@@ -111,15 +111,15 @@ fn a_verdict_that_waits_for_what_it_lacks_gives_the_same_answer() {
 }
 
 #[derive(Default)]
-struct PagesOnly(Mutex<HashMap<(NodeId, PageId), Arc<Page>>>);
+struct PagesOnly(Mutex<HashMap<(NodeId, PageId), Hashed>>);
 
 impl Cache for PagesOnly {
-    fn page(&self, log: NodeId, id: PageId) -> Option<Arc<Page>> {
+    fn page(&self, log: NodeId, id: PageId) -> Option<Hashed> {
         self.0.lock().unwrap().get(&(log, id)).cloned()
     }
 
-    fn keep_page(&self, log: NodeId, page: Arc<Page>) {
-        self.0.lock().unwrap().insert((log, page.id()), page);
+    fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {
+        self.0.lock().unwrap().extend(pages.iter().map(|it| ((log, it.packed().id), it.clone())));
     }
 
     fn is_new(&self, _: Hash) -> bool {
@@ -149,9 +149,8 @@ fn blocks_that_another_question_has_just_cached_count_as_progress() {
                 }
                 let mut pages = stage.nodes[job.node().index()].pages.packed();
                 pages.retain(|page| blocks.contains(&page.id.block));
-                for page in &pages {
-                    cache.keep_page(job.node(), Arc::new(Page::unpack(page).unwrap()));
-                }
+                let hashed = pages.iter().map(|page| Hashed::of(&Page::unpack(page).unwrap()));
+                cache.keep_pages(job.node(), Arc::new(hashed.collect()));
                 assert_ne!(job.accept_blocks(pages, 0), Progress::None);
             }
         }

@@ -4,12 +4,12 @@
 use std::ops::Range;
 
 use inquest_roster::short::Short;
-use inquest_roster::{Position, Time};
+use inquest_roster::{Position, Signed, Time};
 use inquest_rules::{Cause, Event, RuleId, Support, Tuple};
 
 use super::{REPLACES, SLOTS, SUPPORT, Shape, TRIGGER};
 use crate::codec::tag;
-use crate::{Entry, Record};
+use crate::{Commitment, Entry, Record};
 
 /// Its records ascend by position, and there is at least one.
 #[derive(Debug)]
@@ -20,7 +20,7 @@ pub(crate) struct Chunk {
     pub(super) boxed_bytes: usize,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Row {
     pub position: Position,
     pub time: Time,
@@ -28,15 +28,18 @@ pub(super) struct Row {
     pub entry: Kept,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Kept {
     Fields(Fields),
-    /// No event, or one with a note or a long support.
+    Batch(Box<Signed<Commitment>>),
+    Ack(Box<Signed<Commitment>>),
+    Flush,
+    /// Any other entry, or an event with a note or a long support.
     Whole(Box<Entry>),
 }
 
 /// An event whose shape has one of the kinds of event.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Fields {
     pub shape: Shape,
     pub peer: [u8; 2],
@@ -57,21 +60,11 @@ impl Chunk {
         let is_it = |row: &&Row| row.position == position;
         let search = || self.rows.get(self.rows.partition_point(|row| row.position < position));
         let row = self.rows.get(guess).filter(is_it).or_else(|| search().filter(is_it))?;
-        let entry = match &row.entry {
-            Kept::Fields(fields) => Entry::Event { event: fields.event(&self.bytes), note: None },
-            Kept::Whole(entry) => (**entry).clone(),
-        };
-        Some(Record { position, time: row.time, step: row.step, entry })
+        Some(row.clone().into_record(&self.bytes))
     }
 
     pub fn into_records(self) -> impl Iterator<Item = Record> {
-        self.rows.into_iter().map(move |Row { position, time, step, entry }| {
-            let entry = match entry {
-                Kept::Fields(it) => Entry::Event { event: it.event(&self.bytes), note: None },
-                Kept::Whole(entry) => *entry,
-            };
-            Record { position, time, step, entry }
-        })
+        self.rows.into_iter().map(move |row| row.into_record(&self.bytes))
     }
 
     /// The position of the first record that is dated after `time`.
@@ -85,18 +78,45 @@ impl Chunk {
     }
 }
 
+impl Row {
+    #[inline]
+    fn into_record(self, bytes: &[u8]) -> Record {
+        let entry = match self.entry {
+            Kept::Fields(fields) => Entry::Event { event: fields.event(bytes), note: None },
+            Kept::Batch(commitment) => Entry::Batch(commitment),
+            Kept::Ack(commitment) => Entry::Ack(commitment),
+            Kept::Flush => Entry::Flush,
+            Kept::Whole(entry) => *entry,
+        };
+        Record { position: self.position, time: self.time, step: self.step, entry }
+    }
+}
+
+impl From<Entry> for Kept {
+    fn from(entry: Entry) -> Self {
+        match entry {
+            Entry::Batch(commitment) => Self::Batch(commitment),
+            Entry::Ack(commitment) => Self::Ack(commitment),
+            Entry::Flush => Self::Flush,
+            other => Self::Whole(Box::new(other)),
+        }
+    }
+}
+
 impl Kept {
     pub fn boxed_bytes(&self) -> usize {
         const WHOLE_BYTES: usize = 384;
         match self {
-            Self::Whole(entry) => WHOLE_BYTES + entry.event().map_or(0, heap_bytes),
-            Self::Fields(_) => 0,
+            Self::Whole(entry) => WHOLE_BYTES + heap_bytes(entry),
+            Self::Batch(_) | Self::Ack(_) => size_of::<Signed<Commitment>>(),
+            Self::Fields(_) | Self::Flush => 0,
         }
     }
 
     pub fn opens_step(&self) -> bool {
         match self {
             Self::Fields(fields) => !matches!(fields.shape.kind(), tag::RULE | tag::RESET),
+            Self::Batch(_) | Self::Ack(_) | Self::Flush => true,
             Self::Whole(entry) => entry.opens_step(),
         }
     }
@@ -131,10 +151,12 @@ impl Fields {
     }
 }
 
-fn heap_bytes(event: &Event) -> usize {
+fn heap_bytes(entry: &Entry) -> usize {
+    let Entry::Event { event, note } = entry else { return 0 };
+    let note = note.as_ref().map_or(0, |note| note.who.len() + note.why.len());
     let support = match &event.cause {
         Cause::Rule { support, .. } | Cause::Choice { support, .. } => size_of_val(&support[..]),
         _ => 0,
     };
-    event.tuple.key().len() + event.tuple.value().len() + support
+    event.tuple.key().len() + event.tuple.value().len() + support + note
 }

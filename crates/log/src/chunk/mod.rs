@@ -9,6 +9,7 @@ mod decoded;
 mod read;
 mod write;
 
+use std::mem::take;
 use std::ops::Range;
 
 use inquest_roster::{Position, Time};
@@ -152,23 +153,33 @@ struct Context {
 }
 
 impl Context {
-    fn new(position: Position, time: Time, step: Position) -> Self {
-        let mut seen = Vec::with_capacity(FULL_RECORDS + 1);
-        seen.push(Seen::default());
+    fn new() -> Self {
         Self {
-            seen,
-            bytes: Vec::with_capacity(1 << 10),
+            seen: Vec::new(),
+            bytes: Vec::new(),
             tuple_bytes: 0,
-            shapes: Vec::with_capacity(FULL_RECORDS),
+            shapes: Vec::new(),
             siblings: [0; 256],
             cache: [0; 64],
-            position,
-            time,
-            step,
+            position: 0,
+            time: Time(0),
+            step: 0,
             distance: 1,
             peer: [0; 2],
             sent_at: 0,
         }
+    }
+
+    /// Begins a chunk, in the memory of the last.
+    fn start(&mut self, position: Position, time: Time, step: Position) {
+        let (mut seen, mut bytes, mut shapes) =
+            (take(&mut self.seen), take(&mut self.bytes), take(&mut self.shapes));
+        seen.clear();
+        seen.push(Seen::default());
+        bytes.clear();
+        bytes.shrink_to(FULL_TUPLE_BYTES);
+        shapes.clear();
+        *self = Self { seen, bytes, shapes, position, time, step, ..Self::new() };
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! Turns a chunk's columns back into records. Any bytes may come here.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use inquest_roster::{Position, Time};
@@ -16,13 +17,21 @@ use crate::page::Kind;
 use crate::tree::{Extent, Separator};
 use crate::wire::{Input, unzigzag};
 
-pub(crate) fn decode(kind: Kind, mut input: Input) -> Option<(Chunk, Extent)> {
+thread_local! {
+    static CONTEXT: RefCell<Context> = RefCell::new(Context::new());
+}
+
+pub(crate) fn decode(kind: Kind, input: Input) -> Option<(Chunk, Extent)> {
+    CONTEXT.with_borrow_mut(|context| decode_in(context, kind, input))
+}
+
+fn decode_in(context: &mut Context, kind: Kind, mut input: Input) -> Option<(Chunk, Extent)> {
     let (position, time) = (input.varint()?, Time(input.varint()?));
     let step = input.delta(position)?;
     let [shapes, models, lengths, pointers, new_shapes, stems, values, others] = input.columns()?;
     let columns = Columns { shapes, models, lengths, pointers, new_shapes, stems, values, others };
     let count = Some(shapes.0.len()).filter(|&count| count <= MAX_RECORDS)?;
-    let context = Context::new(position, time, step);
+    context.start(position, time, step);
     let mut reader = Reader { kind, columns, context, shape: Shape(0) };
     let (mut rows, mut boxed_bytes) = (Vec::with_capacity(count), 0);
     for &shape in shapes.0 {
@@ -35,15 +44,15 @@ pub(crate) fn decode(kind: Kind, mut input: Input) -> Option<(Chunk, Extent)> {
     let Columns { models, lengths, pointers, new_shapes, stems, values, others, .. } =
         reader.columns;
     let spent = [models, lengths, pointers, new_shapes, stems, values, others];
-    let Context { position, step, bytes, .. } = reader.context;
-    let extent = Extent::of_chunk(first, position - 1, step, count);
+    let (Context { position, step, .. }, bytes) = (&*reader.context, reader.context.bytes.clone());
+    let extent = Extent::of_chunk(first, position - 1, *step, count);
     spent.iter().all(Input::is_empty).then_some((Chunk { rows, bytes, boxed_bytes }, extent))
 }
 
 struct Reader<'a> {
     kind: Kind,
     columns: Columns<Input<'a>>,
-    context: Context,
+    context: &'a mut Context,
     shape: Shape,
 }
 
@@ -70,7 +79,7 @@ impl Reader<'_> {
         };
         self.shape = shape;
         let entry = match shape.kind() {
-            tag::NO_EVENT => Kept::Whole(Box::new(decode_other(columns.others.sized()?)?)),
+            tag::NO_EVENT => Kept::from(decode_other(columns.others.sized()?)?),
             _ => self.event(position)?,
         };
         let usual_step = if entry.opens_step() { position } else { self.context.step };
@@ -111,7 +120,7 @@ impl Reader<'_> {
         let is_long =
             has_support && shape.has(Shape::LONG_SUPPORT) && shape.supports() == SHORT_SUPPORT;
         match is_long || shape.has(tag::NOTE.into()) {
-            true => self.whole(&fields, is_long).map(|entry| Kept::Whole(Box::new(entry))),
+            true => self.whole(&fields, is_long).map(Kept::from),
             false => Some(Kept::Fields(fields)),
         }
     }
@@ -176,7 +185,7 @@ impl Reader<'_> {
         Some(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn pointer(&mut self, slot: usize, model: &Seen, seen: &mut Seen) -> Option<()> {
         let pointer = match self.shape.0 >> Shape::mode_shift(slot) & 7 {
             mode::CACHED => *self.context.cache.get(usize::from(self.columns.models.byte()?))?,

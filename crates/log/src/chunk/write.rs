@@ -33,7 +33,7 @@ pub(crate) struct ChunkWriter {
 impl ChunkWriter {
     pub fn new(kind: Kind) -> Self {
         let (first, columns, shape) = <(Separator, _, _)>::default();
-        let (context, by_stem) = (Context::new(0, first.time, 0), Box::new([0; STEM_PLACES]));
+        let (context, by_stem) = (Context::new(), Box::new([0; STEM_PLACES]));
         Self { kind, first, context, columns, by_stem, shape, content: Vec::new() }
     }
 
@@ -42,7 +42,7 @@ impl ChunkWriter {
         let Record { position, time, step, ref entry } = *record;
         if self.columns.shapes.is_empty() {
             self.first = Separator::of_record(record, open_step);
-            self.context = Context::new(position, time, open_step);
+            self.context.start(position, time, open_step);
             self.by_stem.fill(0);
         }
         self.shape = Shape(tag_of(entry).into());
