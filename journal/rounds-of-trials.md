@@ -33,6 +33,27 @@ except that only the second can have saved rounds. All 1,000 digests stayed the 
 
 A stopped cluster has one seal, so this does not measure the sharing of notes between seals. A test shows only that they are shared.
 
+## Other rules, against 0.3.0
+
+A cold command on 16 live nodes, under the election, a count over 14 senders and a local quota. Each figure is the median CPU ms of 15 commands, from two runs of each build on three busy cores.
+Only 0.3.0 had link-time optimization. `get`, which runs no rule, took 21 and 15 ms there, and 22 and 20 now.
+
+| rules | verb | 0.3.0 | now |
+|---|---|---|---|
+| election | `why`, of the lost leader | 99, 99 | 94, 89 |
+| | `why-not` | 59, 49 | **64, 63** |
+| | `why-late` | 50, 47 | 45, 41 |
+| | `effects` | 97, 82 | 52, 49 |
+| count | `why` | 75, 56 | 51, 49 |
+| | `why-not --gone` | 70, 55 | **87, 83** |
+| | `effects` | 65, 59 | 48, 49 |
+| quota | `why` | 21, 18 | **25, 26** |
+| | `why-not` | 23, 19 | **27, 25** |
+| | `effects` | 21, 18 | **26, 20** |
+
+The two why-nots across nodes take 9 and 8 round trips, where they took 6. I did not trace that. In the second run, a command no longer fetched the notes ahead under rules that cannot need them.
+That took a quota's `why` from 17.6 to 10.7 KB, and saved no CPU that could be measured.
+
 ## Wrong guess
 
 "A liar's peers are read one at a time, so read them all at once." A trace of each round's new links showed that they all lay behind one dead node.

@@ -8,6 +8,7 @@ use inquest_check::notes::{Chains, NotesRequest, Span};
 use inquest_check::{Certified, Cluster, Question, Scope, Subject};
 use inquest_net::{Client, Request, Response};
 use inquest_roster::{NodeId, Time};
+use inquest_rules::Kind;
 use rand::seq::SliceRandom;
 
 use crate::hedge::{Race, Turn};
@@ -65,9 +66,16 @@ impl Notes {
         seal: &Certified,
         question: &Question,
     ) {
-        let needs_notes =
-            matches!(question.subject, Subject::Burst { .. } | Subject::WhyNot { .. });
-        if needs_notes {
+        let program = cluster.latest_program();
+        let takes_from_anyone = || {
+            program
+                .tables()
+                .iter()
+                .any(|it| it.kind == Kind::Message && program.is_taken_from_anyone(it.id))
+        };
+        if let Subject::Burst { pattern, .. } | Subject::WhyNot { pattern, .. } = &question.subject
+            && (program.is_recursive(pattern.table()) || takes_from_anyone())
+        {
             self.fetch_ahead(cluster, seal, question.scope, 0);
         }
     }
