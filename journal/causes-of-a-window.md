@@ -44,6 +44,9 @@ which exits 3 anyway. The simulator demands the same vertices and statuses, of a
 `incident --hot` found a complete answer with no cause at all. Its window opened in the middle of a hunt, and every later change was undone, so trials called each a bystander.
 The last change's cause now stays if there is no other. Moving the windows of a recording at random gave 2 such answers in 134, and now gives none.
 
+With the old rule for sends put back, 3 of 60 simulated runs broke a promise. In 400 runs with 25 to 30 such questions each, one partial answer verified a vertex that the complete one lacked.
+A lead's trail had passed a verified send, and given it edges to its causes. Beside a gap, those edges now link nothing.
+
 The judge of random rules found three more in 20,000 questions. Each is now an example of its own.
 
 - A change on the first trail that was undone long before the last burst was left out of the trials, which so could not call it a bystander.

@@ -21,8 +21,8 @@ impl Graph<'_> {
         let mut queue: Vec<_> = self.root.iter().chain(&self.starts).copied().collect();
         while let Some(at) = queue.pop() {
             if !std::mem::replace(&mut connected[at], true) && self.is_verified(at) {
-                let added = usize::from(!self.gaps.is_empty() && self.trails.passed.contains(&at));
-                let next = self.vertices[at].next[added..].iter();
+                let added = self.trails.passed.get(&at).filter(|_| !self.gaps.is_empty());
+                let next = self.vertices[at].next[*added.unwrap_or(&0)..].iter();
                 queue.extend(next.filter(|&&next| !self.why_not.tentative.contains(&(at, next))));
                 queue.extend(self.trails.unshown.get(&at).into_iter().flatten());
                 queue.extend(behind_resets.get(&at).into_iter().flatten());

@@ -54,6 +54,23 @@ pub(super) fn run_showing(
     cuts: Cuts,
     show: impl FnOnce(&World),
 ) -> Report {
+    play(seed, only, |run| {
+        show(&run.world);
+        run.ask_in_calm();
+        run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
+        run.ask_about_bursts();
+        run.ask_in_haste(cuts, &mut seeded(seed, "cuts", 0));
+        run.ask_about_windows(&mut seeded(seed, "windows", 0));
+    })
+}
+
+#[cfg(test)]
+pub(super) fn run_asking_about_windows(seed: u64) -> Report {
+    play(seed, None, |run| run.ask_about_windows(&mut seeded(seed, "windows", 0)))
+}
+
+/// `ask` puts the last questions, once the faults are over.
+fn play(seed: u64, only: Option<Kind>, ask: impl FnOnce(&mut Run)) -> Report {
     // A run about one kind of lie keeps to simple faults, under which the lie is told more often.
     let plan = Plan::draw(&mut seeded(seed, "plan", 0), only.is_none()).with_absences(seed, only);
     let plan = plan.with_rollback(seed);
@@ -93,12 +110,7 @@ pub(super) fn run_showing(
     let healed = run.world.now;
     run.settle(&plan, kind);
     run.set_lost_history_aside();
-    show(&run.world);
-    run.ask_in_calm();
-    run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
-    run.ask_about_bursts();
-    run.ask_in_haste(cuts, &mut seeded(seed, "cuts", 0));
-    run.ask_about_windows(&mut seeded(seed, "windows", 0));
+    ask(&mut run);
     Report { placement, ..run.judge(seed, kind, healed) }
 }
 

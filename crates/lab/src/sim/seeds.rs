@@ -98,3 +98,8 @@ fn a_cut_link_that_a_job_needs_is_a_lead_although_it_took_only_routes() {
 fn an_era_begins_no_restored_log_at_a_head_that_its_owner_cannot_rebuild() {
     assert_eq!(run(5_000_000_030, None).violations, []);
 }
+
+#[test]
+fn a_lead_that_passes_a_verified_send_verifies_none_of_its_causes() {
+    assert_eq!(super::run::run_asking_about_windows(3_700_000_154).violations, []);
+}
