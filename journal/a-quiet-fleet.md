@@ -45,3 +45,15 @@ The target, 1,000 nodes on 8 cores sealed within 60 s, is not met. One run each,
 
 The cores are simply full: the nodes' own 0.45% is over half of them. The next steps are to keep keys unpacked, to spare a notary its third and fourth
 check of each certificate, and to cut the 30 wakings a second of an idle node's network thread, which are two fifths of all the CPU.
+
+## Towards 10,000 nodes
+
+`cargo run --release -p inquest-seal --example scale -- NODES 5`, on busy cores, with the AVX-512 backend and no link-time optimization. It leaves out TLS and disks. One run each.
+
+| nodes | leader | it sends | notary | horizon behind, at worst |
+|---|---|---|---|---|
+| 1,200 | 9.2% of a core | 3.5 MB/s | 4.3% | 2.3 s |
+| 2,400 | 20.7% | 8.3 MB/s | 9.0% | 2.5 s |
+| 10,000, extrapolated at one seal a second | about 90% | about 70 MB/s | about 40% | not known |
+
+So the target of half a core is missed. The simulation's own cost grows with the square of the fleet, and 10,000 nodes were not run.

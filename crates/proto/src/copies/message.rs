@@ -1,7 +1,7 @@
 //! What owners and witnesses say to each other.
 
 use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId};
-use inquest_roster::{NodeId, Signed};
+use inquest_roster::{Never, NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +59,18 @@ pub enum CopyMessage {
     Audit(AuditMessage),
     /// "I keep a block that ends in this head, and your log may lack it."
     Stray(Signed<Head>),
-    // Release 0.3.0 sends seven more, which are dropped. Do not reuse their numbers.
+    /// Release 0.3.0 sends these seven, which are dropped.
+    Reserved19(Never),
+    Reserved20(Never),
+    Reserved21(Never),
+    Reserved22(Never),
+    Reserved23(Never),
+    Reserved24(Never),
+    Reserved25(Never),
+    /// Follows blocks that were rebuilt: "The next compacted spans of this node's log end here."
+    ColdSpans(NodeId, Vec<Head>),
+    /// "I will soon fetch the span of this node's log that ends here."
+    Rebuild(NodeId, Head),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,7 +131,7 @@ impl CopyMessage {
         }
     }
 
-    /// Whether it can be large. Reminders and releases count, so that they stay behind offers.
+    /// Whether it can be large. Reminders, releases and lists of spans count, so that they stay behind blocks.
     pub fn is_bulk(&self) -> bool {
         if let Self::Audit(message) = self {
             return message.is_bulk();
@@ -130,6 +141,7 @@ impl CopyMessage {
             Self::Offer(_)
                 | Self::Release
                 | Self::Fetched(..)
+                | Self::ColdSpans(..)
                 | Self::Sample(_)
                 | Self::Handover(_)
         )

@@ -17,6 +17,7 @@ mod scrubber;
 mod sources;
 mod spare_logs;
 mod strays;
+mod stripes;
 mod unreadable;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster, Evidence};
+use inquest_log::Head;
 use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 use inquest_store::{LogStore, Shelf};
 
@@ -149,7 +151,13 @@ impl Witness {
                 self.reader(from, now).spend(sample.as_ref().map_or(0, |page| page.bytes.len()));
                 Some(CopyMessage::Sample(sample))
             }
-            CopyMessage::Fetch(fetch) => self.answer(now, from, fetch, true),
+            CopyMessage::Fetch(fetch) => return self.serve(now, from, fetch, true, out),
+            CopyMessage::Rebuild(owner, head) => return self.prepare(now, from, owner, head),
+            CopyMessage::ColdSpans(owner, ends) => {
+                return self.with_replica(owner, now, out, |replica, context| {
+                    replica.share_spans(from, &ends, context);
+                });
+            }
             CopyMessage::Offer(offer) if self.admit(from, now) => {
                 return self.with_replica(from, now, out, |replica, context| {
                     replica.offered(*offer, context)
@@ -199,7 +207,7 @@ impl Witness {
     pub fn seal(&mut self, now: Time, seal: Certified, out: &mut Vec<WitnessOutput>) {
         let rank = |seal: &Certified| seal.seal().header.rank(self.cluster.rosters());
         if self.seal.as_ref().is_none_or(|(known, _)| rank(known) <= rank(&seal)) {
-            self.absences.note(&seal, now);
+            self.absences.note(&seal, self.cluster.roster(), now);
             self.seal = Some((seal, now));
             self.with_replicas(now, out, Replica::take_seal);
         }
@@ -222,9 +230,7 @@ impl Witness {
             }
         }
         for (from, fetch) in self.rebuilds.take_ready(now) {
-            out.extend(
-                self.answer(now, from, fetch, false).map(|it| WitnessOutput::Send(from, it)),
-            );
+            self.serve(now, from, fetch, false, out);
         }
         let has_room = self.shelf.has_room();
         self.with_replicas(now, out, |replica, context| replica.work(has_room, context));
@@ -314,6 +320,43 @@ impl Witness {
         (gone && keeps).then_some(CopyMessage::Adopted(owner, tail))
     }
 
+    fn serve(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        fetch: Fetch,
+        may_wait: bool,
+        out: &mut Vec<WitnessOutput>,
+    ) {
+        let Some(reply) = self.answer(now, from, fetch, may_wait) else { return };
+        let goes_on = matches!(&reply, CopyMessage::Fetched(_, blocks)
+            if !fetch.recovering && blocks.last().is_some_and(|it| it.number() > fetch.down_to));
+        out.push(WitnessOutput::Send(from, reply));
+        let store = self.shelf.pages(fetch.owner).filter(|_| goes_on);
+        let ends = store.map_or(Vec::new(), |store| rebuilds::next_spans(&fetch, &store));
+        if ends.len() > 1 {
+            out.push(WitnessOutput::Send(from, CopyMessage::ColdSpans(fetch.owner, ends)));
+        }
+    }
+
+    fn prepare(&mut self, now: Time, from: NodeId, owner: NodeId, head: Head) {
+        if let Some(store) = self.shelf.pages(owner).filter(|store| self.may_show(store, from))
+            && self.reader(from, now).has_credit(now)
+        {
+            self.reader(from, now).spend(0);
+            self.rebuilds.prepare(head, &store, self.tuning.background);
+        }
+    }
+
+    fn may_show(&self, store: &LogStore, to: NodeId) -> bool {
+        let owner = store.owner();
+        let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(owner));
+        to == owner
+            || self.cluster.rosters().duties().witness_line(owner).take(COPIES).any(|it| it == to)
+            || row.is_some_and(|row| row.holders.contains(&to))
+            || store.keepers().contains(&to)
+    }
+
     /// None while the reader has had its fill or may not see the block, or the disk gives errors, so
     /// that it asks again rather than gives up. Also if it `may_wait` for a cold block.
     fn answer(
@@ -324,15 +367,9 @@ impl Witness {
         may_wait: bool,
     ) -> Option<CopyMessage> {
         let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(fetch.owner));
-        let mut line = self.cluster.rosters().duties().witness_line(fetch.owner).take(COPIES);
-        let entitled = from == fetch.owner
-            || line.any(|node| node == from)
-            || row.is_some_and(|row| row.holders.contains(&from));
-        drop(line);
         let sealed = row.map(|row| row.head.body);
         let store = self.shelf.pages(fetch.owner);
-        let may_show = |store: &LogStore| entitled || store.keepers().contains(&from);
-        if let Some(store) = store.as_ref().filter(|store| !may_show(store)) {
+        if let Some(store) = store.as_ref().filter(|store| !self.may_show(store, from)) {
             self.reader(from, now).has_credit(now).then_some(())?;
             self.reader(from, now).spend(0);
             let lacks = !store.has(&fetch.head) && self.unreadable.may_deny(&fetch, store, now);
@@ -342,15 +379,12 @@ impl Witness {
         let is_repeat = self.in_flight.iter().any(|&(to, it, _)| (to, it) == (from, fetch));
         (!is_repeat && self.reader(from, now).has_credit(now)).then_some(())?;
         let mut blocks = store.as_ref().map_or(Vec::new(), |store| fetch.answer(store));
-        if let Some(store) = store.as_ref().filter(|it| may_wait && it.is_cold(&fetch.head)) {
-            if blocks.is_empty() {
-                self.rebuilds.put_off(from, fetch, store, self.tuning.background);
-            }
-            self.rebuilds.read_ahead(&fetch, store, self.tuning.background);
-            if blocks.is_empty() {
-                self.reader(from, now).spend(0);
-                return None;
-            }
+        if blocks.is_empty()
+            && let Some(store) = store.as_ref().filter(|it| may_wait && it.is_cold(&fetch.head))
+        {
+            self.rebuilds.put_off(from, fetch, store, self.tuning.background);
+            self.reader(from, now).spend(0);
+            return None;
         }
         if blocks.is_empty()
             && store.as_ref().is_some_and(|it| !self.unreadable.may_deny(&fetch, it, now))
@@ -408,6 +442,10 @@ impl Witness {
             let lacking = refill.review(replicas, context);
             context.out.extend(lacking.map(WitnessOutput::Refilling));
         });
+        // With few nodes on time, each would be among the first in line for most logs.
+        if self.absences.is_fleet_late {
+            return;
+        }
         for owner in self.refill.overdue(now) {
             if self.seal.as_ref().is_some_and(|(seal, _)| orphan::is_gone(seal, owner)) {
                 self.admit(owner, now);

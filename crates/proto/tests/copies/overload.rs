@@ -49,6 +49,30 @@ fn an_overloaded_fleet_catches_up_with_little_waste() {
     }
 }
 
+/// No head is sealed and every message takes 20 s, so each owner looks gone, and each keeper too.
+#[test]
+fn a_large_fleet_that_is_starved_hands_no_log_down_the_line() {
+    const NODES: u16 = 40;
+    let (mut fleet, held) = (Fleet::new(NODES as u8, 0), Rc::new(RefCell::new(Vec::new())));
+    (fleet.replays_copies, fleet.draws) = (false, false);
+    fleet.run(8_000);
+    let hold = held.clone();
+    fleet.meddler = Box::new(move |from, to, message| {
+        hold.borrow_mut().push((from, to, message));
+        None
+    });
+    fleet.unheard = (0..NODES).collect();
+    for _ in 0..4 {
+        fleet.run(20_000);
+        held.take().into_iter().for_each(|(from, to, message)| fleet.deliver(from, to, message));
+    }
+    let keepers = |owner| (0..NODES).filter(|&node| fleet.store(node, owner).is_some()).count();
+    let most = (0..NODES).map(keepers).max().unwrap();
+    assert!(most <= 6, "{most} nodes have taken on one log");
+    (fleet.meddler, fleet.unheard) = (Box::new(|from, to, it| Some((from, to, it))), Vec::new());
+    assert_recovers(&mut fleet, 15_000, 6);
+}
+
 #[test]
 fn a_fleet_whose_disks_were_all_full_goes_on_with_the_copies_that_it_had() {
     let mut fleet = running(16, 0);

@@ -1,7 +1,11 @@
 //! Logs whose only copies are compacted.
 
+use std::collections::BTreeSet;
+use std::sync::mpsc;
+
 use inquest_log::Head;
-use inquest_proto::copies::WHOLE_MS;
+use inquest_proto::Message;
+use inquest_proto::copies::{CopyMessage, WHOLE_MS};
 use inquest_roster::{COPIES, NodeId};
 use inquest_store::LogStore;
 
@@ -27,6 +31,69 @@ fn a_wiped_node_gets_its_whole_log_from_cold_copies() {
     let own = copy(&trial.world, trial.owner, trial.owner).unwrap();
     assert!(own.whole_from() == 0 && !own.is_cold(&old));
     trial.assert_nothing_is_lost();
+}
+
+#[test]
+fn all_witnesses_share_the_rebuilding_of_a_wiped_nodes_log() {
+    assert_eq!(refill_beside(1, Some).len(), COPIES);
+}
+
+#[test]
+fn a_refill_from_cold_copies_outlasts_a_witness_that_gives_no_blocks() {
+    refill_beside(1, |message| match message {
+        CopyMessage::Fetched(fetch, _) if !fetch.recovering => None,
+        other => Some(other),
+    });
+}
+
+#[test]
+fn a_refill_from_cold_copies_outlasts_a_witness_that_denies_its_blocks() {
+    refill_beside(2, |message| match message {
+        CopyMessage::Fetched(fetch, _) if !fetch.recovering => {
+            Some(CopyMessage::Fetched(fetch, Vec::new()))
+        }
+        other => Some(other),
+    });
+}
+
+#[test]
+fn a_refill_from_cold_copies_outlasts_false_lists_of_spans() {
+    refill_beside(0, |mut message| {
+        if let CopyMessage::ColdSpans(_, ends) = &mut message {
+            ends.iter_mut().for_each(|end| end.blocks /= 2);
+            ends.insert(0, Head { blocks: u64::MAX, ..ends[0] });
+        }
+        Some(message)
+    });
+}
+
+/// Wipes the owner, and edits what one witness sends. Gives who has rebuilt blocks for it.
+fn refill_beside(witness: usize, edit: fn(CopyMessage) -> Option<CopyMessage>) -> BTreeSet<NodeId> {
+    let (mut trial, _) = Trial::with_cold_copies_of(43, |trial| {
+        // The state stays small, so snapshots come often.
+        for _ in 0..80 {
+            (0..11).for_each(|turn| trial.give("evict(churned, t)", turn % 2 == 0));
+            trial.run(500);
+        }
+        trial.confirm_writes();
+    });
+    let (owner, liar, (tell, told)) = (trial.owner, trial.witnesses()[witness], mpsc::channel());
+    trial.world.meddler = Box::new(move |from, _, message| {
+        let Message::Copy(message) = message else { return Some(message) };
+        let message = if from == liar { edit(message)? } else { message };
+        if let CopyMessage::Fetched(fetch, blocks) = &message
+            && let Some(block) = blocks.first().filter(|_| fetch.owner == owner)
+        {
+            tell.send((from, *block.head())).unwrap();
+        }
+        Some(Message::Copy(message))
+    });
+    trial.world.act(Action::Stop(owner, Stop::Wipe));
+    trial.recover();
+    assert_eq!(copy(&trial.world, owner, owner).unwrap().whole_from(), 0);
+    trial.assert_nothing_is_lost();
+    let is_cold = |&(from, head): &_| copy(&trial.world, from, owner).unwrap().is_cold(&head);
+    told.try_iter().filter(is_cold).map(|(from, _)| from).collect()
 }
 
 /// Neither copy alone gives the blocks after its damage.
@@ -59,9 +126,13 @@ fn cold_copies_of_a_gone_owner_repair_each_other_and_fill_a_third() {
 impl Trial {
     /// Also gives the head of a cold block.
     fn with_cold_copies(seed: u64) -> (Self, Head) {
+        Self::with_cold_copies_of(seed, |trial| (0..40).for_each(|_| _ = trial.confirm_writes()))
+    }
+
+    fn with_cold_copies_of(seed: u64, write: fn(&mut Self)) -> (Self, Head) {
         let mut trial = Self::of_plain_node(seed);
         let owner = trial.owner;
-        (0..40).for_each(|_| _ = trial.confirm_writes());
+        write(&mut trial);
         trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::PowerLoss)));
         trial.run(2 * WHOLE_MS);
         trial.recover();

@@ -17,6 +17,8 @@ use super::disposal::Surplus;
 use crate::copies::CopyMessage;
 
 pub(super) const ROUND_MS: u64 = 2_000;
+/// While most of the fleet is late, silence says little, and each further keeper adds to the load.
+const LATE_ROUND_MS: u64 = 60_000;
 /// An owner whose sealed log ends this long before the seal is taken to be gone.
 const GONE_MS: u64 = 20_000;
 /// A keeper that misses this many rounds in a row is passed over until it answers again.
@@ -34,7 +36,7 @@ pub(super) struct Orphan {
     /// The last block that each keeper has been sent in this round.
     handed_over: BTreeMap<NodeId, u64>,
     handover_bytes: usize,
-    next_round: Time,
+    last_round: Time,
 }
 
 pub(super) fn is_gone(seal: &Certified, owner: NodeId) -> bool {
@@ -63,12 +65,10 @@ impl Orphan {
     pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
         let (owner, rosters) = (store.owner(), context.cluster.rosters());
         let row = context.last_seal().and_then(|seal| seal.row(owner));
-        let Some(row) =
-            row.filter(|row| context.now >= self.next_round && store.has(&row.head.body))
-        else {
-            return;
-        };
-        self.next_round = context.now.plus_ms(ROUND_MS);
+        let round_ms = if context.absences.is_fleet_late { LATE_ROUND_MS } else { ROUND_MS };
+        let is_due = context.now.ms_since(self.last_round) >= round_ms;
+        let Some(row) = row.filter(|row| is_due && store.has(&row.head.body)) else { return };
+        self.last_round = context.now;
         self.handed_over.clear();
         let mut keepers = Vec::new();
         for node in candidates(row, rosters) {

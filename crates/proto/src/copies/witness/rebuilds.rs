@@ -5,17 +5,14 @@ use std::iter::successors;
 use std::sync::{Arc, Weak};
 
 use inquest_log::Head;
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::LogStore;
 
+use super::stripes::MAX_SPANS_EACH;
 use crate::copies::Fetch;
 use crate::recorder::Aside;
 
 const POLL_MS: u64 = 10;
-/// A refill goes from the newest block down. So many earlier spans are rebuilt before it gets there,
-/// if they begin within so many records.
-const SPANS_AHEAD: usize = 3;
-const RECORDS_AHEAD: Position = 7 << 20;
 
 #[derive(Default)]
 pub(super) struct Rebuilds {
@@ -35,17 +32,11 @@ impl Rebuilds {
         }
     }
 
-    pub fn read_ahead(&mut self, fetch: &Fetch, store: &LogStore, background: Aside) {
-        let is_wanted = |head: &Head| {
-            head.blocks > fetch.down_to && fetch.head.end.saturating_sub(head.end) <= RECORDS_AHEAD
-        };
-        let before = |head: &Head| store.before_span(head).filter(is_wanted);
-        for end in successors(before(&fetch.head), before).take(SPANS_AHEAD) {
-            self.running.retain(|(_, job)| job.strong_count() > 0);
-            let fits = store.before_span(&end).is_some_and(|start| is_wanted(&start));
-            if self.running.len() < SPANS_AHEAD && fits && store.block_at_hand(&end).is_none() {
-                self.start(end, store, background);
-            }
+    /// Starts on the span that ends in `head`, unless enough are under way.
+    pub fn prepare(&mut self, head: Head, store: &LogStore, background: Aside) {
+        self.running.retain(|(_, job)| job.strong_count() > 0);
+        if self.running.len() < MAX_SPANS_EACH && store.is_cold(&head) {
+            self.start(head, store, background);
         }
     }
 
@@ -68,4 +59,10 @@ impl Rebuilds {
             background(Box::new(move || drop((store.block_of(&head), job))));
         }
     }
+}
+
+/// Where the spans end that a refill comes to after that of `fetch`, and where the last of them begins.
+pub(super) fn next_spans(fetch: &Fetch, store: &LogStore) -> Vec<Head> {
+    let before = |head: &Head| (head.blocks > fetch.down_to).then(|| store.before_span(head))?;
+    successors(before(&fetch.head), before).take(COPIES * MAX_SPANS_EACH).collect()
 }

@@ -8,9 +8,12 @@ use inquest_store::LogStore;
 
 use super::Context;
 use super::sources::Sources;
+use super::stripes::Stripes;
 use crate::copies::{CopyMessage, Fetch};
 
 const FETCH_TIMEOUT_MS: u64 = 1_500;
+/// For a keeper whose turn it is, and which may still be rebuilding.
+const STRIPE_TIMEOUT_MS: u64 = 15_000;
 /// After a fetch that nobody is waiting for, the log rests for as long as that took to come and be
 /// stored, and at most this long. So half of a slow disk or link stays free for recording.
 const MAX_REST_MS: u64 = 5_000;
@@ -48,13 +51,16 @@ pub(super) struct Repair {
     /// The last target that nobody had.
     lost_target: Option<Head>,
     next_pass: Time,
+    pub stripes: Stripes,
 }
 
 #[derive(Clone, Copy)]
-struct Asked {
+pub(super) struct Asked {
     source: NodeId,
     fetch: Fetch,
     at: Time,
+    /// Whether [`Stripes`] chose the source. If it fails, all sources are still to be tried.
+    is_striped: bool,
 }
 
 impl Repair {
@@ -70,6 +76,9 @@ impl Repair {
     /// Starts again from the tail, without waiting.
     pub fn hurry(&mut self, now: Time) {
         (self.below, self.is_in_doubt, self.cycle_began) = (None, false, None);
+        if self.asked.is_some_and(|asked| asked.is_striped) {
+            self.put_aside();
+        }
         if self.asked.is_none() && (self.failures == 0 || self.due.is_none()) {
             self.due = Some(now);
         }
@@ -85,12 +94,12 @@ impl Repair {
         (self.due, self.asked) = (None, None);
     }
 
-    /// When this was asked of `from`, if it was and is still unanswered. One reply answers a
+    /// The question, if it was asked of `from` and is still unanswered. One reply answers a
     /// repeated question too, since the first may never have arrived.
-    pub fn take_question(&mut self, from: NodeId, fetch: &Fetch) -> Option<Time> {
+    pub fn take_question(&mut self, from: NodeId, fetch: &Fetch) -> Option<Asked> {
         let is_it = |asked: &Asked| (asked.source, asked.fetch) == (from, *fetch);
         let overdue = self.overdue.iter().position(is_it).map(|index| self.overdue.remove(index));
-        overdue.or(self.asked.take_if(|asked| is_it(asked))).map(|asked| asked.at)
+        overdue.or(self.asked.take_if(|asked| is_it(asked)))
     }
 
     /// `source` lacks the block that ends in `head`.
@@ -99,21 +108,25 @@ impl Repair {
         self.denials.push((source, head));
     }
 
-    /// A reply to what was asked at `asked_at` has been `stored`, or was of no use.
-    pub fn answered(&mut self, now: Time, asked_at: Time, stored: bool, urgent: bool) {
+    /// A reply to what was `asked` has been `stored`, or was of no use.
+    pub fn answered(&mut self, now: Time, asked: Asked, stored: bool, urgent: bool) {
         if stored {
             self.put_aside();
-            (self.failures, self.latency_ms) = (0, now.ms_since(asked_at));
+            (self.failures, self.latency_ms) = (0, now.ms_since(asked.at));
+            self.stripes.answered(asked.source, self.latency_ms);
             self.lost_target = None;
-            (self.due, self.cycle_began) = (Some(now), Some(asked_at).filter(|_| !urgent));
+            (self.due, self.cycle_began) = (Some(now), Some(asked.at).filter(|_| !urgent));
         } else if self.asked.is_none() {
-            self.failed(now);
+            self.failed(now, asked);
         }
     }
 
-    fn failed(&mut self, now: Time) {
+    fn failed(&mut self, now: Time, asked: Asked) {
         self.put_aside();
-        (self.failures, self.turn) = (self.failures + 1, self.turn + 1);
+        match asked.is_striped {
+            true => self.stripes.failed(asked.source),
+            false => (self.failures, self.turn) = (self.failures + 1, self.turn + 1),
+        }
         self.due = Some(now.plus_ms(RETRY_MS));
     }
 
@@ -131,8 +144,8 @@ impl Repair {
         (sources, is_waiting): (&Sources, bool),
         context: &mut Context,
     ) {
-        if self.asked.is_some() {
-            return self.failed(context.now);
+        if let Some(asked) = self.asked {
+            return self.failed(context.now, asked);
         }
         if let Some(began) = self.cycle_began.take() {
             let rest_ms = context.now.ms_since(began).clamp(1, MAX_REST_MS);
@@ -164,11 +177,14 @@ impl Repair {
             turn if turn % 2 == 0 => 0,
             turn => turn.div_ceil(2),
         };
-        let source = sources.asked[turn % sources.asked.len()];
+        let can_wait = !is_waiting && target.is_none() && self.failures == 0;
+        let keeper = can_wait.then(|| self.stripes.keeper_of(&head)).flatten();
+        let source = keeper.unwrap_or(sources.asked[turn % sources.asked.len()]);
         context.send(source, CopyMessage::Fetch(fetch));
-        self.asked = Some(Asked { source, fetch, at: context.now });
+        self.asked = Some(Asked { source, fetch, at: context.now, is_striped: keeper.is_some() });
         let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
-        self.due = Some(context.now.plus_ms(timeout_ms << self.failures.min(2)));
+        let timeout_ms = keeper.map_or(timeout_ms << self.failures.min(2), |_| STRIPE_TIMEOUT_MS);
+        self.due = Some(context.now.plus_ms(timeout_ms));
     }
 
     /// The head of the newest missing block, if the search has got to one.
