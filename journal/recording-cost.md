@@ -185,3 +185,23 @@ Each drawn span starts from a snapshot, which doubled the cost of such short one
 
 With both changes, a run of 90 s took 9.75 µs: 0.45 for the notary, and 4.35 for replays. So the notary gained 0.16, and no gain is shown for the whole. That run has all of a node's first draw, which replays
 the log from its start. Only a run of many minutes would show what passing over draws gains. Three replays alone are 3.4 µs on this machine, and no function has over 4% of the process.
+
+## A third look
+
+The same benchmark, with both clusters at once on four shared cores of an EPYC. One pair each.
+
+| | whole process, µs | owner | replays | network | notary | witness |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 6.00 | 2.45 | 2.08 | 0.88 | 0.10 | 0.35 |
+| `366b3a75` | 6.74 | 2.58 | 2.12 | 1.03 | 0.43 | 0.40 |
+
+So side by side the difference is 12%, and two thirds of it are the notary and the network. The five urgent writes a second bring seals forward, and are confirmed in 69 ms, against 574. Alone, the same build took 8.38 µs, twice.
+
+Two changes were tried together, without link-time optimization: 7.51 µs before, and 7.41 after. That is within the noise, so only the samples in signatures show their gain.
+
+| change | samples in signatures | |
+|---|---|---|
+| `--cfg curve25519_dalek_backend="avx512"`, which is chosen at run time | Replays: 259 to 179. | Not set. It is under 1% here, and would change the arithmetic of every check just before a release. |
+| That, and a notary remembers the signatures that have passed | Notary: 466 to 273. | Remembering is kept. It checked each certificate, and the heads that it carried, twice. |
+
+The regression is not won back. By call stacks, the engine has 30% of a node, decoding and fingerprinting for replays 7%, checking the index 7%, signatures 8.5%, allocation 5.5% and copying 3.7%.

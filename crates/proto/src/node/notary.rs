@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
-use inquest_check::{Evidence, Seal};
+use inquest_check::{Cluster, Evidence, Seal};
 use inquest_roster::{Hash, Time};
 use inquest_seal::{Notary, NotaryOutput, Save, Saved, Sealing};
 use inquest_store::{Folder, Journal};
@@ -68,13 +68,14 @@ struct Writing {
 
 impl NotaryMachine {
     pub fn new(
-        credentials: Credentials,
+        mut credentials: Credentials,
         folder: Folder,
         abandoned: Abandoned,
         aside: Aside,
         boot: Boot,
         listen_ms: u64,
     ) -> Self {
+        credentials.cluster = remembering(&credentials.cluster);
         Self {
             abandoned,
             seen: Time(0),
@@ -96,7 +97,7 @@ impl NotaryMachine {
 
     fn try_handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) -> io::Result<()> {
         if let Input::Cluster(cluster) = &input {
-            self.credentials.cluster = cluster.clone();
+            self.credentials.cluster = remembering(cluster);
         }
         let running = match &mut self.running {
             Some(running) => running,
@@ -272,6 +273,11 @@ impl Machine for NotaryMachine {
             }
         }
     }
+}
+
+/// A notary meets a head in a report and in the proposal, and a vote in a decision and in the seal.
+fn remembering(cluster: &Cluster) -> Arc<Cluster> {
+    Arc::new(cluster.clone().remembering())
 }
 
 fn journal_base(base: &[u8]) -> Hash {
