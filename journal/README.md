@@ -21,6 +21,7 @@ A patch beside an entry has the code that it discusses.
 - [A roster change moves little](a-roster-change-moves-little.md)
 - [A start on two witnesses](hearing-every-witness.md)
 - [A tuple that cites an input need not depend on it](effects-and-other-grounds.md)
+- [Three witnesses rebuild a wiped node's log](three-witnesses-rebuild.md)
 - [What old history costs each verb](history-that-an-answer-does-not-show.md)
 - [A why-not that does not grow with the fleet](why-not-in-a-large-fleet.md)
 - [A why-not reads one path, and not its peers](why-not-along-one-path.md)
@@ -134,6 +135,7 @@ A patch beside an entry has the code that it discusses.
 - [Runs of single parts](runs/parts.md)
 - [Scale](runs/release-1-scale.md)
 - [The history checker excused too much](history-checker-excuses.md)
+- [The known issues of 0.3.0, and the test of each](runs/the-known-issues-of-0.3.0.md)
 - [The last sweeps of 0.3.0](runs/last-sweeps-of-0.3.0.md)
 - [The reproductions of 0.2.0's bugs, on `d0f0f30`](runs/bug-reproductions.md)
 - [The simulator excused what it should have found](the-judges-excuses.md)
@@ -274,6 +276,7 @@ A patch beside an entry has the code that it discusses.
 - [A spare that was never told got its abandoned branch sealed](spare-was-never-told.md)
 - [A spare waited for a witness that was running](spare-waited-for-a-running-witness.md)
 - [A spare's abandoned branch took a gone node's row](disowned-branch-was-sealed.md)
+- [A starved fleet adopted every log](a-starved-fleet-adopted-every-log.md)
 - [A step cited a condition that had gone and come back](old-conditions.md)
 - [A suggestion for a huge name took minutes](suggestions-for-huge-names.md)
 - [A task "running" on a worker that had fallen silent](running-on-a-silent-worker.md)
@@ -396,6 +399,7 @@ A patch beside an entry has the code that it discusses.
 - [The demo's flip was printed as an appearance](demo-showed-no-flip.md)
 - [The exclusion of the last origin, behind an older withdrawal](exclusion-behind-an-older-withdrawal.md)
 - [The history checker could fail by chance](history-checker-races.md)
+- [What fresh simulator seeds found before 0.4.0](what-fresh-seeds-found.md)
 - [What hundreds of short history runs found](history-runs-in-bulk.md)
 - [The new command got no complete answer from nodes of 0.2.0](new-command-distrusted-old-nodes.md)
 - [The page called a fleet healthy that lacked copies](page-hid-missing-copies.md)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use inquest_check::{LostSpan, Seal};
 use inquest_log::{Extension, Head, Log};
-use inquest_roster::{Rosters, Time};
+use inquest_roster::{Rosters, Signed, Time};
 use inquest_seal::Sealing;
 use inquest_seal::recovery::{Inventory, Link, LogCopy};
 use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
@@ -19,6 +19,8 @@ const MAX_NOTED: usize = 4;
 const MAX_MOVES: usize = 64;
 /// How many abandoned branches of each log are listed.
 const MAX_BRANCHES: usize = 2;
+/// How many runs below gaps in the tail's branch, beside one that the owner could go on from.
+const MAX_RUNS: usize = 4;
 
 /// What the node has of each log. `latest` is its latest whole seal.
 pub fn inventory(
@@ -43,14 +45,19 @@ pub fn inventory(
         let has_snapshot = reaches_snapshot(&store, &tail.head.body, whole_from);
         copies.push(LogCopy { tail: tail.head, whole_from, has_snapshot, rows, noted, restarts });
 
-        let mut ends: Vec<_> = ends_below_gaps(&store).chain(store.ends_aside()).collect();
-        ends.sort_by_key(|end| Reverse(end.body.closed));
-        copies.extend(ends.into_iter().take(MAX_BRANCHES).map(|tail| {
+        let part = |tail: Signed<Head>| {
             let whole_from = unexpired(store.branch_start(&tail.body));
             let has_snapshot = reaches_snapshot(&store, &tail.body, whole_from);
             let (rows, noted, restarts) = Default::default();
             LogCopy { tail, whole_from, has_snapshot, rows, noted, restarts }
-        }));
+        };
+        let (below_tail, mut ends) = ends_below_gaps(&store);
+        ends.extend(store.ends_aside());
+        ends.sort_by_key(|end| Reverse(end.body.closed));
+        copies.extend(ends.into_iter().take(MAX_BRANCHES).map(part));
+        let mut parts = below_tail.into_iter().map(part);
+        copies.extend(parts.by_ref().take(MAX_RUNS));
+        copies.extend(parts.find(|it| it.whole_from == 0 || it.has_snapshot));
     }
     Inventory { clock, sealing, copies }
 }

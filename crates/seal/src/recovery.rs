@@ -96,7 +96,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         let (all, new) = history.doubts(&branch);
         doubts.extend(all);
         let note = |head: &Signed<Head>| (log.node, head.body.closed, Some(NotedHead::of(head)));
-        notes.extend(branch.to_note().map(note));
+        notes.extend(branch.to_note().into_iter().map(note));
         logs.push(LogPlan {
             node: log.node,
             head: Some(branch.head()).filter(|head| head.blocks > 0),

@@ -1,6 +1,6 @@
 //! What an operator does after a restore, on the production survey and plan.
 
-use inquest_proto::{Input, Message, survey};
+use inquest_proto::{Author, FormerKeys, Input, Message, survey};
 use inquest_roster::{NodeId, Standing};
 use inquest_seal::look_restored;
 use inquest_seal::recovery::{Inventory, Orders, Plan, PlanError, Survey, plan};
@@ -33,6 +33,21 @@ impl World {
             self.amend_member(liar, |member| member.standing = Standing::Quarantined);
         }
         self.history.restored.extend(waiting);
+    }
+
+    /// A restored node may go on from a snapshot, and say that no keeper has the blocks before. The
+    /// operator accepts that only if the latest copy that survived the restore, if any, lacked some.
+    pub fn accept_lost_blocks(&mut self) {
+        let has_lost = |&node: &NodeId| {
+            let kept = &self.history.survivors[node.index()].blocks;
+            kept.last().is_none_or(|last| last.number >= kept.len() as u64)
+                && self.is_recording(node)
+                && self.answering(node).is_some_and(|(_, it)| it.status.awaits_lost_data)
+        };
+        for node in self.correct_nodes().filter(has_lost).collect::<Vec<_>>() {
+            let operator = Author { who: "operator".into(), why: "no copy is left".into() };
+            self.tell(node, Input::AcceptLoss(operator, FormerKeys::MayBeStolen));
+        }
     }
 
     /// No key is stolen in a random run, so the operator knows every correct node's tail for its own.

@@ -150,6 +150,7 @@ impl Run {
             self.world.heal();
             self.world.run_until(self.world.now.plus_ms(HORIZON_LIMIT_MS));
             self.world.give_up_on_lying_keepers();
+            self.world.accept_lost_blocks();
             if self.world.history.restored.is_empty() && !self.world.needs_recovery() {
                 return;
             }

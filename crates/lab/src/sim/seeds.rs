@@ -14,6 +14,27 @@ fn a_partial_why_beside_an_equivocator_verifies_no_more_than_the_complete_one() 
 }
 
 #[test]
+fn a_starting_node_fetches_its_log_as_soon_as_a_witness_is_back() {
+    assert_eq!(run(7_037_337_985, None).violations, []);
+}
+
+#[test]
+fn a_restored_write_that_changes_nothing_wins_over_an_earlier_one() {
+    assert_eq!(run(7_037_338_158, None).violations, []);
+}
+
+#[test]
+fn blocks_that_no_disk_has_after_a_restore_are_a_permanent_gap_once_that_is_accepted() {
+    assert_eq!(run(7_037_339_134, None).violations, []);
+    assert_eq!(run(7_037_340_220, None).violations, []);
+}
+
+#[test]
+fn a_recovery_takes_the_blocks_below_a_gap_in_a_former_spares_copy() {
+    assert_eq!(run(7_037_339_264, None).violations, []);
+}
+
+#[test]
 fn a_partial_why_beside_a_flood_verifies_no_more_than_the_complete_one() {
     assert_eq!(run(2_100_000_485, None).violations, []);
 }

@@ -12,13 +12,14 @@ const MAX_RUNS: usize = 8;
 /// How many blocks that closed at one time are searched for a noted head.
 const MAX_AT_ONE_TIME: usize = 16;
 
-/// Where the runs of earlier incarnations end that the tail is not known to extend.
-pub(crate) fn ends_below_gaps(store: &LogStore) -> impl Iterator<Item = Signed<Head>> {
-    let writer = store.head().map(|tail| tail.incarnation);
+/// Where the runs end that cannot be reached from the tail, the latest first: those of the tail's
+/// incarnation, and those of earlier ones.
+pub(crate) fn ends_below_gaps(store: &LogStore) -> (Vec<Signed<Head>>, Vec<Signed<Head>>) {
+    let Some(tail) = store.head() else { return Default::default() };
     let first = store.last_before(store.whole_from()).filter(|&last| last >= store.floor());
     let lasts = successors(first, |&last| store.last_before(store.run_start(last + 1)));
     let ends = lasts.take(MAX_RUNS).filter_map(|last| Some(store.label(last)?.head));
-    ends.filter(move |end| writer.is_some_and(|writer| writer != end.incarnation))
+    ends.partition(|end| end.incarnation == tail.incarnation)
 }
 
 /// The heads that the roster notes, be they stored or aside. The latest is last.

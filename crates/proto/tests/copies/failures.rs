@@ -505,3 +505,17 @@ fn a_slow_link_is_no_loss() {
     assert!(fleet.waiting_for(0).starts_with("a copy of its log from r-"));
     fleet.run_until(15_000, |fleet| fleet.nodes[0].resumed.is_some_and(|it| !it.lost));
 }
+
+#[test]
+fn a_starting_node_fetches_again_once_its_witnesses_are_back_from_a_long_absence() {
+    let mut fleet = running(4, 0);
+    fleet.meddler = Box::new(|from, to, message| {
+        (!matches!(message, CopyMessage::Fetch(_))).then_some((from, to, message))
+    });
+    fleet.restart_on(0, MemoryDisk::new(0));
+    fleet.run_until(5_000, |fleet| fleet.waiting_for(0).starts_with("a copy of its log from r-"));
+    fleet.meddler = Box::new(|_, _, _| None);
+    fleet.run(100_000);
+    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+    fleet.run_until(2_000, |fleet| fleet.nodes[0].resumed.is_some_and(|it| !it.lost));
+}

@@ -24,6 +24,9 @@ use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
 use crate::ledger::{advanced, is_listed, reheld};
 use crate::{Holding, expiry_ms};
 
+/// For one log in one era.
+const MAX_NOTES: usize = 8;
+
 pub(super) struct Branch<'a> {
     survey: &'a Survey,
     pub log: &'a KnownLog,
@@ -97,11 +100,21 @@ impl<'a> Branch<'a> {
         tail.or_else(|| self.sealed_in(copy).max_by_key(|head| head.body.blocks))
     }
 
-    /// The latest such head on another branch, if its owner would not take it on its signature.
-    pub fn to_note(&self) -> Option<&'a Signed<Head>> {
-        let heads = self.log.copies.iter().filter_map(|copy| self.vouched_in(copy));
-        let left = heads.filter(|it| self.has(&it.body) == Some(false) && !self.is_listed(it));
-        left.filter(|head| !self.log.noted.contains(head)).max_by_key(|head| rank(&head.body))
+    /// The latest such head on another branch, if its owner would not take it on its signature. Then those
+    /// of its incarnation that lead further down, since the owner cannot follow a copy across a gap.
+    pub fn to_note(&self) -> Vec<&'a Signed<Head>> {
+        let heads = self.log.copies.iter().filter_map(|it| Some((self.vouched_in(it)?, it)));
+        let is_left = |head: &Signed<Head>| {
+            self.has(&head.body) == Some(false)
+                && !self.is_listed(head)
+                && !self.log.noted.contains(head)
+        };
+        let mut left: Vec<_> = heads.filter(|(head, _)| is_left(head)).collect();
+        left.sort_by_key(|(head, copy)| (Reverse(rank(&head.body)), copy.whole_from));
+        left.dedup_by(|(head, copy), (above, its_copy)| {
+            head.incarnation != above.incarnation || copy.whole_from >= its_copy.whole_from
+        });
+        left.into_iter().map(|(head, _)| head).take(MAX_NOTES).collect()
     }
 
     /// A copy of each branch under a former key that has more than the era gets, or notes. The latest

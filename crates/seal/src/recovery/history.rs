@@ -6,7 +6,7 @@ use inquest_check::seal::Header;
 use inquest_roster::{NodeId, Time};
 
 use super::Orders;
-use super::survey::{KnownLog, KnownSeal, Survey};
+use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
 use crate::conflict::headers_conflict;
 use crate::intervals::Intervals;
 
@@ -181,6 +181,12 @@ fn has_two_branches(log: &KnownLog, survey: &Survey, orders: &Orders) -> bool {
     orders.restored.contains(&log.node)
         && own.any(|own| {
             let of = |keeper| kept.clone().filter(move |it| it.keeper == keeper);
-            kept.clone().any(|one| of(one.keeper).all(|it| it.parts_from(own).is_some()))
+            // The runs of one incarnation are one branch, with gaps.
+            let parts = |run: &KnownCopy| {
+                let mut runs =
+                    of(run.keeper).filter(|it| it.tail.incarnation == run.tail.incarnation);
+                runs.any(|it| it.parts_from(own).is_some())
+            };
+            kept.clone().any(|one| of(one.keeper).all(parts))
         })
 }

@@ -17,8 +17,8 @@ use crate::ledger::{Ledger, Tip};
 use crate::{Conflict, Halt, Rollback, Sealing};
 
 const MAX_COPIES: usize = 4_096;
-/// How many branches of one log are taken from a keeper, and how many rows and noted heads with each.
-const MAX_OF_A_LOG: usize = 4;
+/// How many branches and runs of one log are taken from a keeper, and how many rows and noted heads with each.
+const MAX_OF_A_LOG: usize = 8;
 /// Each round of links narrows the search for a fork by this factor.
 const PROBES: u64 = 16;
 

@@ -13,6 +13,7 @@ use inquest_store::SignedBlock;
 use super::Trial;
 use crate::sim::plan::{Action, Stop};
 use crate::sim::truth::sealed_records;
+use crate::sim::world::World;
 
 #[test]
 fn restored_writes_are_marked_and_the_time_without_them_is_a_gap() {
@@ -66,6 +67,48 @@ fn a_spare_gives_back_writes_under_a_key_that_was_rotated_after_the_restore() {
     trial.assert_losses_are_gaps(false);
     trial.trust_the_tail();
     trial.assert_nothing_is_lost();
+}
+
+#[test]
+fn a_late_spare_gives_back_the_writes_below_a_gap_in_its_copy() {
+    let (mut trial, spare) = write_before_a_spare_misses_a_block();
+    trial.restore_all_but(spare);
+    let owner = trial.owner;
+    trial.wait(|world| world.is_recording(owner));
+    trial.recover();
+    trial.assert_nothing_is_lost();
+}
+
+#[test]
+fn a_recovery_goes_on_from_below_a_gap_in_the_only_copy() {
+    let (mut trial, spare) = write_before_a_spare_misses_a_block();
+    let &(_, written, _) = trial.world.history.confirmed.last().unwrap();
+    for node in trial.world.nodes().filter(|&node| node != spare) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+    }
+    trial.world.history.seals.clear();
+    trial.recover();
+    trial.assert_nothing_is_lost();
+    assert!(trial.admitted_spans(trial.owner).iter().all(|span| span.from >= written));
+}
+
+fn write_before_a_spare_misses_a_block() -> (Trial, NodeId) {
+    let mut trial = Trial::of_plain_node(7);
+    let (owner, spare) = (trial.owner, trial.back_up_before_a_spare());
+    trial.confirm_writes();
+    let copy = |world: &World| world.hosts[spare.index()].process.as_ref()?.node.shelf.pages(owner);
+    let missed = copy(&trial.world).unwrap().head().unwrap().body.blocks + 1;
+    trial.world.meddler = Box::new(move |from, to, message| {
+        let has_it = match &message {
+            Message::Copy(CopyMessage::Offer(it)) => from == owner && it.head.blocks == missed + 1,
+            Message::Copy(CopyMessage::Fetched(fetch, _)) => fetch.owner == owner,
+            _ => false,
+        };
+        (to != spare || !has_it).then_some(message)
+    });
+    trial.wait(|world| copy(world).unwrap().whole_from() > missed);
+    trial.world.meddler = Box::new(|_, _, message| Some(message));
+    (trial, spare)
 }
 
 /// The notaries get the latest table from the one that kept its disk, and no copy reaches that row.

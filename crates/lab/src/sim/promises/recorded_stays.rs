@@ -2,7 +2,7 @@
 //! but the loss of its disk.
 
 use inquest_check::Certified;
-use inquest_log::{Batch, Entry, Record};
+use inquest_log::{Batch, Entry, Record, UnchangedReader};
 use inquest_net::Change;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Cause;
@@ -71,10 +71,22 @@ fn was_rolled_back(case: &Case, node: NodeId, time: Time, change: &Change) -> bo
     let mut of_key =
         confirmed.filter(|(.., all)| all.iter().any(|it| it.tuple.key() == change.tuple.key()));
     let is_owed = of_key.next_back().is_some_and(|&(_, at, _)| at == time)
-        && last_word.is_some_and(|(at, event)| at == time && event.cause == Cause::Input);
+        && last_word.is_some_and(|(at, event)| at == time && event.cause == Cause::Input)
+        && !is_overwritten_unchanged(case, node, time, change);
     let last = versions(case, node, change).next_back();
     case.lost_spans(node).any(|span| span.from < time && time <= span.until)
         && (!is_owed || last.map_or(!change.present, |it| it.time > time || gives(it, change)))
+}
+
+/// Whether the log has a write of the key that was given later, and changed nothing.
+fn is_overwritten_unchanged(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
+    let mut reader = UnchangedReader::default();
+    case.truth.logs[node.index()].records.iter().any(|record| {
+        reader.read(&record.entry).is_some_and(|(write, _)| {
+            write.tuple.key() == change.tuple.key()
+                && write.first_given.unwrap_or(record.time) > time
+        })
+    })
 }
 
 fn versions<'a>(

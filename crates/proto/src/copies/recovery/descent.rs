@@ -19,6 +19,8 @@ const FETCH_TIMEOUT_MS: u64 = 1_000;
 const MAX_DOUBLINGS: u32 = 6;
 /// After this many, a spare is given up as a source of blocks that are not known to be sealed.
 const MAX_TIMEOUTS: u32 = 3;
+/// A source that leaves short questions unanswered for this long is away, and not just slow.
+const AWAY_MS: u64 = 5_000;
 
 pub(super) struct Descent {
     head: Head,
@@ -52,6 +54,8 @@ struct Source {
     /// A retired one is not waited for, since no operator could end that wait.
     is_active: bool,
     timeouts: u32,
+    /// Once it is [probed](Descent::probed): when that began, or when it last answered.
+    heard: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,7 +78,7 @@ impl Descent {
             wanted: head,
             fetched: Vec::new(),
             sources: sources
-                .map(|(node, is_active)| Source { node, is_active, timeouts: 0 })
+                .map(|(node, is_active)| Source { node, is_active, timeouts: 0, heard: None })
                 .collect(),
             lacking: Vec::new(),
             named,
@@ -102,10 +106,25 @@ impl Descent {
         self.sources.iter().filter(|it| it.is_active && it.timeouts > 0).map(|source| source.node)
     }
 
+    /// Those whose waits have grown long. They are asked for their tails, to see when they are back.
+    pub fn probed(&self) -> impl Iterator<Item = NodeId> {
+        self.sources.iter().filter(|source| source.heard.is_some()).map(|source| source.node)
+    }
+
+    /// A source that was away has missed the fetch.
+    pub fn hear(&mut self, now: Time, node: NodeId, out: &mut Outbox) {
+        let source = self.sources.iter_mut().find(|source| source.node == node);
+        if let Some(heard) = source.and_then(|source| source.heard.as_mut())
+            && now.ms_since(std::mem::replace(heard, now)) >= AWAY_MS
+        {
+            out.extend(self.asked.map(|(fetch, _)| (node, CopyMessage::Fetch(fetch))));
+        }
+    }
+
     /// `node` has shown a copy since the start, and is asked next.
     pub fn add_source(&mut self, node: NodeId, is_active: bool) {
         if self.sources.iter().chain(&self.lacking).all(|source| source.node != node) {
-            self.sources.push_front(Source { node, is_active, timeouts: 0 });
+            self.sources.push_front(Source { node, is_active, timeouts: 0, heard: None });
             self.asked = None;
         }
     }
@@ -121,7 +140,7 @@ impl Descent {
             if now < deadline {
                 return Ok(Progress::Waiting);
             }
-            self.time_out();
+            self.time_out(now);
         }
         let read = self.take_stored(store);
         Ok(match (self.verdict, self.sources.front()) {
@@ -143,15 +162,18 @@ impl Descent {
     }
 
     /// Silence is no sign that a block is lost: its reply may be on its way.
-    fn time_out(&mut self) {
+    fn time_out(&mut self, now: Time) {
         self.asked = None;
-        let Some(Source { node, is_active, timeouts }) = self.sources.pop_front() else { return };
+        let Some(Source { node, is_active, timeouts, heard }) = self.sources.pop_front() else {
+            return;
+        };
         let is_needed = self.wanted.blocks <= self.sealed.blocks || self.named.contains(&node);
         if is_needed && is_active || timeouts + 1 < MAX_TIMEOUTS {
             self.sources.push_back(Source {
                 node,
                 is_active,
                 timeouts: timeouts.saturating_add(1),
+                heard: heard.or((timeouts + 1 >= MAX_TIMEOUTS).then_some(now)),
             });
         }
         if timeouts >= MAX_TIMEOUTS {

@@ -28,13 +28,16 @@ pub(super) struct Strays {
 }
 
 impl Strays {
-    /// The tail may be a stray too, unless the owner's latest known incarnation `is_extending` it.
+    /// The tail and its incarnation's earlier runs may be strays too, unless the owner's latest known
+    /// incarnation `is_extending` it.
     pub fn show(&mut self, store: &LogStore, is_extending: bool, context: &mut Context) {
         if self.aside.0 != store.count_aside() {
             self.aside = (store.count_aside(), store.ends_aside());
         }
-        let mut heads: Vec<_> = ends_below_gaps(store).collect();
-        heads.extend(store.head().filter(|_| !is_extending));
+        let (below_tail, mut heads) = ends_below_gaps(store);
+        if !is_extending {
+            heads.extend(store.head().into_iter().chain(below_tail));
+        }
         heads.extend(self.aside.1.iter().take(MAX_SHOWN).cloned());
         // Under a former key, the owner takes no other head.
         let rosters = context.cluster.rosters();
