@@ -84,3 +84,13 @@ rose from 10 to 16. Cells probably add some, since they wait for the whole graph
 - Ten times the vertices take 15 to 16 times the CPU for a shuffle, and 12 to 15 times for `done` of a flat job.
 - `done` for 20,000 tasks takes 160 µs a vertex. Its own replays run on one core, and each state upstream is a replay of its own.
 - In a small answer, the senders' pages are now most of the check: the degree of a node for each hop.
+
+## A reset in the same millisecond
+
+Two of 3,500 fresh seeds, 7037339846 and 7037340691, gave other answers with cells than without. A step's own check takes its older conditions by time, so from the first record of the cause's millisecond.
+A cell leaves out a condition that it has followed from the cause's position. In both seeds a link was reset in between, and only the single check met the data that one end had lost in the old session.
+
+A cell that follows a reset within one millisecond now acquits nothing. A lie in such a sliver is still named only by the single check, although the step does not rest on it. To keep every
+such condition would close that, but would add a replay for most steps of a large answer.
+
+A third seed, 7037337908, only looked alike. A node that had lost writes was a gap in the trials once its notes were served, and none before. It is now one either way.

@@ -75,7 +75,7 @@ and hide it from another. That had four effects, which `pairs_of_edits_that_once
 | A link was open at its acknowledgement and gone just after, which passed for a reset. | Within a hold time of a true acknowledgement, a lookup must find its batch or a later record of the link. |
 | A choice was hidden, and its retraction was not. | A retraction of nothing starts a search for a hidden record. |
 | A replay was false, and no claim about one position proved it. | The same search: each of the last 16 blocks by itself, held against a search from the end. A difference is proved by a probe of the directory. |
-| A cell took its first state from the last block's directory, and its steps from their own. | Both ask their own block's, unless its first record changes the keys. |
+| A cell took its first state from the last block's directory, and its steps from their own. | Both ask their own block's. If its first record changes the keys, the cell compares the two, and acquits nothing if they differ. It does the same for links. |
 
 A correct node pays one more claim when its link is reset. We did not measure that. Giving each block one directory that speaks for it would remove the cause, but a search would read a page in every block again.
 The whole search has not been run since. About 6,600 of its cases with false directories were. Three left the liar unnamed, until the search from the end was added.

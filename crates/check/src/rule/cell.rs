@@ -5,8 +5,9 @@
 //! its status and the evidence are those of its own span.
 
 use foldhash::HashMap;
-use inquest_log::{Read, Unread};
+use inquest_log::{LinkKey, Read, Unread};
 use inquest_roster::{NodeId, Position, Time};
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::difference::Spanned;
@@ -66,7 +67,20 @@ impl Replay {
         replayer.max_work = replayer.max_work.min(WORK_PER_STEP * steps.len());
         replayer.result.reads = Some(Box::default());
         replayer.check_steps(&steps, cutoff)?;
+        // Lookups at a block's start ask other directories than those of the steps inside it.
+        let opens_block = view.log.block_at(last)?.positions.start == start.before
+            && view.log.has_directory(last)?;
+        let mut differs_inside = false;
+        for timeline in replayer.timelines().filter(|_| opens_block) {
+            differs_inside |= timeline.differs_after_first(view, start.before)?;
+        }
         let mut cell = replayer.finish(Vec::new())?;
+        for peer in cell.beliefs.iter().filter(|_| opens_block).map(|it| it.peer).unique() {
+            let link = |before| view.log.version(&LinkKey::Incoming.of(peer), before);
+            let [first, inside] = [link(start.before)?, link(start.before + 1)?];
+            differs_inside |= inside != first && inside.is_none_or(|it| it.position < start.before);
+        }
+        cell.is_false |= differs_inside || follows_a_reset(view, start)?;
         // Both ends of an account are settled at their own times, which must enclose each step's.
         let is_within = |time: Time| (start.time..=end.time).contains(&time);
         cell.is_false |=
@@ -134,6 +148,17 @@ impl Reads {
     ) {
         self.timelines.push(Source { readers, first_account, first_strangers });
     }
+}
+
+/// Whether a link was reset earlier in the same millisecond. A step's own check takes its conditions
+/// by time, and so meets what either end has lost of that session.
+fn follows_a_reset(view: &View, start: Moment) -> Read<bool> {
+    let earlier = view.log.block_at(start.before)?.positions.start..start.before;
+    if earlier.is_empty() || !view.log.has_directory(start.before)? {
+        return Ok(false);
+    }
+    let Some(reset) = view.log.resets(None, earlier, 1)?.pop() else { return Ok(false) };
+    Ok(view.log.record(reset.position)?.time == start.time)
 }
 
 /// A step's own check shows that its links were up at its moment. An account does that for a whole

@@ -134,6 +134,17 @@ impl Timeline {
         Ok(odd.map(|(key, position)| (Key::from_slice(key), position)))
     }
 
+    /// Whether its `first` position changes one key, and a lookup just after disagrees about the others.
+    pub fn differs_after_first(&self, view: &View, first: Position) -> Read<bool> {
+        let Some(change) = self.changes().first().filter(|it| it.position == first) else {
+            return Ok(false);
+        };
+        let (key, after) = (event(change).tuple.key(), view.indexed(&self.keys, first + 1)?);
+        let others = self.initial().iter().filter(|it| event(it).tuple.key() != key);
+        let looked_up = after.iter().filter(|it| *it.key != *key).map(|it| it.position);
+        Ok(others.map(|it| it.position).ne(looked_up))
+    }
+
     /// A claim that a directory up to `end` hides a record of these keys, at or shortly before `last`.
     /// Each block is searched by itself and from the end, which asks different directories.
     pub fn hidden(&self, view: &View, last: Position, end: Position) -> Read<Option<Claim>> {

@@ -43,19 +43,45 @@ fn a_withdrawal_cannot_be_kept_out_of_the_directory() {
     }
 }
 
+fn hiding_an_offer_from_later_blocks() -> Stage {
+    const SHOPS: &str = "
+        input offer(item: text, shop: text). input open(item: text). input need(item: text).
+        derived rivals(item: text, one: text, other: text). derived bought(item: text).
+        rule compete: rivals(Item, A, B) :- open(Item), offer(Item, A), offer(Item, B), A != B.
+        rule buy: bought(Item) :- need(Item), rivals(Item, _, _).";
+    let mut stage = Stage::of(2, SHOPS, &[]);
+    stage.put(1, "open(nut)");
+    stage.wait(1);
+    let event = Event { tuple: stage.tuple("offer(nut, a)"), present: true, cause: Cause::Input };
+    let position = stage.nodes[1].packer.next_position();
+    stage.nodes[1].engine.restore(position, &event);
+    log_unlisted(&mut stage, event, Unlisted::Later);
+    stage.close(1_000);
+    stage
+}
+
+/// The stage compares the answers with and without a cell for the two steps of the last block.
+#[test]
+fn a_cell_that_opens_a_block_passes_no_lie_that_its_later_steps_meet() {
+    let mut stage = hiding_an_offer_from_later_blocks();
+    stage.put(1, "offer(nut, b)");
+    stage.put(1, "need(nut)");
+    let bought = stage.held(1, "bought(nut)");
+    stage.close(1_000);
+    let named = stage.why_event(1, bought).named();
+    assert!(!named.is_empty() && named.iter().all(|it| it.starts_with("r-1 ")), "{named:?}");
+}
+
 /// Each question asks only directories that agree with one another.
 #[test]
 #[should_panic(expected = "the input went without a retraction")]
 fn known_issue_an_input_that_only_its_own_directory_lists_stands_or_names_its_liar() {
-    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
-    let filter = "deny(10.9.0.0/16, r-2)";
-    let event = Event { tuple: stage.tuple(filter), present: true, cause: Cause::Input };
-    log_unlisted(&mut stage, event, Unlisted::Later);
-    let [first, later] = [(); 2].map(|()| {
-        stage.wait(1);
-        stage.ask(Subject::Get { node: id(1), pattern: stage.pattern(filter) })
-    });
-    assert_eq!(first.tuples.len(), 1);
+    let mut stage = hiding_an_offer_from_later_blocks();
+    let get = Subject::Get { node: id(1), pattern: stage.pattern("offer(nut, a)") };
+    assert_eq!(stage.ask(get.clone()).tuples.len(), 1);
+    stage.put(1, "offer(bolt, b)");
+    stage.close(1_000);
+    let later = stage.ask(get);
     let is_named = !later.named().is_empty();
     assert!(later.tuples.len() == 1 || is_named, "the input went without a retraction");
 }

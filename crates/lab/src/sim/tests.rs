@@ -132,6 +132,8 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (91_002_706, "a repeated retraction was taken for the change"),
         (91_003_158, "a message whose withdrawal its sender had lost was shown on its way"),
         (91_001_057, "a lead's trail went through a send that its receiver disproves"),
+        (7_037_339_846, "a cell passed, although its step met a loss in the same millisecond"),
+        (7_037_340_691, "the same, for sends that the peer had lost"),
         (7_037_337_908, "a node that had lost writes was no gap while its notes were not served"),
     ];
     cases.into_iter().par_bridge().for_each(|(seed, case)| {
