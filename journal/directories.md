@@ -78,7 +78,7 @@ and hide it from another. That had four effects, which `pairs_of_edits_that_once
 | A cell took its first state from the last block's directory, and its steps from their own. | Both ask their own block's. If its first record changes the keys, the cell compares the two, and acquits nothing if they differ. It does the same for links. |
 
 A correct node pays one more claim when its link is reset. We did not measure that. Giving each block one directory that speaks for it would remove the cause, but a search would read a page in every block again.
-The whole search has not been run since. About 6,600 of its cases with false directories were. Three left the liar unnamed, until the search from the end was added.
+Three more cases left the liar unnamed, until the search from the end was added. At `366b3a75` the whole search held: 20,905 cases and 1,254,473 answers, in 110 minutes of CPU.
 
 **Groups without types.** The log does not know whether a key's first byte is a text's length or a prefix's bits, so a key is listed under both readings where it is long enough. The wrong reading has few
 distinct values. A table whose first column is a small integer or a node below 256 gets little from this, and reads what it did before.
