@@ -3,6 +3,17 @@
 CI's two history runs failed in about one CI run of three. We ran both with CI's flags, eight at a time on eight cores, on CI's seed and on fresh ones.
 A seed fixes the faults and the lies, but not the timing or the questions.
 
+The first 24 runs of CI's seed all passed. So we added 45 s of questions to most runs, and 15% to the time of faults, which a quiet machine fills with one more.
+Random windows found nothing either. Windows from a prefix's birth to just after its withdrawal did.
+
+| build, on CI's seed | runs | failed | why |
+|---|---|---|---|
+| 366b3a75 | 72 | 14 | 10 [a late untaken send](causes-of-a-window.md), 2 a false `held`, 1 a seventh copy, 1 a gateway that gave up |
+| 83765b54, with the fix for the copy | 72 | 13 | 8 a false `held`, 6 the unrecorded kill; one had both |
+| 45f685ae to 899ec602 | 69 | 0 | |
+
+That does not yet show a rate under 1%, which takes 300 runs. CI's own failure of `verified_is_connected` never came again, and its record was not kept.
+
 ## Fixed
 
 | symptom | cause | fix |
@@ -31,5 +42,5 @@ The fault `damaged-backlog` ends with a kill, which was not recorded as beginnin
 | check | fault | cause |
 |---|---|---|
 | `copies_stay_within_six` | `damaged-backlog`, `halves` | Three witnesses hold a tail that its owner has abandoned, or are cut off, so three spares are needed. To displace the tail at once [is less safe](when-a-witness-may-drop-blocks.md). |
-| `gaps_fill_after_healing`, `saved_files_check` | `old-quorum` | The fault runs `recover` without `--stopped`, so restored logs get the doubts that the manual gives them. The judge does not know those. |
+| `gaps_fill_after_healing`, `saved_files_check`; once, and not traced, `asking_again_only_fills_in` | `old-quorum` | The fault runs `recover` without `--stopped`, so restored logs get the doubts that the manual gives them. The judge does not know those. |
 | `recorded_time_is_true` | `one-backup+every-clock` | The fleet started with clocks an hour behind, and so went on from its last seal. Writes were then dated 5 s early, where the judge allows 4. |
