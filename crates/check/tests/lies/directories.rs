@@ -46,9 +46,9 @@ fn a_withdrawal_cannot_be_kept_out_of_the_directory() {
 fn hiding_an_offer_from_later_blocks() -> Stage {
     const SHOPS: &str = "
         input offer(item: text, shop: text). input open(item: text). input need(item: text).
-        derived rivals(item: text, one: text, other: text). derived bought(item: text).
-        rule compete: rivals(Item, A, B) :- open(Item), offer(Item, A), offer(Item, B), A != B.
-        rule buy: bought(Item) :- need(Item), rivals(Item, _, _).";
+        derived rivals(item: text). derived bought(item: text).
+        rule compete: rivals(Item) :- open(Item), N = count offer(Item, _), N > 1.
+        rule buy: bought(Item) :- need(Item), rivals(Item).";
     let mut stage = Stage::of(2, SHOPS, &[]);
     stage.put(1, "open(nut)");
     stage.wait(1);
