@@ -32,6 +32,9 @@ pub struct Expected {
     pub incident: Option<String>,
     /// One of these is a verified root cause.
     pub any_root_cause: Vec<Mark>,
+    /// Each of these is a root cause or a lead. No liar or outage excuses its lack.
+    #[serde(skip)]
+    pub every_cause: Vec<Mark>,
     /// All of these are verified vertices.
     pub vertices: Vec<Mark>,
     pub root_tuple: Option<String>,
@@ -199,6 +202,9 @@ impl Truth {
                 gap.node, gap.reason
             ));
         }
+        if let Some(cause) = expected.every_cause.iter().find(|it| !it.is_named_by(answer)) {
+            return Verdict::Wrong(format!("{cause:?} is neither a root cause nor a lead"));
+        }
         let Err(lack) = expected.check(answer) else { return Verdict::Verified };
         let faithful = self.carriers();
         let is_carried = expected.carriers.iter().all(|node| faithful.binary_search(node).is_ok());
@@ -301,10 +307,7 @@ impl Expected {
         if self.root_tuple.as_ref().is_some_and(|tuple| Some(tuple) != root_tuple) {
             return Err(format!("the root is {root_tuple:?}, not {:?}", self.root_tuple));
         }
-        // On a long log, an answer says only as much as its search for a withdrawal covered.
-        let is_qualified = (self.outcome, answer.outcome)
-            == (Some(Outcome::NeverOriginated), Some(Outcome::NotOriginated));
-        if self.outcome.is_some() && self.outcome != answer.outcome && !is_qualified {
+        if self.outcome.is_some() && self.outcome != answer.outcome {
             return Err(format!("the outcome is {:?}, not {:?}", answer.outcome, self.outcome));
         }
         Ok(())
@@ -332,6 +335,11 @@ impl Expected {
 }
 
 impl Mark {
+    fn is_named_by(&self, answer: &Answer) -> bool {
+        let named = || answer.root_causes.iter().chain(answer.leads.iter().flatten());
+        answer.vertices.iter().any(|it| self.matches(it) && named().any(|id| *id == it.id))
+    }
+
     /// A mark that gives only a key matches any value under it.
     fn matches(&self, vertex: &Vertex) -> bool {
         let rest = self.tuple.strip_suffix(')').and_then(|key| vertex.tuple.strip_prefix(key));

@@ -23,6 +23,14 @@ fn judged(spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
 }
 
 fn judged_as(subject: Subject, spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
+    judged_by(subject, |_| {}, spoil)
+}
+
+fn judged_by(
+    subject: Subject,
+    demand: impl FnOnce(&mut Expected),
+    spoil: impl FnOnce(&mut Answer),
+) -> (Verdict, Breaches) {
     let folder = tempfile::tempdir().unwrap();
     let dir = Dir::new(folder.path());
     Blueprint::standard(Topology::scale_free(8, 0), 0).write(&dir).unwrap();
@@ -33,12 +41,13 @@ fn judged_as(subject: Subject, spoil: impl FnOnce(&mut Answer)) -> (Verdict, Bre
     truth.forged.insert(FORGED.into());
 
     let cause = Mark { node: "r-0".into(), kind: Kind::Input, tuple: CAUSE.into() };
-    let expected = Expected {
+    let mut expected = Expected {
         any_root_cause: vec![cause.clone()],
         topic: Some("240.0.0.1/32".into()),
         given: Arc::new([cause].into()),
         ..Expected::default()
     };
+    demand(&mut expected);
     let scope = Scope { from: Time(1), to: Time(2), lookback_ms: 0 };
     let question = Question { subject, scope };
     let vertex = serde_json::json!({
@@ -104,6 +113,14 @@ fn a_liar_beside_an_absence_does_not_excuse_a_missing_cause() {
     };
     assert_eq!(naming(true), Verdict::Stopped);
     assert!(matches!(naming(false), Verdict::Wrong(_)));
+}
+
+#[test]
+fn no_liar_excuses_the_lack_of_a_cause_that_correct_logs_reach() {
+    let demand = |it: &mut Expected| it.every_cause = it.any_root_cause.clone();
+    let subject = || Subject::Event { node: NodeId(0), position: 0 };
+    assert_eq!(judged_by(subject(), demand, |_| {}).0, Verdict::Verified);
+    assert!(matches!(judged_by(subject(), demand, cut_at("r-2")).0, Verdict::Wrong(_)));
 }
 
 #[test]

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anstream::eprintln;
-use anyhow::Result;
-use inquest_check::answer::{Kind, Outcome};
+use anyhow::{Context, Result};
+use inquest_check::answer::Kind;
 use inquest_check::{Question, Scope, Subject};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
@@ -107,26 +107,44 @@ impl Bench {
         })
     }
 
-    /// A prefix that nobody originates: the answer must say so of every node.
+    /// An origin that filters its prefix from every peer, asked about from as far away as can be. No other
+    /// log has ever had the prefix, so only a search of the whole fleet finds the filters.
     pub(super) async fn plant_absence(&mut self) -> Result<Case> {
-        let (prefix, node, to) = (self.fresh_prefix(), self.any_correct(), Time::now());
-        self.lab.sealed(node, to).await?;
-        let absence = Mark {
-            node: self.lab.name(node),
-            kind: Kind::Absent,
-            tuple: format!("originate({prefix})"),
+        let (mut plots, origin) = (self.plots(1).await?, self.any_correct());
+        let open = plots[0].oracle.clone();
+        let ends = self.lab.plan.topology.links.iter().flat_map(|it| [(it.a, it.b), (it.b, it.a)]);
+        let peers: Vec<_> = ends.filter(|it| it.0 == origin.index()).map(|it| it.1).collect();
+        let filters: Vec<_> =
+            peers.iter().map(|&peer| plots[0].deny(self, origin.index(), peer)).collect();
+        self.write(&mut plots).await?;
+        plots[0].originate(self, origin, true);
+        let from = self.write(&mut plots).await?;
+        self.pause(SPREAD).await;
+        let (scope, plot) = (self.sealed_scope(from, Time::now()).await?, &plots[0]);
+
+        let routes_without = |&lifted: &usize| {
+            let mut oracle = open.clone();
+            oracle.originate(origin.index(), plot.prefix, true);
+            let others = peers.iter().filter(|&&peer| peer != lifted);
+            others.for_each(|&peer| oracle.deny(origin.index(), peer, plot.prefix));
+            oracle.routes(plot.prefix)
         };
-        let expected = Expected {
-            any_root_cause: vec![absence],
-            outcome: Some(Outcome::NeverOriginated),
-            topic: Some(prefix.to_string()),
-            ..Expected::default()
+        let (routes, correct) = (Vec::from_iter(peers.iter().map(routes_without)), self.truth.correct());
+        let hops = |node: NodeId| {
+            routes.iter().filter_map(|it| Some(it[node.index()].as_ref()?.path.len())).min()
         };
-        let subject = Subject::WhyNot { node, pattern: self.pattern(&format!("route({prefix})"))? };
-        Ok(Case {
-            question: Question { subject, scope: self.scope(to.minus_ms(5_000), to) },
-            expected,
-        })
+        // Each alone keeps away a route that only correct nodes would carry.
+        let causes = |node: NodeId| {
+            let is_sound = |it: &Route| it.path.iter().all(|&hop| correct.contains(&node_id(hop)));
+            let cures = filters.iter().zip(&routes);
+            let cures = cures.filter(|it| it.1[node.index()].as_ref().is_some_and(is_sound));
+            Vec::from_iter(cures.map(|it| it.0.clone()))
+        };
+        let reached = correct.iter().copied().filter(|&it| it != origin && !causes(it).is_empty());
+        let node = reached.max_by_key(|&it| hops(it)).context("the origin has no correct peer")?;
+        let expected = Expected { every_cause: causes(node), ..plot.expect(causes(node), &[], None) };
+        let pattern = self.pattern(&format!("route({})", plot.prefix))?;
+        Ok(Case { question: Question { subject: Subject::WhyNot { node, pattern }, scope }, expected })
     }
 
     /// Fresh prefixes, kept off the links that the load flaps, so that the oracle stays exact.
