@@ -4,9 +4,9 @@ use inquest_roster::short::Short;
 use inquest_roster::{NodeId, Position};
 use smallvec::SmallVec;
 
-use crate::expr::Env;
+use crate::expr::{Env, Slots};
 use crate::plan::Probe;
-use crate::rule::Role;
+use crate::rule::{Role, Rule};
 use crate::solve::{Row, Rows, Scratch, Solver, Source};
 use crate::{Cause, Event, Invalid, Kind, MAX_SUPPORT, Pattern, Program, RuleId, Tuple};
 
@@ -96,6 +96,16 @@ impl Program {
 
     /// The keys at the same node whose records could cite this event, choices included.
     pub fn affected(&self, me: NodeId, event: &Event) -> Vec<Pattern> {
+        self.affected_with(me, event, |_, _, _| None)
+    }
+
+    /// Where the event leaves a part of a rule's key open, `narrow` may list the keys.
+    pub(crate) fn affected_with(
+        &self,
+        me: NodeId,
+        event: &Event,
+        mut narrow: impl FnMut(&Rule, Slots, &Env) -> Option<Vec<Pattern>>,
+    ) -> Vec<Pattern> {
         let mut patterns = Vec::new();
         if self.validate(&event.tuple, event.present).is_err() {
             return patterns;
@@ -108,7 +118,17 @@ impl Program {
                     atom.assume_bytes(&event.tuple.key()[1..], rule.body.known, env)
                 {
                     let given = rule.head.given(bound) & rule.head.key_mask();
-                    patterns.push(rule.head.pattern(self.table_at(rule.head.space), given, env));
+                    match (given != rule.head.key_mask())
+                        .then(|| narrow(rule, bound, env))
+                        .flatten()
+                    {
+                        Some(keys) => patterns.extend(keys),
+                        None => patterns.push(rule.head.pattern(
+                            self.table_at(rule.head.space),
+                            given,
+                            env,
+                        )),
+                    }
                 }
             }
         }

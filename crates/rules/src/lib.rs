@@ -7,6 +7,7 @@
 //! same plans for a whole fleet, to tell what other inputs would have given.
 
 mod bgp;
+mod bridges;
 mod compile;
 mod components;
 mod engine;
@@ -32,6 +33,7 @@ mod value;
 mod warnings;
 
 pub use bgp::{Community, MAX_WORDS};
+pub use bridges::Bridges;
 pub use engine::{Budget, Engine, PREFETCHED_KEYS, Refused};
 pub use evaluate::Facts;
 pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};

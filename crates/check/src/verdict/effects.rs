@@ -4,6 +4,7 @@
 //! that could be read, so beside a gap that may fill they verify nothing.
 
 mod grounds;
+mod spans;
 
 use std::mem::{replace, take};
 
@@ -14,7 +15,7 @@ use inquest_rules::Cause;
 
 use self::grounds::{Grounds, Need};
 use super::graph::{Graph, Id, Trust};
-use crate::queries::{Finding, QUIET_MS, Step, is_appearance};
+use crate::queries::{Finding, QUIET_MS, SETTLED_MS, Step, is_appearance};
 use crate::view::message_in;
 use crate::{LogQuery, Task};
 
@@ -32,6 +33,10 @@ pub(super) struct Onward<'w> {
     inevitable: HashSet<Place>,
     /// Likewise, the records that seem to have enough grounds without the root.
     well_founded: Vec<(usize, &'w Record)>,
+    /// And those that came long after a dependent which they cite. It may have ceased to depend by then.
+    late: Vec<(usize, &'w Record)>,
+    /// From this vertex on, no chain of citations need lead to the root.
+    first_dependent: Option<usize>,
     /// The edges and links that rest on trials.
     tried: HashSet<(usize, usize)>,
     /// Some of the vertices to which a chain of triggers leads from the root.
@@ -64,9 +69,9 @@ impl<'w> Graph<'w> {
                     self.add_effect(at, effect);
                 }
             }
-        }
-        if self.vertices[at].live == Some(false) {
-            self.follow_repeat(at, node, step);
+            if effects.may_repeat {
+                self.follow_repeat(at, node, step);
+            }
         }
         let Some((peer, arrival)) = step.arrival(node) else { return };
         // A liar can address a node that the roster lacks. No later roster makes that arrive.
@@ -136,7 +141,10 @@ impl<'w> Graph<'w> {
                 }
             }
             let well_founded = take(&mut self.trails.onward.well_founded);
-            for (at, record) in self.that_needed_the_root(well_founded) {
+            let (mut needing, late) =
+                (self.that_needed_the_root(well_founded), take(&mut self.trails.onward.late));
+            needing.extend(self.that_still_depended(late));
+            for (at, record) in needing {
                 self.add_tried(at, record.position);
             }
             if self.trails.onward.tried.len() == edges {
@@ -150,6 +158,7 @@ impl<'w> Graph<'w> {
     /// that. A receive comes with its send, and is an effect only as far as that is.
     pub fn add_dependent(&mut self, above: usize, (node, position): Place) -> Option<()> {
         let known = self.vertices.len();
+        self.trails.onward.first_dependent.get_or_insert(known);
         let added = self.record(node, position, Some(above)).filter(|&it| it >= known)?;
         let first = match message_in(&self.step_at(added)?.record) {
             Some(_) => self.settle_receive(added).and(self.vertices[added].trigger),
@@ -225,10 +234,23 @@ impl<'w> Graph<'w> {
     /// `effect` gives a value, and cites the vertex.
     fn add_if_needed(&mut self, at: usize, effect: Position) {
         match self.need_for_root(at, effect) {
-            Need::Possible => _ = self.add_effect(at, effect),
+            Need::Possible => match self.long_after_a_dependent(at, effect) {
+                Some(record) => self.trails.onward.late.push((at, record)),
+                None => _ = self.add_effect(at, effect),
+            },
             Need::Unread => self.add_tried(at, effect),
             Need::Unlikely(record) => self.trails.onward.well_founded.push((at, record)),
         }
+    }
+
+    /// The record of an effect, if the vertex had settled by then, and follows from a dependent.
+    fn long_after_a_dependent(&mut self, at: usize, effect: Position) -> Option<&'w Record> {
+        self.trails.onward.first_dependent.filter(|&first| first <= at)?;
+        let (node, cause) = (self.vertices[at].id.node(), &self.step_at(at)?.record);
+        let Ok(Finding::Step(step)) = self.find(node, &Task::Query(LogQuery::step(effect)))? else {
+            return None;
+        };
+        (step.record.time.ms_since(cause.time) >= SETTLED_MS).then_some(&step.record)
     }
 
     /// `effect` is a record of the vertex's own node.

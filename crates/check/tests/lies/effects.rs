@@ -4,7 +4,7 @@ use inquest_check::answer::{Kind, Status};
 use inquest_check::{Answer, Subject};
 
 use crate::partial::withhold;
-use crate::stage::{Reading, Stage, id};
+use crate::stage::{Conduct, Reading, Stage, id};
 
 fn effects(stage: &Stage, node: usize, input: &str) -> Answer {
     stage.ask(Subject::Effects { node: id(node), pattern: Some(stage.pattern(input)) })
@@ -94,34 +94,54 @@ fn other_grounds_count_only_if_they_held_throughout() {
     assert_eq!(listed(&stage), [true, true]);
 }
 
-/// The rules do not say which send a receive leads to, so each could affect them all.
-#[test]
-fn the_work_for_a_chain_grows_in_step_with_it() {
+/// `r-0` and `r-1` pass a number to and fro. Only `after` says which send a receive leads to.
+fn chain(hops: usize) -> Stage {
     let rules = "
         input start(peer: node). input peer(peer: node). input after(m: int -> n: int).
         message ping(peer: node, n: int).
         rule first: ping(Peer, 0) :- start(Peer).
         rule next: ping(Peer, M) :- after(M, N), peer(Peer), ping(Peer, N).";
-    let [short, long] = [200, 800].map(|hops| {
-        let mut stage = Stage::of(2, rules, &[]);
-        (0..2).for_each(|node| _ = stage.put(node, &format!("peer(r-{})", 1 - node)));
-        (0..hops).for_each(|hop| _ = stage.put(1 - hop % 2, &format!("after({}, {hop})", hop + 1)));
-        stage.wait(1);
-        stage.put(0, "start(r-1)");
-        for hop in 0..=hops {
-            let batch = stage.tell(hop % 2, 1 - hop % 2);
-            stage.accept(1 - hop % 2, &batch);
-            stage.flush(1 - hop % 2);
-            if hop % 50 == 49 {
-                stage.close(500);
-            }
+    let mut stage = Stage::of(2, rules, &[]);
+    (0..2).for_each(|node| _ = stage.put(node, &format!("peer(r-{})", 1 - node)));
+    (0..hops).for_each(|hop| _ = stage.put(1 - hop % 2, &format!("after({}, {hop})", hop + 1)));
+    stage.wait(1);
+    stage.put(0, "start(r-1)");
+    stage
+}
+
+fn pass_on(stage: &mut Stage, hops: usize) {
+    for hop in 0..hops {
+        let batch = stage.tell(hop % 2, 1 - hop % 2);
+        stage.accept(1 - hop % 2, &batch);
+        stage.flush(1 - hop % 2);
+        if hop % 50 == 49 {
+            stage.close(500);
         }
+    }
+}
+
+#[test]
+fn a_long_chain_is_checked_whole_with_work_in_step_with_it() {
+    let [short, long] = [2_000, 8_000].map(|hops| {
+        let mut stage = chain(hops);
+        pass_on(&mut stage, hops + 1);
         stage.wait(1);
         let question = stage.question(Subject::Effects { node: id(0), pattern: None });
-        let (walk, verdict) = stage.finish(stage.start(question));
-        assert!(verdict.answer.is_clean(), "{:?}", verdict.answer.missing);
-        assert_eq!(verdict.answer.vertices.len(), 2 * (hops + 1));
+        let mut walk = stage.start(question);
+        let answer = walk.run(|source, request| stage.reply(source, request)).answer;
+        assert!(answer.is_clean(), "{:?}", answer.missing.first());
+        assert_eq!(answer.vertices.len(), 2 * (hops + 1));
         walk.work()
     });
-    assert!(long < 5 * short, "{short} and {long}");
+    assert!(long < 6 * short, "{short} and {long}");
+}
+
+#[test]
+fn a_liar_that_ends_a_long_chain_is_named() {
+    let mut stage = chain(300);
+    pass_on(&mut stage, 200);
+    stage.nodes[1].conduct = Conduct::Deaf;
+    stage.wait(2);
+    let answer = stage.ask(Subject::Effects { node: id(0), pattern: None });
+    assert_eq!(answer.named(), ["r-1 inconsistent"]);
 }

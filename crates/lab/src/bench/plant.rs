@@ -129,7 +129,8 @@ impl Bench {
             others.for_each(|&peer| oracle.deny(origin.index(), peer, plot.prefix));
             oracle.routes(plot.prefix)
         };
-        let (routes, correct) = (Vec::from_iter(peers.iter().map(routes_without)), self.truth.correct());
+        let (routes, correct) =
+            (Vec::from_iter(peers.iter().map(routes_without)), self.truth.correct());
         let hops = |node: NodeId| {
             routes.iter().filter_map(|it| Some(it[node.index()].as_ref()?.path.len())).min()
         };
@@ -142,9 +143,13 @@ impl Bench {
         };
         let reached = correct.iter().copied().filter(|&it| it != origin && !causes(it).is_empty());
         let node = reached.max_by_key(|&it| hops(it)).context("the origin has no correct peer")?;
-        let expected = Expected { every_cause: causes(node), ..plot.expect(causes(node), &[], None) };
+        let expected =
+            Expected { every_cause: causes(node), ..plot.expect(causes(node), &[], None) };
         let pattern = self.pattern(&format!("route({})", plot.prefix))?;
-        Ok(Case { question: Question { subject: Subject::WhyNot { node, pattern }, scope }, expected })
+        Ok(Case {
+            question: Question { subject: Subject::WhyNot { node, pattern }, scope },
+            expected,
+        })
     }
 
     /// Fresh prefixes, kept off the links that the load flaps, so that the oracle stays exact.

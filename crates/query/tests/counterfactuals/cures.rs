@@ -111,6 +111,18 @@ impl<'a> Cures<'a> {
         })
     }
 
+    /// Whether a minimal cure takes away one of the inputs `own`, and up to four of the `others`.
+    pub fn has_a_cut_among(&self, own: &[Edit], others: &[Edit]) -> bool {
+        let is_removal = |it: &&Edit| it.1.is_none() && self.is_new(it);
+        let others = others.iter().filter(is_removal).filter(|it| !own.contains(it)).unique();
+        let sets = (0..=4).flat_map(|size| others.clone().combinations(size));
+        sets.cartesian_product(own.iter().filter(is_removal)).any(|(mut cut, own)| {
+            cut.push(own);
+            let mut parts = cut.iter().copied().powerset().filter(|it| it.len() < cut.len());
+            self.is_cure(cut.iter().copied()) && !parts.any(|part| self.is_cure(part))
+        })
+    }
+
     /// Whether there are cures, but no minimal one has any of the edits `own`. The search tries every
     /// cure of one or two edits, and draws larger ones, many of them from the edits `likely`.
     pub fn do_without(&self, own: &[Edit], likely: &[Edit]) -> bool {

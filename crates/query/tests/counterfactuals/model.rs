@@ -67,6 +67,18 @@ impl Model {
         })
     }
 
+    /// Whether some match of a pattern could be chosen, whatever values that takes.
+    pub fn allows_a_match(&self, fleet: &Fleet, pattern: &Pattern) -> bool {
+        let node = &fleet.0[pattern.node];
+        self.program.rules_for(&pattern.table).any(|rule| {
+            let given = rule.head.terms.iter().zip(&pattern.columns);
+            let (terms, row): (Vec<_>, Vec<_>) =
+                given.filter_map(|(term, value)| Some((term.clone(), value.clone()?))).unzip();
+            let bound = node.unify(&terms, &row, &Bindings::new());
+            bound.is_some_and(|bound| !node.solve(&rule.body, bound).is_empty())
+        })
+    }
+
     /// Every tuple that the fleet has derived, received or chosen.
     pub fn results(&self, fleet: &Fleet) -> BTreeMap<Key, Row> {
         let tables = self.program.tables.iter().filter(|table| table.kind != Kind::Input);

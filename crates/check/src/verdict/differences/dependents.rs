@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use foldhash::HashSet;
 use inquest_log::Record;
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Cause, Event, Kind, Pattern, Program, Tuple};
+use inquest_rules::{Cause, Event, Kind, Pattern, Program, Slice, Tuple};
 use itertools::Itertools;
 
 use super::past::{Keys, Past, Unfit};
@@ -15,11 +15,12 @@ use super::trials::End;
 use crate::queries::{Period, QUIET_MS, SETTLED_MS};
 use crate::verdict::graph::{Graph, Id};
 
-/// At how many moments the values that came and went are tried.
-const MAX_MOMENTS: usize = 8;
-
-/// A record, and while its value stood.
-type Passing = (Place, RangeInclusive<Time>);
+/// A value that did not last.
+struct Passing {
+    place: Place,
+    key: Tuple,
+    stood: RangeInclusive<Time>,
+}
 
 /// Keys, by node and bytes.
 type Changed = BTreeMap<(NodeId, Vec<u8>), Tuple>;
@@ -41,6 +42,8 @@ struct Spread<'a, 'w> {
     past: &'a mut Past<'w>,
     names: &'w Program,
     input: (NodeId, &'a Record),
+    /// At a passing moment: the values that are in question, and all keys that those rest on.
+    focus: Option<(&'a [&'a Passing], Slice<'w>)>,
     /// It came to keys that the trial lacked, so that has to run again.
     has_grown: bool,
 }
@@ -50,39 +53,41 @@ impl Graph<'_> {
     /// at the end of that time or while they stood.
     pub fn add_dependents(&mut self) -> Option<()> {
         let until = self.undoable_root()?.1.time.plus_ms(QUIET_MS).min(self.question.scope.to);
-        let mut passing = self.add_dependents_at(until)?;
-        passing.sort_by_key(|(_, stood)| *stood.end());
-        let mut moments = Vec::new();
-        for ((node, position), stood) in passing {
-            if self.has(&Id::Record(node, position)) || moments.iter().any(|it| stood.contains(it))
-            {
-                continue;
-            } else if moments.len() == MAX_MOMENTS {
-                let limit =
-                    "too many values came and went to tell whether each depended on the change";
-                self.trails.limits.insert(limit.to_owned());
-                break;
-            }
-            moments.push(*stood.end());
-            self.add_dependents_at(*stood.end())?;
+        let mut passing = self.add_dependents_at(until, &[])?;
+        passing.sort_by_key(|it| *it.stood.end());
+        // Each has stood for a while, so a few moments meet them all.
+        let mut untried = passing.iter().collect_vec();
+        loop {
+            untried.retain(|it| !self.has(&Id::Record(it.place.0, it.place.1)));
+            let moment = *untried.first()?.stood.end();
+            let standing = untried.extract_if(.., |it| it.stood.contains(&moment)).collect_vec();
+            self.add_dependents_at(moment, &standing);
         }
-        Some(())
     }
 
-    /// Those whose keys would have other values at `until`. Gives the values that had come and gone.
-    fn add_dependents_at(&mut self, until: Time) -> Option<Vec<Passing>> {
+    /// Those whose keys would have other values at `until`: all, or those that bear on some `passing`
+    /// values or follow from them. Gives the values that had come and gone.
+    fn add_dependents_at(&mut self, until: Time, passing: &[&Passing]) -> Option<Vec<Passing>> {
         let (root, input) = (self.root?, self.undoable_root()?);
         let program = self.program_at(input.0, input.1.time, Some(root))?;
         let since = input.1.time.minus_ms(QUIET_MS).max(self.question.scope.cutoff());
+        let names = &**self.cluster.latest_program();
+        // What a key rests on under several programs is known only once each node's are.
+        let focus = self.cluster.only_program().filter(|_| !passing.is_empty()).map(|program| {
+            let keys = passing.iter().filter_map(|it| names.pattern_of_key(it.key.key()));
+            (passing, Slice::new(&[program], &keys.unique().collect_vec()))
+        });
         let effects = (0..self.vertices.len()).filter_map(|at| {
             let record = &self.step_at(at).filter(|it| it.record.time <= until)?.record;
-            Some((self.vertices[at].id.node(), record.entry.event()?.tuple.key_only()))
+            let tuple = &record.entry.event()?.tuple;
+            let bears = focus.as_ref().is_none_or(|(_, slice)| slice.contains(tuple.key()));
+            bears.then(|| (self.vertices[at].id.node(), tuple.key_only()))
         });
-        let (effects, names) = (effects.unique().collect(), &**self.cluster.latest_program());
+        let effects = effects.unique().collect();
         let tables = names.tables().iter().filter_map(|it| names.pattern(it.id, &[]).ok());
         let mut past = Past::new(self, root, program, tables.collect(), Period { since, until });
-        let found =
-            Spread { graph: self, past: &mut past, names, input, has_grown: false }.run(effects);
+        let found = Spread { graph: self, past: &mut past, names, input, focus, has_grown: false }
+            .run(effects);
         let found = past.finish(self, found);
         let Found { dependents, passing, inevitable } =
             found.map_err(|_| self.could_not_rerun()).ok()??;
@@ -122,10 +127,10 @@ impl Spread<'_, '_> {
             ((node, input.position), &input.entry.event().ok_or(Unfit::Unlike)?.tuple);
         let (changed, is_undoing) = self.changed(place)?;
         let mut queue: VecDeque<_> =
-            self.readers(node, tuple)?.into_iter().map(|it| (it, place)).collect();
+            self.readers(node, tuple)?.into_iter().map(|it| (it, place, false)).collect();
         let (mut found, mut seen) = (Found::default(), HashSet::default());
-        while let Some((keys, above)) = queue.pop_front() {
-            if !seen.insert(keys.clone()) || !self.take_in(keys.clone())? {
+        while let Some((keys, above, is_past_focus)) = queue.pop_front() {
+            if !seen.insert((keys.clone(), is_past_focus)) || !self.take_in(keys.clone())? {
                 continue;
             }
             let courses = match self.past.courses(self.graph, &keys) {
@@ -139,14 +144,23 @@ impl Spread<'_, '_> {
                 let stood = course.turns.array_windows().filter(|[turn, next]| {
                     turn.time >= input.time && next.time.ms_since(turn.time) >= SETTLED_MS
                 });
-                found.passing.extend(stood.map(|[turn, next]| {
-                    ((keys.0, turn.position), turn.time..=next.time.minus_ms(1))
+                found.passing.extend(stood.map(|[turn, next]| Passing {
+                    place: (keys.0, turn.position),
+                    key: Tuple::new(key, &[]),
+                    stood: turn.time..=next.time.minus_ms(1),
                 }));
             }
             let under = changed.range((keys.0, keys.1.prefix().to_vec())..);
             let under = under
                 .take_while(|((node, key), _)| *node == keys.0 && key.starts_with(keys.1.prefix()));
             for (_, key) in under.filter(|((_, key), _)| keys.1.matches_key(key)) {
+                let is_past_focus = match &self.focus {
+                    Some((_, slice)) if !is_past_focus && !slice.contains(key.key()) => continue,
+                    Some((passing, _)) if !is_past_focus => {
+                        passing.iter().any(|it| it.place.0 == keys.0 && it.key == *key)
+                    }
+                    _ => is_past_focus,
+                };
                 let last = courses.get(key.key()).and_then(|course| {
                     let is_new = !is_undoing && course.last() != course.first.as_ref();
                     course.turns.last().filter(|turn| is_new || turn.time >= input.time)
@@ -154,7 +168,9 @@ impl Spread<'_, '_> {
                 let last = last.map(|turn| (keys.0, turn.position));
                 found.dependents.extend(last.map(|last| (last, above)));
                 let readers = self.readers(keys.0, key)?;
-                queue.extend(readers.into_iter().map(|it| (it, last.unwrap_or(above))));
+                queue.extend(
+                    readers.into_iter().map(|it| (it, last.unwrap_or(above), is_past_focus)),
+                );
             }
         }
         Ok(found)

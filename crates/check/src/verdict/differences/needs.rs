@@ -1,5 +1,6 @@
 //! For `effects`: whether a tuple that has other grounds ever needed the input.
 
+use foldhash::HashSet;
 use inquest_log::Record;
 use inquest_roster::NodeId;
 use inquest_rules::Tuple;
@@ -18,20 +19,36 @@ impl<'w> Graph<'w> {
     /// it. Each comes after a vertex of its node.
     pub fn that_needed_the_root(
         &mut self,
-        records: Vec<(usize, &'w Record)>,
+        mut records: Vec<(usize, &'w Record)>,
     ) -> Vec<(usize, &'w Record)> {
-        let tuple = |&(at, record): &(usize, &'w Record)| {
-            Some((self.vertices[at].id.node(), &record.entry.event()?.tuple))
-        };
-        let tuples = records.iter().map(tuple).collect_vec();
-        let unmoved = self.unmoved(tuples.iter().flatten().copied().unique().collect());
-        let unmoved = foldhash::HashSet::from_iter(unmoved.into_iter().flatten().map(Some));
+        let tuples = records.iter().filter_map(|&(at, record)| self.held_beside(at, record));
+        let unmoved =
+            HashSet::from_iter(self.unmoved(tuples.unique().collect()).unwrap_or_default());
         records
-            .into_iter()
-            .zip(tuples)
-            .filter(|it| !unmoved.contains(&it.1))
-            .map(|it| it.0)
-            .collect()
+            .retain(|&(at, it)| self.held_beside(at, it).is_none_or(|it| !unmoved.contains(&it)));
+        records
+    }
+
+    /// The same for records that cite a dependent. Trials hold some messages fixed, so they speak for a
+    /// record only if they show that what it cites did need the root.
+    pub fn that_still_depended(
+        &mut self,
+        mut records: Vec<(usize, &'w Record)>,
+    ) -> Vec<(usize, &'w Record)> {
+        let pair = |&(at, record): &(usize, &'w Record)| {
+            Some([self.held_beside(at, &self.step_at(at)?.record)?, self.held_beside(at, record)?])
+        };
+        let pairs = records.iter().map(pair).collect_vec();
+        let tuples = pairs.iter().flatten().flatten().copied().unique().collect();
+        let unmoved = HashSet::from_iter(self.unmoved(tuples).unwrap_or_default());
+        let mut outcomes = pairs.into_iter().map(|it| Some(it?.map(|it| unmoved.contains(&it))));
+        records.retain(|_| outcomes.next().flatten() != Some([false, true]));
+        records
+    }
+
+    /// The tuple that a record gives to the node of a vertex.
+    fn held_beside(&self, at: usize, record: &'w Record) -> Option<(NodeId, &'w Tuple)> {
+        Some((self.vertices[at].id.node(), &record.entry.event().filter(|it| it.present)?.tuple))
     }
 
     fn unmoved(&mut self, tuples: Vec<(NodeId, &'w Tuple)>) -> Option<Vec<(NodeId, &'w Tuple)>> {

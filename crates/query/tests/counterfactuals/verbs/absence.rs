@@ -109,7 +109,11 @@ impl Hearing<'_> {
     fn outcome_fits_first_cause(&self) -> Ruling {
         let (past, first) = (self.past, &self.causes[0]);
         let change = first.change.map(|it| &past.changes[it]);
-        let is_open =
+        let is_open = |it: Pattern| {
+            past.model.program.table(&it.table).kind == crate::syntax::Kind::Choice
+                && past.model.allows_a_match(&past.at(past.end()), &it)
+        };
+        let may_choose =
             |edit: &Edit| past.is_choice(&edit.0) && past.allows(&past.at(past.end()), edit);
         let fits = match self.answer.outcome {
             Some(Outcome::Filtered | Outcome::LostSelection) => true,
@@ -118,7 +122,10 @@ impl Hearing<'_> {
             }),
             Some(Outcome::Unreachable) => change.is_some_and(|it| it.after.is_some()),
             Some(Outcome::NeverOriginated) => change.is_none(),
-            Some(Outcome::NotChosen) => self.remedies(first).iter().any(is_open),
+            Some(Outcome::NotChosen) if change.is_none() => {
+                self.lacking(first).is_some_and(is_open)
+            }
+            Some(Outcome::NotChosen) => self.remedies(first).iter().any(may_choose),
             _ => false,
         };
         require(fits, "has an outcome that does not fit its first cause", first.show())
@@ -151,6 +158,7 @@ impl Hearing<'_> {
             !goals.iter().any(|it| it.has_short_one(&own, &likely))
                 && goals.iter().all(|it| it.do_without(&own, &likely))
                 && !goals.iter().any(|it| it.has_one_among(&own, &groups))
+                && !goals.iter().any(|it| it.has_a_cut_among(&own, &likely))
         });
         forbid("names a bystander", idle.map(Cause::show))
     }
