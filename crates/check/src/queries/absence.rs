@@ -251,12 +251,9 @@ impl Absence {
         Ok(())
     }
 
-    /// What its ways lack at the end of the window.
+    /// What its ways lack at the end of the window, but for those that may lead down a dead path.
     fn lacking(&self) -> impl Iterator<Item = &Pattern> {
-        self.ways.iter().flat_map(|way| &way.hindrances).filter_map(|it| match it {
-            Hindrance::Missing { pattern, .. } => Some(pattern),
-            _ => None,
-        })
+        self.ways.iter().filter(|way| way.refused.is_none()).flat_map(Way::missing)
     }
 
     /// Whether it lacks so many tuples that the verdict may not follow them all.

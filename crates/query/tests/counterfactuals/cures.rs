@@ -13,8 +13,9 @@ use crate::past::{Past, combinations};
 use crate::shrink::thin;
 use crate::universe::Universe;
 
-/// How many sets of edits a search draws.
-const MAX_DRAWN: usize = 3_000;
+/// How many sets of edits a search draws, and a second one before a cause is called a bystander.
+const DRAWN: usize = 3_000;
+const DRAWN_AT_LENGTH: usize = 60_000;
 
 #[derive(Clone)]
 pub struct Cures<'a> {
@@ -25,6 +26,7 @@ pub struct Cures<'a> {
     universe: Universe,
     /// Whether a choice counts as an input, which needs no grounds.
     is_forced: bool,
+    drawn: usize,
 }
 
 impl<'a> Cures<'a> {
@@ -32,7 +34,11 @@ impl<'a> Cures<'a> {
     pub fn new(past: &'a Past, about: &Pattern, goal: impl Fn(&Fleet) -> bool + 'a) -> Self {
         let reach = past.reach([about.clone()]);
         let (now, universe) = (reach.part_of(past.now()), past.universe.within(&reach));
-        Self { past, goal: Rc::new(goal), now, universe, is_forced: false }
+        Self { past, goal: Rc::new(goal), now, universe, is_forced: false, drawn: DRAWN }
+    }
+
+    pub fn at_length(&self) -> Self {
+        Self { drawn: DRAWN_AT_LENGTH, ..self.clone() }
     }
 
     /// A choice outlasts its grounds, so edits in the right order can make one that their result does not allow.
@@ -97,7 +103,7 @@ impl<'a> Cures<'a> {
     /// have a minimal cure in it that has one of the edits `own`.
     pub fn has_one_among(&self, own: &[Edit], groups: &[Vec<Edit>]) -> bool {
         let random = &mut StdRng::seed_from_u64(0);
-        (0..MAX_DRAWN).any(|_| {
+        (0..self.drawn).any(|_| {
             let drawn =
                 groups.iter().filter_map(|edits| edits.choose(random)).filter(|it| self.is_new(it));
             let mut cure = drawn.unique_by(|it| &it.0).cloned().collect_vec();
@@ -111,12 +117,12 @@ impl<'a> Cures<'a> {
         })
     }
 
-    /// Whether a minimal cure takes away one of the inputs `own`, and up to four of the `others`.
-    pub fn has_a_cut_among(&self, own: &[Edit], others: &[Edit]) -> bool {
-        let is_removal = |it: &&Edit| it.1.is_none() && self.is_new(it);
-        let others = others.iter().filter(is_removal).filter(|it| !own.contains(it)).unique();
-        let sets = (0..=4).flat_map(|size| others.clone().combinations(size));
-        sets.cartesian_product(own.iter().filter(is_removal)).any(|(mut cut, own)| {
+    /// Whether a minimal cure takes away one of the inputs `own`, and up to four others.
+    pub fn has_a_cut_with(&self, own: &[Edit]) -> bool {
+        let removals = self.all_edits().filter(|it| it.1.is_none());
+        let (own, others): (Vec<_>, Vec<_>) = removals.partition(|it| own.contains(it));
+        let sets = (0..=4).flat_map(|size| others.iter().combinations(size));
+        sets.cartesian_product(&own).any(|(mut cut, own)| {
             cut.push(own);
             let mut parts = cut.iter().copied().powerset().filter(|it| it.len() < cut.len());
             self.is_cure(cut.iter().copied()) && !parts.any(|part| self.is_cure(part))
@@ -161,7 +167,7 @@ impl<'a> Cures<'a> {
     /// Whether minimal cures are found, and all of them pass a test. One of `own` is cut out of a cure last.
     fn all_minimal(&self, own: &[Edit], likely: &[Edit], passes: impl Fn(&[Edit]) -> bool) -> bool {
         let (random, mut found) = (&mut StdRng::seed_from_u64(0), Vec::<Vec<Edit>>::new());
-        for _ in 0..MAX_DRAWN {
+        for _ in 0..self.drawn {
             let kept = own.choose(random);
             let mut cure = self.draw(kept, likely, random);
             // Breaking up the minimal cures that are known leads to new ones.

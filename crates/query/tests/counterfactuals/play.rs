@@ -21,6 +21,8 @@ pub struct Played {
     case: Case,
     /// For each change, its place in the story.
     steps: Vec<usize>,
+    /// When each step began, and how many records each node had by then.
+    starts: Vec<(Time, Vec<usize>)>,
 }
 
 impl Played {
@@ -32,9 +34,11 @@ impl Played {
     /// Fails with the place of such a choice.
     fn play(case: &Case) -> Result<Self, usize> {
         let stage = Stage::of(case.nodes + case.idle, &case.program.to_string(), &[]);
-        let (past, steps) = (Past::new(case), Vec::new());
-        let mut played = Self { past, from: stage.now, stage, case: case.clone(), steps };
+        let (past, steps, starts) = (Past::new(case), Vec::new(), Vec::new());
+        let mut played = Self { past, from: stage.now, stage, case: case.clone(), steps, starts };
         for (index, step) in case.story.iter().chain([&Step::Wait(2 * BLOCK_MS)]).enumerate() {
+            let lengths = played.stage.nodes.iter().map(|it| it.records.len());
+            played.starts.push((played.stage.now, lengths.collect()));
             match *step {
                 Step::Write(ref edit) => {
                     played.write(edit).ok_or(index)?;
@@ -91,14 +95,31 @@ impl Played {
     /// The values that a node logged for the keys of a pattern. Unlike the model, the log has those
     /// that passed while messages were on their way.
     pub fn logged(&self, pattern: &Pattern) -> Vec<(Time, Option<Row>)> {
+        self.records_of(pattern).into_iter().map(|(_, time, row)| (time, row)).collect()
+    }
+
+    /// The values that a key went through, each with how many ms after a step of the story it came.
+    pub fn course(&self, key: &Key) -> Vec<(u64, Option<Row>)> {
+        let mut records = self.records_of(&key.pattern());
+        records.dedup_by(|one, other| one.2 == other.2);
+        let start = |index| self.starts.iter().rfind(|it| it.1[key.node] <= index).unwrap().0;
+        records.into_iter().map(|(index, time, row)| (time.ms_since(start(index)), row)).collect()
+    }
+
+    fn records_of(&self, pattern: &Pattern) -> Vec<(usize, Time, Option<Row>)> {
         let (cluster, node) = (&self.stage.cluster, format!("r-{}", pattern.node));
         let keys = self.past.model.program.table(&pattern.table).keys;
-        let values = self.stage.nodes[pattern.node].records.iter().filter_map(|record| {
-            let event = record.entry.event().filter(|event| !event.tuple.is_outgoing())?;
-            let text = cluster.latest_program().show(&event.tuple, cluster.roster());
-            let row = Pattern::parse(&node, &text).filter(|it| it.table == pattern.table)?.row();
-            pattern.matches(&row[..keys]).then(|| (record.time, event.present.then_some(row)))
-        });
+        let values = self.stage.nodes[pattern.node].records.iter().enumerate().filter_map(
+            |(index, record)| {
+                let event = record.entry.event().filter(|event| !event.tuple.is_outgoing())?;
+                let text = cluster.latest_program().show(&event.tuple, cluster.roster());
+                let row =
+                    Pattern::parse(&node, &text).filter(|it| it.table == pattern.table)?.row();
+                pattern
+                    .matches(&row[..keys])
+                    .then(|| (index, record.time, event.present.then_some(row)))
+            },
+        );
         values.collect()
     }
 

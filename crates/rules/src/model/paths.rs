@@ -112,6 +112,13 @@ impl Selections {
 }
 
 impl Model<'_> {
+    /// The key of the belief that a node's shortest path rests on. None for any other key.
+    pub fn belief_under(&self, node: NodeId, key: &Tuple) -> Option<Tuple> {
+        let selected = self.paths.selections.0.get(node)?.as_ref();
+        let sender = selected.filter(|it| it.tuple.key() == key.key())?.from?;
+        Some(self.shape.as_ref()?.belief_key(sender))
+    }
+
     /// Follows the edits, as far as the value of the `asked` node needs if there is one. The work that it
     /// counts is the same whether or not it recalls the result.
     pub(super) fn settle_paths(&mut self, asked: Option<NodeId>) -> Result<(), Unsettled> {

@@ -45,7 +45,7 @@ impl Absence {
                 *pattern = self.missing.iter().find(is_alike).unwrap_or(pattern).clone();
             }
         }
-        let needed = BTreeSet::from_iter(self.lacking().cloned());
+        let needed = BTreeSet::from_iter(self.ways.iter().flat_map(Way::missing).cloned());
         let count = self.missing.len();
         self.missing.retain(|it| needed.contains(it));
         // One with values that the rules do not ask for is an earlier message, which the search picked.

@@ -30,6 +30,8 @@ pub(crate) struct Way {
     pub is_aside: bool,
     /// If only conditions fail: the keys that might pass with other values from upstream.
     pub tested: Vec<Pattern>,
+    /// In a large fleet: the tuple that a condition refuses, if the way is to another value in its place.
+    pub refused: Option<Tuple>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -113,6 +115,13 @@ enum Supposition<'r> {
 struct Supposed<'a, 'i>(&'i mut Instant<'a>, Supposition<'i>);
 
 impl Way {
+    pub fn missing(&self) -> impl Iterator<Item = &Pattern> {
+        self.hindrances.iter().filter_map(|it| match it {
+            Hindrance::Missing { pattern, .. } => Some(pattern),
+            _ => None,
+        })
+    }
+
     pub fn missing_mut(&mut self) -> impl Iterator<Item = &mut Pattern> {
         self.hindrances.iter_mut().filter_map(|it| match it {
             Hindrance::Missing { pattern, .. } => Some(pattern),
@@ -347,7 +356,9 @@ impl<'a, 'i> Ways<'a, 'i> {
             }
             let missing =
                 others.into_iter().map(|pattern| Hindrance::Missing { pattern, is_unmet: true });
-            self.found.extend(missing.map(|it| Way { hindrances: vec![it], ..Way::default() }));
+            let refused = self.refused_under(&key)?;
+            let way = |it| Way { hindrances: vec![it], refused: refused.clone(), ..Way::default() };
+            self.found.extend(missing.map(way));
         }
         let since =
             self.ending.map(|ending| view.log.record(ending)).transpose()?.map(|it| it.step);
@@ -360,6 +371,12 @@ impl<'a, 'i> Ways<'a, 'i> {
             }
         }
         Ok(())
+    }
+
+    fn refused_under(&mut self, key: &Pattern) -> Read<Option<Tuple>> {
+        let is_any = self.stood.is_some() && self.pattern.keys_only() == *self.pattern;
+        let held = (is_any && !is_given(self.view, key)).then(|| self.state.matching(key));
+        Ok(held.transpose()?.and_then(|mut rows| Some(rows.pop()?.1)))
     }
 
     fn has_values(&self, keys: &Pattern) -> bool {
@@ -423,6 +440,10 @@ impl<'a, 'i> Ways<'a, 'i> {
             tested = keys_of(self.view, &way.on, self.state.before)?;
             tested.retain(|keys| !is_given(self.view, keys) && self.has_values(keys));
         }
+        let refused = match &tested[..] {
+            [key] => self.refused_under(key)?,
+            _ => None,
+        };
         let with = |more: Option<&Pattern>| Way {
             hindrances: hindrances
                 .iter()
@@ -432,6 +453,7 @@ impl<'a, 'i> Ways<'a, 'i> {
             is_guess: way.is_guess,
             is_aside: false,
             tested: tested.clone(),
+            refused: refused.clone(),
         };
         match alternatives {
             Some(more) => self.found.extend(more.iter().map(Some).map(with)),

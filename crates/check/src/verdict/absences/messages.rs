@@ -45,7 +45,7 @@ impl<'w> Graph<'w> {
                 continue;
             }
             if sends.is_some_and(|it| it.former.is_none()) {
-                self.doubt_former(at, pattern, belief);
+                self.doubt_former(at, pattern, belief, (*peer, sent));
             }
             let mut way = Way::to(at);
             match (sends, reset_of(*peer)) {
@@ -76,12 +76,23 @@ impl<'w> Graph<'w> {
     }
 
     /// The node once believed what its sender did not stand by then. It may have made that up.
-    fn doubt_former(&mut self, at: usize, pattern: &Pattern, belief: &Absence) -> Option<()> {
+    fn doubt_former(
+        &mut self,
+        at: usize,
+        pattern: &Pattern,
+        belief: &Absence,
+        (peer, sent): (NodeId, &Pattern),
+    ) -> Option<()> {
         let (node, position, stood) =
             (self.vertices[at].id.node(), belief.former?, self.why_not.stood?);
         if let Trust::Faulty(_) = self.verify_span(node, pattern, stood, stood, Some(at)) {
             let mut way = Way::to(at);
             self.blame(at, position, Reason::WasFalse, &mut way);
+            self.why_not.ways.push(way);
+            // The path may be true although a value beside it is not.
+            let (path, mut way) =
+                (self.cluster.latest_program().with_paths_only(sent)?, Way::to(at));
+            self.lacked(at, peer, &path, &mut way)?;
             self.why_not.ways.push(way);
         }
         Some(())

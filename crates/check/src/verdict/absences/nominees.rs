@@ -130,6 +130,39 @@ impl<'w> Graph<'w> {
         Some((nominees, cut_off))
     }
 
+    /// Whether a tuple names a node that has taken the asked thing back, and no other node has that. No
+    /// change on its way could then give a value that lasts. It is taken to be so if only a gap or a
+    /// wanted finding could show otherwise, so that asking again only adds to the answer.
+    pub(super) fn is_dead_path(&mut self, tuple: &Tuple, under: usize) -> bool {
+        let wanted = self.wanted.len();
+        self.has_lost_its_source(tuple, under) == Some(true) || self.wanted.len() > wanted
+    }
+
+    fn has_lost_its_source(&mut self, tuple: &Tuple, under: usize) -> Option<bool> {
+        let root = self.root.filter(|_| !self.is_about_staying())?;
+        let asked = self.pattern_of(root)?.clone();
+        let roster = self.large_fleet(self.vertices[root].id.node(), &asked)?;
+        let program = &**self.cluster.program(roster.version)?;
+        let (own, shared) = self.own_and_shared(&self.slice(&asked));
+        let (notes, mut named) = (self.noted(own)?, self.nodes_in(tuple));
+        named.retain(|&it| roster.is_active(it));
+        let is_unknown = |node: NodeId| notes.unknown.iter().any(|it| it.0 == node);
+        let mut sources = self.sources_in(&notes, program, &shared)?;
+        sources.retain(|it| !is_unknown(it.node));
+        if sources.iter().any(|it| it.what.is_standing_input()) {
+            return Some(false);
+        }
+        let is_lost = match sources.iter().find(|it| named.contains(&it.node)) {
+            Some(Noted { node, what: Note::Input { tuple, .. }, .. }) => {
+                let key = program.pattern_of_key(tuple.key())?;
+                self.absence(*node, &key, Some(under)).is_none_or(|it| it.standing.is_empty())
+            }
+            _ => named.into_iter().any(is_unknown),
+        };
+        self.doubt_notes(roster, &[&notes], |_| is_lost);
+        Some(is_lost)
+    }
+
     /// Where the inputs give what the logs lack, a liar or a message in flight holds it up. Nominates its
     /// way, and pins the first belief on it that the logs do not have. None if the model still has more.
     fn pin_holdups(
@@ -383,6 +416,8 @@ impl Nominating<'_> {
             if let Some(peer) = keys.peer().filter(|_| !keys.is_outgoing()) {
                 links.extend(self.model.get(node, key.key()).map(|it| (node, it.clone())));
                 return vec![(peer, key.mirrored(node))];
+            } else if let Some(belief) = self.model.belief_under(node, key) {
+                return vec![(node, belief)];
             }
             let winner = self
                 .model

@@ -169,6 +169,7 @@ impl Graph<'_> {
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
         let lies = take_lies(&mut ways, root);
+        self.why_not.is_made_up = !lies.is_empty() && self.floods();
         let search = Search::new(&ways);
         self.why_not.needed = search.under(Goal::Vertex(root), |it| !self.is_range(it, root));
         let (mut leaves, mut cycles) = (self.causes_of_cures(&search, root, &subject), Vec::new());
@@ -199,7 +200,20 @@ impl Graph<'_> {
         // A value that was made up fails some condition, and no input is to blame for that.
         leaves.retain(|it| lies.is_empty() || it.0 != Reason::Condition);
         leaves = self.behind_dead_ends(leaves, &cycles, &ways);
-        let confirmed = confirmed.or_else(|| self.rehearsed(&leaves));
+        if confirmed.is_none() {
+            confirmed = self.rehearsed(&leaves);
+            // A trial cannot mend a link, or make a message arrive.
+            let is_input = |it: &Leaf| it.0 == Reason::Condition || self.given_keys(it.2).is_some();
+            if self.ended().is_some()
+                && confirmed.as_ref().is_some_and(HashSet::is_empty)
+                && leaves.iter().all(is_input)
+            {
+                self.why_not.needs_trials = true;
+                let tried = self.try_causes(root, leaves, &ways);
+                (leaves, confirmed) = (tried.0, tried.1.or(confirmed));
+            }
+        }
+        confirmed.take_if(|it| it.is_empty() && self.why_not.is_made_up);
         if let Some(confirmed) = confirmed.filter(|_| !self.is_about_staying()) {
             leaves = self.confirm(root, leaves, &confirmed, &ways);
         }
@@ -441,7 +455,7 @@ impl Graph<'_> {
         self.why_not.outset.is_none_or(|outset| outset.is_recursive) && !self.is_about_staying()
     }
 
-    fn is_doubted(&self) -> bool {
+    pub(super) fn is_doubted(&self) -> bool {
         !self.gaps.is_empty() || self.vertices.iter().any(|it| it.trust != Trust::Verified)
     }
 

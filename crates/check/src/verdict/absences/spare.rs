@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::cures::{Cost, Goal, Search, Toll};
 use super::nominees::{Found, Link, Nominees};
-use crate::queries::{Absence, Hindrance, Way};
+use crate::queries::{Absence, Way};
 use crate::verdict::graph::Graph;
 use crate::{LogQuery, Task};
 
@@ -56,8 +56,7 @@ impl<'w> Graph<'w> {
         let former = self.why_not.outset?.former.as_ref()?;
         let former = self.absence(self.vertices[root].id.node(), former, Some(root))?;
         let spare = former.spare.iter().collect_vec();
-        let lacks =
-            |way: &Way| way.hindrances.iter().any(|it| matches!(it, Hindrance::Missing { .. }));
+        let lacks = |way: &Way| way.missing().next().is_some();
         let ways =
             former.ways.iter().filter(|it| lacks(it) && !it.is_guess && !lacks_any(it, &spare));
         self.follow_ways(root, ways, |_| false);
@@ -202,6 +201,5 @@ impl<'w> Graph<'w> {
 }
 
 pub(super) fn lacks_any(way: &Way, beliefs: &[&Pattern]) -> bool {
-    let is_one = |it: &Hindrance| matches!(it, Hindrance::Missing { pattern, .. } if beliefs.contains(&pattern));
-    way.hindrances.iter().any(is_one)
+    way.missing().any(|it| beliefs.contains(&it))
 }

@@ -192,6 +192,23 @@ fn a_liar_that_made_up_the_old_cost_is_named_beside_the_withdrawal() {
 }
 
 #[test]
+fn a_dead_path_that_a_condition_refuses_is_not_followed() {
+    // `r-3` goes deaf, and keeps the route alive along a line that is one hop too long for `r-129`.
+    let line = (3..130).map(|node| (node, node + 1, 1));
+    let links = line.chain([(0, 1, 1), (1, 3, 1), (0, 2, 1), (2, 130, 500)]).collect_vec();
+    let (mut stage, origin) = (Stage::of(131, STANDARD, &links), format!("originate({PREFIX})"));
+    stage.put(0, &origin);
+    stage.wait(3);
+    stage.nodes[3].conduct = Conduct::Deaf;
+    let withdrawal = format!("r-0@{}", stage.retract(0, &origin));
+    stage.wait(3);
+    let answer = stage.why_not(129, ROUTE);
+    assert!(answer.vertices[0].note.as_ref().is_some_and(|it| it.contains("len(Path) < 128")));
+    assert_eq!(answer.root_causes, [withdrawal]);
+    assert!(answer.is_clean() && answer.stats.nodes < 10, "{:?}", answer.stats);
+}
+
+#[test]
 fn a_filter_on_a_route_that_a_liar_only_pretends_to_have_is_no_cause() {
     let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
     stage.put(0, &origin);

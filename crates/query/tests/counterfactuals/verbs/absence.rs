@@ -16,7 +16,12 @@ impl Hearing<'_> {
         }
         let cures = Cures::new(past, &self.question.pattern, |fleet| self.value(fleet).is_some());
         // Where no inputs could give it, any input would be a bystander. The absence has to say what fails.
-        if self.causes.is_empty() && cures.are_none() {
+        let asked = &self.question.pattern;
+        let is_never_allowed = || {
+            past.model.program.table(&asked.table).kind == crate::syntax::Kind::Choice
+                && Cures::new(past, asked, |it| past.model.allows_a_match(it, asked)).are_none()
+        };
+        if self.causes.is_empty() && (cures.are_none() || is_never_allowed()) {
             let root =
                 self.answer.vertices.iter().find(|it| Some(&it.id) == self.answer.root.as_ref());
             require(root.is_some_and(|it| it.note.is_some()), "has no cause", "nor a note")?;
@@ -158,7 +163,9 @@ impl Hearing<'_> {
             !goals.iter().any(|it| it.has_short_one(&own, &likely))
                 && goals.iter().all(|it| it.do_without(&own, &likely))
                 && !goals.iter().any(|it| it.has_one_among(&own, &groups))
-                && !goals.iter().any(|it| it.has_a_cut_among(&own, &likely))
+                && !goals.iter().any(|it| it.has_a_cut_with(&own))
+                && !goals.iter().any(|it| it.has_short_one(&self.with_other_numbers(&own), &likely))
+                && goals.iter().all(|it| it.at_length().do_without(&own, &likely))
         });
         forbid("names a bystander", idle.map(Cause::show))
     }
@@ -187,6 +194,25 @@ impl Hearing<'_> {
             return self.lacking(cause).map(|it| universe.matching(&it)).unwrap_or_default();
         };
         universe.edits(&change.key).into_iter().filter(|edit| *edit != change.done()).collect()
+    }
+
+    /// Some edits of inputs, with each number that the rules have worked out and with those beside it.
+    fn with_other_numbers(&self, edits: &[Edit]) -> Vec<Edit> {
+        let (past, held) = (self.past, self.past.model.results(&self.past.at(self.past.end())));
+        let numbers = held.values().flat_map(|row| row.iter()).filter_map(|value| match *value {
+            Value::Int(number) => Some(number.max(1) - 1..=number + 1),
+            _ => None,
+        });
+        let inputs = edits.iter().filter(|it| !past.is_choice(&it.0));
+        let edits =
+            numbers.flatten().cartesian_product(inputs).filter_map(|(number, (key, row))| {
+                let (mut row, keys) =
+                    (row.as_ref()?.to_vec(), past.model.program.table(&key.table).keys);
+                *row[keys..].iter_mut().find(|it| matches!(it, Value::Int(_)))? =
+                    Value::Int(number);
+                Some((key.clone(), Some(row.into())))
+            });
+        edits.unique().collect()
     }
 
     fn all_remedies(&self) -> Vec<Edit> {

@@ -11,8 +11,6 @@ use super::{Hearing, Ruling, forbid, is_removal, is_renewal, require, row, scree
 use crate::facts::{Key, Pattern, edited};
 use crate::model::Fleet;
 use crate::past::combinations;
-use crate::play::Played;
-use crate::syntax::Row;
 
 /// In how many drawn states a change must make no difference to a key, to have nothing to do with it.
 const UPHEAVALS: usize = 20_000;
@@ -46,14 +44,20 @@ impl Hearing<'_> {
                 "calls live what has ended",
                 show(key),
             )?;
+            // No state of the model has a passing value. What ends one is judged by its message.
+            let brought_it = |(belief, it): &(Key, &Vertex)| {
+                (it.kind, &it.node, &it.time) == (Kind::Receive, &vertex.node, &vertex.time)
+                    && self.can_move(at, belief)
+            };
             // A message is only a step on the way to an effect.
             let is_effect = is_renewal(vertex)
                 || vertex.kind == Kind::Receive
                 || moved.contains(key)
                 || sources.iter().any(|&it| self.can_move(it, key))
-                || course(&without, key) != course(self.played, key);
+                || without.course(key) != self.played.course(key)
+                || is_removal(vertex) && self.only_passed(key) && listed.iter().any(brought_it);
             require(is_effect, "names a bystander", show(key))?;
-            let is_loss = || !course(&without, key).is_empty();
+            let is_loss = || !without.course(key).is_empty();
             require(
                 !self.answer.lost.contains(&vertex.id) || is_loss(),
                 "calls lost what only it gave",
@@ -139,6 +143,10 @@ impl Hearing<'_> {
             || reach.has(&change.key) && (at..=past.end()).cycle().take(UPHEAVALS).any(matters_at)
     }
 
+    fn only_passed(&self, key: &Key) -> bool {
+        (0..=self.past.end()).all(|moment| self.past.at(moment).select(&key.pattern()).is_empty())
+    }
+
     fn differing(&self, one: &Fleet, other: &Fleet) -> Vec<Key> {
         let [one, other] = [one, other].map(|fleet| self.past.model.results(fleet));
         let keys = one.keys().chain(other.keys()).unique().filter(|key| !self.past.is_choice(key));
@@ -152,9 +160,4 @@ impl Hearing<'_> {
             Pattern::parse(&vertex.node, &vertex.tuple).filter(|_| kinds.contains(&vertex.kind))?;
         Some(Key::of(&self.past.model.program, tuple.node, &tuple.table, &tuple.row()))
     }
-}
-
-/// The values that a key went through.
-fn course(played: &Played, key: &Key) -> Vec<Option<Row>> {
-    played.logged(&key.pattern()).into_iter().map(|(_, row)| row).dedup().collect()
 }

@@ -163,10 +163,9 @@ impl<'g, 'w> Runner<'g, 'w> {
     /// A note has only the value before a key's last change. Going back to when the tuple stood takes
     /// those before that too, which the logs have.
     fn read_histories(&mut self, unknown: &HashSet<NodeId>) -> Option<()> {
-        let ended = self
-            .graph
-            .ended()
-            .filter(|_| self.program().needs_trials(self.cells[0].keys.table()))?;
+        let needs_trials = self.program().needs_trials(self.cells[0].keys.table());
+        let ended =
+            self.graph.ended().filter(|_| needs_trials || self.graph.why_not.needs_trials)?;
         let mut changes = self.last_changes();
         changes.retain(|(node, it)| {
             it.time >= ended.minus_ms(MAX_REWIND_MS) && !unknown.contains(node)

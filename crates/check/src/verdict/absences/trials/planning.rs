@@ -176,7 +176,7 @@ impl<'w> Graph<'w> {
     }
 
     /// The keys of an input or a choice, for its record or its absence.
-    fn given_keys(&self, at: usize) -> Option<Place> {
+    pub(in super::super) fn given_keys(&self, at: usize) -> Option<Place> {
         let keys = match self.step_at(at) {
             Some(step) => {
                 self.cluster.latest_program().pattern_of_key(step.record.entry.event()?.tuple.key())

@@ -124,7 +124,8 @@ impl<'w> Trials<'_, 'w> {
             let tipping = self.rewind();
             self.note_tipping(tipping);
         }
-        if self.blame_what_ended_it().is_some() {
+        // No input would bring back a value that was made up.
+        if self.blame_what_ended_it().is_some() || self.runner.graph.why_not.is_made_up {
             return;
         }
         if !self.suspects.iter().any(Suspect::is_cure_if_undone) {
