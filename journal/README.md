@@ -10,6 +10,7 @@ A patch beside an entry has the code that it discusses.
 - [A budget for spare witnesses](spare-budget.md)
 - [A gateway that needs no trust](gateway.md)
 - [A judge for causes under random rules](judge-of-random-rules.md)
+- [The last finds of the judge of random rules](last-finds-of-the-judge.md)
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)
 - [A passive tap](a-passive-tap.md)

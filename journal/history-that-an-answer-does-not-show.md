@@ -28,15 +28,16 @@ The first two columns are from before this work, and the last from after it.
 
 With those, `effects` of the input after 50 minutes is complete: 9,104 vertices, 66 to 70 MB, and 17 to 20 s of the asker's CPU. The answer itself grows by 180 vertices a minute.
 
-## Not merged
-
-[The patch](history-that-an-answer-does-not-show.patch) passed the checker's, the asker's and the simulator's tests on an earlier base. After its rebase it was only compiled.
+## Long chains, and fewer lookups
 
 | part | result |
 |---|---|
 | A receive is sought by blocks, a repeat only after a reset, and a passing value by a trial of its own slice | The 50 minutes take 46 MB and 13 s, together with other work on senders. `slow_effects_outgrow_their_time` held. The limit of 8 moments is gone. |
-| A wide pattern is replayed key by key, through an index of the table that joins it; a link's beliefs are checked together | A chain of 8,000 messages is complete, with linear work. That of 50,000 ends after 44 s, and its first gap is permanent. Without the patch it ran out of time, and said `retry`. |
-| The trials are kept between tries at the verdict | Not measured. |
+| A wide pattern is replayed key by key, through an index of the table that joins it; a link's beliefs are checked together | A chain of 8,000 messages is complete, with linear work. That of 50,000 ends after 44 s, and its first gap is permanent. Before, it ran out of time, and said `retry`. |
+| The trials are kept between tries at the verdict | Left out in review, and never measured. A hit skipped the findings that the trial reads, so a proof could have lacked their pages. |
+
+`effects r-0 'start(r-1)'` on that chain is still quadratic: 749 vertices took 22 s of CPU. Each hop is a run of its own, and reads the 25,000 possible citers again.
+Keeping them between runs would leave their pages out of the findings that questions share.
 
 ## Benchmarks, before this work
 

@@ -1,0 +1,24 @@
+# The last finds of the judge of random rules
+
+**Problem.** [The judge](judge-of-random-rules.md) is to find nothing in 20,000 questions on fresh seeds. Three finds were known, and the next run had 16.
+
+## Wrong answers
+
+| was | cause | fix |
+|---|---|---|
+| `why-not` named a link or a source that never was, in place of the second of two changes (91000227, 91001012). | A table that rests on itself had only the search and its rehearsals. Where none of those worked, the planner built any cure. | If the tuple has stood, it gets the trials of other tables, which undo the changes since. |
+| `why-not` named only a withdrawal at a node that no link had ever led from (91001003). | What was found elsewhere took the place of the node's own causes. | They stay, after it. |
+| `effects` listed a tuple that came long after the input, and would have come anyway (72000331). | It cites a tuple that had depended on the input, without citing it, and had ceased to. | Such a record is tried. It goes only if the same trial shows that what it cites did need the input, since a trial that holds a message fixed shows no dependence at all. |
+
+## Right answers that the judge refused
+
+| was | the judge now |
+|---|---|
+| The cure takes a number that no input has: 5 (72000519), or 22 (91000596). | Asks the rules whether any value of a choice is allowed. Tries a cause with the numbers that the rules have worked out. |
+| The smallest cut with a holder has three or four inputs (8800366, 91000958). | Tries every cut of up to five. It had drawn edits, of which few were removals. |
+| The condition on a choice is about the asked value alone (91000092, 91001206). | No longer takes forcing that very choice for a cure. |
+| The only cures are long (91000141). | Draws 20 times as many before it calls a cause a bystander. |
+| The input delayed a tuple (91000769). | Compares when each value came in the second run, and not only which. |
+| Either of two changes in one tick withdraws a message, and that ends a passing value (91001140). | Accepts the end of a value that no settled state has, if a message that the input can move arrived with it. |
+
+Each but the last accepts an answer only on a case that the model has worked out. The last follows the manual, by which a change that races another has the effects of both.
