@@ -57,7 +57,7 @@ impl Graph<'_> {
         }
         let mut seen = vec![false; self.vertices.len()];
         let mut path = Vec::new();
-        let reasons = self.reasons().into_iter().map(|(_, at)| at);
+        let reasons = self.telling_reasons().into_iter();
         for start in reasons.chain(self.root).chain(self.open_absences()) {
             let trigger = |&at: &usize| self.vertices[at].trigger.filter(|_| !self.ends_reason(at));
             let chain = std::iter::successors(Some(start), trigger);

@@ -67,7 +67,7 @@ impl Model {
         })
     }
 
-    /// Whether some match of a pattern could be chosen, whatever values that takes.
+    /// Whether some match of a pattern could be chosen, with values that the atoms of a rule give.
     pub fn allows_a_match(&self, fleet: &Fleet, pattern: &Pattern) -> bool {
         let node = &fleet.0[pattern.node];
         self.program.rules_for(&pattern.table).any(|rule| {

@@ -156,6 +156,13 @@ impl Past {
         chosen.is_none_or(|row| self.model.allows(fleet, key.node, &key.table, row))
     }
 
+    /// False unless the pattern is of choices.
+    pub fn allows_a_match(&self, fleet: &Fleet, pattern: &Pattern) -> bool {
+        self.model.program.table(&pattern.table).kind == Kind::Choice
+            && (self.model.allows_a_match(fleet, pattern)
+                || self.universe.matching(pattern).iter().any(|it| self.allows(fleet, it)))
+    }
+
     /// Whether a change makes a difference to a pattern's matches, with each other key of a span at
     /// any of the values that it had there.
     pub fn bears_on(&self, at: usize, span: &Span, pattern: &Pattern) -> bool {

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 
@@ -14,6 +15,9 @@ use crate::past::QUIET_MS;
 use crate::play::Played;
 use crate::shrink::shrink;
 use crate::verbs::{Mistake, judge, screen};
+
+/// For one find. Each try at a bystander takes a long search.
+const SHRINK_TIME: Duration = Duration::from_secs(60);
 
 pub struct Sweep {
     first_seed: u64,
@@ -79,7 +83,10 @@ impl Sweep {
                 |case: &Case| finds(case, |_| true)?.pop().filter(|it| it.kind == find.kind);
             let mut case = Case { idle: self.idle, ..draw::case(*seed) };
             case.questions = vec![case.questions.swap_remove(find.question)];
-            let case = shrink(case, |case| keeps_episodes_apart(case) && again(case).is_some());
+            let began = Instant::now();
+            let case = shrink(case, |case| {
+                began.elapsed() < SHRINK_TIME && keeps_episodes_apart(case) && again(case).is_some()
+            });
             print!("\n# Seed {seed}\n{}{case}", again(&case).as_ref().unwrap_or(find).comments)
         });
     }

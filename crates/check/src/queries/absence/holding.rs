@@ -8,10 +8,9 @@ use inquest_rules::{Cause, Derivation, Event, Pattern, Tuple};
 use itertools::Itertools;
 
 use super::super::Loss;
-use super::super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, longest_match, superseded, versions};
+use super::super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, longest_match, versions};
 use super::super::state::held_before;
 use super::ahead::along;
-use super::history::row_of;
 use super::{LogQuery, WhyNotQuery, is_given, obstacle};
 use crate::view::message_in;
 use crate::{Scope, View};
@@ -22,10 +21,6 @@ pub(crate) struct Holding {
     pub held: Vec<Record>,
     /// The keys that these rest on.
     pub supports: Vec<Pattern>,
-    /// The tuples under those keys.
-    pub rows: Vec<(Position, Tuple)>,
-    /// For one input with a value, the value that it replaced.
-    pub earlier: Option<Tuple>,
     /// What their rules need to be absent.
     pub negated: Vec<Pattern>,
     /// For one choice, the keys that allow it. None if nothing does any more.
@@ -54,9 +49,6 @@ impl Holding {
                 holding.is_due_to_go = true;
                 continue;
             };
-            for &position in &derivation.support {
-                holding.rows.extend(row_of(&view.cause(position)?));
-            }
             holding.supports.extend(keys_of(view, &derivation.support, end)?);
             holding.negated.extend(program.negated_by(
                 view.node(),
@@ -70,13 +62,6 @@ impl Holding {
             let last =
                 view.log.changes_within(key, view.floor.min(end)..end, 1, reach)?.versions.pop();
             holding.withdrawal = last.map(|last| view.cause(last.position)).transpose()?;
-        }
-        if let [input] = &held[..]
-            && let Some(event) = input.entry.event().filter(|it| it.cause == Cause::Input)
-            && !event.tuple.value().is_empty()
-            && input.position >= view.floor
-        {
-            holding.earlier = superseded(view, input.position, event)?;
         }
         if let [choice] = &held[..]
             && let Some(event) = choice.entry.event()

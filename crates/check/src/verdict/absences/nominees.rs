@@ -8,12 +8,14 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
-use inquest_roster::{NodeId, Position, Roster};
-use inquest_rules::{Checkpoint, Model, Pattern, Pin, Program, Tuple, Type, Value};
+use inquest_roster::{Hash, NodeId, Position, Roster};
+use inquest_rules::{Checkpoint, Model, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
+use serde::Serialize;
 
 use super::fleet::{Fleet, grounds};
-use crate::notes::{FleetNotes, Note, Noted};
+use crate::Cluster;
+use crate::notes::{Note, Noted};
 use crate::verdict::graph::Graph;
 
 /// How many cures of several changes are sought, besides those that share all but one.
@@ -53,13 +55,16 @@ pub(super) struct Found {
 }
 
 /// How a change is undone.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize)]
 enum Undo<'n> {
     Give(NodeId, &'n Tuple),
     Take(NodeId, &'n Tuple),
     Mend(Link),
     Readmit(NodeId),
 }
+
+/// What [`Nominating::try_all`] leaves: the links, the paths, the work, and whether it is done.
+type Nominated = (Vec<Link>, Vec<(NodeId, Pattern)>, u64, bool);
 
 struct Nominating<'w> {
     model: Model<'w>,
@@ -119,7 +124,7 @@ impl<'w> Graph<'w> {
         let severed = fleet.severed().filter(|&(_, sender)| !is_silent(sender));
         let excluded = roster.members().map(|it| it.0).filter(|&it| !roster.is_active(it));
         let undoings = undoings.chain(severed.map(Undo::Mend)).chain(excluded.map(Undo::Readmit));
-        let is_done = trials.try_all(undoings.collect()).is_some();
+        let is_done = trials.try_once(undoings.collect(), self.cluster);
         self.spend(node, self.verifier.max_tried - trials.work_left as usize);
         let is_hopeless = trials.links.is_empty() && trials.paths.is_empty() && !found.has_cure;
         let nominees = match is_hopeless.then(|| trials.border(&fleet)).flatten() {
@@ -128,39 +133,6 @@ impl<'w> Graph<'w> {
             None => Nominees::Links(trials.links, trials.paths),
         };
         Some((nominees, cut_off))
-    }
-
-    /// Whether a tuple names a node that has taken the asked thing back, and no other node has that. No
-    /// change on its way could then give a value that lasts. It is taken to be so if only a gap or a
-    /// wanted finding could show otherwise, so that asking again only adds to the answer.
-    pub(super) fn is_dead_path(&mut self, tuple: &Tuple, under: usize) -> bool {
-        let wanted = self.wanted.len();
-        self.has_lost_its_source(tuple, under) == Some(true) || self.wanted.len() > wanted
-    }
-
-    fn has_lost_its_source(&mut self, tuple: &Tuple, under: usize) -> Option<bool> {
-        let root = self.root.filter(|_| !self.is_about_staying())?;
-        let asked = self.pattern_of(root)?.clone();
-        let roster = self.large_fleet(self.vertices[root].id.node(), &asked)?;
-        let program = &**self.cluster.program(roster.version)?;
-        let (own, shared) = self.own_and_shared(&self.slice(&asked));
-        let (notes, mut named) = (self.noted(own)?, self.nodes_in(tuple));
-        named.retain(|&it| roster.is_active(it));
-        let is_unknown = |node: NodeId| notes.unknown.iter().any(|it| it.0 == node);
-        let mut sources = self.sources_in(&notes, program, &shared)?;
-        sources.retain(|it| !is_unknown(it.node));
-        if sources.iter().any(|it| it.what.is_standing_input()) {
-            return Some(false);
-        }
-        let is_lost = match sources.iter().find(|it| named.contains(&it.node)) {
-            Some(Noted { node, what: Note::Input { tuple, .. }, .. }) => {
-                let key = program.pattern_of_key(tuple.key())?;
-                self.absence(*node, &key, Some(under)).is_none_or(|it| it.standing.is_empty())
-            }
-            _ => named.into_iter().any(is_unknown),
-        };
-        self.doubt_notes(roster, &[&notes], |_| is_lost);
-        Some(is_lost)
     }
 
     /// Where the inputs give what the logs lack, a liar or a message in flight holds it up. Nominates its
@@ -218,25 +190,6 @@ impl<'w> Graph<'w> {
         Some(unlike.collect()).filter(|_| self.wanted.is_empty())
     }
 
-    /// The notes of the inputs that the asked tuple could get its prefix or text from, since no rule can
-    /// make one up. None if it has none, or if they may be among the `shared` inputs.
-    fn sources_in<'n>(
-        &self,
-        notes: &'n FleetNotes,
-        program: &Program,
-        shared: &[Pattern],
-    ) -> Option<Vec<&'n Noted>> {
-        let is_thing = |it: &Value| {
-            let columns = shared.iter().filter_map(|it| program.table(it.table()));
-            matches!(it.ty(), Type::Prefix | Type::Text)
-                && !program.constants(it.ty()).contains(it)
-                && columns.flat_map(|it| &it.columns).all(|column| column.ty != it.ty())
-        };
-        self.subject().into_iter().find(is_thing)?;
-        let is_source = |it: &&Noted| matches!(&it.what, Note::Input { tuple, .. } if program.is_joined(tuple.table()));
-        Some(notes.earlier.iter().filter(is_source).collect())
-    }
-
     /// Lists the nodes with unknown notes that could have sent something to a node which lacks one of
     /// some keys. Returns how many of those gaps are at nodes that are cut off from all such.
     fn doubt_listened_to(
@@ -289,6 +242,22 @@ impl<'n> Undo<'n> {
 }
 
 impl Nominating<'_> {
+    /// As [`Self::try_all`], which each try at the verdict comes to. That reads nothing but the model.
+    fn try_once(&mut self, undoings: Vec<Undo>, cluster: &Cluster) -> bool {
+        let Some(state) = self.model.fingerprint() else { return self.try_all(undoings).is_some() };
+        let asked = (self.node, &self.asked, &self.links, self.work_left, &undoings);
+        let rules = (cluster.roster().version, std::ptr::from_ref(self.program).addr());
+        let key = Hash::of_value("nominees", &(state, rules, asked));
+        let found = cluster.memo().get::<Nominated>(key).unwrap_or_else(|| {
+            let is_done = self.try_all(undoings).is_some();
+            let bytes = size_of_val(&self.links[..]) + 2 * size_of_val(&self.paths[..]);
+            let found = (self.links.clone(), self.paths.clone(), self.work_left, is_done);
+            cluster.memo().keep(key, found, bytes)
+        });
+        (self.links, self.paths, self.work_left, _) = Nominated::clone(&found);
+        found.3
+    }
+
     /// Nominates the way of each change that is a cure by itself, and of cures among the rest. None if
     /// that takes too long.
     fn try_all(&mut self, mut rest: Vec<Undo>) -> Option<()> {

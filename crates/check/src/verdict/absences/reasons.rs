@@ -120,6 +120,30 @@ impl Graph<'_> {
         reasons.map(|&(_, outcome, at)| (qualified(outcome), at)).collect()
     }
 
+    /// The reasons that trails start from. What a winner has always rested on is no cause by itself,
+    /// while a gap cuts off the change that made it win.
+    pub(in crate::verdict) fn telling_reasons(&self) -> Vec<usize> {
+        let is_cut_off = self.is_overtaking_cut_off();
+        let is_set_up = |&(outcome, at): &(Outcome, usize)| {
+            outcome == Outcome::LostSelection && self.vertices[at].before.is_none()
+        };
+        let reasons = self.reasons().into_iter().filter(|it| !(is_cut_off && is_set_up(it)));
+        reasons.map(|(_, at)| at).collect()
+    }
+
+    /// Whether the newest cause of a lost selection is unverified, and so is an absence above a gap.
+    fn is_overtaking_cut_off(&self) -> bool {
+        let causes = self.reasons().into_iter().filter(|it| it.0 == Outcome::LostSelection);
+        let newest = causes.max_by_key(|it| self.step_at(it.1).map(|it| it.record.time));
+        newest.is_some_and(|it| self.vertices[it.1].trust != Trust::Verified)
+            && !self.doubted_above_gaps().is_empty()
+    }
+
+    fn doubted_above_gaps(&self) -> HashSet<usize> {
+        let above = self.gaps.iter().filter_map(|gap| gap.under);
+        above.filter(|&at| matches!(*self.vertices[at].trust, Trust::Unverified(_))).collect()
+    }
+
     /// The absences under which a gap or a fault may hide a cause. A route that is explained by one
     /// way to its origin does not need all of the others.
     pub(in crate::verdict) fn open_absences(&self) -> Vec<usize> {
@@ -127,8 +151,11 @@ impl Graph<'_> {
         let is_absence = |&at: &usize| matches!(self.vertices[at].body, Body::Absence);
         let is_cut_off =
             self.reasons().iter().any(|it| *self.vertices[it.1].trust != Trust::Verified);
+        let above_gaps = self.is_overtaking_cut_off().then(|| self.doubted_above_gaps());
         let hides = |&at: &usize| {
-            is_open || is_cut_off && matches!(*self.vertices[at].trust, Trust::Faulty(_))
+            is_open
+                || above_gaps.as_ref().is_some_and(|it| it.contains(&at))
+                || is_cut_off && matches!(*self.vertices[at].trust, Trust::Faulty(_))
         };
         (0..self.vertices.len()).filter(hides).filter(is_absence).collect()
     }
@@ -165,7 +192,6 @@ impl Graph<'_> {
     pub(super) fn find_reasons(&mut self, root: usize) {
         let subject = self.subject();
         let mut ways = self.ways_to_win();
-        ways.extend(self.ways_to_pass());
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
         let lies = take_lies(&mut ways, root);
@@ -205,7 +231,8 @@ impl Graph<'_> {
             // A trial cannot mend a link, or make a message arrive.
             let is_input = |it: &Leaf| it.0 == Reason::Condition || self.given_keys(it.2).is_some();
             if self.ended().is_some()
-                && confirmed.as_ref().is_some_and(HashSet::is_empty)
+                && confirmed.is_some()
+                && !self.why_not.has_sure_cure
                 && leaves.iter().all(is_input)
             {
                 self.why_not.needs_trials = true;
@@ -267,6 +294,11 @@ impl Graph<'_> {
             let shown = if has_failed { &cures.leaves_of_one } else { &cures.leaves };
             let mut causes = self.causes_among(shown, subject);
             if matches!(rehearsal, Rehearsal::Gives(_)) {
+                let is_late = |&(.., at): &Leaf| {
+                    let time = self.step_at(at).map(|it| it.record.time);
+                    self.floods() && time >= self.why_not.stood
+                };
+                self.why_not.has_sure_cure |= size == 1 || cures.leaves_of_one.iter().all(is_late);
                 // For a message, a cure that is as cheap may begin at its receiver, and so be a loop.
                 let is_message = self.pattern_of(root).is_some_and(Pattern::is_message);
                 let sure = if is_message { &cures.leaves_of_one } else { &causes };

@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Facts, Obstacle, Pattern, Tuple};
 use itertools::Itertools;
@@ -81,71 +81,6 @@ impl Graph<'_> {
             }
         }
         self.run_rules(at, node, &pattern, gone, come)
-    }
-
-    /// A way for each input upstream of a failed condition whose last value would pass it, although
-    /// nothing that came of that value ever got there.
-    pub(super) fn ways_to_pass(&mut self) -> Vec<Way> {
-        let (mut above, mut inputs) = (HashMap::<_, Vec<_>>::default(), Vec::new());
-        for way in self.why_not.ways.iter().filter(|_| !self.why_not.tested.is_empty()) {
-            let is_standing = |&at: &usize| matches!(self.vertices[at].id, Id::Still(..));
-            let Some(at) = way.goal.vertex().filter(is_standing) else { continue };
-            inputs.extend(way.leaves.iter().map(|&(_, input)| (at, input)));
-            for below in way.needs.iter().filter_map(|(goal, _)| goal.vertex()) {
-                above.entry(below).or_default().push(at);
-            }
-        }
-        for &(at, tuple) in self.why_not.tested.iter().unique() {
-            above.entry(tuple).or_default().push(at);
-        }
-        let mut found = Vec::new();
-        for (first, input) in inputs {
-            let Id::Still(node, keys) = self.vertices[first].id.clone() else { continue };
-            let holding = self.holding(node, &keys, Some(first));
-            let holding = holding.filter(|it| {
-                it.held.iter().any(|it| self.vertices[input].id == Id::Record(node, it.position))
-            });
-            let mut queue =
-                Vec::from_iter(holding.and_then(|it| Some((first, it.earlier.clone()?))));
-            let mut seen = HashSet::default();
-            while let Some((below, tuple)) = queue.pop() {
-                for &at in
-                    above.get(&below).into_iter().flatten().filter(|&&at| seen.insert((below, at)))
-                {
-                    let Some(next) = self.pass_on(below, at, &tuple) else { continue };
-                    match self.vertices[at].id {
-                        Id::Still(..) => queue.push((at, next)),
-                        _ => found
-                            .push(Way { leaves: vec![(Reason::Blocked, input)], ..Way::to(at) }),
-                    }
-                }
-            }
-        }
-        found
-    }
-
-    /// What the vertex `at` would have if the one `below` it had `tuple`.
-    fn pass_on(&mut self, below: usize, at: usize, tuple: &Tuple) -> Option<Tuple> {
-        let (holder, come) = (self.vertices[below].id.node(), vec![(SUPPOSED, tuple.clone())]);
-        match self.vertices[at].id.clone() {
-            id if id.node() != holder => Some(tuple.mirrored(holder)),
-            Id::Still(node, keys) => {
-                let read = &self.holding(node, &keys, Some(at))?.rows;
-                let mut rows = self.rows(read, Vec::new(), come);
-                let program = self.program_at(node, self.question.scope.to, Some(at))?;
-                let Ok(given) = program.evaluate(node, &keys, &mut rows);
-                let next = given.into_iter().next()?.tuple;
-                let held = self.holding(node, &keys, Some(at))?.held.first()?.entry.event()?;
-                (next != held.tuple).then_some(next)
-            }
-            Id::Absent(node, pattern) => {
-                match self.run_rules(at, node, &pattern, Vec::new(), come)? {
-                    Rehearsal::Gives(tuple) => Some(tuple),
-                    _ => None,
-                }
-            }
-            _ => None,
-        }
     }
 
     /// What was `read`, without the keys that are `gone`, and with the tuples that have `come`.

@@ -209,6 +209,35 @@ fn a_dead_path_that_a_condition_refuses_is_not_followed() {
 }
 
 #[test]
+fn a_withdrawal_behind_an_unread_log_is_a_lead() {
+    let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
+    stage.put(0, &origin);
+    stage.wait(3);
+    let withdrawal = format!("r-0@{}", stage.retract(0, &origin));
+    stage.wait(3);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(6)).then_some(reply));
+    for asked in [Asked(199, None, None), Asked(199, Some(99), Some(8))] {
+        let answer = stage.why_not(199, &asked.tuple());
+        assert!(answer.root_causes.is_empty() && answer.vertices.len() < 40, "{answer:?}");
+        assert_eq!(answer.leads, Some(vec![withdrawal.clone()]));
+    }
+}
+
+#[test]
+fn an_old_link_does_not_stand_in_for_a_better_origin_behind_a_gap() {
+    let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
+    stage.put(0, &origin);
+    stage.wait(3);
+    let better = format!("r-99@{}", stage.put(99, &origin));
+    stage.wait(3);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(199)).then_some(reply));
+    let answer = stage.why_not(49, &Asked(49, Some(24), Some(6)).tuple());
+    assert!(answer.root_causes.is_empty(), "{answer:?}");
+    assert!(answer.leads.iter().flatten().contains(&better), "{:?}", answer.leads);
+    assert!(answer.missing.iter().any(|gap| gap.on_trigger_path), "{:?}", answer.missing);
+}
+
+#[test]
 fn a_filter_on_a_route_that_a_liar_only_pretends_to_have_is_no_cause() {
     let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
     stage.put(0, &origin);

@@ -19,7 +19,7 @@ impl Hearing<'_> {
         let asked = &self.question.pattern;
         let is_never_allowed = || {
             past.model.program.table(&asked.table).kind == crate::syntax::Kind::Choice
-                && Cures::new(past, asked, |it| past.model.allows_a_match(it, asked)).are_none()
+                && Cures::new(past, asked, |it| past.allows_a_match(it, asked)).are_none()
         };
         if self.causes.is_empty() && (cures.are_none() || is_never_allowed()) {
             let root =
@@ -114,10 +114,7 @@ impl Hearing<'_> {
     fn outcome_fits_first_cause(&self) -> Ruling {
         let (past, first) = (self.past, &self.causes[0]);
         let change = first.change.map(|it| &past.changes[it]);
-        let is_open = |it: Pattern| {
-            past.model.program.table(&it.table).kind == crate::syntax::Kind::Choice
-                && past.model.allows_a_match(&past.at(past.end()), &it)
-        };
+        let is_open = |it: Pattern| past.allows_a_match(&past.at(past.end()), &it);
         let may_choose =
             |edit: &Edit| past.is_choice(&edit.0) && past.allows(&past.at(past.end()), edit);
         let fits = match self.answer.outcome {

@@ -74,9 +74,14 @@ impl<'w> Graph<'w> {
         let mut planner = self.planner(root, inputs.iter().map(|it| it.2.node).collect())?;
         let standing = inputs.iter().filter(|it| it.1);
         planner.granted = standing.map(|it| Edit { to: None, ..it.2.clone() }).collect();
-        let mut idle = Vec::new();
+        let (mut idle, most) = (Vec::new(), planner.runner.graph.verifier.max_tried);
         for (at, _, edit) in &inputs {
             let own = std::slice::from_ref(edit);
+            // The earlier inputs may have taken all the work.
+            planner.runner.work = planner.runner.work.min(most - most / WORK_SHARE / WORK_SHARE);
+            if planner.cures_over_a_link(own) != Ok(false) {
+                continue;
+            }
             // Any node could be given the input, which would show nothing about this one.
             planner.barred = vec![edit.key.table()];
             let mut helps = planner.seek(own);
@@ -84,7 +89,7 @@ impl<'w> Graph<'w> {
             if helps == Ok(false) {
                 helps = planner.seek(own);
             }
-            idle.extend((helps == Ok(false)).then_some(*at));
+            idle.extend(matches!(helps, Ok(false) | Err(Stop::TooLong)).then_some(*at));
         }
         self.unsearched = unsearched;
         found.retain(|it| !idle.contains(&it.1));
@@ -190,7 +195,7 @@ impl<'w> Graph<'w> {
 impl Planner<'_, '_> {
     /// Whether a cure is found that needs one of some edits.
     fn seek(&mut self, own: &[Edit]) -> Result<bool, Stop> {
-        let mut is_found = self.cures_over_a_link(own)? || self.has_short_cure(own)?;
+        let mut is_found = self.has_short_cure(own)?;
         for _ in 0..ATTEMPTS_FOR_ONE {
             is_found = is_found || self.attempt(own)?;
         }

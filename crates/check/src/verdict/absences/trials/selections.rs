@@ -29,7 +29,7 @@ impl<'w> Graph<'w> {
         // The other prefixes of an address are other keys.
         self.why_not.outset.filter(|it| it.is_recursive && it.others.is_empty())?;
         // A condition that turns a key's value down might pass the one that the key would select otherwise.
-        let is_refused = !self.why_not.tested.is_empty()
+        let is_refused = self.why_not.has_refusal
             && !proposed.is_empty()
             && proposed
                 .iter()
@@ -52,7 +52,7 @@ impl<'w> Graph<'w> {
         // What was set up before the key had a value is no change, and there is a fleet's worth of it.
         let set_up = trials.suspects.extract_if(.., |it| {
             let (None, Some((_, change))) = (it.leaf, &it.change) else { return false };
-            it.edits.truncate(1);
+            it.edits.truncate(change.history.len());
             change.time <= since
                 && change.earlier.iter().all(Option::is_none)
                 && !program.is_negated(change.key.table())
@@ -71,6 +71,12 @@ impl<'w> Graph<'w> {
             let graph = &mut *trials.runner.graph;
             graph.trails.limits.insert(UNTRIED_CHANGES.to_owned());
             graph.unsearched = graph.unsearched.max(Some(from));
+        }
+        // A choice nearby is no reason to name what has only been found on one of the sides.
+        if trials.runner.is_read() && trials.suspects.iter().any(Suspect::is_cure_if_undone) {
+            trials
+                .suspects
+                .retain(|it| it.part < Part::NoneFound || it.is_open || it.is_off_the_sides());
         }
         trials.runner.graph.why_not.has_tried_sides = true;
         trials.finish(root)
