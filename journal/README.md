@@ -26,6 +26,7 @@ A patch beside an entry has the code that it discusses.
 - [What old history costs each verb](history-that-an-answer-does-not-show.md)
 - [A why-not that does not grow with the fleet](why-not-in-a-large-fleet.md)
 - [A why-not reads one path, and not its peers](why-not-along-one-path.md)
+- [The slowest why-nots, and one that covers the fleet](slowest-why-nots.md)
 - [Agreement among 397 notaries](seal-votes.md)
 - [Askers read losses from the roster and the seal](askers-read-losses-from-the-seal.md)
 - [Audits have their own thread](audits-have-their-own-thread.md)

@@ -7,6 +7,10 @@
 | was | cause | fix |
 |---|---|---|
 | `why-not` named a link or a source that never was, in place of the second of two changes (91000227, 91001012). | A table that rests on itself had only the search and its rehearsals. Where none of those worked, the planner built any cure. | If the tuple has stood, it gets the trials of other tables, which undo the changes since. |
+| It named an old filter in place of the second change (92000263). | That cure had passed its rehearsal. | Only a cure of one change, or in a large fleet one whose changes all came since the tuple stood, spares the trials. |
+| It left out a link that came and then changed its cost (92000073). | A selection's trials kept one earlier value of each input. | They keep one for each change. |
+| It named an input of the loser that no value would have helped (92000433). | With a choice in the rules, no trial acquitted anything. | They acquit what was only found on a side, once a cure is known. |
+| It called a source unreachable that could never be sent (92000638). | Two other sources had taken all the work. | Each gets some. |
 | `why-not` named only a withdrawal at a node that no link had ever led from (91001003). | What was found elsewhere took the place of the node's own causes. | They stay, after it. |
 | `effects` listed a tuple that came long after the input, and would have come anyway (72000331). | It cites a tuple that had depended on the input, without citing it, and had ceased to. | Such a record is tried. It goes only if the same trial shows that what it cites did need the input, since a trial that holds a message fixed shows no dependence at all. |
 

@@ -62,6 +62,8 @@ the allowed choice has a number that the judge does not try. The others are `eff
 
 ## What is left
 
+[A later entry](slowest-why-nots.md) takes up some of these.
+
 - A lost selection reads 50 to 280 logs, for the peers of the winner's path.
 - The asked node is still replayed over the window with all its peers, hunt and all.
 - Asked at a liar, it can take 20 round trips for leads, and repeats its trials at each try: up to 0.5 s.

@@ -121,6 +121,21 @@ fn pass_on(stage: &mut Stage, hops: usize) {
 }
 
 #[test]
+fn the_work_for_a_chain_grows_in_step_with_it() {
+    let [short, long] = [200, 800].map(|hops| {
+        let mut stage = chain(hops);
+        pass_on(&mut stage, hops + 1);
+        stage.wait(1);
+        let question = stage.question(Subject::Effects { node: id(0), pattern: None });
+        let (walk, verdict) = stage.finish(stage.start(question));
+        assert!(verdict.answer.is_clean(), "{:?}", verdict.answer.missing);
+        assert_eq!(verdict.answer.vertices.len(), 2 * (hops + 1));
+        walk.work()
+    });
+    assert!(long < 5 * short, "{short} and {long}");
+}
+
+#[test]
 fn a_long_chain_is_checked_whole_with_work_in_step_with_it() {
     let [short, long] = [2_000, 8_000].map(|hops| {
         let mut stage = chain(hops);

@@ -20,6 +20,9 @@ const WORK_SHARE: usize = 8;
 /// Of so many cures, an answer shows the one that adds least to it.
 const CURES_COMPARED: usize = 8;
 
+const UNTRIED_SOURCE: &str =
+    "another node has had such an input, and not every way from there could be tried";
+
 impl<'w> Graph<'w> {
     /// The `causes` that have a part in a cure. Unless some are `confirmed`, also the rest of one cure.
     pub(in super::super) fn confirm(
@@ -90,6 +93,8 @@ impl<'w> Graph<'w> {
                 helps = planner.seek(own);
             }
             idle.extend(matches!(helps, Ok(false) | Err(Stop::TooLong)).then_some(*at));
+            let limit = (helps == Err(Stop::TooLong)).then(|| UNTRIED_SOURCE.to_owned());
+            planner.runner.graph.trails.limits.extend(limit);
         }
         self.unsearched = unsearched;
         found.retain(|it| !idle.contains(&it.1));

@@ -6,6 +6,7 @@ use super::super::Reason;
 use super::super::cures::Way;
 use super::super::runner::Difference;
 use super::{Part, Suspect};
+use crate::answer::Outcome;
 use crate::verdict::graph::{Graph, Id};
 
 impl<'w> Graph<'w> {
@@ -54,6 +55,12 @@ impl<'w> Graph<'w> {
                 self.refusal(root, it, &refused).is_none()
             }
             _ if it.part < Part::NoneFound => false,
+            // It has only been found on one of the sides, which a choice nearby does not make more of.
+            Some((Reason::Holds, Some(Outcome::LostSelection), _))
+                if is_blocked && self.gaps.is_empty() && !self.is_about_staying() =>
+            {
+                !it.is_open
+            }
             Some(_) if !is_whole => false,
             Some((Reason::Condition | Reason::Cycle, ..)) => is_cured,
             Some((Reason::Holds, ..)) if self.is_about_staying() => false,

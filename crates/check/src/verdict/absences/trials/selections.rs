@@ -52,7 +52,7 @@ impl<'w> Graph<'w> {
         // What was set up before the key had a value is no change, and there is a fleet's worth of it.
         let set_up = trials.suspects.extract_if(.., |it| {
             let (None, Some((_, change))) = (it.leaf, &it.change) else { return false };
-            it.edits.truncate(change.history.len());
+            it.edits.truncate(change.history.iter().filter(|it| it.0 > since).count().max(1));
             change.time <= since
                 && change.earlier.iter().all(Option::is_none)
                 && !program.is_negated(change.key.table())
@@ -71,12 +71,6 @@ impl<'w> Graph<'w> {
             let graph = &mut *trials.runner.graph;
             graph.trails.limits.insert(UNTRIED_CHANGES.to_owned());
             graph.unsearched = graph.unsearched.max(Some(from));
-        }
-        // A choice nearby is no reason to name what has only been found on one of the sides.
-        if trials.runner.is_read() && trials.suspects.iter().any(Suspect::is_cure_if_undone) {
-            trials
-                .suspects
-                .retain(|it| it.part < Part::NoneFound || it.is_open || it.is_off_the_sides());
         }
         trials.runner.graph.why_not.has_tried_sides = true;
         trials.finish(root)
