@@ -210,9 +210,9 @@ impl<'w> Graph<'w> {
         let mut lost =
             Vec::from_iter((0..self.vertices.len()).filter(|&at| self.is_last_removal(at)));
         let mut first: HashMap<_, _> = lost.iter().filter_map(|&at| change(at)).collect();
-        for (key, record) in
-            (0..self.vertices.len()).take_while(|_| !lost.is_empty()).filter_map(change)
-        {
+        let began = self.undoable_root().map(|(_, root)| root.time);
+        let changes = (0..self.vertices.len()).take_while(|_| !lost.is_empty()).filter_map(change);
+        for (key, record) in changes.filter(|it| Some(it.1.time) >= began) {
             first
                 .entry(key)
                 .and_modify(|it| *it = std::cmp::min_by_key(*it, record, |it| it.position));

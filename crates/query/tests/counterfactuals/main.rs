@@ -67,14 +67,19 @@ fn get_and_history_have_the_true_values_under_any_rules() {
 fn the_examples_are_answered_rightly() {
     let folder = env::var("INQUEST_EXAMPLES");
     let folder = folder.as_deref().unwrap_or("tests/counterfactuals/examples");
-    let files: Vec<PathBuf> =
-        fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).sorted().collect();
-    let reports = on_all_cores(&files, |file| {
-        let case = Case::parse(&fs::read_to_string(file).unwrap());
-        let finds = finds(&case, |_| true).expect("the rules allow the story's choices");
-        finds.iter().map(|find| format!("\n{}\n{}", file.display(), find.comments)).join("")
-    });
-    assert!(reports.concat().is_empty(), "wrong answers:{}", reports.concat());
+    let reports = reports_on(folder).into_iter().map(|it| it.1).join("");
+    assert!(reports.is_empty(), "wrong answers:{reports}");
+}
+
+#[test]
+fn known_issue_some_cases_have_a_bystander() {
+    for (file, report) in reports_on("tests/counterfactuals/known_issues") {
+        assert!(
+            report.contains("names a bystander"),
+            "move {} to examples{report}",
+            file.display()
+        );
+    }
 }
 
 #[test]
@@ -93,6 +98,19 @@ fn sweep() {
     print!("{}", sweep.counts());
     sweep.print_examples(number("INQUEST_SHRINK").unwrap_or(1));
     assert!(sweep.finds.is_empty(), "there are wrong answers");
+}
+
+/// Each case of a folder, with its mistakes.
+fn reports_on(folder: &str) -> Vec<(PathBuf, String)> {
+    let files: Vec<PathBuf> =
+        fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).sorted().collect();
+    on_all_cores(&files, |file| {
+        let case = Case::parse(&fs::read_to_string(file).unwrap());
+        let finds = finds(&case, |_| true).expect("the rules allow the story's choices");
+        let mut reports =
+            finds.iter().map(|find| format!("\n{}\n{}", file.display(), find.comments));
+        (file.clone(), reports.join(""))
+    })
 }
 
 fn judge_fixed_seeds(verbs: &[Verb]) {

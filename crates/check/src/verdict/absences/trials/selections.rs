@@ -204,7 +204,9 @@ impl<'w> Trials<'_, 'w> {
     /// It has a part in a cure if it puts the loser ahead of the `winner`, although a third candidate
     /// then takes the key.
     fn try_against(&mut self, winner: Option<&Candidate>, at: usize) {
-        let is_winner = |it: &Candidate| winner.is_some_and(|winner| winner.support == it.support);
+        let is_winner = |it: &Candidate| {
+            winner.is_some_and(|winner| winner.support == it.support || winner.tuple == it.tuple)
+        };
         for edit in 0..self.suspects[at].edits.len() {
             self.cures(&[(at, edit)]);
             let mut candidates = self.runner.candidates(true).into_iter();
