@@ -1,6 +1,7 @@
 //! A why-not against what would have come of other inputs.
 
 mod fleets;
+mod known_issues;
 
 use std::collections::BTreeMap;
 
