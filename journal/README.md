@@ -123,6 +123,7 @@ A patch beside an entry has the code that it discusses.
 - [An independent review of the tests that 0.4.0 changed](runs/review-of-changed-tests-0.4.0.md)
 - [Costs of the smaller answers](runs/costs-of-the-smaller-answers.md)
 - [A review of the smaller answers](runs/review-of-the-smaller-answers.md)
+- [A review before 0.4.0](runs/review-before-0.4.0.md)
 - [Attacks on the checker](checker-review.md)
 - [Checks of the promises after the new checker](runs/promise-checks-after-the-new-checker.md)
 - [Checks of the promises before release 0.4.0](runs/promise-checks-0.4.0.md)
