@@ -13,6 +13,10 @@ The smallest cluster for both is 32 machines of 8 cores for the nodes at a low r
 
 Recording then takes about 500 cores, and three times that in a burst. So that run needs 240 machines, and four pairs of a gateway and a client.
 
+4. Do packed pages, trials that run once and [a pool of memory](gateway-overload.md) end the collapse at 13 questions a second? It showed only at the full rate on the whole fleet.
+
+That run takes 200 machines, the fewest that hold a burst, and the same four pairs.
+
 ## The runs
 
 Each had 120 liars. Machines were virtual, with 8 cores and round trips of 2 ms or more, and differ in speed by up to a factor of 2. A gateway and its client each had their own.
