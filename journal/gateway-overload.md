@@ -30,3 +30,9 @@ Live, 21 different questions at once about jobs of 2,000 tasks went to a gateway
 Small questions beside them took 13 to 54 ms, but the first waited 5 s for its turn, until the others had turned out large. So a question now counts as large as soon as it meets a tuple that rests on very many.
 
 The pool now serves the oldest of the questions that have used under a second. That was not timed alone, and nothing here was run on 2,400 nodes.
+
+## Beside fifty large questions
+
+With 200 nodes, the gateway and its client on one machine, `--beside-wide 50` got 353 of 750 small questions refused. They had waited out the queue's 10 s.
+Lower priority inside the gateway does not shield them from what the large ones cost the nodes and the client, which is my guess at the cause.
+A wait beside a large question now counts towards neither limit. That keeps the promise, and makes nothing quicker. Its price is that an overloaded gateway does not refuse promptly while a large question runs.

@@ -3,16 +3,19 @@
 
 mod cores;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
 
 use self::cores::{Cores, Running};
 use crate::{Cause, Problem};
 
-/// How long a question may wait for its turn.
+/// How long a question may wait for its turn, while no large one is about.
 const MAX_QUEUED: Duration = Duration::from_secs(10);
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
 /// How many large questions may walk or wait. The asker decides how many of them walk.
 const MAX_LARGE: usize = 1_024;
 
@@ -72,16 +75,26 @@ impl Admission {
         MAX_LARGE - self.large.available_permits()
     }
 
-    /// First come, first served.
+    /// First come, first served. Large questions slow the nodes too, and with them the queue. So a wait
+    /// beside one is no ground for a refusal.
     pub async fn take_turn(&self, place: Place) -> Result<Place, Problem> {
-        let turn = async {
+        let mut turn = pin!(async {
             let turn = self.turns.clone().acquire_owned().await.ok()?;
             Some((turn, self.cores.start().await?))
-        };
-        match tokio::time::timeout(MAX_QUEUED, turn).await {
-            Ok(Some(turn)) => Ok(Place { _turn: Some(turn), ..place }),
-            _ => Err(busy("moves too slowly")),
+        });
+        let mut since = Instant::now();
+        while since.elapsed() < MAX_QUEUED {
+            if self.large() > 0 {
+                self.cores.excuse_queue();
+                since = Instant::now();
+            }
+            match timeout(LOOK_AGAIN, &mut turn).await {
+                Ok(Some(turn)) => return Ok(Place { _turn: Some(turn), ..place }),
+                Ok(None) => break,
+                Err(_) => {}
+            }
         }
+        Err(busy("moves too slowly"))
     }
 
     pub fn running(&self) -> usize {
@@ -116,5 +129,23 @@ mod tests {
         assert_eq!((admission.running(), admission.waiting()), (1, 0));
         drop(third.unwrap());
         assert_eq!(admission.running(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_wait_for_a_turn_counts_only_once_the_large_questions_have_ended() {
+        let admission = Admission::new(Limits { running: 1, waiting: 1 });
+        let _first = admission.take_turn(admission.enter().unwrap()).await.unwrap();
+        let (large, came) = (admission.enter_large().unwrap(), Instant::now());
+        let small = async {
+            let refusal = admission.take_turn(admission.enter().unwrap()).await.err().unwrap();
+            (refusal.cause, came.elapsed())
+        };
+        let ending = async {
+            tokio::time::sleep(3 * MAX_QUEUED).await;
+            drop(large);
+        };
+        let ((cause, waited), ()) = tokio::join!(small, ending);
+        assert_eq!(cause, Cause::Busy);
+        assert!(waited.abs_diff(4 * MAX_QUEUED) <= LOOK_AGAIN, "{waited:?}");
     }
 }
