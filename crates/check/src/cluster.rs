@@ -42,6 +42,11 @@ impl Cluster {
         Ok(Self { rosters, programs, memo: Memo::default(), notes })
     }
 
+    /// The same cluster with nothing at hand, and with room for so many bytes of each node's notes.
+    pub fn with_room_for_notes(self, bytes: usize) -> Self {
+        Self { notes: Arc::new(NoteShelf::new(bytes)), memo: Memo::default(), ..self }
+    }
+
     /// For an asker: the same cluster, which remembers the signatures that have passed.
     pub fn remembering(self) -> Self {
         Self { rosters: self.rosters.remembering_signatures(), ..self }

@@ -6,6 +6,7 @@ mod flat;
 mod index;
 mod own;
 mod pairs;
+mod relay;
 mod unreturned;
 
 use inquest_log::Unread;
@@ -20,6 +21,7 @@ pub use self::fetch::{NotesReply, NotesRequest, Wanted};
 pub(crate) use self::flat::Flat;
 pub(crate) use self::index::mirror_image;
 pub(crate) use self::own::{in_own_pages, omits_receiver};
+pub use self::relay::{LeftOut, Received};
 
 /// It costs each change after `from` and up to `to`, and one for each key before that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

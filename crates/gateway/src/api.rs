@@ -155,7 +155,9 @@ async fn proof(
     let (question, known_seals): (Question, Vec<_>) = decoded(body, "question").await?;
     asked.set(&question, &gateway.asker.cluster());
     gateway
-        .answer(question, move |_, inquiry| format::proven(inquiry, &known_seals, has_notes))
+        .answer(question, move |gateway, inquiry| {
+            format::proven(inquiry, &known_seals, has_notes.then_some(&gateway.notes))
+        })
         .await
 }
 
@@ -169,9 +171,7 @@ async fn notes(
         Problem::new(Cause::Usage, "the body is not an encoded request for notes", fix)
     })?;
     let cluster = gateway.asker.cluster();
-    let serve = move || {
-        inquest_roster::encode(&request.serve(|node, page| cluster.notes().get(node, page)))
-    };
+    let serve = move || inquest_roster::encode(&gateway.notes.serve(&cluster, &request));
     Ok(inquest_query::in_front(serve).await)
 }
 

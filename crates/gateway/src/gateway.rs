@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use inquest_check::notes::LeftOut;
 use inquest_check::{Question, Subject};
 use inquest_node::monitor::{Histogram, Monitored, Page};
 use inquest_query::{Asker, Inquiry, Size, Stage, in_lane};
@@ -29,6 +30,7 @@ pub(crate) struct Gateway {
     /// The name of the operator whose key this gateway holds.
     pub operator: String,
     pub dropped_lines: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
+    pub notes: LeftOut,
     admission: Admission,
     walks: Sharing<Result<Arc<Inquiry>, Problem>>,
     counts: Mutex<Counts>,
@@ -49,8 +51,16 @@ struct Unfinished<'a>(&'a Mutex<Counts>);
 
 impl Gateway {
     pub fn new(asker: Asker, operator: String, limits: Limits) -> Self {
-        let (dropped_lines, walks, counts) = Default::default();
-        Self { asker, operator, dropped_lines, admission: Admission::new(limits), walks, counts }
+        let (dropped_lines, notes, walks, counts) = Default::default();
+        Self {
+            asker,
+            operator,
+            dropped_lines,
+            notes,
+            admission: Admission::new(limits),
+            walks,
+            counts,
+        }
     }
 
     pub async fn keep_fresh(self: Arc<Self>) {

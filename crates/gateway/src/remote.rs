@@ -13,7 +13,7 @@ use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use inquest_check::notes::{Chains, NotesRequest};
+use inquest_check::notes::{Chains, NotesRequest, Received};
 use inquest_check::seal::Uncertified;
 use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
 use inquest_net::Lead;
@@ -232,16 +232,18 @@ impl Remote {
         let (spans, lacked): (Vec<_>, Vec<_>) =
             reply.proven.proof.notes_left_out().into_iter().unzip();
         let mut fetched: Option<(NotesRequest, Bytes)> = None;
+        let received = Arc::new(Received::default());
         for _ in (0..MAX_NOTES_REQUESTS).take_while(|_| !spans.is_empty()) {
+            let received = received.clone();
             let (then, seal, spans, last) =
                 (reply.then.clone(), reply.seal.clone(), spans.clone(), fetched.take());
             let (chains, is_stuck) = in_front(move || {
                 let accept = |(request, pages): (NotesRequest, Bytes)| {
-                    request.accept(&decode(&pages).unwrap_or_default(), then.notes())
+                    received.accept(&then, &request, &decode(&pages).unwrap_or_default())
                 };
                 let is_stuck = last.map(accept) == Some(0);
                 (
-                    spans.iter().map(|&span| Chains::on_shelf(&then, &seal, span)).collect_vec(),
+                    spans.iter().map(|&span| received.chains(&then, &seal, span)).collect_vec(),
                     is_stuck,
                 )
             })

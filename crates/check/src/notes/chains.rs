@@ -97,20 +97,34 @@ pub(super) fn on_grid(time: Time) -> Time {
 }
 
 impl Chains {
-    /// From the pages on the cluster's shelf. All questions share one that lacks none.
+    /// From the pages on the cluster's shelf.
     pub fn on_shelf(cluster: &Cluster, seal: &Certified, span: Span) -> Arc<Self> {
-        let key =
-            Hash::of_value("chains", &(seal.seal().header.table, span, cluster.roster().version));
-        cluster.memo().get(key).unwrap_or_else(|| {
-            let chains =
-                Self::walk(cluster, seal, span, |node, page| cluster.notes().get(node, page));
-            let pages: usize = chains.pages.iter().map(|(_, page)| page.size()).sum();
-            let bytes = CHAIN_BYTES * chains.nodes.len() + GROWTH * pages;
-            match chains.lacking() {
-                0 => cluster.memo().keep(key, chains, bytes),
-                _ => Arc::new(chains),
-            }
-        })
+        Self::shared(cluster, seal, span, |node, page| cluster.notes().get(node, page))
+    }
+
+    /// The one that questions share, or else a new [walk](Self::walk).
+    pub(super) fn shared(
+        cluster: &Cluster,
+        seal: &Certified,
+        span: Span,
+        get: impl Fn(NodeId, &PageRef) -> Read<Arc<NotesPage>>,
+    ) -> Arc<Self> {
+        let known = cluster.memo().get(Self::key(cluster, seal.seal().header.table, span));
+        known.unwrap_or_else(|| Self::walk(cluster, seal, span, get).share(cluster))
+    }
+
+    /// All questions share one that lacks no page.
+    pub(crate) fn share(self, cluster: &Cluster) -> Arc<Self> {
+        let pages: usize = self.pages.iter().map(|(_, page)| page.size()).sum();
+        let bytes = CHAIN_BYTES * self.nodes.len() + GROWTH * pages;
+        match self.lacking() {
+            0 => cluster.memo().keep(Self::key(cluster, self.table, self.span), self, bytes),
+            _ => Arc::new(self),
+        }
+    }
+
+    fn key(cluster: &Cluster, table: Hash, span: Span) -> Hash {
+        Hash::of_value("chains", &(table, span, cluster.roster().version))
     }
 
     /// `get` gives only a page that has the hash which it is asked for.
@@ -167,9 +181,12 @@ impl Chains {
 
     /// A page that it has passed.
     pub(crate) fn page(&self, node: NodeId, page: &PageRef) -> Option<Arc<NotesPage>> {
+        self.pages_of(node).find(|it| it.reference().hash == page.hash).cloned()
+    }
+
+    pub(super) fn pages_of(&self, node: NodeId) -> impl Iterator<Item = &Arc<NotesPage>> {
         let own = &self.pages[self.pages.partition_point(|it| it.0 < node)..];
-        let mut own = own.iter().take_while(|it| it.0 == node);
-        own.find(|it| it.1.reference().hash == page.hash).map(|it| it.1.clone())
+        own.iter().take_while(move |it| it.0 == node).map(|it| &it.1)
     }
 
     /// How many nodes it lacks a page of.

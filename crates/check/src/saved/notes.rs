@@ -19,12 +19,14 @@ use crate::notes::{Chains, Span};
 const MAX_LEFT_OUT: usize = 64;
 
 impl Proof {
-    /// Names the spans that were read, in place of their pages.
-    pub fn leave_out_notes(&mut self) {
-        if (1..=MAX_LEFT_OUT).contains(&self.notes.len()) {
-            let spans = self.notes.drain(..).map(|chains| (chains.span(), chains.lacking()));
-            self.logs.insert(NOTES_LEFT_OUT, encode(&spans.collect_vec()).into());
+    /// Names the spans that were read, in place of their pages. Gives what it has left out.
+    pub fn leave_out_notes(&mut self) -> Vec<Arc<Chains>> {
+        if !(1..=MAX_LEFT_OUT).contains(&self.notes.len()) {
+            return Vec::new();
         }
+        let spans = self.notes.iter().map(|chains| (chains.span(), chains.lacking()));
+        self.logs.insert(NOTES_LEFT_OUT, encode(&spans.collect_vec()).into());
+        std::mem::take(&mut self.notes)
     }
 
     /// Each span that was left out, with the number of nodes whose pages its sender lacked too.

@@ -197,7 +197,8 @@ impl<'w> Graph<'w> {
                 passed
                     .map_or_else(|| shelf.get(node, page).or_else(|_| fetched.get(node, page)), Ok)
             };
-            Arc::new(Chains::walk(cluster, seal, span, get))
+            let chains = Chains::walk(cluster, seal, span, get);
+            if notes.offered.is_some() { Arc::new(chains) } else { chains.share(cluster) }
         };
         let fetched = NoteShelf::new(usize::MAX);
         let mut chains = match (&known, &notes.offered) {

@@ -7,8 +7,10 @@ mod scale;
 use std::sync::Arc;
 
 use inquest_check::Subject;
-use inquest_check::notes::{Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
-use inquest_check::{Claim, Evidence};
+use inquest_check::notes::{
+    Chains, FleetNotes, LeftOut, Note, Noted, NotesQuery, Received, Span, Unknown,
+};
+use inquest_check::{Claim, Cluster, Evidence};
 use inquest_log::notes::{Body, NotesPage};
 use inquest_roster::{Standing, Time, decode, encode};
 use rand::{Rng, SeedableRng};
@@ -245,6 +247,35 @@ fn a_job_reads_only_the_logs_that_took_part_and_its_saved_proof_has_the_notes() 
     assert_eq!(check(&proof).digest, verdict.answer.digest);
     proof.leave_out_notes();
     assert!(!check(&proof).complete, "pages on the checker's shelf are no part of a proof");
+}
+
+#[test]
+fn notes_that_outgrow_both_shelves_still_reach_a_gateways_client() {
+    let mut stage = job_among(12);
+    let [gateway, client] = [(); 2].map(|()| Cluster::clone(&stage.cluster).with_room_for_notes(0));
+    stage.cluster = gateway.into();
+    let subject = Subject::Why { node: id(1), pattern: stage.pattern("ready(j, t)"), change: None };
+    let (walk, verdict) = stage.walk(stage.question(subject));
+    let (mut proof, seal, left_out) = (walk.proof(), walk.seal().clone(), LeftOut::default());
+    left_out.add(&proof.leave_out_notes());
+    drop(walk);
+
+    let fetch = |source: &LeftOut| {
+        let (received, spans) = (Received::default(), proof.notes_left_out());
+        let chains =
+            || Vec::from_iter(spans.iter().map(|it| received.chains(&client, &seal, it.0)));
+        while let Some(request) = Chains::request(&chains()) {
+            let reply = source.serve(&stage.cluster, &request);
+            (received.accept(&client, &request, &reply) > 0).then_some(())?;
+        }
+        Some(chains())
+    };
+    assert!(fetch(&LeftOut::default()).is_none(), "the gateway's shelf alone is too small");
+    let notes = fetch(&left_out).unwrap();
+    assert!(fetch(&LeftOut::default()).is_some(), "the next proof needs no pages");
+    proof.put_back_notes(notes);
+    let answer = proof.check(&client).unwrap().answer;
+    assert!(answer.complete && answer.digest == verdict.answer.digest);
 }
 
 #[test]
