@@ -15,7 +15,11 @@ Recording then takes about 500 cores, and three times that in a burst. So that r
 
 4. Do packed pages, trials that run once and [a pool of memory](gateway-overload.md) end the collapse at 13 questions a second? It showed only at the full rate on the whole fleet.
 
-That run takes 200 machines, the fewest that hold a burst, and the same four pairs.
+That run takes 200 machines, and the same four pairs.
+
+5. That run showed that most questions were asked twice, and the second reply had the whole fleet's notes. Is a busy node's room on the shelf the cause, and what does the cure gain?
+
+Rooms are that small only on the whole fleet, and notes that large only at the full rate. It takes 140 machines, with one pair for each build.
 
 ## The runs
 
