@@ -86,6 +86,7 @@ A patch beside an entry has the code that it discusses.
 - [The seal's protocol, as built](seal-protocol.md)
 - [The tail of everyday questions](everyday-tail.md)
 - [The tail on 2,400 nodes](the-tail-on-the-whole-fleet.md)
+- [Questions that were asked twice](relaying-notes.md)
 - [The wait of a question about now](the-wait-for-now.md)
 - [Threads, wakeups and the allocator](runtime.md)
 - [Time that no clock accident can poison](cluster-time.md)
@@ -122,6 +123,8 @@ A patch beside an entry has the code that it discusses.
 - [A model review of the one rule](review-of-the-rule.md)
 - [An independent review of the tests that 0.4.0 changed](runs/review-of-changed-tests-0.4.0.md)
 - [Costs of the smaller answers](runs/costs-of-the-smaller-answers.md)
+- [Costs of 0.4.0](runs/costs-of-0.4.0.md)
+- [The last 5,000 seeds of 0.4.0](runs/the-last-seeds-of-0.4.0.md)
 - [A review of the smaller answers](runs/review-of-the-smaller-answers.md)
 - [A review before 0.4.0](runs/review-before-0.4.0.md)
 - [Attacks on the checker](checker-review.md)

@@ -10,7 +10,7 @@ Random windows found nothing either. Windows from a prefix's birth to just after
 |---|---|---|---|
 | 366b3a75 | 72 | 14 | 10 [a late untaken send](causes-of-a-window.md), 2 a false `held`, 1 a seventh copy, 1 a gateway that gave up |
 | 83765b54, with the fix for the copy | 72 | 13 | 8 a false `held`, 6 the unrecorded kill; one had both |
-| 45f685ae to 899ec602 | 69 | 0 | |
+| 45f685ae to bf384f1a | 174 | 1 | a seventh copy during an upgrade, not traced |
 
 That does not yet show a rate under 1%, which takes 300 runs. CI's own failure of `verified_is_connected` never came again, and its record was not kept.
 

@@ -20,6 +20,7 @@ That run takes 200 machines, and the same four pairs.
 5. That run showed that most questions were asked twice, and the second reply had the whole fleet's notes. Is a busy node's room on the shelf the cause, and what does the cure gain?
 
 Rooms are that small only on the whole fleet, and notes that large only at the full rate. It takes 140 machines, with one pair for each build.
+[Questions that were asked twice](relaying-notes.md) answers the last two, and corrects the first two findings below.
 
 ## The runs
 
