@@ -2,6 +2,7 @@
 
 `inquest lab simulate --runs 5000 --seed 7100000000` at `bf384f1a` checked 5.3 million vertices and 366,554 confirmed writes. Ten runs broke a promise.
 All but 7100002574 also break one at `366b3a75`. The nine about answers are not traced, so some may be mistakes of the judge.
+The lost write is one: the judge demands a drop that a put of the same millisecond had replaced. The judge is not mended yet.
 
 | seed | lie | promise | its first break |
 |---|---|---|---|
