@@ -18,3 +18,8 @@ The lost write is one: the judge demands a drop that a put of the same milliseco
 | 7100003776 | drop-acked | no false green | question 17 (why): r-1@110 is not what the rules give |
 
 `inquest lab simulate --trace --runs 1 --seed SEED` repeats one. [The sweep before](../what-fresh-seeds-found.md) broke 8 of 3,500, so fixing those did not lower the rate by much.
+
+## Real processes, at `3e3348cc`
+
+- The check of promises under faults, on seed 826529729, broke none of 27. All 140 cases held.
+- The oracle of causes found no wrong answer in 7,465 (seed 9400), or in 7,156 with failures (seed 9500).
