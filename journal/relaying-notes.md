@@ -47,3 +47,8 @@ Each row is one run, and machines differ in speed by up to a factor of 2.
 - A client still receives 6.4 MB a question, which at 13 a second is about all that such a link carries. No walk took over 2.5 s, and 93% took under 1 s. So the bytes of a proof come next.
 - The benchmark's client lives on, and keeps its notes. A command with `--gateway` fetches them each time. That was not timed at this size.
 - Notes that lack a node's page are not shared, so they can still fall back on asking twice. One question of 380 did, for a reason that I did not trace.
+
+## The next question for many machines
+
+What is in a proof at this size and rate, how much of it do questions share, and where does a client's time go? One machine holds neither the hubs nor the pages of such a fleet.
+It takes the 140 machines that the full rate needs, for one short run whose replies are kept. All else can then be measured on those, on one machine.
