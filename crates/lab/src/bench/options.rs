@@ -94,7 +94,7 @@ pub struct Options {
     // measured. Turn it on after a change to how questions share an asker.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub beside_wide: u32,
-    /// incident: freeze a quarter of the machines, all neighbours, for the whole run
+    /// incident, cost: freeze a quarter of the machines, all neighbours, for the whole run
     // Measures answers in a large outage: on 300 nodes a median of 204 ms against 69 ms, and 27%
     // without their cause (journal/runs/incident.md). Off because the usual run has every node up.
     // Turn it on after a change to hedging or to gaps.

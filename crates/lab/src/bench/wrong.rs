@@ -21,16 +21,22 @@ pub struct WrongAnswers {
     /// Made when the first one comes.
     folder: PathBuf,
     count: AtomicUsize,
+    unanswered: AtomicUsize,
 }
 
 impl WrongAnswers {
     pub fn under(parent: &Path, seed: u64) -> Self {
-        Self { folder: parent.join(format!("wrong-{seed}")), count: AtomicUsize::new(0) }
+        let (count, unanswered) = Default::default();
+        Self { folder: parent.join(format!("wrong-{seed}")), count, unanswered }
     }
 
     /// Writes `N.txt` with the reason, the question and the expectation, and `N.json` with the
     /// answer. That is a saved answer, unless it came without its proof.
     pub fn keep(&self, lab: &Lab, truth: &Truth, case: &Case, asked: &Asked, reason: &str) {
+        // Refusals come in hundreds, and must leave room for the answers that are false.
+        if asked.answer.is_err() && self.unanswered.fetch_add(1, Relaxed) >= MAX_KEPT / 2 {
+            return;
+        }
         let number = self.count.fetch_add(1, Relaxed);
         let screen = |answer| Screen::new(answer, TimeZone::UTC).verdict();
         let screen = asked.answer.as_ref().map(screen).unwrap_or_default();

@@ -17,6 +17,7 @@ use inquest_net::read_key;
 use inquest_query::SharedCache;
 use inquest_roster::{Incarnation, NodeId, Signer, Time, decode, encode};
 use inquest_store::{Folder, Shelf};
+use rand::Rng;
 use rustix::time::ClockId;
 
 use super::Planted;
@@ -35,6 +36,8 @@ struct Stopped {
     seal: Certified,
     nodes: Vec<(Signer, Shelf)>,
     cache: Option<Arc<SharedCache>>,
+    /// Those that serve nothing.
+    silent: Vec<NodeId>,
 }
 
 /// What one question took.
@@ -54,7 +57,13 @@ impl Bench {
         self.truth.goes_down(&planted.dead, planted.died);
         let cases = self.draw_questions(&planted.incidents)?;
         let cache = (!self.options.cold).then(Arc::default);
-        let stopped = Stopped::open(&self.lab, decode(&planted.seal)?, cache)?;
+        let mut stopped = Stopped::open(&self.lab, decode(&planted.seal)?, cache)?;
+        if self.options.silence_quarter {
+            let nodes = self.lab.nodes();
+            let from_any = nodes.iter().cycle().skip(self.rng.random_range(0..nodes.len()));
+            stopped.silent.extend(from_any.take(nodes.len() / 4));
+            self.truth.goes_down(&stopped.silent, Time::now());
+        }
 
         let (mut score, mut costs) = (Score::default(), Vec::new());
         eprintln!("gateway_ms client_ms nodes_ms requests proof_kb trips logs vertices digest");
@@ -113,7 +122,8 @@ impl Stopped {
         let nodes = lab.nodes().into_iter().map(open).collect::<Result<_>>()?;
         let cluster = Arc::new(Cluster::new(lab.rosters.clone())?);
         let at_gateway = Arc::new(Cluster::new(lab.rosters.clone())?.remembering());
-        Ok(Self { seal: seal.certify(&lab.rosters)?, cluster, at_gateway, nodes, cache })
+        let seal = seal.certify(&lab.rosters)?;
+        Ok(Self { seal, cluster, at_gateway, nodes, cache, silent: Vec::new() })
     }
 
     /// As a gateway would, and a client that knows only the seal. The wait is the CPU time of all of them.
@@ -163,7 +173,8 @@ impl Stopped {
 
     fn serve(&self, source: NodeId, request: &Request) -> Option<Vec<u8>> {
         let (signer, shelf) = &self.nodes[source.index()];
-        Some(encode(&serve(&self.cluster, signer, &shelf.pages(request.head.signer)?, request)))
+        let pages = shelf.pages(request.head.signer).filter(|_| !self.silent.contains(&source))?;
+        Some(encode(&serve(&self.cluster, signer, &pages, request)))
     }
 }
 
