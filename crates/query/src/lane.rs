@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::in_place::in_place;
@@ -32,10 +32,12 @@ static PROMPT: LazyLock<Pool> = LazyLock::new(|| Pool::new("checking", 0));
 static PATIENT: LazyLock<Pool> = LazyLock::new(|| Pool::new("checking-large", NICENESS));
 static WANTING: AtomicUsize = AtomicUsize::new(0);
 
-/// The parallel loops of its work stay on its own threads.
+/// The parallel loops of its work stay on its own threads. Half of those take work from the queue, and the
+/// others only help with loops. Left to `rayon`, a thread that waits inside one question's loop would begin
+/// other questions' work on the same stack, and keep the first waiting for all of it.
 struct Pool {
-    threads: ThreadPool,
-    queue: Mutex<Queue>,
+    _threads: ThreadPool,
+    queue: Arc<Mutex<Queue>>,
 }
 
 #[derive(Default)]
@@ -43,9 +45,8 @@ struct Queue {
     /// By rank, and then by arrival.
     work: BTreeMap<(Rank, u64), Box<dyn FnOnce() + Send>>,
     arrivals: u64,
-    /// A thread that waits inside a parallel loop takes on other work, on the same stack. So the
-    /// pool is never given more than it has threads for.
-    workers: usize,
+    /// The last has the warmest caches.
+    idle: Vec<Arc<Condvar>>,
 }
 
 /// The seconds that a question has used, and when it began. Work that ends a question has none, and goes first.
@@ -100,6 +101,11 @@ pub async fn in_lane<T: Send + 'static>(
 /// free to stop waiting.
 pub async fn in_front<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     PROMPT.run(Rank::default(), work).await
+}
+
+/// Runs work that gives way to all small questions of its process.
+pub async fn behind<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    PATIENT.run(Rank::default(), work).await
 }
 
 /// How many of this process's questions run on a core or wait for one, large ones apart.
@@ -174,15 +180,20 @@ pub(crate) fn discard(value: impl Send + 'static) {
 
 impl Pool {
     fn new(name: &'static str, niceness: i32) -> Self {
-        let yielding = move |_| {
+        let (cores, queue) = (cores(), Arc::<Mutex<Queue>>::default());
+        let shared = queue.clone();
+        let start = move |index| {
             // On Linux a priority belongs to one thread.
             if cfg!(target_os = "linux") {
                 let _best_effort = rustix::process::nice(niceness);
             }
+            if index >= cores {
+                work_off(&shared);
+            }
         };
-        let threads = ThreadPoolBuilder::new().thread_name(|_| name.into()).start_handler(yielding);
-        let threads = threads.stack_size(STACK_BYTES).build();
-        Self { threads: threads.expect("the system can start threads"), queue: Mutex::default() }
+        let threads = ThreadPoolBuilder::new().thread_name(|_| name.into()).start_handler(start);
+        let threads = threads.num_threads(2 * cores).stack_size(STACK_BYTES).build();
+        Self { _threads: threads.expect("the system can start threads"), queue }
     }
 
     async fn run<T: Send + 'static>(
@@ -204,26 +215,31 @@ impl Pool {
         let queue = &mut *self.queue.lock();
         queue.arrivals += 1;
         queue.work.insert((rank, queue.arrivals), Box::new(work));
-        if queue.workers < self.threads.current_num_threads() {
-            queue.workers += 1;
-            self.threads.spawn(|| {
-                while let Some(work) = self.take() {
-                    work();
-                }
-            });
+        queue.idle.pop().inspect(|thread| _ = thread.notify_one());
+    }
+}
+
+fn work_off(queue: &Mutex<Queue>) -> ! {
+    let (called, mut queue) = (Arc::new(Condvar::new()), queue.lock());
+    loop {
+        match queue.work.pop_first() {
+            Some((_, work)) => MutexGuard::unlocked(&mut queue, work),
+            None => {
+                queue.idle.push(called.clone());
+                called.wait(&mut queue);
+            }
         }
     }
+}
 
-    fn take(&self) -> Option<Box<dyn FnOnce() + Send>> {
-        let queue = &mut *self.queue.lock();
-        let next = queue.work.pop_first();
-        queue.workers -= usize::from(next.is_none());
-        next.map(|(_, work)| work)
-    }
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
+
     use futures_util::FutureExt;
     use parking_lot::RwLock;
 
@@ -271,6 +287,27 @@ mod tests {
         assert!(in_front(move || ended.recv()).now_or_never().is_none());
     }
 
+    #[test]
+    fn work_that_waits_inside_a_parallel_loop_is_not_held_up_by_later_work() {
+        let pool: &Pool = Box::leak(Box::new(Pool::new("testing", 0)));
+        let [loop_gate, later_gate]: [Arc<RwLock<()>>; 2] = Default::default();
+        let (loop_shut, _later_shut) = (loop_gate.write(), later_gate.write());
+        let (split, (end, ended)) = (Arc::new(Barrier::new(3)), std::sync::mpsc::channel());
+        let (halves, gate) = (split.clone(), loop_gate.clone());
+        pool.submit(Rank::default(), move || {
+            rayon::join(|| halves.wait(), || drop((halves.wait(), gate.read())));
+            end.send(()).unwrap();
+        });
+        split.wait();
+        let (begin, begun) = std::sync::mpsc::channel();
+        for (gate, begin) in vec![(later_gate.clone(), begin); cores() - 1] {
+            pool.submit(Rank::default(), move || drop((begin.send(()), gate.read())));
+            begun.recv().unwrap();
+        }
+        drop(loop_shut);
+        assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok(()));
+    }
+
     #[tokio::test]
     async fn work_of_any_smaller_size_runs_while_long_work_holds_every_thread() {
         let gate = Arc::new(RwLock::new(()));
@@ -281,7 +318,7 @@ mod tests {
             assert!((&mut held).now_or_never().is_none());
             held
         };
-        let held: Vec<_> = (0..2 * PATIENT.threads.current_num_threads()).map(hold).collect();
+        let held: Vec<_> = (0..2 * cores()).map(hold).collect();
         let sum = || rayon::join(|| 1, || 2);
         let small = std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();

@@ -49,7 +49,7 @@ pub use dating::{Dated, date_to_type, read_in_cluster_time};
 pub use early::with_early_cause;
 pub use feeds::LapsedFeed;
 pub use fleet::{Fleet, HorizonState, Lost, NodeStatus, STALE_MS};
-pub use lane::{Size, in_front, in_lane, wanting_cores};
+pub use lane::{Size, behind, in_front, in_lane, wanting_cores};
 pub use query::{BadQuery, Query, Verb, default_start};
 pub use source::{Source, resolve, resolve_at_node};
 pub use starved::{Starved, unless_starved};
