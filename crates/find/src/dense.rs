@@ -75,7 +75,7 @@ impl Waited {
             self.bytes += bytes as u64;
             self.round_trips += 1;
             sent.extend(pages.iter().map(|page| page.id));
-            pages.into_iter().for_each(|page| _ = blocks.insert(page));
+            pages.iter().for_each(|page| _ = blocks.insert(page.clone()));
             let is_of_use = bytes > crate::MAX_REPLY_BYTES || blocks.page(page).is_ok();
             self.source = is_of_use.then_some((source, bare));
         }

@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 
 use foldhash::HashMap;
 use inquest_check::{CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
-use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
+use inquest_log::{Hashed, Head, Page, PageId, PageRef, Pages, Parcel, Read, Unread};
 use inquest_roster::{Never, Signed, Signer, Time};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -58,8 +58,7 @@ pub struct Request {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reply {
-    #[serde(with = "inquest_log::parcel")]
-    pub pages: Vec<Packed>,
+    pub pages: Parcel,
     /// The owner signs for what it serves, so that a rewritten page convicts it.
     pub served: Option<Signed<Served>>,
     /// Keeps the later fields in their places.
@@ -124,7 +123,7 @@ pub fn serve_until(
     let guessed = hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten();
     frame.rehearse(view(), guessed.collect(), MAX_GUESSED_TASKS);
     if is_dense {
-        let sent = touched.listed.lock().to_send.iter().map(|page| page.id()).collect_vec();
+        let sent = touched.listed.lock().to_send.iter().map(|it| it.packed().id).collect_vec();
         let (view, most) = (view(), bytes.load(Relaxed) + MAX_FILLED_BYTES);
         let blocks = mostly_read(have.iter().copied().chain(sent));
         blocks
@@ -132,10 +131,11 @@ pub fn serve_until(
             .for_each(|it| _ = view.log.visit_block(it));
     }
 
-    let mut pages = touched.listed.into_inner().to_send;
-    pages.sort_unstable_by_key(|page| page.reference());
-    let listed: Vec<_> = pages.iter().map(|page| (page.id(), page.hash())).collect();
-    let pages = pages.iter().map(|page| page.packed().clone()).collect();
+    let mut pages = Parcel::from_iter(&touched.listed.into_inner().to_send);
+    let listed = Vec::from_iter(pages.hashed().map(|page| (page.id, page.hash)));
+    if request.checker != CHECKER {
+        pages.forget_hashes();
+    }
     let mut reply = Reply { pages, hops: next_hops, ..Reply::default() };
     if is_owner && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
@@ -198,7 +198,7 @@ struct ToSend<'a> {
 
 #[derive(Default)]
 struct Listed {
-    to_send: Vec<Arc<Page>>,
+    to_send: Vec<Hashed>,
     /// Those, and some that the asker has. A long request reads more than the node's cache holds, again and again.
     held: HashMap<PageRef, Arc<Page>>,
     unsent_bytes: usize,
@@ -220,7 +220,7 @@ impl Pages for ToSend<'_> {
             listed.unsent_bytes += bytes;
         } else {
             self.bytes.fetch_add(bytes, Relaxed);
-            listed.to_send.push(page.clone());
+            listed.to_send.push(Hashed::of(&page));
         }
         Ok(page)
     }

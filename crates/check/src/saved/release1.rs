@@ -1,7 +1,7 @@
 //! The answers that checker 1 saved. Their pages still count. Their attestations were about single
 //! instants, so they answer nothing that is asked now, and are read only to get past them.
 
-use inquest_log::{Message, Packed};
+use inquest_log::{Message, Parcel};
 use inquest_roster::{Hash, Position, Signed, Time, decode};
 use inquest_rules::Pattern;
 use serde::Deserialize;
@@ -11,8 +11,7 @@ use crate::Evidence;
 
 #[derive(Deserialize)]
 struct OldExcerpt {
-    #[serde(with = "inquest_log::parcel")]
-    pages: Vec<Packed>,
+    pages: Parcel,
     _attestations: Vec<Signed<Attestation>>,
     unheard: Option<String>,
     evidence: Option<Evidence>,

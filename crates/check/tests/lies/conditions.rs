@@ -38,7 +38,7 @@ fn sealed_needs_the_pages_that_were_sealed() {
     let rewritten = Stage::converged(&[(0, 1, 7), (1, 2, 1)]).nodes.remove(1).pages.packed();
     stage.meddle = Box::new(move |_, request, mut reply| {
         if request.head.signer.index() == 1 {
-            reply.pages.clone_from(&rewritten);
+            reply.pages = rewritten.clone().into();
         }
         Some(reply)
     });

@@ -39,7 +39,7 @@ fn damage_to_an_owners_copy_is_listed_only_if_no_witness_makes_it_good() {
             let (owner, page) = (request.head.signer, request.head.body.root_page()?);
             if owner == id(0) && signer.node == owner {
                 let damaged = Some(signer.sign(Damaged { owner, page }));
-                return Some(Reply { damaged, pages: Vec::new(), served: None, ..reply });
+                return Some(Reply { damaged, pages: Vec::new().into(), served: None, ..reply });
             }
             (owner != id(0) || has_witnesses).then_some(reply)
         });
@@ -110,8 +110,10 @@ pub fn without_each_page(stage: &Stage, log: usize, question: Question) -> Vec<A
     let walk = stage.start(question.clone());
     let seal = walk.proof().seal.as_ref().clone().certify(stage.cluster.rosters()).unwrap();
     let verifier = Verifier::new(stage.cluster.clone(), seal, question).unwrap();
-    let whole =
-        |node: usize| Excerpt { pages: loose(&stage.nodes[node].pages), ..Excerpt::default() };
+    let whole = |node: usize| Excerpt {
+        pages: loose(&stage.nodes[node].pages).into(),
+        ..Excerpt::default()
+    };
     let without = |page| {
         let mut excerpts: Vec<_> =
             (0..stage.nodes.len()).map(|node| (id(node), whole(node))).collect();

@@ -23,7 +23,8 @@ impl Story for Drip {
             return;
         }
         if let Response::Read(read) = response {
-            read.pages.truncate(read.pages.len().div_ceil(2));
+            let half = read.pages.len().div_ceil(2);
+            read.pages.truncate(half);
         }
         let delay = Duration::from_millis(DELAYS_MS[plot.rng.random_range(0..DELAYS_MS.len())]);
         *reply = Reply::After(delay, std::mem::replace(response, Response::Done));

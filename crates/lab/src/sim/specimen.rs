@@ -113,8 +113,9 @@ impl Specimen {
                 reads.chain([seal]).map(|response| encode(&response)).collect()
             }
             Target::Page => {
-                let pages =
-                    calls.flat_map(|(_, reply)| reply.pages).filter_map(|p| Page::unpack(&p).ok());
+                let pages = calls
+                    .flat_map(|(_, reply)| reply.pages.to_vec())
+                    .filter_map(|p| Page::unpack(&p).ok());
                 pages
                     .flat_map(|page| [page.content().to_vec(), page.packed().bytes.to_vec()])
                     .collect()

@@ -22,7 +22,9 @@ impl Replies {
         match self {
             Self::None => return None,
             Self::Empty => reply.pages.clear(),
-            Self::WithoutFirstPage => reply.pages = reply.pages.into_iter().skip(1).collect(),
+            Self::WithoutFirstPage => {
+                reply.pages = reply.pages.get(1..).unwrap_or_default().to_vec().into()
+            }
             Self::WithoutLastPage => _ = reply.pages.pop(),
         }
         Some(reply)
