@@ -407,6 +407,7 @@ A patch beside an entry has the code that it discusses.
 - [The exclusion of the last origin, behind an older withdrawal](exclusion-behind-an-older-withdrawal.md)
 - [The history checker could fail by chance](history-checker-races.md)
 - [What fresh simulator seeds found before 0.4.0](what-fresh-seeds-found.md)
+- [Tracing the last seeds of 0.4.0](tracing-the-last-seeds.md)
 - [What hundreds of short history runs found](history-runs-in-bulk.md)
 - [The new command got no complete answer from nodes of 0.2.0](new-command-distrusted-old-nodes.md)
 - [The page called a fleet healthy that lacked copies](page-hid-missing-copies.md)

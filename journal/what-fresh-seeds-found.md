@@ -35,8 +35,4 @@ The count of timeouts stays, so a liar gains no time by it.
 | 7037338158 | A confirmed drop was followed by a put of the same key, which a keeper got just before the restore. The put was restored, and changed nothing. The judge took any later write as the last word, but could not see one that changed nothing. | It reads those too. |
 | 7037339134, 7037340220 | The only copy that survived had a snapshot, and lacked earlier blocks that no disk had. The manual gives `accept-loss` for that, but neither its steps for a restore nor the simulator's operator did. | Both do. That operator accepts only if the latest copy on a surviving disk had a gap, or there was none. |
 
-## A later false alarm, which is not fixed
-
-Seed 7100000246 reports that r-4 lost a confirmed write. The judge is wrong. A drop of `link(r-6)` and then a put of `link(r-6, 3)` waited while r-4 started, and were logged in the same millisecond.
-A restore rolled both back, and left a gap for that span. Only the last write of a key returns, and the backup already had the put's value, so r-4 rightly logged no change.
-`was_rolled_back` picks the last write by its time alone, so it demands the drop too. It should go by the order of the writes. Until it does, this seed fails, and unlike those above it is no test.
+[Later sweeps](tracing-the-last-seeds.md) found more.

@@ -2,7 +2,7 @@
 
 use inquest_check::answer::{Kind, Status};
 use inquest_check::{Answer, FaultKind, Question, Subject};
-use inquest_log::{Entry, ResetReason};
+use inquest_log::{Batch, Entry, ResetReason};
 use inquest_roster::{Incarnation, Standing, Time};
 
 use crate::bursts::{ORIGIN, burst, causes, quiet};
@@ -182,4 +182,34 @@ fn an_absence_cannot_cover_time_that_the_node_has_closed() {
     for (question, named) in [(early, "r-1 overheld"), (late, "r-1 misdated")] {
         assert_eq!(stage.walk(question).1.answer.named(), [named]);
     }
+}
+
+/// `r-1` has `taken` an offer, and goes away. `r-0` loses that send with its disk.
+fn away_after_a_lost_offer(taken: fn(&mut Stage, &Batch)) -> Answer {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, ORIGIN);
+    let offer = stage.tell(0, 1);
+    taken(&mut stage, &offer);
+    stage.wipe(0);
+    stage.close(1);
+    stage.nodes[1].is_dead = true;
+    let mut absent = Absent { since: stage.now, stage };
+    absent.stage.close(10_000);
+    let question = absent.get(1);
+    absent.come_back().walk(question).1.answer
+}
+
+#[test]
+fn an_offer_that_its_sender_has_lost_cannot_be_left_out_before_an_absence() {
+    let answer = away_after_a_lost_offer(|stage, offer| stage.admit(1, offer));
+    assert!(answer.named().contains(&"r-1 bad-batch".to_owned()), "{answer:#?}");
+}
+
+#[test]
+fn a_lost_offer_that_was_withdrawn_is_no_gap_in_an_absence() {
+    assert_clean(&away_after_a_lost_offer(|stage, offer| {
+        stage.accept(1, offer);
+        stage.retract(0, ORIGIN);
+        stage.settle();
+    }));
 }

@@ -31,6 +31,22 @@ fn flaps_on_both_sides_of_a_lasting_change_are_not_the_windows_causes() {
 }
 
 #[test]
+fn a_later_value_of_the_key_is_not_behind_the_end_of_the_asked_one() {
+    let mut stage = quiet(&DIAMOND);
+    let from = stage.now;
+    stage.retract(3, "link(r-1, 1)");
+    stage.put(3, "link(r-2, 1)");
+    let later = format!("r-3@{}", stage.held(3, ROUTE));
+    stage.now = stage.now.plus_ms(10);
+    stage.retract(1, "link(r-0, 1)");
+    stage.wait(1);
+    let pattern = stage.pattern("route(10.0.0.0/8, r-1)");
+    let answer = since(&stage, Subject::Burst { node: id(3), pattern }, from);
+    assert_eq!(causes(&answer), [("r-3", Kind::Retract, "link(r-1, 1)")]);
+    assert!(answer.vertices.iter().all(|it| it.id != later), "{answer:#?}");
+}
+
+#[test]
 fn a_lasting_change_comes_before_the_repair_of_a_later_outage() {
     let mut stage = quiet(&DIAMOND);
     let from = stage.now;

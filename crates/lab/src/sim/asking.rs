@@ -219,9 +219,7 @@ pub(super) fn window(
     let routes = changes(node, &program.parse_pattern("route(_)", roster).ok()?);
     let (changed, pattern) = routes.choose_multiple(rng, 4).max()?.clone();
     let later = changes(other, &pattern).into_iter().map(|it| it.0).filter(|&it| it >= changed);
-    // A node that has just come back may still be overdue, and is then rightly a gap.
-    let rows = world.correct_nodes().filter_map(|node| seal.row(node));
-    let end = rows.map(|row| row.head.body.closed).fold(seal.horizon(), Time::min);
+    let end = seal.horizon();
     let to = match later.choose(rng).filter(|_| rng.random_bool(0.7)) {
         Some(time) => time.minus_ms(rng.random_range(0..2)).min(end),
         None => end,

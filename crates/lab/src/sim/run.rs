@@ -204,9 +204,7 @@ impl Run {
             else {
                 return false;
             };
-            world
-                .correct_nodes()
-                .all(|node| seal.row(node).is_some_and(|row| row.head.body.closed >= settled))
+            world.correct_nodes().all(|node| !seal.is_overdue(node))
         });
     }
 

@@ -124,3 +124,34 @@ fn an_era_begins_no_restored_log_at_a_head_that_its_owner_cannot_rebuild() {
 fn a_lead_that_passes_a_verified_send_verifies_none_of_its_causes() {
     assert_eq!(super::run::run_asking_about_windows(3_700_000_154).violations, []);
 }
+
+#[test]
+fn no_correct_node_stays_overdue_once_the_faults_are_over() {
+    assert_eq!(run(7_100_000_005, None).violations, []);
+}
+
+#[test]
+fn a_write_that_was_replaced_in_its_millisecond_is_not_owed_after_a_rollback() {
+    assert_eq!(run(7_100_000_246, None).violations, []);
+}
+
+#[test]
+fn a_position_that_a_restored_sender_uses_again_is_another_message() {
+    assert_eq!(run(7_100_002_752, None).violations, []);
+}
+
+#[test]
+fn a_link_that_an_absence_kept_hides_no_message_that_its_sender_has_lost() {
+    assert_eq!(run(7_100_002_574, None).violations, []);
+    assert_eq!(run(7_100_003_776, None).violations, []);
+}
+
+#[test]
+fn a_later_change_of_the_asked_key_is_not_shown_behind_the_burst() {
+    assert_eq!(run(7_100_003_722, None).violations, []);
+}
+
+#[test]
+fn the_losses_that_trials_list_do_not_depend_on_whose_notes_were_served() {
+    assert_eq!(run(8_200_000_108, None).violations, []);
+}

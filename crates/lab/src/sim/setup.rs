@@ -52,7 +52,8 @@ pub(super) fn cluster(
         timing: Timing::default(),
     };
     let rosters = Rosters::found_in(format, &root_key(), roster).expect("the roster is valid");
-    Arc::new(Cluster::new(rosters).expect("the program parses"))
+    // All nodes and questions check the same signatures.
+    Arc::new(Cluster::new(rosters).expect("the program parses").remembering())
 }
 
 pub(super) fn world(seed: u64, plan: &Plan) -> World {

@@ -30,7 +30,7 @@ fn every_promise_holds_under_each_lie() {
 #[test]
 #[should_panic(expected = "these seeds break a promise")]
 fn known_issue_every_promise_holds_on_the_seeds_of_the_last_sweep() {
-    let seeds = [5, 246, 690, 1_244, 1_296, 1_436, 2_574, 2_752, 3_722, 3_776];
+    let seeds = [690, 1_244, 1_296, 1_436];
     let seeds = seeds.into_par_iter().map(|number| 7_100_000_000 + number);
     let broken: Vec<_> = seeds.filter(|&seed| !run(seed, None).violations.is_empty()).collect();
     assert!(broken.is_empty(), "these seeds break a promise: {broken:?}");

@@ -321,7 +321,10 @@ impl<'w> Past<'w> {
         }
         let (Period { since: from, until: to }, under) = (self.period, Some(self.under));
         let scope = Scope { from, to, ..graph.question.scope };
-        self.logs.keys().for_each(|&node| graph.note_losses_in(node, scope));
+        // Whether the log of such a node was read can depend on whose notes were served.
+        let lost = self.unknown.iter().filter(|it| *it.1 == Unknown::Lost).map(|it| it.0);
+        let lost = lost.filter(|_| graph.cluster.seals_losses()).collect_vec();
+        self.logs.keys().merge(lost).dedup().for_each(|&node| graph.note_losses_in(node, scope));
         // An unsealed node is a gap only where it matters, since there is always one in a large fleet.
         self.unknown.retain(|node, it| {
             !matches!(it, Unknown::Unsealed { .. }) && !self.cleared.contains(node)

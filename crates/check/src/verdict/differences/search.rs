@@ -92,12 +92,15 @@ impl<'w> Search<'w> {
         self.nodes[at].found.cause.map(|(position, _)| (self.nodes[at].node, position))
     }
 
-    /// None unless the comparison has a cause.
-    pub fn way_to(&self, end: usize) -> Option<Way<'w>> {
-        let mut way = vec![(self.cause(end)?, &[][..])];
+    /// None unless the comparison has a cause. The period can go on past the record that is explained,
+    /// `last`, but no later record of that key lies behind it.
+    pub fn way_to(&self, end: usize, last: Position) -> Option<Way<'w>> {
+        let cause = self.cause(end).filter(|it| self.nodes[end].parent.is_some() || it.1 <= last);
+        let mut way = vec![(cause?, &[][..])];
         for at in std::iter::successors(Some(end), |&at| self.nodes[at].parent) {
-            let Compared { node, found, .. } = self.nodes[at];
-            way.extend(found.shown.map(|shown| ((node, shown), &found.checks[..])));
+            let Compared { node, found, parent, .. } = self.nodes[at];
+            let shown = found.shown.map(|it| if parent.is_some() { it } else { it.min(last) });
+            way.extend(shown.map(|shown| ((node, shown), &found.checks[..])));
         }
         way.reverse();
         Some(way)

@@ -68,9 +68,10 @@ fn was_rolled_back(case: &Case, node: NodeId, time: Time, change: &Change) -> bo
     let mut events = survivor.records.iter().filter_map(|it| Some((it.time, it.entry.event()?)));
     let last_word = events.rfind(|(_, event)| event.tuple.key() == change.tuple.key());
     let confirmed = case.world.history.confirmed.iter().filter(|(writer, ..)| *writer == node);
-    let mut of_key =
-        confirmed.filter(|(.., all)| all.iter().any(|it| it.tuple.key() == change.tuple.key()));
-    let is_owed = of_key.next_back().is_some_and(|&(_, at, _)| at == time)
+    let mut writes = confirmed.flat_map(|(.., all)| all);
+    // Several writes of a key can share a millisecond.
+    let last_write = writes.rfind(|it| it.tuple.key() == change.tuple.key());
+    let is_owed = last_write.is_some_and(|last| std::ptr::eq(last, change))
         && last_word.is_some_and(|(at, event)| at == time && event.cause == Cause::Input)
         && !is_overwritten_unchanged(case, node, time, change);
     let last = versions(case, node, change).next_back();

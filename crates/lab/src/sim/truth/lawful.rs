@@ -42,7 +42,7 @@ pub struct LawfulRun {
     pub changes: BTreeMap<Key, Vec<Change>>,
     /// The receives of what had been sent, and was next.
     pub told: BTreeSet<Position>,
-    /// When each message was taken, by its sender and its position there.
+    /// When each message was taken, by its sender and its position in that sealed log.
     pub taken: BTreeMap<(NodeId, Position), usize>,
     /// The records that are dated out of order, or outside their block.
     pub misdated: BTreeSet<Position>,
@@ -506,9 +506,11 @@ impl<'a> Runner<'a> {
         let expiry = self.expiry(peer).filter(|&expiry| expiry >= self.now.time);
         let session = &self.truth.wire.sessions(peer, self.me)[session];
         let (mut standing, moment) = (BTreeMap::new(), self.moment());
-        for (_, (message, _)) in session.messages.range(..until).filter(|_| expiry.is_some()) {
+        for (_, (message, signed)) in session.messages.range(..until).filter(|_| expiry.is_some()) {
             standing.insert(message.tuple.key(), message);
-            self.run.taken.entry((peer, message.sent_at)).or_insert(moment);
+            if !self.truth.is_of_a_lost_tail(peer, self.me, message, *signed) {
+                self.run.taken.entry((peer, message.sent_at)).or_insert(moment);
+            }
         }
         standing.retain(|_, message| message.present);
         let beliefs = standing.iter().map(|(key, it)| (key.to_vec(), it.sent_at)).collect();

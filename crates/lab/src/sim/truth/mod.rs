@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use inquest_check::Cluster;
-use inquest_log::{Commitment, Entry, Record};
+use inquest_log::{Commitment, Entry, Message, Record};
 use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Event, Kind, TableId};
 use itertools::iproduct;
@@ -77,6 +77,18 @@ impl<'a> Truth<'a> {
         self.event(receive.tuple.peer(), sent_at).is_some_and(|send| {
             send.tuple == receive.tuple.mirrored(node) && send.present == receive.present
         })
+    }
+
+    /// Whether the sender has lost a message, and used its position again: the record there is later
+    /// than the message was first `signed`, and another run of the process logged it.
+    fn is_of_a_lost_tail(&self, from: NodeId, to: NodeId, message: &Message, signed: Time) -> bool {
+        let (log, at) = (&self.logs[from.index()], message.sent_at);
+        log.record(at).is_some_and(|record| signed < record.time) && {
+            let mut sessions = self.wire.sessions(from, to).iter();
+            let first = sessions.find(|it| it.messages.get(&at).is_some_and(|it| it.1 == signed));
+            let block = log.blocks.iter().find(|block| block.positions.contains(&at));
+            first.map(|it| it.incarnation) != block.map(|it| it.incarnation)
+        }
     }
 
     /// Whether a correct node's `sealed` log has a batch that covers a send's position, from the run

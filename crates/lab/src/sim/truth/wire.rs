@@ -16,7 +16,7 @@ pub struct Wire {
 pub struct Session {
     /// The position of its `Open` record. After a lost disk, another session may have the same.
     pub start: Position,
-    incarnation: Incarnation,
+    pub incarnation: Incarnation,
     /// Where this incarnation's spans start. Earlier messages are its predecessor's.
     pub first: Position,
     /// By `sent_at`, each with the date of the first commitment that covered it.

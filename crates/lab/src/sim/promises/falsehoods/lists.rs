@@ -2,8 +2,8 @@
 
 use inquest_check::answer::{Burst, Change, Vertex};
 use inquest_check::{ChangeKind, Subject};
-use inquest_roster::{NodeId, Position};
-use inquest_rules::{Cause, Tuple};
+use inquest_roster::Position;
+use inquest_rules::Tuple;
 use itertools::Itertools;
 
 use super::{Part, QUIET_MS, on_its_way, record_of};
@@ -145,23 +145,7 @@ impl Part<'_> {
     pub(super) fn had_arrived(&self, vertex: &Vertex) -> bool {
         let (comparison, run) = (&self.comparison, &self.comparison.run);
         let send = on_its_way(comparison.truth, self.answer, vertex);
-        // After a rollback, a sender uses sealed positions again, for other messages.
-        let is_another = |(sender, sent_at): (NodeId, Position)| {
-            let truth = comparison.truth;
-            let sent = truth.event(sender, sent_at).map(|it| it.tuple.mirrored(sender));
-            let mut events = truth.logs[comparison.node.index()]
-                .records
-                .iter()
-                .filter_map(|it| it.entry.event());
-            truth.cluster.rosters().era().is_some()
-                && [sender, comparison.node].iter().all(|it| !truth.liars.contains(it))
-                && !events.any(|it| {
-                    it.cause == Cause::Receive { sent_at } && Some(&it.tuple) == sent.as_ref()
-                })
-        };
-        let taken = send
-            .filter(|&(it, to)| to == comparison.node && !is_another(it))
-            .and_then(|(it, _)| run.taken.get(&it));
+        let taken = send.filter(|it| it.1 == comparison.node).and_then(|it| run.taken.get(&it.0));
         taken.zip(run.moments_at(self.question.scope.to)).is_some_and(|(at, end)| at <= end.start())
     }
 }

@@ -1,0 +1,24 @@
+# Tracing the last seeds of 0.4.0
+
+[Ten of 5,000 fresh seeds](runs/the-last-seeds-of-0.4.0.md) broke a promise. Nine of the ten were even, and so had a rollback. Later sweeps therefore took five even seeds for each odd one.
+Each seed below is a test in `crates/lab/src/sim/seeds.rs`.
+
+## The product was wrong
+
+| seeds | what happened | change |
+|---|---|---|
+| 7100002574, 7100003776 | A liar left out an offer, or made up its withdrawal, and went away. Its absence kept the link. A link that is past its hold time and has no beliefs was checked against the sender's log alone, and a rollback had taken that send. So the lie was verified. | Where the sender's log falls short of the link, or another run wrote it, the receiver's own batches say what stood. Fresh links were already checked so. |
+| 7100003722 | `why` was asked about one value of a key, which changed again right after. The comparison of the old value runs on past the burst, and showed that later change as verified behind it. | A way starts at the record that is explained. |
+| 8200000108 | Trials listed a node's lost span only if they had read its log, and that depended on whether another node's notes were served. | They list it for every node whose notes it bears on. |
+
+## The simulator was wrong
+
+| seeds | what happened | change |
+|---|---|---|
+| 7100000246 | A drop and then a put of one key were logged in one millisecond, and rolled back. The judge picked the last write by time, and so demanded both. | It goes by the order of the writes. |
+| 7100002752 | A restored sender used a position again. The judge took the lost message there for the new one, since its excuse for that covered only two correct nodes. | The excuse is gone. The record of the wire tells the two apart: the lost one was signed earlier, by another run. |
+| 7100000005, 3700000214 | The questions of the calm began while a correct node was still overdue, by 170 ms and 4 ms. Its gap was right. | The calm begins once no correct node is overdue, within the same limit. Windows again reach the horizon. |
+
+## The cost of a seed
+
+Checking signatures took 38% of a sweep's CPU, since every node and every question checked the same ones. The simulated cluster now remembers those that have passed, as an asker does.
