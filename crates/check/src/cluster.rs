@@ -9,6 +9,7 @@ use crate::Memo;
 
 /// The most pages of notes that an asker keeps. Once they are read, they take about four times as much.
 const NOTES_BYTES: usize = 256 << 20;
+const NOTES_OVERFLOW_BYTES: usize = 128 << 20;
 
 /// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -38,7 +39,8 @@ impl Cluster {
             }
             programs.push(parsed[text.as_str()].clone());
         }
-        let notes = Arc::new(NoteShelf::new(NOTES_BYTES / rosters.latest().nodes.len().max(1)));
+        let notes = NoteShelf::new(NOTES_BYTES / rosters.latest().nodes.len().max(1));
+        let notes = Arc::new(notes.with_overflow(NOTES_OVERFLOW_BYTES));
         Ok(Self { rosters, programs, memo: Memo::default(), notes })
     }
 

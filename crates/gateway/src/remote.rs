@@ -250,7 +250,7 @@ impl Remote {
             .await;
             let lacks_more =
                 chains.iter().zip(&lacked).any(|(chains, &lacked)| chains.lacking() > lacked);
-            match Chains::request(&chains).filter(|_| lacks_more) {
+            match Chains::request(&chains, &reply.then).filter(|_| lacks_more) {
                 None => {
                     reply.proven.proof.put_back_notes(chains);
                     return Ok(true);

@@ -16,7 +16,7 @@ use inquest_store::Folder;
 use parking_lot::Mutex;
 
 const FILE: &str = "notes";
-/// For all nodes, in equal shares.
+/// For all nodes, in equal shares. A quarter as much again is common to them.
 const BYTES: usize = 64 << 20;
 const MAX_BYTES_PER_NODE: usize = 512 << 10;
 /// A save takes at most a byte for each of so many microseconds since the last, and at least so long.
@@ -32,7 +32,8 @@ pub(crate) struct KeptNotes {
 
 impl KeptNotes {
     pub fn open(folder: Folder, nodes: usize) -> Self {
-        let shelf = NoteShelf::new((BYTES / nodes.max(1)).min(MAX_BYTES_PER_NODE));
+        let each = (BYTES / nodes.max(1)).min(MAX_BYTES_PER_NODE);
+        let shelf = NoteShelf::new(each).with_overflow(each * nodes / 4);
         let saved = folder.load(FILE).ok().flatten();
         let saved = saved.and_then(|bytes| decode::<Vec<(NodeId, Packed)>>(&bytes).ok());
         for (node, page) in saved.unwrap_or_default() {

@@ -1,5 +1,6 @@
 //! Fetching the fleet's notes from notaries, which have the recent ones of every node.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -7,8 +8,9 @@ use std::time::Duration;
 use inquest_check::notes::{Chains, NotesRequest, Span};
 use inquest_check::{Certified, Cluster, Question, Scope, Subject};
 use inquest_net::{Client, Request, Response};
-use inquest_roster::{NodeId, Time};
-use inquest_rules::Kind;
+use inquest_roster::{Hash, NodeId, Time};
+use inquest_rules::{Kind, Table};
+use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
 
 use crate::hedge::{Race, Turn};
@@ -29,10 +31,13 @@ const FEW_WALKS: usize = 256;
 const FOLLOWED_MS: u64 = 120_000;
 /// A step's check looks about so far back for who may have sent to it.
 const IN_TRANSIT_MS: u64 = 90_000;
+const SPANS_KEPT: usize = 1_024;
 
 pub(crate) struct Notes {
     client: Client,
-    is_prepared: AtomicBool,
+    has_any: AtomicBool,
+    /// Spans, each with its seal's table.
+    fetched_ahead: Cache<(Hash, Span), ()>,
     /// What was fetched ahead for a question, and is yet to be counted as its own.
     bytes_ahead: AtomicUsize,
     /// Held during a fetch, so that many questions share one.
@@ -55,11 +60,11 @@ pub(crate) struct Fetched {
 
 impl Notes {
     pub fn new(client: Client) -> Arc<Self> {
-        let (is_prepared, bytes_ahead, turn) = Default::default();
-        Arc::new(Self { client, is_prepared, bytes_ahead, turn })
+        let (has_any, bytes_ahead, turn) = Default::default();
+        Arc::new(Self { client, has_any, fetched_ahead: Cache::new(SPANS_KEPT), bytes_ahead, turn })
     }
 
-    /// Call this when a question starts. An asker's first one gets its notes while it reads its trail.
+    /// Call this when a question starts, so that its notes come while it reads its trail.
     pub fn prepare(
         self: &Arc<Self>,
         cluster: &Arc<Cluster>,
@@ -67,16 +72,14 @@ impl Notes {
         question: &Question,
     ) {
         let program = cluster.latest_program();
-        let takes_from_anyone = || {
-            program
-                .tables()
-                .iter()
-                .any(|it| it.kind == Kind::Message && program.is_taken_from_anyone(it.id))
-        };
-        if let Subject::Burst { pattern, .. } | Subject::WhyNot { pattern, .. } = &question.subject
-            && (program.is_recursive(pattern.table()) || takes_from_anyone())
+        let is_from_anyone =
+            |it: &Table| it.kind == Kind::Message && program.is_taken_from_anyone(it.id);
+        if let Some(span) = Span::of_trials(question, cluster, seal) {
+            self.fetch_ahead(cluster, seal, span, true);
+        } else if matches!(question.subject, Subject::Burst { .. } | Subject::WhyNot { .. })
+            && program.tables().iter().any(is_from_anyone)
         {
-            self.fetch_ahead(cluster, seal, question.scope, 0);
+            self.guess(cluster, seal, question.scope, 0);
         }
     }
 
@@ -89,7 +92,22 @@ impl Notes {
     ) {
         let is_short = question.scope.to.ms_since(question.scope.from) <= FOLLOWED_MS;
         if is_short && matches!(question.subject, Subject::Why { .. }) {
-            self.fetch_ahead(cluster, seal, question.scope, IN_TRANSIT_MS);
+            self.guess(cluster, seal, question.scope, IN_TRANSIT_MS);
+        }
+    }
+
+    /// Only an asker with no notes at all fetches some that it may not need.
+    fn guess(
+        self: &Arc<Self>,
+        cluster: &Arc<Cluster>,
+        seal: &Certified,
+        scope: Scope,
+        earlier_ms: u64,
+    ) {
+        if !self.has_any.load(Relaxed) {
+            let span =
+                Span::under(seal, [scope.from.minus_ms(earlier_ms), scope.to], scope.cutoff());
+            self.fetch_ahead(cluster, seal, span, false);
         }
     }
 
@@ -97,18 +115,22 @@ impl Notes {
         self: &Arc<Self>,
         cluster: &Arc<Cluster>,
         seal: &Certified,
-        scope: Scope,
-        earlier_ms: u64,
+        span: Span,
+        is_for_trials: bool,
     ) {
-        if !self.is_prepared.swap(true, Relaxed) {
-            let span =
-                Span::under(seal, [scope.from.minus_ms(earlier_ms), scope.to], scope.cutoff());
+        self.has_any.store(true, Relaxed);
+        let key = (seal.seal().header.table, span);
+        let _once = self.fetched_ahead.get_or_insert_with(&key, || {
             let (notes, cluster, seal) = (self.clone(), cluster.clone(), seal.clone());
             tokio::spawn(async move {
                 let fetched = notes.fetch(&cluster, &seal, vec![span]).await;
-                notes.bytes_ahead.store(fetched.bytes, Relaxed);
+                notes.bytes_ahead.fetch_add(fetched.bytes, Relaxed);
+                if is_for_trials && let Some(chains) = Chains::known(&cluster, &seal, span) {
+                    in_lane(size(&cluster), move || chains.prepare(&cluster)).await;
+                }
             });
-        }
+            Ok::<_, Infallible>(())
+        });
     }
 
     pub fn take_bytes_ahead(&self) -> usize {
@@ -122,17 +144,18 @@ impl Notes {
         seal: &Certified,
         spans: Vec<Span>,
     ) -> Fetched {
-        self.fetch_in_turn(&mut *self.turn.lock().await, cluster, seal, spans).await
+        self.fetch_in_turn(&mut *self.turn.lock().await, cluster, seal, spans, Chains::on_shelf)
+            .await
     }
 
     /// Fetches what has come with the seals up to this one, before any question needs it.
     pub async fn follow(&self, cluster: &Arc<Cluster>, seal: &Certified) {
-        self.is_prepared.store(true, Relaxed);
+        self.has_any.store(true, Relaxed);
         let followed = &mut *self.turn.lock().await;
         let (from, to) = (followed.until.max(seal.time().minus_ms(FOLLOWED_MS)), seal.horizon());
         if from < to {
             let span = Span::under(seal, [from, seal.time()], from);
-            self.fetch_in_turn(followed, cluster, seal, vec![span]).await;
+            self.fetch_in_turn(followed, cluster, seal, vec![span], Chains::in_passing).await;
             followed.until = to;
         }
     }
@@ -143,14 +166,15 @@ impl Notes {
         cluster: &Arc<Cluster>,
         seal: &Certified,
         spans: Vec<Span>,
+        walk: fn(&Cluster, &Certified, Span) -> Arc<Chains>,
     ) -> Fetched {
         let lacking = |accepted: Option<(Arc<NotesRequest>, _)>| {
             let (cluster, seal, spans) = (cluster.clone(), seal.clone(), spans.clone());
-            in_lane(Size::Findings(cluster.roster().nodes.len() / 16), move || {
+            in_lane(size(&cluster), move || {
                 let new =
                     accepted.map_or(0, |(request, reply)| request.accept(&reply, cluster.notes()));
-                let chains = spans.iter().map(|&span| Chains::on_shelf(&cluster, &seal, span));
-                (Chains::request(&Vec::from_iter(chains)).map(Arc::new), new)
+                let chains = spans.iter().map(|&span| walk(&cluster, &seal, span));
+                (Chains::request(&Vec::from_iter(chains), &cluster).map(Arc::new), new)
             })
         };
         let (mut request, _) = lacking(None).await;
@@ -195,4 +219,8 @@ impl Notes {
         }
         fetched
     }
+}
+
+fn size(cluster: &Cluster) -> Size {
+    Size::Findings(cluster.roster().nodes.len())
 }

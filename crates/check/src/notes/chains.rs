@@ -6,12 +6,13 @@ use inquest_log::notes::{NotesPage, Period, SealedNotes, Tables, pages_for, repo
 use inquest_log::{PageRef, Read, Unread};
 use inquest_roster::{Hash, NodeId, Roster, Time};
 use inquest_rules::TableId;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::NotesRequest;
 use super::fetch::Wanted;
 use super::flat::Flat;
-use crate::{Certified, Cluster, Memo, Row};
+use crate::{Certified, Cluster, Memo, Question, Row, Subject};
 
 /// One node's chain is read for this many times what it may bring to one seal, and as much again for
 /// each so many seconds of the span. A longer one is looked up in its log.
@@ -23,6 +24,7 @@ const CHAIN_BYTES: usize = 256;
 const GROWTH: usize = 4;
 /// Spans begin and end at multiples of this, so that the questions about one incident share a few.
 const GRID_MS: u64 = 32_000;
+const NODES_PER_CORE: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Span {
@@ -79,6 +81,19 @@ impl Span {
         }
     }
 
+    /// What a question will read, if it is one that runs trials on the whole fleet's inputs.
+    pub fn of_trials(question: &Question, cluster: &Cluster, seal: &Certified) -> Option<Self> {
+        let Question {
+            subject: Subject::Burst { pattern, .. } | Subject::WhyNot { pattern, .. },
+            scope,
+        } = question
+        else {
+            return None;
+        };
+        let is_tried = cluster.latest_program().is_recursive(pattern.table());
+        is_tried.then(|| Self::under(seal, [scope.from, scope.to], scope.cutoff()))
+    }
+
     /// What to read of a row's chain, if that speaks for any of the span, or for the end of a log that
     /// ends before it.
     pub(crate) fn of(&self, row: &Row, roster: &Roster) -> Option<Wanted> {
@@ -109,8 +124,25 @@ impl Chains {
         span: Span,
         get: impl Fn(NodeId, &PageRef) -> Read<Arc<NotesPage>>,
     ) -> Arc<Self> {
-        let known = cluster.memo().get(Self::key(cluster, seal.seal().header.table, span));
+        let known = Self::known(cluster, seal, span);
         known.unwrap_or_else(|| Self::walk(cluster, seal, span, get).share(cluster))
+    }
+
+    /// The one that questions share, if there is one.
+    pub fn known(cluster: &Cluster, seal: &Certified, span: Span) -> Option<Arc<Self>> {
+        cluster.memo().get(Self::key(cluster, seal.seal().header.table, span))
+    }
+
+    /// From the cluster's shelf, for a span that no question has.
+    pub fn in_passing(cluster: &Cluster, seal: &Certified, span: Span) -> Arc<Self> {
+        Arc::new(Self::walk(cluster, seal, span, |node, page| cluster.notes().get(node, page)))
+    }
+
+    /// Does now, on all cores, what the first query of the fleet's inputs would do on one.
+    pub fn prepare(&self, cluster: &Cluster) {
+        let periods = Vec::from_iter(self.read()).into_par_iter().with_min_len(NODES_PER_CORE);
+        periods.for_each(|(_, period)| drop(period.read()));
+        self.flat(cluster.memo());
     }
 
     /// All questions share one that lacks no page.
@@ -202,8 +234,8 @@ impl Chains {
     }
 
     /// For the pages that they lack. None if they lack none.
-    pub fn request(all: &[Arc<Self>]) -> Option<NotesRequest> {
-        NotesRequest::of(all.iter().flat_map(|chains| chains.wanted()))
+    pub fn request(all: &[Arc<Self>], cluster: &Cluster) -> Option<NotesRequest> {
+        NotesRequest::of(all.iter().flat_map(|chains| chains.wanted()), cluster.notes())
     }
 
     /// The roster version of a node's block that covers `time`, unless that may be its first.

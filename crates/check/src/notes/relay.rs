@@ -6,7 +6,9 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
-use inquest_log::notes::NoteShelf;
+use inquest_log::notes::{NoteShelf, NotesPage};
+use inquest_log::{PageRef, Read};
+use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
 use super::{Chains, NotesReply, NotesRequest, Span};
@@ -55,14 +57,17 @@ impl Default for Received {
 impl Received {
     /// Gives how many pages were new. They also go on the cluster's shelf, for later proofs.
     pub fn accept(&self, cluster: &Cluster, request: &NotesRequest, reply: &NotesReply) -> usize {
-        let new = request.accept(reply, &self.0);
-        self.0.pages().into_iter().for_each(|(node, page)| _ = cluster.notes().insert(node, page));
-        new
+        let mut new = request.reached(reply, |node, page| self.get(cluster, node, page));
+        new.retain(|(node, page)| self.0.insert(*node, page.clone()));
+        new.iter().for_each(|(node, page)| _ = cluster.notes().insert(*node, page.clone()));
+        new.len()
     }
 
     pub fn chains(&self, cluster: &Cluster, seal: &Certified, span: Span) -> Arc<Chains> {
-        Chains::shared(cluster, seal, span, |node, page| {
-            cluster.notes().get(node, page).or_else(|_| self.0.get(node, page))
-        })
+        Chains::shared(cluster, seal, span, |node, page| self.get(cluster, node, page))
+    }
+
+    fn get(&self, cluster: &Cluster, node: NodeId, page: &PageRef) -> Read<Arc<NotesPage>> {
+        cluster.notes().get(node, page).or_else(|_| self.0.get(node, page))
     }
 }

@@ -11,7 +11,7 @@ use inquest_check::notes::{
     Chains, FleetNotes, LeftOut, Note, Noted, NotesQuery, Received, Span, Unknown,
 };
 use inquest_check::{Claim, Cluster, Evidence};
-use inquest_log::notes::{Body, NotesPage};
+use inquest_log::notes::{Body, NoteShelf, NotesPage};
 use inquest_roster::{Standing, Time, decode, encode};
 use rand::{Rng, SeedableRng};
 
@@ -43,19 +43,19 @@ impl Stage {
         }
     }
 
-    /// Puts every node's pages on the asker's shelf, as following a notary does.
-    fn follow_notes(&self) {
+    /// Puts every node's pages on the asker's shelf, as following a notary does. Gives the bytes that came.
+    fn follow_notes(&self) -> usize {
         let seal = self.start(self.question(Subject::Members)).seal().clone();
         let chains = Chains::on_shelf(
             &self.cluster,
             &seal,
             Span::under(&seal, [Time(0), self.now], Time(0)),
         );
-        if let Some(request) = Chains::request(&[chains]) {
-            let reply =
-                request.serve(|node, page| NotesPage::read(&self.nodes[node.index()].pages, page));
-            request.accept(&reply, self.cluster.notes());
-        }
+        let Some(request) = Chains::request(&[chains], &self.cluster) else { return 0 };
+        let reply =
+            request.serve(|node, page| NotesPage::read(&self.nodes[node.index()].pages, page));
+        request.accept(&decode(&encode(&reply)).unwrap(), self.cluster.notes());
+        reply.bytes()
     }
 
     fn words(&self, notes: &[Noted]) -> Vec<String> {
@@ -264,7 +264,7 @@ fn notes_that_outgrow_both_shelves_still_reach_a_gateways_client() {
         let (received, spans) = (Received::default(), proof.notes_left_out());
         let chains =
             || Vec::from_iter(spans.iter().map(|it| received.chains(&client, &seal, it.0)));
-        while let Some(request) = Chains::request(&chains()) {
+        while let Some(request) = Chains::request(&chains(), &client) {
             let reply = source.serve(&stage.cluster, &request);
             (received.accept(&client, &request, &reply) > 0).then_some(())?;
         }
@@ -276,6 +276,40 @@ fn notes_that_outgrow_both_shelves_still_reach_a_gateways_client() {
     proof.put_back_notes(notes);
     let answer = proof.check(&client).unwrap().answer;
     assert!(answer.complete && answer.digest == verdict.answer.digest);
+}
+
+#[test]
+fn a_later_seal_costs_only_its_new_pages() {
+    let (mut stage, mut fetched) = (Stage::converged(&CHAIN), 0);
+    for round in 0..12 {
+        stage.put(round % 2, &format!("originate(10.9.{round}.0/24)"));
+        stage.wait(1);
+        fetched += stage.follow_notes();
+    }
+    let held = stage.cluster.notes().pages();
+    assert!(held.len() > 12);
+    assert_eq!(fetched, held.iter().map(|(_, page)| page.size()).sum::<usize>());
+    assert_eq!(stage.follow_notes(), 0);
+}
+
+#[test]
+fn a_busy_nodes_pages_overflow_and_push_out_no_others() {
+    let mut stage = Stage::converged(&CHAIN);
+    for round in 0..40 {
+        stage.put(0, &format!("originate(10.9.{round}.0/24)"));
+        stage.wait(1);
+    }
+    stage.follow_notes();
+    let pages = stage.cluster.notes().pages();
+    let kept = |overflow| {
+        let shelf = NoteShelf::new(4 << 10).with_overflow(overflow);
+        pages.iter().rev().for_each(|(node, page)| _ = shelf.insert(*node, page.clone()));
+        let kept = pages.iter().filter(|(node, page)| shelf.get(*node, &page.reference()).is_ok());
+        [0, 2].map(|node| kept.clone().filter(|it| it.0 == id(node)).count())
+    };
+    let ([few, quiet], some, all) = (kept(0), kept(8 << 10), kept(1 << 20));
+    assert!(few < some[0] && some[0] < all[0] && all[0] >= 40, "{few} {some:?} {all:?}");
+    assert!(quiet > 0 && [some[1], all[1]] == [quiet; 2]);
 }
 
 #[test]

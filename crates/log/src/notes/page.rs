@@ -98,6 +98,10 @@ impl NotesPage {
         &self.packed
     }
 
+    pub(super) fn number(&self) -> u64 {
+        self.spine.number
+    }
+
     /// When the block before closed.
     pub fn opened(&self) -> Time {
         self.spine.opened

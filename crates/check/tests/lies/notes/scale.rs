@@ -102,7 +102,8 @@ fn measure_the_notes_of_2400_nodes() {
         let (from, since) = (to.minus_ms(60_000), to.minus_ms(stage.lookback_ms));
         let cluster = Arc::new(Cluster::new(stage.cluster.rosters().clone()).unwrap());
         let span = Span::under(&seal, [from, to], since);
-        let request = Chains::request(&[Chains::on_shelf(&cluster, &seal, span)]).unwrap();
+        let request =
+            Chains::request(&[Chains::on_shelf(&cluster, &seal, span)], &cluster).unwrap();
         let (reply, serving) =
             timed(|| encode(&request.serve(|node, page| notary.get(node, page))));
         let (pages, accepting) =

@@ -162,7 +162,9 @@ impl Stopped {
     fn follow_notes(&self, cluster: &Cluster, question: &Question) {
         let from = question.scope.from.minus_ms(FOLLOWED_MS);
         let span = Span::under(&self.seal, [from, self.seal.time()], Time(0));
-        if let Some(request) = Chains::request(&[Chains::on_shelf(cluster, &self.seal, span)]) {
+        if let Some(request) =
+            Chains::request(&[Chains::on_shelf(cluster, &self.seal, span)], cluster)
+        {
             let reply = request.serve(|node, page| {
                 let pages = self.nodes[node.index()].1.pages(node);
                 NotesPage::read(&pages.ok_or(Unread::Missing(*page))?, page)
