@@ -13,6 +13,7 @@ mod family;
 mod fetched;
 mod job;
 mod order;
+mod outlet;
 mod path;
 mod sample;
 mod serve;
@@ -24,6 +25,7 @@ pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, 
 pub use dense::Call;
 pub use family::{Family, Wanted};
 pub use job::{Job, Progress, keepers};
+pub use outlet::Outlet;
 pub use path::Hop;
 pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve, serve_until};
 pub use sharing::Fetch;

@@ -13,7 +13,7 @@ use inquest_check::{Cluster, Question, Subject};
 use crate::guard::Client;
 
 /// Probes, and the small steps that go with a question, would bury the questions.
-const ROUTINE: [&str; 8] = [
+const ROUTINE: [&str; 9] = [
     "/ready",
     "/metrics",
     "/api/status",
@@ -22,6 +22,7 @@ const ROUTINE: [&str; 8] = [
     "/api/present",
     "/api/progress",
     "/api/leads",
+    "/api/parts",
 ];
 /// How much of any text that a client chooses is logged.
 const MAX_CHARS: usize = 1_000;

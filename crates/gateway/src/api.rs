@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, State};
+use axum::http::HeaderMap;
 use axum::middleware::from_fn;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -21,6 +22,7 @@ use serde_json::json;
 use crate::access::Asked;
 use crate::format::{self, Draft, Format, JSON};
 use crate::gateway::Gateway;
+use crate::outbox::{Collected, PARTS, TICKET};
 use crate::source::Queued;
 use crate::status::SharedStatus;
 use crate::transfer::Room;
@@ -39,6 +41,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/tables", get(tables))
         .route("/api/horizon", get(horizon))
         .route("/api/proof", post(proof))
+        .route("/api/parts", post(parts))
         .route("/api/notes", post(notes))
         .route("/api/progress", post(progress))
         .route("/api/present", post(present))
@@ -71,7 +74,7 @@ async fn ask(
     let now = Timestamp::now().to_zoned(TimeZone::UTC);
     let typed = Typed::read(&Queued(&gateway), verb, query, &now).await??;
     let (question, review) = (typed.question.clone(), typed.clone());
-    let written = gateway.answer(question, move |gateway, inquiry| {
+    let written = gateway.answer(question, None, move |gateway, inquiry| {
         let draft = Draft::new(format, gateway, inquiry);
         let notes = review.review_at_once(&inquiry.answer, &gateway.asker.cluster())?;
         Ok::<_, Problem>(match notes {
@@ -148,17 +151,25 @@ async fn horizon(State(gateway): Shared) -> Result<Response, Problem> {
 async fn proof(
     State(gateway): Shared,
     Extension(asked): Extension<Asked>,
-    RawQuery(options): RawQuery,
+    headers: HeaderMap,
     body: Body,
-) -> Result<Vec<u8>, Problem> {
-    let has_notes = options.as_deref() == Some("notes=apart");
-    let (question, known_seals): (Question, Vec<_>) = decoded(body, "question").await?;
+) -> Result<Response, Problem> {
+    let ticket = headers.get(TICKET).and_then(|it| it.to_str().ok()?.parse().ok());
+    let (question, seals): (Question, Vec<_>) = decoded(body, "question").await?;
     asked.set(&question, &gateway.asker.cluster());
-    gateway
-        .answer(question, move |gateway, inquiry| {
-            format::proven(inquiry, &known_seals, has_notes.then_some(&gateway.notes))
-        })
-        .await
+    let open = ticket.and_then(|ticket| gateway.outboxes.open(ticket, &seals));
+    let outlet = open.as_ref().map(|open| open.0.clone() as _);
+    let reply = gateway.answer(question, outlet, move |gateway, inquiry| {
+        let collected = open.map_or(Collected { seals, ..<_>::default() }, |open| open.close());
+        let proven = format::proven(inquiry, &collected, ticket.and(Some(&gateway.notes)));
+        ([(PARTS, collected.parts)], proven).into_response()
+    });
+    reply.await
+}
+
+async fn parts(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {
+    let (ticket, is_first) = decoded(body, "ticket").await?;
+    Ok(inquest_roster::encode(&gateway.outboxes.next_part(ticket, is_first).await))
 }
 
 async fn notes(

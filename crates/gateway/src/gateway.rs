@@ -1,11 +1,13 @@
 //! What all requests share: warm connections, a fresh seal, the queue and the counts.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use inquest_check::notes::LeftOut;
 use inquest_check::{Question, Subject};
+use inquest_find::Outlet;
 use inquest_node::monitor::{Histogram, Monitored, Page};
 use inquest_query::{Asker, Inquiry, Size, Stage, in_lane};
 use inquest_roster::{NodeId, Time, encode};
@@ -14,6 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 
 use crate::admission::{Admission, Place};
+use crate::outbox::Outboxes;
 use crate::sharing::{Progress, Sharing};
 use crate::{Limits, Problem};
 
@@ -31,6 +34,7 @@ pub(crate) struct Gateway {
     pub operator: String,
     pub dropped_lines: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     pub notes: LeftOut,
+    pub outboxes: Outboxes,
     admission: Admission,
     walks: Sharing<Result<Arc<Inquiry>, Problem>>,
     counts: Mutex<Counts>,
@@ -57,6 +61,7 @@ impl Gateway {
             operator,
             dropped_lines,
             notes,
+            outboxes: Outboxes::default(),
             admission: Admission::new(limits),
             walks,
             counts,
@@ -86,14 +91,15 @@ impl Gateway {
     }
 
     /// Asks, and has `write` turn the result into a reply. Dropping the future stops the walk,
-    /// unless others are waiting for the same answer.
+    /// unless others are waiting for the same answer. Only the question that starts a walk gets its `outlet` filled.
     pub async fn answer<T: Send + 'static>(
         self: &Arc<Self>,
         question: Question,
+        outlet: Option<Arc<dyn Outlet>>,
         write: impl FnOnce(&Self, &Arc<Inquiry>) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let unfinished = Unfinished(&self.counts);
-        let reply = self.answer_shared(question, write).await;
+        let reply = self.answer_shared(question, outlet, write).await;
         std::mem::forget(unfinished);
         reply
     }
@@ -118,11 +124,12 @@ impl Gateway {
     async fn answer_shared<T: Send + 'static>(
         self: &Arc<Self>,
         question: Question,
+        outlet: Option<Arc<dyn Outlet>>,
         write: impl FnOnce(&Self, &Arc<Inquiry>) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let key = encode(&question);
         let inquiry =
-            self.walks.join(key, |progress| self.clone().walk(question, progress)).await?;
+            self.walks.join(key, |progress| self.clone().walk(question, progress, outlet)).await?;
         let (answer, gateway) = (&inquiry.answer, self.clone());
         let items = answer.vertices.len() + answer.tuples.len() + answer.stats.nodes;
         let size = Size::Findings(FINDINGS_PER_ITEM * items);
@@ -134,6 +141,7 @@ impl Gateway {
         self: Arc<Self>,
         question: Question,
         progress: Progress,
+        outlet: Option<Arc<dyn Outlet>>,
     ) -> Result<Arc<Inquiry>, Problem> {
         progress.lock().is_waiting = true;
         let place = self.admit(self.await_seal(&question)).await?;
@@ -149,7 +157,7 @@ impl Gateway {
             std::future::pending::<Result<Infallible, _>>().await
         };
         let inquiry = tokio::select! {
-            inquiry = self.asker.ask_watched(question, watch) => inquiry?,
+            inquiry = self.asker.ask_through(question, watch, outlet) => inquiry?,
             Err(busy) = moving => {
                 self.counts.lock().turned_away += 1;
                 return Err(busy);
@@ -216,6 +224,8 @@ impl Monitored for Gateway {
         page.add("gateway_liar_answers_total", "Answers that name a liar", counts.naming_liars);
         page.add("gateway_turned_away_total", "Requests refused as busy", counts.turned_away);
         page.add("gateway_abandoned_total", "Questions whose client left", counts.abandoned);
+        let parts = self.outboxes.parts.load(Relaxed);
+        page.add("gateway_parts_total", "Parts of proofs that were sent during their walk", parts);
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         page.add("gateway_cpu_seconds_total", "User and system time", cpu.as_secs_f64());
         let dropped = self.dropped_lines.get().map_or(0, |count| count());

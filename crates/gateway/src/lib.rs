@@ -11,6 +11,7 @@ mod format;
 mod gateway;
 mod guard;
 mod local_user;
+mod outbox;
 mod page;
 mod problem;
 mod remote;

@@ -1,30 +1,32 @@
 //! Asking through a gateway without trusting it. It sends only a proof, and the answer is worked
 //! out here. A false gateway can refuse, or leave pages out, which shows as a gap.
 
+mod asking;
+mod notes;
+mod parts;
+
 use std::error::Error;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use axum::http::{Method, Request, StatusCode, Uri, header};
+use axum::http::{Method, Request, Response, StatusCode, Uri, header};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use inquest_check::notes::{Chains, NotesRequest, Received};
-use inquest_check::seal::Uncertified;
-use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
+use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected};
 use inquest_net::Lead;
-use inquest_query::{Stage, in_front};
+use inquest_query::Stage;
 use inquest_roster::{NodeId, Rosters, Time, decode, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
 
-use crate::format::Proven;
 use crate::server::MAX_IDLE;
 use crate::{Cause, Problem, Token};
 
@@ -32,9 +34,6 @@ const MAX_REPLY_BYTES: usize = 1 << 30;
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
 const REPLY_WAIT: Duration = Duration::from_secs(300);
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
-/// A gateway uses several seals at a time, for windows of different ages.
-const KEPT_SEALS: usize = 8;
-const MAX_NOTES_REQUESTS: usize = 16;
 
 /// A gateway as its client sees it. Clones share connections.
 #[derive(Clone)]
@@ -45,14 +44,10 @@ pub struct Remote {
     cluster: Arc<Mutex<Arc<Cluster>>>,
     /// The last few that proofs came with, latest first.
     seals: Arc<Mutex<Vec<Certified>>>,
-}
-
-/// A gateway's reply, of which only the seal has been checked.
-struct Reply {
-    proven: Proven,
-    /// As of the proof's roster version.
-    then: Arc<Cluster>,
-    seal: Certified,
+    /// How many questions it has been asked. An only one need give way to nothing.
+    asked: Arc<AtomicUsize>,
+    /// Held during a fetch of notes, so that many questions share one.
+    notes_turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +56,8 @@ pub enum RemoteError {
     Url(String),
     #[error("no reply from {url}: {reason}; is `inquest serve` running there?")]
     Unreachable { url: String, reason: String },
+    #[error("no reply from {url}: {reason}; is `inquest serve` still running there?")]
+    CutShort { url: String, reason: String },
     #[error("the gateway says: {}", .0.to_string().replace(char::is_control, " "))]
     Refused(Problem),
     #[error("{url} replied {status}, and not as a gateway does; {}", if .status.is_server_error() { "a proxy in front of it cannot reach `inquest serve`" } else { "check the URL, and any proxy in front of it" })]
@@ -100,6 +97,8 @@ impl Remote {
             url,
             token,
             seals: Arc::default(),
+            asked: Arc::default(),
+            notes_turn: Arc::default(),
             cluster: Arc::new(Mutex::new(Arc::new(cluster.remembering()))),
         })
     }
@@ -174,109 +173,6 @@ impl Remote {
         }
     }
 
-    pub async fn ask(&self, question: &Question) -> Result<(Answer, Proof), RemoteError> {
-        let mut reply = self.prove(question, "/api/proof?notes=apart").await?;
-        if !self.put_back_notes(&mut reply).await? {
-            reply = self.prove(question, "/api/proof").await?;
-        }
-        let remote = self.clone();
-        in_front(move || remote.check(reply)).await
-    }
-
-    async fn prove(&self, question: &Question, path: &str) -> Result<Reply, RemoteError> {
-        let known = self.seals.lock().clone();
-        let body =
-            encode(&(question, known.iter().map(|it| it.seal().header.hash()).collect_vec()));
-        let reply = self.call(Method::POST, path, body).await?;
-        let open = || {
-            let (remote, question, reply, known) =
-                (self.clone(), question.clone(), reply.clone(), known.clone());
-            in_front(move || remote.open(&question, &reply, known))
-        };
-        match open().await {
-            Err(RemoteError::Rejected(Rejected::OldRoster(_))) => {
-                self.refresh_roster().await?;
-                open().await
-            }
-            opened => opened,
-        }
-    }
-
-    fn open(
-        &self,
-        question: &Question,
-        reply: &Bytes,
-        known: Vec<Certified>,
-    ) -> Result<Reply, RemoteError> {
-        let mut proven: Proven = decode(reply).map_err(|_| self.garbled())?;
-        let proof = &mut proven.proof;
-        let known = known.into_iter().find(|known| known.seal().header == proof.seal.header);
-        if let Some(known) = &known {
-            proof.seal = known.seal().clone();
-        }
-        if !is_same(question, proof.question()) {
-            return Err(RemoteError::OtherQuestion);
-        }
-        let cluster = self.cluster();
-        if proof.has_former_notaries(cluster.rosters()) {
-            return Err(RemoteError::Rejected(Uncertified::Former.into()));
-        }
-        let (then, seal) = proof.certify(&cluster, known).map_err(RemoteError::Rejected)?;
-        proof.seal = seal.seal().clone();
-        Ok(Reply { proven, then: Arc::new(then), seal })
-    }
-
-    /// Fetches the pages of notes that earlier questions have not brought. False if the gateway no
-    /// longer has all that it used.
-    async fn put_back_notes(&self, reply: &mut Reply) -> Result<bool, RemoteError> {
-        let (spans, lacked): (Vec<_>, Vec<_>) =
-            reply.proven.proof.notes_left_out().into_iter().unzip();
-        let mut fetched: Option<(NotesRequest, Bytes)> = None;
-        let received = Arc::new(Received::default());
-        for _ in (0..MAX_NOTES_REQUESTS).take_while(|_| !spans.is_empty()) {
-            let received = received.clone();
-            let (then, seal, spans, last) =
-                (reply.then.clone(), reply.seal.clone(), spans.clone(), fetched.take());
-            let (chains, is_stuck) = in_front(move || {
-                let accept = |(request, pages): (NotesRequest, Bytes)| {
-                    received.accept(&then, &request, &decode(&pages).unwrap_or_default())
-                };
-                let is_stuck = last.map(accept) == Some(0);
-                (
-                    spans.iter().map(|&span| received.chains(&then, &seal, span)).collect_vec(),
-                    is_stuck,
-                )
-            })
-            .await;
-            let lacks_more =
-                chains.iter().zip(&lacked).any(|(chains, &lacked)| chains.lacking() > lacked);
-            match Chains::request(&chains, &reply.then).filter(|_| lacks_more) {
-                None => {
-                    reply.proven.proof.put_back_notes(chains);
-                    return Ok(true);
-                }
-                Some(_) if is_stuck => break,
-                Some(request) => {
-                    let pages = self.call(Method::POST, "/api/notes", encode(&request)).await?;
-                    fetched = Some((request, pages));
-                }
-            }
-        }
-        Ok(spans.is_empty())
-    }
-
-    fn check(&self, reply: Reply) -> Result<(Answer, Proof), RemoteError> {
-        let Reply { proven: Proven { proof, hints, stats }, seal, .. } = reply;
-        let checked = proof.check_knowing(&self.cluster(), Some(seal), hints);
-        let (Verdict { mut answer, .. }, seal) = checked.map_err(RemoteError::Rejected)?;
-        let seals = &mut *self.seals.lock();
-        seals.retain(|other| other.seal().header != seal.seal().header);
-        seals.insert(0, seal);
-        seals.truncate(KEPT_SEALS);
-        (answer.stats.bytes, answer.stats.round_trips) = (stats.bytes, stats.round_trips);
-        Ok((answer, proof))
-    }
-
     pub(crate) async fn get<T: serde::de::DeserializeOwned>(
         &self,
         path: &str,
@@ -285,35 +181,54 @@ impl Remote {
         serde_json::from_slice(&reply).map_err(|_| self.garbled())
     }
 
+    /// No request changes anything, and the gateway cuts off a client that is paused for long. So a reply that is
+    /// cut short is asked for once more.
     async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, RemoteError> {
+        let request = self.request(method, path, body)?;
+        let reply = match self.send(request.clone()).await {
+            Err(RemoteError::CutShort { .. }) => self.send(request).await,
+            reply => reply,
+        };
+        Ok(reply?.into_body())
+    }
+
+    fn request(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Request<Full<Bytes>>, RemoteError> {
         let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
         if let Some(token) = &self.token {
             request = request.header(header::AUTHORIZATION, token.header());
         }
-        let request = request.body(body.into()).map_err(|_| RemoteError::Url(self.url.clone()))?;
-        // No request changes anything. The gateway cuts off a client that is paused for long.
-        let exchange = async {
-            match self.exchange(request.clone()).await {
-                Err(error) if !is_about_connecting(&*error) => self.exchange(request).await,
-                outcome => outcome,
-            }
-        };
-        match tokio::time::timeout(REPLY_WAIT, exchange).await.unwrap_or_else(|e| Err(e.into())) {
-            Ok((status, body)) if status.is_success() => Ok(body),
-            Ok((status, body)) => Err(match serde_json::from_slice(&body) {
+        request.body(body.into()).map_err(|_| RemoteError::Url(self.url.clone()))
+    }
+
+    async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Bytes>, RemoteError> {
+        let reply = tokio::time::timeout(REPLY_WAIT, self.exchange(request)).await;
+        match reply.map_err(|late| unreachable(&self.url, &late))? {
+            Ok(reply) if reply.status().is_success() => Ok(reply),
+            Ok(reply) => Err(match serde_json::from_slice(reply.body()) {
                 Ok(problem) => RemoteError::Refused(problem),
-                Err(_) => RemoteError::Foreign { url: self.url.clone(), status },
+                Err(_) => RemoteError::Foreign { url: self.url.clone(), status: reply.status() },
             }),
-            Err(error) => Err(unreachable(&self.url, &*error)),
+            Err(error) if is_about_connecting(&*error) => Err(unreachable(&self.url, &*error)),
+            Err(error) => {
+                Err(RemoteError::CutShort { url: self.url.clone(), reason: root_cause(&*error) })
+            }
         }
     }
 
     async fn exchange(
         &self,
         request: Request<Full<Bytes>>,
-    ) -> Result<(StatusCode, Bytes), Box<dyn Error + Send + Sync>> {
+    ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
         let (head, body) = self.http.request(request).await?.into_parts();
-        Ok((head.status, Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes()))
+        Ok(Response::from_parts(
+            head,
+            Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes(),
+        ))
     }
 
     pub(crate) fn garbled(&self) -> RemoteError {
@@ -332,20 +247,14 @@ fn tls_config(with_roots: bool) -> io::Result<ClientConfig> {
     Ok(config.with_no_client_auth())
 }
 
-/// A question about one record takes its window from that record, and the check dates it again.
-fn is_same(asked: &Question, proven: &Question) -> bool {
-    let same_scope = match asked.subject {
-        Subject::Event { .. } => asked.scope.lookback_ms == proven.scope.lookback_ms,
-        _ => asked.scope == proven.scope,
-    };
-    same_scope && asked.subject == proven.subject
-}
-
 fn is_about_connecting(error: &(dyn Error + 'static)) -> bool {
     error.downcast_ref().is_some_and(hyper_util::client::legacy::Error::is_connect)
 }
 
 fn unreachable(url: &str, error: &(dyn Error + 'static)) -> RemoteError {
-    let chain = std::iter::successors(Some(error), |&error| error.source());
-    RemoteError::Unreachable { url: url.to_owned(), reason: chain.tail(1).join("") }
+    RemoteError::Unreachable { url: url.to_owned(), reason: root_cause(error) }
+}
+
+fn root_cause(error: &(dyn Error + 'static)) -> String {
+    std::iter::successors(Some(error), |&error| error.source()).tail(1).join("")
 }

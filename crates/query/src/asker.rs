@@ -6,6 +6,7 @@ use inquest_check::{
     Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject,
     save_answer,
 };
+use inquest_find::Outlet;
 use inquest_net::{
     CallError, Change, Client, Dir, DirError, Lead, Refusal, Request, Response, Written,
 };
@@ -154,14 +155,25 @@ impl Asker {
         question: Question,
         watch: impl FnMut(Stage),
     ) -> Result<Inquiry, AskError> {
+        self.ask_through(question, watch, None).await
+    }
+
+    /// The same, telling `outlet` what it reads.
+    pub async fn ask_through(
+        &self,
+        question: Question,
+        watch: impl FnMut(Stage),
+        outlet: Option<Arc<dyn Outlet>>,
+    ) -> Result<Inquiry, AskError> {
         let span = debug_span!("question", id = rand::random::<u32>());
-        self.walk_under_seal(question, watch).instrument(span).await
+        self.walk_under_seal(question, watch, outlet).instrument(span).await
     }
 
     async fn walk_under_seal(
         &self,
         question: Question,
         mut watch: impl FnMut(Stage),
+        outlet: Option<Arc<dyn Outlet>>,
     ) -> Result<Inquiry, AskError> {
         debug!(verb = question.subject.verb(), "began");
         let Inner { pinned, walker, .. } = &*self.0;
@@ -177,13 +189,14 @@ impl Asker {
         };
         debug!(height = seal.height(), "sealed");
         let deadlines = Deadlines::starting_now();
-        let mut inquiry =
-            walker.walk(cluster.clone(), &seal, &question, deadlines, &mut watch).await;
+        let mut inquiry = walker
+            .walk(cluster.clone(), &seal, &question, deadlines, &mut watch, outlet.clone())
+            .await;
         if inquiry.as_ref().is_ok_and(|it| pinned.release_for(&it.answer, &seal, &newest, &cluster))
             && deadlines.allow_another_attempt()
         {
             drop(inquiry);
-            inquiry = walker.walk(cluster, &newest, &question, deadlines, &mut watch).await;
+            inquiry = walker.walk(cluster, &newest, &question, deadlines, &mut watch, outlet).await;
         }
         inquiry
     }

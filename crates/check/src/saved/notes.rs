@@ -8,12 +8,13 @@ use inquest_log::Packed;
 use inquest_log::notes::{NoteShelf, NotesPage};
 use inquest_roster::{NodeId, decode, encode};
 use itertools::Itertools;
+use rayon::prelude::*;
 use serde::{Serialize, Serializer};
 
 use super::proof::{NOTES, NOTES_LEFT_OUT};
 use super::{Proof, Rejected};
-use crate::Verifier;
 use crate::notes::{Chains, Span};
+use crate::{Excerpt, Verifier};
 
 /// A proof with more spans than this keeps its pages.
 const MAX_LEFT_OUT: usize = 64;
@@ -60,12 +61,16 @@ impl Proof {
 
 impl Serialize for Proof {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { cluster, roster_version, question, seal, logs, notes } = self;
+        let Self { cluster, roster_version, question, seal, logs, notes, early } = self;
         let pages = notes.iter().flat_map(|chains| chains.pages());
         let pages: BTreeMap<_, _> =
             pages.map(|(node, it)| ((node, it.reference()), it.packed())).collect();
         let pages = pages.into_iter().map(|((node, _), page)| (node, page)).collect_vec();
+        let joined = early
+            .par_iter()
+            .filter_map(|(&it, early)| Some((it, Excerpt::joined(&logs[&it], early)?)));
         let mut logs = logs.clone();
+        logs.par_extend(joined);
         logs.extend((!pages.is_empty()).then(|| (NOTES, encode(&pages).into())));
         (cluster, roster_version, question, seal, logs).serialize(serializer)
     }

@@ -98,7 +98,7 @@ impl Reply {
     }
 }
 
-/// The URL of a false gateway, which gives `body` to the first request that is not about leads.
+/// The URL of a false gateway, which gives `body` to the first request for a proof.
 pub fn replaying(body: Vec<u8>) -> String {
     replaying_cut(body, &[])
 }
@@ -121,13 +121,14 @@ pub fn replaying_cut(body: Vec<u8>, cuts: &'static [usize]) -> String {
     url
 }
 
-/// Hangs up on questions about leads.
+/// Hangs up on requests for leads and for parts.
 fn next_request(listener: &TcpListener) -> TcpStream {
     const LEADS: &[u8] = b"POST /api/leads";
     loop {
         let (mut stream, mut start) = (listener.accept().unwrap().0, [0; LEADS.len()]);
-        stream.read_exact(&mut start).unwrap();
-        if start != LEADS {
+        if stream.read_exact(&mut start).is_ok()
+            && ![LEADS, b"POST /api/parts"].contains(&&start[..])
+        {
             return stream;
         }
     }

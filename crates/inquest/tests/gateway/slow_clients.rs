@@ -23,17 +23,34 @@ fn an_unfinished_upload_takes_no_turn() {
     assert_eq!(reply.status, 200, "{}", reply.text());
 }
 
-#[test]
-fn large_answers_that_are_still_being_read_hold_no_memory_slot() {
+/// A cluster that has run a chain of tasks, and a time at which that was done.
+fn after_chain(tasks: usize) -> (Cluster, String) {
     let cluster = Cluster::up(&["--nodes", "5", "--tick-ms", "1"]);
     let task = |n: usize| {
         let parents = Vec::from_iter(n.checked_sub(1).map(|parent| format!("t{parent}")));
         json!({"id": format!("t{n}"), "parents": parents, "worker": format!("r-{}", 1 + n % 4)})
     };
-    let job = json!({"workflow": {"tasks": Vec::from_iter((0..3_000).map(task))}});
+    let job = json!({"workflow": {"tasks": Vec::from_iter((0..tasks).map(task))}});
     let file = cluster.file("job.json", job.to_string());
     cluster.run(&["lab", "submit", "r-0", &file, "--job", "j", "--no-retry"]).ok();
     let at = cluster.await_tuples("r-0", "done(j)", &["done(j)"]);
+    (cluster, at)
+}
+
+#[test]
+fn a_proof_that_comes_in_parts_is_checked_and_saved_whole() {
+    let (cluster, at) = after_chain(1_000);
+    let (gateway, saved) = (Gateway::start(&cluster, &[]), cluster.path("parts.json"));
+    let ask = ["why", "r-0", "done(j)", "--at", &at];
+    let through = [&ask[..], &["--gateway", &gateway.url, "--save", &saved]].concat();
+    assert_eq!(cluster.ask(&through).ok().answer().digest, cluster.ask(&ask).ok().answer().digest);
+    assert!(!gateway.get("/metrics").text().contains("inquest_gateway_parts_total 0\n"));
+    cluster.run(&["check", &saved]).ok();
+}
+
+#[test]
+fn large_answers_that_are_still_being_read_hold_no_memory_slot() {
+    let (cluster, at) = after_chain(3_000);
     let gateway = Gateway::start(&cluster, &[]);
     let path = |hours| format!("/api/why?node=r-0&tuple=done(j)&at={at}&lookback={hours}h");
 

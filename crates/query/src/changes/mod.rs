@@ -260,7 +260,11 @@ impl Asker {
         let scope = Scope { lookback_ms: 0, ..scope };
         let (members, deadlines) =
             (Question { subject: Subject::Members, scope }, Deadlines::starting_now());
-        Ok(self.walker().walk(self.cluster(), seal, &members, deadlines, &mut |_| {}).await?.answer)
+        Ok(self
+            .walker()
+            .walk(self.cluster(), seal, &members, deadlines, &mut |_| {}, None)
+            .await?
+            .answer)
     }
 }
 

@@ -172,7 +172,7 @@ async fn members(
     };
     let cluster = Arc::new(Cluster::new(rosters).unwrap());
     walker
-        .walk(cluster, &seal, &question, Deadlines::starting_now(), &mut |_| {})
+        .walk(cluster, &seal, &question, Deadlines::starting_now(), &mut |_| {}, None)
         .await
         .unwrap()
         .answer
