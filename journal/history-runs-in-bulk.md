@@ -43,4 +43,3 @@ The fault `damaged-backlog` ends with a kill, which was not recorded as beginnin
 |---|---|---|
 | `copies_stay_within_six` | `damaged-backlog`, `halves` | Three witnesses hold a tail that its owner has abandoned, or are cut off, so three spares are needed. To displace the tail at once [is less safe](when-a-witness-may-drop-blocks.md). |
 | `gaps_fill_after_healing`, `saved_files_check`; once, and not traced, `asking_again_only_fills_in` | `old-quorum` | The fault runs `recover` without `--stopped`, so restored logs get the doubts that the manual gives them. The judge does not know those. |
-| `recorded_time_is_true` | `one-backup+every-clock` | The fleet started with clocks an hour behind, and so went on from its last seal. Writes were then dated 5 s early, where the judge allows 4. |

@@ -89,10 +89,17 @@ impl Clocks {
         }
     }
 
-    /// Takes what an earlier run's clock would read by now. No clock that has been stepped ahead since
-    /// is then taken for an outage.
+    /// Takes what an earlier run's clock would read by now. A wall clock that has been stepped ahead
+    /// since is then not taken for an outage, and one that is behind counts only as far as that run
+    /// could have slewed toward it.
     pub fn continue_from(&mut self, continued: Time, last_seal: Time, now: Now) {
-        self.set(self.own(now).min(continued.max(last_seal)), now);
+        let slewed = continued.minus_ms(continued.ms_since(last_seal) / SLEW_PERIOD_MS);
+        self.set(self.own(now).max(slewed), now);
+        self.set_back_to(continued, last_seal, now);
+    }
+
+    pub fn set_back_to(&mut self, latest: Time, last_seal: Time, now: Now) {
+        self.set(self.own(now).min(latest.max(last_seal)), now);
     }
 
     pub fn own(&self, now: Now) -> Time {

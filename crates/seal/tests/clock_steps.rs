@@ -218,3 +218,19 @@ fn a_restart_before_the_fleet_has_replied_makes_no_fast_clock_believed() {
     fleet.run(20_000);
     assert!(lead_ms(&fleet) < 1_000 && fleet.is_healthy(), "{}", lead_ms(&fleet));
 }
+
+#[test]
+fn a_start_with_clocks_behind_keeps_the_time_for_which_the_machines_stayed_up() {
+    for behind_ms in [HOUR_MS, 8_000] {
+        let mut fleet = Fleet::healthy(20, 1);
+        let start = fleet.now().plus_ms(10_000);
+        fleet.machines.iter_mut().for_each(|machine| machine.pause_until(start.plus_ms(1_000)));
+        fleet.run(10_000);
+        fleet.set_clocks(-behind_ms);
+        let (now, height) = (fleet.now(), fleet.promises.height());
+        fleet.machines.iter_mut().for_each(|machine| machine.restart(now, machine.node.0.into()));
+        fleet.run_until(10_000, |fleet| fleet.promises.height() > height + 1);
+        let early_ms = fleet.now().ms_since(fleet.promises.latest().header.time);
+        assert!(early_ms < 2_500, "{behind_ms} ms behind: sealed {early_ms} ms early");
+    }
+}

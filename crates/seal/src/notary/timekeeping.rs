@@ -109,7 +109,7 @@ impl Notary {
         if let Some(vouched) = keeping.vouched(liars, now).filter(|_| keeping.doubts_start())
             && self.clocks.own(now).ms_since(vouched) > MIN_STEP_MS
         {
-            self.clocks.continue_from(vouched, self.tip.header().time, now);
+            self.clocks.set_back_to(vouched, self.tip.header().time, now);
         }
     }
 
