@@ -48,6 +48,7 @@ A patch beside an entry has the code that it discusses.
 - [Huge pages for askers](huge-pages.md)
 - [Judging answers by a lawful run](lawful-run.md)
 - [Keeping old questions as cheap as new ones](old-history.md)
+- [Keys that stay unpacked](unpacked-keys.md)
 - [Large answers under the one rule](large-answers.md)
 - [Large jobs: what was done twice](large-jobs.md)
 - [A gateway past its cores](gateway-overload.md)

@@ -34,6 +34,8 @@ quorum of version 0. They could seal any table at any height, and notaries, node
 
 ## Signatures: AWS-LC 1.20 and ed25519-zebra 5.0
 
+Checks have since moved to [curve25519-dalek alone](unpacked-keys.md), and are tested against ed25519-zebra.
+
 | assumption | checked in | result |
 |---|---|---|
 | Whatever AWS-LC accepts, ZIP 215 does | `ed25519_verify_internal`: `S` in range, and `R` equal to the computed encoding | Holds. The rest falls back to a batch of one, so both accept the same set |
