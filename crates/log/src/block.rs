@@ -125,7 +125,7 @@ impl Opened<'_> {
         let mut records = Vec::new();
         self.leaves(part, |tree, leaf| {
             records.clear();
-            let extent = leaf.page.stream(tree.kind, |record| records.push(record))?;
+            let extent = leaf.page.stream(tree.kind, &mut records)?;
             tree.check(leaf, &extent)?;
             self.place.borrow().check_start(tree, extent.least)?;
             each(&records)

@@ -4,7 +4,7 @@
 //! frees each piece as it passes, and the allocator can hand that straight back for the result.
 //!
 //! ```text
-//! row = position, length of key, 2 * length of payload + live, key, payload
+//! row = length of key, 2 * length of the rest + live, key, position, payload
 //! ```
 
 use std::cmp::Ordering;
@@ -67,10 +67,11 @@ impl Tape {
     #[inline]
     pub fn push(&mut self, key: &[u8], position: Position, live: bool, payload: &[u8]) {
         let piece = self.room_for(MAX_FRAMING_BYTES + key.len() + payload.len());
-        piece.varint(position);
+        let position_bytes = u64::from((position | 1).ilog2() / 7 + 1);
         piece.varint(key.len() as u64);
-        piece.varint((payload.len() as u64) << 1 | u64::from(live));
+        piece.varint((position_bytes + payload.len() as u64) << 1 | u64::from(live));
         piece.extend_from_slice(key);
+        piece.varint(position);
         piece.extend_from_slice(payload);
     }
 
@@ -162,16 +163,22 @@ impl Reel {
 
 #[inline(always)]
 fn read<'a>(input: &mut Input<'a>) -> Option<Row<'a>> {
-    let (position, key_len, shape) = (input.varint()?, input.number()?, input.number::<usize>()?);
-    let (key, payload) = (input.take(key_len)?, input.take(shape >> 1)?);
-    Some(Row { key, position, live: shape & 1 == 1, payload })
+    let (key, live, mut rest) = split(input)?;
+    Some(Row { key, position: rest.varint()?, live, payload: rest.0 })
+}
+
+/// The next row's key, whether it is live, and the rest.
+#[inline(always)]
+fn split<'a>(input: &mut Input<'a>) -> Option<(&'a [u8], bool, Input<'a>)> {
+    let (key_len, shape) = (input.number()?, input.number::<usize>()?);
+    Some((input.take(key_len)?, shape & 1 == 1, Input(input.take(shape >> 1)?)))
 }
 
 /// The key of the first row, and all its bytes.
 #[inline(always)]
 fn peek(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let mut input = Input(bytes);
-    let key = read(&mut input)?.key;
+    let (key, ..) = split(&mut input)?;
     Some((key, &bytes[..bytes.len() - input.0.len()]))
 }
 

@@ -36,6 +36,18 @@ impl Tuple {
         Self { bytes: Short::joined(key, value), key_len: key.len().try_into().unwrap_or(u16::MAX) }
     }
 
+    /// Makes it the tuple whose key is these parts, end to end. Moving bytes that were just written
+    /// stalls the processor, so this is quicker than [`Self::new`].
+    #[inline(always)]
+    pub fn overwrite<const N: usize>(&mut self, key: [&[u8]; N], value: &[u8]) {
+        *self = Self::EMPTY;
+        for part in key {
+            self.bytes.append(part);
+        }
+        self.end_key();
+        self.bytes.append(value);
+    }
+
     #[inline]
     pub fn key(&self) -> &[u8] {
         &self.bytes[..self.split()]
@@ -79,7 +91,7 @@ impl Tuple {
         Self::new(self.key(), &[])
     }
 
-    pub(crate) const EMPTY: Self = Self { bytes: Short::new(), key_len: 0 };
+    pub const EMPTY: Self = Self { bytes: Short::new(), key_len: 0 };
 
     #[inline]
     pub(crate) fn bytes_mut(&mut self) -> &mut Short {
@@ -92,8 +104,9 @@ impl Tuple {
         self.key_len = u16::try_from(self.bytes.len()).unwrap_or(u16::MAX);
     }
 
+    /// The key and the value.
     #[inline]
-    pub(crate) fn bytes(&self) -> &[u8] {
+    pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
 

@@ -3,11 +3,10 @@
 
 use std::ops::Range;
 
-use inquest_roster::short::Short;
 use inquest_roster::{Position, Signed, Time};
 use inquest_rules::{Cause, Event, RuleId, Support, Tuple};
 
-use super::{REPLACES, SLOTS, SUPPORT, Shape, TRIGGER};
+use super::{REPLACES, SLOTS, Shape, TRIGGER};
 use crate::codec::tag;
 use crate::{Commitment, Entry, Record};
 
@@ -63,8 +62,20 @@ impl Chunk {
         Some(row.clone().into_record(&self.bytes))
     }
 
-    pub fn into_records(self) -> impl Iterator<Item = Record> {
-        self.rows.into_iter().map(move |row| row.into_record(&self.bytes))
+    /// Appends all its records, each put together where it will stay.
+    pub fn append_to(self, records: &mut Vec<Record>) {
+        records.reserve(self.rows.len());
+        for row in self.rows {
+            let Row { position, time, step, entry: Kept::Fields(ref fields) } = row else {
+                records.push(row.into_record(&self.bytes));
+                continue;
+            };
+            let entry = Entry::Event { event: fields.without_tuple(), note: None };
+            let record = records.push_mut(Record { position, time, step, entry });
+            if let Entry::Event { event, .. } = &mut record.entry {
+                fields.write_tuple(&self.bytes, &mut event.tuple);
+            }
+        }
     }
 
     /// The position of the first record that is dated after `time`.
@@ -125,17 +136,30 @@ impl Kept {
 impl Fields {
     #[inline]
     pub fn event(&self, bytes: &[u8]) -> Event {
-        let Self { shape, peer, stem, value, pointers } = self;
+        let mut event = self.without_tuple();
+        self.write_tuple(bytes, &mut event.tuple);
+        event
+    }
+
+    #[inline(always)]
+    fn write_tuple(&self, bytes: &[u8], tuple: &mut Tuple) {
+        let Self { shape, peer, stem, value, .. } = self;
         let part = |range: &Range<u32>| &bytes[range.start as usize..range.end as usize];
-        let mut key = Short::new();
-        if !shape.has(Shape::EMPTY_KEY) {
-            key = Short::joined(&[shape.space()], part(stem));
-            if shape.has(Shape::HAS_PEER) {
-                key.append(peer);
-            }
+        if shape.has(Shape::EMPTY_KEY) {
+            tuple.overwrite([], part(value));
+        } else if shape.has(Shape::HAS_PEER) {
+            tuple.overwrite([&[shape.space()], part(stem), peer], part(value));
+        } else {
+            tuple.overwrite([&[shape.space()], part(stem)], part(value));
         }
+    }
+
+    #[inline(always)]
+    fn without_tuple(&self) -> Event {
+        let Self { shape, pointers, .. } = self;
+        let [_, _, supports @ ..] = *pointers;
         let rule = RuleId((shape.0 >> Shape::RULE_SHIFT) as u16);
-        let support = || Support::from_slice(&pointers[SUPPORT..SUPPORT + shape.supports()]);
+        let support = || Support::from_buf_and_len(supports, shape.supports());
         let cause = match shape.kind() {
             tag::INPUT => Cause::Input,
             tag::CHOICE => Cause::Choice { rule, support: support() },
@@ -147,7 +171,7 @@ impl Fields {
             }
         };
         let present = shape.has(tag::PRESENT.into());
-        Event { tuple: Tuple::new(&key, part(value)), present, cause }
+        Event { tuple: Tuple::EMPTY, present, cause }
     }
 }
 

@@ -40,7 +40,8 @@ const SHORT_SUPPORT: usize = SLOTS - SUPPORT;
 pub(crate) fn rewritten(content: &[u8], edit: impl FnOnce(&mut Vec<Record>)) -> Option<Vec<u8>> {
     let (&first, rest) = content.split_first()?;
     let kind = [Kind::Records, Kind::Copies].into_iter().find(|&kind| first == kind as u8)?;
-    let records: Vec<_> = decode(kind, Input(rest))?.0.into_records().collect();
+    let mut records = Vec::new();
+    decode(kind, Input(rest))?.0.append_to(&mut records);
     let mut edited = records.clone();
     edit(&mut edited);
     let mut writer = ChunkWriter::new(kind);
