@@ -40,22 +40,29 @@ impl Extension {
 
     /// Whether `new` is `old` with one or more blocks appended.
     pub fn proves(&self, old: Option<&Head>, new: &Head) -> bool {
+        self.peaks_proven(old, new).is_some()
+    }
+
+    /// What [`Self::ending_at`] gives for `new`, if this [proves](Self::proves) it.
+    pub fn proven_end(&self, old: Option<&Head>, new: &Head) -> Option<Self> {
+        self.peaks_proven(old, new).filter(|it| !it.peaks.is_empty()).map(Self::at)
+    }
+
+    fn peaks_proven(&self, old: Option<&Head>, new: &Head) -> Option<Peaks> {
         let is = |peaks: &Peaks, head: &Head| {
             peaks.blocks == head.blocks && peaks.summary() == Summary::of(head)
         };
         let grows = old.is_none_or(|old| old.blocks < new.blocks);
         if !grows || !self.base.is_valid() || self.steps.len() > MAX_STEPS {
-            return false;
+            return None;
         }
         let mut peaks = self.base.clone();
         let mut met_old = old.is_none_or(|old| *old == Head::EMPTY || is(&peaks, old));
         for &(level, summary) in &self.steps {
-            if peaks.push(level, summary, |_, _| {}).is_none() {
-                return false;
-            }
+            peaks.push(level, summary, |_, _| {})?;
             met_old = met_old || old.is_some_and(|old| is(&peaks, old));
         }
-        met_old && is(&peaks, new)
+        (met_old && is(&peaks, new)).then_some(peaks)
     }
 
     /// Adds the next block, which this node packed.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use inquest_check::Certified;
 use inquest_net::{Lane, Mesh};
 use inquest_proto::{Input, Machine, Message, NEVER, Output, Role};
-use inquest_roster::{Time, encode_about};
+use inquest_roster::{Time, encode_about, encoded_len};
 
 use crate::app::Writes;
 use crate::board::Board;
@@ -242,7 +242,9 @@ fn lane(message: &Message) -> Lane {
 
 fn framed(message: &Message) -> Bytes {
     let roles = message.roles().iter().fold(0_u8, |bits, &role| bits | 1 << role as u8);
-    encode_about(&(roles, message), 1024).into()
+    // A block is mostly byte strings, so counting is much cheaper than growing the buffer.
+    let is_block = matches!(message, Message::Copy(copy) if copy.is_bulk());
+    encode_about(&(roles, message), if is_block { 1 + encoded_len(message) } else { 1024 }).into()
 }
 
 #[cfg(test)]

@@ -26,14 +26,18 @@ impl Program {
     /// The tables that are joined with a message and with no choice. What a fleet settles on there
     /// follows from its inputs and resets, which nodes therefore list in their notes.
     pub fn noted_tables(&self) -> BTreeSet<TableId> {
-        let joined_with = |kind| {
-            self.joined_with(self.tables.iter().filter(|it| it.kind == kind).map(|it| it.id))
-        };
-        &joined_with(Kind::Message) - &joined_with(Kind::Choice)
+        self.noted().clone()
     }
 
     pub fn is_noted(&self, table: TableId) -> bool {
-        self.noted_tables().contains(&table)
+        self.noted().contains(&table)
+    }
+
+    fn noted(&self) -> &BTreeSet<TableId> {
+        let joined_with = |kind| {
+            self.joined_with(self.tables.iter().filter(|it| it.kind == kind).map(|it| it.id))
+        };
+        self.noted.get_or_init(|| &joined_with(Kind::Message) - &joined_with(Kind::Choice))
     }
 }
 

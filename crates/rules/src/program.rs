@@ -1,5 +1,8 @@
 //! A compiled rule file, and the tuples that it admits.
 
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
+
 use inquest_roster::NodeId;
 
 use crate::explain::Explanation;
@@ -18,6 +21,7 @@ pub struct Program {
     /// By space: where bodies read it, other than those of choices.
     pub(crate) readers: Vec<Vec<Occurrence>>,
     pub(crate) explanations: Vec<Explanation>,
+    pub(crate) noted: OnceLock<BTreeSet<TableId>>,
 }
 
 /// Bytes or values that are not a tuple of this program.

@@ -301,9 +301,8 @@ impl Tip {
 
     fn peaks_after(&self, head: &Signed<Head>, extension: &Extension) -> Option<Extension> {
         let old = self.table().row(head.signer).map(|row| &row.head);
-        let extends = self.versions_for(head.signer).contains(&head.roster_version)
-            && extension.proves(old.map(|old| &old.body), &head.body);
-        extends.then(|| extension.ending_at(&head.body))?
+        let has_version = self.versions_for(head.signer).contains(&head.roster_version);
+        has_version.then(|| extension.proven_end(old.map(|old| &old.body), &head.body))?
     }
 
     /// A node's row never goes back to an earlier roster, where it may have had another key.

@@ -51,7 +51,7 @@ fn program(file: &File) -> Result<Program, Mistake> {
         check_name(explaining.clause.name, names)?;
         explanations.push(clause::explanation(explaining, &tables)?);
     }
-    Ok(Program { tables, rules, strata, writers, readers, explanations })
+    Ok(Program { tables, rules, strata, writers, readers, explanations, noted: Default::default() })
 }
 
 fn check_name<'a>(

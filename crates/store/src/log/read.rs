@@ -201,6 +201,11 @@ impl LogStore {
     pub fn first(&self) -> Option<u64> {
         let segments = self.0.state.lock().segments.clone();
         segments.iter().map(|index| index * SEGMENT_BLOCKS).find_map(|start| {
+            // Mostly one slot settles it, and the file's table need not be read.
+            let is_absent = matches!(self.try_read(start, |it| it.frame(start)), Ok(None));
+            if !is_absent && !self.0.state.lock().damaged.contains(&start) {
+                return Some(start);
+            }
             let stored = self.stored_up_to(start + SEGMENT_BLOCKS - 1);
             stored.map_or(Some(start), |stored| stored.first().copied())
         })

@@ -11,6 +11,9 @@ const PASS_MS: u64 = 6 * 86_400_000;
 /// The work of one second in a log that is short enough, in bytes and in blocks.
 const USUAL_BYTES: usize = 256 << 10;
 const USUAL_BLOCKS: u64 = 32;
+/// A longer log would keep an idle node reading all the time, so it gets fewer blocks a second.
+const SHORT_LOG_BLOCKS: u64 = 4_096;
+const LONG_LOG_USUAL_BLOCKS: u64 = 4;
 /// The most time that one call makes up for. A liar's large blocks must not hold up other logs.
 const MAX_STEP_MS: u64 = 2_000;
 const MAX_STEP_BYTES: usize = 16 << 20;
@@ -43,7 +46,11 @@ impl Scrubber {
         let elapsed_ms = self.last_step.replace(now).map_or(0, |last| now.ms_since(last));
         let length = end.saturating_sub(store.first().unwrap_or(0));
         self.owed = self.owed.saturating_add(length.saturating_mul(elapsed_ms.min(MAX_STEP_MS)));
-        let usual_blocks = if now >= self.next_step { USUAL_BLOCKS } else { 0 };
+        let usual_blocks = match length {
+            _ if now < self.next_step => 0,
+            ..=SHORT_LOG_BLOCKS => USUAL_BLOCKS,
+            _ => LONG_LOG_USUAL_BLOCKS,
+        };
         let (mut blocks, mut bytes) = (0, 0);
         while blocks < usual_blocks && bytes < USUAL_BYTES
             || self.owed >= PASS_MS && bytes < MAX_STEP_BYTES
