@@ -131,3 +131,14 @@ fn crash_after_a_seal(fleet: &mut Fleet) {
     let all: Vec<_> = fleet.machines.iter().map(|machine| machine.node).collect();
     fleet.crash_after_a_seal(&all);
 }
+
+#[test]
+fn notaries_that_listen_do_not_keep_each_other_busy() {
+    let mut fleet = Fleet::new(7, 1);
+    fleet.network.metered = true;
+    fleet.machines.iter_mut().for_each(|machine| machine.listen_ms = 3_000);
+    fleet.start_all();
+    fleet.run(2_900);
+    let most = fleet.machines.iter().map(|machine| machine.usage.sent_messages).max();
+    assert!((Some(1)..Some(300)).contains(&most), "{most:?}");
+}

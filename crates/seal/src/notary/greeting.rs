@@ -78,6 +78,10 @@ impl Notary {
     }
 
     pub(super) fn on_hello(&mut self, from: NodeId, nonce: u64, theirs: (u64, Option<u32>)) {
+        // It asks nothing in return either, or two that listen would go on asking each other.
+        if self.listening.is_some() && self.is_seated() {
+            return;
+        }
         let height = &self.height;
         let standing = Standing {
             nonce,
@@ -87,11 +91,9 @@ impl Notary {
             locked: height.lock.is_some(),
             lock: height.lock.clone().filter(|_| theirs < (height.number, height.locked_round())),
         };
-        if self.listening.is_none() || !self.is_seated() {
-            let reply =
-                if self.timekeeping.doubts_start() { Message::Unsure } else { Message::Standing };
-            self.send(from, reply(Box::new(standing)));
-        }
+        let reply =
+            if self.timekeeping.doubts_start() { Message::Unsure } else { Message::Standing };
+        self.send(from, reply(Box::new(standing)));
         if self.is_seated() && self.waking.as_ref().is_some_and(|waking| !waking.has_heard(from)) {
             self.hello(from);
         }

@@ -47,5 +47,9 @@ impl Notary {
         } else if due <= self.now.steady {
             self.listening = Listening::slice(self.now.steady, left_ms);
         }
+        if self.listening.is_none() {
+            // Those that it has left unanswered then ask again at once.
+            self.greeting.due = self.now.steady;
+        }
     }
 }

@@ -275,6 +275,7 @@ impl Machine {
             process.busy_us = at_us + if metered { cpu_us } else { 0 };
             process.sending_us = process.sending_us.max(process.busy_us);
             for (to, message) in sends {
+                self.usage.sent_messages += u64::from(to != self.node);
                 if metered && to != self.node {
                     process.sending_us += self.usage.count(to, &message) / BYTES_PER_US;
                 }
@@ -393,7 +394,6 @@ impl Usage {
     fn count(&mut self, to: NodeId, message: &Message) -> u64 {
         let bytes = encode(message).len() as u64;
         self.sent_bytes += bytes;
-        self.sent_messages += 1;
         self.peers.insert(to);
         bytes
     }
