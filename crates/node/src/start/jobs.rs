@@ -1,10 +1,11 @@
 //! Threads for work that a machine must not wait for. If none can start, the job is dropped, and its
 //! machine goes on as after a failed write.
 
+use std::iter::{from_fn, once};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 
 use super::host;
 
@@ -12,6 +13,8 @@ type Job = Box<dyn FnOnce() + Send>;
 
 /// Each vote and seal is saved by a job, and starting a thread costs more than that.
 const LINGER: Duration = Duration::from_secs(10);
+/// After a longer job, such as a snapshot, the thread ends. The allocator would keep its memory for it.
+const LONG_JOB: Duration = Duration::from_millis(10);
 
 static POOL: Mutex<Pool> = Mutex::new(Pool { idle: 0, jobs: Vec::new() });
 static HAS_JOB: Condvar = Condvar::new();
@@ -31,8 +34,13 @@ pub(super) fn aside(job: Job) {
     }
     drop(pool);
     spawn("packing", || {
-        job();
-        linger();
+        for job in once(job).chain(from_fn(next_job)) {
+            let started = Instant::now();
+            job();
+            if started.elapsed() > LONG_JOB {
+                break;
+            }
+        }
     });
 }
 
@@ -43,15 +51,12 @@ pub(super) fn background(job: Job) {
     });
 }
 
-fn linger() {
+fn next_job() -> Option<Job> {
     let mut pool = POOL.lock();
-    loop {
-        pool.idle += 1;
-        HAS_JOB.wait_while_for(&mut pool, |pool| pool.jobs.is_empty(), LINGER);
-        pool.idle -= 1;
-        let Some(job) = pool.jobs.pop() else { return };
-        MutexGuard::unlocked(&mut pool, job);
-    }
+    pool.idle += 1;
+    HAS_JOB.wait_while_for(&mut pool, |pool| pool.jobs.is_empty(), LINGER);
+    pool.idle -= 1;
+    pool.jobs.pop()
 }
 
 fn spawn(name: &str, job: impl FnOnce() + Send + 'static) {
