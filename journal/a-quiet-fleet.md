@@ -57,3 +57,19 @@ check of each certificate, and to cut the 30 wakings a second of an idle node's 
 | 10,000, extrapolated at one seal a second | about 90% | about 70 MB/s | about 40% | not known |
 
 So the target of half a core is missed. The simulation's own cost grows with the square of the fleet, and 10,000 nodes were not run.
+
+## A second look
+
+300 idle nodes on eight busy cores, by `perf` and by the threads' counts of wakings. CPU times on that machine varied by a factor of 1.7, so only shares and counts are given.
+
+| found | change | gain |
+|---|---|---|
+| A notary that [listens](founding-twice.md) at a cold start answered no greeting, but sent one back. So every pair of them kept that up for 3 s, at the 64 requests a second that a peer is allowed, and no allowance was left for the canvass. On 1,000 nodes that would be 1.7 million messages a second. | It sends nothing back, and greets those that it has not heard as soon as it has listened. | A notary's thread woke 2,200 times until the fleet was up, and now 660. |
+| Signatures were 40% of the idle fleet. | [Keys stay unpacked.](unpacked-keys.md) | A quarter of that, or half with the AVX-512 backend. |
+| A notary that canvassed built the set of all who had not answered, for each message. | It looks for the first. | Not measured alone. |
+| Each head's peaks were computed and hashed once to prove it, and again to keep them. | Once. | One hash of the peaks in three. |
+| The scrubber read a file's whole table each second, to find the first block. | It reads one slot. | 8% of an idle witness's samples. |
+| It also read 32 blocks a second of each log. Short runs hide that, since it rests after each pass. | Four, once a log has over 4,096 blocks. The weekly pass is as before. | 112 reads a second, by count. |
+| The noted tables were worked out from the rules for each block. | Once. | 2% of an idle owner's samples. |
+
+With the unpacked keys alone, the simulated leader of 1,000 nodes takes 4.7% of a core and a notary 2.1%, with the AVX-512 backend and link-time optimization.
