@@ -60,5 +60,5 @@ None was misread, and the refusals that we read name their cause. A task whose r
 - The exit code now counts vertices outside the digest. Nothing shows that those never change with the seal.
 - A neighbour that answers nothing is no gap once another node's notes have a reset for it. Those notes may be a liar's, and are not checked.
 - Known issues of speed have no test. Neither has the liar on a dead path, as an expected failure, or one in a directory whose cell passed.
-- A node's reading of a feed's JSON lines has no fuzz test.
+- A node's reading of a feed's JSON lines had no fuzz test. It has one now, which found nothing.
 - The gateway's admission, the sharing of a refill among witnesses and the notaries' memory of signatures were only read.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::observations::{Cited, Lease, Run, Sight};
+use crate::board::Board;
 use crate::subscription::Part;
 use crate::{App, Applied, Author, Changed};
 
@@ -124,8 +125,8 @@ pub(super) struct Shown {
 
 impl Incoming {
     /// An error is the line to send back. No part of such a line takes effect.
-    pub fn parse(text: &[u8], app: &App) -> Result<Self, Outgoing> {
-        let cluster = &*app.cluster();
+    pub fn parse(text: &[u8], board: &Board) -> Result<Self, Outgoing> {
+        let cluster = &*board.cluster();
         if text.trim_ascii().is_empty() {
             return Ok(Self::Blank);
         }
@@ -137,7 +138,7 @@ impl Incoming {
         let sight = Sight { seen, found, cites, lease };
         let parsed = match (id, line.changes, line.watch) {
             (Some(id), Some(edits), None) => changes(&edits, cluster).and_then(|mut changes| {
-                let run = sight.stamp(&mut changes, &mut who, app)?;
+                let run = sight.stamp(&mut changes, &mut who, board)?;
                 let author = (!who.is_empty() || !why.is_empty()).then_some(Author { who, why });
                 Ok(Self::Batch { id, changes, run, author, urgent })
             }),
@@ -246,3 +247,6 @@ fn json(value: Option<Value>, roster: &Roster) -> serde_json::Value {
         Some(Value::Communities(set)) => set.iter().map(ToString::to_string).collect(),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -161,7 +161,7 @@ async fn read(
             let socket = reader.get_ref().as_ref().as_fd().try_clone_to_owned()?;
             return PlainStream::from(socket).shutdown(Shutdown::Read);
         }
-        match Incoming::parse(&line, app) {
+        match Incoming::parse(&line, &app.gauges.board) {
             Ok(Incoming::Blank) => {}
             Ok(Incoming::Watch(tables)) => drop(watches.send(tables).await),
             Ok(Incoming::Batch { id, changes, run, author, urgent }) => {

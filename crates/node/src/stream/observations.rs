@@ -8,7 +8,7 @@ use inquest_roster::Time;
 use inquest_rules::{Observed, Value};
 use serde::Deserialize;
 
-use crate::App;
+use crate::board::Board;
 
 /// A time may be ahead of the node's clock by this much, and is then taken for now.
 const MAX_AHEAD_MS: u64 = 60_000;
@@ -75,12 +75,12 @@ impl Sight {
         self,
         changes: &mut Vec<Change>,
         who: &mut String,
-        app: &App,
+        board: &Board,
     ) -> Result<Option<Run>, String> {
         if self.seen.is_none() && !self.found && self.cites.is_empty() && self.lease.is_none() {
             return Ok(None);
         }
-        let cluster = app.cluster();
+        let cluster = board.cluster();
         let (program, roster) = (cluster.latest_program(), cluster.roster());
         let table_of = |change: &Change| program.table(change.tuple.table());
         for table in changes.iter().filter_map(table_of) {
@@ -93,14 +93,14 @@ impl Sight {
                 return Err(format!("`{}` is not declared with `cites`", table.name));
             }
         }
-        let (now, offset_ms) = (Time::now(), app.gauges.board.status.borrow().clock_offset_ms);
+        let (now, offset_ms) = (Time::now(), board.status.borrow().clock_offset_ms);
         let seen = self.seen.map_or(now, Time);
         if seen > now.plus_ms(MAX_AHEAD_MS) {
             return Err("`seen` is in the future; give Unix time in milliseconds".into());
         }
         let in_cluster = |time: Time| Time(time.min(now).0.saturating_add_signed(offset_ms));
         let cited = self.cites.iter().map(|Cited { node, key }| {
-            let node = node.as_ref().map_or(Ok(app.node()), |name| roster.find(name));
+            let node = node.as_ref().map_or(Ok(board.me), |name| roster.find(name));
             let node = node.map_err(|unknown| unknown.to_string())?;
             let tuple = program
                 .parse_exact(key, roster, true)
@@ -119,7 +119,7 @@ impl Sight {
         let values = [in_cluster(Time(since)).0, in_cluster(seen).0, sequence].map(Value::Int);
         let tuple = program.tuple(table.id, &values).map_err(|invalid| invalid.to_string())?;
         changes.insert(0, Change { tuple, present: true });
-        app.gauges.board.leases.lock().insert(table.id, seen);
+        board.leases.lock().insert(table.id, seen);
         Ok(Some((feed, since)))
     }
 }
