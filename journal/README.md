@@ -410,6 +410,7 @@ A patch beside an entry has the code that it discusses.
 - [What fresh simulator seeds found before 0.4.0](what-fresh-seeds-found.md)
 - [Tracing the last seeds of 0.4.0](tracing-the-last-seeds.md)
 - [What hundreds of short history runs found](history-runs-in-bulk.md)
+- [Seventh copies that nothing needed](needless-seventh-copies.md)
 - [The new command got no complete answer from nodes of 0.2.0](new-command-distrusted-old-nodes.md)
 - [The page called a fleet healthy that lacked copies](page-hid-missing-copies.md)
 - [The page said something else than the command](page-agrees-with-command.md)

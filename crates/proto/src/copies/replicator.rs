@@ -6,6 +6,7 @@ mod overload;
 mod promise;
 mod reserve;
 mod reunion;
+mod seals;
 mod size;
 mod spares;
 
@@ -165,7 +166,7 @@ impl Replicator {
     /// row has moved elsewhere, and the node must recover again under another incarnation.
     #[must_use]
     pub fn sealed(&mut self, now: Time, time: Time, head: &Head, holders: &[NodeId]) -> bool {
-        self.brake.sealed(now);
+        self.brake.sealed(now, time);
         if head.blocks > self.sealed.blocks && !self.advance_seal(head) {
             return false;
         }

@@ -7,6 +7,7 @@ use inquest_roster::{NodeId, Timing};
 use inquest_store::{DiskFault, MemoryDisk, SEGMENT_BLOCKS};
 use rand::Rng;
 
+use crate::overload::spares;
 use crate::{Fleet, assert_comes_back, running};
 
 #[test]
@@ -142,10 +143,10 @@ fn flipped_bits_are_found_and_repaired_without_a_question() {
 }
 
 /// Flips bits in the log of node 0 until one is in a block that nobody else has.
-fn damaged_while_alone() -> (Fleet, u64) {
-    let mut fleet = Fleet::new(5, 0);
+fn damaged_while_alone(nodes: u8) -> (Fleet, u64) {
+    let mut fleet = Fleet::new(nodes, 0);
     fleet.run(3_000);
-    (1..5).for_each(|node| fleet.kill(node));
+    (1..nodes.into()).for_each(|node| fleet.kill(node));
     let copied = fleet.store(0, 0).unwrap().head().unwrap().body.blocks;
     fleet.run(20_000);
     let store = fleet.store(0, 0).unwrap();
@@ -160,7 +161,7 @@ fn damaged_while_alone() -> (Fleet, u64) {
 
 #[test]
 fn a_block_that_is_damaged_before_it_is_copied_is_mended_from_memory() {
-    let (mut fleet, damaged) = damaged_while_alone();
+    let (mut fleet, damaged) = damaged_while_alone(5);
     (1..5).for_each(|node| fleet.start(node));
     fleet.run_until(30_000, |fleet| fleet.is_current(0));
     assert!((0..4).all(|keeper| fleet.store(keeper, 0).unwrap().block(damaged).is_some()));
@@ -168,13 +169,26 @@ fn a_block_that_is_damaged_before_it_is_copied_is_mended_from_memory() {
 
 #[test]
 fn nothing_is_confirmed_on_top_of_a_block_that_nobody_has() {
-    let (mut fleet, damaged) = damaged_while_alone();
+    let (mut fleet, damaged) = damaged_while_alone(5);
     fleet.replicator(0, |replicator| replicator.reset_reserve(0));
     (1..5).for_each(|node| fleet.start(node));
     fleet.run_until(30_000, |fleet| fleet.is_current(0));
     assert_eq!(fleet.nodes[0].resumed.unwrap().head.blocks, damaged);
     fleet.restart_on(0, MemoryDisk::new(0));
     assert_comes_back(&mut fleet, 5_000);
+}
+
+/// The witnesses store the blocks after it, which the owner then abandons.
+#[test]
+fn a_block_that_nobody_has_makes_no_seventh_copy() {
+    let (mut fleet, damaged) = damaged_while_alone(8);
+    fleet.replicator(0, |replicator| replicator.reset_reserve(0));
+    (1..4).for_each(|node| fleet.start(node));
+    fleet.run_until(30_000, |fleet| fleet.nodes[0].resumed.unwrap().head.blocks == damaged);
+    assert!((1..4).all(|node| fleet.tail(node, 0).blocks > damaged + 1));
+    (4..8).for_each(|node| fleet.start(node));
+    fleet.run_until(8_000, |fleet| fleet.is_current(0));
+    assert!(spares(&fleet) <= 2);
 }
 
 #[test]

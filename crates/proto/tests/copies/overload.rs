@@ -22,6 +22,11 @@ fn most_copies(fleet: &Fleet) -> usize {
     (0..fleet.nodes.len() as u16).map(|owner| copies(fleet, owner).count()).max().unwrap()
 }
 
+/// How many nodes besides its three witnesses have taken on the first node's log.
+pub fn spares(fleet: &Fleet) -> usize {
+    (4..fleet.nodes.len() as u16).filter(|&node| fleet.store(node, 0).is_some()).count()
+}
+
 /// Runs until nobody is late, and says how long that took.
 #[track_caller]
 fn assert_recovers(fleet: &mut Fleet, limit_ms: u64, copies: usize) -> u64 {
@@ -271,8 +276,70 @@ fn a_seal_that_was_on_its_way_when_three_witnesses_died_makes_no_seventh_copy() 
         fleet.run(late_ms);
         fleet.sealing = false;
         fleet.run(20_000);
-        assert!((4..8).filter(|&node| fleet.store(node, 0).is_some()).count() <= 2, "{late_ms}");
+        assert!(spares(&fleet) <= 2, "{late_ms}");
     }
+}
+
+/// The notaries that the owner had asked died too, so it gets the last seals from others.
+#[test]
+fn seals_that_come_long_after_three_witnesses_died_make_no_seventh_copy() {
+    for (unseen, late_ms) in [(1, 1_500), (1, 2_400), (1, 3_000), (2, 2_400)] {
+        let mut fleet = running(8, late_ms);
+        fleet.sealing = false;
+        fleet.run(100);
+        let (died, row) = (fleet.now, fleet.rows[&NodeId(0)].clone());
+        (1..=3).for_each(|node| fleet.kill(node));
+        fleet.run(late_ms);
+        for age_ms in (0..unseen).rev() {
+            let (now, time) = (fleet.now, died.minus_ms(age_ms));
+            assert!(fleet.replicator(0, |it| it.sealed(now, time, &row.head.body, &row.holders)));
+        }
+        fleet.run(20_000);
+        assert!(spares(&fleet) <= 2, "{unseen} seals, {late_ms} ms late");
+    }
+}
+
+#[test]
+fn three_witnesses_that_lag_and_then_die_with_the_quorum_make_no_seventh_copy() {
+    let mut fleet = running(8, 0);
+    fleet.meddler = Box::new(|from, to, message| {
+        let is_late = to.0 == 0 && from.0 <= 3 && matches!(message, CopyMessage::Holding(_));
+        (!is_late).then_some((from, to, message))
+    });
+    fleet.run(3_000);
+    (1..=3).for_each(|node| fleet.kill(node));
+    fleet.sealing = false;
+    fleet.run(20_000);
+    assert!(spares(&fleet) <= 2);
+}
+
+/// A connection that backs off can take as long again as the partition lasted.
+#[test]
+fn witnesses_that_connect_last_after_a_short_partition_make_no_seventh_copy() {
+    let mut fleet = running(8, 0);
+    fleet.meddler = Box::new(|from, to, message| {
+        (from.0.min(to.0) > 0 || from.0.max(to.0) > 3).then_some((from, to, message))
+    });
+    for sealing in [false, true] {
+        fleet.sealing = sealing;
+        fleet.run(3_200);
+    }
+    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+    assert_recovers(&mut fleet, 3_000, 6);
+}
+
+/// In the first seal, every row is late.
+#[test]
+fn witnesses_that_answer_last_after_an_outage_of_the_fleet_make_no_seventh_copy() {
+    let mut fleet = running(8, 0);
+    fleet.sealing = false;
+    (1..8).for_each(|node| fleet.kill(node));
+    fleet.run(20_000);
+    fleet.sealing = true;
+    (4..8).for_each(|node| fleet.start(node));
+    fleet.run(2_000);
+    (1..4).for_each(|node| fleet.start(node));
+    assert_recovers(&mut fleet, 15_000, 6);
 }
 
 #[test]

@@ -89,6 +89,7 @@ pub(super) fn fill(
 
 /// A report of the tail may still be on its way to the notaries, however old it is. So the tail
 /// stays until a seal rules it out, unless the owner cannot get sealed without this witness.
+/// No report can rest on a tail that this witness has only above a hole in the unsealed blocks.
 fn make_way(
     store: &LogStore,
     label: &Label,
@@ -109,11 +110,12 @@ fn make_way(
     let sealed_here = row_at(label, context);
     let (sealed, time) =
         sealed_here.or_else(|| sealed_head(store, context)).ok_or(Refusal::WouldDisplace)?;
-    let abandoned = insisted
+    let is_above_hole = first == label.number() && store.label(first).is_none();
+    let is_superseded = is_above_hole && tail.body.closed < label.head.body.closed;
+    let abandoned = (is_superseded || insisted && tail.body.closed.plus_ms(SETTLED_MS) <= time)
         && sealed_here.is_none()
         && first >= sealed.blocks
-        && tail.incarnation != label.head.incarnation
-        && tail.body.closed.plus_ms(SETTLED_MS) <= time;
+        && tail.incarnation != label.head.incarnation;
     let ruled_out = first + 1 >= sealed.blocks && disagrees(store, &sealed)
         || sealed_here.is_some() && disagrees(store, &label.previous);
     if !abandoned && !ruled_out {
