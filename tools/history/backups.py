@@ -114,7 +114,8 @@ class Backups(Faults):
                 time.sleep(WRITING_S)
                 self._start(later)
             if is_quorum:
-                self.product.must("recover", "--restored", *old, "--yes")
+                plan = self.product.must("recover", "--restored", *old, "--yes")["plan"]
+                self.fault.doubts = plan["doubts"]
         self._go_on_as("")
 
     def _leaves_copies(self, old: list[str], rows: list[Json]) -> bool:

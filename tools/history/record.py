@@ -155,6 +155,8 @@ class Fault:
     undone: float | None = None
     #: How far every clock of the fleet was stepped, forward if positive. 0 for one node's clock.
     offset_s: int = 0
+    #: What `recover` said that it put in doubt: each with its `node`, `from` and `until`.
+    doubts: list[Json] = field(default_factory=list)
 
     def covers(self, start: float, end: float) -> bool:
         """Whether it was certainly in force for a whole span."""

@@ -202,6 +202,22 @@ class Timeline:
         faults = (fault for fault in self.history.faults if fault.kind == "retire")
         return {node: fault.end for fault in faults for node in self.nodes_of(fault.targets)}
 
+    @cached_property
+    def doubts(self) -> list[Json]:
+        """Those of `recover` that its manual allows: a restored log's, where its node was down."""
+        stops = [fault for fault in self.outages if fault.kind not in KEEP_THE_PROCESS]
+        return [
+            doubt
+            for fault in self.history.faults
+            for doubt in fault.doubts
+            if doubt["node"] in fault.targets
+            and any(
+                seconds(doubt["from"]) <= stop.end and stop.start <= seconds(doubt["until"])
+                for stop in stops
+                if doubt["node"] in self.nodes_of(stop.targets)
+            )
+        ]
+
     def may_lack(self, node: str, start: float, end: float) -> bool:
         """Whether a fault may have taken records of that span from the end of a node's log."""
         return any(one == node and a <= end and start <= b for one, a, b in self.tails)

@@ -177,7 +177,8 @@ def saved_files_check(history: History) -> Findings:
     """Each saved file passes `check` with any roster version, and gives the digest that was shown.
 
     An edited one fails. Once keys have left the roster, `check` may say that a file rests on them.
-    Once a liar's log has lost every sound copy, it may say that a recovery has put a file in doubt.
+    It may say that a recovery has put a file in doubt once `recover` has named such a span, or a
+    liar's log has lost every sound copy.
     """
     timeline = Timeline(history)
     for call in history.calls:
@@ -185,7 +186,7 @@ def saved_files_check(history: History) -> Findings:
             is_old = file.get("former") and timeline.struck({*CHANGE_THE_KEY, "gone"}, call.end)
             held = file["code"] in ((0, 3) if is_old else (0,))
             held = held and file.get("digest") == call.reply.get("digest")
-            if file.get("doubted") and timeline.liars_without_a_copy():
+            if file.get("doubted") and (timeline.doubts or timeline.liars_without_a_copy()):
                 held = file["code"] == 3
             held = file["code"] == 1 if file.get("edited") else held
             yield None if held else f"[{call}] saved {file}"

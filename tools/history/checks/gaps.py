@@ -18,6 +18,7 @@ def gaps_fill_after_healing(history: History) -> Findings:
         gaps = [gap for gap in call.reply["missing"] if not _is_passing(gap, call, timeline)]
         gaps = [gap for gap in gaps if not _is_a_flooders_delay(gap, call, timeline)]
         gaps = [gap for gap in gaps if not _may_stay(gap, call, timeline)]
+        gaps = [gap for gap in gaps if not _is_in_doubt(gap, call, timeline)]
         yield f"[{call}] still lacks {gaps[0]}" if gaps else None
 
 
@@ -92,6 +93,20 @@ def _is_a_flooders_delay(gap: Json, call: Call, timeline: Timeline) -> bool:
         return False
     before = timeline.sealed_until(gap["node"], call.start - SEALING_S)
     return before <= seconds(end[1]) < timeline.sealed_until(gap["node"], inf)
+
+
+def _is_in_doubt(gap: Json, call: Call, timeline: Timeline) -> bool:
+    """It is permanent and tells of a loss, in a span that `recover` named and the answer needs."""
+    spans = [doubt for doubt in timeline.doubts if doubt["node"] == gap["node"]]
+    if "it has lost a part of its log" not in gap["reason"]:
+        spans = [it for it in spans if f"from {it['from']} to {it['until']}" in gap["reason"]]
+    # A lost input of any age may be why a tuple is absent.
+    start = -inf if call.verb == "why-not" else _earliest_step(call, timeline.history)
+    # The reruns of `effects` begin with the quiet time before its input.
+    start -= QUIET_S if call.verb == "effects" else 0
+    end = seconds(call.args["to"]) + HORIZON_S
+    is_needed = any(seconds(it["from"]) <= end and start <= seconds(it["until"]) for it in spans)
+    return is_needed and not gap.get("retry")
 
 
 def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:

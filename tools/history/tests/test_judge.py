@@ -10,7 +10,7 @@ from typing import Any
 from unittest import mock
 
 from ..judge import CHECKS, judge
-from ..record import REBOOT_AHEAD, Call, Fault, History, Recorder, rfc3339
+from ..record import REBOOT_AHEAD, Call, Fault, History, Json, Recorder, rfc3339
 from .sample import AT_ORIGIN, GAP, GIVEN, LEARNED, LIED, LOST, NODES, sample
 
 
@@ -656,6 +656,42 @@ class JudgeTest(unittest.TestCase):
         self.assertNotIn("gaps_fill_after_healing", self.broken())
         self.history.faults[0].targets = witnesses[1:]
         self.caught_by("gaps_fill_after_healing")
+
+    def doubt_a_span(self) -> tuple[Json, Json]:
+        """`recover` doubts the time of a restore, which an answer needs. Gives its gap too."""
+        doubt = {"node": "r-3", "from": rfc3339(18), "until": rfc3339(21)}
+        self.history.faults.append(Fault("old-copy", 19, 22, ["r-3"], doubts=[doubt]))
+        gap = self.calls["partial"].reply["missing"][0]
+        gap |= {"reason": "it has lost a part of its log of that time", "retry": False}
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        return doubt, gap
+
+    def test_a_gap_that_is_longer_than_its_doubt(self) -> None:
+        doubt, gap = self.doubt_a_span()
+        gap["reason"] = f"it lacked writes from {doubt['from']} to {doubt['until']}"
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        doubt["from"] = rfc3339(19)
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_doubt_of_a_node_that_was_not_restored(self) -> None:
+        self.doubt_a_span()
+        self.history.faults[-1].targets = ["r-2"]
+        self.history.faults.append(Fault("kill", 19, 22, ["r-3"]))
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_doubt_of_a_time_when_its_node_ran(self) -> None:
+        self.doubt_a_span()[0]["until"] = rfc3339(18.5)
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_doubt_that_the_answer_does_not_need(self) -> None:
+        self.doubt_a_span()[0].update({"from": rfc3339(99), "until": rfc3339(101)})
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_file_is_in_doubt_only_if_a_span_is(self) -> None:
+        self.calls["partial"].checked = [{"code": 3, "doubted": True}]
+        self.caught_by("saved_files_check")
+        self.doubt_a_span()
+        self.assertNotIn("saved_files_check", self.broken())
 
     def test_a_lone_witness_is_no_excuse_for_a_gap(self) -> None:
         self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
