@@ -10,7 +10,7 @@ Random windows found nothing either. Windows from a prefix's birth to just after
 |---|---|---|---|
 | 366b3a75 | 72 | 14 | 10 [a late untaken send](causes-of-a-window.md), 2 a false `held`, 1 a seventh copy, 1 a gateway that gave up |
 | 83765b54, with the fix for the copy | 72 | 13 | 8 a false `held`, 6 the unrecorded kill; one had both |
-| 45f685ae to bf384f1a | 174 | 1 | a seventh copy during an upgrade, not traced |
+| 45f685ae to bf384f1a | 174 | 1 | [a seventh copy](needless-seventh-copies.md) during an upgrade |
 
 That does not yet show a rate under 1%, which takes 300 runs. CI's own failure of `verified_is_connected` never came again, and its record was not kept.
 
@@ -25,6 +25,7 @@ That does not yet show a rate under 1%, which takes 300 runs. CI's own failure o
 | A permanent gap at a liar's correct neighbour: they "disagree on what was sent" (P26) | The liar dated a heartbeat before an earlier, true batch. Its log was then compared as of that date, and no claim holds against the true batch. The record has no pages, so this is inferred from its offences and staged. | The proof against the heartbeat settles the dispute, if the receiver shows its signed batch. |
 | After a start of the whole fleet, times were refused as ambiguous by 3 to 6 s, with all clocks right | A node's log time stands still while it catches up. It took that for the time of its wall clock too, and so noted that the dates before had been ahead. | It samples the cluster's clock. |
 | After clocks had been a minute behind, a restart moved questions by that minute | Until it dated records again, a node reported the lead that it had last saved. | In the same boot it counts on from that date by the uptime. |
+| After `recover`, a partial answer verified a send that the earlier, complete one lacked (P25) | A doubt covered the origin's notes. So the trials of a hunt checked more links, and met one more message on its way. Only gaps that can fill kept such a message unverified. Over one staged hunt in 15 showed it. | It is unverified if the trials lack a node's inputs for good, too. |
 
 ## The judge
 
@@ -37,9 +38,10 @@ In one run the neighbours held the lost commitments until 3.6 s before a burst. 
 
 The fault `damaged-backlog` ends with a kill, which was not recorded as beginning then. A witness that is killed explains a late seal for 20 s, and those had run out before it died. It is now a record of its own.
 
+After `old-quorum`, `recover` gives restored logs the doubts that the manual lists, and the judge took their gaps for violations. No flag of `recover` avoids them once the restored notaries have sealed again.
+The fault now records the plan's doubts. One counts only if its node was restored, and was down at some time in it. It explains a permanent gap at that node, in an answer that needs that time, and a file that `check` calls doubted.
+
 ## Open, on other seeds than CI's
 
 | check | fault | cause |
 |---|---|---|
-| `copies_stay_within_six` | `damaged-backlog`, `halves` | Three witnesses hold a tail that its owner has abandoned, or are cut off, so three spares are needed. To displace the tail at once [is less safe](when-a-witness-may-drop-blocks.md). |
-| `gaps_fill_after_healing`, `saved_files_check`; once, and not traced, `asking_again_only_fills_in` | `old-quorum` | The fault runs `recover` without `--stopped`, so restored logs get the doubts that the manual gives them. The judge does not know those. |

@@ -2,9 +2,12 @@
 
 use inquest_check::Answer;
 use inquest_check::answer::{Kind, Status, Vertex};
+use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::Entry;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::bursts::{ORIGIN, burst};
+use crate::bursts::{MESH, ORIGIN, burst};
 use crate::stage::{ROUTE, Reading, Stage, id};
 
 fn pass(stage: &mut Stage, hops: &[(usize, usize)]) {
@@ -122,4 +125,31 @@ pub fn withhold(stage: &mut Stage, unserved: usize) {
 fn verified_beyond<'a>(partial: &'a Answer, whole: &Answer) -> Option<&'a Vertex> {
     let mut verified = partial.vertices.iter().filter(|it| it.status == Status::Verified);
     verified.find(|vertex| whole.vertices.iter().all(|it| it.id != vertex.id))
+}
+
+/// Trials that lack a node's inputs read other logs, and find other messages on their way.
+#[test]
+fn lost_writes_add_nothing_verified_to_a_hunt_that_is_under_way() {
+    for seed in 0..20 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let links = MESH.into_iter().chain([(0, 2, 0), (0, 3, 0)]);
+        let links: Vec<_> = links.map(|(a, b, _)| (a, b, random.random_range(1..20))).collect();
+        let mut stage = Stage::new(&links);
+        stage.wait(7);
+        let (from, until) = (stage.now.minus_ms(3_000), stage.now.minus_ms(1_000));
+        stage.put(0, ORIGIN);
+        stage.wait(3);
+        stage.retract(0, ORIGIN);
+        for _ in 0..random.random_range(10..40) {
+            let (a, b, _) = links[random.random_range(0..links.len())];
+            pass(&mut stage, &[if random.random() { (a, b) } else { (b, a) }]);
+        }
+        stage.close(100);
+        let whole = burst(&stage, 4, ROUTE);
+        let loss = SealedLoss { kind: LossKind::Writes, from, until, blocks: (0, 0) };
+        stage.nodes[0].lost.push(loss);
+        let partial = burst(&stage, 4, ROUTE);
+        assert!(whole.complete && !partial.complete, "seed {seed}");
+        assert_eq!(verified_beyond(&partial, &whole), None, "seed {seed}");
+    }
 }

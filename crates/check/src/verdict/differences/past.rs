@@ -186,6 +186,10 @@ impl<'w> Past<'w> {
         self.unknown.contains_key(&node) || self.verifier.seal().row(node).is_none()
     }
 
+    pub fn has_lost_notes(&self) -> bool {
+        self.unknown.values().contains(&Unknown::Lost)
+    }
+
     pub fn has_read(&self, (node, keys): &Keys) -> bool {
         self.read.get(node).is_some_and(|read| read.covers(keys))
     }

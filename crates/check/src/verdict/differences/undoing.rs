@@ -25,7 +25,8 @@ const ONLY_NEAR: &str = "the rules could not be rerun over the whole window, so 
 pub(super) struct Missed {
     pub send: Place,
     pub receiver: NodeId,
-    /// Whether that log agrees with the sender's, and with what the receiver acknowledged.
+    /// Whether that log agrees with the sender's, and with what the receiver acknowledged. False if the
+    /// trials lack a node's inputs, with which they might never have come to this link.
     pub is_true: bool,
 }
 
@@ -389,8 +390,8 @@ impl<'w> Undoing<'w> {
         let Some(send) = last else { return Ok(None) };
         let mut receives = past.courses(graph, &(receiver, key))?.values().flat_map(|it| &it.turns);
         let is_taken = receives.any(|it| it.time >= send.time && it.sent_at >= Some(send.position));
-        let (send, is_true) = ((sender, send.position), trust == Trust::Verified);
-        Ok((!is_taken).then_some(Missed { send, receiver, is_true }))
+        let is_true = trust == Trust::Verified && !past.has_lost_notes();
+        Ok((!is_taken).then_some(Missed { send: (sender, send.position), receiver, is_true }))
     }
 }
 
