@@ -45,3 +45,4 @@ The fault now records the plan's doubts. One counts only if its node was restore
 
 | check | fault | cause |
 |---|---|---|
+| `copies_stay_within_six` | `damaged-backlog` | Three witnesses are [slow to give up](needless-seventh-copies.md#left) a tail that its owner has abandoned. |

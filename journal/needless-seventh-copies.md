@@ -24,3 +24,6 @@ Only an owner that has truly lost three witnesses, just after a break in sealing
 ## Left
 
 Three witnesses that are full or silent while sealing goes on still mean seven copies. So do three that have acknowledged a tail which its owner then lost.
+
+Of two seeds on which `damaged-backlog` made seven copies, one still does: 34553816. Its first spare came 2 s after the owner's new start.
+Why the witnesses had not acknowledged the new block by then is not traced.
