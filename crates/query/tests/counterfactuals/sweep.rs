@@ -47,7 +47,9 @@ impl Sweep {
             let seeds = (first_seed..).skip(sweep.seeds).take(count).collect_vec();
             let results = on_all_cores(&seeds, |&seed| {
                 let case = Case { idle, ..draw::case(seed) };
-                (case.questions.iter().filter(|it| is_wanted(it)).count(), finds(&case, is_wanted))
+                let finds = finds(&case, is_wanted);
+                finds.iter().flatten().for_each(|it| eprintln!("seed {seed}: {}", it.kind));
+                (case.questions.iter().filter(|it| is_wanted(it)).count(), finds)
             });
             for (&seed, (asked, finds)) in seeds.iter().zip(results) {
                 sweep.questions += asked;
