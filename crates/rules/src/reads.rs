@@ -95,10 +95,14 @@ impl Program {
         member.present && derived.present && reads > 0 && reads == ranges.count()
     }
 
-    /// Whether a rule for `derived` has the table of `read` under a `count` or an `every`.
+    /// Whether a rule for `derived` has the table of `read` under a `count`, an `every`, or a `not` of many keys.
     pub fn gathers(&self, derived: &Tuple, read: &Tuple) -> bool {
         let mut atoms = self.writers_of(derived.space()).flat_map(|rule| rule.body.reads());
-        atoms.any(|(role, atom)| role == Role::Gathered && atom.space == read.space())
+        atoms.any(|(role, atom)| {
+            let is_open = atom.key_mask() & !atom.given(Slots::MAX) != 0;
+            atom.space == read.space()
+                && (role == Role::Gathered || role == Role::Negated && is_open)
+        })
     }
 }
 

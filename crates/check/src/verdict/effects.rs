@@ -12,10 +12,11 @@ use foldhash::{HashMap, HashSet};
 use inquest_log::Record;
 use inquest_roster::{NodeId, Position};
 use inquest_rules::Cause;
+use itertools::Itertools;
 
 use self::grounds::{Grounds, Need};
 use super::graph::{Graph, Id, Trust};
-use crate::queries::{Finding, QUIET_MS, SETTLED_MS, Step, is_appearance};
+use crate::queries::{Finding, QUIET_MS, RACE_MS, SETTLED_MS, Step, is_appearance};
 use crate::view::message_in;
 use crate::{LogQuery, Task};
 
@@ -133,7 +134,10 @@ impl<'w> Graph<'w> {
             let (known, edges) = (self.vertices.len(), self.trails.onward.tried.len());
             for (at, removal) in take(&mut self.trails.onward.removals) {
                 let place = (self.vertices[at].id.node(), removal);
-                if self.trails.onward.inevitable.contains(&place) && self.may_be_inevitable(at) {
+                if self.may_be_inevitable(at)
+                    && (self.trails.onward.inevitable.contains(&place)
+                        || self.ends_what_a_rival_gave(at, place) == Some(true))
+                {
                     // A chain of triggers from the root may yet be found.
                     self.trails.onward.removals.push((at, removal));
                 } else {
@@ -152,6 +156,19 @@ impl<'w> Graph<'w> {
             }
             self.expand_from(known);
         }
+    }
+
+    /// Whether a removal follows from one that another change made first, and ends a tuple that only came
+    /// in the race with that.
+    fn ends_what_a_rival_gave(&mut self, at: usize, removal: Place) -> Option<bool> {
+        let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
+        let first = self.place_of(chain.take(self.vertices.len()).last()?)?;
+        self.trails.onward.inevitable.get(&first)?;
+        let Cause::Rule { replaces, .. } = self.ground(removal).ok()?.entry.event()?.cause else {
+            return None;
+        };
+        let (old, (_, root)) = (self.ground((removal.0, replaces?)).ok()?, self.undoable_root()?);
+        Some(is_appearance(old.entry.event()?) && old.time >= root.time.minus_ms(RACE_MS))
     }
 
     /// Adds a record that depends on the root by way of the vertex `above`, although it does not cite
@@ -220,6 +237,9 @@ impl<'w> Graph<'w> {
         lost.retain(|&at| {
             change(at).is_some_and(|(key, _)| !first[&key].entry.event().is_some_and(is_appearance))
         });
+        let place = |&at: &usize| change(at).map(|(key, record)| (key, record.position));
+        let last = lost.iter().filter_map(place).into_grouping_map().max();
+        lost.retain(|at| place(at).is_some_and(|(key, position)| last[&key] == position));
         lost
     }
 

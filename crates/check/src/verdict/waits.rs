@@ -2,6 +2,7 @@
 
 mod choices;
 mod holds;
+mod ticks;
 
 use std::cmp::Reverse;
 
@@ -19,6 +20,8 @@ use crate::{LogQuery, TrailQuery};
 const MAX_WAITS: usize = 50;
 /// Behind how many holds in a row the time is followed.
 const MAX_HOLDS: usize = 64;
+/// How many changes that only shared a tick with its cause one trail passes over.
+const MAX_DIVERSIONS: usize = 16;
 /// Shorter waits are the ordinary pace of ticks.
 const EXAMINED_MS: u64 = 100;
 
@@ -80,13 +83,22 @@ impl<'w> Graph<'w> {
         Some(())
     }
 
-    /// Adds the waits from a vertex back to its cause. Gives the vertex that this cause set free.
-    fn follow_leg(&mut self, start: usize, waits: &mut Vec<Wait<'w>>) -> Option<usize> {
+    fn leg_from(&mut self, start: usize) -> Leg<'w> {
         let (mut leg, mut next) = (Leg::default(), Some(start));
         while let Some(at) = next.filter(|_| leg.trail.len() <= self.vertices.len()) {
             leg.trail.push(at);
             // What a false step cites could put the wait at any node.
             next = self.first_doubt(&[at]).is_none().then(|| self.wait_for(at, &mut leg)).flatten();
+        }
+        leg
+    }
+
+    /// Adds the waits from a vertex back to its cause. Gives the vertex that this cause set free.
+    fn follow_leg(&mut self, start: usize, waits: &mut Vec<Wait<'w>>) -> Option<usize> {
+        let mut leg = self.leg_from(start);
+        for _ in 0..MAX_DIVERSIONS {
+            let Some(()) = self.divert(&leg.trail) else { break };
+            leg = self.leg_from(start);
         }
         let end = *leg.trail.last()?;
         if self.is_standing(end) {

@@ -71,12 +71,24 @@ impl Model {
     pub fn allows_a_match(&self, fleet: &Fleet, pattern: &Pattern) -> bool {
         let node = &fleet.0[pattern.node];
         self.program.rules_for(&pattern.table).any(|rule| {
-            let given = rule.head.terms.iter().zip(&pattern.columns);
-            let (terms, row): (Vec<_>, Vec<_>) =
-                given.filter_map(|(term, value)| Some((term.clone(), value.clone()?))).unzip();
-            let bound = node.unify(&terms, &row, &Bindings::new());
+            let bound = node.bound_by(&rule.head, pattern);
             bound.is_some_and(|bound| !node.solve(&rule.body, bound).is_empty())
         })
+    }
+
+    /// Whether a pattern is of choices, and each rule has a head or a test that its values alone fail.
+    pub fn always_refuses(&self, pattern: &Pattern) -> bool {
+        let node = Node { me: pattern.node, held: Tables::new(), sent: Tables::new() };
+        let fails = |literal: &Literal, bound: &Bindings| {
+            let Literal::Test(left, sign, right) = literal else { return false };
+            let sides = node.value(left, bound).zip(node.value(right, bound));
+            sides.is_some_and(|(left, right)| !compare(&left, sign, &right))
+        };
+        self.program.table(&pattern.table).kind == Kind::Choice
+            && self.program.rules_for(&pattern.table).all(|rule| {
+                let bound = node.bound_by(&rule.head, pattern);
+                bound.is_none_or(|bound| rule.body.iter().any(|it| fails(&it.0, &bound)))
+            })
     }
 
     /// Every tuple that the fleet has derived, received or chosen.
@@ -190,6 +202,13 @@ impl Node {
 
     fn matches(&self, atom: &Atom, bound: &Bindings) -> impl Iterator<Item = Bindings> {
         self.rows(&atom.table).iter().filter_map(|row| self.unify(&atom.terms, row, bound))
+    }
+
+    fn bound_by(&self, head: &Atom, pattern: &Pattern) -> Option<Bindings> {
+        let given = head.terms.iter().zip(&pattern.columns);
+        let (terms, row): (Vec<_>, Vec<_>) =
+            given.filter_map(|(term, value)| Some((term.clone(), value.clone()?))).unzip();
+        self.unify(&terms, &row, &Bindings::new())
     }
 
     fn unify(&self, terms: &[Term], row: &[Value], bound: &Bindings) -> Option<Bindings> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use inquest_log::{Key, Read, Version};
+use inquest_log::{Key, Read, Record, Version};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Pattern};
 use parking_lot::Mutex;
@@ -25,8 +25,8 @@ pub(crate) struct Citations(Mutex<Remembered>);
 struct Remembered {
     /// By the keys, and the end of the span.
     citers: HashMap<(Pattern, Position), Arc<Citers>>,
-    /// By a send, the keys whose changes made it what it is.
-    carried: HashMap<Position, Vec<Key>>,
+    /// By a send, the keys whose changes made it what it is, from a position on.
+    carried: HashMap<Position, Vec<(Key, Position)>>,
     size: usize,
 }
 
@@ -90,17 +90,25 @@ impl Citations {
     }
 }
 
-/// Whether a change of `key` in its tick made a send what it is.
-pub(super) fn carries(view: &View, send: Position, key: &[u8]) -> Read<bool> {
-    let (memo, has_key) =
-        (&view.memo.citations, |keys: &[Key]| keys.iter().any(|it| it[..] == *key));
+/// Whether a change in its tick made a send what it is.
+pub(super) fn carries(view: &View, send: Position, change: &Record) -> Read<bool> {
+    let (memo, own) = (&view.memo.citations, change.entry.event().map(|it| it.tuple.key()));
+    let has_change = |keys: &[(Key, Position)]| {
+        keys.iter().any(|(key, from)| Some(&key[..]) == own && *from <= change.position)
+    };
     view.pages.spend(1)?;
     if let Some(keys) = memo.0.lock().carried.get(&send) {
-        return Ok(has_key(keys));
+        return Ok(has_change(keys));
     }
-    let changes = changes_sent(view, &view.log.record(send)?)?;
-    let keys = Vec::from_iter(changes.into_iter().map(|(key, _)| key));
-    let carries = has_key(&keys);
+    let record = view.log.record(send)?;
+    let mut keys = changes_sent(view, &record)?;
+    // Where it replaces nothing, no earlier value of a key had a part.
+    let cause = record.entry.event().map(|it| &it.cause);
+    if matches!(cause, Some(Cause::Rule { replaces: None, .. })) {
+        keys.reverse();
+        keys.dedup_by(|one, other| one.0 == other.0);
+    }
+    let carries = has_change(&keys);
     memo.keep(1 + keys.len(), |it| _ = it.carried.insert(send, keys));
     Ok(carries)
 }

@@ -188,6 +188,21 @@ pub(super) fn changed(
     Ok(Some((old.that_matter(wanted, &swaps, &cited)?, cited)))
 }
 
+/// Whether the rules would have given a tuple before a position, had a later change come first.
+pub(in crate::queries) fn would_survive(
+    view: &View,
+    tuple: &Tuple,
+    before: Position,
+    change: &Record,
+) -> Read<bool> {
+    let program = view.program_at(before)?;
+    let keys = program.pattern_of_key(tuple.key());
+    let Some((keys, event)) = keys.zip(change.entry.event()) else { return Ok(false) };
+    let swap = Swap { key: event.tuple.key().into(), actual: None, other: held_in(change) };
+    let winner = WhatIf::new(view, program, keys, before).winner([&swap])?;
+    Ok(winner.is_some_and(|it| it.tuple == *tuple))
+}
+
 pub(super) fn held(view: &View, key: &[u8], before: Position) -> Read<Held> {
     Ok(view.standing(key, before)?.as_ref().and_then(held_in))
 }

@@ -249,6 +249,8 @@ impl Graph<'_> {
             true => self.with_grounds(leaves),
             false => self.behind_standstills(leaves, &ways),
         };
+        let ended = self.why_not.ended_choice.filter(|_| !leaves.is_empty());
+        leaves.extend(ended.map(|(reason, at)| (reason, None, at)));
         let leaves = [lies, leaves].concat();
         let has_lost = ways
             .iter()
@@ -331,7 +333,10 @@ impl Graph<'_> {
         if asked.map(|it| it.ty()).eq([Type::Node]) {
             return None;
         }
-        causes.iter().find(|it| it.0 != Reason::Condition)?;
+        // A key that only a loop could give is as it should be. Some input may stand in the way of a value.
+        if keys == outset.pattern || self.floods() {
+            causes.iter().find(|it| it.0 != Reason::Condition)?;
+        }
         let is_settled = self.why_not.has_tried_sides || self.is_doubted();
         (!is_settled).then(|| std::mem::take(&mut self.why_not.rehearsed))
     }

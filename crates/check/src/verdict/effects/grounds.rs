@@ -122,7 +122,10 @@ impl<'w> Graph<'w> {
         if keys.len() == grounds.len() { Ok(grounds) } else { Err(Need::Possible) }
     }
 
-    fn ground(&mut self, place @ (node, position): Place) -> Result<&'w Record, Need<'w>> {
+    pub(super) fn ground(
+        &mut self,
+        place @ (node, position): Place,
+    ) -> Result<&'w Record, Need<'w>> {
         let vertex = self.index_of(&Id::Record(node, position)).and_then(|at| self.step_at(at));
         let known = || self.trails.onward.grounds.records.get(&place).copied();
         if let Some(record) = vertex.map(|step| &step.record).or_else(known) {

@@ -44,18 +44,12 @@ impl Hearing<'_> {
                 "calls live what has ended",
                 show(key),
             )?;
-            // No state of the model has a passing value. What ends one is judged by its message.
-            let brought_it = |(belief, it): &(Key, &Vertex)| {
-                (it.kind, &it.node, &it.time) == (Kind::Receive, &vertex.node, &vertex.time)
-                    && self.can_move(at, belief)
-            };
             // A message is only a step on the way to an effect.
             let is_effect = is_renewal(vertex)
                 || vertex.kind == Kind::Receive
                 || moved.contains(key)
                 || sources.iter().any(|&it| self.can_move(it, key))
-                || without.course(key) != self.played.course(key)
-                || is_removal(vertex) && self.only_passed(key) && listed.iter().any(brought_it);
+                || without.course(key) != self.played.course(key);
             require(is_effect, "names a bystander", show(key))?;
             let is_loss = || !without.course(key).is_empty();
             require(
@@ -141,10 +135,6 @@ impl Hearing<'_> {
         };
         past.bears_on(at, &(past.episode(at).start..past.end()), &pattern)
             || reach.has(&change.key) && (at..=past.end()).cycle().take(UPHEAVALS).any(matters_at)
-    }
-
-    fn only_passed(&self, key: &Key) -> bool {
-        (0..=self.past.end()).all(|moment| self.past.at(moment).select(&key.pattern()).is_empty())
     }
 
     fn differing(&self, one: &Fleet, other: &Fleet) -> Vec<Key> {

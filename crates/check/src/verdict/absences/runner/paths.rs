@@ -2,13 +2,15 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::convert::Infallible;
 
 use foldhash::{HashMap, HashSet};
-use inquest_roster::NodeId;
-use inquest_rules::{Changed, Derivation, Pattern, Tuple};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Changed, Derivation, Facts, Pattern, Tuple};
 use itertools::Itertools;
 
 use super::super::fleet::grounds;
+use super::cells::Reading;
 use super::{Cell, Edit, Runner};
 
 /// A tuple that a trial brings about, or ends.
@@ -22,6 +24,21 @@ pub(in super::super) enum Difference {
 pub(in super::super) struct Candidate {
     pub tuple: Tuple,
     pub support: Vec<Tuple>,
+}
+
+/// Gives each tuple the position that it had when it was first read.
+struct Numbered<'r, 'g, 'w>(Reading<'r, 'g, 'w>, HashMap<Tuple, Position>);
+
+impl Facts for Numbered<'_, '_, '_> {
+    type Error = Infallible;
+
+    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Infallible> {
+        let Ok(mut rows) = self.0.matching(pattern);
+        for (at, row) in &mut rows {
+            *at = *self.1.entry(row.clone()).or_insert(*at);
+        }
+        Ok(rows)
+    }
 }
 
 impl Runner<'_, '_> {
@@ -58,6 +75,22 @@ impl Runner<'_, '_> {
         given
             .filter_map(|(node, key, _)| Some((node, self.settled().get(node, key.key())?.clone())))
             .collect()
+    }
+
+    /// What they need to be absent then.
+    pub fn negated_under(&self, node: NodeId, tuples: Vec<Tuple>) -> Vec<(NodeId, Pattern)> {
+        let negated =
+            self.grounds_of(node, tuples, true).into_iter().filter_map(|(node, key, _)| {
+                let (program, mut facts) = (
+                    self.model.rules(node)?,
+                    Numbered(self.reading_at(node, true), HashMap::default()),
+                );
+                let Ok(candidates) =
+                    program.evaluate(node, &program.pattern_of_key(key.key())?, &mut facts);
+                let Ok(negated) = program.negated_by(node, candidates.first()?, &mut facts);
+                Some(negated.into_iter().map(move |it| (node, it)))
+            });
+        negated.flatten().collect()
     }
 
     /// The beliefs that lag, and that what was asked about rests on after the last trial.

@@ -20,6 +20,7 @@ const WORK_SHARE: usize = 8;
 /// Of so many cures, an answer shows the one that adds least to it.
 const CURES_COMPARED: usize = 8;
 
+const UNTRIED: &str = "not every long cure could be tried, so there may be other causes";
 const UNTRIED_SOURCE: &str =
     "another node has had such an input, and not every way from there could be tried";
 
@@ -113,6 +114,7 @@ impl<'w> Graph<'w> {
             matches!(reason, Reason::Condition | Reason::Cycle)
                 && (at == root || self.given_keys(at).is_none())
         };
+        let dead_ends = causes.iter().filter(is_dead_end).map(|it| it.2).collect_vec();
         let inputs = causes.iter().filter(|it| !is_dead_end(it)).map(|it| it.2).collect_vec();
         let named: Vec<_> = inputs.iter().map(|&at| self.given_keys(at)).collect::<Option<_>>()?;
         let doubted = inputs.into_iter().zip(&named).filter(|it| !confirmed.contains(&it.0));
@@ -152,6 +154,13 @@ impl<'w> Graph<'w> {
             planner.is_cure(&cure).ok()?;
             rest = unnamed(&cure).iter().filter_map(|edit| planner.suspect_of(edit)).collect();
             longest = cure.len();
+            if longest == 1 && !rest.is_empty() {
+                for edit in unnamed(&planner.values_in_the_way(&cure[0])?) {
+                    planner.is_cure(std::slice::from_ref(&edit)).ok()?;
+                    rest.extend(planner.suspect_of(&edit));
+                }
+                idle.extend(dead_ends);
+            }
         }
         for (&(at, keys), own) in doubted.iter().zip(own_edits) {
             // A cure that is longer than the one shown would only be a detour.
@@ -167,9 +176,10 @@ impl<'w> Graph<'w> {
             }
             match attempts {
                 Err(Stop::Unread) => return None,
-                Err(Stop::TooLong) if !confirmed.is_empty() => {}
-                _ => idle.extend((!counts(&planner)).then_some(at)),
+                Err(Stop::TooLong) => _ = planner.runner.graph.trails.limits.insert(UNTRIED.into()),
+                Ok(_) => {}
             }
+            idle.extend((!counts(&planner)).then_some(at));
         }
         Some((idle, rest))
     }
@@ -213,22 +223,51 @@ impl Planner<'_, '_> {
             if self.cures.iter().any(|it| will_do(it)) {
                 return Ok(());
             }
-            let (node, asked) = self.asked().clone();
-            let read = self.runner.given_under(node, &asked);
-            let edits = read.iter().flat_map(|keys| self.edits_of(keys)).unique().collect_vec();
+            let edits = self.all_edits();
             let likely = std::mem::take(&mut self.likely);
             let mut found =
                 self.cures.len() + CURES_COMPARED * usize::from(self.has_short_cure(&edits)?);
             self.likely = likely;
-            // Those that are found have to be shown, which takes a trial too.
-            let most = self.runner.graph.verifier.max_tried;
             for _ in 0..ATTEMPTS_FOR_ANY {
-                let has_work = self.runner.work < most - most / WORK_SHARE / 4;
-                found += usize::from(found < CURES_COMPARED && has_work && self.attempt(&[])?);
+                let goes_on = found < CURES_COMPARED && self.has_work();
+                found += usize::from(goes_on && self.attempt(&[])?);
             }
             Ok(())
         };
         (seek() != Err(Stop::Unread)).then_some(())
+    }
+
+    /// Those of every input and choice that the rules have read.
+    fn all_edits(&mut self) -> Vec<Edit> {
+        let (node, asked) = self.asked().clone();
+        let read = self.runner.given_under(node, &asked);
+        read.iter().flat_map(|keys| self.edits_of(keys)).unique().collect()
+    }
+
+    /// For each standing input but one that is `known`, an edit that is a cure alone, if there is any.
+    /// None if a log could not be read.
+    fn values_in_the_way(&mut self, known: &Edit) -> Option<Vec<Edit>> {
+        let standing = self.runner.last_changes().into_iter().filter(|it| it.1.now.is_some());
+        let mut open: HashSet<_> = standing.map(|(node, it)| (node, it.key.clone())).collect();
+        open.remove(&(known.node, known.key.clone()));
+        let mut found = Vec::new();
+        for edit in self.all_edits() {
+            let place = (edit.node, edit.key.clone());
+            if open.contains(&place)
+                && self.has_work()
+                && self.is_cure(std::slice::from_ref(&edit)).ok()?
+            {
+                open.remove(&place);
+                found.push(edit);
+            }
+        }
+        Some(found)
+    }
+
+    /// The cures that are found have to be shown, which takes a trial too.
+    fn has_work(&self) -> bool {
+        let most = self.runner.graph.verifier.max_tried;
+        self.runner.work < most - most / WORK_SHARE / 4
     }
 
     /// For an edit of the last trial.

@@ -57,7 +57,9 @@ impl<'w> Graph<'w> {
             _ if it.part < Part::NoneFound => false,
             // It has only been found on one of the sides, which a choice nearby does not make more of.
             Some((Reason::Holds, Some(Outcome::LostSelection), _))
-                if is_blocked && self.gaps.is_empty() && !self.is_about_staying() =>
+                if (is_blocked || is_cured && is_whole)
+                    && self.gaps.is_empty()
+                    && !self.is_about_staying() =>
             {
                 !it.is_open
             }

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 use super::super::super::runner::{Edit, Runner, Stop};
-use super::super::{Suspect, Values};
+use super::super::{MAX_TOGETHER, Suspect, Values};
 
 /// How often one attempt asks the rules what is lacking: in all, and about one tuple.
 const MAX_STEPS: usize = 100;
@@ -276,8 +276,14 @@ impl<'g, 'w> Planner<'g, 'w> {
         Ok(())
     }
 
-    /// Takes away or changes an input that some tuples rest on, or now and then any that was read.
+    /// Takes away or changes an input that some tuples rest on, or brings what they need to be absent. Now
+    /// and then it edits any input that was read.
     fn alter(&mut self, goal: &Place, blamed: Vec<Tuple>, is_blocked: bool) -> Result<(), Stop> {
+        if self.below(4) == 0
+            && let Some(negated) = self.pick_any(&self.runner.negated_under(goal.0, blamed.clone()))
+        {
+            return self.bring(negated.clone()).map(drop);
+        }
         let grounds = self.runner.inputs_under(goal.0, blamed);
         let edit = match self.pick_any(&grounds).filter(|_| self.below(8) > 0) {
             Some((node, now))
@@ -289,6 +295,12 @@ impl<'g, 'w> Planner<'g, 'w> {
             None => {
                 let read = self.runner.given_under(goal.0, &goal.1);
                 let edits = self.pick(&read).map(|keys| self.edits_of(keys)).unwrap_or_default();
+                // An `every` or a `not` may want all of some keys gone.
+                let removals = edits.iter().filter(|it| it.to.is_none()).cloned().collect_vec();
+                if (2..=MAX_TOGETHER).contains(&removals.len()) && self.below(2) == 0 {
+                    removals.into_iter().for_each(|edit| _ = self.add(edit));
+                    return self.run();
+                }
                 self.pick_any(&edits).cloned()
             }
         };

@@ -1,0 +1,60 @@
+//! A send names the last change of its tick as its trigger, although what it led to may have needed only
+//! an earlier one.
+
+use inquest_log::Record;
+use inquest_roster::Format;
+use itertools::Itertools;
+
+use crate::TrailQuery;
+use crate::queries::TrailFinding;
+use crate::verdict::graph::Graph;
+
+impl<'w> Graph<'w> {
+    /// If a trail's cause made no difference to its start, makes the last send that carried an earlier
+    /// change lead to that. None if the trail stays as it is.
+    pub(super) fn divert(&mut self, trail: &[usize]) -> Option<()> {
+        let (&start, &cause) = trail.first().zip(trail.last())?;
+        self.step_at(cause)?.record.entry.event()?;
+        if self.direct_cause(trail) != Some(cause)
+            || self.first_doubt(trail).is_some()
+            || !self.wanted.is_empty()
+            || !self.is_tried(start)?
+        {
+            return None;
+        }
+        let shared = trail.iter().filter_map(|&at| Some((at, self.earlier_in_tick(at)?)));
+        let (send, earlier) = shared.collect_vec().pop().filter(|_| self.wanted.is_empty())?;
+        let gaps = self.gaps.len();
+        let is_idle = self.is_bystander(cause, start) == Some(true);
+        self.trails.has_more_waits |= self.gaps.len() > gaps;
+        (is_idle && self.gaps.len() == gaps).then_some(())?;
+        let next = self.expanded(self.vertices[send].id.node(), earlier.position, send)?;
+        self.vertices[send].trigger = Some(next);
+        self.vertices[send].next.push(next);
+        Some(())
+    }
+
+    /// The answers that were saved about older blocks lack the pages for trials.
+    fn is_tried(&self, at: usize) -> Option<bool> {
+        let step = self.step_at(at)?;
+        let table = step.record.entry.event()?.tuple.table();
+        Some(
+            self.cluster.rosters().has_format(step.roster_version, Format::Third)
+                && self.cluster.program(step.roster_version)?.needs_trials(table),
+        )
+    }
+
+    /// For a send, the last change of another key that went into it before its trigger.
+    fn earlier_in_tick(&mut self, at: usize) -> Option<&'w Record> {
+        let send = &self.step_at(at)?.record;
+        send.entry.event().filter(|event| event.tuple.is_outgoing())?;
+        let trigger = &self.step_at(self.vertices[at].trigger?)?.record;
+        let (key, query) = (trigger.entry.event()?.tuple.key(), TrailQuery::Carried(send.position));
+        let found = self.trail_query(self.vertices[at].id.node(), query, Some(at))?;
+        let TrailFinding::Records(changes) = found else { return None };
+        changes.iter().rfind(|it| {
+            it.position < trigger.position
+                && it.entry.event().is_some_and(|it| it.tuple.key() != key)
+        })
+    }
+}
