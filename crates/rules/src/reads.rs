@@ -95,6 +95,14 @@ impl Program {
         member.present && derived.present && reads > 0 && reads == ranges.count()
     }
 
+    /// Whether a rule has an `every` over the table of a tuple.
+    pub fn is_ranged_over(&self, rule: crate::RuleId, member: &Tuple) -> bool {
+        let mut filters = self.rule(rule).into_iter().flat_map(|rule| &rule.body.filters);
+        filters.any(
+            |it| matches!(&it.check, Check::Every { rows, .. } if rows.atom.space == member.space()),
+        )
+    }
+
     /// Whether a rule for `derived` has the table of `read` under a `count`, an `every`, or a `not` of many keys.
     pub fn gathers(&self, derived: &Tuple, read: &Tuple) -> bool {
         let mut atoms = self.writers_of(derived.space()).flat_map(|rule| rule.body.reads());

@@ -10,7 +10,7 @@ use std::mem::{replace, take};
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::Record;
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{Format, NodeId, Position};
 use inquest_rules::Cause;
 use itertools::Itertools;
 
@@ -35,6 +35,7 @@ pub(super) struct Onward<'w> {
     /// Likewise, the records that seem to have enough grounds without the root.
     well_founded: Vec<(usize, &'w Record)>,
     /// And those that came long after a dependent which they cite. It may have ceased to depend by then.
+    /// Late removals that may have come anyway are tried with them.
     late: Vec<(usize, &'w Record)>,
     /// From this vertex on, no chain of citations need lead to the root.
     first_dependent: Option<usize>,
@@ -66,6 +67,8 @@ impl<'w> Graph<'w> {
                     self.add_if_needed(at, effect);
                 } else if self.may_be_inevitable(at) {
                     self.trails.onward.removals.push((at, effect));
+                } else if let Some(record) = self.ended_by_a_new_value(at, effect) {
+                    self.trails.onward.late.push((at, record));
                 } else {
                     self.add_effect(at, effect);
                 }
@@ -267,10 +270,26 @@ impl<'w> Graph<'w> {
     fn long_after_a_dependent(&mut self, at: usize, effect: Position) -> Option<&'w Record> {
         self.trails.onward.first_dependent.filter(|&first| first <= at)?;
         let (node, cause) = (self.vertices[at].id.node(), &self.step_at(at)?.record);
-        let Ok(Finding::Step(step)) = self.find(node, &Task::Query(LogQuery::step(effect)))? else {
-            return None;
-        };
-        (step.record.time.ms_since(cause.time) >= SETTLED_MS).then_some(&step.record)
+        self.unchecked(node, effect).filter(|it| it.time.ms_since(cause.time) >= SETTLED_MS)
+    }
+
+    /// The record of a derived tuple's removal, if the vertex replaced a value and another change set
+    /// that off. The tuple may have gone with the old value anyway.
+    fn ended_by_a_new_value(&mut self, at: usize, removal: Position) -> Option<&'w Record> {
+        let step = self.step_at(at).filter(|it| it.before.is_some() && self.root != Some(at))?;
+        step.record.entry.event().filter(|it| it.present && self.vertices[at].trigger.is_none())?;
+        self.undoable_root()?;
+        self.cluster.rosters().has_format(step.roster_version, Format::Third).then_some(())?;
+        let record = self.unchecked(self.vertices[at].id.node(), removal)?;
+        (!record.entry.event()?.tuple.is_outgoing()).then_some(record)
+    }
+
+    /// A record that is no vertex yet.
+    fn unchecked(&mut self, node: NodeId, position: Position) -> Option<&'w Record> {
+        match self.find(node, &Task::Query(LogQuery::step(position)))? {
+            Ok(Finding::Step(step)) => Some(&step.record),
+            _ => None,
+        }
     }
 
     /// `effect` is a record of the vertex's own node.

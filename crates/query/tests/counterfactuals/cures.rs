@@ -152,13 +152,6 @@ impl<'a> Cures<'a> {
         })
     }
 
-    /// Whether no cure is found, even with choices that the rules do not allow.
-    pub fn are_none(&self) -> bool {
-        self.of_one_edit().is_empty()
-            && !self.all_minimal(&[], &[], |_| true)
-            && self.with_choices_forced().is_none_or(|it| it.are_none())
-    }
-
     /// Whether there are cures, and each minimal one would work after these edits too.
     pub fn survive(&self, edits: &[Edit]) -> bool {
         self.all_minimal(&[], &[], |cure| self.is_cure(edits.iter().chain(cure)))

@@ -31,6 +31,8 @@ struct Node {
     /// Of a message table, what the node has received.
     held: Tables,
     sent: Tables,
+    /// In an [upper bound](Model::upper_bound), how many key columns each table has.
+    keys: Option<BTreeMap<Name, usize>>,
 }
 
 impl Model {
@@ -71,24 +73,46 @@ impl Model {
     pub fn allows_a_match(&self, fleet: &Fleet, pattern: &Pattern) -> bool {
         let node = &fleet.0[pattern.node];
         self.program.rules_for(&pattern.table).any(|rule| {
-            let bound = node.bound_by(&rule.head, pattern);
+            let given = rule.head.terms.iter().zip(&pattern.columns);
+            let (terms, row): (Vec<_>, Vec<_>) =
+                given.filter_map(|(term, value)| Some((term.clone(), value.clone()?))).unzip();
+            let bound = node.unify(&terms, &row, &Bindings::new());
             bound.is_some_and(|bound| !node.solve(&rule.body, bound).is_empty())
         })
     }
 
-    /// Whether a pattern is of choices, and each rule has a head or a test that its values alone fail.
-    pub fn always_refuses(&self, pattern: &Pattern) -> bool {
-        let node = Node { me: pattern.node, held: Tables::new(), sent: Tables::new() };
-        let fails = |literal: &Literal, bound: &Bindings| {
-            let Literal::Test(left, sign, right) = literal else { return false };
-            let sides = node.value(left, bound).zip(node.value(right, bound));
-            sides.is_some_and(|(left, right)| !compare(&left, sign, &right))
-        };
-        self.program.table(&pattern.table).kind == Kind::Choice
-            && self.program.rules_for(&pattern.table).all(|rule| {
-                let bound = node.bound_by(&rule.head, pattern);
-                bound.is_none_or(|bound| rule.body.iter().any(|it| fails(&it.0, &bound)))
-            })
+    /// More than any fleet could hold. Each key has all of its values at once, every `not` and `every`
+    /// passes, and a count is any number up to that of its keys.
+    pub fn upper_bound(&self, given: &BTreeMap<Key, Vec<Row>>) -> Fleet {
+        let mut known = vec![Tables::new(); self.nodes];
+        for (key, rows) in given {
+            known[key.node].entry(key.table.clone()).or_default().extend_from_slice(rows);
+        }
+        let keys = self.program.tables.iter().map(|it| (it.name.clone(), it.keys));
+        loop {
+            let node = |(me, held)| Node {
+                me,
+                held,
+                sent: Tables::new(),
+                keys: Some(keys.clone().collect()),
+            };
+            let mut fleet = known.iter().cloned().enumerate().map(node).collect_vec();
+            for node in &mut fleet {
+                for table in self.program.tables.iter().filter(|table| !table.is_given()) {
+                    let rows = self.candidates(node, table);
+                    let is_sent = table.kind == Kind::Message;
+                    let tables = if is_sent { &mut node.sent } else { &mut known[node.me] };
+                    tables.entry(table.name.clone()).or_default().extend(rows);
+                }
+                node.deliver(&mut known);
+            }
+            for rows in known.iter_mut().flat_map(Tables::values_mut) {
+                *rows = rows.drain(..).unique().collect();
+            }
+            if fleet.iter().map(|node| &node.held).eq(&known) {
+                return Fleet(fleet.into_iter().map(Rc::new).collect());
+            }
+        }
     }
 
     /// Every tuple that the fleet has derived, received or chosen.
@@ -108,7 +132,7 @@ impl Model {
             remembered.clear();
         }
         let node = remembered.entry(known).or_insert_with_key(|(me, known)| {
-            let mut node = Node { me: *me, held: known.clone(), sent: Tables::new() };
+            let mut node = Node { me: *me, held: known.clone(), sent: Tables::new(), keys: None };
             self.program.tables.iter().for_each(|table| self.fill(&mut node, table));
             let messages = self.program.tables.iter().filter(|table| table.kind == Kind::Message);
             node.sent = messages.map(|it| (it.name.clone(), self.winners(&node, it))).collect();
@@ -127,14 +151,19 @@ impl Model {
         }
     }
 
-    /// The best tuple that the rules give for each key.
-    fn winners(&self, node: &Node, table: &Table) -> Vec<Row> {
-        let mut rows: Vec<Row> = Vec::new();
+    fn candidates(&self, node: &Node, table: &Table) -> Vec<Row> {
+        let mut rows = Vec::new();
         for rule in self.program.rules_for(&table.name) {
             for bound in node.solve(&rule.body, Bindings::new()) {
                 rows.extend(node.values(&rule.head.terms, &bound));
             }
         }
+        rows
+    }
+
+    /// The best tuple that the rules give for each key.
+    fn winners(&self, node: &Node, table: &Table) -> Vec<Row> {
+        let mut rows = self.candidates(node, table);
         let keys = ..table.keys;
         rows.sort_by(|a, b| a[keys].cmp(&b[keys]).then_with(|| preference(table, a, b)));
         rows.dedup_by(|a, b| a[keys] == b[keys]);
@@ -181,6 +210,14 @@ impl Node {
         let set = |term, value| self.unify(std::slice::from_ref(term), &[value], &bound);
         let holds = match literal {
             Literal::Holds(atom) => return self.matches(atom, &bound).collect(),
+            Literal::Not(_) | Literal::Every(..) if self.keys.is_some() => true,
+            Literal::Count(number, atom) if self.keys.is_some() => {
+                let keys = self.keys.as_ref().map_or(0, |it| it[&atom.table]);
+                let rows = self.rows(&atom.table).iter();
+                let rows = rows.filter(|row| self.unify(&atom.terms, row, &bound).is_some());
+                let most = rows.unique_by(|row| &row[..keys]).count() as u64;
+                return (0..=most).filter_map(|count| set(number, Value::Int(count))).collect();
+            }
             Literal::Count(number, atom) => {
                 let count = self.matches(atom, &bound).count() as u64;
                 return Vec::from_iter(set(number, Value::Int(count)));
@@ -202,13 +239,6 @@ impl Node {
 
     fn matches(&self, atom: &Atom, bound: &Bindings) -> impl Iterator<Item = Bindings> {
         self.rows(&atom.table).iter().filter_map(|row| self.unify(&atom.terms, row, bound))
-    }
-
-    fn bound_by(&self, head: &Atom, pattern: &Pattern) -> Option<Bindings> {
-        let given = head.terms.iter().zip(&pattern.columns);
-        let (terms, row): (Vec<_>, Vec<_>) =
-            given.filter_map(|(term, value)| Some((term.clone(), value.clone()?))).unzip();
-        self.unify(&terms, &row, &Bindings::new())
     }
 
     fn unify(&self, terms: &[Term], row: &[Value], bound: &Bindings) -> Option<Bindings> {

@@ -163,6 +163,15 @@ impl Past {
                 || self.universe.matching(pattern).iter().any(|it| self.allows(fleet, it)))
     }
 
+    /// Whether it is proven that no inputs of the universe would give a match, or allow one.
+    pub fn rules_out(&self, pattern: &Pattern) -> bool {
+        let most = self.model.upper_bound(&self.universe.within(&self.reach([pattern.clone()])).0);
+        match self.model.program.table(&pattern.table).kind {
+            Kind::Choice => !self.allows_a_match(&most, pattern),
+            _ => most.select(pattern).is_empty(),
+        }
+    }
+
     /// Whether a change makes a difference to a pattern's matches, with each other key of a span at
     /// any of the values that it had there.
     pub fn bears_on(&self, at: usize, span: &Span, pattern: &Pattern) -> bool {

@@ -46,9 +46,9 @@ impl Program {
         };
         let read = self.reads_under([table]);
         let reads = |test: &dyn Fn(Role, &Table) -> bool| read.iter().any(|it| test(it.0, it.1));
-        let allowing = self.reads_under(self.tables.iter().filter(|it| it.kind == Kind::Choice));
-        let leads_to_choice = |table: &Table| allowing.iter().any(|it| it.1.id == table.id);
         let written = read.iter().map(|it| it.1).chain([table]);
+        let allowing = self.reads_under(written.clone().filter(|it| it.kind == Kind::Choice));
+        let leads_to_choice = |table: &Table| allowing.iter().any(|it| it.1.id == table.id);
         let mut rules = written.flat_map(|it| Vec::from_iter(self.writers_of(it.head_space())));
         // Taking away what one rule forbids may take away what another needs.
         let is_needed =

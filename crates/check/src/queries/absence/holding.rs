@@ -11,6 +11,7 @@ use super::super::Loss;
 use super::super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, longest_match, versions};
 use super::super::state::held_before;
 use super::ahead::along;
+use super::outset::premises_ahead;
 use super::{LogQuery, WhyNotQuery, is_given, obstacle};
 use crate::view::message_in;
 use crate::{Scope, View};
@@ -78,6 +79,11 @@ impl Holding {
             holding.loss = Loss::during(view, since, scope.to)?;
         }
         holding.follow_ups = holding.next(view, scope, pattern);
+        if !holding.supports.is_empty() {
+            holding
+                .follow_ups
+                .extend(premises_ahead(view, scope, pattern)?.map(|it| (view.node(), it)));
+        }
         Ok(holding)
     }
 

@@ -295,16 +295,19 @@ impl Graph<'_> {
             first = first.or((!has_failed).then_some((cost, size)));
             let shown = if has_failed { &cures.leaves_of_one } else { &cures.leaves };
             let mut causes = self.causes_among(shown, subject);
+            // What lets a message pass may also bring its sender a better offer, which only a trial shows.
+            let is_message = self.pattern_of(root).is_some_and(Pattern::is_message);
             if matches!(rehearsal, Rehearsal::Gives(_)) {
+                let is_sure = !is_message || self.floods();
                 let is_late = |&(.., at): &Leaf| {
                     let time = self.step_at(at).map(|it| it.record.time);
                     self.floods() && time >= self.why_not.stood
                 };
-                self.why_not.has_sure_cure |= size == 1 || cures.leaves_of_one.iter().all(is_late);
+                self.why_not.has_sure_cure |=
+                    is_sure && (size == 1 || cures.leaves_of_one.iter().all(is_late));
                 // For a message, a cure that is as cheap may begin at its receiver, and so be a loop.
-                let is_message = self.pattern_of(root).is_some_and(Pattern::is_message);
                 let sure = if is_message { &cures.leaves_of_one } else { &causes };
-                self.why_not.rehearsed.extend(sure.iter().map(|&(.., at)| at));
+                self.why_not.rehearsed.extend(sure.iter().filter(|_| is_sure).map(|&(.., at)| at));
                 causes.sort_by_key(|&(.., at)| cures.leaves_of_one.iter().all(|it| it.2 != at));
             }
             spent.extend(causes.iter().map(|&(.., at)| at));

@@ -14,6 +14,9 @@ use crate::verdict::graph::Graph;
 /// After up to so many later changes, a tuple is tried with and without the input.
 const MAX_LATER: usize = 256;
 
+/// A tuple at a node, and whether it stands or its key has no value.
+type Held<'w> = (NodeId, &'w Tuple, bool);
+
 impl<'w> Graph<'w> {
     /// Leaves out the records whose tuples would have stood without the root whenever they stood with
     /// it. Each comes after a vertex of its node.
@@ -29,7 +32,7 @@ impl<'w> Graph<'w> {
         records
     }
 
-    /// The same for records that cite a dependent. Trials hold some messages fixed, so they speak for a
+    /// The same for records that came long after it. Trials hold some messages fixed, so they speak for a
     /// record only if they show that what it cites did need the root.
     pub fn that_still_depended(
         &mut self,
@@ -46,17 +49,19 @@ impl<'w> Graph<'w> {
         records
     }
 
-    /// The tuple that a record gives to the node of a vertex.
-    fn held_beside(&self, at: usize, record: &'w Record) -> Option<(NodeId, &'w Tuple)> {
-        Some((self.vertices[at].id.node(), &record.entry.event().filter(|it| it.present)?.tuple))
+    /// What a record leaves at the node of a vertex.
+    fn held_beside(&self, at: usize, record: &'w Record) -> Option<Held<'w>> {
+        let event = record.entry.event()?;
+        Some((self.vertices[at].id.node(), &event.tuple, event.present))
     }
 
-    fn unmoved(&mut self, tuples: Vec<(NodeId, &'w Tuple)>) -> Option<Vec<(NodeId, &'w Tuple)>> {
+    fn unmoved(&mut self, tuples: Vec<Held<'w>>) -> Option<Vec<Held<'w>>> {
         let (root, (node, input)) =
             (self.root?, self.undoable_root().filter(|_| !tuples.is_empty())?);
         let program = self.program_at(node, input.time, Some(root))?;
         let names = self.cluster.latest_program();
-        let keys = tuples.iter().map(|(node, it)| Some((*node, names.pattern_of_key(it.key())?)));
+        let keys =
+            tuples.iter().map(|(node, it, _)| Some((*node, names.pattern_of_key(it.key())?)));
         let keys = keys.collect::<Option<Vec<_>>>()?;
         let period = Period { since: input.time.minus_ms(1), until: self.question.scope.to };
         let asked = keys.iter().map(|(_, keys)| keys.clone()).unique().collect();
@@ -75,8 +80,8 @@ impl<'w> Graph<'w> {
         &mut self,
         past: &mut Past<'w>,
         (node, input): (NodeId, &Record),
-        mut tuples: Vec<(NodeId, &'w Tuple)>,
-    ) -> Result<Vec<(NodeId, &'w Tuple)>, Unfit> {
+        mut tuples: Vec<Held<'w>>,
+    ) -> Result<Vec<Held<'w>>, Unfit> {
         if !self.wanted.is_empty() {
             return Err(Unfit::Unread);
         }
@@ -91,7 +96,9 @@ impl<'w> Graph<'w> {
         for (first, end) in (own + 1..=dated).cartesian_product([dated, all]).dedup() {
             let [with, without] = [None, Some(own)].map(|own| {
                 trials.without(&trials.set_of((first..end).chain(own)), |model, _| {
-                    let stands = |&(node, it): &(_, &Tuple)| model.get(node, it.key()) == Some(it);
+                    let stands = |&(node, it, present): &Held| {
+                        model.get(node, it.key()) == present.then_some(it)
+                    };
                     tuples.iter().map(stands).collect_vec()
                 })
             });

@@ -1,24 +1,64 @@
-//! Trials for one record, where there is no burst to explain.
+//! Trials for one record, where those of a burst do not apply.
 
 use foldhash::HashSet;
+use inquest_roster::Format;
+use itertools::Itertools;
 
+use super::Causes;
+use super::search::Place;
 use super::undoing::Undoing;
 use crate::TrailQuery;
 use crate::queries::{Period, RACE_MS, TrailFinding};
 use crate::verdict::graph::Graph;
 
 impl Graph<'_> {
-    /// Whether the input at the vertex `cause` has no bearing on the change `at` another. None if
-    /// trials cannot tell.
-    pub fn is_bystander(&mut self, cause: usize, at: usize) -> Option<bool> {
-        let ((node, position), place) = (self.place_of(at)?, self.place_of(cause)?);
-        let found = self.trail_query(node, TrailQuery::Transition(position), Some(at))?;
+    /// Whether a trail is verified and leads to an input past no choice. Unless that `has_raced` another,
+    /// it must start in a table that [needs trials](inquest_rules::Program::needs_trials). The answers
+    /// that were saved about older blocks lack the pages for those.
+    pub fn can_be_tried(&self, trail: &[usize], has_raced: bool) -> Option<()> {
+        let (step, cause) = (self.step_at(*trail.first()?)?, self.direct_cause(trail)?);
+        let (table, version) = (step.record.entry.event()?.tuple.table(), step.roster_version);
+        (trail.last() == Some(&cause)
+            && self.is_event(cause)
+            && self.first_doubt(trail).is_none()
+            && self.wanted.is_empty()
+            && self.cluster.rosters().has_format(version, Format::Third)
+            && (has_raced || self.cluster.program(version)?.needs_trials(table)))
+        .then_some(())
+    }
+
+    /// If trials show that a trail's cause has no bearing on its start, the causes that they find.
+    pub fn instead_of_cause(&mut self, trail: &[usize]) -> Option<Vec<Place>> {
+        let ((&start, &cause), gaps) = (trail.first().zip(trail.last())?, self.gaps.len());
+        let ((node, position), place) = (self.place_of(start)?, self.place_of(cause)?);
+        let found = self.trail_query(node, TrailQuery::Transition(position), Some(start))?;
         let TrailFinding::Transition(Some(change)) = found else { return None };
         let since = self.step_at(cause)?.record.time.minus_ms(RACE_MS);
         let period = Period { since: since.max(self.question.scope.cutoff()), ..change.new.period };
         let named = HashSet::from_iter([place]);
         let (tried, _) =
-            Undoing::new(self, at, change, period, named.clone())?.weigh(self, &named)?;
-        Some(tried.bystanders.contains(&place))
+            Undoing::new(self, start, change, period, named.clone())?.weigh(self, &named)?;
+        let is_idle = tried.bystanders.contains(&place) && self.gaps.len() == gaps;
+        is_idle.then(|| tried.roots.into_iter().sorted().collect())
+    }
+
+    /// A burst that ended as it began leaves no difference to try. So each of its `ends` is tried by itself.
+    pub(super) fn weigh_ends(&mut self, causes: &mut Causes, ends: &[usize]) {
+        let (mut idle, mut needed) = (Vec::new(), Vec::new());
+        for &end in ends {
+            let trail = self.trails_of(end);
+            let time = |way: &[usize]| Some(self.step_at(*way.last()?)?.record.time.0);
+            let mut others = causes.ways.iter().filter_map(|way| time(way).zip(time(&trail)));
+            let has_raced = others.any(|(one, other)| one.abs_diff(other) < RACE_MS);
+            let instead =
+                self.can_be_tried(&trail, has_raced).and_then(|()| self.instead_of_cause(&trail));
+            let instead = instead.unwrap_or_default();
+            if instead.is_empty() { &mut needed } else { &mut idle }.extend(trail.last().copied());
+            for place in instead {
+                self.add_cause(causes, vec![(place, &[])], end, true, true);
+                self.note_leap(end, place, true);
+            }
+        }
+        causes.idle.extend(idle.into_iter().filter(|it| !needed.contains(it)));
     }
 }

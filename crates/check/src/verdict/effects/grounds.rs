@@ -69,11 +69,9 @@ impl<'w> Graph<'w> {
         if !is_root && !self.trails.onward.grounds.judged.contains_key(&source) {
             return None;
         }
-        let Ok(Finding::Step(step)) = self.find(node, &Task::Query(LogQuery::step(effect)))? else {
-            return None;
-        };
-        let Cause::Rule { support, .. } = &step.record.entry.event()?.cause else { return None };
-        (support.len() < MAX_GROUNDS && support.contains(&cause.position)).then_some(&step.record)
+        let record = self.unchecked(node, effect)?;
+        let Cause::Rule { support, .. } = &record.entry.event()?.cause else { return None };
+        (support.len() < MAX_GROUNDS && support.contains(&cause.position)).then_some(record)
     }
 
     /// The inputs and choices of a record's proof, but for the root. What met the root in one rule is

@@ -26,13 +26,8 @@ impl Graph<'_> {
         }
         let is_on_path: foldhash::HashSet<_> = paths.iter().copied().collect();
         let starts = self.trails.from.keys().filter(|start| is_on_path.contains(start));
-        // Unless the window takes in its start, a key that came and went is simply gone.
-        let scope = self.question.scope;
-        let is_gone = self.trails.bursts.and_then(|it| it.latest.first()).is_some_and(|last| {
-            last.before.is_none()
-                && last.after.is_none()
-                && (scope.is_instant() || last.from < scope.from)
-        });
+        let last = self.trails.bursts.and_then(|it| it.latest.first());
+        let is_gone = last.is_some_and(|last| self.is_simply_gone(last));
         let ends = self.trails.burst_ends.first().into_iter().flatten();
         let ends = ends.take(if is_gone { 1 } else { 2 });
         let more: Vec<_> = starts.chain(ends).flat_map(|&start| self.trails_of(start)).collect();

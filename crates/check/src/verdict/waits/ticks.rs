@@ -2,7 +2,6 @@
 //! an earlier one.
 
 use inquest_log::Record;
-use inquest_roster::Format;
 use itertools::Itertools;
 
 use crate::TrailQuery;
@@ -13,35 +12,17 @@ impl<'w> Graph<'w> {
     /// If a trail's cause made no difference to its start, makes the last send that carried an earlier
     /// change lead to that. None if the trail stays as it is.
     pub(super) fn divert(&mut self, trail: &[usize]) -> Option<()> {
-        let (&start, &cause) = trail.first().zip(trail.last())?;
-        self.step_at(cause)?.record.entry.event()?;
-        if self.direct_cause(trail) != Some(cause)
-            || self.first_doubt(trail).is_some()
-            || !self.wanted.is_empty()
-            || !self.is_tried(start)?
-        {
-            return None;
-        }
+        self.can_be_tried(trail, false)?;
         let shared = trail.iter().filter_map(|&at| Some((at, self.earlier_in_tick(at)?)));
         let (send, earlier) = shared.collect_vec().pop().filter(|_| self.wanted.is_empty())?;
         let gaps = self.gaps.len();
-        let is_idle = self.is_bystander(cause, start) == Some(true);
+        let instead = self.instead_of_cause(trail);
         self.trails.has_more_waits |= self.gaps.len() > gaps;
-        (is_idle && self.gaps.len() == gaps).then_some(())?;
+        instead?;
         let next = self.expanded(self.vertices[send].id.node(), earlier.position, send)?;
         self.vertices[send].trigger = Some(next);
         self.vertices[send].next.push(next);
         Some(())
-    }
-
-    /// The answers that were saved about older blocks lack the pages for trials.
-    fn is_tried(&self, at: usize) -> Option<bool> {
-        let step = self.step_at(at)?;
-        let table = step.record.entry.event()?.tuple.table();
-        Some(
-            self.cluster.rosters().has_format(step.roster_version, Format::Third)
-                && self.cluster.program(step.roster_version)?.needs_trials(table),
-        )
     }
 
     /// For a send, the last change of another key that went into it before its trigger.

@@ -16,8 +16,7 @@ impl Hearing<'_> {
         }
         let cures = Cures::new(past, &self.question.pattern, |fleet| self.value(fleet).is_some());
         // Where no inputs could give it, any input would be a bystander. The absence has to say what fails.
-        let is_refused = || past.model.always_refuses(&self.question.pattern);
-        if self.causes.is_empty() && (is_refused() || cures.are_none()) {
+        if self.causes.is_empty() && past.rules_out(&self.question.pattern) {
             let root =
                 self.answer.vertices.iter().find(|it| Some(&it.id) == self.answer.root.as_ref());
             require(root.is_some_and(|it| it.note.is_some()), "has no cause", "nor a note")?;

@@ -6,7 +6,7 @@ mod planner;
 use foldhash::HashSet;
 use itertools::Itertools;
 
-use self::planner::{Place, Planner};
+use self::planner::{Place, Planner, is_rival};
 use super::super::Reason;
 use super::super::cures::{Leaf, Way};
 use super::super::runner::{Edit, Runner, Stop};
@@ -154,12 +154,18 @@ impl<'w> Graph<'w> {
             planner.is_cure(&cure).ok()?;
             rest = unnamed(&cure).iter().filter_map(|edit| planner.suspect_of(edit)).collect();
             longest = cure.len();
-            if longest == 1 && !rest.is_empty() {
-                for edit in unnamed(&planner.values_in_the_way(&cure[0])?) {
-                    planner.is_cure(std::slice::from_ref(&edit)).ok()?;
-                    rest.extend(planner.suspect_of(&edit));
+            let is_awaited = cure.iter().all(|it| planner.choice_of(it).is_some());
+            if !is_awaited && (longest == 1 || !planner.runner.graph.floods()) {
+                let shown = rest.iter().flat_map(|it: &Suspect| &it.edits).cloned().collect_vec();
+                let is_shown = |edit: &Edit| {
+                    shown.iter().any(|it| is_rival(it, edit))
+                        || named.iter().any(|keys| keys.1.is_exact() && is_within(edit, keys))
+                };
+                for edit in planner.values_in_the_way()?.iter().filter(|it| !is_shown(it)) {
+                    planner.is_cure(std::slice::from_ref(edit)).ok()?;
+                    rest.extend(planner.suspect_of(edit));
                 }
-                idle.extend(dead_ends);
+                idle.extend(dead_ends.into_iter().filter(|_| longest == 1));
             }
         }
         for (&(at, keys), own) in doubted.iter().zip(own_edits) {
@@ -244,12 +250,11 @@ impl Planner<'_, '_> {
         read.iter().flat_map(|keys| self.edits_of(keys)).unique().collect()
     }
 
-    /// For each standing input but one that is `known`, an edit that is a cure alone, if there is any.
+    /// For each standing input, an edit that is a cure alone, if there is any.
     /// None if a log could not be read.
-    fn values_in_the_way(&mut self, known: &Edit) -> Option<Vec<Edit>> {
+    fn values_in_the_way(&mut self) -> Option<Vec<Edit>> {
         let standing = self.runner.last_changes().into_iter().filter(|it| it.1.now.is_some());
         let mut open: HashSet<_> = standing.map(|(node, it)| (node, it.key.clone())).collect();
-        open.remove(&(known.node, known.key.clone()));
         let mut found = Vec::new();
         for edit in self.all_edits() {
             let place = (edit.node, edit.key.clone());

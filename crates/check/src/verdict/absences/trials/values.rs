@@ -39,8 +39,10 @@ impl<'w> Values<'w> {
                 known.extend(value.clone().filter(is_new));
             }
         }
-        let fleet = runner.graph.why_not.outset.iter().flat_map(|outset| &outset.fleet);
-        let nodes = fleet.copied().map(Value::Node).take(MAX_VALUES + 1).collect();
+        let fleet = runner.graph.why_not.outset.map(|outset| outset.fleet.clone());
+        let fleet = fleet
+            .unwrap_or_else(|| runner.graph.cluster.roster().members().map(|it| it.0).collect());
+        let nodes = fleet.into_iter().map(Value::Node).take(MAX_VALUES + 1).collect();
         Self { program, met, nodes, near: Vec::new() }
     }
 
@@ -60,15 +62,16 @@ impl<'w> Values<'w> {
         self.nodes.contains(&Value::Node(node))
     }
 
-    /// Takes in the numbers that a condition has failed on, and those next to them.
-    pub fn meet<'v>(&mut self, values: impl Iterator<Item = &'v Value>) {
+    /// Takes in the numbers that a condition has failed on, those next to them, and what each lacks of
+    /// one that is `wanted`.
+    pub fn meet<'v>(&mut self, values: impl Iterator<Item = &'v Value>, wanted: &Pattern) {
+        let number = |value: &Value| if let &Value::Int(it) = value { Some(it) } else { None };
+        let wanted = self.program.pattern_values(wanted);
         self.near.clear();
-        for value in values {
-            if let &Value::Int(number) = value {
-                self.near.extend(
-                    [number, number.saturating_add(1), number.saturating_sub(1)].map(Value::Int),
-                );
-            }
+        for it in values.filter_map(number) {
+            let lacking = wanted.iter().flatten().filter_map(|sum| number(sum)?.checked_sub(it));
+            let near = [it, it.saturating_add(1), it.saturating_sub(1)].into_iter();
+            self.near.extend(near.chain(lacking).map(Value::Int));
         }
     }
 

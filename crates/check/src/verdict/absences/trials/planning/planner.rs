@@ -251,22 +251,33 @@ impl<'g, 'w> Planner<'g, 'w> {
     }
 
     fn lift(&mut self, goal @ &(node, _): &Place, way: &Way, rows: &[Tuple]) -> Result<(), Stop> {
+        let mut drops_members = false;
         for obstacle in &way.obstacles {
             let blamed = match obstacle {
-                Obstacle::Missing(it) | Obstacle::Unmet(it) if self.below(8) > 0 => {
-                    if self.bring((node, it.clone()))? { continue } else { return Ok(()) }
+                Obstacle::Missing(it) | Obstacle::Unmet(it) => {
+                    let members = self.asking_for(it, way, rows);
+                    let brings = !drops_members && self.below(8) > 0;
+                    if brings && self.bring((node, it.clone()))? {
+                        continue;
+                    } else if !members.is_empty() {
+                        drops_members = true;
+                        self.alter(goal, members, true)?;
+                        continue;
+                    } else if brings || drops_members {
+                        return Ok(());
+                    }
+                    Vec::new()
                 }
                 Obstacle::TooFew(it) if it.is_message() => return self.turn(&(node, it.clone())),
                 Obstacle::TooFew(it) => return self.give(&(node, it.clone())),
                 Obstacle::Blocked { by, .. } => vec![*by],
                 Obstacle::Condition { on, values, .. } => {
-                    self.values.meet(values.iter().map(|it| &it.1));
+                    self.values.meet(values.iter().map(|it| &it.1), &goal.1);
                     on.iter().chain(&way.counted).copied().collect()
                 }
                 Obstacle::Outranked { candidate, winner } => {
                     [&winner.support[..], &candidate.support].concat()
                 }
-                // What asks for a missing tuple may go instead, as a member of an `every` may.
                 _ => Vec::new(),
             };
             let is_blocked = matches!(obstacle, Obstacle::Blocked { .. });
@@ -274,6 +285,18 @@ impl<'g, 'w> Planner<'g, 'w> {
             return self.alter(goal, blamed, is_blocked);
         }
         Ok(())
+    }
+
+    /// The tuples that may be members of an `every`, and that would take a missing one with them.
+    fn asking_for(&self, missing: &Pattern, way: &Way, rows: &[Tuple]) -> Vec<Tuple> {
+        let program = self.runner.program();
+        let wanted = program.pattern_values(missing);
+        let asks = |row: &&Tuple| {
+            let mut key = program.values(&row.key_only());
+            key.retain(Option::is_some);
+            program.is_ranged_over(way.rule, row) && key.iter().any(|it| wanted.contains(it))
+        };
+        rows.iter().filter(asks).cloned().collect()
     }
 
     /// Takes away or changes an input that some tuples rest on, or brings what they need to be absent. Now
@@ -340,7 +363,7 @@ impl<'g, 'w> Planner<'g, 'w> {
         self.runner.trial(&self.granted.iter().chain(&self.plan).collect_vec()).map(drop)
     }
 
-    fn choice_of(&self, edit: &Edit) -> Option<Pattern> {
+    pub fn choice_of(&self, edit: &Edit) -> Option<Pattern> {
         let tuple = self.runner.program().pattern_of(edit.to.as_ref()?);
         tuple.filter(|it| self.runner.graph.is_choice_table(it))
     }
@@ -369,6 +392,6 @@ impl<'g, 'w> Planner<'g, 'w> {
 }
 
 /// Whether two edits are of one key.
-fn is_rival(one: &Edit, other: &Edit) -> bool {
+pub(super) fn is_rival(one: &Edit, other: &Edit) -> bool {
     (one.node, &one.key) == (other.node, &other.key)
 }
