@@ -154,9 +154,10 @@ impl<'w> Graph<'w> {
         let weakest = if suspects.is_empty() { weakest } else { Effect::Lifts };
         let tried = changes.into_iter().filter_map(|change| {
             let mut suspect = Suspect::of(change.clone());
+            let is_change = suspect.is_upset(false) || program.is_negated(change.1.key.table());
             if is_loop {
-                let is_change = suspect.is_upset(false) || program.is_negated(change.1.key.table());
-                suspect.edits.truncate(is_change.into());
+                // A large fleet has too much that was only set up.
+                suspect.edits.truncate((is_change || end.runner.has_all_inputs()).into());
             } else {
                 suspect
                     .edits
@@ -165,7 +166,7 @@ impl<'w> Graph<'w> {
             let effects = suspect.edits.iter().filter_map(|edit| end.effect_of(edit));
             let (effect, path) = effects.min_by_key(|it| it.0).filter(|it| it.0 <= weakest)?;
             let is_remote = effect == Effect::Preempts && change.0 != node;
-            Some(((effect, is_remote), Suspect { path, ..suspect }))
+            Some(((effect, is_remote || is_loop && !is_change), Suspect { path, ..suspect }))
         });
         let mut tried = tried.min_set_by_key(|it| it.0);
         // What a count lacks says more than the members that it has.
