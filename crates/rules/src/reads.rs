@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Position};
 
 use crate::expr::{Env, ME, Slots};
 use crate::rule::{Atom, Check, Role, Rule};
-use crate::{Cause, Event, Kind, Pattern, Program, Table, Tuple};
+use crate::{Cause, Event, Kind, Pattern, Program, RuleId, Table, Tuple};
 
 impl Program {
     /// Whether rules join these tuples with those of `table` at one node, with no message between.
@@ -84,19 +84,21 @@ impl Program {
 
     /// Whether a tuple came although another stood, and not because of it: all that its rule does with
     /// the other is to demand a partner for it, in an `every`.
-    pub fn only_demands(&self, member: &Event, derived: &Event) -> bool {
-        let Cause::Rule { rule, .. } = derived.cause else { return false };
+    pub fn only_demands(&self, member: &Event, position: Position, derived: &Event) -> bool {
+        let Cause::Rule { rule, ref support, .. } = derived.cause else { return false };
         let Some(Rule { body, .. }) = self.rule(rule) else { return false };
         let is_read = |atom: &Atom| atom.space == member.tuple.space();
         let ranges = body.filters.iter().filter(
             |filter| matches!(&filter.check, Check::Every { rows, .. } if is_read(&rows.atom)),
         );
-        let reads = body.reads().filter(|(_, atom)| is_read(atom)).count();
+        let is_other =
+            |role| matches!(role, Role::Plain(place) if support.get(place) != Some(&position));
+        let reads = body.reads().filter(|&(role, atom)| is_read(atom) && !is_other(role)).count();
         member.present && derived.present && reads > 0 && reads == ranges.count()
     }
 
     /// Whether a rule has an `every` over the table of a tuple.
-    pub fn is_ranged_over(&self, rule: crate::RuleId, member: &Tuple) -> bool {
+    pub fn is_ranged_over(&self, rule: RuleId, member: &Tuple) -> bool {
         let mut filters = self.rule(rule).into_iter().flat_map(|rule| &rule.body.filters);
         filters.any(
             |it| matches!(&it.check, Check::Every { rows, .. } if rows.atom.space == member.space()),

@@ -63,6 +63,13 @@ fn get_and_history_have_the_true_values_under_any_rules() {
     judge_fixed_seeds(&[Verb::Get, Verb::History]);
 }
 
+/// One asker runs trials for shortest paths, and then for another table on top of them.
+#[test]
+fn questions_about_other_tables_share_no_topology() {
+    let sweep = Sweep::run(94_600_331, 1, &[], 0);
+    assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+}
+
 #[test]
 fn the_examples_are_answered_rightly() {
     let folder = env::var("INQUEST_EXAMPLES");

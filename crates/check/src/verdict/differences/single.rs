@@ -36,8 +36,13 @@ impl Graph<'_> {
         let since = self.step_at(cause)?.record.time.minus_ms(RACE_MS);
         let period = Period { since: since.max(self.question.scope.cutoff()), ..change.new.period };
         let named = HashSet::from_iter([place]);
-        let (tried, _) =
-            Undoing::new(self, start, change, period, named.clone())?.weigh(self, &named)?;
+        // Trials that cannot tell leave the trail as it is, which is true without them.
+        let undoing = Undoing::new(self, start, change, period, named.clone())?;
+        let (limits, outcome) = (self.trails.limits.clone(), undoing.weigh(self, &named));
+        let Some((tried, _)) = outcome else {
+            self.trails.limits = limits;
+            return None;
+        };
         let is_idle = tried.bystanders.contains(&place) && self.gaps.len() == gaps;
         is_idle.then(|| tried.roots.into_iter().sorted().collect())
     }

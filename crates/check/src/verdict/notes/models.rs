@@ -95,7 +95,10 @@ impl<'w> Models<'w> {
     fn load_topology(&self, model: &mut Model, parts: &[Arc<FleetNotes>], end: End) -> Option<()> {
         let ([whole, _], memo) = (parts, self.cluster.memo()) else { return None };
         let (table, nodes) = (model.shares_topology()?, self.cluster.roster().nodes.len());
-        let latest = Hash::of_value("topology", &(nodes, self.versions_in(model.slice()), table));
+        // Slices with other tables keep their rows in other places.
+        let spaces = model.slice().keys().map(|it| (it.prefix()[0], it.is_whole_table()));
+        let layout = (self.versions_in(model.slice()), spaces.sorted().dedup().collect_vec());
+        let latest = Hash::of_value("topology", &(nodes, layout, table));
         let own = Hash::of_value("topology", &(latest, whole.serial(), end == End::Last));
         if let Some(known) = memo.get::<Settled>(own) {
             model.restore(&known);
