@@ -37,6 +37,7 @@ A patch beside an entry has the code that it discusses.
 - [Confronting peers without proving every message](confrontation.md)
 - [Connections, queues and gossip](connections.md)
 - [Copies and restarts, as built](copies-protocol.md)
+- [Bursts that never end](bursts-that-never-end.md)
 - [Copies are pulled, newest block first](copies-are-pulled-newest-first.md)
 - [Depth: prefetch by key, not shortcuts in messages](depth.md)
 - [Evidence is a claim with the pages that testing it reads](claims.md)

@@ -50,6 +50,8 @@ enum Purpose {
     Grounds,
     /// A comparison like this one.
     Comparison(TrailQuery),
+    /// Only the state that it stands on at the end of the window.
+    State,
 }
 
 impl Hop {
@@ -59,6 +61,9 @@ impl Hop {
             Task::Query(LogQuery::Step { position }) => (position, Purpose::Support),
             Task::Query(LogQuery::Trail(TrailQuery::Trigger(position))) => {
                 (position, Purpose::Trigger)
+            }
+            Task::Query(LogQuery::Trail(TrailQuery::Standing(position))) => {
+                (position, Purpose::State)
             }
             Task::Query(LogQuery::Trail(ref query @ TrailQuery::Difference(ref asked))) => {
                 (asked.position, Purpose::Comparison(query.clone()))
@@ -154,6 +159,8 @@ impl Hop {
         let (to, closed) = (frame.scope.to, view.head.body.closed);
         let last = view.log.version(key.key(), view.position_after(to.min(closed))?)?;
         let stands = last.is_some_and(|last| last.position == send.position);
+        let keys = program.pattern_of_key(key.key()).filter(|_| stands);
+        let state = keys.map(|keys| LogQuery::Interval(Box::new(Window { keys, from: to, to })));
         let is_trigger =
             self.purpose == Purpose::Trigger && self.time.ms_since(send.time) < RECENT_MS;
         let is_folded = frame.follow == Follow::Standing
@@ -161,15 +168,14 @@ impl Hop {
         if let Purpose::Comparison(TrailQuery::Difference(mut asked)) = self.purpose.clone() {
             (asked.position, asked.wanted) = (send.position, program.pattern_of(&event.tuple));
             return Ok(vec![Task::Query(TrailQuery::Difference(asked).into())]);
+        } else if self.purpose == Purpose::State {
+            return Ok(Vec::from_iter(state.map(Task::Query)));
         } else if is_folded || self.is_a_trace() {
             return Ok(vec![Task::Query(TrailQuery::SentGrounds(received, self.time).into())]);
         }
         let mut queries = vec![LogQuery::Source(received.clone())];
         queries.extend(is_trigger.then(|| across(true).into()));
-        if let Some(keys) = program.pattern_of_key(key.key()).filter(|_| stands) {
-            queries.push(across(false).into());
-            queries.push(LogQuery::Interval(Box::new(Window { keys, from: to, to })));
-        }
+        queries.extend(state.into_iter().flat_map(|state| [across(false).into(), state]));
         Ok(queries.into_iter().map(Task::Query).collect())
     }
 

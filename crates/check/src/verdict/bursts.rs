@@ -3,13 +3,13 @@
 
 use foldhash::HashSet;
 use inquest_log::{Entry, Record};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::{Cause, Pattern};
 use itertools::Itertools;
 
 use super::graph::{Graph, Trust};
 use super::trails::Trail;
-use crate::queries::{Burst, Period, RACE_MS, Span, TrailFinding, Transition};
+use crate::queries::{Burst, Course, Period, RACE_MS, Span, TrailFinding, Transition};
 use crate::view::message_in;
 use crate::{LogQuery, Subject, TrailQuery};
 
@@ -24,21 +24,9 @@ impl<'w> Graph<'w> {
             return None;
         };
         self.trails.bursts = Some(bursts);
-        for burst @ Burst { span, .. } in bursts.explained() {
-            let ends = burst.ends().into_iter().map_while(|end| self.record(node, end, None));
-            let ends: Vec<_> = ends.collect();
-            // Only the changes in between tie the first one to the question.
-            let mut trust = self.verify_burst(node, span);
-            // A send replaces what was owed at the flush before it, which the span may not reach.
-            if span.keys.is_outgoing() && !burst.ends().contains(&burst.first) {
-                let first = LogQuery::Replay { position: burst.first };
-                trust.lower_to(self.verify_replay(node, first, None).0);
-            }
-            match ends[..] {
-                [_, first] => self.tie(first, trust),
-                _ => self.doubt_question(node, trust),
-            }
-            self.starts.extend(&ends);
+        for (index, burst) in bursts.explained().enumerate() {
+            let may_be_folded = index == 0 && !bursts.lingering.is_empty();
+            let ends = if may_be_folded { Vec::new() } else { self.add_ends(node, burst) };
             self.trails.burst_ends.push(ends);
         }
         // Where its own prefix has no value, a burst shows the address's next longest match.
@@ -53,6 +41,25 @@ impl<'w> Graph<'w> {
             self.doubt_question(node, trust);
         }
         Some(())
+    }
+
+    /// Checks a burst, and adds the changes from which its trails start.
+    pub fn add_ends(&mut self, node: NodeId, burst @ Burst { span, .. }: &Burst) -> Vec<usize> {
+        let ends = burst.ends().into_iter().map_while(|end| self.record(node, end, None));
+        let ends: Vec<_> = ends.collect();
+        // Only the changes in between tie the first one to the question.
+        let mut trust = self.verify_burst(node, span);
+        // A send replaces what was owed at the flush before it, which the span may not reach.
+        if span.keys.is_outgoing() && !burst.ends().contains(&burst.first) {
+            let first = LogQuery::Replay { position: burst.first };
+            trust.lower_to(self.verify_replay(node, first, None).0);
+        }
+        match ends[..] {
+            [_, first] => self.tie(first, trust),
+            _ => self.doubt_question(node, trust),
+        }
+        self.starts.extend(&ends);
+        ends
     }
 
     /// The trust due to a burst's changes. They are checked by themselves only if a wider span fails.
@@ -81,6 +88,50 @@ impl<'w> Graph<'w> {
         };
         let found = self.trail_query(receiver, TrailQuery::Sessions(other_end), Some(reset))?;
         matches!(found, TrailFinding::Senders(up, _) if up.contains(&sender)).then_some(reset)
+    }
+
+    /// Notes the causes of the last burst's first change that had been undone when the window opened.
+    pub fn find_undone(&mut self) -> Option<()> {
+        let (scope, bursts) = (self.question.scope, self.trails.bursts?);
+        let Burst { from, to, .. } = *bursts.latest.first()?;
+        let &[last, first] = &self.trails.burst_ends.first()?[..] else { return None };
+        if scope.is_instant()
+            || bursts.net_change.is_some()
+            || scope.from <= from
+            || to < scope.from
+        {
+            return None;
+        }
+        let [last, first] = [last, first].map(|end| self.trails_of(end));
+        // An application may have acted on it meanwhile.
+        if first.iter().any(|&at| self.is_choice(at)) {
+            return None;
+        }
+        for at in first.into_iter().filter(|at| !last.contains(at)) {
+            if self.was_undone_by(at, scope.from.minus_ms(1)) == Some(true) {
+                self.trails.undone.push(at);
+            }
+        }
+        Some(())
+    }
+
+    /// None unless the vertex is an input or a reset.
+    fn was_undone_by(&mut self, at: usize, until: Time) -> Option<bool> {
+        let node = self.vertices[self.direct_cause(&[at])?].id.node();
+        let Record { position, time, ref entry, .. } = self.step_at(at)?.record;
+        let since = Some(time.minus_ms(1)).filter(|&since| since < until)?;
+        if let Entry::Reset { peer, .. } = entry {
+            let found = self.trail_query(node, TrailQuery::Sessions(until), Some(at))?;
+            return Some(matches!(found, TrailFinding::Senders(up, _) if up.contains(peer)));
+        }
+        let keys = self.cluster.latest_program().pattern_of_key(entry.event()?.tuple.key())?;
+        let query = TrailQuery::Courses(Box::new((keys, Period { since, until })));
+        let TrailFinding::Courses(courses) = self.trail_query(node, query, Some(at))? else {
+            return None;
+        };
+        let Course { first, turns } = courses.values().next()?;
+        let old = turns.iter().rfind(|it| it.position < position).map_or(first, |it| &it.tuple);
+        Some(turns.iter().any(|it| it.position > position && it.tuple == *old))
     }
 
     /// Goes down what the last burst's value rests on, to each send that had been superseded.

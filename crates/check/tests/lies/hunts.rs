@@ -1,12 +1,15 @@
 //! After a long hunt, `why` shows how it began and what still stands, and nothing in between.
 
+use std::ops::Range;
+
 use inquest_check::answer::Kind;
 use inquest_check::{Answer, Subject};
 use inquest_log::{Entry, Message};
+use inquest_roster::Time;
 use inquest_rules::STANDARD;
 use itertools::Itertools;
 
-use crate::bursts::{ORIGIN, burst, causes, leads, quiet};
+use crate::bursts::{LINE, ORIGIN, burst, causes, leads, quiet};
 use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage, id};
 use crate::windows::{since, why_since};
 
@@ -79,6 +82,71 @@ fn a_dead_path_that_a_liar_keeps_is_shown_only_up_to_the_liar() {
     }
 }
 
+#[test]
+fn later_bursts_among_the_dead_paths_that_a_liar_keeps_are_part_of_the_hunt() {
+    for (conduct, pauses) in
+        [Conduct::Deaf, Conduct::Mute].into_iter().cartesian_product([&[6, 6, 6, 6, 1][..], &[6]])
+    {
+        let mut stage = quiet(&[(0, 1, 1), (1, 4, 1), (0, 2, 2), (2, 3, 1), (3, 4, 9)]);
+        let from = stage.now;
+        stage.nodes[2].conduct = conduct;
+        stage.retract(0, ORIGIN);
+        for &pause in pauses {
+            stage.wait(6);
+            stage.put(3, "link(r-2, 7)");
+            stage.wait(pause);
+            stage.put(3, "link(r-2, 1)");
+        }
+        stage.wait(1);
+        let answer = why_beside_a_liar(&stage, 4, from);
+        assert_eq!(answer.named(), ["r-2 inconsistent"]);
+        assert!(answer.complete && causes(&answer) == [WITHDRAWAL], "{:?}", causes(&answer));
+        let (net, bursts) = (answer.net_change.unwrap(), answer.bursts.unwrap());
+        assert_eq!(
+            (answer.vertices[0].trigger.as_ref(), &bursts[0].causes),
+            (Some(&net.first), &net.causes)
+        );
+    }
+}
+
+#[test]
+fn a_hunt_is_not_folded_into_an_earlier_incident() {
+    let mut stage = mesh();
+    let from = stage.now;
+    stage.put(1, "link(r-0, 2)");
+    stage.wait(30);
+    stage.retract(0, ORIGIN);
+    rounds(&mut stage, 11);
+    stage.nodes[8].conduct = Conduct::Deaf;
+    stage.wait(7);
+    let answer = why_beside_a_liar(&stage, ASKED, from);
+    let (root, bursts) = (&answer.vertices[0], answer.bursts.as_ref().unwrap());
+    assert_eq!((root.trigger.as_ref(), bursts.len()), (Some(&bursts[0].first), 2));
+    assert!(causes(&answer).contains(&WITHDRAWAL), "{answer:#?}");
+}
+
+#[test]
+fn bursts_that_each_made_a_standing_value_worse_are_no_hunt() {
+    for is_withdrawn in [false, true] {
+        let mut stage = quiet(&LINE);
+        let from = stage.now;
+        for cost in 2..14 {
+            stage.put(1, &format!("link(r-0, {cost})"));
+            stage.wait(if cost % 2 == 0 { 1 } else { 6 });
+        }
+        if is_withdrawn {
+            stage.retract(0, ORIGIN);
+            stage.flush(0);
+            stage.close(10);
+        }
+        let answer = why_since(&stage, 3, from);
+        assert!(answer.vertices.iter().all(|it| it.folded.is_none()), "{answer:#?}");
+        let last = &answer.bursts.as_ref().unwrap()[0];
+        assert!(last.changes == 2 && answer.vertices.iter().any(|it| it.id == last.first));
+        assert_eq!(causes(&answer)[0], ("r-1", Kind::Input, "link(r-0, 13)"));
+    }
+}
+
 /// `r-1` keeps the traffic of `r-2` with offers that it signs and does not log. Both ends of the burst are true.
 #[test]
 fn false_offers_in_the_middle_of_a_hunt_name_their_sender() {
@@ -146,6 +214,57 @@ fn a_prefix_that_flaps_many_times_needs_no_search_of_its_offers() {
 }
 
 #[test]
+fn what_began_the_flaps_is_no_cause_if_it_was_undone_before_the_window() {
+    // The longer bursts are cut.
+    for (writes, is_gone) in [6, 80, 320].into_iter().cartesian_product([false, true]) {
+        let mut stage = quiet(&LINE);
+        flap_origin(&mut stage, 0..writes + usize::from(is_gone));
+        let from = stage.now;
+        let last = flap_origin(&mut stage, usize::from(is_gone)..4 + usize::from(is_gone));
+        let answer = why_since(&stage, 3, from);
+        assert_eq!(answer.root_causes, [last], "after {writes} writes");
+        assert_eq!(answer.bursts.unwrap()[0].cut, writes > 6);
+    }
+}
+
+#[test]
+fn a_reset_that_was_mended_before_the_window_is_no_cause() {
+    let mut stage = quiet(&LINE);
+    stage.reset(2, 1);
+    stage.settle();
+    stage.reopen(1, 2);
+    stage.wait(1);
+    let from = stage.now;
+    let last = flap_origin(&mut stage, 0..2);
+    assert_eq!(why_since(&stage, 3, from).root_causes, [last]);
+}
+
+#[test]
+fn a_lasting_change_among_hundreds_of_flaps_is_the_windows_cause() {
+    let mut stage = quiet(&LINE);
+    flap_origin(&mut stage, 0..300);
+    let from = stage.now;
+    flap_origin(&mut stage, 0..21);
+    let drain = format!("r-1@{}", stage.put(1, "link(r-0, 50)"));
+    flap_origin(&mut stage, 21..40);
+    let answer = why_since(&stage, 3, from);
+    let shown = &answer.bursts.as_ref().unwrap()[0];
+    assert_eq!((&answer.root_causes[0], shown.cut, shown.changes), (&drain, true, 40));
+}
+
+#[test]
+fn a_value_that_got_worse_hundreds_of_times_is_followed_back_to_its_first_change() {
+    let mut stage = quiet(&LINE);
+    for cost in 2..402 {
+        stage.put(1, &format!("link(r-0, {cost})"));
+        stage.settle();
+        stage.wait(u64::from(cost % 20 == 1));
+    }
+    let shown = &burst(&stage, 2, ROUTE).bursts.unwrap()[0];
+    assert_eq!((shown.cut, shown.changes), (false, 400));
+}
+
+#[test]
 fn a_hunt_that_waits_for_a_reset_shows_one_way_to_the_withdrawal() {
     let mut stage = mesh();
     stage.put(0, "link(r-10, 1)");
@@ -209,6 +328,25 @@ fn mesh() -> Stage {
     stage.put(0, ORIGIN);
     stage.wait(7);
     stage
+}
+
+fn why_beside_a_liar(stage: &Stage, node: usize, from: Time) -> Answer {
+    let mut question =
+        stage.question(Subject::Burst { node: id(node), pattern: stage.pattern(ROUTE) });
+    question.scope.from = from;
+    stage.walk(question).1.answer
+}
+
+/// Withdraws at even turns and announces at odd ones, eight times a second. Gives the last write's id.
+fn flap_origin(stage: &mut Stage, turns: Range<usize>) -> String {
+    let mut last = 0;
+    for turn in turns {
+        last = [Stage::retract, Stage::put][turn % 2](stage, 0, ORIGIN);
+        stage.settle();
+        stage.wait(u64::from(turn % 8 == 7));
+    }
+    stage.wait(1);
+    format!("r-0@{last}")
 }
 
 /// In each round, news goes one hop. They are more than a pause apart.

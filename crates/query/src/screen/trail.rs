@@ -144,7 +144,12 @@ impl<'a> Screen<'a> {
                 if let Some(Folded { changes, .. }) = &vertex.folded {
                     let (node, id) = (&vertex.node, &vertex.id);
                     let unfold = format!("inquest why --event {id}");
-                    self.aside(format!("{node} fell back in {changes} changes, folded: {unfold}"));
+                    let count = if *changes == 1 {
+                        "1 change".into()
+                    } else {
+                        format!("{changes} changes")
+                    };
+                    self.aside(format!("{node} fell back in {count}, folded: {unfold}"));
                 }
                 // The line with the cause has said who gave it, and why.
                 let is_cause = self.answer.root_causes.first() == Some(&vertex.id);

@@ -5,7 +5,7 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
-use super::fold::{Fold, LONG_HUNT};
+use super::fold::{Fold, LONG_HUNT, is_better};
 use super::what_if::{held, tuple_in, tuple_of};
 use super::{Span, Transition, record_of};
 use crate::queries::changes::{MAX_VERSIONS, changed, longest_match, versions};
@@ -22,6 +22,8 @@ const MAX_STRETCHES: usize = 256;
 const MAX_CHECKED_CHANGES: usize = 256;
 /// The same for a window's net change, if its key has quiet times. A few hunts fit.
 const MAX_NET_CHANGES: usize = 1024;
+/// A key flaps if its best value among so many changes is the same at both ends. In a hunt it gets worse.
+const CHANGES_PER_FLAP: usize = 32;
 const MAX_BURSTS: usize = 20;
 /// How many of the latest changes are read at a time. It is what `why` lists anyway.
 const AT_A_TIME: u16 = 10;
@@ -39,6 +41,9 @@ pub(crate) struct Bursts {
     /// The way from the value at the window's start to another at its end, if that is not the last
     /// burst.
     pub net_change: Option<Box<Burst>>,
+    /// If the net change may be one hunt over several bursts that has left a dead value: the folds of its
+    /// last change and of the window's, each with its position.
+    pub lingering: Vec<(Position, Fold)>,
 }
 
 #[derive(Debug)]
@@ -54,6 +59,8 @@ pub(crate) struct Burst {
     pub changes: u64,
     /// It began before `from`, further back than a burst is followed.
     pub is_cut: bool,
+    /// It is cut for flapping, or for its length. What lies before the window is left out.
+    pub is_restless: bool,
     /// Only for a burst that is explained.
     pub transition: Option<Transition>,
     /// The long hunt that it ends with, if its last change is explained.
@@ -63,8 +70,8 @@ pub(crate) struct Burst {
 }
 
 /// Where a burst began.
-pub(crate) struct Start {
-    pub first: Changed,
+struct Start {
+    first: Changed,
     changes: usize,
     is_cut: bool,
 }
@@ -119,7 +126,48 @@ impl Bursts {
                 burst.hunt = Fold::of_hunt(view, scope, burst.first, burst.last)?;
             }
         }
+        bursts.lingering = bursts.folds_across(view, scope)?.unwrap_or_default();
         Ok(bursts)
+    }
+
+    fn folds_across(&self, view: &View, scope: &Scope) -> Read<Option<Vec<(Position, Fold)>>> {
+        let Some((net, last)) = self.net_change.as_deref().zip(self.latest.first()) else {
+            return Ok(None);
+        };
+        let has_paused = self.latest.iter().any(|it| net.first < it.first && it.first <= net.last);
+        let is_one_hunt = (has_paused || net.is_long())
+            && net.transition.is_some()
+            && !(net.is_cut || last.is_gone)
+            && net.before.is_some()
+            && (&net.span.keys, &net.after) == (&last.span.keys, &last.after)
+            && net.first < last.first
+            && self.latest.iter().any(|it| it.first <= net.first);
+        if !is_one_hunt {
+            return Ok(None);
+        }
+        let fold = |end| Ok(Fold::of_decline(view, scope, net.first, end)?.map(|fold| (end, fold)));
+        [last.last, net.last].into_iter().dedup().map(fold).collect()
+    }
+
+    /// The bursts that [`Self::lingering`] folds, latest first.
+    pub fn lingering_ones(&self) -> Vec<&Burst> {
+        let is_folded = |it: &&Burst| {
+            self.lingering
+                .iter()
+                .any(|(_, fold)| it.span.keys == fold.span.keys && fold.first <= it.last)
+        };
+        self.latest.iter().filter(is_folded).collect()
+    }
+
+    /// The changes whose triggers will be followed, if each hunt turns out to be one.
+    pub(super) fn likely_trails(&self) -> impl Iterator<Item = Position> {
+        let folds = || {
+            let lingering = self.lingering.iter().map(|(end, fold)| (*end, fold));
+            lingering.chain(self.hunts().map(|(burst, fold)| (burst.last, fold)))
+        };
+        let bursts = self.explained().skip(usize::from(!self.lingering.is_empty()));
+        let start = move |end| folds().find(|it| it.0 == end).map_or(end, |(_, fold)| fold.first);
+        bursts.flat_map(Burst::ends).map(start)
     }
 
     /// The last burst, the one that began the longest absence, and the net change.
@@ -131,7 +179,9 @@ impl Bursts {
     /// The span that is checked in place of one that it holds.
     pub fn around(&self, span: &Span) -> Option<&Span> {
         let holds = |it: &&Span| it.keys == span.keys && it.from <= span.from && span.to <= it.to;
-        self.listed.iter().find(holds)
+        let others = self.explained().map(|burst| &burst.span);
+        let wider = others.filter(|it| (it.from, it.to) != (span.from, span.to));
+        self.listed.iter().chain(wider).find(holds)
     }
 
     /// The bursts that end with a long hunt, each with its fold.
@@ -150,8 +200,17 @@ impl Bursts {
             };
             let start = view.search_start(opened, scope.to)?;
             let under_way = of_key.find(|it| it.is_cut || it.first < start).map(|it| it.last);
-            let Some(net) = last.since(view, scope, start, under_way)? else { continue };
-            let net = if (net.first, net.last) == (self.latest[0].first, self.latest[0].last) {
+            let Some(net) = last.since(view, scope, start, under_way)? else {
+                // No other span shows that the key began the window as it ended it.
+                self.listed.extend(last.is_restless.then_some(Span {
+                    keys,
+                    from: opened,
+                    to: opened,
+                }));
+                continue;
+            };
+            let Burst { first, last, is_restless, .. } = self.latest[0];
+            let net = if (net.first, net.last) == (first, last) && !is_restless {
                 &mut self.latest[0]
             } else {
                 let transition = Transition::read(view, scope, net.first, net.last)?;
@@ -202,10 +261,15 @@ impl Burst {
     }
 
     fn read(view: &View, scope: &Scope, key: Pattern, last: &Changed) -> Read<Self> {
-        let limit = scope.from.min(last.time).minus_ms(BEFORE_WINDOW_MS).max(scope.cutoff());
-        let Start { first, changes, is_cut } = Start::of_burst(view, &key, last, limit)?;
+        let (mut start, has_flapped) = Start::of_burst(view, scope, &key, last)?;
+        let is_too_long = (start.is_cut || has_flapped) && start.changes > MAX_CHECKED_CHANGES;
+        let is_restless = is_too_long || has_flapped;
+        if is_restless && !scope.is_instant() && start.first.time < scope.from {
+            start = Start::in_window(view, scope, &key, last)?.unwrap_or(start);
+        }
+        let Start { first, changes, is_cut } = start;
         let Changed { position: first, time: from, before, .. } = first;
-        let checked_from = if is_cut && changes > MAX_CHECKED_CHANGES { last.time } else { from };
+        let checked_from = if is_too_long { last.time } else { from };
         Ok(Self {
             first,
             last: last.position,
@@ -216,6 +280,7 @@ impl Burst {
             is_gone: last.kind == ChangeKind::Disappear,
             changes: changes as u64,
             is_cut,
+            is_restless,
             transition: None,
             hunt: None,
             span: Span::quiet_before(key, checked_from, last.time, scope),
@@ -262,6 +327,7 @@ impl Burst {
             after: tuple_in(&last).cloned(),
             changes: changes as u64,
             is_cut,
+            is_restless: false,
             transition: None,
             hunt: None,
             ..*self
@@ -289,10 +355,12 @@ impl Burst {
 }
 
 impl Start {
-    /// Goes back from `last` to `limit` at most. It takes a quiet time at a step, so that it reads
-    /// few records of a busy key.
-    pub fn of_burst(view: &View, keys: &Pattern, last: &Changed, limit: Time) -> Read<Self> {
+    /// It goes back a quiet time at a step, so that it reads few records of a busy key. Outside the window
+    /// it stops once the key has flapped for too long to be checked. Also says whether it flapped into the window.
+    fn of_burst(view: &View, scope: &Scope, keys: &Pattern, last: &Changed) -> Read<(Self, bool)> {
+        let limit = scope.from.min(last.time).minus_ms(BEFORE_WINDOW_MS).max(scope.cutoff());
         let mut start = Self { first: last.clone(), changes: 1, is_cut: true };
+        let mut ends = Vec::new();
         for _ in 0..MAX_STRETCHES {
             let Changed { position, time, .. } = start.first;
             let quiet = time.minus_ms(QUIET_MS);
@@ -302,18 +370,57 @@ impl Start {
             };
             let (earlier, is_cut) =
                 versions(view, keys, from.max(view.floor)..position, MAX_VERSIONS)?;
-            let found = earlier.iter().enumerate().find_map(|(index, version)| {
-                Some((index, real_change(view, version).transpose()?))
-            });
-            let Some((index, change)) = found else {
+            let Some(Self { first, changes, .. }) = Self::among(view, &earlier)? else {
                 start.is_cut = is_cut || (quiet < limit && position >= view.floor);
                 break;
             };
-            start.first = change?;
-            start.changes += earlier.len() - index;
+            if time < scope.from && start.changes > MAX_CHECKED_CHANGES && flaps(view, &ends)? {
+                break;
+            }
+            start.first = first;
+            start.changes += changes;
+            ends.extend(earlier.into_iter().rev());
+            let middle = ends.len().saturating_sub(CHANGES_PER_FLAP);
+            ends.drain(CHANGES_PER_FLAP.min(middle)..middle);
         }
-        Ok(start)
+        let is_under_way =
+            !scope.is_instant() && start.first.time < scope.from && scope.from <= last.time;
+        Ok((start, is_under_way && flaps(view, &ends)?))
     }
+
+    /// None if the burst was over before the window.
+    fn in_window(view: &View, scope: &Scope, keys: &Pattern, last: &Changed) -> Read<Option<Self>> {
+        let opened = view.search_start(scope.from.minus_ms(1), scope.to)?.max(view.floor);
+        Self::among(view, &versions(view, keys, opened..last.position + 1, MAX_VERSIONS)?.0)
+    }
+
+    fn among(view: &View, versions: &[Version]) -> Read<Option<Self>> {
+        for (index, version) in versions.iter().enumerate() {
+            if let Some(first) = real_change(view, version)? {
+                return Ok(Some(Self { first, changes: versions.len() - index, is_cut: true }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// `ends` are as many versions from each end of a burst.
+fn flaps(view: &View, ends: &[Version]) -> Read<bool> {
+    let best = |versions: &[Version]| {
+        let mut best = None::<Tuple>;
+        for Version { key, position, .. } in versions.iter().filter(|it| it.live) {
+            if let Some(tuple) = record_of(view, key, *position)?.as_ref().and_then(tuple_in)
+                && best
+                    .as_ref()
+                    .is_none_or(|it| is_better(view.cluster.latest_program(), tuple, it))
+            {
+                best = Some(tuple.clone());
+            }
+        }
+        Read::Ok(best)
+    };
+    let (one, other) = ends.split_at(ends.len() / 2);
+    Ok(one.len() == CHANGES_PER_FLAP && best(one)? == best(other)?)
 }
 
 fn real_change(view: &View, version: &Version) -> Read<Option<Changed>> {

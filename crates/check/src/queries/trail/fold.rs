@@ -42,14 +42,28 @@ pub(crate) struct Foldable {
 impl Fold {
     /// None unless a message made the record fall back, and it was not the first to do so.
     pub(super) fn read(view: &View, scope: &Scope, record: &Record) -> Read<Option<Self>> {
-        match fell_back(view, record)? {
-            true => Self::since_best(view, scope, record, None),
-            false => Ok(None),
+        if !fell_back(view, record)? || !is_from_a_message(view, record)? {
+            return Ok(None);
         }
+        Ok(Self::since_best(view, scope, record, None)?.filter(|it| it.skipped.len() >= MIN_FOLDED))
     }
 
     /// The fold of a burst's `last` change across its pauses, if that ends a long hunt under a loop.
     pub(super) fn of_hunt(
+        view: &View,
+        scope: &Scope,
+        first: Position,
+        last: Position,
+    ) -> Read<Option<Self>> {
+        if !is_from_a_message(view, &view.log.record(last)?)? {
+            return Ok(None);
+        }
+        let fold = Self::of_decline(view, scope, first, last)?;
+        Ok(fold.filter(|it| it.skipped.len() as u64 >= LONG_HUNT))
+    }
+
+    /// The same for any changes under a loop that leave a worse value than the best.
+    pub(super) fn of_decline(
         view: &View,
         scope: &Scope,
         first: Position,
@@ -62,9 +76,7 @@ impl Fold {
             return Ok(None);
         }
         let fold = Self::since_best(view, scope, &record, Some(first))?;
-        let Some(fold) = fold.filter(|it| it.skipped.len() as u64 >= LONG_HUNT) else {
-            return Ok(None);
-        };
+        let Some(fold) = fold.filter(|it| !it.skipped.is_empty()) else { return Ok(None) };
         let best = held(view, event.tuple.key(), fold.first)?;
         let is_worse = |best| !event.present || is_better(program, best, &event.tuple);
         Ok(tuple_of(&best).is_some_and(is_worse).then_some(fold))
@@ -77,9 +89,6 @@ impl Fold {
         record: &Record,
         earliest: Option<Position>,
     ) -> Read<Option<Self>> {
-        if message_in(&view.log.record(record.step)?).is_none() {
-            return Ok(None);
-        }
         let program = view.program_at(record.position)?;
         let (mut later, mut skipped) = (record.clone(), Vec::new());
         let mut best: Option<(Tuple, Position, Time, usize)> = None;
@@ -104,17 +113,11 @@ impl Fold {
             }
             skipped.push(std::mem::replace(&mut later, earlier).position);
         }
-        Ok(best.filter(|&(.., count)| count >= MIN_FOLDED).and_then(
-            |(best, first, from, count)| {
-                skipped.truncate(count);
-                let keys = program.pattern_of_key(best.key())?;
-                Some(Self {
-                    first,
-                    span: Span::quiet_before(keys, from, record.time, scope),
-                    skipped,
-                })
-            },
-        ))
+        Ok(best.and_then(|(best, first, from, count)| {
+            skipped.truncate(count);
+            let keys = program.pattern_of_key(best.key())?;
+            Some(Self { first, span: Span::quiet_before(keys, from, record.time, scope), skipped })
+        }))
     }
 }
 
@@ -142,6 +145,10 @@ impl Foldable {
         }
         Ok(Some(Self { is_send, has_lasted }))
     }
+}
+
+fn is_from_a_message(view: &View, record: &Record) -> Read<bool> {
+    Ok(message_in(&view.log.record(record.step)?).is_some())
 }
 
 /// Whether a record's trigger only took a rival away, and left a worse value or none.

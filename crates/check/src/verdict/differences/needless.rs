@@ -1,14 +1,29 @@
 //! The bursts of a hunt that need no search of their own. Each would follow passing offers across the fleet.
 
+use std::slice::from_ref;
+
+use inquest_rules::{Cause, Event, Slice};
 use itertools::Itertools;
 
 use super::Causes;
-use crate::queries::{Burst, FEW_VALUES};
+use crate::queries::{Burst, Transition};
 use crate::verdict::graph::Graph;
 
 impl<'w> Graph<'w> {
     /// None if the burst has to be searched. `ends` are the vertices of its last and first change.
     pub(super) fn without_search(&mut self, burst: &'w Burst, ends: &[usize]) -> Option<Causes> {
+        if burst.is_restless && self.is_settled_by_its_trail(burst, *ends.first()?) {
+            return Some(Causes::default());
+        }
+        // A flap keeps the causes of its trails, and those are not the window's.
+        let is_flap = |it: &Transition| it.is_in_loop && it.before == it.after;
+        let bursts = self.trails.bursts?;
+        if bursts.net_change.is_some()
+            && burst.transition.as_ref().is_some_and(is_flap)
+            && burst.last == bursts.latest[0].last
+        {
+            return Some(Causes::default());
+        }
         let last = *ends.first().filter(|_| burst.is_long())?;
         let trails = ends.iter().map(|&end| self.trails_of(end)).collect_vec();
         // Nothing is verified behind a liar's own change that is not.
@@ -18,18 +33,29 @@ impl<'w> Graph<'w> {
         {
             return self.lawful_runs().map(|_| Causes { is_put_off: true, ..Causes::default() });
         }
-        let net = self.trails.bursts?.net_change.as_deref().filter(|net| net.last == burst.last)?;
-        let is_flap = burst.before == burst.after && burst.changes > FEW_VALUES as u64;
+        let net = bursts.net_change.as_deref().filter(|net| net.last == burst.last)?;
         let is_reset =
             |trail: &Vec<usize>| self.direct_cause(trail).is_some_and(|at| !self.is_event(at));
-        if burst.first < net.first && is_flap {
-            // It began before the window and changed nothing, so its causes are not the window's.
-            Some(Causes::default())
-        } else if net.first < burst.first && trails.iter().all(is_reset) {
+        if net.first < burst.first && trails.iter().all(is_reset) {
             self.causes_of_whole_hunt(net)
         } else {
             None
         }
+    }
+
+    /// For a burst that never rested. What lasted is left to the net change. If nothing did, it is enough
+    /// that its `last` change came from an input that is there for its key alone.
+    fn is_settled_by_its_trail(&self, burst: &Burst, last: usize) -> bool {
+        let net = self.trails.bursts.and_then(|it| it.net_change.as_deref());
+        let cause = self.direct_cause(&self.trails_of(last)).and_then(|at| self.step_at(at));
+        let is_its_own = |Event { tuple, .. }: &Event| {
+            let slice = Slice::new(&[self.cluster.latest_program()], from_ref(&burst.span.keys));
+            slice.given().iter().any(|it| !it.is_whole_table() && it.matches_key(tuple.key()))
+        };
+        let input =
+            cause.and_then(|it| it.record.entry.event()).filter(|it| it.cause == Cause::Input);
+        net.is_some_and(|net| net.last == burst.last)
+            || burst.before == burst.after && input.is_some_and(is_its_own)
     }
 
     /// Runs the searches that were put off. False if there were none.

@@ -32,10 +32,17 @@ impl Graph<'_> {
         let ends = ends.take(if is_gone { 1 } else { 2 });
         let more: Vec<_> = starts.chain(ends).flat_map(|&start| self.trails_of(start)).collect();
         let mut paths = self.with_other_causes(0, paths.into_iter().chain(more).unique().collect());
+        if !self.trails.undone.is_empty() {
+            paths.retain(|at| !self.trails.undone.contains(at));
+            if self.root_causes(&paths).is_empty() {
+                paths = self.trigger_paths().into_iter().chain(paths).unique().collect();
+            }
+        }
         let ends = self.trails.bursts.and_then(|it| it.net_change.as_ref().zip(it.latest.first()));
         let Some((net, last)) = ends else { return paths };
         // The causes of a burst that changed nothing, or that began before the window, are not the window's.
-        if last.before == last.after || last.from < self.question.scope.from {
+        let is_older = last.from < self.question.scope.from || last.is_restless;
+        if last.before == last.after || is_older || self.trails.is_one_hunt {
             let causes = foldhash::HashSet::from_iter(self.root_causes(&paths));
             paths.retain(|at| !causes.contains(at));
         }
@@ -48,6 +55,8 @@ impl Graph<'_> {
         let Some(index) = explained.position(|it| std::ptr::eq(it, burst)) else {
             return Vec::new();
         };
+        let is_folded = index == 0 && self.trails.is_one_hunt;
+        let index = if is_folded { self.trails.burst_ends.len() - 1 } else { index };
         let trails = self.trails.burst_ends[index].iter().flat_map(|&end| self.trails_of(end));
         self.with_other_causes(index, trails.unique().collect())
     }

@@ -3,10 +3,15 @@
 use foldhash::HashSet;
 use inquest_roster::Position;
 use inquest_rules::Cause;
+use itertools::Itertools;
 
-use crate::queries::{Burst, Fold};
+use crate::TrailQuery;
+use crate::queries::{Burst, Bursts, Fold, QUIET_MS, TrailFinding};
 use crate::verdict::graph::{Graph, Id};
 use crate::view::message_in;
+
+/// For about how long a stalled link holds up a hunt, until it is reset.
+const STALL_MS: u64 = 20_000;
 
 /// How the supports of the root end.
 #[derive(Clone, Copy, PartialEq)]
@@ -23,27 +28,93 @@ impl<'w> Graph<'w> {
     pub fn fold_hunts(&mut self) -> Option<()> {
         let root = self.root?;
         let (node, supports) = (self.vertices[root].id.node(), self.unfold_standing(root));
-        for (burst, fold) in self.trails.bursts?.hunts() {
-            let Some(last) = self.index_of(&Id::Record(node, burst.last)) else { continue };
-            let step = self.step_at(last).filter(|step| !step.is_baseless());
-            let Some(event) = step.and_then(|step| step.record.entry.event()) else { continue };
-            if event.present && (last != root || supports == Supports::Standing) {
-                continue;
+        let bursts = self.trails.bursts?;
+        if let Some(net) = bursts.net_change.as_deref().filter(|_| !bursts.lingering.is_empty()) {
+            match self.lasting_supports(root, net, supports) {
+                Supports::Standing => {
+                    let known = self.vertices.len();
+                    self.trails.burst_ends[0] = self.add_ends(node, &bursts.latest[0]);
+                    self.expand_from(known);
+                }
+                supports => {
+                    self.trails.is_one_hunt = true;
+                    for (end, fold) in &bursts.lingering {
+                        self.fold_hunt(Id::Record(node, *end), fold, net, supports);
+                    }
+                }
             }
+        }
+        for (burst, fold) in bursts.hunts() {
+            let last = Id::Record(node, burst.last);
+            let supports =
+                if last == self.vertices[root].id { supports } else { Supports::Standing };
+            self.fold_hunt(last, fold, burst, supports);
+        }
+        Some(())
+    }
+
+    fn fold_hunt(
+        &mut self,
+        last: Id,
+        fold: &'w Fold,
+        burst: &Burst,
+        supports: Supports,
+    ) -> Option<()> {
+        let last = self.index_of(&last).filter(|it| !self.trails.hunt_ends.contains(it))?;
+        let step = self.step_at(last).filter(|step| !step.is_baseless())?;
+        let supports = if step.record.entry.event()?.present { supports } else { Supports::Dead };
+        if supports != Supports::Standing {
             self.trails.hunt_ends.push(last);
             self.vertices[last].trigger = None;
             // The complete answer may have no such fold, and must have all that this one verifies.
-            if !event.present || supports == Supports::Dead || fold.first == burst.first {
+            if supports == Supports::Dead || fold.first == burst.first {
                 self.add_fold(last, fold, burst);
             }
         }
         Some(())
     }
 
+    /// Counts the root's supports as standing unless some had been gone for a quiet time at the window's
+    /// end, since later news may just be on its way. They must have gone during the burst that the
+    /// fold leads to, unless the `net` change looks like a long hunt that only stalled links have parted.
+    fn lasting_supports(&mut self, root: usize, net: &Burst, supports: Supports) -> Supports {
+        let (time, mut is_known) = (self.question.scope.to, supports != Supports::Unknown);
+        let bursts = self.trails.bursts.map(Bursts::lingering_ones).unwrap_or_default();
+        let Some(first) = bursts.last() else { return Supports::Standing };
+        let of_net = bursts.iter().filter(|it| it.first <= net.last).tuple_windows();
+        let mut pauses = of_net.map(|(later, earlier)| later.from.ms_since(earlier.to));
+        let is_stalled = net.is_long() && first.changes > 1 && pauses.all(|it| it <= STALL_MS);
+        let began = first.from.minus_ms(QUIET_MS)..first.to.plus_ms(QUIET_MS);
+        let began_it = |gone| is_stalled || began.contains(&gone);
+        for at in self.trails.dead_ends.clone().into_iter().filter(|&at| at != root) {
+            let step = self.step_at(at).filter(|step| step.foldable.is_some());
+            let Some((record, event)) =
+                step.and_then(|it| Some((&it.record, it.record.entry.event()?)))
+            else {
+                if is_stalled {
+                    return Supports::Dead;
+                }
+                continue;
+            };
+            let (key, after) = (Box::new(event.tuple.key().into()), record.position);
+            let query = TrailQuery::NextSend { key, after, time };
+            match self.trail_query(self.vertices[at].id.node(), query, Some(at)) {
+                Some(TrailFinding::Record(Some(next)))
+                    if time.ms_since(next.time) >= QUIET_MS && began_it(next.time) =>
+                {
+                    return Supports::Dead;
+                }
+                found => is_known &= found.is_some(),
+            }
+        }
+        if is_known { Supports::Standing } else { Supports::Unknown }
+    }
+
     /// Whether the key was left with no value, or a dead one, after many changes.
     pub fn ends_in_a_hunt(&self) -> bool {
         let mut bursts = self.trails.bursts.iter().flat_map(|bursts| bursts.explained());
-        bursts.any(|it| it.is_long() && (it.is_gone || !self.trails.dead_ends.is_empty()))
+        self.trails.is_one_hunt
+            || bursts.any(|it| it.is_long() && (it.is_gone || !self.trails.dead_ends.is_empty()))
     }
 
     fn add_fold(&mut self, last: usize, fold: &'w Fold, Burst { span, .. }: &Burst) -> Option<()> {
@@ -51,7 +122,7 @@ impl<'w> Graph<'w> {
         let first = self.expanded(node, fold.first, last)?;
         self.set_trigger(last, first);
         self.trails.folds.insert(last, fold);
-        let trust = self.verify_burst(node, span);
+        let trust = self.verify_burst(node, if span.to < fold.span.to { &fold.span } else { span });
         self.tie(last, trust);
         Some(())
     }
