@@ -65,6 +65,7 @@ A patch beside an entry has the code that it discusses.
 - [One replay for many steps](cells.md)
 - [What a peer's log costs](one-question-for-each-account.md)
 - [Pages at rest, and what a page costs](packed-pages.md)
+- [Thinner proofs at the full rate](thin-proofs.md)
 - [One rule for "verified"](one-rule.md)
 - [One set of plans, run in both directions](one-solver.md)
 - [One sync a write](one-sync-a-write.md)

@@ -110,6 +110,10 @@ impl<'a> Reader<'a> {
         self.note(self.log.position_after(time), || Lookup::PositionAfter { time })
     }
 
+    pub fn had_reached(&self, end: Position, time: Time) -> Read<bool> {
+        self.note(self.log.had_reached(end, time), || Lookup::PositionAfter { time })
+    }
+
     pub fn loss_before(&self, time: Time) -> Read<Option<Time>> {
         self.note(self.log.loss_before(time), || Lookup::LossBefore { time })
     }

@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use inquest_roster::{Hash, Incarnation, Position, Time};
+use inquest_roster::{Hash, Incarnation, Never, Position, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::Directory;
 use crate::page::Kind;
 use crate::pages::require;
+use crate::ticks::{Dates, Ticks};
 use crate::tree::{Top, Tree};
 use crate::{PageRef, Pages, Read};
 
@@ -50,10 +51,29 @@ pub(crate) struct Header {
 /// What follows the header's own fields, in blocks under roster format 3.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Supplement {
+    #[serde(skip)]
+    pub ticks: Ticks,
     /// None in a block without records.
     pub directory: Option<Directory>,
     /// The latest page of notes, or [`PageRef::NONE`]. It must come last: see [`hash_of`](crate::page::hash_of).
     pub notes: PageRef,
+}
+
+/// A supplement as it is encoded.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Tagged {
+    Reserved(Never),
+    Plain(Supplement),
+    WithTicks(Ticks, Supplement),
+}
+
+impl From<Tagged> for Supplement {
+    fn from(tagged: Tagged) -> Self {
+        match tagged {
+            Tagged::Plain(supplement) => supplement,
+            Tagged::WithTicks(ticks, rest) => Self { ticks, ..rest },
+        }
+    }
 }
 
 impl Supplement {
@@ -182,10 +202,12 @@ impl Located {
                     top,
                     kind: Kind::Buckets,
                     positions: 0..1 << 32,
+                    dates: Dates::default(),
                 });
             }
         };
         let (block, positions) = (self.info.number, start..self.info.positions.end);
-        Some(Tree { pages, block, top: self.header.top(part)?, kind, positions })
+        let dates = if part == Part::Records { self.dates() } else { Dates::default() };
+        Some(Tree { pages, block, top: self.header.top(part)?, kind, positions, dates })
     }
 }

@@ -7,13 +7,14 @@ use crate::directory::Directory;
 use crate::directory::recent::Unlisted;
 use crate::directory::topic::Listed;
 use crate::filing::unfiled;
-use crate::header::{Contents, Digest, Header, Supplement};
+use crate::header::{Contents, Digest, Header, Supplement, Tagged};
 use crate::history::{Peaks, Summary, peaks_of};
 use crate::index::{Index, MAX_AGE};
 use crate::notes::{self, Plan};
 use crate::page::{Kind, content_of, hash_of};
 use crate::rows::Row;
 use crate::tape::Tape;
+use crate::ticks::{TickWriter, Ticks};
 use crate::writer::{ChunkTree, PageWriter};
 use crate::{Block, Extension, Head, Log, Packed, PageId, PageRef, Read, Record};
 
@@ -42,6 +43,7 @@ pub struct Packer {
     peaks: Peaks,
     index: Index,
     chunks: ChunkTree,
+    ticks: TickWriter,
     out: PageWriter,
     next: Position,
     step: Position,
@@ -226,8 +228,9 @@ impl Packer {
         self.notes.close(block, has_snapshot, &self.index, &mut self.out);
         let (events_before, origin) = (self.head.events, self.index.origin);
         let header = Header { incarnation, roster_version, events_before, origin, contents };
+        let ticks = self.ticks.close((self.head.end, self.head.closed));
         let header = match self.is_supplemented {
-            true => content_of(Kind::Header, &(header, Some(self.supplement()))),
+            true => content_of(Kind::Header, &(header, self.supplement(ticks))),
             false => content_of(Kind::Header, &header),
         };
         let id = PageId::new(number, 1);
@@ -252,6 +255,7 @@ impl Packer {
             peaks,
             index,
             chunks: ChunkTree::new(Kind::Records),
+            ticks: TickWriter::default(),
             next: head.end,
             step: head.end,
             events: head.events,
@@ -279,6 +283,7 @@ impl Packer {
         }
         self.out.is_supplemented = self.is_supplemented;
         self.chunks.push(record, self.step, &mut self.out);
+        self.ticks.push(record);
         self.notes.push(record);
         if indexed {
             self.index.push(record);
@@ -304,9 +309,11 @@ impl Packer {
     }
 
     /// Call after `contents`.
-    fn supplement(&mut self) -> Supplement {
+    fn supplement(&self, ticks: Ticks) -> Tagged {
         let directory = self.directory.clone().filter(|_| self.next > self.head.end);
-        Supplement { directory, notes: self.notes.last().unwrap_or(PageRef::NONE) }
+        let notes = self.notes.last().unwrap_or(PageRef::NONE);
+        let rest = Supplement { ticks: Ticks::default(), directory, notes };
+        if self.next > self.head.end { Tagged::WithTicks(ticks, rest) } else { Tagged::Plain(rest) }
     }
 
     fn write_directory(&mut self, is_last: bool) {

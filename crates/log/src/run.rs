@@ -8,7 +8,7 @@ use inquest_roster::short::{order, shared_prefix};
 use crate::filing::space_bit;
 use crate::page::Kind;
 use crate::rows::{Row, Rows};
-use crate::tree::{Extent, Separator};
+use crate::tree::{Extent, Rises, Separator};
 use crate::wire::{Input, Put};
 
 /// How many entries we write in a leaf, and how many we read.
@@ -70,7 +70,15 @@ pub(crate) fn decode(input: Input, rows: &mut Rows) -> Option<Extent> {
     })?;
     let [first, last] =
         [start, rows.len() - 1].map(|at| Separator::of_key(rows.at(at).key, rows.at(at).position));
-    Some(Extent { first, last, least, most, count: rows.len() - start, spaces })
+    Some(Extent {
+        first,
+        last,
+        least,
+        most,
+        count: rows.len() - start,
+        spaces,
+        rises: Rises::new(),
+    })
 }
 
 /// Visits each entry of a leaf: its key, whether that differs from the one before, its position,

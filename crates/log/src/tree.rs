@@ -10,6 +10,7 @@ use std::sync::Arc;
 use inquest_roster::short::{self, Short};
 use inquest_roster::{Hash, Position, Time};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::branch::{self, Child};
 use crate::chunk::Chunk;
@@ -17,6 +18,7 @@ use crate::filing::Stretch;
 use crate::page::{Body, Kind, WRONG_KIND};
 use crate::pages::{fetch, require};
 use crate::rows::Rows;
+use crate::ticks::Dates;
 use crate::{Page, PageId, PageRef, Pages, Read, Record};
 
 const MAX_HEIGHT: u8 = 12;
@@ -77,12 +79,22 @@ pub(crate) struct Extent {
     pub most: Position,
     pub count: usize,
     pub spaces: u64,
+    pub rises: Rises,
 }
 
+/// The records of a chunk that are dated after all before them.
+pub(crate) type Rises = SmallVec<[(Position, Time); 2]>;
+
 impl Extent {
-    pub fn of_chunk(first: Separator, most: Position, step: Position, count: usize) -> Self {
+    pub fn of_chunk(
+        first: Separator,
+        most: Position,
+        step: Position,
+        count: usize,
+        rises: Rises,
+    ) -> Self {
         let last = Separator { position: most, step, ..Separator::default() };
-        Self { least: first.position, first, last, most, count, spaces: 0 }
+        Self { least: first.position, first, last, most, count, spaces: 0, rises }
     }
 }
 
@@ -94,6 +106,7 @@ pub(crate) struct Tree<'a> {
     pub kind: Kind,
     /// Where its entries may point. A tree of records has exactly these.
     pub positions: Range<Position>,
+    pub dates: Dates,
 }
 
 /// A leaf, with what its ancestors promised of it.
@@ -240,6 +253,9 @@ impl Tree<'_> {
             let opens = step == start || start < step && step < extent.least;
             let carries = next.is_none_or(|next| next.step == extent.last.step);
             require(opens && carries, "a chunk misstates its step")?;
+            let is_late =
+                |&(at, time): &_| self.dates.latest(at).is_some_and(|latest| time > latest);
+            require(!extent.rises.iter().any(is_late), "a record is dated after its tick")?;
         }
         Ok(())
     }

@@ -15,21 +15,25 @@ use crate::rows::Row;
 use crate::tree::{Link, Separator, Top};
 use crate::{Entry, Packed, PageId, Record, run};
 
-const FANOUT: usize = 6;
-/// Each branch above the bundles is a read of its own for the node that serves it.
-const UPPER_FANOUT: usize = 12;
-/// A bundle is a subtree of this height. It takes no leaf that would bring it past these bytes.
-const BUNDLE_HEIGHT: u8 = 2;
+/// The trees of roster formats 1 and 2, and of format 3. A proof has a hash for every other child of
+/// each branch that it passes.
+const WIDE: Shape = Shape { fanout: 6, bundle_height: 2 };
+const NARROW: Shape = Shape { fanout: 4, bundle_height: 3 };
+/// A bundle takes no leaf that would bring it past these bytes.
 const FULL_BUNDLE_BYTES: usize = 64 << 10;
-/// Each takes 130 bytes that do not compress. On a quiet node they are most of the records.
-const FINE_COMMITMENTS: usize = 3;
+
+struct Shape {
+    fanout: usize,
+    /// A bundle is a subtree of this height.
+    bundle_height: u8,
+}
 
 /// The trees' pages of one block, which come after those of the history tree.
 #[derive(Clone, Debug)]
 pub(crate) struct PageWriter {
     pub next: PageId,
     pub pages: Vec<Packed>,
-    /// Whether it writes for roster format 3: bundles by column, finer chunks and wider tops.
+    /// Whether it writes for roster format 3: bundles by column, narrow trees and commitments apart.
     pub is_supplemented: bool,
     pub is_compressing: bool,
 }
@@ -74,6 +78,10 @@ impl PageWriter {
         written
     }
 
+    fn shape(&self) -> Shape {
+        if self.is_supplemented { NARROW } else { WIDE }
+    }
+
     fn page(&mut self, content: &[u8]) -> Link {
         let id = self.store(content);
         Link { index: id.index, piece: 0, hash: hash_of(id, content) }
@@ -102,18 +110,22 @@ impl PageWriter {
 pub(crate) struct ChunkTree {
     chunk: ChunkWriter,
     tree: TreeWriter,
-    commitments: usize,
 }
 
 impl ChunkTree {
     pub fn new(kind: Kind) -> Self {
-        Self { chunk: ChunkWriter::new(kind), tree: TreeWriter::default(), commitments: 0 }
+        Self { chunk: ChunkWriter::new(kind), tree: TreeWriter::default() }
     }
 
     pub fn push(&mut self, record: &Record, open_step: Position, out: &mut PageWriter) {
+        // A commitment does not compress, and is seldom read together with its neighbours.
+        let is_apart =
+            out.is_supplemented && matches!(record.entry, Entry::Batch(_) | Entry::Ack(_));
+        if is_apart {
+            self.cut(out);
+        }
         self.chunk.push(record, open_step);
-        self.commitments += usize::from(matches!(record.entry, Entry::Batch(_) | Entry::Ack(_)));
-        if self.chunk.is_full() || out.is_supplemented && self.commitments >= FINE_COMMITMENTS {
+        if is_apart || self.chunk.is_full() {
             self.cut(out);
         }
     }
@@ -125,7 +137,6 @@ impl ChunkTree {
     }
 
     fn cut(&mut self, out: &mut PageWriter) {
-        self.commitments = 0;
         if let Some((first, content)) = self.chunk.take() {
             self.tree.push(first, 0, content, out);
         }
@@ -143,22 +154,23 @@ struct TreeWriter {
 
 impl TreeWriter {
     fn push(&mut self, first: Separator, spaces: u64, content: &[u8], out: &mut PageWriter) {
-        let is_full = self.leaves.len() == FANOUT.pow(BUNDLE_HEIGHT.into())
+        let Shape { fanout, bundle_height } = out.shape();
+        let is_full = self.leaves.len() == fanout.pow(bundle_height.into())
             || self.open.0.len() + content.len() > FULL_BUNDLE_BYTES;
         if is_full {
-            self.close(BUNDLE_HEIGHT, out);
+            self.close(bundle_height, out);
         }
         self.open.push(0, content);
         self.leaves.push(Child { first, spaces, link: Link::default() });
     }
 
     fn finish(&mut self, out: &mut PageWriter) -> Option<Top> {
-        let is_enough = |height: &u8| self.leaves.len() <= FANOUT.pow((*height).into());
-        let lower = (0..BUNDLE_HEIGHT).find(is_enough).filter(|_| self.bundles.is_empty());
-        let mut height = lower.unwrap_or(BUNDLE_HEIGHT);
+        let Shape { fanout, bundle_height } = out.shape();
+        let is_enough = |height: &u8| self.leaves.len() <= fanout.pow((*height).into());
+        let lower = (0..bundle_height).find(is_enough).filter(|_| self.bundles.is_empty());
+        let mut height = lower.unwrap_or(bundle_height);
         self.close(height, out);
         let mut level = take(&mut self.bundles);
-        let fanout = if out.is_supplemented { UPPER_FANOUT } else { FANOUT };
         while level.len() > 1 {
             level = parents(&level, fanout, |children| {
                 let (links, mut content) = (children.iter().map(|child| child.link), Vec::new());
@@ -173,7 +185,7 @@ impl TreeWriter {
     fn close(&mut self, height: u8, out: &mut PageWriter) {
         let mut level = take(&mut self.leaves);
         for _ in 0..height {
-            level = parents(&level, FANOUT, |children| {
+            level = parents(&level, out.shape().fanout, |children| {
                 self.open.push(children.len(), &branch::separators(children));
                 Link::default()
             });

@@ -55,9 +55,9 @@ impl Sent {
         let mut unacked = held.map(|(cursor, _)| cursor);
         if let Some((mut cursor, signed)) = held {
             let by = signed.min(time).min(closed);
-            let reached = match view.block_by_time(by)?.start {
-                start if cursor.until <= start => start,
-                _ => view.position_after(by)?,
+            let reached = match view.log.had_reached(cursor.until, by)? {
+                true => cursor.until,
+                false => view.position_after(by)?,
             };
             sent.is_unsealed = cursor.until > reached && closed < signed.min(time);
             cursor.until = cursor.until.min(reached);

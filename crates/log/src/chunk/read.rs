@@ -14,7 +14,7 @@ use super::{
 use crate::Entry;
 use crate::codec::{decode_other, tag};
 use crate::page::Kind;
-use crate::tree::{Extent, Separator};
+use crate::tree::{Extent, Rises, Separator};
 use crate::wire::{Input, unzigzag};
 
 thread_local! {
@@ -34,8 +34,12 @@ fn decode_in(context: &mut Context, kind: Kind, mut input: Input) -> Option<(Chu
     context.start(position, time, step);
     let mut reader = Reader { kind, columns, context, shape: Shape(0) };
     let (mut rows, mut boxed_bytes) = (Vec::with_capacity(count), 0);
+    let mut rises = Rises::new();
     for &shape in shapes.0 {
         let row = reader.row(shape.into())?;
+        if kind == Kind::Records && rises.last().is_none_or(|last| row.time > last.1) {
+            rises.push((row.position, row.time));
+        }
         boxed_bytes += row.entry.boxed_bytes();
         rows.push(row);
     }
@@ -45,7 +49,7 @@ fn decode_in(context: &mut Context, kind: Kind, mut input: Input) -> Option<(Chu
         reader.columns;
     let spent = [models, lengths, pointers, new_shapes, stems, values, others];
     let (Context { position, step, .. }, bytes) = (&*reader.context, reader.context.bytes.clone());
-    let extent = Extent::of_chunk(first, position - 1, *step, count);
+    let extent = Extent::of_chunk(first, position - 1, *step, count, rises);
     spent.iter().all(Input::is_empty).then_some((Chunk { rows, bytes, boxed_bytes }, extent))
 }
 

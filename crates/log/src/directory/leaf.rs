@@ -1,11 +1,11 @@
 //! The leaves of a directory's table: buckets in order, each with a mask.
 
 use crate::page::Kind;
-use crate::tree::{Extent, Separator};
+use crate::tree::{Extent, Rises, Separator};
 use crate::wire::{Input, Put};
 
 /// How many buckets we write in a leaf, and how many we read.
-pub(crate) const FULL_BUCKETS: usize = 160;
+pub(crate) const FULL_BUCKETS: usize = 64;
 const MAX_BUCKETS: usize = 1024;
 
 /// Its number, and the mask of the spans that have it.
@@ -38,7 +38,8 @@ pub(crate) fn decode(mut input: Input) -> Option<(Vec<Bucket>, Extent)> {
     }
     let [first, last] = [buckets[0], buckets[count - 1]].map(separator);
     let (least, most) = (first.position, last.position);
-    input.is_empty().then_some((buckets, Extent { first, last, least, most, count, spaces: 0 }))
+    let extent = Extent { first, last, least, most, count, spaces: 0, rises: Rises::new() };
+    input.is_empty().then_some((buckets, extent))
 }
 
 /// A branch codes the step against the position.

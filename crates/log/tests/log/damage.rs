@@ -221,6 +221,36 @@ fn a_mutated_directory_hides_nothing_or_is_shown_to_be_malformed() {
     assert!(hid > 100 && probed > hid, "{hid} {probed}");
 }
 
+/// Whatever a signer makes of its ticks, either they vouch for nothing false, or a witness has a probe
+/// that the true log passes, and the record that belies them cannot be read.
+#[test]
+fn mutated_ticks_vouch_for_nothing_false_or_are_shown_to_be_malformed() {
+    let mut model = Model::new(1, 1 << 20);
+    model.block_of(500);
+    let header = Page::unpack(&model.blocks[0].pages[1]).unwrap();
+    let rises = Vec::from_iter(model.records.chunk_by(|a, b| a.time == b.time).map(|it| &it[0]));
+    let (mut rng, mut lied) = (model.rng.clone(), 0);
+    for _ in 0..1_500 {
+        let content = mutate(header.content(), &mut rng);
+        if Page::unpack(&Packed::new(header.id(), &content)).is_err() {
+            continue;
+        }
+        let (head, pages) = rewritten(&model, header.id(), content);
+        let log = Log::new(&head, &pages);
+        let mut early = rises
+            .iter()
+            .filter(|it| log.had_reached(it.position + 1, it.time.minus_ms(1)) == Ok(true));
+        let Some(belied) = early.next() else { continue };
+        assert!(matches!(log.record(belied.position), Err(Unread::Malformed(_))));
+        let probe = log.find_flaw(0).unwrap().unwrap();
+        assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
+        assert_eq!(model.log().probe(&probe), Ok(()));
+        assert!(model.audit(0).check(&log.open(0).unwrap(), |_| Ok(())).is_err());
+        lied += 1;
+    }
+    assert!(lied > 20, "{lied}");
+}
+
 #[test]
 fn a_newer_header_under_an_older_roster_is_malformed() {
     let model = Model::grown(3, 4, 500);

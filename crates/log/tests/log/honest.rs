@@ -160,12 +160,33 @@ fn audited(audit: &mut IndexAudit, block: &Opened) -> Vec<Record> {
 }
 
 #[test]
+fn the_end_of_a_flush_is_dated_without_a_page_of_records() {
+    let (mut model, mut ticks) = (Model::new(1, 1 << 20), Vec::new());
+    for _ in 0..20 {
+        for _ in 0..200 {
+            let entry = model.entry();
+            model.push(entry);
+        }
+        model.push(inquest_log::Entry::Flush);
+        ticks.push((model.records.len() as u64, model.now));
+    }
+    model.close();
+    let touched = Touched::new(&model.pages);
+    let log = Log::new(&model.head(), &touched);
+    assert!(ticks.into_iter().all(|(end, time)| log.had_reached(end, time) == Ok(true)));
+    assert_eq!(touched.pages().len(), 2, "the root and the header");
+}
+
+#[test]
 fn times_blocks_and_heads_are_found() {
     let model = Model::grown(1, 100, 500);
     let log = model.log();
     for time in (990..=model.now.0).map(Time) {
         let expected = model.records.partition_point(|record| record.time <= time);
         assert_eq!(log.position_after(time), Ok(expected as u64));
+        for end in [0, expected.saturating_sub(1), expected, expected + 1, expected + 70] {
+            assert_eq!(log.had_reached(end as u64, time), Ok(end <= expected));
+        }
     }
     assert_eq!(log.position_after(model.now.plus_ms(1)), Err(Unread::Unsealed));
     assert_eq!(log.record(model.head().end), Err(Unread::Unsealed));
@@ -347,8 +368,8 @@ fn the_supplemented_format_is_pinned() {
     assert_eq!(
         [model.head().root, stored].map(|hash| hash.to_string()),
         [
-            "12a662fd842983d48b2ba6c96d18550737557cb5234c09edc53cbecb28b228a4",
-            "5c4dcaf4efd053bc4b52664de2cbce6bdf846a0b358c43940c7e74f12620fdf1"
+            "2dacfcecb55d70cc4c88228c4a466d470e47927c59242617c8dc0e27c988af81",
+            "ba4f478209828374a30d809788f6edb09c801d4f483d374334069bb005cc1ea3"
         ]
     );
 }
