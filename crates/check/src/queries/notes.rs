@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use inquest_log::{Entry, LinkKey, Reach, Read, Record, Unread};
+use inquest_log::{Entry, Key, LinkKey, Reach, Read, Record, Unread, Version};
 use inquest_roster::{Position, Time};
+use inquest_rules::TableId;
 use itertools::Itertools;
 
 use super::all_versions;
@@ -90,12 +91,38 @@ impl Search<'_> {
         let tables = self.view.cluster.latest_program().joined_with(tables);
         let last = log.changes_within(&links, self.earlier.clone(), MAX_VERSIONS, LAST_OF_EACH)?;
         self.cut_at = self.cut_at.max(last.cut_at);
-        let later = log.changes(&links, self.period.clone(), MAX_VERSIONS)?;
-        if later.len() >= MAX_VERSIONS {
-            return Err(Unread::TooLarge);
-        }
         let mut down = BTreeSet::new();
-        for version in last.versions.iter().rev().unique_by(|it| &it.key).chain(&later) {
+        self.links(last.versions.iter().rev().unique_by(|it| &it.key), &tables, &mut down)?;
+        let resets = log.resets(None, self.period.clone(), MAX_VERSIONS)?;
+        let (mut rest, mut listed) = (self.period.clone(), 0);
+        while !rest.is_empty() {
+            // While no link is down, no batch before the next reset matters.
+            if down.is_empty() {
+                let next = resets.get(resets.partition_point(|it| it.position < rest.start));
+                let Some(next) = next else { break };
+                rest.start = next.position;
+            }
+            let end = log.block_at(rest.start)?.positions.end.min(rest.end);
+            let later = log.changes(&links, rest.start..end, MAX_VERSIONS)?;
+            listed += later.len();
+            if listed.max(resets.len()) >= MAX_VERSIONS {
+                return Err(Unread::TooLarge);
+            }
+            self.links(&later, &tables, &mut down)?;
+            rest.start = end;
+        }
+        Ok(())
+    }
+
+    /// Notes the resets that take beliefs of `tables`, and the first batch on each link that is `down`.
+    fn links<'v>(
+        &mut self,
+        versions: impl IntoIterator<Item = &'v Version>,
+        tables: &BTreeSet<TableId>,
+        down: &mut BTreeSet<Key>,
+    ) -> Read<()> {
+        let log = &self.view.log;
+        for version in versions {
             if version.live && !down.remove(&version.key) {
                 continue;
             }
@@ -105,7 +132,7 @@ impl Search<'_> {
                 Entry::Reset { peer, reason }
                     if log.reset_takes(record.position, |it| tables.contains(&it))? =>
                 {
-                    down.insert(&version.key);
+                    down.insert(version.key.clone());
                     self.add(&record, Note::Reset { peer, reason });
                 }
                 _ => {}
