@@ -18,6 +18,7 @@ Each seed below is a test in `crates/lab/src/sim/seeds.rs`.
 | 7100000246 | A drop and then a put of one key were logged in one millisecond, and rolled back. The judge picked the last write by time, and so demanded both. | It goes by the order of the writes. |
 | 7100002752 | A restored sender used a position again. The judge took the lost message there for the new one, since its excuse for that covered only two correct nodes. | The excuse is gone. The record of the wire tells the two apart: the lost one was signed earlier, by another run. |
 | 7100000005, 3700000214 | The questions of the calm began while a correct node was still overdue, by 170 ms and 4 ms. Its gap was right. | The calm begins once no correct node is overdue, within the same limit. Windows again reach the horizon. |
+| 8210000470 | A liar altered a receive into a copy of a later message of its batch. The judge took it for that one, and so called the true receives between them false. | It does not, if the batch logs that message in its own place. |
 
 ## The cost of a seed
 

@@ -155,3 +155,8 @@ fn a_later_change_of_the_asked_key_is_not_shown_behind_the_burst() {
 fn the_losses_that_trials_list_do_not_depend_on_whose_notes_were_served() {
     assert_eq!(run(8_200_000_108, None).violations, []);
 }
+
+#[test]
+fn an_altered_receive_does_not_take_the_place_of_a_later_one_of_its_batch() {
+    assert_eq!(run(8_210_000_470, None).violations, []);
+}

@@ -380,8 +380,7 @@ impl<'a> Runner<'a> {
     }
 
     fn step(&mut self, block: &BlockInfo, opener: &Record, time: Time) {
-        let next =
-            opener.entry.event().and_then(|event| self.next_message(event, opener.time.max(time)));
+        let next = self.next_message(opener, opener.time.max(time));
         if let Some((peer, cursor)) = next {
             self.told_unlogged(peer, cursor, time);
         }
@@ -455,8 +454,15 @@ impl<'a> Runner<'a> {
     }
 
     /// Where the peer sent what the event says, if that was by `time` and is news to the node.
-    fn next_message(&self, event: &Event, time: Time) -> Option<(NodeId, Cursor)> {
+    fn next_message(&self, record: &Record, time: Time) -> Option<(NodeId, Cursor)> {
+        let event = record.entry.event()?;
         let peer = event.tuple.peer();
+        // An altered receive may happen to say the same as a later one of its batch.
+        let comes_later = |sent_at| {
+            let later = self.truth.logs[self.me.index()].within(record.position + 1..Position::MAX);
+            let mut of_batch = later.iter().map_while(|it| it.entry.event());
+            of_batch.any(|it| it.cause == Cause::Receive { sent_at } && it.tuple == event.tuple)
+        };
         if !self.is_belief(&event.tuple) || !self.hears(peer) {
             return None;
         }
@@ -473,7 +479,8 @@ impl<'a> Runner<'a> {
                 });
                 if (&message.tuple, message.present) == (&event.tuple, event.present)
                     && link.and_then(|link| link.cursor) <= Some(cursor)
-                    && (is_in_batch || (is_named || self.reading.is_prompt) && *signed <= time)
+                    && (is_in_batch && (is_named || !comes_later(until))
+                        || (is_named || self.reading.is_prompt) && *signed <= time)
                 {
                     found.push((!is_named, cursor));
                 }
