@@ -296,10 +296,13 @@ pub(super) fn ask_through(
     let (verdict, known) = (walk.run(reply), liars.map(|lie| lie.fault().node).collect());
     let is_worth_checking = !verdict.answer.is_clean() || number.is_multiple_of(8);
     let checks_offline = is_worth_checking.then(|| {
-        walk.proof().check(cluster).is_ok_and(|mut offline| {
-            offline.answer.stats = verdict.answer.stats;
-            offline.answer == verdict.answer
-        })
+        let offline = walk.proof().check(cluster);
+        let offline = offline.map(|it| Answer { stats: verdict.answer.stats, ..it.answer });
+        let is_same = offline.as_ref().is_ok_and(|it| *it == verdict.answer);
+        if !is_same {
+            tracing::debug!("online: {:#?}\noffline: {offline:#?}", verdict.answer);
+        }
+        is_same
     });
     Some(Asked { calm, known, checks_offline, ..Asked::new(number, question, seal, verdict) })
 }
