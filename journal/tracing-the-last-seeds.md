@@ -9,7 +9,7 @@ Each seed below is a test in `crates/lab/src/sim/seeds.rs`.
 |---|---|---|
 | 7100002574, 7100003776 | A liar left out an offer, or made up its withdrawal, and went away. Its absence kept the link. A link that is past its hold time and has no beliefs was checked against the sender's log alone, and a rollback had taken that send. So the lie was verified. | Where the sender's log falls short of the link, or another run wrote it, the receiver's own batches say what stood. Fresh links were already checked so. |
 | 7100003722 | `why` was asked about one value of a key, which changed again right after. The comparison of the old value runs on past the burst, and showed that later change as verified behind it. | A way starts at the record that is explained. |
-| 8200000108 | Trials listed a node's lost span only if they had read its log, and that depended on whether another node's notes were served. | They list it for every node whose notes it bears on. |
+| 8200000108 | Trials listed a node's lost span only if they had read its log, and that depended on whether another node's notes were served. | They list it for every node whose notes it bears on. Our first fix also named that node, by an admission that the proof lacked (8230000054). |
 
 ## The simulator was wrong
 

@@ -152,6 +152,10 @@ impl<'w> Graph<'w> {
         }
         for span in self.lost_spans(node).filter(|span| span.bears_on(&scope)) {
             self.note_lost_span(node, span);
+            // A proof has a node's admissions only beside its pages, and the seal lists the loss without them.
+            if self.cluster.seals_losses() && !self.read.contains(&node) {
+                continue;
+            }
             // Only its own signature can name a node.
             let mut signed = self.losses_of(node).filter(|it| !it.is_under_former_key());
             let bears = |it: &&Arc<KnownLie>| {

@@ -160,3 +160,8 @@ fn the_losses_that_trials_list_do_not_depend_on_whose_notes_were_served() {
 fn an_altered_receive_does_not_take_the_place_of_a_later_one_of_its_batch() {
     assert_eq!(run(8_210_000_470, None).violations, []);
 }
+
+#[test]
+fn a_loss_at_a_node_whose_log_is_not_read_is_the_same_offline() {
+    assert_eq!(run(8_230_000_054, None).violations, []);
+}
