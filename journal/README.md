@@ -47,6 +47,7 @@ A patch beside an entry has the code that it discusses.
 - [Holding the load to the asked rate](load-pacing.md)
 - [How records become bytes](log-encoding.md)
 - [Huge pages for askers](huge-pages.md)
+- [Proofs in parts, and notes that come once](proofs-in-parts.md)
 - [Judging answers by a lawful run](lawful-run.md)
 - [Keeping old questions as cheap as new ones](old-history.md)
 - [Keys that stay unpacked](unpacked-keys.md)

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use inquest_log::Parcel;
 use inquest_roster::{NodeId, decode, encode};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::proof::Unpacked;
@@ -21,12 +20,12 @@ use crate::{Certified, Cluster, Finished, Meter, Question, Task, Verifier};
 #[derive(Serialize, Deserialize)]
 pub struct LogPart {
     node: NodeId,
-    /// A [`Parcel`], encoded apart so that cores can share the work.
+    /// A [`Parcel`], which stays encoded until it is needed.
     pages: Bytes,
     tasks: Vec<Task>,
 }
 
-/// Those that have come for one question. They may come in any order.
+/// Those that have come for one question. They may come in any order, and on any thread.
 pub struct Parts {
     verifier: Verifier,
     logs: Mutex<BTreeMap<NodeId, Early>>,
@@ -67,8 +66,7 @@ impl Parts {
             }
         }
         due.retain(|_, tasks| !tasks.is_empty());
-        let due = Vec::from_iter(due).into_par_iter().with_max_len(1);
-        due.for_each(|(node, tasks)| self.run(node, tasks));
+        due.into_iter().for_each(|(node, tasks)| self.run(node, tasks));
     }
 
     fn run(&self, node: NodeId, tasks: Vec<Task>) {
