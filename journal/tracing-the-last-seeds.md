@@ -7,9 +7,12 @@ Each seed below is a test in `crates/lab/src/sim/seeds.rs`.
 
 | seeds | what happened | change |
 |---|---|---|
-| 7100002574, 7100003776 | A liar left out an offer, or made up its withdrawal, and went away. Its absence kept the link. A link that is past its hold time and has no beliefs was checked against the sender's log alone, and a rollback had taken that send. So the lie was verified. | Where the sender's log falls short of the link, or another run wrote it, the receiver's own batches say what stood. Fresh links were already checked so. |
+| 7100001244, 7100002574, 7100003776 | A liar left out an offer, or made up its withdrawal, and went away. Its absence kept the link. A link that is past its hold time and has no beliefs was checked against the sender's log alone, and a rollback had taken that send. So the lie was verified. | Where the sender's log falls short of the link, or another run wrote it, the receiver's own batches say what stood. Fresh links were already checked so. |
 | 7100003722 | `why` was asked about one value of a key, which changed again right after. The comparison of the old value runs on past the burst, and showed that later change as verified behind it. | A way starts at the record that is explained. |
 | 8200000108 | Trials listed a node's lost span only if they had read its log, and that depended on whether another node's notes were served. | They list it for every node whose notes it bears on. Our first fix also named that node, by an admission that the proof lacked (8230000054). |
+| 7100000690 | A `why-not --gone` ran out of time before it caught a liar, took a choice for a cause, and verified that choice's grounds. The complete answer has another cause. | Beside a gap that may fill, grounds link nothing to the question, as with the paths of trials. |
+| 7100001296 | A liar acknowledged a batch, took a step, logged the batch and sent. The step's own check caught that. Its cell did not, since both ends of the cell were in order. | Where a send is on its way at the end of a span, the first acknowledgement of the span's last batch must come after that batch. |
+| 7100001436 | Of two claims against a restored node, one proved a harmless loss, and the other's page was out of reach. So the loss was not known to be harmless, and was shown, with no gap. | The unread claim is a gap. |
 
 ## The simulator was wrong
 

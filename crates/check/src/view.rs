@@ -52,8 +52,9 @@ type Remembered<K, V> = RwLock<HashMap<K, V>>;
 /// An open session, as its receiver's log has it.
 #[derive(Clone, Debug)]
 pub struct Link {
-    /// Where the last batch was logged.
+    /// Where and when the last batch was logged.
     pub position: Position,
+    pub time: Time,
     /// Not yet verified.
     pub commitment: Box<Signed<Commitment>>,
     /// Short of the batch's end while its receives are still being logged.
@@ -267,7 +268,9 @@ impl<'a> View<'a> {
             return Ok(None);
         };
         let position = version.position;
-        let Entry::Batch(commitment) = self.log.standing(position, before)?.entry else {
+        let Record { entry: Entry::Batch(commitment), time, .. } =
+            self.log.standing(position, before)?
+        else {
             return Ok(None);
         };
         let Some(span) = commitment.body.sent.filter(|_| commitment.signer == peer) else {
@@ -286,7 +289,7 @@ impl<'a> View<'a> {
                 }
             }
         }
-        Ok(Some(Link { position, commitment, cursor, is_genuine: OnceLock::new() }))
+        Ok(Some(Link { position, time, commitment, cursor, is_genuine: OnceLock::new() }))
     }
 
     pub(crate) fn session(&self, peer: NodeId, at: Moment) -> Read<Arc<Session>> {

@@ -70,6 +70,26 @@ fn a_partial_why_not_verifies_no_path_of_a_trial() {
 }
 
 #[test]
+fn a_partial_why_not_verifies_no_grounds_of_a_choice_that_may_be_no_cause() {
+    assert_eq!(run(7_100_000_690, None).violations, []);
+}
+
+#[test]
+fn a_belief_dropped_from_an_idle_link_is_caught_although_its_sender_lost_later_sends() {
+    assert_eq!(run(7_100_001_244, None).violations, []);
+}
+
+#[test]
+fn a_cell_does_not_hide_that_its_last_batch_was_acknowledged_before_it_was_logged() {
+    assert_eq!(run(7_100_001_296, None).violations, []);
+}
+
+#[test]
+fn an_answer_is_partial_while_an_unread_claim_could_make_a_loss_a_lie() {
+    assert_eq!(run(7_100_001_436, None).violations, []);
+}
+
+#[test]
 fn a_restored_sender_that_uses_a_session_number_again_hides_no_rival() {
     assert_eq!(run(2_300_011_126, None).violations, []);
 }

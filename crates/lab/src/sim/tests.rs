@@ -26,16 +26,6 @@ fn every_promise_holds_under_each_lie() {
     });
 }
 
-/// `journal/runs/the-last-seeds-of-0.4.0.md` says what each breaks.
-#[test]
-#[should_panic(expected = "these seeds break a promise")]
-fn known_issue_every_promise_holds_on_the_seeds_of_the_last_sweep() {
-    let seeds = [690, 1_244, 1_296, 1_436];
-    let seeds = seeds.into_par_iter().map(|number| 7_100_000_000 + number);
-    let broken: Vec<_> = seeds.filter(|&seed| !run(seed, None).violations.is_empty()).collect();
-    assert!(broken.is_empty(), "these seeds break a promise: {broken:?}");
-}
-
 /// A change to the plan or the lies moves these seeds off their cases. Sweeps then find new ones.
 #[test]
 fn every_promise_holds_where_one_once_broke() {

@@ -100,7 +100,8 @@ impl<'w> Graph<'w> {
         let (mut done, mut outlived) = (0, HashSet::default());
         while done < causes.len() {
             let (first, first_way) = (self.vertices.len(), self.why_not.ways.len());
-            let mut allowed = Vec::new();
+            // With a log that can still be had, other choices may turn out to be the causes.
+            let (mut allowed, may_differ) = (Vec::new(), self.gaps.iter().any(|gap| gap.retry()));
             for &(.., record) in &causes[done..] {
                 let Some((at, choice)) = self.standing_choice(record) else { continue };
                 match self.follow_grounds(at, &choice.keys_only()) {
@@ -110,6 +111,9 @@ impl<'w> Graph<'w> {
                 }
             }
             self.expand_from(first);
+            if may_differ {
+                self.note_tentative(first);
+            }
             done = causes.len();
             let is_standing = |at: usize| matches!(self.vertices[at].id, Id::Still(..));
             let ways = self.why_not.ways[first_way..].iter();

@@ -43,16 +43,21 @@ impl<'w> Graph<'w> {
     }
 
     /// Whether the claims show that the node has lost data, and nothing else. It is not named for that.
-    pub fn is_only_a_loss(&mut self, node: NodeId, claims: &[Claim]) -> bool {
-        let (mut is_loss, mut may_be_lie) = (false, false);
-        for claim in claims {
-            match self.find(node, &Task::Prove(Box::new(claim.clone()))) {
+    /// Beside such a loss, a claim that cannot be read is a gap.
+    pub fn is_only_a_loss(&mut self, node: NodeId, claims: &[Claim], under: Option<usize>) -> bool {
+        let (mut is_loss, mut may_be_lie, mut unread) = (false, false, None);
+        for task in claims.iter().map(|claim| Task::Prove(Box::new(claim.clone()))) {
+            match self.find(node, &task) {
                 Some(Ok(Finding::Proof(Some(proof)))) if proof.1.kind == FaultKind::LostData => {
                     is_loss = true
                 }
                 Some(Ok(Finding::Proof(None)) | Err(Unread::Unsealed)) => {}
+                Some(Err(error)) => (may_be_lie, unread) = (true, Some((task, error))),
                 _ => may_be_lie = true,
             }
+        }
+        if let Some((task, error)) = unread.filter(|_| is_loss) {
+            self.unread(node, task, error, under);
         }
         is_loss && !may_be_lie
     }
