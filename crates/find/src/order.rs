@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use inquest_check::{LogQuery, Task, TrailQuery, Verifier};
+use inquest_check::{LogQuery, Verifier};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, TableId, Value};
 
@@ -70,19 +70,6 @@ impl Order {
     /// What was held back, for when nothing else is left to do.
     pub fn release(&mut self) -> Option<Vec<FollowUp>> {
         (!self.held.is_empty()).then(|| std::mem::take(&mut self.held))
-    }
-
-    /// Of the tasks that a verdict lacks, those to run now. A vertex is in doubt for as long as it is
-    /// being checked, and mostly passes in the end, so a search for leads behind it comes last.
-    pub fn most_needed(&mut self, mut wanted: Vec<(NodeId, Task)>) -> Vec<(NodeId, Task)> {
-        let seeks_leads = |(_, task): &(NodeId, Task)| {
-            use TrailQuery::{Recent, Senders};
-            matches!(task, Task::Query(LogQuery::Trail(Senders { .. } | Recent { .. })))
-        };
-        if !wanted.iter().all(seeks_leads) {
-            wanted.retain(|task| !seeks_leads(task));
-        }
-        wanted
     }
 
     fn new_family(&mut self, met: &Met, verifier: &Verifier) -> Option<Family> {

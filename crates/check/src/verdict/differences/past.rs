@@ -411,9 +411,13 @@ impl<'w> Past<'w> {
         node: NodeId,
         query: TrailQuery,
     ) -> Result<&'w TrailFinding, Unfit> {
+        // The seal says that, with no wait for a node that may be dead.
+        let is_past_the_end = matches!(&query, TrailQuery::Courses(it)
+            if graph.seal.row(node).is_some_and(|row| row.head.body.closed < it.1.until));
         let (task, until) = (Task::Query(query.into()), self.period.until);
         let found = match graph.end_before_return(node) {
             Some(end) if end < until => Err(Unread::Unsealed),
+            _ if is_past_the_end => Err(Unread::Unsealed),
             _ => graph.find(node, &task).ok_or(Unfit::Unread)?,
         };
         let lack = match found {

@@ -56,6 +56,8 @@ pub(super) struct Undoing<'w> {
     window: Option<Period>,
     /// Each is tried if the rules do not account for the one before.
     near: Vec<Period>,
+    /// Those of all these at whose ends the asked node did not follow its rules.
+    lawless: Vec<Period>,
     /// The first attempt, once it has begun.
     begun: Option<(Past<'w>, Option<Round<'w>>)>,
 }
@@ -93,13 +95,16 @@ impl<'w> Undoing<'w> {
             ends.into_iter().dedup().map(|until| Period { since: start, until }).collect_vec();
         let window = Period { since: start.min(opened), until: scope.to };
         let window = Some(window).filter(|it| change.spans_window && *it != near[0]);
-        Some(Self { node, under, change, program, on_trails, since, window, near, begun: None })
+        let (lawless, begun) = Default::default();
+        Some(Self { node, under, change, program, on_trails, since, window, near, lawless, begun })
     }
 
     /// None unless the fleet's notes show that the causes are those on the trails, and no others. Then
     /// no other cause need be sought in the logs.
     pub fn confirm(&mut self, graph: &mut Graph<'w>) -> Option<Outcome> {
-        let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
+        self.lawless = self.lawless_periods(graph);
+        let period = Some(self.window.unwrap_or(self.near[0]));
+        let mut past = self.past(graph, period.filter(|it| !self.lawless.contains(it))?);
         past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;
         let confirm = |round: &mut Round| {
             let named = self.on_trails.clone();
@@ -174,6 +179,26 @@ impl<'w> Undoing<'w> {
         tried?
     }
 
+    /// If a liar's own log does not give the value that it logged, then no run of the whole fleet will.
+    fn lawless_periods(&self, graph: &mut Graph<'w>) -> Vec<Period> {
+        if !self.change.is_in_loop || !matches!(*graph.vertices[self.under].trust, Trust::Faulty(_))
+        {
+            return Vec::new();
+        }
+        let read = |&period: &Period| {
+            let mut past = self.past(graph, period);
+            past.read(graph, &(self.node, self.change.keys.clone())).ok().map(|_| past)
+        };
+        let mut pasts = self.window.iter().chain(&self.near).filter_map(read).collect_vec();
+        pasts.retain_mut(|past| {
+            let Ok(mut round) = self.round(graph, past, End::Last) else { return false };
+            let ends = ends(&mut round);
+            graph.spend(self.node, round.spent());
+            ends.is_ok_and(|[last, _]| last != self.change.after)
+        });
+        pasts.iter().map(|it| it.period).collect()
+    }
+
     fn lasting_beside_trails(&self, graph: &mut Graph, named: &HashSet<Place>) -> HashSet<Place> {
         let has_lasted = |&(node, position): &Place| {
             let query = TrailQuery::Changes(Box::new(self.near[0]), position);
@@ -214,6 +239,9 @@ impl<'w> Undoing<'w> {
         period: Period,
         named: &HashSet<Place>,
     ) -> Result<Option<Outcome>, Unfit> {
+        if self.lawless.contains(&period) {
+            return Err(Unfit::Unlike);
+        }
         let (mut past, round) =
             self.begun.take().unwrap_or_else(|| (self.past(graph, period), None));
         let weigh = |round: &mut Round| {

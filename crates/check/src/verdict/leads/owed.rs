@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use inquest_log::Key;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Derivation, Facts, Kind, Pattern, Program, Tuple};
@@ -78,6 +78,8 @@ struct Lawful<'g, 'w> {
     /// The latest earlier change among all that has been read for it.
     latest: Option<Instant>,
     has_read_all: bool,
+    /// Each instant takes the same lookups.
+    courses: HashMap<(NodeId, Pattern), Option<&'w BTreeMap<Key, Course>>>,
 }
 
 impl<'w> Graph<'w> {
@@ -123,6 +125,7 @@ impl<'w> Graph<'w> {
             before: None,
             latest: None,
             has_read_all: true,
+            courses: HashMap::default(),
         };
         let mut changes = Vec::new();
         let found = lawful.changes_since(&had, &mut changes);
@@ -170,7 +173,7 @@ impl<'w> Graph<'w> {
     }
 }
 
-impl Lawful<'_, '_> {
+impl<'w> Lawful<'_, 'w> {
     /// Lists the changes that gave the key another value, latest first, and says whether it `had`
     /// that value before them.
     fn changes_since(
@@ -179,7 +182,7 @@ impl Lawful<'_, '_> {
         changes: &mut Vec<Place>,
     ) -> Result<bool, Unfinished> {
         let mut later = self.held(&self.search.at.key)?;
-        while later != had {
+        while later != had && self.has_read_all {
             let Some(change @ (_, node, position)) = self.latest.take() else { return Ok(false) };
             self.before = Some(change);
             let earlier = self.held(&self.search.at.key)?;
@@ -219,11 +222,7 @@ impl Lawful<'_, '_> {
         wanted: impl Fn(&[u8]) -> bool,
     ) -> Result<Vec<Tuple>, Unfinished> {
         self.searches.spend(1)?;
-        if self.is_deepest && !self.pay_for_lookback(node, &keys)? {
-            self.has_read_all = false;
-            return Ok(Vec::new());
-        }
-        let courses = self.graph.courses_under(node, keys, self.period, self.search.at.under);
+        let courses = self.courses((node, keys))?;
         self.has_read_all &= courses.is_some();
         let (mut tuples, mut read) = (Vec::new(), 0);
         for (_, course) in courses.into_iter().flatten().filter(|(key, _)| wanted(key)) {
@@ -237,6 +236,21 @@ impl Lawful<'_, '_> {
         }
         self.graph.spend(node, 1 + read);
         self.searches.spend(read).map(|()| tuples)
+    }
+
+    fn courses(
+        &mut self,
+        asked: (NodeId, Pattern),
+    ) -> Result<Option<&'w BTreeMap<Key, Course>>, Unfinished> {
+        if let Some(&known) = self.courses.get(&asked) {
+            return Ok(known);
+        }
+        let ((node, keys), mut courses) = (asked.clone(), None);
+        if !self.is_deepest || self.pay_for_lookback(node, &keys)? {
+            courses = self.graph.courses_under(node, keys, self.period, self.search.at.under);
+        }
+        self.courses.insert(asked, courses);
+        Ok(courses)
     }
 
     /// Charges for a lookup by the length of the log, before it is made. False if that is not known.

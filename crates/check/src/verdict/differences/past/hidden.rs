@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, Program, Tuple, Type, Value};
 use itertools::Itertools;
 
@@ -55,10 +55,16 @@ impl Hidden<'_> {
 }
 
 impl<'w> Past<'w> {
-    /// Reads from their peers' logs what they sent.
+    /// Reads from their peers' logs what they sent, where the notes do not tell. They do if the sender's reach
+    /// into the period, and the receiver has given it up by the end.
     pub(super) fn hear_hidden(&mut self, graph: &mut Graph<'w>) {
         for sender in self.hidden_members(graph) {
-            for keys in self.beliefs_from(graph, sender) {
+            let mut beliefs = self.beliefs_from(graph, sender);
+            if matches!(self.unknown[&sender], Unknown::Unsealed { end } if end >= self.period.since)
+            {
+                beliefs.retain(|it| !self.has_given_up(it.0, sender, self.period.until));
+            }
+            for keys in beliefs {
                 if let Ok(ends) = self.ends(graph, &keys) {
                     self.heard.insert(keys, ends);
                 }
@@ -174,13 +180,15 @@ impl<'w> Past<'w> {
 
     /// False if the receiver's own notes are unknown, or it had given the sender up before the period.
     fn may_hear(&self, receiver: NodeId, sender: NodeId) -> bool {
+        !self.has_given_up(receiver, sender, self.period.since) && !self.is_unknown(receiver)
+    }
+
+    /// Whether it had by a time, for the rest of the period.
+    fn has_given_up(&self, receiver: NodeId, sender: NodeId, by: Time) -> bool {
         let last = self.noted_by(receiver).rfind(|it| {
             matches!(it.what, Note::Reset { peer, .. } | Note::Opened { peer } if peer == sender)
         });
-        let is_down = last.is_some_and(|it| {
-            it.time <= self.period.since && matches!(it.what, Note::Reset { .. })
-        });
-        !is_down && !self.is_unknown(receiver)
+        last.is_some_and(|it| it.time <= by && matches!(it.what, Note::Reset { .. }))
     }
 }
 
