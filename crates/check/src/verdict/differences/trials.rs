@@ -33,7 +33,7 @@ pub(super) type Set = FixedBitSet;
 
 /// What counts as one change. The first two are messages that changed, although no change of the period
 /// accounts for that.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Group {
     /// They follow their senders, but did not at the start.
     CaughtUp,
@@ -44,6 +44,7 @@ pub(super) enum Group {
 }
 
 /// An input, a choice, a reset or an upgrade, or else a [`Group`].
+#[derive(Hash)]
 pub(super) struct Change {
     pub origin: Origin,
     pub time: Time,
@@ -54,7 +55,7 @@ pub(super) struct Change {
     pub tracks: Vec<usize>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Origin {
     Record(Place),
     Group(Group),
@@ -71,7 +72,7 @@ pub(super) enum Edit<'w> {
 }
 
 /// The changes of a period.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Script<'w> {
     tracks: Vec<Track<'w>>,
     /// By time, once trials have begun. The groups come last.
@@ -92,6 +93,7 @@ struct Track<'w> {
 }
 
 /// A belief that was not what its sender's rules gave at the end.
+#[derive(Hash)]
 pub(super) struct Untaken {
     pub node: NodeId,
     pub key: Tuple,
@@ -486,7 +488,11 @@ impl<'w> Trials<'w> {
         self.work_left = MAX_TRIED as u64;
         let seen = self.run(undone, edits, asked, |model, _| read(model));
         self.work_left = before;
-        self.spend(WORK_AT_ONE + undone.len() / 16 + edits.len()).and(seen)
+        self.spend_at_one(edits.len()).and(seen)
+    }
+
+    pub fn spend_at_one(&mut self, edits: usize) -> Result<(), Unfit> {
+        self.spend(WORK_AT_ONE + self.changes().len() / 16 + edits)
     }
 
     /// Which of its values each key, session and pin has. Many sets leave a flapping key with the same one.
@@ -509,7 +515,7 @@ impl<'w> Trials<'w> {
     /// and cost whichever others have been run.
     pub fn fingerprint(&self) -> Option<u64> {
         let bases = self.bases.iter().map(|it| (&it.undone, it.model.fingerprint())).collect_vec();
-        self.is_unique.then(|| fingerprint(&(bases, &self.script.tracks)))
+        self.is_unique.then(|| fingerprint(&(bases, &self.script, &self.untaken)))
     }
 
     fn run<T>(

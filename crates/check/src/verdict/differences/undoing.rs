@@ -289,7 +289,10 @@ impl<'w> Undoing<'w> {
                 // A message that the model lacks may be true, and its sender's notes false.
                 let pinned = upholders.iter().filter(|it| it.is_pinned);
                 let senders = pinned.map(|it| it.belief.peer()).unique().collect_vec();
-                if past.check(graph, &asked, &upholders)? | past.check_notes(graph, &senders) {
+                let is_new = past.check(graph, &asked, &upholders);
+                let has_mended = past.check_notes(graph, &senders);
+                // Logs mostly bear out trials that end as the asked node did.
+                if !(tried.is_ok() && graph.go_ahead()) && (is_new? || has_mended) {
                     continue;
                 }
             }
@@ -298,6 +301,7 @@ impl<'w> Undoing<'w> {
                     continue;
                 }
                 self.doubt_hidden(graph, past, &mut round)?;
+                graph.go_ahead();
             }
             let has_other_start = start == End::Last && !is_unique && !past.is_layered(&asked.1);
             match tried {
@@ -396,7 +400,11 @@ impl<'w> Undoing<'w> {
         let outcome = tried.and_then(|tried| {
             past.limits.extend(tried.limits.iter().map(|&it| it.to_owned()));
             let missed = tried.untaken.iter().map(|it| self.missed(graph, &mut past, it));
-            let missed = missed.collect_vec().into_iter().flatten_ok().try_collect()?;
+            let mut missed = missed.collect_vec();
+            if graph.go_ahead() {
+                missed.retain(Result::is_ok);
+            }
+            let missed = missed.into_iter().flatten_ok().try_collect()?;
             Ok((tried, missed))
         });
         past.finish(graph, outcome)

@@ -22,6 +22,8 @@ pub struct Bounds {
     own: Vec<Distance>,
     reached: Vec<Distance>,
     remaining: Vec<Distance>,
+    /// The receiver and sender of each pin, in order.
+    pinned: Vec<(NodeId, NodeId)>,
 }
 
 impl Bounds {
@@ -30,7 +32,7 @@ impl Bounds {
     pub fn over(models: &mut [Model], asked: NodeId) -> Option<Self> {
         let (shape, first) = (models.first()?.shape.clone()?, models[0].paths.links.clone());
         let (mut links, mut own) = (first.clone(), vec![UNREACHABLE; first.len()]);
-        let (mut remaining, mut sources) = (own.clone(), Vec::new());
+        let (mut remaining, mut sources, mut pinned) = (own.clone(), Vec::new(), Vec::new());
         for model in models {
             model.paths.watched.is_empty().then_some(())?;
             for node in model.paths.links.replaced_since(&first) {
@@ -41,6 +43,9 @@ impl Bounds {
                         set(&mut Arc::make_mut(&mut links[sender]).outgoing, node, shorter);
                     }
                 }
+            }
+            for (node, state) in (0..=u16::MAX).map(NodeId).zip(model.nodes.iter()) {
+                pinned.extend(state.pins.keys().map(|key| (node, key.peer())));
             }
             let listed = model.paths.sources.clone();
             let mut search = Search::new(model, &shape, None);
@@ -54,12 +59,21 @@ impl Bounds {
         lower(&mut reached, sources, |node| &links[node].outgoing);
         *remaining.get_mut(asked.index())? = 0;
         lower(&mut remaining, vec![asked], |node| &links[node].incoming);
-        Some(Self { links, own, reached, remaining })
+        pinned.sort_unstable();
+        Some(Self { links, own, reached, remaining, pinned })
+    }
+
+    /// For any edits at all that concern only the links between two nodes, if nothing else is edited.
+    pub fn between(&self, one: NodeId, other: NodeId) -> u128 {
+        let over = |sender, receiver| {
+            let is_pinned = self.pinned.binary_search(&(receiver, sender)).is_ok();
+            get(&self.remaining, receiver) + if is_pinned { 0 } else { get(&self.reached, sender) }
+        };
+        over(one, other).min(over(other, one))
     }
 
     /// For an edit at a node, which may concern only its links with one `peer`.
     pub fn at(&self, node: NodeId, peer: Option<NodeId>) -> u128 {
-        let get = |list: &[Distance], node: NodeId| *list.get(node.index()).unwrap_or(&UNREACHABLE);
         let over = |sender, receiver| {
             let offered = get(&self.reached, sender) + length(&self.links, sender, receiver);
             offered.min(get(&self.own, receiver)) + get(&self.remaining, receiver)
@@ -69,6 +83,10 @@ impl Bounds {
             None => get(&self.reached, node) + get(&self.remaining, node),
         }
     }
+}
+
+fn get(distances: &[Distance], node: NodeId) -> Distance {
+    *distances.get(node.index()).unwrap_or(&UNREACHABLE)
 }
 
 fn length(links: &Chunked<Arc<Links>>, sender: NodeId, receiver: NodeId) -> Distance {

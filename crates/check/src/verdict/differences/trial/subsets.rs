@@ -2,13 +2,32 @@
 
 use std::sync::Arc;
 
+use inquest_roster::NodeId;
+use inquest_rules::Tuple;
 use itertools::Itertools;
 
-use super::{MAX_RIVALS, Trial};
+use super::{FEW_CHANGES, MAX_RIVALS, Trial};
 use crate::verdict::differences::past::Unfit;
-use crate::verdict::differences::trials::Set;
+use crate::verdict::differences::trials::{Edit, Set, fingerprint};
 
-impl Trial<'_> {
+impl<'w> Trial<'w> {
+    /// The value of a trial that differs from one end of the period in just one link, far off the way.
+    pub(super) fn outcome_at_an_end(
+        &mut self,
+        undone: &Set,
+        edits: &[(NodeId, Edit<'w>)],
+    ) -> Option<Option<Tuple>> {
+        self.earlier.filter(|_| undone.len() >= FEW_CHANGES)?;
+        let (is_start, mut end) = (undone.count_ones(..) > undone.len() / 2, self.trials.none());
+        end.set_range(.., is_start);
+        let apart = undone ^ &end;
+        self.changes_in(&apart).map(|it| &it.tracks).all_equal_value().ok()?;
+        let find = || self.trials.far_from((self.node, &self.change.keys), &end, edits);
+        let (value, far) =
+            self.far.entry((is_start, fingerprint(&edits))).or_insert_with(find).as_ref()?;
+        apart.is_subset(far).then(|| value.clone())
+    }
+
     /// The least rank of a value that some changes could alter, if the rules can tell.
     pub(super) fn reach(&self, changes: &Set) -> Option<u128> {
         let (earlier, own) = self.earlier.filter(|_| self.busy.is_none())?;
