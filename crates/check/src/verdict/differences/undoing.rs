@@ -179,7 +179,7 @@ impl<'w> Undoing<'w> {
         tried?
     }
 
-    /// If a liar's own log does not give the value that it logged, then no run of the whole fleet will.
+    /// If a liar's own log does not give the values that it logged, then no run of the whole fleet will.
     fn lawless_periods(&self, graph: &mut Graph<'w>) -> Vec<Period> {
         if !self.change.is_in_loop || !matches!(*graph.vertices[self.under].trust, Trust::Faulty(_))
         {
@@ -187,14 +187,15 @@ impl<'w> Undoing<'w> {
         }
         let read = |&period: &Period| {
             let mut past = self.past(graph, period);
-            past.read(graph, &(self.node, self.change.keys.clone())).ok().map(|_| past)
+            let asked = (self.node, self.change.keys.clone());
+            past.courses(graph, &asked).and(past.read(graph, &asked)).ok().map(|_| past)
         };
         let mut pasts = self.window.iter().chain(&self.near).filter_map(read).collect_vec();
         pasts.retain_mut(|past| {
             let Ok(mut round) = self.round(graph, past, End::Last) else { return false };
-            let ends = ends(&mut round);
+            let compared = self.compare_ends(graph, past, &mut round);
             graph.spend(self.node, round.spent());
-            ends.is_ok_and(|[last, _]| last != self.change.after)
+            compared == Err(Unfit::Unlike)
         });
         pasts.iter().map(|it| it.period).collect()
     }

@@ -62,11 +62,15 @@ impl<'w> Past<'w> {
         let has_read = self.read_upstream(graph, asked.clone());
         self.ask_for_courses(graph, asked);
         let mut beliefs = self.unsealed_neighbours(graph);
+        let outlived =
+            Vec::from_iter(graph.trails.outlived.iter().map(|&at| graph.vertices[at].id.node()));
         for Upholder { receiver, belief, is_pinned } in upholders {
             let Some(key) = names.pattern_of_key(belief.key()) else { continue };
             // A message with a path tells where to look next, which saves a trial for each hop.
             let path = if *is_pinned { graph.nodes_in(belief) } else { Vec::new() };
-            for node in path.into_iter().filter(|&it| !self.is_unknown(it)).collect_vec() {
+            // Beyond a send that has been outlived, the path is dead.
+            let path = path.into_iter().take_while_inclusive(|it| !outlived.contains(it));
+            for node in path.filter(|&it| !self.is_unknown(it)).collect_vec() {
                 self.read_upstream(graph, (node, key.mirrored(*receiver))).ok();
             }
             beliefs.push((*receiver, key));
