@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::{Model, Pattern, Program, Tuple};
 use itertools::Itertools;
 
@@ -85,8 +85,9 @@ impl Graph<'_> {
         let mut nodes = nodes.iter().copied().unique().take(MAX_SUSPECTS).collect_vec();
         nodes.retain(|&node| {
             // What stands is found without a search, unless it is a reset.
-            let is_down = notes.eventful().any(|it| it.node == node && it.values().count() == 0);
-            let since = if is_down { query.since } else { query.from };
+            let resets = notes.eventful().filter(|it| it.node == node && it.values().count() == 0);
+            let since = resets.map(|it| it.time.minus_ms(1)).fold(query.from, Time::min);
+            let since = since.max(query.since);
             let query = LogQuery::Notes(Box::new(NotesQuery { since, ..query.clone() }));
             notes.unknown.iter().all(|it| it.0 != node)
                 && self.seal.row(node).is_some()
