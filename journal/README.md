@@ -98,6 +98,7 @@ A patch beside an entry has the code that it discusses.
 - [Trials run on the fleet's inputs, and logs check them](trials-on-inputs.md)
 - [Trials that cost a path, and not a fleet](shortest-paths-in-the-model.md)
 - [Each round of trials runs once](rounds-of-trials.md)
+- [The waves behind the trail](waves-behind-the-trail.md)
 - [What hidden nodes and false notes can hide](what-notes-can-hide.md)
 - [Tries at the verdict, and what questions share](tries-at-the-verdict.md)
 - [Typed words](typed-words.md)
