@@ -73,3 +73,4 @@ So the target of half a core is missed. The simulation's own cost grows with the
 | The noted tables were worked out from the rules for each block. | Once. | 2% of an idle owner's samples. |
 
 With the unpacked keys alone, the simulated leader of 1,000 nodes takes 4.7% of a core and a notary 2.1%, with the AVX-512 backend and link-time optimization.
+For 2,400 nodes, on busier cores, they took 16.3% and 6.5%. That extrapolates to 47 or 68% for the leader of 10,000, so the target is not shown to be met.

@@ -205,3 +205,22 @@ Two changes were tried together, without link-time optimization: 7.51 µs before
 | That, and a notary remembers the signatures that have passed | Notary: 466 to 273. | Remembering is kept. It checked each certificate, and the heads that it carried, twice. |
 
 The regression is not won back. By call stacks, the engine has 30% of a node, decoding and fingerprinting for replays 7%, checking the index 7%, signatures 8.5%, allocation 5.5% and copying 3.7%.
+
+## A fourth look
+
+Replays are 43% of a node, its own log 35%, the network 15% and the copies 5%. No function has over 3%. Without urgent writes, the network and notary threads of 0.3.0 and of `de7ebfcc` cost the same.
+
+Packing, unpacking and auditing a million events were timed as programs that share one core, which makes their CPU times agree to 0.5% on a busy machine.
+
+| change | gain | |
+|---|---|---|
+| [Keys stay unpacked](unpacked-keys.md), with the AVX-512 backend | 40% of a check, so about 3% of a node by estimate | kept |
+| Records are put together in place, fingerprinted without being encoded, and merged without reading their positions | 3.9% of those three jobs, or an eighth of the audit | kept |
+| A thread ends after a snapshot. Since votes kept it alive, the allocator kept its pages. | 4 to 10 MB of about 110, in six readings of five nodes | kept |
+| zstd level 1 | 6.5% of those jobs, for 3.4% more bytes | not kept: under 0.1 µs, and the disk has no slack |
+| One codegen unit for the log and the rules | 0.6% | not kept |
+
+Side by side, without link-time optimization, `lab bench record --nodes 8 --seconds 30` went from 11.5 to 11.1 µs and from 11.3 to 10.2, on two seeds. The load average was over 130 and replays lagged in all four runs,
+so that shows little. The parts add up to about 5%, which is half of the difference from 0.3.0.
+
+What is left in one piece: snapshots are about 8% of a node, and half as many would double restarts and rebuilds. Profile-guided optimization suits so flat a profile, and was not tried.
