@@ -124,8 +124,9 @@ impl<'w> Graph<'w> {
 
         let (position, wanted) = (receive.record.position, self.wanted.len());
         let receipt = self.receipt(node, LogQuery::Batch { position }, under);
-        // That is mostly right, and then all late receives are asked about at once.
-        if matching.is_some() && self.wanted.len() > wanted {
+        // That is mostly right, and then all late receives are asked about at once. It is wrong for one
+        // that is dated before its send, and a graph that shrinks later needs all its cells again.
+        if delay.is_some() && self.wanted.len() > wanted {
             return self.record(peer, sent_at, under);
         }
         let forged = matches!(receipt, Err(Trust::Faulty(_)));

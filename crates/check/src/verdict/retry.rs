@@ -25,6 +25,15 @@ pub(super) enum Retry {
     Overtaken(Beliefs, Moment, (Position, Position)),
 }
 
+impl Retries {
+    pub fn cells(&self) -> Vec<&(NodeId, LogQuery)> {
+        self.0
+            .iter()
+            .flat_map(|it| if let Retry::Cells(cells) = it { &cells[..] } else { &[] })
+            .collect()
+    }
+}
+
 impl<'w> Graph<'w> {
     /// Runs a check, and notes it if the graph is large and the check lacks a finding.
     pub fn or_retry<T>(

@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use inquest_roster::{Format, NodeId, Time};
 use itertools::Itertools;
+use rayon::prelude::*;
 
+use super::findings::Findings;
 use super::graph::Graph;
 use crate::notes::{Chains, Span};
 use crate::queries::Finding;
 use crate::rule::Strangers;
-use crate::{LogQuery, Row, Scope, Task, Window};
+use crate::{LogQuery, Row, Scope, Task, Verifier, Window};
 
 /// What the fleet says to one question about who was quiet. Many steps ask the same.
 pub(super) struct Unquiet {
@@ -21,6 +23,27 @@ pub(super) struct Unquiet {
     nodes: Vec<NodeId>,
     /// One of the findings that it lacks.
     pending: Option<(NodeId, Task)>,
+}
+
+/// What those who may have sent to some cells have yet to confirm. A try that found that out would have to
+/// screen every cell again.
+pub(crate) fn asked_of_strangers(
+    verifier: &Verifier,
+    findings: &Findings,
+    cells: &[&(NodeId, LogQuery)],
+) -> Vec<(NodeId, Task)> {
+    findings.close();
+    let wanted = |&(node, cell): &&(NodeId, LogQuery)| {
+        let mut blank = Graph::new(verifier, findings);
+        if let Some(Finding::Replay(replay)) = blank.peek(*node, &Task::Query(cell.clone())) {
+            let kinds = replay.strangers.iter().unique_by(|it| (it.keys.table(), &it.heard));
+            kinds.for_each(|strangers| _ = blank.unquiet_among(strangers));
+        }
+        blank.wanted
+    };
+    let wanted: Vec<_> = cells.par_iter().flat_map_iter(wanted).collect();
+    let is_quiet = |(_, task): &(NodeId, Task)| matches!(task, Task::Query(LogQuery::Quiet(_)));
+    wanted.into_iter().filter(is_quiet).unique().collect()
 }
 
 impl Graph<'_> {
