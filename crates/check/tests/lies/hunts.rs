@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use inquest_check::answer::Kind;
-use inquest_check::{Answer, Subject};
+use inquest_check::notes::{Chains, Span};
+use inquest_check::{Answer, LogQuery, Subject, Task, TrailQuery};
+use inquest_log::notes::NotesPage;
 use inquest_log::{Entry, Message};
 use inquest_roster::Time;
 use inquest_rules::STANDARD;
@@ -30,6 +32,36 @@ fn a_hunt_with_pauses_is_folded_to_its_first_change() {
 
     let whole = stage.why(ASKED, ROUTE);
     assert!(causes(&whole) == [WITHDRAWAL] && nodes(&whole).len() == 10);
+}
+
+#[test]
+fn no_lead_is_sought_to_a_withdrawal_in_a_log_that_nobody_serves() {
+    let mut stage = mesh();
+    stage.put(0, "link(r-9, 9)");
+    stage.put(ASKED, "link(r-0, 9)");
+    stage.wait(7);
+    let from = stage.now;
+    stage.retract(0, ORIGIN);
+    rounds(&mut stage, 12);
+    stage.meddle = Box::new(|_, request, reply| {
+        (![id(0), id(5)].contains(&request.head.signer)).then_some(reply)
+    });
+    let subject = Subject::Burst { node: id(ASKED), pattern: stage.pattern(ROUTE) };
+    let mut question = stage.question(subject);
+    question.scope.from = from;
+    // Notaries still have their notes.
+    let (seal, cluster) = (stage.start(question.clone()).seal().clone(), &stage.cluster);
+    let span = Span::under(&seal, [from.minus_ms(60_000), seal.time()], Time(0));
+    let request = Chains::request(&[Chains::on_shelf(cluster, &seal, span)], cluster).unwrap();
+    let reply = request.serve(|node, page| NotesPage::read(&stage.nodes[node.index()].pages, page));
+    request.accept(&reply, cluster.notes());
+
+    let (walk, verdict) = stage.walk(question);
+    let gaps = verdict.answer.missing.iter().map(|gap| &gap.node).sorted().dedup();
+    assert_eq!(gaps.collect_vec(), ["r-0", "r-5"]);
+    let seeks_leads =
+        |task: &Task| matches!(task, Task::Query(LogQuery::Trail(TrailQuery::Senders { .. })));
+    assert_eq!(walk.hints().iter().filter(|(_, task)| seeks_leads(task)).count(), 0);
 }
 
 #[test]

@@ -69,6 +69,17 @@ impl Lawful<'_> {
         let named = self.named.clone();
         self.round.step(("suffice", in_order(&named)), move |it, _| it.suffice(&named)) == Ok(true)
     }
+
+    /// Whether all that it takes beyond those is in some logs that nobody serves, where no lead can be had.
+    pub fn lacks_only(&mut self, unserved: &BTreeSet<NodeId>) -> bool {
+        let (mut named, nodes) = (self.named.clone(), unserved.clone());
+        let name = ("lacks only", in_order(&named), unserved);
+        let suffice = self.round.step(name, move |trial, _| {
+            named.extend(trial.needed_at(&nodes)?);
+            trial.suffice(&named)
+        });
+        suffice == Ok(true)
+    }
 }
 
 impl<'w> Undoing<'w> {
