@@ -54,6 +54,8 @@ A patch beside an entry has the code that it discusses.
 - [Large answers under the one rule](large-answers.md)
 - [Large jobs: what was done twice](large-jobs.md)
 - [A gateway past its cores](gateway-overload.md)
+- [What a small question shares with fifty large ones](giving-way-sooner.md)
+- [Leads while a quarter of the fleet is silent](leads-in-an-outage.md)
 - [What 32 cores wait for in a large answer](large-answers-on-many-cores.md)
 - [Large questions beside small ones](large-beside-small.md)
 - [Large questions: old inputs, long tries, and many at once](large-questions-together.md)
