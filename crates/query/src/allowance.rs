@@ -16,6 +16,8 @@ const ATTEMPT_TIME: Duration = Duration::from_secs(60);
 /// From the start of a question: until its last attempt may begin, and until all checks end.
 const LAST_START: Duration = Duration::from_secs(50);
 const QUESTION_TIME: Duration = Duration::from_secs(90);
+/// Until when one that has kept its work waits for memory. A wide answer takes only seconds after that.
+const LAST_TURN: Duration = Duration::from_secs(75);
 /// Less, so that one log that is huge or served drop by drop leaves time for the others.
 const JOB_TIME: Duration = Duration::from_secs(40);
 /// Checks that have run freely for this much of their time may make up for the rest. Only then
@@ -27,6 +29,7 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy)]
 pub(crate) struct Deadlines {
     pub last_start: Instant,
+    pub last_turn: Instant,
     end: Instant,
 }
 
@@ -60,7 +63,7 @@ pub(crate) struct Ending(Arc<AtomicBool>);
 impl Deadlines {
     pub fn starting_now() -> Self {
         let now = Instant::now();
-        Self { last_start: now + LAST_START, end: now + QUESTION_TIME }
+        Self { last_start: now + LAST_START, last_turn: now + LAST_TURN, end: now + QUESTION_TIME }
     }
 
     pub fn allow_another_attempt(self) -> bool {

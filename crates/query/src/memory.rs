@@ -16,6 +16,8 @@ const SMALL_BYTES: u64 = 16 * MIB;
 /// The most that an ordinary question holds, and a large one that runs without a slot.
 const ORDINARY_BYTES: u64 = 256 * MIB;
 const SPARE_BYTES: u64 = 32 * MIB;
+/// What a wide question is about to hold. So it waits for a slot before it asks the whole fleet.
+pub(crate) const WIDE_BYTES: u64 = 2 * SPARE_BYTES;
 /// The pool of ordinary questions, and that of large ones without a slot: on a small machine, and as a
 /// part of a larger one's memory.
 const ORDINARY_POOL: (u64, u64) = (3072 * MIB, 6);
@@ -25,8 +27,8 @@ const CLASSES: [(u64, usize); 4] =
     [(512 * MIB, 4), (2048 * MIB, 1), (4096 * MIB, 0), (u64::MAX, 1)];
 /// On a larger one, each class but the last may take this part of the memory.
 const ONE_CLASS_IN: u64 = 8;
-/// With fewer cores each, more large questions at once would only all finish later.
-const CORES_PER_SLOT: usize = 2;
+/// One wide question keeps about so many busy. More at once would all finish later, and swamp the nodes.
+const CORES_PER_SLOT: usize = 8;
 /// What a byte that was moved, and a finding, take in memory.
 const PER_BYTE: u64 = 10;
 const PER_FINDING: u64 = 1 << 10;
@@ -83,7 +85,7 @@ impl Budget {
         }
         for ((slots, has_any), (bytes, least)) in self.classes.iter().zip(CLASSES) {
             let fitting = (memory_bytes / ONE_CLASS_IN / bytes) as usize;
-            let more = fitting.min(cores / CORES_PER_SLOT).saturating_sub(least);
+            let more = fitting.min(cores.div_ceil(CORES_PER_SLOT)).saturating_sub(least);
             slots.add_permits(more);
             has_any.fetch_or(more > 0, Relaxed);
         }
@@ -191,8 +193,9 @@ mod tests {
         for (gib, cores, slots) in [
             (8, 32, [4, 1, 0, 1]),
             (128, 2, [4, 1, 1, 1]),
-            (32, 32, [8, 2, 1, 1]),
-            (128, 32, [16, 8, 4, 1]),
+            (128, 32, [4, 4, 4, 1]),
+            (32, 128, [8, 2, 1, 1]),
+            (128, 128, [16, 8, 4, 1]),
         ] {
             let budget = Budget::default();
             budget.grow_to_fit(gib << 30, cores);
