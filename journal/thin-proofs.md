@@ -64,6 +64,9 @@ A witness reads every chunk, and its probe of one leaf is the evidence. In the r
 
 **Wrong guess.** That forks and branches are mostly hashes that a reader computes. Each page has one parent, so those are 32 bytes a page, or 9%. Compression is the larger part of a linked parcel's gain.
 
+**A bug that review found.** A block takes its format when it closes. So a busy node's first block under roster format 3 had bundles of both heights, and was malformed. The simulator's upgrades
+have blocks of under one bundle, and passed. A tree now keeps the shape of its first leaf.
+
 ## What is left
 
 - A gateway unpacks each node's parcel, and writes one with the same pages for its client. It could pass it on.

@@ -22,6 +22,7 @@ const NARROW: Shape = Shape { fanout: 4, bundle_height: 3 };
 /// A bundle takes no leaf that would bring it past these bytes.
 const FULL_BUNDLE_BYTES: usize = 64 << 10;
 
+#[derive(Clone, Copy, Debug)]
 struct Shape {
     fanout: usize,
     /// A bundle is a subtree of this height.
@@ -150,26 +151,28 @@ struct TreeWriter {
     open: Bundler,
     leaves: Vec<Child>,
     bundles: Vec<Child>,
+    /// Set by the first leaf. A block can change its format while it is open, and all leaves need one depth.
+    shape: Option<Shape>,
 }
 
 impl TreeWriter {
     fn push(&mut self, first: Separator, spaces: u64, content: &[u8], out: &mut PageWriter) {
-        let Shape { fanout, bundle_height } = out.shape();
+        let Shape { fanout, bundle_height } = *self.shape.get_or_insert(out.shape());
         let is_full = self.leaves.len() == fanout.pow(bundle_height.into())
             || self.open.0.len() + content.len() > FULL_BUNDLE_BYTES;
         if is_full {
-            self.close(bundle_height, out);
+            self.close(bundle_height, fanout, out);
         }
         self.open.push(0, content);
         self.leaves.push(Child { first, spaces, link: Link::default() });
     }
 
     fn finish(&mut self, out: &mut PageWriter) -> Option<Top> {
-        let Shape { fanout, bundle_height } = out.shape();
+        let Shape { fanout, bundle_height } = self.shape.take()?;
         let is_enough = |height: &u8| self.leaves.len() <= fanout.pow((*height).into());
         let lower = (0..bundle_height).find(is_enough).filter(|_| self.bundles.is_empty());
         let mut height = lower.unwrap_or(bundle_height);
-        self.close(height, out);
+        self.close(height, fanout, out);
         let mut level = take(&mut self.bundles);
         while level.len() > 1 {
             level = parents(&level, fanout, |children| {
@@ -182,10 +185,10 @@ impl TreeWriter {
     }
 
     /// Stores the open bundle, if it has a leaf, as a subtree of that height.
-    fn close(&mut self, height: u8, out: &mut PageWriter) {
+    fn close(&mut self, height: u8, fanout: usize, out: &mut PageWriter) {
         let mut level = take(&mut self.leaves);
         for _ in 0..height {
-            level = parents(&level, out.shape().fanout, |children| {
+            level = parents(&level, fanout, |children| {
                 self.open.push(children.len(), &branch::separators(children));
                 Link::default()
             });

@@ -178,6 +178,25 @@ fn the_end_of_a_flush_is_dated_without_a_page_of_records() {
 }
 
 #[test]
+fn a_large_block_may_change_its_format_while_it_is_open() {
+    for was_supplemented in [false, true] {
+        let mut model = Model::new(1, 1 << 20);
+        model.push(inquest_log::Entry::Flush);
+        for is_supplemented in [was_supplemented, !was_supplemented] {
+            model.packer.set_supplemented(is_supplemented);
+            for _ in 0..5_000 {
+                let entry = model.entry();
+                model.push(entry);
+            }
+        }
+        model.close();
+        let log = model.log();
+        assert_eq!(model.audit(0).check(&log.open(0).unwrap(), |_| Ok(())), Ok(Default::default()));
+        assert!(log.records(0..log.head().end).map(Result::unwrap).eq(model.records.clone()));
+    }
+}
+
+#[test]
 fn times_blocks_and_heads_are_found() {
     let model = Model::grown(1, 100, 500);
     let log = model.log();
