@@ -39,8 +39,18 @@ Each row includes those above it. Figures are for one log of one question.
 | A chunk for each commitment | 19.2 | 142 | 13.08 | | |
 | The ticks that replace that search | **19.6** | 142 | 13.08 | **11.1** | 50.5 |
 
-Packing and auditing take the same time as before, and a node serves a busy log in about a tenth less. Checking one takes about the same, since it has more branches and smaller leaves.
-Writing a parcel costs 5 ns for each byte of its pages, which a gateway used to pay only from 8 MiB on. **Slow nodes pay 11% more disk**, since most of their records are commitments.
+Packing and auditing take the same time as before. So does checking a log, which has more branches and smaller leaves. **Slow nodes pay 11% more disk**, since most of their records are commitments.
+
+Whole questions on 24 nodes gain less, since more of their bytes are searches for an address, of which the table has only a fifth. These are means of 72 questions of `lab bench cost --cold`, one run each,
+without link-time optimisation. The last row is another recording of the same seed. It had longer hunts, so `why` after a withdrawal is left out of all three; with it, they are 851, 559 and 547 KB.
+
+| | KB of proof | CPU, ms: gateway | client | nodes |
+|---|---|---|---|---|
+| Before | 638 | 34 | 18 | 17 |
+| Linked parcels, with the same digests | 418 | 41 | 19 | 19 |
+| And the new layout | 352 | 39 | 17 | 21 |
+
+**So this trades CPU for bytes.** Writing a parcel costs 5 ns for each byte of its pages, which a gateway used to pay only from 8 MiB on, and a node from 32 KiB.
 
 **Notes from records** listed every batch of a minute, to find the first after each reset. They now skip to the resets. On the real replies that took off 0.66 MB and 2,300 pages,
 with the same digests. That listing had been a third of a client's time on logs in five of them.
@@ -69,6 +79,6 @@ have blocks of under one bundle, and passed. A tree now keeps the shape of its f
 
 ## What is left
 
-- A gateway unpacks each node's parcel, and writes one with the same pages for its client. It could pass it on.
+- A gateway unpacks each node's parcel, and writes one with the same pages for its client. To pass it on would save up to a sixth of its time.
 - A question about an address looks for up to 33 prefixes at each peer. That is a quarter of the bytes on 24 nodes, and 1.5% on 2,400.
 - [Records filed by key](directories.md#records-filed-by-key-measured-not-built) would join a hunt's sends, and a peer's acknowledgements, in one leaf each.
