@@ -13,7 +13,7 @@ An older one was cut, and only its end was checked. A younger one was replayed w
 
 **Decision.**
 
-1. What began the last burst is no root cause if its own log shows that it was undone before the window. That holds for an input and for a reset.
+1. What began the last burst is no root cause if its own log shows that it was undone before the window. That holds for an input, and for a reset if the burst ended as it began.
 2. A burst that flapped into the window is cut at the window's start, as an old one always was further back. It flaps if its best value among 32 changes is the same at both ends.
    A hunt only gets worse, so it keeps its whole replay.
 3. Such a burst has no search of its own if there is a net change, or if its last change came from an input for that key alone.
@@ -26,12 +26,14 @@ An older one was cut, and only its end was checked. A younger one was replayed w
 
 The four were not measured apart. On 32 nodes at a quarter of the rate, cutting only past 256 changes left a burst of 219 at 7 MB, so the bound is now 64.
 
-**What it costs.** A lie in the middle of a young burst of over 256 changes is no longer named by that answer. The burst is marked `cut`, and its count is the node's own word.
+**What it costs.** A lie in the middle of a young burst with over 256 changes in the window is no longer named by that answer. The burst is marked `cut`, and its count is the node's own word.
+At first the changes before the window counted too. A review showed that this hid a false offer among only 21 changes.
 
 | option | why not |
 |---|---|
 | Never name the first trail of a burst that began before the window | A lasting announcement just before the window would be lost behind a flap within it. |
 | Drop the first cause once the asked key is back at its old value | At the full rate some nodes never finish a hunt, and so never return to "none". |
+| No search for any flap that follows a net change | Tried. It saved under 0.1 round trips a question, and in 10 of 110 answers that burst lost one of its causes. |
 | Check only the last change, without the 5 s before it | That is 1.3 MB of what is left. But old bursts would be checked less than they were. |
 
 ## A hunt that lingers

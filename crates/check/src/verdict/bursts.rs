@@ -90,10 +90,10 @@ impl<'w> Graph<'w> {
         matches!(found, TrailFinding::Senders(up, _) if up.contains(&sender)).then_some(reset)
     }
 
-    /// Notes the causes of the last burst's first change that had been undone when the window opened.
+    /// Notes the last burst's causes that had been undone when the window opened, but for its last change's.
     pub fn find_undone(&mut self) -> Option<()> {
         let (scope, bursts) = (self.question.scope, self.trails.bursts?);
-        let Burst { from, to, .. } = *bursts.latest.first()?;
+        let Burst { from, to, ref before, ref after, .. } = *bursts.latest.first()?;
         let &[last, first] = &self.trails.burst_ends.first()?[..] else { return None };
         if scope.is_instant()
             || bursts.net_change.is_some()
@@ -103,12 +103,17 @@ impl<'w> Graph<'w> {
             return None;
         }
         let [last, first] = [last, first].map(|end| self.trails_of(end));
+        let others = self.with_other_causes(0, first);
         // An application may have acted on it meanwhile.
-        if first.iter().any(|&at| self.is_choice(at)) {
+        if others.iter().any(|&at| self.is_choice(at)) {
             return None;
         }
-        for at in first.into_iter().filter(|at| !last.contains(at)) {
-            if self.was_undone_by(at, scope.from.minus_ms(1)) == Some(true) {
+        for at in others.into_iter().filter(|at| !last.contains(at)) {
+            // The session that follows a reset can bring a value that lasts.
+            let is_input = self.step_at(at).is_some_and(|it| it.record.entry.event().is_some());
+            if (is_input || before == after)
+                && self.was_undone_by(at, scope.from.minus_ms(1)) == Some(true)
+            {
                 self.trails.undone.push(at);
             }
         }

@@ -260,15 +260,35 @@ fn what_began_the_flaps_is_no_cause_if_it_was_undone_before_the_window() {
 }
 
 #[test]
-fn a_reset_that_was_mended_before_the_window_is_no_cause() {
+fn resets_that_were_mended_before_the_window_are_no_causes() {
     let mut stage = quiet(&LINE);
     stage.reset(2, 1);
+    stage.reset(1, 0);
     stage.settle();
+    stage.reopen(0, 1);
     stage.reopen(1, 2);
     stage.wait(1);
     let from = stage.now;
     let last = flap_origin(&mut stage, 0..2);
     assert_eq!(why_since(&stage, 3, from).root_causes, [last]);
+}
+
+#[test]
+fn a_false_offer_in_a_window_is_caught_however_many_flaps_came_before_it() {
+    for writes in [80, 320] {
+        let mut stage = quiet(&LINE);
+        flap_origin(&mut stage, 0..writes);
+        let from = stage.now;
+        flap_origin(&mut stage, 0..4);
+        let sent_at = stage.log(1, Entry::Flush);
+        let tuple = stage.tuple(&format!("advert(r-1, {PREFIX}, 40, [r-1, r-0])"));
+        let offer = Message { tuple, present: true, sent_at };
+        stage.nodes[1].outgoing[2].as_mut().unwrap().1.push(offer);
+        stage.wait(1);
+        (0..8).for_each(|_| _ = flap_origin(&mut stage, 0..2));
+        let answer = why_beside_a_liar(&stage, 2, from);
+        assert_eq!(answer.named(), ["r-1 sent-otherwise"], "after {writes}: {:?}", answer.bursts);
+    }
 }
 
 #[test]

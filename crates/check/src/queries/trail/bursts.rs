@@ -269,7 +269,8 @@ impl Burst {
         }
         let Start { first, changes, is_cut } = start;
         let Changed { position: first, time: from, before, .. } = first;
-        let checked_from = if is_too_long { last.time } else { from };
+        let checked_from =
+            if is_too_long && changes > MAX_CHECKED_CHANGES { last.time } else { from };
         Ok(Self {
             first,
             last: last.position,
@@ -279,7 +280,7 @@ impl Burst {
             after: (last.kind != ChangeKind::Disappear).then(|| last.tuple.clone()),
             is_gone: last.kind == ChangeKind::Disappear,
             changes: changes as u64,
-            is_cut,
+            is_cut: is_cut || is_restless,
             is_restless,
             transition: None,
             hunt: None,

@@ -6,22 +6,13 @@ use inquest_rules::{Cause, Event, Slice};
 use itertools::Itertools;
 
 use super::Causes;
-use crate::queries::{Burst, Transition};
+use crate::queries::{Burst, FEW_VALUES};
 use crate::verdict::graph::Graph;
 
 impl<'w> Graph<'w> {
     /// None if the burst has to be searched. `ends` are the vertices of its last and first change.
     pub(super) fn without_search(&mut self, burst: &'w Burst, ends: &[usize]) -> Option<Causes> {
         if burst.is_restless && self.is_settled_by_its_trail(burst, *ends.first()?) {
-            return Some(Causes::default());
-        }
-        // A flap keeps the causes of its trails, and those are not the window's.
-        let is_flap = |it: &Transition| it.is_in_loop && it.before == it.after;
-        let bursts = self.trails.bursts?;
-        if bursts.net_change.is_some()
-            && burst.transition.as_ref().is_some_and(is_flap)
-            && burst.last == bursts.latest[0].last
-        {
             return Some(Causes::default());
         }
         let last = *ends.first().filter(|_| burst.is_long())?;
@@ -33,10 +24,14 @@ impl<'w> Graph<'w> {
         {
             return self.lawful_runs().map(|_| Causes { is_put_off: true, ..Causes::default() });
         }
-        let net = bursts.net_change.as_deref().filter(|net| net.last == burst.last)?;
+        let net = self.trails.bursts?.net_change.as_deref().filter(|net| net.last == burst.last)?;
+        let is_flap = burst.before == burst.after && burst.changes > FEW_VALUES as u64;
         let is_reset =
             |trail: &Vec<usize>| self.direct_cause(trail).is_some_and(|at| !self.is_event(at));
-        if net.first < burst.first && trails.iter().all(is_reset) {
+        if burst.first < net.first && is_flap {
+            // It began before the window and changed nothing, so its causes are not the window's.
+            Some(Causes::default())
+        } else if net.first < burst.first && trails.iter().all(is_reset) {
             self.causes_of_whole_hunt(net)
         } else {
             None
