@@ -18,6 +18,14 @@ Ten wide questions on 64 nodes and five cores showed two spells. Small questions
 
 **None of these was timed alone.** The machine had a load of 130 to 290, at which a run with the second and third was slower than one with neither.
 
+## Fewer at once
+
+With all four, on 200 nodes and 32 quiet cores, every small question was answered, with a median of 2.8 s and a p99 of 7.5 s. **But 28 wide ones got no answer, and 8 had gaps at correct nodes.**
+All fifty sent their first wave, and sixteen then ran at a low priority until their time was up. That used to be hidden, since half of the small questions were refused.
+
+So a question now counts the sends that it is about to follow as memory, and waits for its slot before that wave. There is a slot for every eight cores, and not for every two, and the wait may last 75 s.
+A slot from 128 sends on was tried first. It would have let only four questions about jobs of 200 tasks run at once.
+
 ## CPU of one wide answer
 
 Stopped clusters were asked in one process. Cells take 33% of the CPU of all three parties, steps 14%, confirmations 7% and the allocator 11%. No other function has over 3%.

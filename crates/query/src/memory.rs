@@ -16,8 +16,6 @@ const SMALL_BYTES: u64 = 16 * MIB;
 /// The most that an ordinary question holds, and a large one that runs without a slot.
 const ORDINARY_BYTES: u64 = 256 * MIB;
 const SPARE_BYTES: u64 = 32 * MIB;
-/// What a wide question is about to hold. So it waits for a slot before it asks the whole fleet.
-pub(crate) const WIDE_BYTES: u64 = 2 * SPARE_BYTES;
 /// The pool of ordinary questions, and that of large ones without a slot: on a small machine, and as a
 /// part of a larger one's memory.
 const ORDINARY_POOL: (u64, u64) = (3072 * MIB, 6);
@@ -32,6 +30,8 @@ const CORES_PER_SLOT: usize = 8;
 /// What a byte that was moved, and a finding, take in memory.
 const PER_BYTE: u64 = 10;
 const PER_FINDING: u64 = 1 << 10;
+/// About the least that lies behind one of a job's messages.
+const PER_SEND: u64 = 96 << 10;
 
 pub(crate) struct Budget {
     /// Each permit of a pool is a MiB.
@@ -62,6 +62,11 @@ enum Source {
 /// About what a walk holds. It has moved `bytes`, and the pages that it has read take `unpacked`.
 pub(crate) fn held(bytes: u64, unpacked: u64, findings: usize) -> u64 {
     unpacked.max(bytes * PER_BYTE) + findings as u64 * PER_FINDING
+}
+
+/// What a walk needs if it is about to follow so many sends. So a wide one waits for its slot before it asks the fleet.
+pub(crate) fn needed(held: u64, sends: usize) -> u64 {
+    held.max(ORDINARY_BYTES.min(sends as u64 * PER_SEND))
 }
 
 /// Whether a question that holds so much gives way to all others.
@@ -186,6 +191,15 @@ mod tests {
             assert_eq!(3072 - budget.ordinary.available_permits(), pooled_mib);
             assert_eq!((free_slots(&budget), share.is_large()), (slots, moved_mib > 16));
         }
+    }
+
+    #[test]
+    fn only_a_very_wide_question_waits_before_it_has_read_much() {
+        let budget = Budget::default();
+        let running = fill(&budget, needed(MIB, 50_000), true);
+        assert_eq!(running.len(), 4);
+        assert_eq!(grown(&budget, needed(MIB, 400), true).err(), Some(0));
+        assert!(grown(&budget, needed(MIB, 300), true).is_ok());
     }
 
     #[test]
