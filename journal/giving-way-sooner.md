@@ -26,6 +26,19 @@ All fifty sent their first wave, and sixteen then ran at a low priority until th
 So a question now counts the sends that it is about to follow as memory, and waits for its slot before that wave. There is a slot for every eight cores, and not for every two, and the wait may last 75 s.
 A slot from 128 sends on was tried first. It would have let only four questions about jobs of 200 tasks run at once.
 
+These runs had 64 nodes on five shared cores, and 120 small questions at 8 a second. The later build has other gains too.
+
+| build | wide | the machine's load | small: p50, p99 ms | refused | last wide answer, s |
+|---|---|---|---|---|---|
+| `de7ebfcc` | 0 | 90 | 82, 1,645 | 0 | |
+| | 10 | 126 | 94, over 3,500 | 3 | 40 |
+| `2a7a4865` | 0 | 100 | 115, 646 | 0 | |
+| | 10 | 100 | 134, 1,191 | 0 | **55** |
+| | 6 | 60 | 85, 598 | 0 | 28 |
+
+Both spells are gone. The wide answers come later on a busy machine, since more of their work now gives way. In the last run the gateway's async threads ran for 2.5 s, and were preempted for 4.9 s.
+A thread of low priority was preempted for up to 0.3 s, and may hold the page cache's index of a log meanwhile. That was not traced.
+
 ## CPU of one wide answer
 
 Stopped clusters were asked in one process. Cells take 33% of the CPU of all three parties, steps 14%, confirmations 7% and the allocator 11%. No other function has over 3%.
