@@ -184,7 +184,7 @@ fn an_edit_whose_bound_is_above_a_value_does_not_alter_it() {
     let (program, roster) = (&Program::parse(ROUTING).unwrap(), roster(NODES));
     let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
     let (route, asked) = (tuple("route(10.0.0.0/8, r-0, 0, [r-0])".into()), NodeId(0));
-    let (mut model, mut counts) = (Model::new(slice(program), NODES.into()), [0; 2]);
+    let (mut model, mut counts) = (Model::new(slice(program), NODES.into()), [0; 3]);
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     for _ in 0..5_000 {
         edit(&mut model, program, &tuple, NODES, rng);
@@ -201,6 +201,10 @@ fn an_edit_whose_bound_is_above_a_value_does_not_alter_it() {
         assert!(!is_off_the_way || values[0] == values[1]);
         counts[0] += usize::from(is_off_the_way);
         counts[1] += usize::from(values[0] != values[1]);
+        let unaware = Bounds::over(&mut [model.clone()], asked).unwrap();
+        let is_far = unaware.between(NodeId(node), NodeId(peer)) > model.slice().rank(values[0]);
+        assert!(!is_far || values[0] == values[1]);
+        counts[2] += usize::from(is_far);
     }
-    assert!(counts[0] > 2_000 && counts[1] > 50, "{counts:?}");
+    assert!(counts[0] > 2_000 && counts[1] > 50 && counts[2] > 1_000, "{counts:?}");
 }

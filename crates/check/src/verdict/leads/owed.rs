@@ -130,6 +130,7 @@ impl<'w> Graph<'w> {
         let mut changes = Vec::new();
         let found = lawful.changes_since(&had, &mut changes);
         if !lawful.has_read_all {
+            lawful.ask_ahead();
             return None;
         }
         match found {
@@ -190,6 +191,14 @@ impl<'w> Lawful<'_, 'w> {
             later = earlier;
         }
         Ok(true)
+    }
+
+    /// In a try that is lost. The rules would come to one table after another, in a wave for each.
+    fn ask_ahead(&mut self) {
+        if !self.graph.wanted.is_empty() {
+            let Break { node, key, .. } = &self.search.at;
+            self.program.sources(*node, key).iter().for_each(|keys| _ = self.held(keys));
+        }
     }
 
     /// In key order.
