@@ -20,6 +20,8 @@ Each row is one cold question (`lab bench cost --cold`), and gives the wave or t
 | At a liar, after a filter was dropped | The search for leads no longer waits for the trials' logs. | 18 trips | 13 |
 | Behind a dead path that a liar keeps | Trials read the path only up to the first send that has been outlived. | 87 logs, 2.5 MB | 12 logs, 0.2 MB |
 | Behind two liars | A lookup behind a false step no longer waits for all others. The search for owed news keeps its lookups, and stops at the first that it lacks. | 38 trips | 26 |
+| At a liar, after a withdrawal | Its senders are asked for while its step is still being checked, and a send's batch together with the send. | 18 trips | 14, with other changes to the walk |
+| At a liar, after a filter was dropped | The search for owed news asks for all tables at once. The rules had come to them in turn. | 3 waves | 2 |
 | Beside a dead node | Its peers are not read if its notes reach into the period, and theirs say that they gave it up. | 129 logs | 106 |
 
 Three changes save only CPU, and the machine was too loaded to time each by itself:
@@ -31,6 +33,11 @@ Three changes save only CPU, and the machine was too loaded to time each by itse
 ## All together
 
 600 questions on 200 nodes, with `--overlaps`, have the same digests, vertices and verdicts. The 99th percentile of their round trips fell from 24 to 17.
+600 on 1,000 nodes are also the same, and their 99th percentile stayed at 13.
+
+**The two early tries gain little on these recordings.** Switched off and on, 74 cold routing questions took 7.93 and 7.85 trips, and 218 and 228 ms at the gateway.
+Most have a last wave anyway, for an account that is in doubt, and the trials' wave had shared that. After a withdrawal the confirmations leave with the traces, so the second try comes too late.
+The answers from 2,400 nodes had few accounts in doubt, and each had a wave for notes, so the tries stay. Their gain there was not measured by itself.
 
 ## What it costs
 
