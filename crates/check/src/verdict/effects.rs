@@ -43,6 +43,8 @@ pub(super) struct Onward<'w> {
     tried: HashSet<(usize, usize)>,
     /// Some of the vertices to which a chain of triggers leads from the root.
     set_off: HashSet<usize>,
+    /// See [`Graph::only_lost_grounds`].
+    renewed: HashSet<usize>,
     grounds: Grounds<'w>,
 }
 
@@ -256,6 +258,15 @@ impl<'w> Graph<'w> {
 
     /// `effect` gives a value, and cites the vertex.
     fn add_if_needed(&mut self, at: usize, effect: Position) {
+        if self.only_lost_grounds(at) == Some(true) {
+            let (node, position) =
+                (self.vertices[at].id.node(), self.step_at(at).map(|it| it.record.position));
+            let cause =
+                self.unchecked(node, effect).and_then(|it| it.entry.event()).map(|it| &it.cause);
+            if matches!(cause, Some(&Cause::Rule { trigger, .. }) if Some(trigger) != position) {
+                return;
+            }
+        }
         match self.need_for_root(at, effect) {
             Need::Possible => match self.long_after_a_dependent(at, effect) {
                 Some(record) => self.trails.onward.late.push((at, record)),
@@ -264,6 +275,28 @@ impl<'w> Graph<'w> {
             Need::Unread => self.add_tried(at, effect),
             Need::Unlikely(record) => self.trails.onward.well_founded.push((at, record)),
         }
+    }
+
+    /// Whether a vertex keeps a value on grounds that the root has no part in. What only cites it would
+    /// have cited the record before.
+    fn only_lost_grounds(&mut self, at: usize) -> Option<bool> {
+        if self.trails.onward.renewed.contains(&at) {
+            return Some(true);
+        }
+        let (node, step) = (self.vertices[at].id.node(), self.step_at(at)?);
+        let event = step
+            .record
+            .entry
+            .event()
+            .filter(|it| it.present && step.before.as_ref() == Some(&it.tuple))?;
+        let (Cause::Rule { support, .. }, _) = (&event.cause, self.undoable_root()?) else {
+            return None;
+        };
+        let mut effects = support.iter().filter_map(|&it| self.index_of(&Id::Record(node, it)));
+        Some(
+            effects.all(|it| self.trails.onward.renewed.contains(&it))
+                && self.trails.onward.renewed.insert(at),
+        )
     }
 
     /// The record of an effect, if the vertex had settled by then, and follows from a dependent.

@@ -1,5 +1,6 @@
 //! A *cure* is a set of edits after which a goal holds. It is *minimal* if it needs each of them.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -115,6 +116,17 @@ impl<'a> Cures<'a> {
                 cure.iter().any(|edit| own.contains(edit))
             }
         })
+    }
+
+    /// Whether a minimal cure with further keys is found to have one of the edits `own`.
+    pub fn has_a_wider_one(&self, own: &[Edit], likely: &[Edit]) -> bool {
+        let (wider, is_found) =
+            (Self { universe: self.universe.widened(), ..self.clone() }, Cell::new(false));
+        wider.all_minimal(own, likely, |cure| {
+            is_found.set(cure.iter().any(|edit| own.contains(edit)));
+            !is_found.get()
+        });
+        is_found.get()
     }
 
     /// Whether a minimal cure takes away one of the inputs `own`, and up to four others.

@@ -85,7 +85,9 @@ impl Model {
     /// passes, and a count is any number up to that of its keys.
     pub fn upper_bound(&self, given: &BTreeMap<Key, Vec<Row>>) -> Fleet {
         let mut known = vec![Tables::new(); self.nodes];
-        for (key, rows) in given {
+        let (choices, inputs): (Vec<_>, Vec<_>) =
+            given.iter().partition(|it| self.program.table(&it.0.table).kind == Kind::Choice);
+        for (key, rows) in inputs {
             known[key.node].entry(key.table.clone()).or_default().extend_from_slice(rows);
         }
         let keys = self.program.tables.iter().map(|it| (it.name.clone(), it.keys));
@@ -106,11 +108,16 @@ impl Model {
                 }
                 node.deliver(&mut known);
             }
+            let fleet = Fleet(fleet.into_iter().map(Rc::new).collect());
+            for (Key { node, table, .. }, rows) in &choices {
+                let allowed = rows.iter().filter(|row| self.allows(&fleet, *node, table, row));
+                known[*node].entry(table.clone()).or_default().extend(allowed.cloned());
+            }
             for rows in known.iter_mut().flat_map(Tables::values_mut) {
                 *rows = rows.drain(..).unique().collect();
             }
-            if fleet.iter().map(|node| &node.held).eq(&known) {
-                return Fleet(fleet.into_iter().map(Rc::new).collect());
+            if fleet.0.iter().map(|node| &node.held).eq(&known) {
+                return fleet;
             }
         }
     }

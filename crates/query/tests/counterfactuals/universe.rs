@@ -37,6 +37,23 @@ impl Universe {
         Self(self.0.clone().into_iter().filter(|(key, _)| reach.has(key)).collect())
     }
 
+    /// With three more keys wherever a number is part of one, so that a count can get higher.
+    pub fn widened(&self) -> Self {
+        let mut wide = self.clone();
+        for (key, number) in self.0.keys().cartesian_product(3..6) {
+            let Some(at) = key.columns.iter().position(|it| matches!(it, Value::Int(_))) else {
+                continue;
+            };
+            let numbered =
+                |row: &Row| Row::from([&row[..at], &[Value::Int(number)], &row[at + 1..]].concat());
+            wide.0.insert(
+                Key { columns: numbered(&key.columns), ..key.clone() },
+                self.0[key].iter().map(numbered).collect(),
+            );
+        }
+        wide
+    }
+
     /// Every state of a key.
     pub fn edits(&self, key: &Key) -> Vec<Edit> {
         let rows = self.0[key].iter().cloned().map(Some);

@@ -14,6 +14,7 @@ use super::cures::{Cost, Goal, Leaf, Search, Toll, Way};
 use super::rehearsal::Rehearsal;
 use crate::Subject;
 use crate::answer::Outcome;
+use crate::queries::QUIET_MS;
 use crate::verdict::graph::{Body, Graph, Id, Trust};
 use crate::verdict::trust::{is_self_reported, under_circles};
 
@@ -126,17 +127,29 @@ impl Graph<'_> {
         let is_cut_off = self.is_overtaking_cut_off();
         let is_set_up = |&(outcome, at): &(Outcome, usize)| {
             outcome == Outcome::LostSelection && self.vertices[at].before.is_none()
+                || self.is_older_than_it(at)
         };
         let reasons = self.reasons().into_iter().filter(|it| !(is_cut_off && is_set_up(it)));
         reasons.map(|(_, at)| at).collect()
     }
 
-    /// Whether the newest cause of a lost selection is unverified, and so is an absence above a gap.
+    /// Whether an absence above a gap is unverified, and so is the newest cause of a lost selection, or
+    /// each that came since the tuple stood.
     fn is_overtaking_cut_off(&self) -> bool {
-        let causes = self.reasons().into_iter().filter(|it| it.0 == Outcome::LostSelection);
+        let (reasons, is_verified) =
+            (self.reasons(), |at: usize| self.vertices[at].trust == Trust::Verified);
+        let causes = reasons.iter().filter(|it| it.0 == Outcome::LostSelection);
         let newest = causes.max_by_key(|it| self.step_at(it.1).map(|it| it.record.time));
-        newest.is_some_and(|it| self.vertices[it.1].trust != Trust::Verified)
+        let verified = reasons.iter().filter(|it| is_verified(it.1));
+        (newest.is_some_and(|it| !is_verified(it.1))
+            || verified.map(|it| self.is_older_than_it(it.1)).all_equal_value() == Ok(true))
             && !self.doubted_above_gaps().is_empty()
+    }
+
+    /// Whether a record had long been there when the tuple last came, and so did not end it.
+    fn is_older_than_it(&self, at: usize) -> bool {
+        self.step_at(at)
+            .is_some_and(|it| Some(it.record.time.plus_ms(QUIET_MS)) < self.why_not.stood)
     }
 
     fn doubted_above_gaps(&self) -> HashSet<usize> {

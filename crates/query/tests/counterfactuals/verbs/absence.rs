@@ -157,6 +157,7 @@ impl Hearing<'_> {
                 && !goals.iter().any(|it| it.has_one_among(&own, &groups))
                 && !goals.iter().any(|it| it.has_a_cut_with(&own))
                 && !goals.iter().any(|it| it.has_short_one(&self.with_other_numbers(&own), &likely))
+                && !goals.iter().any(|it| it.has_a_wider_one(&own, &likely))
                 && goals.iter().all(|it| it.at_length().do_without(&own, &likely))
         });
         forbid("names a bystander", idle.map(Cause::show))

@@ -49,7 +49,8 @@ impl Hearing<'_> {
                 || vertex.kind == Kind::Receive
                 || moved.contains(key)
                 || sources.iter().any(|&it| self.can_move(it, key))
-                || without.course(key) != self.played.course(key);
+                || without.course(key) != self.played.course(key)
+                || vertex.kind == Kind::Appear && self.gives_without_a_rival(at, key);
             require(is_effect, "names a bystander", show(key))?;
             let is_loss = || !without.course(key).is_empty();
             require(
@@ -135,6 +136,15 @@ impl Hearing<'_> {
         };
         past.bears_on(at, &(past.episode(at).start..past.end()), &pattern)
             || reach.has(&change.key) && (at..=past.end()).cycle().take(UPHEAVALS).any(matters_at)
+    }
+
+    /// Whether a change gives a key a value in a run without one of the changes that raced it.
+    fn gives_without_a_rival(&self, at: usize, key: &Key) -> bool {
+        self.past.round(at).filter(|&rival| rival != at).any(|rival| {
+            let (alone, own) = (self.played.without(rival), at - usize::from(rival < at));
+            alone.past.changes.get(own).is_some_and(|it| it.done() == self.past.changes[at].done())
+                && alone.course(key).len() > alone.without(own).course(key).len()
+        })
     }
 
     fn differing(&self, one: &Fleet, other: &Fleet) -> Vec<Key> {

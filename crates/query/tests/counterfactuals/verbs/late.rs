@@ -117,7 +117,7 @@ impl Hearing<'_> {
             gives(past.at(rest)).is_none() && gives(past.with(rest, [&block.done()])) == new
         };
         let began =
-            past.rounds(&(self.window.start..at)).into_iter().rfind(|it| !is_held(it.start));
+            past.rounds(&(self.window.start..at)).into_iter().rfind(|it| !it.clone().all(is_held));
         let Some(began) = began.filter(|it| !past.keys(&(it.start..at)).contains(&block.key))
         else {
             return Ok(());

@@ -22,6 +22,8 @@ pub(super) struct Values<'w> {
     nodes: Vec<Value>,
     /// Numbers near those of the condition that failed last.
     near: Vec<Value>,
+    /// By how much each number that is asked for differs from the one that its key has.
+    shifts: Vec<i64>,
 }
 
 impl<'w> Values<'w> {
@@ -43,7 +45,19 @@ impl<'w> Values<'w> {
         let fleet = fleet
             .unwrap_or_else(|| runner.graph.cluster.roster().members().map(|it| it.0).collect());
         let nodes = fleet.into_iter().map(Value::Node).take(MAX_VALUES + 1).collect();
-        Self { program, met, nodes, near: Vec::new() }
+        // Any cost on a path through a large fleet could make up for that.
+        let held = runner.asked().filter(|_| !runner.graph.floods()).unwrap_or_default();
+        let pairs = held
+            .iter()
+            .flat_map(|it| program.values(it).into_iter().zip(program.pattern_values(asked)));
+        let shifts = pairs.filter_map(|pair| match pair {
+            (Some(Value::Int(held)), Some(Value::Int(wanted))) => {
+                wanted.checked_signed_diff(held).filter(|&it| it != 0)
+            }
+            _ => None,
+        });
+        let shifts = shifts.unique().take(MAX_VALUES).collect();
+        Self { program, met, nodes, near: Vec::new(), shifts }
     }
 
     /// Puts first the nodes that a question names, and then some others.
@@ -79,7 +93,11 @@ impl<'w> Values<'w> {
     pub fn instead_of(&self, node: NodeId, now: &Tuple) -> Vec<Edit> {
         let (held, mut edits) = (self.program.values(now), Vec::new());
         for (place, column) in columns(self.program, now.table()).iter().enumerate() {
-            for value in self.of(column).filter(|_| !column.is_key) {
+            let shifted = self.shifts.iter().filter_map(|&shift| match held.get(place)? {
+                Some(Value::Int(number)) => number.checked_add_signed(shift).map(Value::Int),
+                _ => None,
+            });
+            for value in self.of(column).chain(shifted).filter(|_| !column.is_key) {
                 let mut values = held.clone();
                 if values.get_mut(place).is_some_and(|it| it.replace(value.clone()) != Some(value))
                 {

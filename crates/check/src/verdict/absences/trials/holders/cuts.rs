@@ -105,7 +105,8 @@ impl Holders<'_, '_> {
         }
         let likely = spare.iter().copied().filter(|it| likely.contains(it)).collect_vec();
         if self.is_cut(&likely)? {
-            deciding.extend(self.least_of(likely.clone())?);
+            let cut = self.least_of(likely.clone())?;
+            deciding.extend(self.start_of(cut)?);
         }
         for &holder in &likely {
             if !deciding.contains(&holder) {
@@ -147,6 +148,16 @@ impl Holders<'_, '_> {
         while at < cut.len() {
             let rest = [&cut[..at], &cut[at + 1..]].concat();
             (at, cut) = if self.is_cut(&rest)? { (0, rest) } else { (at + 1, cut) };
+        }
+        Ok(cut)
+    }
+
+    /// Under `!=`, a cut that can spare no single member can still spare several.
+    fn start_of(&mut self, cut: Vec<usize>) -> Result<Vec<usize>, Stop> {
+        for length in 2..cut.len().saturating_sub(1).min(MAX_PAIRED) {
+            if self.is_cut(&cut[..length])? {
+                return self.least_of(cut[..length].to_vec());
+            }
         }
         Ok(cut)
     }
