@@ -328,7 +328,8 @@ impl Graph<'_> {
             let is_last = causes.is_empty()
                 || is_hopeless
                 || (self.is_about_staying() && cost.of(Toll::Change) == 0);
-            if size <= fewest.max(SHORT_CURE) {
+            let works = matches!(rehearsal, Rehearsal::Gives(_));
+            if size <= fewest.max(SHORT_CURE) || works && self.ended_it_after(&causes, &leaves) {
                 if has_failed { &mut failed } else { &mut leaves }.extend(causes);
             }
             if is_last {
@@ -336,6 +337,13 @@ impl Graph<'_> {
             }
         }
         [leaves, failed].concat()
+    }
+
+    /// Whether the tuple outlasted some `others`, and went only after the first of some changes.
+    fn ended_it_after(&self, changes: &[Leaf], others: &[Leaf]) -> bool {
+        let time = |&(.., at): &Leaf| self.step_at(at).map(|it| it.record.time);
+        let first = changes.iter().map(time).min().flatten();
+        !self.floods() && others.iter().all(|it| time(it) < first) && first <= self.ended()
     }
 
     /// For a table that rests on itself and has had no trials, the causes that a rehearsal speaks for.

@@ -283,6 +283,9 @@ impl Planner<'_, '_> {
             Some(change) => Suspect { path, ..Suspect::of(change) },
             None => {
                 let vacancy = self.runner.vacancies().into_iter().find(|it| is_within(edit, it));
+                // Where another of those keys was taken back, their absence would stand for that.
+                let vacancy =
+                    vacancy.filter(|(node, keys)| self.runner.changes_of(*node, keys).is_empty());
                 Suspect::vacant(vacancy.map_or(key, |it| it.1), edit.clone(), path)
             }
         })
