@@ -196,7 +196,8 @@ impl<'a, 'i> Ways<'a, 'i> {
         }
         let is_range_of_gone =
             |it: &Pattern| !it.is_exact() && gone.iter().any(|(_, row)| it.matches(row));
-        present.retain(|way| !way.missing().any(is_range_of_gone));
+        let emptied =
+            present.extract_if(.., |way| way.missing().any(is_range_of_gone)).collect_vec();
         if !gone.is_empty() {
             let restored = self.suppose(Supposition::AnyOf(&gone))?.into_iter();
             present.extend(restored.filter(|way| gone.iter().any(|row| way.on.contains(&row.0))));
@@ -209,6 +210,10 @@ impl<'a, 'i> Ways<'a, 'i> {
             if way.missing().next().is_some() {
                 self.found[first..].iter_mut().for_each(|it| it.hindrances.extend(contest.clone()));
             }
+        }
+        // If nothing that was taken back leads anywhere, some other key still might.
+        if self.found.is_empty() {
+            emptied.iter().try_for_each(|way| self.add(way, Vec::new(), &[]))?;
         }
         if has_values && keys.is_exact() && !is_path {
             self.as_it_was_falsely()?;

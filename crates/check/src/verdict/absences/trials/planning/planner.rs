@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 use super::super::super::runner::{Edit, Runner, Stop};
-use super::super::{MAX_TOGETHER, Suspect, Values};
+use super::super::{Suspect, Values};
 
 /// How often one attempt asks the rules what is lacking: in all, and about one tuple.
 const MAX_STEPS: usize = 100;
@@ -321,12 +321,6 @@ impl<'g, 'w> Planner<'g, 'w> {
             None => {
                 let read = self.runner.given_under(goal.0, &goal.1);
                 let edits = self.pick(&read).map(|keys| self.edits_of(keys)).unwrap_or_default();
-                // An `every` or a `not` may want all of some keys gone.
-                let removals = edits.iter().filter(|it| it.to.is_none()).cloned().collect_vec();
-                if (2..=MAX_TOGETHER).contains(&removals.len()) && self.below(2) == 0 {
-                    removals.into_iter().for_each(|edit| _ = self.add(edit));
-                    return self.run();
-                }
                 self.pick_any(&edits).cloned()
             }
         };
