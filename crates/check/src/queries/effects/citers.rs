@@ -100,14 +100,7 @@ pub(super) fn carries(view: &View, send: Position, change: &Record) -> Read<bool
     if let Some(keys) = memo.0.lock().carried.get(&send) {
         return Ok(has_change(keys));
     }
-    let record = view.log.record(send)?;
-    let mut keys = changes_sent(view, &record)?;
-    // Where it replaces nothing, no earlier value of a key had a part.
-    let cause = record.entry.event().map(|it| &it.cause);
-    if matches!(cause, Some(Cause::Rule { replaces: None, .. })) {
-        keys.reverse();
-        keys.dedup_by(|one, other| one.0 == other.0);
-    }
+    let keys = changes_sent(view, &view.log.record(send)?)?;
     let carries = has_change(&keys);
     memo.keep(1 + keys.len(), |it| _ = it.carried.insert(send, keys));
     Ok(carries)
