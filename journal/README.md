@@ -11,6 +11,7 @@ A patch beside an entry has the code that it discusses.
 - [A gateway that needs no trust](gateway.md)
 - [A judge for causes under random rules](judge-of-random-rules.md)
 - [The last finds of the judge of random rules](last-finds-of-the-judge.md)
+- [Whole kinds of wrong causes](whole-kinds-of-wrong-causes.md)
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)
 - [A passive tap](a-passive-tap.md)

@@ -47,14 +47,20 @@ impl Graph<'_> {
         is_idle.then(|| tried.roots.into_iter().sorted().collect())
     }
 
+    /// Whether the causes of two trails came together at one node. The two ends of a cut link do not.
+    fn have_raced(&self, one: &[usize], other: &[usize]) -> Option<bool> {
+        let [one, other] = [*one.last()?, *other.last()?];
+        let apart = self.step_at(one)?.record.time.0.abs_diff(self.step_at(other)?.record.time.0);
+        Some(apart < RACE_MS && self.vertices[one].id.node() == self.vertices[other].id.node())
+    }
+
     /// A burst that ended as it began leaves no difference to try. So each of its `ends` is tried by itself.
     pub(super) fn weigh_ends(&mut self, causes: &mut Causes, ends: &[usize]) {
         let (mut idle, mut needed) = (Vec::new(), Vec::new());
         for &end in ends {
             let trail = self.trails_of(end);
-            let time = |way: &[usize]| Some(self.step_at(*way.last()?)?.record.time.0);
-            let mut others = causes.ways.iter().filter_map(|way| time(way).zip(time(&trail)));
-            let has_raced = others.any(|(one, other)| one.abs_diff(other) < RACE_MS);
+            let has_raced =
+                causes.ways.iter().any(|way| self.have_raced(way, &trail) == Some(true));
             let instead =
                 self.can_be_tried(&trail, has_raced).and_then(|()| self.instead_of_cause(&trail));
             let instead = instead.unwrap_or_default();

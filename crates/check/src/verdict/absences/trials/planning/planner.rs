@@ -308,9 +308,6 @@ impl<'g, 'w> Planner<'g, 'w> {
             return self.bring(negated.clone()).map(drop);
         }
         let grounds = self.runner.inputs_under(goal.0, blamed);
-        if !is_blocked && self.below(4) == 0 && self.tune(goal, &grounds)? {
-            return Ok(());
-        }
         let edit = match self.pick_any(&grounds).filter(|_| self.below(8) > 0) {
             Some((node, now))
                 if self.below(4) < 1 + 2 * usize::from(is_blocked) || now.value().is_empty() =>
@@ -325,20 +322,6 @@ impl<'g, 'w> Planner<'g, 'w> {
             }
         };
         self.make(edit)
-    }
-
-    /// Gives one of some inputs a value that meets a goal, and returns whether there is one.
-    fn tune(&mut self, (node, pattern): &Place, inputs: &[(NodeId, Tuple)]) -> Result<bool, Stop> {
-        let edits = inputs.iter().flat_map(|(node, now)| self.values.instead_of(*node, now));
-        let plan = self.plan.clone();
-        for edit in edits.take(MAX_STEPS).collect_vec() {
-            self.make(Some(edit))?;
-            if self.runner.holds(*node, pattern) {
-                return Ok(true);
-            }
-            self.plan.clone_from(&plan);
-        }
-        self.run().map(|()| false)
     }
 
     fn give(&mut self, place @ (node, pattern): &Place) -> Result<(), Stop> {
