@@ -136,6 +136,7 @@ A patch beside an entry has the code that it discusses.
 - [The last 5,000 seeds of 0.4.0](runs/the-last-seeds-of-0.4.0.md)
 - [A review of the smaller answers](runs/review-of-the-smaller-answers.md)
 - [A review before 0.4.0](runs/review-before-0.4.0.md)
+- [The last review of 0.4.0](runs/last-review-of-0.4.0.md)
 - [Attacks on the checker](checker-review.md)
 - [Checks of the promises after the new checker](runs/promise-checks-after-the-new-checker.md)
 - [Checks of the promises before release 0.4.0](runs/promise-checks-0.4.0.md)
