@@ -9,6 +9,6 @@ pub trait Outlet: Send + Sync {
     /// `blank` has the question and the seal.
     fn begin(&self, blank: Proof);
 
-    /// All the pages of a log that the proof has so far, and the tasks that are newly finished.
+    /// The tasks on a log that are newly finished, and their pages. Some of those may have come before.
     fn put(&self, log: NodeId, pages: Vec<Hashed>, tasks: Vec<Task>);
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inquest_check::{AtHand, Basis, Cut, Finished, LogCheck, Task, Verifier};
 use inquest_log::{Hashed, Page, PageRef, Pages, Read, Touched, Unread};
 use inquest_roster::NodeId;
@@ -38,7 +38,10 @@ pub type Fetch<'a> = &'a (dyn Fn(Job) -> Option<Job> + Sync);
 
 /// The pages that a proof needs for findings that no job of its walk has run. Each list is under its address.
 #[derive(Default)]
-pub(crate) struct Vouched(HashMap<usize, Arc<PageList>>);
+pub(crate) struct Vouched {
+    lists: HashMap<usize, Arc<PageList>>,
+    told: HashSet<usize>,
+}
 
 /// The cache's pages of one log.
 struct Cached<'a>(&'a dyn Cache, NodeId);
@@ -102,15 +105,21 @@ impl Pages for Cached<'_> {
 
 impl Vouched {
     pub fn pages(&self) -> impl Iterator<Item = &Hashed> {
-        self.0.values().flat_map(|pages| pages.iter())
+        self.lists.values().flat_map(|pages| pages.iter())
+    }
+
+    /// Those of the lists that are new since the last call.
+    pub fn take_news(&mut self) -> impl Iterator<Item = &Hashed> {
+        let new = self.lists.iter().filter(|(address, _)| self.told.insert(**address));
+        new.flat_map(|(_, pages)| pages.iter())
     }
 
     pub fn append(&mut self, other: Self) {
-        self.0.extend(other.0);
+        self.lists.extend(other.lists);
     }
 
     fn add(&mut self, pages: Arc<PageList>) {
-        self.0.insert(Arc::as_ptr(&pages).addr(), pages);
+        self.lists.insert(Arc::as_ptr(&pages).addr(), pages);
     }
 
     /// The finding, unless its pages are gone.

@@ -3,12 +3,12 @@
 //! The client names its question with a random ticket, and asks for parts under that. What it has not
 //! collected when the walk ends comes with the reply. So a slow client, or a proxy, delays nothing.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use inquest_check::{LogPart, Proof, Task};
 use inquest_find::Outlet;
 use inquest_log::Hashed;
@@ -59,7 +59,7 @@ pub(crate) struct Open(pub Arc<Outbox>);
 pub(crate) struct Collected {
     pub parts: usize,
     pub seals: Vec<Hash>,
-    pub pages: HashSet<(NodeId, Hash)>,
+    pub pages: HashMap<NodeId, HashSet<Hash>>,
 }
 
 #[derive(Default)]
@@ -184,7 +184,9 @@ impl State {
         }
         while let Some(mut read) = self.queue.pop_front_if(|_| taken < PART_BYTES[1]) {
             self.queued_bytes -= bytes(&read);
-            read.1.retain(|page| self.collected.pages.insert((read.0, page.reference().hash)));
+            let has = self.collected.pages.entry(read.0).or_default();
+            has.reserve(read.1.len());
+            read.1.retain(|page| has.insert(page.reference().hash));
             taken += bytes(&read);
             reads.push(read);
         }
@@ -231,7 +233,7 @@ mod tests {
         open.0.put(NodeId(3), pages(900), Vec::new());
         let collected = open.close();
         assert!(last.await.is_none());
-        assert_eq!((collected.parts, collected.pages.len()), (1, 205));
+        assert_eq!((collected.parts, collected.pages.values().map(HashSet::len).sum()), (1, 205));
         drop(open);
         assert!(all.all.lock().is_empty());
     }
