@@ -28,6 +28,7 @@ The four were not measured apart. On 32 nodes at a quarter of the rate, cutting 
 
 **What it costs.** A lie in the middle of a young burst with over 256 changes in the window is no longer named by that answer. The burst is marked `cut`, and its count is the node's own word.
 At first the changes before the window counted too. A review showed that this hid a false offer among only 21 changes.
+After that fix, and with smaller proofs from other work, the 20 questions take 1.3 MB, 76 and 56 ms. On the 32 nodes, 100 take 3.4 MB and 97 ms at the client, down from 7.9 MB and 223 ms.
 
 | option | why not |
 |---|---|
@@ -70,6 +71,10 @@ Those three:
 
 ## Left
 
+- **`why` after a withdrawal is still the whole tail on 2,400 nodes.** A second run, with this fold, had a median of 3 s, and the slowest took 320 to 660 logs, 20 to 47 round trips and 8 to 22 MB.
+  Its proofs were not kept. Many answers had over 100 vertices, so the fold probably did not apply. Some timelines have a second large wave, as a wrong guess at the fold would give, and that would be slower than before.
+  In the slowest, one slow log was on every wave. The next step is to keep such proofs, and to record a small fleet with the same liars.
+- `incident --hot` was not run again on 64 nodes at the full rate.
 - At a hub, the asked node's span is 6 of 8 MB. Each message of the hunt is held against its sender's log.
 - A withdrawal of eight changes or fewer in one burst keeps both trails and the search key by key.
 - A net change within flapping can name a change that was undone in the window, since news is on its way at both ends and trials then rule nothing out.
