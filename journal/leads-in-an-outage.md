@@ -31,6 +31,7 @@ Each row is the same questions before and after, in one process, at a load of ab
 | 300, 112 | 13 to 0 | 2,182 to 191 | 26,350 to 8,455 | 324 to 77 | 3,231 to 945 |
 
 The one that stayed is the `why-not`. The others now end at the outage, with no lead.
+`52d571fc` fixed that one too. At `a220fe94`, that seed and four new ones on 64 to 1,000 nodes had no wrong answer in 1,250 questions. No live cluster was silenced again.
 
 ## What is left
 
