@@ -6,11 +6,20 @@
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | finds in 20,000 | 8 | 9 | 5 | 7 | 4 | 2 | 3 | 2 | 3 | 5 | 3 | 2 |
 
-Each run had most of the fixes for the one two before it.
+Each run had most of the fixes for the one two before it. A run from 96000000 lacked only one small change, and had 1 find. **The last, from 97000000 on 0bd409fb, had 3.** None of these four was traced:
+
+| seed | the judge says |
+|---|---|
+| 96000961 | `why-not` calls a choice allowed that is not, in a loop of choices. |
+| 97000260 | `effects` lists a bystander after a count runs down. |
+| 97000967 | `why-not` names a bystander beside a chain of four choices. |
+| 97001399 | `why` over a window names too little to give the new value, under a contest. |
+
+A few commits earlier, all 18 cases of part W held. The cause oracle found nothing in 457 questions, or in 854 with failures.
 
 ## What was wrong
 
-Each fix has an example that fails without it. [The patch](judge-of-random-rules-undo.patch) switches them off by these names.
+Each fix has an example that fails without it. [The patch](judge-of-random-rules-undo.patch) switches them off by these names. On 0bd409fb the judge fails for each of its 53 switches.
 
 | kind | cause | fix |
 |---|---|---|
@@ -57,6 +66,6 @@ On 16 live nodes, two runs of 15 cold commands each, on three busy cores. Only 0
 - The cases in `counterfactuals/known_issues`. Three are effects that a withdrawal or a second change would have had anyway. Trials would rule them out, but would then run for every prefix of a link.
 - The planner draws its attempts, so a cure of six edits can escape it, or the judge.
 - Several of the new trials run only in a fleet of up to 16 nodes, if the table rests on itself.
-- `effects` along a chain of 3,000 messages took 65 s with a tuple. Two thirds went to asking, for each receive, what each later send of its block had carried. A first send that only joins is now skipped; that was not timed.
+- `effects` along a chain of 3,000 messages ran out of time with a tuple, after 65 s. Two thirds went to asking, for each receive, what each later send of its block had carried. A first send that only joins is now skipped. The answer is then complete in 29 s and 2,016 round trips, but that was on a far less busy machine.
   The replay is still quadratic: where a table says which message follows which, each receive makes it work out all sends again. That needs an index by value.
 - No rerunner was merged. The rehearsal is what spares a large fleet its trials.
