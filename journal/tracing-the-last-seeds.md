@@ -13,6 +13,7 @@ Each seed below is a test in `crates/lab/src/sim/seeds.rs`.
 | 7100000690 | A `why-not --gone` ran out of time before it caught a liar, took a choice for a cause, and verified that choice's grounds. The complete answer has another cause. | Beside a gap that may fill, grounds link nothing to the question, as with the paths of trials. |
 | 7100001296 | A liar acknowledged a batch, took a step, logged the batch and sent. The step's own check caught that. Its cell did not, since both ends of the cell were in order. | Where a send is on its way at the end of a span, the first acknowledgement of the span's last batch must come after that batch. |
 | 7100001436 | Of two claims against a restored node, one proved a harmless loss, and the other's page was out of reach. So the loss was not known to be harmless, and was shown, with no gap. | The unread claim is a gap. |
+| 8230000570 | **Confirmed writes were lost with no gap.** The only disk that survived a restore had been down, and showed the others a seal that was 10 s old. They took their time from it. `recover` dated the era by their clocks, so every doubt ended before the lost writes. | A node that has not been sealed since it started gives the survey its wall clock, if that is later by less than the retention. |
 
 ## The simulator was wrong
 
@@ -26,3 +27,9 @@ Each seed below is a test in `crates/lab/src/sim/seeds.rs`.
 ## The cost of a seed
 
 Checking signatures took 38% of a sweep's CPU, since every node and every question checked the same ones. The simulated cluster now remembers those that have passed, as an asker does.
+That share fell to 6%, and a seed from 3.9 to 3.0 CPU-seconds, over about 200 different seeds each.
+
+## What is left
+
+Seed 8250000282 with `--lie random` still breaks a promise. A liar gives one receive of a batch too high a position. In the middle of a batch, the cursor follows from the last receive, so the next one is `faulty` when it is checked by itself.
+It is true, and a cell that spans the batch acquits it. The liar is named either way. To agree, each cell would have to read the receive before each of its steps, only to mark a true one.

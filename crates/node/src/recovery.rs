@@ -23,8 +23,9 @@ impl RequestHandler {
     pub(crate) fn inventory(&self, sealing: Sealing) -> Response {
         let (cluster, latest) = (self.cluster(), self.board.seal.borrow().clone());
         let latest = latest.as_ref().map(|it| &**it.seal());
-        let offset_ms = self.board.status.borrow().clock_offset_ms;
-        let clock = Time(Time::now().0.saturating_add_signed(offset_ms));
+        let (status, wall) = (self.board.status.borrow().clone(), Time::now());
+        let time = Time(wall.0.saturating_add_signed(status.clock_offset_ms));
+        let clock = survey::clock(status.phase, time, wall, cluster.rosters());
         let inventory = survey::inventory(&self.shelf, cluster.rosters(), sealing, latest, clock);
         Response::Inventory(Box::new(inventory))
     }

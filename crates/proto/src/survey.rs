@@ -11,6 +11,7 @@ use inquest_seal::Sealing;
 use inquest_seal::recovery::{Inventory, Link, LogCopy};
 use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
 
+use crate::Phase;
 use crate::copies::LastRow;
 use crate::copies::branches::{ends_below_gaps, noted_heads, partition_point};
 
@@ -21,6 +22,14 @@ const MAX_MOVES: usize = 64;
 const MAX_BRANCHES: usize = 2;
 /// How many runs below gaps in the tail's branch, beside one that the owner could go on from.
 const MAX_RUNS: usize = 4;
+
+/// The time by which a lost history must have ended. A node that has yet to be sealed may have its cluster
+/// `time` from a seal of any age, so it takes a later wall clock, unless that would expire the log.
+pub fn clock(phase: Phase, time: Time, wall: Time, rosters: &Rosters) -> Time {
+    let is_starting = matches!(phase, Phase::CatchingUp | Phase::Announcing);
+    let is_likely = wall.ms_since(time) < rosters.latest().timing.retention_ms;
+    if is_starting && is_likely { time.max(wall) } else { time }
+}
 
 /// What the node has of each log. `latest` is its latest whole seal.
 pub fn inventory(

@@ -1,7 +1,7 @@
 //! What an operator does after a restore, on the production survey and plan.
 
 use inquest_proto::{Author, FormerKeys, Input, Message, survey};
-use inquest_roster::{NodeId, Standing};
+use inquest_roster::{NodeId, Standing, Time};
 use inquest_seal::look_restored;
 use inquest_seal::recovery::{Inventory, Orders, Plan, PlanError, Survey, plan};
 
@@ -88,7 +88,9 @@ impl World {
         for (host, process) in self.nodes().filter_map(|node| self.answering(node)) {
             let (shelf, sealing) = (&process.node.shelf, (*process.sealing).clone());
             let latest = process.seal.as_ref().map(|it| &**it.seal());
-            let clock = process.status.time;
+            let status = &process.status;
+            let wall = Time(status.clock.0.saturating_sub_signed(status.clock_offset_ms));
+            let clock = survey::clock(status.phase, status.time, wall, host.cluster.rosters());
             let mut inventory =
                 survey::inventory(shelf, host.cluster.rosters(), sealing, latest, clock);
             told(host.me, &mut inventory);

@@ -185,3 +185,8 @@ fn an_altered_receive_does_not_take_the_place_of_a_later_one_of_its_batch() {
 fn a_loss_at_a_node_whose_log_is_not_read_is_the_same_offline() {
     assert_eq!(run(8_230_000_054, None).violations, []);
 }
+
+#[test]
+fn a_recovery_beside_a_survivor_with_an_old_seal_doubts_all_the_lost_time() {
+    assert_eq!(run(8_230_000_570, None).violations, []);
+}
