@@ -14,6 +14,8 @@ Each seed below is a test in `crates/lab/src/sim/seeds.rs`.
 | 7100001296 | A liar acknowledged a batch, took a step, logged the batch and sent. The step's own check caught that. Its cell did not, since both ends of the cell were in order. | Where a send is on its way at the end of a span, the first acknowledgement of the span's last batch must come after that batch. |
 | 7100001436 | Of two claims against a restored node, one proved a harmless loss, and the other's page was out of reach. So the loss was not known to be harmless, and was shown, with no gap. | The unread claim is a gap. |
 | 8230000570 | **Confirmed writes were lost with no gap.** The only disk that survived a restore had been down, and showed the others a seal that was 10 s old. They took their time from it. `recover` dated the era by their clocks, so every doubt ended before the lost writes. | A node that has not been sealed since it started gives the survey its wall clock, if that is later by less than the retention. |
+| 8240000562 | **The same loss by another way.** A second history had sealed only the first block of each restored node, which keeps the log's old time. So its restart seemed to take 1 ms, and that was its whole doubt. | If a quorum may have sealed unseen, and a log ends with its restart, the doubt runs to the era. |
+| 8250000914, `--lie random` | A rollback took a receive, and a complete `effects` showed its message as in flight. | The receiver's lost spans since the send are gaps. |
 
 ## The simulator was wrong
 
@@ -33,3 +35,8 @@ That share fell to 6%, and a seed from 3.9 to 3.0 CPU-seconds, over about 200 di
 
 Seed 8250000282 with `--lie random` still breaks a promise. A liar gives one receive of a batch too high a position. In the middle of a batch, the cursor follows from the last receive, so the next one is `faulty` when it is checked by itself.
 It is true, and a cell that spans the batch acquits it. The liar is named either way. To agree, each cell would have to read the receive before each of its steps, only to mark a true one.
+
+Seed 8250001134 with `--lie random` has the same symptom in a batch of one message, and is not traced.
+Seed 8810000201 is not traced: a `why-late` that ran out of time at a liar verifies a true step that the complete answer lacks.
+
+An era's time is sealed. So if most nodes are starting, with wall clocks that are ahead, `recover` now moves the cluster's time with them, as a cold start does.

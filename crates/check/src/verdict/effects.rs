@@ -18,7 +18,7 @@ use self::grounds::{Grounds, Need};
 use super::graph::{Graph, Id, Trust};
 use crate::queries::{Finding, QUIET_MS, RACE_MS, SETTLED_MS, Step, is_appearance};
 use crate::view::message_in;
-use crate::{LogQuery, Task};
+use crate::{LogQuery, Scope, Task};
 
 const BESIDE_A_GAP: &str =
     "a log that could not be read may show that it does not depend on the change";
@@ -93,7 +93,14 @@ impl<'w> Graph<'w> {
                 self.verify_unbelieved(at);
                 None
             }
-            Some(_) => self.in_flight(at, node, &step.record),
+            Some(_) => {
+                // Its receive may have been lost.
+                if self.cluster.seals_losses() {
+                    let from = step.record.time.min(self.question.scope.to);
+                    self.note_losses_in(peer, Scope { from, ..self.question.scope });
+                }
+                self.in_flight(at, node, &step.record)
+            }
             None => {
                 let unheard = self.undelivered_to(peer);
                 self.vertices[at].trust.lower_to(unheard);

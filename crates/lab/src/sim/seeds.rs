@@ -190,3 +190,13 @@ fn a_loss_at_a_node_whose_log_is_not_read_is_the_same_offline() {
 fn a_recovery_beside_a_survivor_with_an_old_seal_doubts_all_the_lost_time() {
     assert_eq!(run(8_230_000_570, None).violations, []);
 }
+
+#[test]
+fn a_restart_that_is_dated_by_an_old_seal_leaves_all_the_lost_time_in_doubt() {
+    assert_eq!(run(8_240_000_562, None).violations, []);
+}
+
+#[test]
+fn effects_whose_receive_was_rolled_back_are_partial() {
+    assert_eq!(run(8_250_000_914, Some(Kind::Random)).violations, []);
+}

@@ -45,7 +45,7 @@ impl History<'_> {
     pub fn doubts(&self, branch: &Branch) -> (Vec<Doubt>, Vec<Doubt>) {
         let tail = LostSpan { from: branch.head().closed, until: self.now };
         let mut spans = Vec::from_iter((!self.is_last(branch)).then_some(tail));
-        spans.extend(self.restores(branch));
+        spans.extend(self.restores(branch).into_iter().map(|it| self.unless_undated(branch, it)));
         spans.extend(self.missed_by_last_era(branch));
         spans.extend(branch.log.copies.iter().filter_map(|copy| self.other_branch(branch, copy)));
         spans.extend(self.unheld_branches(branch));
@@ -134,6 +134,14 @@ impl History<'_> {
         }
         spans.extend(around);
         spans
+    }
+
+    /// A run's first blocks keep the log's old time. So a log that ends with its restart does not show when
+    /// its node was back, and lost seals may be later.
+    fn unless_undated(&self, branch: &Branch, restart: LostSpan) -> LostSpan {
+        let is_undated = restart.until == branch.head().closed;
+        let until = if is_undated && self.may_end_later { self.now } else { restart.until };
+        LostSpan { until, ..restart }
     }
 
     /// Whether a log without a restart may have begun on an empty disk. One that has come from a backup
