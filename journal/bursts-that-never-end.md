@@ -30,6 +30,9 @@ The four were not measured apart. On 32 nodes at a quarter of the rate, cutting 
 At first the changes before the window counted too. A review showed that this hid a false offer among only 21 changes.
 After that fix, and with smaller proofs from other work, the 20 questions take 1.3 MB, 76 and 56 ms. On the 32 nodes, 100 take 3.4 MB and 97 ms at the client, down from 7.9 MB and 223 ms.
 
+**Taken back.** That was speed from a weaker check. A young burst is again checked over its whole window, however many changes that has, and only the time before the window is left out.
+So the figures above overstate the gain wherever a window had over 256 changes.
+
 | option | why not |
 |---|---|
 | Never name the first trail of a burst that began before the window | A lasting announcement just before the window would be lost behind a flap within it. |

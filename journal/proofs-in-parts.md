@@ -54,3 +54,10 @@ Following the notes had also put a walk in the shared cache every 5 s, which no 
 
 Parts pay where bytes take time to move, and the shorter hunts, smaller pages and earlier trials of the same build matter only with the whole fleet's hubs at the full rate.
 Are answers still right there, what is the wait, and how many questions a second does one gateway hold? That takes the same 140 machines: once before the last fixes, and once for the final figures.
+
+The first of those runs had `2b96103c`, without link-time optimization, and a gateway with a debug log and a profiler. At 8 questions a second, the p50 was 0.79 s and the p99 6.0 s.
+Of 200 questions one was refused as busy, and no answer was false. The gateway's own median was 0.59 s, so a quarter of the wait now came after the walk. The client received 6.7 MB a question, down from 10.
+A second gateway refused about a tenth at 13 a second, until our own time limit ended that run.
+
+So the gateway's CPU, at 530 ms a question, was the bottleneck again. About 5% of it was ours: each finished job told the outbox of all its pages so far. It now tells of the new ones.
+Compressing every proof also costs there. On 1,000 stopped nodes a gateway's median went from 51 to 77 ms with it, while its mean stayed at 113.

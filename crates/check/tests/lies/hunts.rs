@@ -274,8 +274,8 @@ fn resets_that_were_mended_before_the_window_are_no_causes() {
 }
 
 #[test]
-fn a_false_offer_in_a_window_is_caught_however_many_flaps_came_before_it() {
-    for writes in [80, 320] {
+fn a_false_offer_in_a_window_is_caught_however_many_flaps_lie_around_it() {
+    for (writes, later) in [(80, 8), (320, 8), (80, 160)] {
         let mut stage = quiet(&LINE);
         flap_origin(&mut stage, 0..writes);
         let from = stage.now;
@@ -285,7 +285,7 @@ fn a_false_offer_in_a_window_is_caught_however_many_flaps_came_before_it() {
         let offer = Message { tuple, present: true, sent_at };
         stage.nodes[1].outgoing[2].as_mut().unwrap().1.push(offer);
         stage.wait(1);
-        (0..8).for_each(|_| _ = flap_origin(&mut stage, 0..2));
+        (0..later).for_each(|_| _ = flap_origin(&mut stage, 0..2));
         let answer = why_beside_a_liar(&stage, 2, from);
         assert_eq!(answer.named(), ["r-1 sent-otherwise"], "after {writes}: {:?}", answer.bursts);
     }

@@ -262,7 +262,7 @@ impl Burst {
 
     fn read(view: &View, scope: &Scope, key: Pattern, last: &Changed) -> Read<Self> {
         let (mut start, has_flapped) = Start::of_burst(view, scope, &key, last)?;
-        let is_too_long = (start.is_cut || has_flapped) && start.changes > MAX_CHECKED_CHANGES;
+        let is_too_long = start.is_cut && start.changes > MAX_CHECKED_CHANGES;
         let is_restless = is_too_long || has_flapped;
         if is_restless && !scope.is_instant() && start.first.time < scope.from {
             start = Start::in_window(view, scope, &key, last)?.unwrap_or(start);
@@ -356,8 +356,8 @@ impl Burst {
 }
 
 impl Start {
-    /// It goes back a quiet time at a step, so that it reads few records of a busy key. Outside the window
-    /// it stops once the key has flapped for too long to be checked. Also says whether it flapped into the window.
+    /// It goes back a quiet time at a step, so that it reads few records of a busy key.
+    /// Also says whether it flapped into the window.
     fn of_burst(view: &View, scope: &Scope, keys: &Pattern, last: &Changed) -> Read<(Self, bool)> {
         let limit = scope.from.min(last.time).minus_ms(BEFORE_WINDOW_MS).max(scope.cutoff());
         let mut start = Self { first: last.clone(), changes: 1, is_cut: true };
@@ -375,9 +375,6 @@ impl Start {
                 start.is_cut = is_cut || (quiet < limit && position >= view.floor);
                 break;
             };
-            if time < scope.from && start.changes > MAX_CHECKED_CHANGES && flaps(view, &ends)? {
-                break;
-            }
             start.first = first;
             start.changes += changes;
             ends.extend(earlier.into_iter().rev());
