@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: Too few witnesses hold the log of {{ $labels.instance }}. Check its network and their disks.
 
+      - alert: InquestMissingAdoptedCopies
+        expr: inquest_missing_adopted_copies > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The log of a node that is retired or down is short of whole copies. `inquest status` names it.
+
       - alert: InquestFeedLag
         expr: inquest_feed_lag_seconds > 10
         for: 1m

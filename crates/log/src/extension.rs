@@ -164,6 +164,14 @@ impl Extension {
 }
 
 impl Log<'_> {
+    /// Whether this log once had the head `earlier`. It reads only the way to that head's last block.
+    pub fn begins_with(&self, earlier: &Head) -> Read<bool> {
+        let reached = |blocks, _: &Summary| blocks >= earlier.blocks;
+        let (mut peaks, last) = seek(self.head(), self.pages, 0, reached)?;
+        let fits = peaks.push(0, last.summary, |_, _| {}).is_some();
+        Ok(fits && peaks.head(earlier.events) == *earlier)
+    }
+
     /// Proves this head to a notary whose row has `base` blocks, or is one of the latest heads.
     /// No extension reaches back over a total loss.
     pub fn extension(&self, base: u64) -> Read<Extension> {

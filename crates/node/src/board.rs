@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster};
-use inquest_proto::copies::Replays;
+use inquest_proto::copies::{Keeping, Replays};
 use inquest_proto::{Phase, Status};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
@@ -26,6 +26,7 @@ pub(crate) struct Board {
     pub replays: Mutex<Replays>,
     /// The logs that it has yet to hold whole since it started, once that is known.
     pub refilling: Mutex<Option<Vec<NodeId>>>,
+    pub keeping: Mutex<Keeping>,
     /// The latest whole seal that any machine has put out.
     pub seal: watch::Sender<Option<Certified>>,
     pub notes: KeptNotes,
@@ -59,6 +60,7 @@ impl Board {
             status,
             replays,
             refilling,
+            keeping: Mutex::default(),
             seal,
             notes,
             seen,
@@ -82,7 +84,8 @@ impl Board {
         let has_old_rules = self.status.borrow().has_old_rules(cluster.rosters());
         let upgrade = || has_old_rules.then(|| "it has yet to take up the new rules".into());
         self.obstacle().or_else(|| self.halt()).or_else(upgrade).or_else(|| {
-            match self.refilling.lock().as_deref() {
+            let is_judged = self.keeping.lock().roster_version >= cluster.roster().version;
+            match self.refilling.lock().as_deref().filter(|_| is_judged) {
                 None => Some("it is checking its copies".into()),
                 Some([]) => None,
                 Some(logs) => {
@@ -150,6 +153,8 @@ mod tests {
         board.cluster.send_replace(Arc::new(Cluster::new(changed).unwrap()));
         assert!(board.unreadiness().is_some_and(|why| why.contains("new rules")));
         board.status.send_modify(|status| status.roster_version = 1);
+        assert!(board.unreadiness().is_some_and(|why| why.contains("checking its copies")));
+        board.keeping.lock().roster_version = 1;
         assert_eq!(board.unreadiness(), None);
     }
 }

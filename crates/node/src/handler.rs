@@ -202,8 +202,11 @@ impl RequestHandler {
     }
 
     fn wholeness(&self, owner: NodeId, head: &Head) -> Wholeness {
-        let timing = self.gossip.rosters.saved().latest().timing;
-        self.shelf.pages(owner).map_or(Wholeness::Partial, |log| Wholeness::of(&log, head, &timing))
+        let Some(log) = self.shelf.pages(owner) else { return Wholeness::Partial };
+        let seal = self.board.seal.borrow().clone();
+        let accepted = seal.as_ref().and_then(|it| it.row(owner)).map_or(&[][..], |row| &row.lost);
+        let now = self.board.status.borrow().seal_time.max(head.closed);
+        Wholeness::of(&log, head, self.board.cluster().rosters(), now, accepted)
     }
 
     fn read(&self, request: &inquest_find::Request, responder: &Responder) -> Response {

@@ -81,6 +81,8 @@ fn own_log(board: &Board, page: &mut Page) {
     page.add("blocks_total", "Blocks in the node's log", status.blocks);
     page.add("unconfirmed_blocks", "Blocks that too few witnesses hold", unconfirmed);
     page.add("missing_copies", "How many whole copies the log is short of", missing);
+    let adopted = board.keeping.lock().missing_adopted_copies;
+    page.add("missing_adopted_copies", "The same for logs of gone owners that it keeps", adopted);
     page.add("incoming_links", "Peers whose messages may stand", status.incoming_links);
     page.add("unacknowledged_messages", "Messages awaiting a peer's word", status.unacknowledged);
     page.add(

@@ -6,7 +6,7 @@ use inquest_check::{Certified, Cluster, Evidence, LostSpan};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
 
-use crate::copies::{Grown, Replays};
+use crate::copies::{Grown, Keeping, Replays};
 use crate::{Author, Change, FormerKeys, Message, Now, Outcome, Status, Write};
 
 /// The deadline of a machine that waits for nothing.
@@ -127,6 +127,8 @@ pub enum Output {
     Replays(Replays),
     /// The logs that the node has yet to hold whole since it started, whenever they change.
     Refilling(Vec<NodeId>),
+    /// Follows the `Refilling` that it goes with, whenever it changes.
+    Keeping(Keeping),
     /// A whole seal: each new one at a notary, and otherwise on [request](Input::WantSeal).
     Seal(Certified),
     /// At a notary: the pages of notes that came with a seal, before that seal.

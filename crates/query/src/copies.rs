@@ -25,20 +25,6 @@ type Reports = BTreeMap<NodeId, OwnReport>;
 /// Each node that has admitted a lost span, and when the blocks closed that it may lack for that.
 type Admitted = [(NodeId, RangeInclusive<Time>)];
 
-/// The blocks that a whole copy may lack.
-struct Excused<'a> {
-    admitted: &'a Admitted,
-    /// A keeper cannot tell an expired block from a lost one if the log's owner has stopped.
-    expired_until: Time,
-}
-
-impl Excused<'_> {
-    fn has(&self, owner: NodeId, closed: Time) -> bool {
-        closed <= self.expired_until
-            || self.admitted.iter().any(|(node, lost)| *node == owner && lost.contains(&closed))
-    }
-}
-
 impl Asker {
     pub(crate) async fn short_of_copies(
         &self,
@@ -48,10 +34,8 @@ impl Asker {
     ) -> Vec<NodeId> {
         let cluster = self.cluster();
         let owners = cluster.roster().members().map(|(owner, _)| owner);
-        let expired_until = seal.time().minus_ms(cluster.roster().timing.retention_ms);
-        let excused = Excused { admitted, expired_until };
         let counts: Vec<_> =
-            owners.map(|owner| self.if_short(owner, seal, reports, &excused)).collect();
+            owners.map(|owner| self.if_short(owner, seal, reports, admitted)).collect();
         join_all(counts).await.into_iter().flatten().collect()
     }
 
@@ -60,7 +44,7 @@ impl Asker {
         owner: NodeId,
         seal: &Certified,
         reports: &Reports,
-        excused: &Excused<'_>,
+        admitted: &Admitted,
     ) -> Option<NodeId> {
         let cluster = self.cluster();
         let wanted = cluster.rosters().duties().witness_line(owner).take(COPIES).count();
@@ -76,31 +60,20 @@ impl Asker {
         let keepers = row.holders.iter().copied().take(COPIES).chain(line).unique();
         let running = keepers.filter(|node| *node != owner && reports.contains_key(node));
         let calls: FuturesUnordered<_> =
-            running.take(ASKED).map(|keeper| self.has_whole(keeper, row, excused)).collect();
+            running.take(ASKED).map(|keeper| self.has_whole(keeper, row, admitted)).collect();
         let whole = calls.filter(|&is_whole| std::future::ready(is_whole)).take(wanted).count();
         (whole.await < wanted).then_some(owner)
     }
 
-    async fn has_whole(&self, keeper: NodeId, row: &Row, excused: &Excused<'_>) -> bool {
+    async fn has_whole(&self, keeper: NodeId, row: &Row, admitted: &Admitted) -> bool {
         let request = Request::HasWhole { owner: row.head.signer, head: row.head.body };
         match timeout(PATIENCE, self.client().call(keeper, &request)).await {
             Ok(Ok(Response::Done)) => true,
-            Ok(Ok(Response::HoleUntil(time))) => excused.has(row.head.signer, time),
+            // The keeper's seal may be older, and has no losses before the third roster format.
+            Ok(Ok(Response::HoleUntil(time))) => {
+                admitted.iter().any(|(node, lost)| *node == row.head.signer && lost.contains(&time))
+            }
             _ => false,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_whole_copy_may_lack_only_what_has_expired_or_is_admitted() {
-        let excused =
-            Excused { admitted: &[(NodeId(1), Time(30)..=Time(30))], expired_until: Time(10) };
-        let holes = [(0, 10), (0, 11), (0, 30), (1, 30)];
-        let found = holes.map(|(owner, closed)| excused.has(NodeId(owner), Time(closed)));
-        assert_eq!(found, [true, false, false, true]);
     }
 }

@@ -13,6 +13,7 @@
 
 mod aside;
 mod compact;
+mod holes;
 mod length;
 mod read;
 mod rebuild;
@@ -20,9 +21,10 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
-use inquest_log::Head;
+use inquest_log::{Head, Packed};
 use inquest_roster::{NodeId, Signed};
 use parking_lot::{Mutex, RwLock};
 
@@ -57,8 +59,12 @@ struct State {
     unreadable: BTreeSet<u64>,
     newly_damaged: Vec<u64>,
     keepers: Vec<NodeId>,
-    /// Where the whole part began when it was found that nobody has the block before it.
-    given_up_at: Option<u64>,
+    /// The holes that nobody can fill, the newest first.
+    given_up: Vec<Range<u64>>,
+    setbacks: u64,
+    bridges: Vec<Packed>,
+    /// The oldest block of the last run that filled a gap.
+    last_filled: Option<u64>,
     aside: aside::Aside,
     claimed: u64,
     cold_before: u64,
@@ -66,12 +72,6 @@ struct State {
     compacted: BTreeMap<u64, u64>,
     has_draft: bool,
     is_renaming: bool,
-}
-
-impl State {
-    fn is_complete(&self) -> bool {
-        self.whole_from <= self.floor || self.given_up_at == Some(self.whole_from)
-    }
 }
 
 const CLAIM_FILE: &str = "claim";
@@ -96,6 +96,7 @@ impl LogStore {
             claimed,
             is_renaming,
             aside: aside::load(&folder)?,
+            bridges: holes::load_bridges(&folder)?,
             ..State::default()
         };
         let (writing, opening, state) = (Mutex::new(()), RwLock::new(()), Mutex::new(state));
@@ -127,17 +128,6 @@ impl LogStore {
     /// Blocks before this one have expired, or may.
     pub fn floor(&self) -> u64 {
         self.0.state.lock().floor
-    }
-
-    /// Whether every block before the tail is stored, has expired or is given up.
-    pub fn is_complete(&self) -> bool {
-        self.0.state.lock().is_complete()
-    }
-
-    /// Notes that nobody has the missing blocks before `number`. Kept in memory only, and void while
-    /// the whole part of the copy begins anywhere else.
-    pub fn give_up_before(&self, number: u64) {
-        self.0.state.lock().given_up_at = Some(number);
     }
 
     /// The last block that is known to be damaged and is not yet repaired.

@@ -96,7 +96,7 @@ fn measure(log: &LogStore, blocks: Range<u64>, cluster: &Arc<Cluster>) -> Result
         copy.append(&read(number)?)?;
     }
     let (whole_bytes, began) = ((disk.bytes() - before) as f64, cpu());
-    copy.give_up_before(blocks.start);
+    copy.give_up(copy.holes());
     copy.set_cold_before(blocks.end);
     copy.compact(Tuning::default().replay_bytes / 2, || true)?;
     let (compacted, rebuilt, ended) = (cpu(), copy.block(blocks.end - 1), cpu());

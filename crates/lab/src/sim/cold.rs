@@ -119,7 +119,7 @@ fn compacted(
     let length = copy.head().map_or(0, |head| head.body.blocks);
     let blocks: Vec<_> = (0..length).filter_map(|number| copy.block(number)).collect();
     copy.settle(blocks.last().map_or(&inquest_log::Head::EMPTY, SignedBlock::head)).unwrap();
-    copy.give_up_before(copy.whole_from());
+    copy.give_up(copy.holes());
     copy.set_cold_before(length);
     copy.compact(1 << 28, || true).unwrap();
     for block in &blocks {

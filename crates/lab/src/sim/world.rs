@@ -263,6 +263,7 @@ impl World {
                 host.process.iter_mut().for_each(|process| process.sealing = sealing.clone())
             }
             Output::Notes(_) | Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) => {}
+            Output::Keeping(_) => {}
             Output::Interrupted => {
                 let greeting = host.application.greeting();
                 self.tell(node, greeting);

@@ -41,8 +41,8 @@ pub enum CopyMessage {
     Challenge(PageId),
     Sample(Option<Packed>),
     Fetch(Fetch),
-    /// Newest first. Empty if the sender lacks the block. A starting owner is then shown the last block
-    /// before it, with no pages but those that link it to a later head.
+    /// Newest first. A sender that lacks the block shows the last one that it has before it, with no pages
+    /// but those that link it to a later head. Empty if it has nothing of use.
     Fetched(Fetch, Vec<SignedBlock>),
     /// "This node is gone, and you are in line to keep its log." Sent to that node itself, it asks
     /// whether it is still there.

@@ -22,6 +22,6 @@ pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, 
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
 pub use wholeness::Wholeness;
-pub(crate) use wholeness::lost_blocks;
+pub(crate) use wholeness::{Hole, is_accepted};
 pub(crate) use witness::LastRow;
-pub use witness::{WHOLE_MS, Witness, WitnessOutput};
+pub use witness::{Keeping, WHOLE_MS, Witness, WitnessOutput};

@@ -16,7 +16,7 @@ use inquest_log::{Head, Log, Packed, Page, Pages};
 use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
-use super::wholeness::hole_until;
+use super::wholeness::{Hole, retained_holes};
 use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
 use candidate::Candidate;
 use challenge::CHALLENGE_EVERY_MS;
@@ -159,7 +159,12 @@ impl Replicator {
 
     /// When the last block closed that nobody has, if the log is not whole without it.
     pub fn hole_until(&self) -> Option<Time> {
-        hole_until(&self.store, &self.head, &self.rosters.latest().timing)
+        Some(self.holes().first()?.until)
+    }
+
+    /// The blocks within the retention that nobody has, the newest first.
+    pub(crate) fn holes(&self) -> Vec<Hole> {
+        retained_holes(&self.store, &self.head, &self.rosters, self.head.closed)
     }
 
     /// Takes the node's row in the seal of `time`. False if this log does not extend its head: the

@@ -5,7 +5,9 @@ mod absences;
 mod ageing;
 mod budget;
 mod compactor;
+mod crossing;
 mod disposal;
+mod former_duties;
 mod intake;
 mod last_row;
 mod orphan;
@@ -15,7 +17,6 @@ mod repair;
 mod replica;
 mod scrubber;
 mod sources;
-mod spare_logs;
 mod strays;
 mod stripes;
 mod unreadable;
@@ -28,6 +29,7 @@ use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster, Evidence};
 use inquest_log::Head;
 use inquest_roster::{COPIES, Incarnation, NodeId, Time};
+use inquest_seal::expiry_ms;
 use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
@@ -65,6 +67,7 @@ pub struct Witness {
     in_flight: Vec<(NodeId, Fetch, Time)>,
     backfill: Backfill,
     refill: Refill,
+    keeping: Keeping,
     absences: Absences,
     unreadable: Unreadable,
     rebuilds: Rebuilds,
@@ -81,6 +84,17 @@ pub enum WitnessOutput {
     FetchSeal,
     /// The logs that it has yet to hold whole since it started. Said only when they change.
     Refilling(Vec<NodeId>),
+    /// Follows the `Refilling` that it goes with. Said only when it changes.
+    Keeping(Keeping),
+}
+
+/// How a witness stands with its duties.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Keeping {
+    /// The version by which it has judged which logs it lacks.
+    pub roster_version: u32,
+    /// How many whole copies it knows to be lacking, of the logs that it keeps for owners that are gone.
+    pub missing_adopted_copies: usize,
 }
 
 /// What a replica's work needs from the witness.
@@ -116,6 +130,7 @@ impl Witness {
             in_flight: Vec::new(),
             backfill: Backfill::new(now),
             refill: Refill::default(),
+            keeping: Keeping::default(),
             absences: Absences::default(),
             unreadable: Unreadable::default(),
             rebuilds: Rebuilds::default(),
@@ -189,12 +204,12 @@ impl Witness {
                 });
             }
             CopyMessage::AskSpan(span) => {
-                let kept =
-                    self.replicas.get(&span.owner).is_some_and(|replica| replica.keeps(&span));
-                kept.then_some(CopyMessage::Vouched(span))
+                return self.with_replica(span.owner, now, out, |replica, context| {
+                    replica.asked_to_vouch(from, span, context);
+                });
             }
             CopyMessage::Vouched(span) => {
-                self.refill.spare_logs.vouched(from, &span);
+                self.refill.former_duties.vouched(from, &span);
                 return self.with_replica(span.owner, now, out, |replica, context| {
                     replica.vouched(from, &span, context);
                 });
@@ -262,7 +277,13 @@ impl Witness {
 
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.shelf.set_cluster(cluster.clone());
-        self.cluster = cluster;
+        if expiry_ms(&cluster.roster().timing) > expiry_ms(&self.cluster.roster().timing) {
+            for error in self.shelf.logs().iter().filter_map(|log| log.expire(0).err()) {
+                tracing::error!("{error}");
+            }
+        }
+        (self.cluster, self.next_upkeep) = (cluster, Time(0));
+        self.refill.roster_changed();
     }
 
     fn has_yet_to_see_retirement(&self) -> bool {
@@ -372,7 +393,9 @@ impl Witness {
         if let Some(store) = store.as_ref().filter(|store| !self.may_show(store, from)) {
             self.reader(from, now).has_credit(now).then_some(())?;
             self.reader(from, now).spend(0);
-            let lacks = !store.has(&fetch.head) && self.unreadable.may_deny(&fetch, store, now);
+            let lacks = !store.has(&fetch.head)
+                && self.unreadable.may_deny(&fetch, store, now)
+                && (Some(fetch.head) == sealed || crossing::show(store, &fetch).is_none());
             return lacks.then_some(CopyMessage::Fetched(fetch, Vec::new()));
         }
         self.in_flight.retain(|&(.., arrival)| now < arrival);
@@ -398,6 +421,8 @@ impl Witness {
                     .and_then(|store| fetch.next_best(&store, self.cluster.rosters(), sealed))
                     .unwrap_or_default(),
             );
+        } else if blocks.is_empty() && !fetch.recovering && Some(fetch.head) != sealed {
+            blocks.extend(store.and_then(|store| crossing::show(&store, &fetch)));
         }
         let bytes = blocks.iter().map(|block| block.packed_bytes()).sum();
         self.reader(from, now).spend(bytes);
@@ -438,10 +463,16 @@ impl Witness {
     }
 
     fn review_refill(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
+        let mut keeping = Keeping { roster_version: self.cluster.roster().version, ..self.keeping };
         self.with_context(now, out, |replicas, refill, context| {
             let lacking = refill.review(replicas, context);
             context.out.extend(lacking.map(WitnessOutput::Refilling));
+            let missing = replicas.values().map(|it| it.missing_adopted_copies(context));
+            keeping.missing_adopted_copies = missing.sum();
         });
+        if std::mem::replace(&mut self.keeping, keeping) != keeping {
+            out.push(WitnessOutput::Keeping(keeping));
+        }
         // With few nodes on time, each would be among the first in line for most logs.
         if self.absences.is_fleet_late {
             return;

@@ -10,7 +10,7 @@ use inquest_rules::Tuple;
 use inquest_store::{Folder, Journal, LogStore};
 
 use super::losses::{Losses, lost_writes};
-use crate::copies::{Copied, CopyMessage, Outbox, Replicator, Resume, extension, lost_blocks};
+use crate::copies::{Copied, CopyMessage, Hole, Outbox, Replicator, Resume, extension};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
 use crate::salvage::{Salvage, carry_past_oversize};
 use crate::{Author, NEVER, Output, Phase, Status};
@@ -228,17 +228,21 @@ impl Life {
 
     /// Admits that the blocks that nobody has are lost. Only an operator can tell that no old disk has them.
     pub fn accept_hole(&mut self, operator: &Author) -> io::Result<()> {
-        let Some(until) = self.hole_until().filter(|_| self.unannounced == 0) else {
+        if self.unannounced > 0 {
             return Ok(());
-        };
-        let loss = lost_blocks(&self.store, &self.recorder.head(), until)?;
-        let Author { who, why } = operator;
-        tracing::warn!(who, why, from = %loss.from, %until, "an operator has accepted the loss of old blocks");
-        self.losses.add(loss)
+        }
+        for hole in self.owed_holes() {
+            let (loss, Author { who, why }) =
+                (hole.loss(&self.store, &self.recorder.head()), operator);
+            tracing::warn!(who, why, from = %loss.from, until = %loss.until, "an operator has accepted the loss of old blocks");
+            self.losses.add(loss)?;
+        }
+        Ok(())
     }
 
-    fn hole_until(&self) -> Option<Time> {
-        self.keeper.replicator.hole_until().filter(|&until| !self.losses.has_block(until))
+    fn owed_holes(&self) -> Vec<Hole> {
+        let holes = self.keeper.replicator.holes().into_iter();
+        holes.filter(|hole| !self.losses.has_block(hole.until)).collect()
     }
 
     pub fn describe(&self, status: &mut Status) {
@@ -247,8 +251,8 @@ impl Life {
         status.copies = self.keeper.replicator.copies();
         let copied = self.keeper.replicator.copied();
         status.confirmed_blocks = copied.map_or(0, |copied| copied.head.body.blocks);
-        match self.hole_until() {
-            Some(until) => {
+        match self.owed_holes().first() {
+            Some(Hole { until, .. }) => {
                 let awaited = format!("blocks of its log up to {until}, which no keeper has");
                 status.waiting_for.get_or_insert(awaited);
                 status.awaits_lost_data |= self.unannounced == 0;

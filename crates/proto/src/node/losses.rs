@@ -11,6 +11,8 @@ use inquest_check::{Evidence, LostSpan, Row};
 use inquest_roster::{Signer, Time, decode, encode};
 use inquest_store::Folder;
 
+use crate::copies::is_accepted;
+
 const FILE: &str = "losses";
 /// Where releases up to 0.3.0 saved theirs, with no kind.
 const SPANS_FILE: &str = "lost-spans";
@@ -55,10 +57,7 @@ impl Losses {
 
     /// Whether the loss of the block that `closed` at that time is admitted.
     pub fn has_block(&self, closed: Time) -> bool {
-        self.saved.iter().chain(&self.sealed).any(|loss| {
-            loss.until == closed
-                || loss.kind == LossKind::Blocks && loss.from < closed && closed < loss.until
-        })
+        is_accepted(closed, &self.saved) || is_accepted(closed, &self.sealed)
     }
 
     /// Gives each once, with its evidence.

@@ -26,6 +26,7 @@ impl Machine for Witness {
             WitnessOutput::Evidence(evidence) => Output::Evidence(evidence),
             WitnessOutput::Grown(grown) => Output::Local(Input::Grown(grown)),
             WitnessOutput::Refilling(logs) => Output::Refilling(logs),
+            WitnessOutput::Keeping(keeping) => Output::Keeping(keeping),
             WitnessOutput::FetchSeal => Output::Local(Input::WantSeal),
         }));
     }

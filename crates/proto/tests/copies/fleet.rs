@@ -13,7 +13,8 @@ use inquest_proto::copies::{
 };
 use inquest_proto::{Input, Machine, Now};
 use inquest_roster::{
-    Format, Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
+    Format, Incarnation, Member, NodeId, Racks, Roster, Rosters, SecretKey, Signer, Standing, Time,
+    Timing,
 };
 use inquest_store::{LogStore, MemoryDisk, Shelf, SignedBlock};
 use rand::{Rng, SeedableRng};
@@ -74,6 +75,7 @@ pub struct Node {
     pub resumed: Option<Resume>,
     /// What its witness last said to be lacking.
     pub refilling: Option<Vec<NodeId>>,
+    pub missing_adopted_copies: usize,
     pub block_ms: u64,
     /// More records for its next block.
     pub extra: Vec<Entry>,
@@ -129,6 +131,7 @@ impl Fleet {
                 promised: Head::EMPTY,
                 resumed: None,
                 refilling: None,
+                missing_adopted_copies: 0,
                 block_ms: 500,
                 extra: Vec::new(),
                 process: None,
@@ -181,6 +184,7 @@ impl Fleet {
             Some(Process { shelf, witness, audits, owner: Owner::Recovering(Box::new(recovery)) })
         };
         (slot.process, slot.resumed, slot.refilling) = (start(), None, None);
+        slot.missing_adopted_copies = 0;
     }
 
     /// Cuts the node's power.
@@ -242,18 +246,49 @@ impl Fleet {
         next.version += 1;
         next.nodes[usize::from(node)].standing = Standing::Retired;
         let rosters = self.cluster.rosters().extended(&key(255), next).unwrap();
+        self.tell_owners(&rosters);
+        rosters
+    }
+
+    /// Witnesses hear of it too.
+    pub fn retire_everywhere(&mut self, node: u16) {
+        let rosters = self.retire(node);
+        self.tell_witnesses(rosters);
+    }
+
+    pub fn change_roster(&mut self, change: impl FnOnce(&mut Roster, &mut Racks)) {
+        let old = self.cluster.rosters();
+        let (mut next, mut racks) = (old.latest().clone(), old.racks().clone());
+        next.version += 1;
+        change(&mut next, &mut racks);
+        let rosters = old.extended_placing(old.format(), &key(255), next, Vec::new(), &racks);
+        self.tell_owners(rosters.as_ref().unwrap());
+        self.tell_witnesses(rosters.unwrap());
+    }
+
+    /// Each letter is the rack of one node.
+    pub fn name_racks(&mut self, letters: &str) {
+        let named = (0..).map(NodeId).zip(letters.chars().map(String::from));
+        self.change_roster(|_, racks| *racks = named.collect());
+    }
+
+    /// The first three in the owner's line.
+    pub fn witnesses(&self, owner: u16) -> Vec<u16> {
+        let line = self.cluster.rosters().duties().witness_line(NodeId(owner));
+        line.take(3).map(|node| node.0).collect()
+    }
+
+    fn tell_owners(&mut self, rosters: &Rosters) {
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             match &mut process.owner {
                 Owner::Recovering(recovery) => recovery.set_rosters(rosters.clone()),
                 Owner::Recording(own) => own.replicator.set_rosters(rosters.clone()),
             }
         }
-        rosters
     }
 
-    /// Witnesses hear of it too.
-    pub fn retire_everywhere(&mut self, node: u16) {
-        self.cluster = Arc::new(Cluster::new(self.retire(node)).unwrap());
+    fn tell_witnesses(&mut self, rosters: Rosters) {
+        self.cluster = Arc::new(Cluster::new(rosters).unwrap());
         let now = Now { steady: self.now, wall: self.now };
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.witness.handle(now, Input::Cluster(self.cluster.clone()), &mut Vec::new());
@@ -537,6 +572,11 @@ impl Fleet {
         self.audit(to, |audits, now, out| audits.receive(now, from, message, out));
     }
 
+    pub fn give_latest_seal(&mut self, node: u16) {
+        let seal = self.certified();
+        self.give_seal(NodeId(node), seal);
+    }
+
     fn give_seal(&mut self, node: NodeId, seal: Certified) {
         self.visit(node, |process, now, _, out| process.witness.seal(now, seal, out));
     }
@@ -554,6 +594,9 @@ impl Fleet {
                 WitnessOutput::Send(to, message) => sends.push((to, message)),
                 WitnessOutput::Evidence(evidence) => self.evidence.push(*evidence),
                 WitnessOutput::Refilling(logs) => self.nodes[node.index()].refilling = Some(logs),
+                WitnessOutput::Keeping(it) => {
+                    self.nodes[node.index()].missing_adopted_copies = it.missing_adopted_copies
+                }
                 WitnessOutput::Grown(_) if !self.replays_copies => {}
                 WitnessOutput::Grown(grown) => self.audit(node, |it, now, _| it.grown(now, grown)),
                 WitnessOutput::FetchSeal => {

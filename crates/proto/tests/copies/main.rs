@@ -4,6 +4,7 @@ mod draws;
 mod expiry;
 mod failures;
 mod fleet;
+mod holes;
 mod liars;
 mod overload;
 mod refills;

@@ -9,7 +9,7 @@ use crate::Fleet;
 use crate::spares::{BACKFILL_BYTES, assert_whole_when_refilled, with_a_long_log};
 
 /// Longer than any timeout of a witness.
-const OUTAGE_MS: u64 = 150_000;
+pub const OUTAGE_MS: u64 = 150_000;
 
 fn empty(fleet: &mut Fleet, node: u16) {
     fleet.restart_on(node, MemoryDisk::new(node.into()));
@@ -148,7 +148,7 @@ fn with_a_backup() -> (Fleet, MemoryDisk, Certified) {
     (fleet, backup, seal)
 }
 
-fn is_ready(fleet: &Fleet, node: u16) -> bool {
+pub fn is_ready(fleet: &Fleet, node: u16) -> bool {
     fleet.nodes[usize::from(node)].refilling == Some(Vec::new())
 }
 
@@ -291,8 +291,8 @@ fn but_not_for_ever() {
 fn a_keeper_tells_of_a_gone_owners_blocks_that_nobody_has() {
     let mut fleet = with_a_last_copy(true);
     let wholeness = |fleet: &Fleet, node| {
-        let timing = fleet.cluster.roster().timing;
-        Wholeness::of(&fleet.store(node, 0).unwrap(), &fleet.sealed(0), &timing)
+        let (store, rosters) = (fleet.store(node, 0).unwrap(), fleet.cluster.rosters());
+        Wholeness::of(&store, &fleet.sealed(0), rosters, fleet.now, &[])
     };
     assert_eq!([1, 3].map(|it| wholeness(&fleet, it)), [Wholeness::Partial, Wholeness::Whole]);
     fleet.kill(3);
@@ -384,4 +384,32 @@ fn damage_to_an_old_block_is_found_although_its_keeper_keeps_restarting() {
     }
     fleet.start(1);
     assert!(fleet.store(1, 0).unwrap().block(100).is_some());
+}
+
+/// The operator waits only for the node whose disk was replaced.
+#[test]
+fn disks_can_be_replaced_in_turn_right_after_a_change_of_witnesses() {
+    let mut fleet = with_a_long_log();
+    fleet.name_racks("aaaabcd");
+    assert_eq!(fleet.witnesses(0), [4, 5, 6]);
+    fleet.run(20);
+    assert!((4..7).all(|node| lacks(&fleet, node)));
+    for node in [1, 2, 3, 0] {
+        empty(&mut fleet, node);
+        fleet.run_until(OUTAGE_MS, |fleet| is_ready(fleet, node));
+        assert!(fleet.whole_copies(0).ends_with(&[4, 5, 6]), "after the disk of node {node}");
+    }
+}
+
+#[test]
+fn a_witness_that_a_move_or_a_retirement_brings_is_not_ready_without_its_copy() {
+    for is_moved in [true, false] {
+        let mut fleet = with_a_long_log();
+        match is_moved {
+            true => fleet.change_roster(|it, _| it.nodes[4].address = "127.0.0.2:7000".into()),
+            false => fleet.retire_everywhere(2),
+        }
+        fleet.run(20);
+        assert_whole_when_refilled(&mut fleet, 4);
+    }
 }

@@ -6,6 +6,8 @@ use super::{Format, RosterError, Rosters, Version};
 use crate::amendment::Notes;
 use crate::{Duties, LogEnds, NodeId, Racks, Roster, SecretKey};
 
+const REMEMBERED_CHANGES: usize = 64;
+
 impl Rosters {
     /// As [`Rosters::found`], with the racks of some or all nodes.
     pub fn found_with_racks(
@@ -50,6 +52,15 @@ impl Rosters {
 
     pub fn duties_at(&self, version: u32) -> Option<&Duties> {
         ((version as usize) < self.versions.len()).then(|| self.duties_of(version as usize))
+    }
+
+    /// The duties before each of the latest changes to the nodes, the latest first. Logs may still be on
+    /// their way from the witnesses that those name.
+    pub fn former_duties(&self) -> impl Iterator<Item = &Duties> {
+        let pairs =
+            (1..self.versions.len()).rev().map(|it| [it - 1, it].map(|it| self.duties_of(it)));
+        let changes = pairs.filter(|[before, after]| !std::ptr::eq(*before, *after));
+        changes.map(|[before, _]| before).take(REMEMBERED_CHANGES)
     }
 
     pub(super) fn racks_after(&self, notes: &Notes) -> Arc<Racks> {

@@ -122,13 +122,14 @@ impl LogStore {
 impl State {
     /// A file, and the end of its blocks that may be cold. One that is still being filled has to wait.
     fn next_to_compact(&self) -> Option<(u64, u64)> {
-        let filling =
-            (!self.is_complete()).then(|| self.whole_from.saturating_sub(1) / SEGMENT_BLOCKS);
+        let filling = [Some(self.whole_from), self.last_filled].map(|above| {
+            above.filter(|_| !self.is_complete()).map(|it| it.saturating_sub(1) / SEGMENT_BLOCKS)
+        });
         let old = self.segments.range(..self.cold_before.div_ceil(SEGMENT_BLOCKS)).rev();
         old.map(|&index| (index, self.cold_before.min((index + 1) * SEGMENT_BLOCKS))).find(
             |&(index, until)| {
                 self.compacted.get(&index) < Some(&until)
-                    && Some(index) != filling
+                    && !filling.contains(&Some(index))
                     && self.may_rewrite(index)
             },
         )

@@ -94,6 +94,7 @@ impl LogStore {
                 .packed(stored)
                 .and_then(|it| self.filled_in(it, || self.stored(id.block), is_wanted));
             let rivals = own.into_iter().chain(self.pages_aside(stored, is_wanted));
+            let rivals = rivals.chain(std::iter::once(stored).flat_map(|id| self.bridges(id)));
             let mut tops = rivals.filter_map(|packed| Page::unpack(&packed).ok().map(Arc::new));
             tops.find_map(|top| within(&top).inspect(|_| keep(&top)))
         };
@@ -294,6 +295,7 @@ impl State {
         if self.damaged.len() < MAX_DAMAGED_BLOCKS && self.damaged.insert(number) {
             self.unreadable.extend(is_unreadable.then_some(number));
             self.whole_from = self.whole_from.max(number + 1);
+            self.set_back(number);
             if self.newly_damaged.len() < MAX_DAMAGED_BLOCKS {
                 self.newly_damaged.push(number);
             }

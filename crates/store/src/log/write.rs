@@ -2,6 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
+use inquest_log::Head;
+
 use super::{LogStore, segment_name};
 use crate::segment::Segment;
 use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
@@ -49,17 +51,38 @@ impl LogStore {
     /// numbers is replaced, and the [`LogStore::misfit`] of the last is dropped.
     pub fn fill(&self, blocks: &[SignedBlock]) -> io::Result<()> {
         let _writing = self.0.writing.lock();
+        if blocks.first().is_some_and(|first| !self.leads_to_stored(&first.label)) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "no stored block follows these"));
+        }
+        self.write_runs(blocks)
+    }
+
+    /// The same for blocks that may be below a hole, which the caller has proven to be of the log of
+    /// `head`. It also drops the [`LogStore::misfit_after`] the first.
+    pub fn fill_under(&self, head: &Head, blocks: &[SignedBlock]) -> io::Result<()> {
+        let _writing = self.0.writing.lock();
+        let stored = head.blocks.checked_sub(1).and_then(|number| self.stored_label(number));
+        let first = blocks.first().filter(|first| first.head().blocks < head.blocks);
+        let Some(first) = first.filter(|_| stored.is_some_and(|it| it.head.body == *head)) else {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "no stored block is above these"));
+        };
+        if let Some(misfit) = self.misfit_after(first.head()) {
+            self.forget(misfit.number())?;
+        }
+        self.write_runs(blocks)
+    }
+
+    /// The stored block just after `head`, if it does not extend that.
+    pub fn misfit_after(&self, head: &Head) -> Option<Label> {
+        self.stored_label(head.blocks).filter(|next| next.previous.root != head.root)
+    }
+
+    fn write_runs(&self, blocks: &[SignedBlock]) -> io::Result<()> {
         let same_file = |a: &SignedBlock, b: &SignedBlock| {
             a.number() / SEGMENT_BLOCKS == b.number() / SEGMENT_BLOCKS
         };
         for run in blocks.chunk_by(same_file) {
             let (first, last) = (&run[0], &run[run.len() - 1]);
-            if !self.leads_to_stored(&first.label) {
-                return Err(io::Error::new(
-                    ErrorKind::InvalidInput,
-                    "no stored block follows these",
-                ));
-            }
             // Removing first means that a crash can leave gaps, but no neighbours that disagree.
             if let Some(misfit) = self.misfit(&last.label) {
                 self.forget(misfit.number())?;
@@ -70,21 +93,35 @@ impl LogStore {
             };
             run.iter().filter(differs).try_for_each(|block| self.forget(block.number()))?;
             self.write(first.number(), |segment| segment.write_inner(run))?;
-            self.0.state.lock().damaged.retain(|n| !(last.number()..=first.number()).contains(n));
+            let mut state = self.0.state.lock();
+            state.damaged.retain(|n| !(last.number()..=first.number()).contains(n));
+            state.last_filled = Some(last.number());
+            if state.is_among_given_up(last.number()) {
+                state.set_back(last.number());
+            }
         }
         Ok(())
     }
 
     /// Removes the files that hold only blocks before `number`, and all files if that is past the tail.
+    /// After a lower number than the last, the blocks in between are to be kept again.
     pub fn expire(&self, number: u64) -> io::Result<()> {
         self.retain_aside(|aside| aside >= number)?;
+        self.change_bridges(|bridges| bridges.retain(|page| page.id.block >= number))?;
         let _writing = self.0.writing.lock();
+        if number < self.floor() {
+            self.0.state.lock().floor = number;
+            if self.holes() != self.given_up() {
+                self.0.state.lock().set_back(number);
+            }
+        }
         let (old, first_kept) = {
             let mut state = self.0.state.lock();
             let all = state.tail.take_if(|tail| tail.number() < number).is_some();
             let first_kept = if all { u64::MAX } else { number - number % SEGMENT_BLOCKS };
             state.floor = if all { 0 } else { number };
-            state.given_up_at.take_if(|_| all);
+            state.given_up.retain(|_| !all);
+            state.setbacks += u64::from(all);
             state.whole_from = if all { 0 } else { state.whole_from.max(first_kept) };
             state.damaged.retain(|&damaged| damaged >= first_kept);
             (state.segments.clone(), first_kept)
@@ -129,6 +166,7 @@ impl LogStore {
             self.write(first, |segment| segment.clear(first..(index + 1) * SEGMENT_BLOCKS))
         });
         self.0.state.lock().damaged.retain(|&damaged| damaged < first);
+        self.0.state.lock().given_up.retain(|hole| hole.end < first);
         let tail = self.0.state.lock().tail.take();
         // Without a tail, the next block would be stored whatever it follows.
         self.find_tail().inspect_err(|_| self.0.state.lock().tail = tail).and(dropped)
@@ -138,6 +176,7 @@ impl LogStore {
         {
             let mut state = self.0.state.lock();
             state.whole_from = state.whole_from.max(number + 1);
+            state.set_back(number);
         }
         self.write(number, |segment| segment.clear(number..number + 1))
     }

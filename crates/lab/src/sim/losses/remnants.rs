@@ -115,6 +115,33 @@ fn the_accepted_loss_of_a_block_takes_in_those_that_it_hides_and_outlasts_the_di
     assert!(!asks_again);
 }
 
+/// A damaged block, unlike a missing one, still has the way to those before it.
+#[test]
+fn the_accepted_loss_of_damaged_blocks_takes_in_no_other() {
+    let mut trial = Trial::of_plain_node(32);
+    let owner = trial.owner;
+    trial.churn(200);
+    trial.run(10_000);
+    let copy = |trial: &mut Trial, keeper| {
+        trial.world.host(keeper).process.as_ref().unwrap().node.shelf.pages(owner).unwrap()
+    };
+    let blocks = [20, 39].map(|number| copy(&mut trial, owner).block(number).unwrap());
+    for keeper in trial.witnesses().into_iter().chain([owner]) {
+        for block in &blocks {
+            assert!(trial.world.host(keeper).disk.flip_in(&block.pages[0].bytes));
+            assert!(copy(&mut trial, keeper).block(block.number()).is_none());
+        }
+    }
+    trial.accept_loss();
+    let losses = blocks.map(|block| SealedLoss {
+        kind: LossKind::Blocks,
+        from: block.label.previous.closed,
+        until: block.head().closed,
+        blocks: (block.number(), block.number() + 1),
+    });
+    trial.wait(|world| world.history.latest_seal().unwrap().row(owner).unwrap().lost == losses);
+}
+
 #[test]
 fn a_loss_is_accepted_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_head() {
     let mut trial = Trial::of_plain_node(35);

@@ -21,7 +21,7 @@ pub(super) struct Compactor {
     /// The job ends once this is gone, and holds the only weak pointer to it.
     life: Arc<()>,
     /// Roughly where the copy began and ended at the last review, and when that was.
-    reviewed: Option<(u64, u64, u64)>,
+    reviewed: Option<([u64; 2], u64, u64)>,
 }
 
 impl Compactor {
@@ -37,7 +37,7 @@ impl Compactor {
         }
         let Some(tail) = store.head().map(|tail| tail.body) else { return };
         let extent = (
-            store.whole_from().div_ceil(SEGMENT_BLOCKS),
+            [store.whole_from(), store.first().unwrap_or(0)].map(|it| it.div_ceil(SEGMENT_BLOCKS)),
             tail.closed.0 / REVIEW_MS,
             context.now.0 / REVIEW_MS,
         );

@@ -3,9 +3,11 @@
 //! The owner's word is not enough for that, or a liar could have its correct keepers forget its past.
 //! Three keepers that come earlier in the owner's line must each say that they hold all of the copy.
 
-use inquest_check::{Certified, Row};
+use std::ops::Range;
+
+use inquest_check::Certified;
 use inquest_log::{Head, Log};
-use inquest_roster::{COPIES, NodeId, Signed, Time};
+use inquest_roster::{COPIES, NodeId, Time};
 use inquest_seal::expiry_ms;
 use inquest_store::{LogStore, SignedBlock};
 
@@ -18,18 +20,20 @@ const LINGER_MS: u64 = 60_000;
 /// The time between two inquiries doubles up to this.
 const MAX_PAUSE_MS: u64 = 600_000;
 const SEAL_AGE_MS: u64 = 10_000;
+/// Of a copy in more runs than this, the oldest are asked about as one.
+const MAX_SPANS: usize = 16;
 
 /// The inquiry whether a copy that this node is no longer asked to keep can go.
 pub(super) struct Surplus {
     since: Time,
     next_inquiry: Time,
-    /// What was asked, and who has yet to vouch for it.
-    asked: Option<(Span, Vec<NodeId>)>,
+    /// Who has yet to vouch for which part of the copy.
+    awaited: Vec<(NodeId, Span)>,
 }
 
 impl Surplus {
     pub fn new(now: Time) -> Self {
-        Self { since: now, next_inquiry: now.plus_ms(LINGER_MS), asked: None }
+        Self { since: now, next_inquiry: now.plus_ms(LINGER_MS), awaited: Vec::new() }
     }
 
     /// Asks the `keepers`, or else the sealed holders, if they all come before this node.
@@ -43,7 +47,7 @@ impl Surplus {
         let Some(seal) = context.recent_seal(SEAL_AGE_MS) else { return };
         self.next_inquiry = context.now.plus_ms(context.now.ms_since(self.since).min(MAX_PAUSE_MS));
         let Some(row) = seal.row(store.owner()) else { return };
-        let span = span_of(store, &tail.head, row);
+        let spans = spans_of(store, tail.head.body);
         if tail.head.incarnation != row.head.incarnation {
             // This node is offered no more blocks, so only the owner can see that it has left these.
             let block = Box::new(SignedBlock { label: tail, pages: Vec::new() });
@@ -53,18 +57,19 @@ impl Surplus {
         let line = context.cluster.rosters().duties().witness_line(store.owner());
         let ahead =
             line.take_while(|&node| node != context.me).filter(|node| keepers.contains(node));
-        if ahead.count() == COPIES {
-            keepers.iter().for_each(|&keeper| context.send(keeper, CopyMessage::AskSpan(span)));
-            self.asked = Some((span, keepers));
+        if let Some(spans) = spans.filter(|_| ahead.count() == COPIES) {
+            let of = |&keeper| spans.iter().map(move |&span| (keeper, span));
+            self.awaited = keepers.iter().flat_map(of).collect();
+            for &(keeper, span) in &self.awaited {
+                context.send(keeper, CopyMessage::AskSpan(span));
+            }
         }
     }
 
     /// Whether all three have now vouched for the copy.
     pub fn vouched(&mut self, keeper: NodeId, span: &Span) -> bool {
-        self.asked.as_mut().filter(|(asked, _)| asked == span).is_some_and(|(_, waiting)| {
-            waiting.retain(|&node| node != keeper);
-            waiting.is_empty()
-        })
+        let answered = self.awaited.extract_if(.., |it| *it == (keeper, *span)).count();
+        answered > 0 && self.awaited.is_empty()
     }
 }
 
@@ -80,26 +85,36 @@ impl Span {
 
     /// Blocks that have expired here are of no use anywhere.
     pub(super) fn is_in(&self, store: &LogStore) -> bool {
-        let reaches_back = match self.is_whole() {
-            true => store.is_complete(),
-            false => store.whole_from() <= self.from.max(store.floor()),
+        let from = self.from.max(store.floor());
+        let is_apart = |hole: &Range<u64>| hole.end <= from || self.head.blocks <= hole.start;
+        let reaches_back = || {
+            store.whole_from() <= from
+                || store.is_complete() && store.given_up().iter().all(is_apart)
         };
-        reaches_back && store.has(&self.head)
+        self.head.blocks <= store.floor() || store.has(&self.head) && reaches_back()
     }
 }
 
-/// What others must have, for nothing to be lost with this copy. Another incarnation's sealed head
-/// need not extend the tail.
-fn span_of(store: &LogStore, tail: &Signed<Head>, row: &Row) -> Span {
-    let is_covered =
-        tail.incarnation == row.head.incarnation && tail.body.blocks <= row.head.body.blocks;
-    let head = if is_covered { row.head.body } else { tail.body };
-    Span { owner: store.owner(), from: store.first().unwrap_or(0), head }
+/// What others must have, for nothing to be lost with this copy: each run of its blocks, and those that
+/// are aside. None while the disk cannot tell.
+fn spans_of(store: &LogStore, mut head: Head) -> Option<Vec<Span>> {
+    let span = |from, head| Span { owner: store.owner(), from, head };
+    let aside = store.ends_aside().into_iter().take(MAX_SPANS);
+    let mut spans: Vec<_> = aside.map(|end| span(0, end.body)).collect();
+    for hole in store.holes().into_iter().take(MAX_SPANS - 1) {
+        spans.push(span(hole.end, head));
+        if hole.start <= store.floor() {
+            return Some(spans);
+        }
+        head = store.label(hole.start - 1)?.head.body;
+    }
+    spans.push(span(store.first()?, head));
+    Some(spans)
 }
 
 /// History expires once it is old by the seal's time, and this node or the owner has also run for that
 /// long since, so that no clock deletes anything. A snapshot that is not sealed replaces no earlier
-/// one, since the owner may come back without it.
+/// one, since the owner may come back without it. The last one is owed until its owner is retired.
 pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, context: &Context) {
     let sealed = seal.row(store.owner()).map_or(Time(0), |row| row.head.body.closed);
     let timing = context.cluster.rosters().latest().timing;
@@ -108,7 +123,8 @@ pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, context
     let aged = |log| aged_until(log, age_ms, timing.block_ms);
     let Some(aged) = context.own.as_ref().and_then(aged).max(aged(store)) else { return };
     let cutoff = seal.time().minus_ms(age_ms).min(aged);
-    let needed = match released && head.closed < cutoff {
+    let has_ended = context.cluster.roster().is_retired(store.owner()) && sealed < cutoff;
+    let needed = match released && has_ended && head.closed < cutoff {
         true => Ok(head.blocks),
         false => Log::new(&head, store).oldest_needed(cutoff.min(sealed)),
     };

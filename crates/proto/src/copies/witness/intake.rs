@@ -13,6 +13,7 @@ use inquest_roster::Time;
 use inquest_store::{Label, LogStore, SignedBlock};
 
 use super::Context;
+use super::crossing::is_under;
 use crate::copies::{Fetch, audits};
 
 /// A seal is trusted to show what is unsealed for this long after it came.
@@ -56,7 +57,7 @@ pub(super) fn append(
     Ok(pages)
 }
 
-/// Stores a reply below the block that extends it.
+/// Stores a reply below the block that extends it, or below a hole if the tail proves it.
 pub(super) fn fill(
     store: &LogStore,
     fetch: Fetch,
@@ -65,10 +66,17 @@ pub(super) fn fill(
 ) -> Result<(), Refusal> {
     let verified = fetch.verified(context.cluster.rosters(), blocks, SignedBlock::outline);
     let blocks: Vec<_> = verified.map(|(block, _)| block).collect();
-    let last = blocks.last().ok_or(Refusal::NotGenuine)?;
+    let (first, last) = blocks.first().zip(blocks.last()).ok_or(Refusal::NotGenuine)?;
+    let tail = store.head().ok_or(Refusal::NotGenuine)?.body;
+    let above = store.label(fetch.head.blocks).map_or(tail, |next| next.previous);
+    let is_extended = above.root == fetch.head.root;
+    if !is_extended && !is_under(store, &tail, first) {
+        return Err(Refusal::NotGenuine);
+    }
     let replaced = blocks.iter().filter(|block| disagrees(store, block.head()));
-    let misfit = store.misfit(&last.label).map(|label| label.number());
-    let displaced: Vec<_> = replaced.map(SignedBlock::number).chain(misfit).collect();
+    let misfits = store.misfit(&last.label).into_iter().chain(store.misfit_after(first.head()));
+    let misfits = misfits.map(|label| label.number());
+    let displaced: Vec<_> = replaced.map(SignedBlock::number).chain(misfits).collect();
     if let Some(&lowest) = displaced.iter().min() {
         let sealed = sealed_head(store, context).ok_or(Refusal::WouldDisplace)?.0;
         // What disagrees with the blocks under the sealed head is not sealed itself.
@@ -76,15 +84,17 @@ pub(super) fn fill(
             blocks.iter().flat_map(|block| [block.head().root, block.label.previous.root]);
         let above_reply =
             store.whole_from() <= fetch.head.blocks && fetch.head.blocks < sealed.blocks;
-        let under_seal =
-            { in_reply }.any(|root| root == sealed.root) || (above_reply && store.has(&sealed));
+        let under_seal = { in_reply }.any(|root| root == sealed.root)
+            || (above_reply && store.has(&sealed))
+            || is_under(store, &sealed, first);
         if lowest < sealed.blocks && !under_seal {
             return Err(Refusal::WouldDisplace);
         }
         set_aside(store, displaced, sealed.blocks, &sealed)?;
     }
     publish_loss(store, &blocks, context);
-    store.fill(&blocks).map_err(Refusal::Disk)
+    let stored = if is_extended { store.fill(&blocks) } else { store.fill_under(&tail, &blocks) };
+    stored.map_err(Refusal::Disk)
 }
 
 /// A report of the tail may still be on its way to the notaries, however old it is. So the tail

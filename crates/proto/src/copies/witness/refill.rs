@@ -1,4 +1,5 @@
-//! Which logs a node has yet to hold whole since it started, perhaps on an empty or an old disk.
+//! Which logs a node has yet to hold whole since it started, perhaps on an empty or an old disk,
+//! or since the roster gave it another duty.
 //!
 //! Until there are none, its disk is no reason to let another one go. No wait ends with time: only a
 //! whole copy ends it, or a seal or roster by which others are to keep the log. Any notary may hand out
@@ -11,9 +12,10 @@ use inquest_check::{Certified, Cluster};
 use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 
 use super::absences::runs;
+use super::former_duties::FormerDuties;
 use super::replica::Replica;
-use super::spare_logs::SpareLogs;
 use super::{Context, orphan};
+use crate::copies::wholeness::is_retained;
 
 /// How long the keepers of a gone owner have to offer its log. Then this node looks for it itself.
 const OFFER_MS: u64 = 30_000;
@@ -32,7 +34,7 @@ pub(super) struct Refill {
     /// The one that this node records under. A seal without it may be of any age.
     incarnation: Option<Incarnation>,
     whole: BTreeMap<NodeId, Whole>,
-    pub spare_logs: SpareLogs,
+    pub former_duties: FormerDuties,
     /// As of the last review.
     lacking: Option<Vec<NodeId>>,
 }
@@ -41,8 +43,7 @@ pub(super) struct Refill {
 #[derive(Default)]
 struct Whole {
     blocks: u64,
-    /// The end of any gap that was given up.
-    given_up: Option<u64>,
+    setbacks: u64,
     /// When, if it was level with its owner's offers. A seal alone may not show all of the log.
     kept_up: Option<Time>,
 }
@@ -52,7 +53,11 @@ impl Refill {
     pub fn announced(&mut self, incarnation: Incarnation) {
         (self.incarnation, self.lacking) = (Some(incarnation), None);
         self.whole.clear();
-        self.spare_logs = SpareLogs::default();
+        self.former_duties = FormerDuties::default();
+    }
+
+    pub fn roster_changed(&mut self) {
+        self.lacking = None;
     }
 
     /// Whether any copy has turned out not to be whole after all.
@@ -77,22 +82,30 @@ impl Refill {
         }
         let own_row = context.last_seal().and_then(|seal| seal.row(me));
         let is_fresh = own_row.is_some_and(|row| Some(row.head.incarnation) == self.incarnation);
-        context.recent_seal(if self.is_overdue(now) { LATER_SEAL_AGE_MS } else { SEAL_AGE_MS });
+        if !is_fresh || self.lacking.is_some() {
+            context.recent_seal(if self.is_overdue(now) { LATER_SEAL_AGE_MS } else { SEAL_AGE_MS });
+        }
         context.wants_seal |= !is_fresh && self.incarnation.is_some();
         let seal = context.last_seal()?;
         self.since.get_or_insert(now);
         let rowless = cluster.roster().active().filter(|&node| seal.row(node).is_none());
         let mut lacking = Vec::new();
-        for owner in seal.rows().map(|row| row.head.signer).chain(rowless) {
+        let rows = seal.rows().filter(|row| is_retained(row, cluster.rosters(), seal.time()));
+        for owner in rows.map(|row| row.head.signer).chain(rowless) {
             let sealed = seal.row(owner).map(|row| &row.head.body);
-            let is_keeper = owner == me || may_keep(me, owner, seal, cluster);
-            let mut is_lacking = match is_keeper {
-                true => !self.whole.contains_key(&owner),
-                false => {
-                    !is_gone(owner, seal, cluster)
-                        && is_fresh
-                        && self.spare_logs.awaits(owner, seal, context)
+            let keepers = keepers(me, owner, seal, cluster);
+            let is_keeper = owner == me || keepers.contains(&me);
+            if !is_keeper {
+                self.whole.remove(&owner);
+            }
+            let mut is_lacking = match seal.row(owner).filter(|_| is_fresh) {
+                _ if is_keeper => !self.whole.contains_key(&owner),
+                Some(row) => {
+                    let named = &row.holders[..row.holders.len().min(COPIES)];
+                    let holders = if is_gone(owner, seal, cluster) { &keepers } else { named };
+                    self.former_duties.awaits(row, holders, seal, context)
                 }
+                None => false,
             };
             let replica = replicas.get(&owner);
             let is_whole = || match replica {
@@ -103,7 +116,7 @@ impl Refill {
             if is_lacking && is_whole() {
                 is_lacking = false;
                 if !is_keeper {
-                    self.spare_logs.note_whole(owner);
+                    self.former_duties.note_whole(owner);
                 } else if is_fresh {
                     let whole = replica.map(|replica| Whole::of(replica, now));
                     self.whole.insert(owner, whole.unwrap_or_default());
@@ -115,7 +128,7 @@ impl Refill {
             lacking.extend(is_lacking.then_some(owner));
         }
         if is_fresh && lacking.is_empty() {
-            self.spare_logs.note_ready();
+            self.former_duties.note_ready();
         }
         (self.lacking.replace(lacking.clone()).as_ref() != Some(&lacking)).then_some(lacking)
     }
@@ -133,13 +146,13 @@ impl Refill {
 impl Whole {
     fn of(replica: &Replica, now: Time) -> Self {
         let kept_up = replica.is_witnessing().then_some(now);
-        Self { blocks: replica.blocks(), given_up: replica.gap_end(), kept_up }
+        Self { blocks: replica.blocks(), setbacks: replica.setbacks(), kept_up }
     }
 
     /// Whether the copy still counts as whole.
     fn follow(&mut self, replica: &Replica, now: Time) -> bool {
-        // Blocks that were given up may turn up, as when a retired keeper is started again.
-        if replica.gap_end().zip(self.given_up).is_some_and(|(end, given_up)| end < given_up) {
+        // A block may be damaged, or one that was given up may turn up.
+        if replica.setbacks() != self.setbacks {
             return false;
         }
         if !replica.is_on_duty() {
@@ -156,12 +169,12 @@ impl Whole {
 
 /// An owner that is gone does not go back to its line. Its log stays with those who hold it, and
 /// passes on only in place of one that is silent.
-fn may_keep(me: NodeId, owner: NodeId, seal: &Certified, cluster: &Cluster) -> bool {
+fn keepers(me: NodeId, owner: NodeId, seal: &Certified, cluster: &Cluster) -> Vec<NodeId> {
     let Some(row) = seal.row(owner).filter(|_| is_gone(owner, seal, cluster)) else {
-        return cluster.rosters().duties().witness_line(owner).take(COPIES).any(|node| node == me);
+        return cluster.rosters().duties().witness_line(owner).take(COPIES).collect();
     };
     let candidates = orphan::candidates(row, cluster.rosters());
-    candidates.filter(|&node| node == me || runs(seal, node)).take(COPIES).any(|node| node == me)
+    candidates.filter(|&node| node == me || runs(seal, node)).take(COPIES).collect()
 }
 
 fn is_gone(owner: NodeId, seal: &Certified, cluster: &Cluster) -> bool {

@@ -1,8 +1,11 @@
 //! Finds what a store lacks or has damaged, and asks for it, from the newest block down.
 //!
-//! A gap is passed over once its sources have failed. It is given up only if they said that they lack it.
+//! A gap is passed over once its sources have failed. It is given up only if each has said that it has no
+//! block of it that the tail proves.
 
-use inquest_log::Head;
+use std::ops::Range;
+
+use inquest_log::{Head, Log};
 use inquest_roster::{NodeId, Time};
 use inquest_store::LogStore;
 
@@ -42,12 +45,12 @@ pub(super) struct Repair {
     turn: usize,
     /// Once a gap has been passed over: the stored block that this pass has got down to.
     below: Option<u64>,
-    /// Where the whole part of the copy began when it passed over the first.
-    whole_from: u64,
-    /// Whether it has passed over a gap that a silent node may be able to fill.
-    is_in_doubt: bool,
-    /// Who has said that it lacks the block that is being asked for.
+    /// The gaps of this pass that nobody can fill.
+    denied_gaps: Vec<Range<u64>>,
+    /// Who has said that it has nothing of the gap that is being asked for.
     denials: Vec<(NodeId, Head)>,
+    /// The next question for a source that may have blocks further down in that gap.
+    follow_up: Option<Asked>,
     /// The last target that nobody had.
     lost_target: Option<Head>,
     next_pass: Time,
@@ -58,6 +61,8 @@ pub(super) struct Repair {
 pub(super) struct Asked {
     source: NodeId,
     fetch: Fetch,
+    /// Where the gap ends.
+    gap: Head,
     at: Time,
     /// Whether [`Stripes`] chose the source. If it fails, all sources are still to be tried.
     is_striped: bool,
@@ -75,7 +80,7 @@ impl Repair {
 
     /// Starts again from the tail, without waiting.
     pub fn hurry(&mut self, now: Time) {
-        (self.below, self.is_in_doubt, self.cycle_began) = (None, false, None);
+        (self.below, self.denied_gaps, self.cycle_began) = (None, Vec::new(), None);
         if self.asked.is_some_and(|asked| asked.is_striped) {
             self.put_aside();
         }
@@ -102,10 +107,17 @@ impl Repair {
         overdue.or(self.asked.take_if(|asked| is_it(asked)))
     }
 
-    /// `source` lacks the block that ends in `head`.
-    pub fn denied(&mut self, source: NodeId, head: Head) {
-        self.denials.retain(|&(node, _)| node != source);
-        self.denials.push((source, head));
+    /// The source has nothing of the gap that it was `asked` about.
+    pub fn denied(&mut self, asked: Asked) {
+        self.denials.retain(|&(node, _)| node != asked.source);
+        self.denials.push((asked.source, asked.gap));
+    }
+
+    /// The source lacks what it was `asked` for, and is next to be asked for `head`.
+    pub fn follow_up(&mut self, now: Time, asked: Asked, head: Head) {
+        self.put_aside();
+        self.follow_up = Some(Asked { fetch: Fetch { head, ..asked.fetch }, ..asked });
+        self.due = Some(now);
     }
 
     /// A reply to what was `asked` has been `stored`, or was of no use.
@@ -159,14 +171,22 @@ impl Repair {
                 None => return,
             },
         };
+        if let Some(asked) = self.follow_up.take().filter(|asked| asked.gap == head) {
+            return self.ask(Asked { at: context.now, ..asked }, context);
+        }
+        let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
         if self.failures >= 2 * sources.asked.len() {
             let denials = self.denials.drain(..).filter(|&(_, denied)| denied == head);
             let deniers: Vec<_> = denials.map(|(node, _)| node).collect();
-            self.is_in_doubt |= !sources.are_exhausted(&deniers, store, context);
-            return self.pass_over(store, head, target.is_some(), context);
+            if sources.are_exhausted(&deniers, head.blocks, store, context) {
+                self.denied_gaps.push(stored..head.blocks);
+                self.lost_target = target.or(self.lost_target);
+            }
+            return self.pass_over(store, stored, target.is_some(), context);
         }
-        let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
-        let mut down_to = stored.max(store.floor()).min(head.blocks.saturating_sub(1));
+        let is_astray = self.failures > 0 && ends_other_branch(store, stored);
+        let mut down_to = if is_astray { store.floor() } else { stored.max(store.floor()) };
+        down_to = down_to.min(head.blocks.saturating_sub(1));
         // Where fetches get lost, gaps open faster than one fetch for each can close them.
         if target.is_none() && !self.overdue.is_empty() {
             down_to = lowest_gap_near(store, down_to);
@@ -180,10 +200,16 @@ impl Repair {
         let can_wait = !is_waiting && target.is_none() && self.failures == 0;
         let keeper = can_wait.then(|| self.stripes.keeper_of(&head)).flatten();
         let source = keeper.unwrap_or(sources.asked[turn % sources.asked.len()]);
-        context.send(source, CopyMessage::Fetch(fetch));
-        self.asked = Some(Asked { source, fetch, at: context.now, is_striped: keeper.is_some() });
-        let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
-        let timeout_ms = keeper.map_or(timeout_ms << self.failures.min(2), |_| STRIPE_TIMEOUT_MS);
+        let (at, is_striped) = (context.now, keeper.is_some());
+        self.ask(Asked { source, fetch, gap: head, at, is_striped }, context);
+    }
+
+    fn ask(&mut self, asked: Asked, context: &mut Context) {
+        context.send(asked.source, CopyMessage::Fetch(asked.fetch));
+        self.asked = Some(asked);
+        let usual_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
+        let timeout_ms =
+            if asked.is_striped { STRIPE_TIMEOUT_MS } else { usual_ms << self.failures.min(2) };
         self.due = Some(context.now.plus_ms(timeout_ms));
     }
 
@@ -209,32 +235,38 @@ impl Repair {
         wanted
     }
 
-    fn pass_over(&mut self, store: &LogStore, head: Head, is_target: bool, context: &mut Context) {
+    /// Goes on below the gap that begins at `start`.
+    fn pass_over(&mut self, store: &LogStore, start: u64, is_target: bool, context: &mut Context) {
         // A newer seal may name other holders.
         context.recent_seal(NEXT_PASS_MS);
         (self.failures, self.turn) = (0, 0);
-        if self.below.is_none() {
-            self.whole_from = store.whole_from();
-        }
-        self.below = store.last_before(head.blocks.saturating_sub(1)).filter(|_| !is_target);
-        if is_target && !self.is_in_doubt {
-            self.lost_target = Some(head);
-        }
+        self.below = start.checked_sub(1).filter(|_| !is_target);
         if self.below.is_none() {
             self.end_pass(store, context.now, !is_target);
         }
     }
 
     fn end_pass(&mut self, store: &LogStore, now: Time, left_gaps: bool) {
-        let gives_up = left_gaps && !self.is_in_doubt;
-        if gives_up {
-            store.give_up_before(self.whole_from);
+        let is_denied = |hole: &Range<u64>| {
+            self.denied_gaps.iter().any(|gap| gap.start <= hole.start && hole.end <= gap.end)
+        };
+        let holes = left_gaps.then(|| store.holes());
+        if let Some(holes) = holes.filter(|holes| holes.iter().all(is_denied)) {
+            store.give_up(holes);
         }
         let rests = left_gaps && store.is_complete() || self.lost_target.is_some();
         let next_pass = now.plus_ms(if rests { NEXT_PASS_MS } else { 0 });
         let (overdue, lost_target) = (std::mem::take(&mut self.overdue), self.lost_target);
         *self = Self { next_pass, overdue, lost_target, ..Self::default() };
     }
+}
+
+/// Whether the stored block before `number` is proven not to be under the tail.
+fn ends_other_branch(store: &LogStore, number: u64) -> bool {
+    let last = number.checked_sub(1).and_then(|last| store.label(last));
+    last.zip(store.head()).is_some_and(|(last, tail)| {
+        Log::new(&tail.body, &store.in_passing()).begins_with(&last.head.body) == Ok(false)
+    })
 }
 
 /// The lowest missing block that is a short way under `gap`, or else `gap`.

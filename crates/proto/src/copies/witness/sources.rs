@@ -19,7 +19,13 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub fn of(store: &LogStore, first: Option<NodeId>, is_urgent: bool, context: &Context) -> Self {
+    /// The `volunteer` has said that it holds blocks which this copy lacks. It is asked, and not waited for.
+    pub fn of(
+        store: &LogStore,
+        (first, volunteer): (Option<NodeId>, Option<NodeId>),
+        is_urgent: bool,
+        context: &Context,
+    ) -> Self {
         let (owner, seal) = (store.owner(), context.last_seal());
         let holders = seal.and_then(|seal| seal.row(owner)).into_iter().flat_map(|it| &it.holders);
         let mut all = Vec::new();
@@ -41,7 +47,11 @@ impl Sources {
             let rest = context.cluster.rosters().duties().witness_line(owner).skip(ORPHAN_REACH);
             add(&mut rest.filter(|&node| context.absences.has(node)).take(ORPHAN_REACH));
         }
+        let former = context.cluster.rosters().former_duties();
+        let former = former.flat_map(|duties| duties.witness_line(owner).take(COPIES));
+        add(&mut former.filter(|&node| context.cluster.roster().is_active(node)));
         let mut asked = all[..if is_urgent { named } else { all.len() }].to_vec();
+        asked.extend(volunteer.filter(|node| !is_urgent && !all.contains(node)));
         // After a restore, a former spare may have the only copy of a block, and gives it only to the owner.
         if owner == context.me {
             let line = context.cluster.rosters().duties().witness_line(owner);
@@ -50,9 +60,15 @@ impl Sources {
         Self { asked, all }
     }
 
-    /// Whether a block that the `deniers` lack is to be had nowhere. A silent node may have it, until
+    /// Whether the gap before block `end`, which the `deniers` lack, is to be had nowhere. A silent node may have it, until
     /// the roster takes that node out. For blocks that are past their time, being gone is enough.
-    pub fn are_exhausted(&self, deniers: &[NodeId], store: &LogStore, context: &Context) -> bool {
+    pub fn are_exhausted(
+        &self,
+        deniers: &[NodeId],
+        end: u64,
+        store: &LogStore,
+        context: &Context,
+    ) -> bool {
         // A node that has just started may not know yet whom to ask.
         let Some(seal) = context.last_seal() else { return false };
         let roster = context.cluster.roster();
@@ -64,7 +80,7 @@ impl Sources {
             let needed = sealed
                 .filter(|head| store.has(head))
                 .and_then(|head| Log::new(&head, store).oldest_needed(cutoff).ok());
-            !deniers.is_empty() && needed.is_some_and(|needed| store.whole_from() <= needed)
+            !deniers.is_empty() && needed.is_some_and(|needed| end <= needed)
         };
         silent.all(|&node| orphan::is_gone(seal, node) && lacks_only_expired())
     }

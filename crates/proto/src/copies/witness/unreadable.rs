@@ -25,6 +25,10 @@ impl Unreadable {
             return true;
         }
         let key = (fetch.owner, fetch.head.blocks - 1);
+        let is_other = store.label(key.1).is_some_and(|it| it.head.body.root != fetch.head.root);
+        if is_other || store.is_complete() && store.is_stranded(key.1) {
+            return true;
+        }
         if let Ok(block) = store.try_block(key.1) {
             self.0.remove(&key);
             return block.is_none_or(|block| block.head().root != fetch.head.root);

@@ -8,10 +8,11 @@ use inquest_roster::{COPIES, NodeId, Signed};
 use inquest_store::SignedBlock;
 
 use super::{QUIET_MS, Replica};
+use crate::copies::wholeness::is_retained;
 use crate::copies::witness::Context;
 use crate::copies::witness::disposal::{self, Surplus};
 use crate::copies::witness::orphan::{self, Orphan};
-use crate::copies::{CopyMessage, Span};
+use crate::copies::{CopyMessage, Span, Wholeness};
 
 /// An owner that leaves this many questions in a row unanswered, a second apart, is down.
 const DOWN_AFTER_QUESTIONS: u32 = 4;
@@ -96,9 +97,35 @@ impl Replica {
         }
     }
 
-    /// Whether this node has `span`, and means to go on keeping it.
-    pub fn keeps(&self, span: &Span) -> bool {
-        self.is_on_duty() && span.is_in(&self.store)
+    /// A keeper deletes its copy on this word, so that takes a node which means to go on keeping `span`.
+    pub fn asked_to_vouch(&mut self, asker: NodeId, span: Span, context: &mut Context) {
+        let keeps = match span.is_whole() {
+            true if self.target == Some(span.head) => self.is_whole(),
+            true => self.has_all_up_to(&span.head),
+            false => self.is_on_duty() && span.is_in(&self.store),
+        };
+        if keeps {
+            context.send(asker, CopyMessage::Vouched(span));
+        } else if !span.is_whole() {
+            self.volunteer = Some(asker);
+        }
+    }
+
+    /// Of a log whose owner is gone: this copy unless it is whole, and each keeper that is not to be found.
+    pub fn missing_adopted_copies(&self, context: &Context) -> usize {
+        let (owner, rosters) = (self.store.owner(), context.cluster.rosters());
+        let is_keeper = matches!(&self.duty, Duty::Orphan(orphan) if orphan.surplus.is_none());
+        let Some(seal) = context.last_seal().filter(|_| is_keeper) else { return 0 };
+        let Some(row) = seal.row(owner).filter(|row| is_retained(row, rosters, seal.time())) else {
+            return 0;
+        };
+        match Wholeness::of(&self.store, &row.head.body, rosters, seal.time(), &row.lost) {
+            Wholeness::Whole => {
+                let wanted = rosters.duties().witness_line(owner).take(COPIES).count();
+                wanted.saturating_sub(self.store.keepers().len())
+            }
+            Wholeness::HoleUntil(_) | Wholeness::Partial => 1,
+        }
     }
 
     pub fn vouched(&mut self, keeper: NodeId, span: &Span, context: &mut Context) {

@@ -1,0 +1,69 @@
+//! Gets a refill past a hole.
+//!
+//! A source that lacks a block shows the last one that it has below it. The asker fetches that one only
+//! if its own tail proves it, so no other history gets in. If the way there leads through a damaged
+//! block, the source gives the sound pages of that way, and the asker keeps them as bridges.
+
+use std::sync::Arc;
+
+use inquest_log::{Head, Log, Page, PageRef, PageSet, Pages, Read, Touched};
+use inquest_store::{LogStore, SignedBlock};
+
+use crate::copies::Fetch;
+use crate::copies::wholeness::first_hidden;
+
+/// What to show in place of the block that `fetch` asks for, if anything may be of use.
+pub(super) fn show(store: &LogStore, fetch: &Fetch) -> Option<SignedBlock> {
+    let label = store.label(store.last_sound_before(fetch.head.blocks)?)?;
+    let way = Touched::new(store.in_passing());
+    let _as_far_as_it_leads = Log::new(&store.head()?.body, &way).begins_with(&label.head.body);
+    let mut pages = way.packed();
+    pages.retain(|page| (label.head.body.blocks..fetch.head.blocks).contains(&page.id.block));
+    let is_of_use = label.number() >= fetch.down_to || !pages.is_empty();
+    // The end of the way is in the block itself.
+    let end = Touched::new(store.in_passing());
+    Log::new(&label.head.body, &end).begins_with(&label.head.body).ok()?;
+    pages.extend(end.packed());
+    is_of_use.then_some(SignedBlock { label, pages })
+}
+
+/// What to ask next of the source that has answered `fetch` with the block `shown`. None if it has
+/// nothing more to give. A head without a root asks only to be shown the last block before it.
+pub(super) fn follow(store: &LogStore, fetch: &Fetch, shown: &SignedBlock) -> Option<Head> {
+    let head = *Some(shown.head()).filter(|it| (1..=fetch.head.blocks).contains(&it.blocks))?;
+    let way = Touched::new(Both(store, shown.page_set()));
+    let is_proven = Log::new(&store.head()?.body, &way).begins_with(&head);
+    let is_new = |page: &&Arc<Page>| {
+        page.id().block >= head.blocks && store.uncached().page(&page.reference()).is_err()
+    };
+    let bridges = way.pages().iter().filter(is_new).map(|page| page.packed().clone()).collect();
+    if let Err(error) = store.keep_bridges(bridges) {
+        tracing::error!("{error}");
+    }
+    let blocks = match is_proven {
+        Ok(true) => return lacks(store, &head).then_some(head),
+        // The source has another branch. Each half that is fetched raises `down_to` for the next search.
+        Ok(false) => fetch.down_to.midpoint(head.blocks),
+        Err(unread) => first_hidden(unread),
+    };
+    (fetch.down_to + 1..head.blocks).contains(&blocks).then_some(Head { blocks, ..Head::EMPTY })
+}
+
+/// Whether the store's pages show that the log of `later` has `block`.
+pub(super) fn is_under(store: &LogStore, later: &Head, block: &SignedBlock) -> bool {
+    Log::new(later, &Both(store, block.page_set())).begins_with(block.head()) == Ok(true)
+}
+
+/// Whether the block that ends in `head` is to be kept, and is missing or damaged.
+pub(super) fn lacks(store: &LogStore, head: &Head) -> bool {
+    head.blocks > store.floor() && !(store.has(head) && store.check(head.blocks - 1).is_some())
+}
+
+/// A store's pages, and a peer's.
+struct Both<'a>(&'a LogStore, PageSet);
+
+impl Pages for Both<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.0.uncached().page(reference).or_else(|_| self.1.page(reference))
+    }
+}

@@ -1,0 +1,146 @@
+//! A hole costs only the hole.
+
+use inquest_log::Log;
+use inquest_proto::copies::CopyMessage;
+use inquest_store::MemoryDisk;
+
+use crate::Fleet;
+use crate::refills::{OUTAGE_MS, is_ready};
+
+/// Node 0 has about 200 blocks.
+fn with_some_history() -> Fleet {
+    let mut fleet = Fleet::new(7, 0);
+    fleet.nodes.iter_mut().for_each(|node| node.block_ms = 2_000);
+    fleet.nodes[0].block_ms = 20;
+    fleet.run_until(20_000, |fleet| fleet.sealed(0).blocks > 180);
+    fleet.nodes[0].block_ms = 1_000;
+    fleet.run(3_000);
+    fleet
+}
+
+/// Flips a bit in the root page of a block of node 0's log, and lets the keeper notice.
+fn damage(fleet: &mut Fleet, keeper: u16, number: u64) {
+    let store = fleet.store(keeper, 0).unwrap();
+    let root = store.block(number).unwrap().pages.swap_remove(0);
+    assert!(fleet.nodes[usize::from(keeper)].disk.flip_in(&root.bytes));
+    assert!(store.block(number).is_none());
+}
+
+fn replace_disk(fleet: &mut Fleet, node: u16) {
+    fleet.restart_on(node, MemoryDisk::new(node.into()));
+    fleet.run_until(OUTAGE_MS, |fleet| is_ready(fleet, node));
+}
+
+/// The blocks of node 0's log that `keeper` lacks, or cannot prove under the sealed head.
+fn unreadable(fleet: &Fleet, keeper: u16) -> Vec<u64> {
+    let (store, sealed) = (fleet.store(keeper, 0).unwrap(), fleet.sealed(0));
+    let pages = store.uncached();
+    let log = Log::new(&sealed, &pages);
+    (0..sealed.blocks).filter(|&it| store.block(it).is_none() || log.block(it).is_err()).collect()
+}
+
+/// Blocks 63 and 127 have the only way to all before them.
+#[test]
+fn every_disk_can_be_replaced_in_turn_beside_blocks_that_are_damaged_everywhere() {
+    for damaged in [&[44][..], &[63], &[0, 20, 21, 47, 127]] {
+        for keepers in [0..4, 1..4] {
+            let mut fleet = with_some_history();
+            if keepers.start > 0 {
+                fleet.kill(0);
+                fleet.retire_everywhere(0);
+                fleet.run(40_000);
+            }
+            for keeper in keepers.clone() {
+                damaged.iter().for_each(|&number| damage(&mut fleet, keeper, number));
+            }
+            for keeper in keepers {
+                replace_disk(&mut fleet, keeper);
+                fleet.start(keeper);
+                assert_eq!(unreadable(&fleet, keeper), damaged, "at node {keeper}");
+            }
+        }
+    }
+}
+
+#[test]
+fn copies_that_stopped_at_a_hole_under_an_earlier_release_get_the_rest() {
+    let mut fleet = with_some_history();
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
+    fleet.meddler = Box::new(|from, to, mut message| {
+        if let CopyMessage::Fetched(fetch, blocks) = &mut message
+            && blocks.first().is_some_and(|it| it.head().root != fetch.head.root)
+        {
+            blocks.clear();
+        }
+        Some((from, to, message))
+    });
+    (0..3).for_each(|keeper| replace_disk(&mut fleet, keeper));
+    assert_eq!(unreadable(&fleet, 1), Vec::from_iter(0..=44));
+    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+    fleet.run_until(30_000, |fleet| (0..4).all(|keeper| unreadable(fleet, keeper) == [44]));
+}
+
+#[test]
+fn an_old_backup_gives_the_blocks_below_a_hole() {
+    let mut fleet = with_some_history();
+    let (backup, kept) = (fleet.nodes[1].disk.backup(), fleet.tail(1, 0).blocks);
+    assert!((128..250).contains(&kept));
+    fleet.nodes[0].block_ms = 20;
+    fleet.run(3_000);
+    fleet.nodes[0].block_ms = 1_000;
+    for keeper in [0, 2, 3] {
+        (0..kept + 2).for_each(|number| damage(&mut fleet, keeper, number));
+    }
+    fleet.restart_on(1, backup);
+    fleet.run_until(OUTAGE_MS, |fleet| is_ready(fleet, 1));
+    fleet.run_until(OUTAGE_MS, |fleet| (0..4).all(|it| unreadable(fleet, it) == [kept, kept + 1]));
+}
+
+#[test]
+fn a_keeper_is_not_ready_while_a_damaged_block_is_to_be_had() {
+    let mut fleet = with_some_history();
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 100));
+    for (keeper, number) in [(0, 120), (1, 120), (1, 50)] {
+        fleet.run(20);
+        fleet.run_until(OUTAGE_MS, |fleet| (0..4).all(|node| is_ready(fleet, node)));
+        fleet.meddler = Box::new(|from, to, message| {
+            (!matches!(message, CopyMessage::Fetched(..))).then_some((from, to, message))
+        });
+        damage(&mut fleet, keeper, number);
+        fleet.run(2_000);
+        assert!(!is_ready(&fleet, keeper));
+        fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+        fleet.run_until(OUTAGE_MS, |fleet| is_ready(fleet, keeper));
+        assert_eq!(unreadable(&fleet, keeper), [100]);
+    }
+}
+
+#[test]
+fn a_surplus_copy_with_a_hole_goes_once_others_have_the_rest() {
+    let mut fleet = with_some_history();
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 63));
+    fleet.name_racks("aaaabcd");
+    let is_deleted = |fleet: &Fleet, node| fleet.store(node, 0).unwrap().head().is_none();
+    fleet.run_until(OUTAGE_MS, |fleet| (1..4).all(|node| is_deleted(fleet, node)));
+    assert!((4..7).all(|keeper| unreadable(&fleet, keeper) == [63]));
+}
+
+#[test]
+fn keepers_count_what_the_log_of_a_retired_owner_lacks() {
+    let missing =
+        |fleet: &Fleet| -> usize { fleet.nodes.iter().map(|it| it.missing_adopted_copies).sum() };
+    for is_all_lost in [true, false] {
+        let mut fleet = with_some_history();
+        fleet.kill(0);
+        fleet.retire_everywhere(0);
+        fleet.run(60_000);
+        assert_eq!(missing(&fleet), 0);
+        (1..4).for_each(|keeper| match is_all_lost {
+            true => fleet.restart_on(keeper, MemoryDisk::new(0)),
+            false => damage(&mut fleet, keeper, 44),
+        });
+        fleet.run(OUTAGE_MS);
+        assert!((1..7).all(|node| is_ready(&fleet, node)));
+        assert_eq!(missing(&fleet), 3);
+    }
+}
