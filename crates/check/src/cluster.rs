@@ -1,5 +1,6 @@
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use inquest_log::notes::{NoteShelf, Plan};
 use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
@@ -18,6 +19,14 @@ pub struct Cluster {
     programs: Vec<Arc<Program>>,
     memo: Memo,
     notes: Arc<NoteShelf>,
+    older_proof: Option<Arc<OlderProof>>,
+}
+
+/// The proof under check was saved by an earlier [`CHECKER`](crate::CHECKER).
+#[derive(Debug)]
+struct OlderProof {
+    checker: u32,
+    has_lacked_pages: AtomicBool,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -41,7 +50,7 @@ impl Cluster {
         }
         let notes = NoteShelf::new(NOTES_BYTES / rosters.latest().nodes.len().max(1));
         let notes = Arc::new(notes.with_overflow(NOTES_OVERFLOW_BYTES));
-        Ok(Self { rosters, programs, memo: Memo::default(), notes })
+        Ok(Self { rosters, programs, memo: Memo::default(), notes, older_proof: None })
     }
 
     /// The same cluster with nothing at hand, and with room for so many bytes of each node's notes.
@@ -52,6 +61,23 @@ impl Cluster {
     /// For an asker: the same cluster, which remembers the signatures that have passed.
     pub fn remembering(self) -> Self {
         Self { rosters: self.rosters.remembering_signatures(), ..self }
+    }
+
+    /// For the check of one file that an earlier checker saved. It shares no findings with other questions.
+    pub(crate) fn for_proof_of(self, checker: u32) -> Self {
+        let older_proof = Some(Arc::new(OlderProof { checker, has_lacked_pages: false.into() }));
+        Self { older_proof, memo: Memo::default(), ..self }
+    }
+
+    /// Whether a check that checker `first` added may do without a page that it lacks. That is noted.
+    pub(crate) fn may_lack_pages(&self, first: u32) -> bool {
+        let proof = self.older_proof.as_ref().filter(|it| it.checker < first);
+        proof.inspect(|it| it.has_lacked_pages.store(true, Relaxed)).is_some()
+    }
+
+    /// Whether any has.
+    pub(crate) fn has_lacked_pages(&self) -> bool {
+        self.older_proof.as_ref().is_some_and(|it| it.has_lacked_pages.load(Relaxed))
     }
 
     /// What all questions under this cluster and its clones share.
@@ -76,6 +102,7 @@ impl Cluster {
             programs,
             memo: self.memo.clone(),
             notes: self.notes.clone(),
+            older_proof: self.older_proof.clone(),
         })
     }
 

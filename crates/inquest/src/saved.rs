@@ -72,7 +72,9 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         "roster_version": checked.rosters.latest().version,
         "faults": faults(checked),
     });
-    if let Content::Answer { answer, saved_by, has_former_notaries } = &checked.content {
+    if let Content::Answer { answer, saved_by, has_former_notaries, lacks_newer_checks } =
+        &checked.content
+    {
         report["digest"] = json!(answer.digest);
         report["complete"] = json!(answer.complete);
         report["missing"] = json!(answer.missing);
@@ -80,6 +82,7 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         report["former_key"] = json!(checked.matches == Match::FormerKey);
         report["doubted"] = json!(checked.matches == Match::Doubted);
         report["former_notaries"] = json!(has_former_notaries);
+        report["lacks_newer_checks"] = json!(lacks_newer_checks);
     }
     if let Content::Evidence { is_under_former_key, .. } = checked.content {
         report["former_key"] = json!(is_under_former_key);
@@ -115,12 +118,17 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
             "ROSTER  that is version {held}; the file adds up to {used}, signed by the same root key\n"
         );
     }
-    if let Content::Answer { answer, saved_by, has_former_notaries } = &checked.content {
+    if let Content::Answer { answer, saved_by, has_former_notaries, lacks_newer_checks } =
+        &checked.content
+    {
         text += &format!("SAVED   by {saved_by}; digest {}\n", answer.digest);
         if *has_former_notaries {
             text += &format!(
                 "SEAL    by former notaries, so whoever has their old keys could have made all of this; that\n        it is the cluster's past is only {saved_by}'s word. Ask again for a new proof\n"
             );
+        }
+        if *lacks_newer_checks {
+            text += "CHECKS  an earlier release saved it, and checks added since were made only as far as its pages go\n        ask again for a proof that has them all\n";
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }

@@ -94,6 +94,12 @@ impl Program {
         }
     }
 
+    /// False if `rule` cannot give `tuple` from a support that has `cited` in it, whatever the rest is.
+    pub fn may_rest_on(&self, me: NodeId, tuple: &Tuple, rule: RuleId, cited: &Tuple) -> bool {
+        let whole = [&[cited.space()], cited.columns()].concat();
+        self.bears_on(me, &whole, tuple, rule, &mut Env::default(), |role, _| role != Role::Negated)
+    }
+
     /// The keys at the same node whose records could cite this event, choices included.
     pub fn affected(&self, me: NodeId, event: &Event) -> Vec<Pattern> {
         self.affected_with(me, event, |_, _, _| None)

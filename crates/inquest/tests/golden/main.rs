@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
 use common::{Cluster, Ran, eventually, inquest};
-use inquest_check::{Answer, CHECKER};
+use inquest_check::Answer;
 use inquest_lab::cluster::Blueprint;
 use inquest_lab::topology::Topology;
 use inquest_net::{Dir, read_rosters, write_key, write_rosters};
@@ -38,8 +38,10 @@ const SHORT_PROOFS: &[&str] = &["1/effects", "2/effects"];
 /// A cause that a saved answer left out: the origin was withdrawn in the window, behind its filters.
 const FURTHER_CAUSE: (&str, &str) = ("why-not.json", "r-0@25");
 
-/// If this fails on the latest set because the walk or a verdict has changed, raise `CHECKER` and
-/// add a set.
+/// From this checker on, a true answer stays confirmed.
+const LASTING: u64 = 4;
+
+/// If this fails because the walk reads more, put the new check under `Graph::since_checker`.
 #[test]
 fn a_saved_answer_is_confirmed_or_said_not_to_be() {
     for set in entries(&sets()) {
@@ -48,7 +50,10 @@ fn a_saved_answer_is_confirmed_or_said_not_to_be() {
             assert_eq!(report["valid"], checked.code == 0, "{checked}");
             assert_eq!(report["faults"], saved["faults"], "{}", file.display());
             if checked.code != 0 {
-                assert!(checked.code == 3 && saved["checker"] != CHECKER, "{checked}");
+                assert!(
+                    checked.code == 3 && saved["checker"].as_u64() < Some(LASTING),
+                    "{checked}"
+                );
                 let told = inquest(&set, &["check", file.to_str().unwrap()]);
                 assert!(told.code == 3 && told.stdout.starts_with("REVISED"), "{told}");
             }
@@ -58,6 +63,21 @@ fn a_saved_answer_is_confirmed_or_said_not_to_be() {
             if checked.code == 0 {
                 assert_eq!(report["complete"], saved["complete"], "{}", file.display());
             }
+        }
+    }
+}
+
+/// Release 0.4.0 saved these on 20 nodes, where `r-2` fell back on a route that was true, or made up by
+/// `r-1`. Those in `wrong/` show that route and name nobody.
+#[test]
+fn an_earlier_answer_stays_confirmed_unless_a_newer_check_finds_it_wrong() {
+    for (folder, code) in [("honest/true", 0), ("liar/true", 0), ("liar/wrong", 3)] {
+        let folder = sets().with_file_name("fallback").join(folder);
+        for file in entries(&folder) {
+            let (_, checked, report) = check(folder.parent().unwrap(), &file);
+            assert_eq!(checked.code, code, "{checked}");
+            let is_at_liar = ["faults", "missing"].iter().any(|it| report[it][0]["node"] == "r-1");
+            assert!(code == 0 || is_at_liar, "{checked}");
         }
     }
 }

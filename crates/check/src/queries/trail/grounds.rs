@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use inquest_log::Read;
+use inquest_log::{Read, Unread};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Cause, Pattern};
+use inquest_rules::{Cause, Event, Pattern};
 
 use super::TrailQuery;
 use crate::queries::Received;
@@ -35,7 +35,7 @@ impl Grounds {
                 let keys = view.cluster.latest_program().pattern_of_key(event.tuple.key());
                 let keys = keys.filter(|_| event.cause != Cause::Input);
                 grounds.standing.extend(keys.map(|keys| (keys, cited_at.unwrap_or(record.time))));
-            } else if (Claim::DoesNotFollow { position }).holds(view)? {
+            } else if is_baseless(view, position, event)? {
                 grounds.baseless.push(position);
             } else if let Some(message) = message_in(&record) {
                 let sender = message.tuple.peer();
@@ -59,4 +59,21 @@ impl Grounds {
         }
         received.was_sent_by(&view.cause(position)?).then(|| Self::read(view, position)).transpose()
     }
+}
+
+/// An older proof may have only some of the records that it cites, and one of those can be enough.
+fn is_baseless(view: &View, position: Position, event: &Event) -> Read<bool> {
+    let found = Claim::DoesNotFollow { position }.holds(view);
+    if let (Err(Unread::Missing(_)), Cause::Rule { rule, support, .. }) = (found, &event.cause)
+        && view.cluster.may_lack_pages(5)
+    {
+        let program = view.program_at(position)?;
+        let is_unfit =
+            |it: &Event| !program.may_rest_on(view.node(), &event.tuple, *rule, &it.tuple);
+        let mut at_hand = support.iter().filter_map(|&cited| view.cause(cited).ok());
+        if at_hand.any(|cited| cited.entry.event().is_some_and(is_unfit)) {
+            return Ok(true);
+        }
+    }
+    found
 }

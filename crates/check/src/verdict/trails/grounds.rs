@@ -1,37 +1,58 @@
-//! The values that an answer shows without their causes: those that did not last, and messages in flight.
+//! The values that an answer shows, or rests on, without showing their causes.
 //!
-//! Their own steps are checked like any other. But a correct node passes on a liar's false value, so
-//! each is also traced back to inputs, and the record at which that fails is added to the answer.
+//! A correct node passes on a liar's false value, and its own step then passes every check. So whatever
+//! the verb, each such value is traced back to inputs, and the node at which that fails is named.
 
 use foldhash::HashSet;
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::Pattern;
+use inquest_rules::{Cause, Pattern};
 
 use crate::queries::{Finding, TrailFinding};
+use crate::verdict::gaps::Gap;
 use crate::verdict::graph::{Body, Graph, Id, Vertex};
 use crate::{LogQuery, Task, TrailQuery};
 
+type Place = (NodeId, Position);
+
+/// A record to trace.
+struct Unshown {
+    place: Place,
+    /// When it stood, if later than its own time.
+    cited_at: Time,
+    under: Option<usize>,
+}
+
+impl Unshown {
+    fn at(node: NodeId, position: Position, under: Option<usize>) -> Self {
+        Self { place: (node, position), cited_at: Time(0), under }
+    }
+}
+
 impl Graph<'_> {
-    /// Traces those among the first `count` vertices. The trails of leads are not verified anyway.
-    pub fn trace_folded(&mut self, count: usize) {
-        let mut seen = HashSet::default();
-        for at in 0..count {
-            let start = match &self.vertices[at] {
-                Vertex {
-                    id: Id::InFlight(node, send),
-                    body: Body::Message { message, .. },
-                    ..
-                } if message.present => (*node, *send),
-                &Vertex { id: Id::Record(node, position), .. }
-                    if !self.folded_causes(at).is_empty()
-                        && self.is_kept_by_a_liar(at) != Some(true) =>
-                {
-                    (node, position)
+    /// Call it once all other vertices are there.
+    pub fn trace_unshown(&mut self) {
+        let (count, mut seen) = (self.vertices.len(), HashSet::default());
+        let leads = self.trails.before_leads;
+        for start in Vec::from_iter((0..leads).filter_map(|at| self.folded(at))) {
+            for flaw in self.flaws_under(&start, &mut seen) {
+                self.examine_flaw(flaw, start.under);
+            }
+        }
+        // In `effects`, a support may yet become a vertex.
+        if self.forward && !self.wanted.is_empty() {
+            return;
+        }
+        let mut starts = Vec::from_iter((leads..count).filter_map(|at| self.folded(at)));
+        starts.extend((0..count).filter_map(|at| self.unfollowed(at)).flatten());
+        starts.extend(self.listed_changes().chain(self.superseded_beliefs()));
+        let mut started = HashSet::default();
+        for start in starts.iter().filter(|it| started.insert(it.place)) {
+            let mut flaws = Vec::new();
+            self.since_checker(5, |graph| flaws = graph.flaws_under(start, &mut seen));
+            for flaw in flaws {
+                if !self.has_lied(flaw.0) {
+                    self.examine_flaw(flaw, start.under);
                 }
-                _ => continue,
-            };
-            for (node, position) in self.flaws_under(at, start, &mut seen) {
-                self.add_flawed(node, position, at);
             }
         }
     }
@@ -61,32 +82,124 @@ impl Graph<'_> {
         }
     }
 
+    /// A message in flight, or a value that did not last.
+    fn folded(&self, at: usize) -> Option<Unshown> {
+        match self.vertices[at] {
+            Vertex {
+                id: Id::InFlight(node, send),
+                body: Body::Message { ref message, .. },
+                ..
+            } => message.present.then(|| Unshown::at(node, send, Some(at))),
+            Vertex { id: Id::Record(node, position), .. } => (!self.folded_causes(at).is_empty()
+                && self.is_kept_by_a_liar(at) != Some(true))
+            .then(|| Unshown::at(node, position, Some(at))),
+            _ => None,
+        }
+    }
+
+    /// What a step rests on, and the walk of this verb does not go on to.
+    fn unfollowed(&self, at: usize) -> Option<Vec<Unshown>> {
+        let step = self.step_at(at)?;
+        if step.standing || step.is_baseless() || step.foldable.is_some() {
+            return None;
+        }
+        let (node, under) = (self.vertices[at].id.node(), Some(at));
+        match &step.record.entry.event()?.cause {
+            Cause::Receive { .. } if !self.shows_send_of(at) => {
+                Some(vec![Unshown::at(node, step.record.position, under)])
+            }
+            Cause::Rule { support, .. } | Cause::Choice { support, .. } => {
+                let mut unshown = support.to_vec();
+                unshown.retain(|&it| it < step.record.position && !self.has(&Id::Record(node, it)));
+                if !unshown.is_empty() && !self.forward {
+                    let followed = HashSet::from_iter(step.local_causes());
+                    unshown.retain(|it| !followed.contains(it));
+                }
+                let cited = |it| Unshown { place: (node, it), cited_at: step.record.time, under };
+                Some(unshown.into_iter().map(cited).collect())
+            }
+            _ => None,
+        }
+    }
+
+    /// Only `effects` starts at a receive and leaves its send out.
+    fn shows_send_of(&self, receive: usize) -> bool {
+        !self.forward || self.root != Some(receive)
+    }
+
+    /// The new values in a list of changes.
+    fn listed_changes(&self) -> impl Iterator<Item = Unshown> {
+        self.changes.into_iter().flat_map(move |(node, changes)| {
+            let listed = changes.latest.iter().filter(move |it| {
+                it.time > self.question.scope.cutoff() && !self.has(&Id::Record(node, it.position))
+            });
+            listed.map(move |it| Unshown::at(node, it.position, None))
+        })
+    }
+
+    /// The beliefs under the listed tuples that their senders had moved on from. The check of a sender's
+    /// state at the asked time says nothing of those.
+    fn superseded_beliefs(&self) -> impl Iterator<Item = Unshown> {
+        let accounts = self.compared.iter().take_while(|_| !self.held.is_empty());
+        accounts.filter(|it| it.waiting.is_some()).flat_map(|compared| {
+            let account = compared.beliefs;
+            let logged = account.records.iter().map(|belief| belief.at.before);
+            let relied = logged.filter(|&it| account.relied_on.is_some_and(|first| first <= it));
+            relied.map(|position| Unshown::at(account.node, position, None))
+        })
+    }
+
+    fn examine_flaw(&mut self, (node, position): Place, under: Option<usize>) {
+        match under.filter(|_| self.trails.digested.is_some()) {
+            Some(under) => self.add_flawed(node, position, under),
+            None => self.check_aside(node, position, under),
+        }
+    }
+
+    /// Checks a record that the answer has no place for, and keeps the faults and gaps.
+    fn check_aside(&mut self, node: NodeId, position: Position, under: Option<usize>) {
+        let mut aside = self.blank();
+        (aside.forward, aside.work) = (false, self.work);
+        aside.convictions = std::mem::take(&mut self.convictions);
+        aside.faults = self.faults.clone();
+        let flawed = aside.record(node, position, None);
+        aside.expand_from(0);
+        (self.convictions, self.work) = (aside.convictions, aside.work);
+        self.wanted.append(&mut aside.wanted);
+        self.read.extend(aside.read);
+        self.gaps.extend(aside.gaps.into_iter().map(|gap| Gap { under, ..gap }));
+        for (fault, evidence, _) in aside.faults.into_iter().skip(self.faults.len()) {
+            self.admit_fault(fault, evidence, under);
+        }
+        if let Some(flawed) = flawed {
+            self.doubt_question(node, aside.vertices[flawed].trust.clone());
+        }
+    }
+
     /// The records that do not follow from what they cite, and the receives whose send was not found.
-    fn flaws_under(
-        &mut self,
-        at: usize,
-        (node, position): (NodeId, Position),
-        seen: &mut HashSet<(NodeId, Position)>,
-    ) -> Vec<(NodeId, Position)> {
+    fn flaws_under(&mut self, start: &Unshown, seen: &mut HashSet<Place>) -> Vec<Place> {
+        let Unshown { place: (node, position), cited_at, under } = *start;
         let (mut flaws, mut due) = (Vec::new(), Vec::new());
         if let Some(TrailFinding::Grounds(Some(grounds))) =
-            self.trail_query(node, TrailQuery::Grounds(position), Some(at))
+            self.trail_query(node, TrailQuery::Grounds(position), under)
         {
-            due.push((node, grounds));
+            due.push((node, grounds, cited_at));
         }
-        while let Some((node, grounds)) = due.pop() {
+        while let Some((node, grounds, cited_at)) = due.pop() {
             flaws.extend(grounds.baseless.iter().map(|&position| (node, position)));
             for (keys, time) in &grounds.standing {
-                let time = self.question.scope.cutoff().max(*time);
-                let trust = self.verify_upstream(node, keys, time, Some(at));
+                let time = self.question.scope.cutoff().max(*time).max(cited_at);
+                let trust = self.verify_upstream(node, keys, time, under);
                 self.doubt_question(node, trust);
             }
             for (receive, sender, query) in &grounds.receives {
-                if !seen.insert((node, *receive)) || self.has(&Id::Record(node, *receive)) {
+                let vertex = self.index_of(&Id::Record(node, *receive));
+                if !seen.insert((node, *receive)) || vertex.is_some_and(|it| self.shows_send_of(it))
+                {
                     continue;
                 }
-                match self.trail_query(*sender, query.clone(), Some(at)) {
-                    Some(TrailFinding::Grounds(Some(grounds))) => due.push((*sender, grounds)),
+                match self.trail_query(*sender, query.clone(), under) {
+                    Some(TrailFinding::Grounds(Some(it))) => due.push((*sender, it, Time(0))),
                     Some(_) => flaws.push((node, *receive)),
                     // A liar can believe a node that does not exist.
                     None if self.seal.row(*sender).is_none() => flaws.push((node, *receive)),

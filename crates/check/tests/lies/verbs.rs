@@ -1,0 +1,108 @@
+//! Whatever the verb, an answer that rests on a made-up value names the node that made it up.
+
+use inquest_check::{Answer, Subject};
+use inquest_log::Entry;
+use inquest_roster::Time;
+
+use crate::bursts::ORIGIN;
+use crate::partial::withhold;
+use crate::stage::{PREFIX, ROUTE, Stage, id};
+
+/// `r-2` has the prefix itself. Without it, it would go by `r-3`, unless `r-1` offers it at no cost.
+fn with_a_fallback(is_false: bool) -> Stage {
+    let mut stage = Stage::new(&[(0, 1, 20), (1, 2, 1), (0, 3, 4), (3, 2, 6), (2, 4, 1)]);
+    stage.put(2, &format!("deny(r-1, {PREFIX})"));
+    stage.put(2, ORIGIN);
+    stage.put(0, ORIGIN);
+    stage.wait(1);
+    if is_false {
+        let support = [stage.held(1, ROUTE), stage.held(1, "link(r-2)")];
+        let offer = format!("advert(to r-2, {PREFIX}, 0, [r-1, r-0])");
+        stage.log(1, Entry::Flush);
+        stage.forge(1, stage.derived(1, "export", &offer, support[0], &support));
+    }
+    stage.wait(7);
+    stage
+}
+
+fn since(stage: &Stage, subject: Subject, from: Time) -> Answer {
+    let mut question = stage.question(subject);
+    question.scope.from = from;
+    stage.walk(question).1.answer
+}
+
+fn effects(stage: &Stage, node: usize, tuple: &str) -> Subject {
+    Subject::Effects { node: id(node), pattern: Some(stage.pattern(tuple)) }
+}
+
+#[track_caller]
+fn assert_named(answer: &Answer, is_false: bool) {
+    assert!(answer.complete && (is_false || answer.is_clean()), "{answer:#?}");
+    let named = Vec::from_iter(answer.faults.iter().map(|fault| &fault.node));
+    assert_eq!(named, Vec::from_iter(is_false.then_some("r-1")));
+}
+
+#[test]
+fn effects_name_the_liar_behind_a_fallback() {
+    for is_false in [false, true] {
+        let mut stage = with_a_fallback(is_false);
+        let from = stage.now;
+        stage.retract(2, ORIGIN);
+        stage.wait(1);
+        for (node, tuple) in [(2, ORIGIN), (4, ROUTE), (4, "advert(r-2, _)")] {
+            assert_named(&since(&stage, effects(&stage, node, tuple), from), is_false);
+        }
+    }
+}
+
+#[test]
+fn effects_are_partial_if_the_origin_of_a_fallback_cannot_be_read() {
+    let mut stage = with_a_fallback(false);
+    let from = stage.now;
+    stage.retract(2, ORIGIN);
+    stage.wait(1);
+    withhold(&mut stage, 0);
+    let answer = since(&stage, effects(&stage, 4, ROUTE), from);
+    assert!(answer.missing.iter().any(|gap| gap.node == "r-0"), "{answer:#?}");
+}
+
+#[test]
+fn a_list_of_changes_names_the_liar_behind_a_value_that_has_gone() {
+    for is_false in [false, true] {
+        let mut stage = with_a_fallback(is_false);
+        let from = stage.now;
+        for write in [Stage::retract, Stage::put] {
+            write(&mut stage, 2, ORIGIN);
+            stage.wait(7);
+        }
+        let (node, pattern) = (id(4), || stage.pattern(ROUTE));
+        for subject in [
+            Subject::History { node, pattern: pattern() },
+            Subject::WhyLate { node, pattern: pattern() },
+        ] {
+            assert_named(&since(&stage, subject, from), is_false);
+        }
+    }
+}
+
+/// By the asked time, the liar's own state is true again.
+#[test]
+fn a_false_offer_whose_withdrawal_is_on_its_way_names_its_liar() {
+    for is_false in [false, true] {
+        let mut stage = with_a_fallback(is_false);
+        stage.retract(2, ORIGIN);
+        stage.wait(1);
+        stage.put(1, &format!("deny(r-2, {PREFIX})"));
+        stage.flush(1);
+        stage.close(500);
+        stage.close(500);
+        let (node, pattern) = (id(4), || stage.pattern(ROUTE));
+        for subject in [
+            Subject::Get { node, pattern: pattern() },
+            Subject::Find { pattern: pattern() },
+            Subject::WhyLate { node, pattern: pattern() },
+        ] {
+            assert_named(&stage.ask(subject), is_false);
+        }
+    }
+}
