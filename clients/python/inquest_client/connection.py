@@ -36,6 +36,7 @@ class Connection:
             other = f"{path} does not speak stream protocol {PROTOCOL}"
             raise InquestError(hello.get("message", other))
         self.node: str = hello["node"]
+        self.feeds: dict[str, list[str]] = hello.get("feeds", {})
 
     @staticmethod
     def check(line: dict[str, Any]) -> bytes:

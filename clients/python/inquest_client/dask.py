@@ -6,15 +6,21 @@ client.register_plugin(Recorder("/run/inquest/app.sock"))
 import asyncio
 import hashlib
 import os
+from collections.abc import Callable
 from typing import Any
 
 from distributed import Scheduler, SchedulerPlugin
 
-from .feed import Feed
+from .feed import RENEW_EVERY, Feed
 from .messages import drop, fact, put
 
 MAX_NAME_BYTES = 120
 """A change cites up to three keys, which must fit in its note."""
+UNANNOUNCED = ("new_task", "add_replica", "remove_replica")
+"""The scheduler's methods that can change a task's row without telling its plugins."""
+
+_recorders: dict[str, "Recorder"] = {}
+"""The latest for each socket."""
 
 
 def task_name(key: object) -> str:
@@ -32,21 +38,42 @@ class Recorder(SchedulerPlugin):
     """Runs in the scheduler, and never holds it up. `socket` is that of the node beside it."""
 
     name = "inquest"
+    _feed: Feed
 
     def __init__(self, socket: str | os.PathLike[str]) -> None:
         self._socket = os.fspath(socket)
 
     async def start(self, scheduler: Scheduler) -> None:
-        self._scheduler, self._feed = scheduler, Feed(self._socket, "dask")
+        if earlier := _recorders.get(self._socket):
+            earlier._detach()
+            earlier._feed.close(0)
+        _recorders[self._socket] = self
+        self._scheduler, self._feed = scheduler, Feed(self._socket, "dask", renews=False)
+        self._loop = asyncio.get_running_loop()
         self._workers: set[str] = set()
+        self._rows: dict[object, list[str]] = {}
+        self._touched: set[object] = set()
         self._order: dict[object, int] = {}
         self._changes = 0
         self._last_worker = ("", "")
         """The stimulus under which a worker last came or went, and its key."""
+        self._originals = {name: getattr(scheduler, name) for name in UNANNOUNCED}
+        for name, method in self._originals.items():
+            setattr(scheduler, name, self._watching(method))
         self._keep_whole()
+        self._timer = self._loop.call_later(RENEW_EVERY, self._renew)
 
     async def close(self) -> None:
+        self._detach()
         await asyncio.to_thread(self._feed.close)
+
+    def restart(self, scheduler: Scheduler) -> None:
+        for key in self._rows:
+            self._touch(key)
+
+    def log_event(self, topic: str, msg: Any) -> None:
+        if topic == "stealing" and isinstance(msg, tuple) and msg[0] == "confirm":
+            self._touch(msg[1])
 
     def add_worker(self, scheduler: Scheduler, worker: str) -> None:
         self._workers.add(worker)
@@ -63,7 +90,6 @@ class Recorder(SchedulerPlugin):
     def transition(
         self, key: Any, start: Any, finish: Any, *_: Any, stimulus_id: str, **__: Any
     ) -> None:
-        self._keep_whole()
         # Dask releases a dead worker's tasks before it calls `remove_worker`.
         if len(self._workers) > len(self._scheduler.workers):
             for worker in self._workers - self._scheduler.workers.keys():
@@ -71,8 +97,7 @@ class Recorder(SchedulerPlugin):
         own, task = fact("task", task_name(key)), self._scheduler.tasks.get(key)
         cites = [own] if key in self._order else []
         if finish == "forgotten" or task is None:
-            self._order.pop(key, None)
-            return self._feed.observe([drop(own)], cites=cites)
+            return self._give(key, None, cites)
         if stimulus_id == self._last_worker[0]:
             cites.append(self._last_worker[1])
         if start == "waiting" and task.dependencies:
@@ -80,21 +105,71 @@ class Recorder(SchedulerPlugin):
             cites.append(fact("task", task_name(last.key)))
         elif finish == "processing" and task.processing_on:
             cites.append(fact("worker", task_name(task.processing_on.address)))
-        self._changes += 1
-        self._order[key] = self._changes
         why = task_name(task.exception_text) if finish == "erred" else ""
-        self._feed.observe([put(fact("task", *self._task_row(key)))], why=why, cites=cites)
+        self._give(key, self._task_row(key), cites, why)
+
+    def _give(self, key: object, row: list[str] | None, cites: list[str], why: str = "") -> None:
+        self._touched.discard(key)
+        self._changes += 1
+        if row:
+            self._rows[key], self._order[key] = row, self._changes
+        else:
+            self._rows.pop(key, None)
+            self._order.pop(key, None)
+        edit = put(fact("task", *row)) if row else drop(fact("task", task_name(key)))
+        self._feed.observe([edit], why=why, cites=cites)
+
+    def _watching(self, method: Callable[..., Any]) -> Callable[..., Any]:
+        def watched(task: Any, *rest: Any, **named: Any) -> Any:
+            self._touch(getattr(task, "key", task))
+            return method(task, *rest, **named)
+
+        return watched
+
+    def _touch(self, key: object) -> None:
+        if not self._touched:
+            self._loop.call_soon(self._give_touched)
+        self._touched.add(key)
+
+    def _give_touched(self) -> None:
+        while self._touched and self._is_registered():
+            key = self._touched.pop()
+            row = self._task_row(key) if key in self._scheduler.tasks else None
+            if row != self._rows.get(key):
+                self._give(key, row, [fact("task", task_name(key))] if key in self._rows else [])
+
+    def _is_registered(self) -> bool:
+        """Dask does not tell a plugin that it has been taken off."""
+        return self in self._scheduler.plugins.values()
+
+    def _renew(self) -> None:
+        if not self._is_registered():
+            self._closing = self._loop.create_task(self.close())
+            return
+        self._keep_whole()
+        self._give_touched()
+        self._feed.renew()
+        self._timer = self._loop.call_later(RENEW_EVERY, self._renew)
+
+    def _detach(self) -> None:
+        self._timer.cancel()
+        while self._originals:
+            setattr(self._scheduler, *self._originals.popitem())
 
     def _keep_whole(self) -> None:
         if not self._feed.is_whole:
             self._workers = set(self._scheduler.workers)
+            self._rows = {key: self._task_row(key) for key in self._scheduler.tasks}
             self._feed.replace("worker", map(self._worker_row, self._workers))
-            self._feed.replace("task", map(self._task_row, self._scheduler.tasks))
+            self._feed.replace("task", self._rows.values())
 
     def _worker_row(self, address: str) -> list[str]:
         return [task_name(address), task_name(self._scheduler.workers[address].name)]
 
     def _task_row(self, key: Any) -> list[str]:
         task = self._scheduler.tasks[key]
-        worker = task.processing_on or min(task.who_has or [], key=str, default=None)
-        return [task_name(key), task.state, task_name(worker.address) if worker else "none"]
+        workers = [task.processing_on] if task.processing_on else task.who_has or []
+        names = {task_name(worker.address) for worker in workers}
+        # Of a result's copies, the same one is named for as long as it lasts.
+        kept = names.intersection(self._rows.get(key, [])[2:])
+        return [task_name(key), task.state, min(kept or names, default="none")]

@@ -11,9 +11,12 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from .connection import Connection
+from .lease import Lease
 from .messages import Column, Edit, InquestError, fact, put, wire
 
 RENEW_EVERY = 0.25
+STALL_MS = 2_000
+"""A process that has not run for this long may have missed something."""
 CHANGES_PER_LINE = 1_024
 PATIENCE = 30.0
 
@@ -23,36 +26,63 @@ log = logging.getLogger(__name__)
 @dataclass
 class _Batch:
     sequence: int
-    since: int | None
-    """None while the node lacks a change, so that no lease may vouch for its tables."""
     seen: int
+    follows_stall: bool
     edits: list[Edit] = field(default_factory=list)
     why: str = ""
     cites: list[dict[str, str]] = field(default_factory=list)
     whole: tuple[str, list[list[Column]]] | None = None
     """A table, and all of its rows."""
+    refusal: str = ""
+
+    def tables(self) -> set[str]:
+        changed = {edit.tuple.partition("(")[0].strip() for edit in self.edits}
+        return {self.whole[0]} if self.whole else changed
+
+
+class _RefusedError(InquestError):
+    """The node did not take a line."""
 
 
 class Feed:
     """Gives observed tables to the node on this machine. Any thread may use it, and none waits.
 
     It keeps `limit` batches in memory until the node has confirmed them, and gives each once,
-    through any restart of the node. If one is lost or refused, `is_whole` turns false, and the
-    time until the application calls `replace` is a gap.
+    through any restart of the node. If one is lost or refused, `is_whole` turns false, `error`
+    says why, and the time until the application has called `replace` for its tables is a gap. So
+    is the time until it has replaced each table in which an earlier feed left tuples.
+
+    It vouches for the tables while this process runs. With `renews` false, it does so only up to
+    the last call of `observe`, `replace` or `renew`: use that if the source can change unseen.
     """
 
-    def __init__(self, path: str | os.PathLike[str], name: str, *, limit: int = 1 << 20) -> None:
-        self._path, self._name, self._limit = os.fspath(path), name, limit
+    def __init__(
+        self, path: str | os.PathLike[str], name: str, *, limit: int = 1 << 20, renews: bool = True
+    ) -> None:
+        self._path, self._name, self._limit, self._renews = os.fspath(path), name, limit, renews
         self._changed = threading.Condition()
         self._unsent: deque[_Batch] = deque()
         self._unconfirmed: deque[_Batch] = deque()
-        self._seen = _now()
-        self._since: int | None = self._seen
-        self._sequences = itertools.count(self._seen << 20)
-        self._is_closed = False
-        self.is_whole = False
-        self._thread = threading.Thread(target=self._run, name="inquest-feed", daemon=True)
-        self._thread.start()
+        self._began = self._seen = _now()
+        self._first = self._began << 20
+        self._sequences = itertools.count(self._first)
+        self._logged = 0
+        self._lease = Lease()
+        self._tables: set[str] | None = None
+        """Those of this feed, once the node has said which."""
+        self._replaced: set[str] = set()
+        """By the application, since the last loss."""
+        self._has_begun = self._is_closed = False
+        self.error: str | None = None
+        """Why a batch was last lost or refused."""
+        for work in [self._run, self._keep_renewing] if renews else [self._run]:
+            threading.Thread(target=work, name="inquest-feed", daemon=True).start()
+
+    @property
+    def is_whole(self) -> bool:
+        """False at first and after a loss, until every table that needs it has been replaced."""
+        with self._changed:
+            return bool(self._replaced) and self._replaced.issuperset(self._lease.stale)
 
     def observe(
         self, edits: Iterable[Edit], *, why: str = "", cites: Iterable[str | tuple[str, str]] = ()
@@ -73,11 +103,23 @@ class Feed:
         """
         self._add(whole=(table, [list(row) for row in rows]))
 
+    def renew(self) -> None:
+        """Says that every change up to now has been reported."""
+        with self._changed:
+            last = self._unsent[-1] if self._unsent else None
+            if last and not (last.edits or last.whole or last.follows_stall):
+                self._unsent.pop()
+            if self._has_begun:
+                self._add()
+
     def close(self, timeout: float = PATIENCE) -> None:
         """Waits that long for the node to confirm all that was observed."""
         with self._changed:
-            last = self._add()
-            self._changed.wait_for(lambda: self._oldest() > last, timeout)
+            if self._renews:
+                self.renew()
+            last = next(self._sequences)
+            self._renews = False
+            self._changed.wait_for(lambda: self._oldest() > last or self._is_closed, timeout)
             self._is_closed = True
             self._changed.notify_all()
 
@@ -87,32 +129,64 @@ class Feed:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _add(self, **content: Any) -> int:
+    def _add(self, **content: Any) -> None:
         with self._changed:
             if len(self._unsent) + len(self._unconfirmed) >= self._limit:
-                self._start_afresh("too many batches wait for the node")
-            self._seen = max(self._seen, _now())
-            if "whole" in content:
-                self._since, self.is_whole = self._since or self._seen, True
-            batch = _Batch(next(self._sequences), self._since, self._seen, **content)
+                self._lose(
+                    [*self._unconfirmed, *self._unsent], "too many batches wait for the node"
+                )
+                self._unsent.clear()
+                self._unconfirmed.clear()
+            before, self._seen = self._seen, max(self._seen, _now())
+            has_stalled = self._renews and self._has_begun and self._seen - before > STALL_MS
+            batch = _Batch(next(self._sequences), self._seen, has_stalled, **content)
+            self._replaced.update(batch.whole[:1] if batch.whole else ())
             self._unsent.append(batch)
+            self._has_begun = True
             self._changed.notify_all()
-            return batch.sequence
 
     def _oldest(self) -> float:
         return next((it.sequence for it in self._unconfirmed or self._unsent), float("inf"))
 
-    def _start_afresh(self, reason: str) -> None:
-        log.warning("feed %s starts afresh, which leaves a gap: %s", self._name, reason)
-        self._unsent.clear()
-        self._unconfirmed.clear()
-        self._since, self._seen = None, max(self._seen + 1, _now())
-        self.is_whole = False
+    def _lose(self, batches: list[_Batch], reason: str) -> None:
+        tables = {table for batch in batches for table in batch.tables()}
+        tables = tables if self._tables is None else tables & self._tables
+        log.warning(
+            "feed %s has a gap until %s is replaced: %s", self._name, sorted(tables), reason
+        )
+        last = batches[-1]
+        self._lease.end(last.sequence, last.seen, tables)
+        later = (it for it in (*self._unconfirmed, *self._unsent) if it.sequence > last.sequence)
+        self._replaced = {it.whole[0] for it in later if it.whole}
+        self.error = reason
+
+    def _refuse(self, sequence: int | None, reason: str) -> None:
+        """Without a number, it is the first batch that has no reply.
+
+        The connection must end. The batch gets one more try, since the node may have been stopping.
+        """
+        with self._changed:
+            for batch in self._unconfirmed:
+                if batch.sequence == sequence or (
+                    sequence is None and batch.sequence > self._logged
+                ):
+                    if batch.refusal:
+                        self._lose([batch], batch.refusal)
+                        self._unconfirmed.remove(batch)
+                    batch.refusal = reason
+                    return
+
+    def _keep_renewing(self) -> None:
+        while self._renews:
+            self.renew()
+            time.sleep(RENEW_EVERY)
 
     def _run(self) -> None:
         while not self._is_closed:
             try:
                 self._give(Connection(self._path))
+            except _RefusedError as error:
+                log.warning("the node refuses feed %s: %s", self._name, error)
             except InquestError as error:
                 log.debug("feed %s waits for its node: %s", self._name, error)
             time.sleep(RENEW_EVERY)
@@ -120,43 +194,66 @@ class Feed:
     def _give(self, connection: Connection) -> None:
         listener = threading.Thread(target=self._listen, args=(connection,), daemon=True)
         try:
-            logged = next((int(row[2]) for row in self._state(self._name)), 0)
-            with self._changed:
-                self._unsent.extendleft(reversed(self._unconfirmed))
-                self._unconfirmed.clear()
-                is_ours = self._unsent and logged <= self._unsent[-1].sequence
-                while is_ours and self._unsent and self._unsent[0].sequence <= logged:
-                    self._unconfirmed.append(self._unsent.popleft())
+            self._resume(connection.feeds.get(self._name))
             listener.start()
+            # Its confirmation stands for those of the batches that an earlier connection gave.
+            connection.send({"id": self._logged, "changes": []})
             while listener.is_alive() and not self._is_closed:
                 with self._changed:
-                    if not self._changed.wait_for(lambda: self._unsent, RENEW_EVERY):
-                        self._add()
+                    if not self._changed.wait_for(self._can_send, RENEW_EVERY):
+                        continue
                     batch = self._unsent.popleft()
                     self._unconfirmed.append(batch)
-                self._send(connection, batch)
+                try:
+                    self._send(connection, batch)
+                except _RefusedError as error:
+                    return self._refuse(batch.sequence, str(error))
         finally:
             connection.close()
             if listener.is_alive():
                 listener.join()
 
+    def _resume(self, tables: list[str] | None) -> None:
+        """Goes on after what the node has."""
+        since, until, logged = next(iter(self._state(self._name)), (0, 0, 0))
+        left = [table for table in tables or () if self._tables is None and self._state(table)]
+        with self._changed:
+            if tables:
+                stale = dict.fromkeys(left, 0) | self._lease.stale
+                self._lease.stale = {table: stale[table] for table in tables if table in stale}
+                self._tables = set(tables)
+            self._logged = 0
+            self._unsent.extendleft(reversed(self._unconfirmed))
+            self._unconfirmed.clear()
+            is_ours = self._unsent and logged <= self._unsent[-1].sequence
+            while is_ours and self._unsent and self._unsent[0].sequence <= logged:
+                self._logged = self._unsent[0].sequence
+                self._unconfirmed.append(self._unsent.popleft())
+            if since > until and self._unconfirmed and self._logged == logged:
+                partial = self._unconfirmed.pop()
+                self._lose([partial], partial.refusal or "the node rejected a change")
+
+    def _can_send(self) -> bool:
+        """A whole table is compared with the node's, so all before it must be logged."""
+        is_logged = not self._unconfirmed or self._unconfirmed[-1].sequence <= self._logged
+        return bool(self._unsent) and (is_logged or not self._unsent[0].whole)
+
     def _send(self, connection: Connection, batch: _Batch) -> None:
-        line: dict[str, Any] = {"id": batch.sequence, "seen": batch.seen, "why": batch.why}
         if batch.whole:
-            table, rows = batch.whole
-            # The node's table is read on another connection, once it has logged all before.
-            with self._changed:
-                self._changed.wait_for(lambda: self._oldest() >= batch.sequence, PATIENCE)
-            self._send_whole(table, rows, batch.seen)
+            self._send_whole(*batch.whole, batch.seen)
+        with self._changed:
+            if batch.follows_stall:
+                self._lease.end(batch.sequence - 1, batch.seen - 1)
+            if batch.whole:
+                self._lease.replaced(batch.whole[0], batch.sequence)
+            # A feed that begins with a change, and not with a table, had empty tables until then.
+            was_empty = batch.sequence == self._first and not batch.whole
+            since = self._lease.since(batch.sequence, self._began if was_empty else batch.seen)
+        line: dict[str, Any] = {"id": batch.sequence, "seen": batch.seen, "why": batch.why}
         line |= {"changes": wire(batch.edits), "cites": batch.cites}
-        if batch.since is not None:
-            line["lease"] = {"feed": self._name, "since": batch.since, "sequence": batch.sequence}
-        try:
-            connection.check(line)
-        except InquestError as error:
-            with self._changed:
-                return self._start_afresh(str(error))
-        connection.send(line)
+        if since is not None:
+            line["lease"] = {"feed": self._name, "since": since, "sequence": batch.sequence}
+        connection.send(_checked(line))
 
     def _send_whole(self, table: str, rows: list[list[Column]], seen: int) -> None:
         def give(edits: list[Edit]) -> None:
@@ -178,12 +275,10 @@ class Feed:
         """The reply of that kind, on a connection of its own."""
         connection, replies = Connection(self._path), []
         try:
-            connection.send(line)
+            connection.send(_checked(line))
             for reply in connection.lines():
-                if reply["type"] == "error" or reply.get("rejected"):
-                    reason = reply.get("message") or reply["rejected"][0]["reason"]
-                    log.warning("the node refuses feed %s: %s", self._name, reason)
-                    raise InquestError(reason)
+                if reason := _refusal(reply):
+                    raise _RefusedError(reason)
                 replies += [reply] if reply["type"] == kind else []
                 if replies and not reply.get("more"):
                     return replies
@@ -194,10 +289,10 @@ class Feed:
     def _listen(self, connection: Connection) -> None:
         for reply in connection.lines():
             with self._changed:
-                if reply["type"] == "error" or reply.get("rejected"):
-                    return self._start_afresh(
-                        reply.get("message") or reply["rejected"][0]["reason"]
-                    )
+                if reason := _refusal(reply):
+                    return self._refuse(reply.get("id"), reason)
+                if reply["type"] == "logged":
+                    self._logged = reply["id"]
                 while (
                     reply["type"] == "confirmed"
                     and self._unconfirmed
@@ -205,6 +300,20 @@ class Feed:
                 ):
                     self._unconfirmed.popleft()
                 self._changed.notify_all()
+
+
+def _checked(line: dict[str, Any]) -> dict[str, Any]:
+    try:
+        Connection.check(line)
+    except InquestError as error:
+        raise _RefusedError(error) from None
+    return line
+
+
+def _refusal(reply: dict[str, Any]) -> str:
+    if reply["type"] == "error":
+        return str(reply["message"])
+    return str(reply["rejected"][0]["reason"]) if reply.get("rejected") else ""
 
 
 def _now() -> int:

@@ -8,18 +8,28 @@ import subprocess
 import tempfile
 import time
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from test_node import HOST, INQUEST, PATIENCE, free_ports
 
 from inquest_client import Feed, InquestError, Node, drop, fact, put
+from inquest_client.feed import STALL_MS
 
 RULES = Path(__file__).parents[3] / "programs/dask.rules"
 
 
 def work(seconds: float, *_: object) -> None:
     time.sleep(seconds)
+
+
+def now() -> str:
+    """A time that is after all that was done, and before all that follows."""
+    time.sleep(0.005)
+    at = time.time_ns() // 1_000_000
+    time.sleep(0.005)
+    return str(at)
 
 
 class OneNode(unittest.TestCase):
@@ -62,6 +72,17 @@ class OneNode(unittest.TestCase):
                 return answer
             self.assertLess(time.monotonic(), deadline, answer)
 
+    def wait_until(self, holds: Callable[[], object]) -> None:
+        deadline = time.monotonic() + PATIENCE
+        while not holds():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+
+    def whole(self, table: str, at: str) -> list[str] | None:
+        """None if the answer has a gap."""
+        answer = self.ask("get", "s", table, "--at", at)
+        return sorted(answer.get("tuples", [])) if answer["complete"] else None
+
     def first_cause(self, answer: Any) -> Any:
         return next(it for it in answer["vertices"] if it["id"] == answer["root_causes"][0])
 
@@ -94,16 +115,46 @@ class OneNode(unittest.TestCase):
             feed.replace("worker", [])
             self.assertTrue(self.ask("get", "s", "worker")["complete"])
             feed.observe([put("worker(lost, w)"), put("worker(no tuple")])
-            deadline = time.monotonic() + PATIENCE
-            while feed.is_whole:
-                self.assertLess(time.monotonic(), deadline)
-                time.sleep(0.01)
+            self.wait_until(lambda: not feed.is_whole)
             lacking = str(time.time_ns() // 1_000_000)
             time.sleep(0.005)
             feed.replace("worker", [["lost", "w"]])
             self.assertFalse(self.ask("get", "s", "worker", "--at", lacking)["complete"])
             whole = self.ask("get", "s", "worker")
         self.assertEqual((whole["complete"], whole["tuples"]), (True, ["worker(lost, w)"]))
+
+    def test_a_new_feed_vouches_for_no_table_until_it_has_replaced_all_the_old_ones(self) -> None:
+        with Feed(self.socket, "dask") as feed:
+            feed.observe([put("worker(w, old)"), put("task(a, old, w)")])
+        with Feed(self.socket, "dask") as feed:
+            times = [now()]
+            for table in ("task", "worker"):
+                feed.replace(table, [])
+                times.append(now())
+            self.assertEqual([self.whole("worker", at) for at in times], [None, None, []])
+
+    def test_a_feed_reports_a_bad_row_and_goes_on(self) -> None:
+        for bad in ("a" * 300, "\ud800"):
+            with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
+                feed.replace("worker", [[bad, "w"]])
+                feed.replace("task", [])
+                feed.observe([put("task(a, later, none)")])
+                self.wait_until(lambda: feed.error)
+                lacking = now()
+                self.assertFalse(feed.is_whole)
+                feed.replace("worker", [])
+                self.assertEqual(self.whole("task", now()), ["task(a, later, none)"])
+                self.assertEqual((self.whole("worker", lacking), feed.is_whole), (None, True))
+
+    def test_time_in_which_the_process_stood_still_is_a_gap(self) -> None:
+        with Feed(self.socket, "dask") as feed:
+            feed.replace("worker", [])
+            with feed._changed:
+                during = now()
+                time.sleep(STALL_MS / 1_000)
+            feed.renew()
+            after = now()
+            self.assertEqual([self.whole("worker", at) for at in (during, after)], [None, []])
 
     def test_a_citation_in_the_same_millisecond_is_followed(self) -> None:
         with Feed(self.socket, "dask") as feed:
@@ -153,3 +204,32 @@ class OneNode(unittest.TestCase):
         self.assertEqual(cause["kind"], "retract", answer)
         self.assertIn(busy[0], cause["tuple"])
         self.assertGreaterEqual(answer["waits"][0]["ms"], 3_000)
+
+    @unittest.skipUnless(importlib.util.find_spec("distributed"), "needs dask[distributed]")
+    def test_a_complete_answer_has_the_schedulers_own_tasks(self) -> None:
+        from distributed import Client, LocalCluster, wait
+
+        from inquest_client.dask import Recorder
+
+        def assert_same() -> None:
+            held = client.who_has().items()
+            true = sorted(f"task({key}, memory, {workers[0]})" for key, workers in held)
+            self.assertEqual(self.whole("task", now()), true)
+
+        options = {"n_workers": 2, "threads_per_worker": 1, "host": "127.0.0.1"}
+        with LocalCluster(dashboard_address=None, **options) as cluster, Client(cluster) as client:
+            client.register_plugin(Recorder(self.socket))
+            table = client.scatter({"table": [1, 2]})["table"]
+            wait(report := client.submit(sum, table, key="report"), PATIENCE)
+            assert_same()
+            client.retire_workers(list(client.who_has([report])["report"]))
+            assert_same()
+            client.unregister_scheduler_plugin("inquest")
+            wait(unseen := client.submit(len, table, key="unseen"), PATIENCE)
+            without = now()
+            client.register_plugin(Recorder(self.socket))
+            self.kill_node()
+            wait(_later := client.submit(abs, unseen, key="later"), PATIENCE)
+            self.start_node()
+            assert_same()
+            self.assertIsNone(self.whole("task", without))

@@ -40,6 +40,8 @@ struct Listener<'a> {
     /// Why the tap's own session was last down.
     trouble: String,
     established: BTreeSet<Ends>,
+    /// How many packets the kernel has dropped, as far as it has said.
+    dropped: u32,
 }
 
 /// A socket that gets a copy of each TCP packet to or from `port`, from its IP header on.
@@ -49,6 +51,7 @@ pub fn open(port: u16) -> Result<Socket> {
             Socket::new(Domain::PACKET, Type::DGRAM, Some(Protocol::from(i32::from(ETH_P_ALL))))?;
         socket.attach_filter(&filter(port))?;
         setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
+        setsockopt(&socket, sockopt::RxqOvfl, &1)?;
         if setsockopt(&socket, sockopt::RcvBufForce, &BUFFER_BYTES).is_err() {
             socket.set_recv_buffer_size(BUFFER_BYTES)?;
         }
@@ -64,10 +67,19 @@ pub fn listen(config: &Config, packets: &Socket, inputs: &SyncSender<(Time, Inpu
             "a burst of routes may overflow the capture buffer; raise net.core.rmem_max to {BUFFER_BYTES}"
         );
     }
-    let (monitor, trouble, established) = Default::default();
+    let (monitor, trouble, established, dropped) = Default::default();
     let (buffer, dial_at) = (vec![0; MAX_PACKET_BYTES], Instant::now());
-    let mut listener =
-        Listener { config, packets, inputs, buffer, monitor, dial_at, trouble, established };
+    let mut listener = Listener {
+        config,
+        packets,
+        inputs,
+        buffer,
+        monitor,
+        dial_at,
+        trouble,
+        established,
+        dropped,
+    };
     let Err(error) = listener.run();
     let is_heard = inputs.send((Time::now(), Input::Failed)).is_ok();
     if is_heard { Err(error).context("capture failed") } else { Ok(()) }
@@ -145,10 +157,10 @@ impl Listener<'_> {
 
     /// All that were captured by `until`, and perhaps one more.
     fn read_packets(&mut self, until: Time) -> io::Result<()> {
-        let mut control = nix::cmsg_space!(TimeVal);
+        let mut control = nix::cmsg_space!(TimeVal, u32);
         loop {
             let mut parts = [IoSliceMut::new(&mut self.buffer)];
-            let (length, is_sent, time) = match recvmsg::<LinkAddr>(
+            let (length, is_sent, time, dropped) = match recvmsg::<LinkAddr>(
                 self.packets.as_raw_fd(),
                 &mut parts,
                 Some(&mut control),
@@ -156,12 +168,21 @@ impl Listener<'_> {
             ) {
                 Ok(packet) => {
                     let is_sent = packet.address.is_some_and(|it| it.pkttype() == PACKET_OUTGOING);
-                    (packet.bytes, is_sent, packet.cmsgs()?.find_map(captured_at).unwrap_or(until))
+                    let time = packet.cmsgs()?.find_map(captured_at).unwrap_or(until);
+                    (
+                        packet.bytes,
+                        is_sent,
+                        time,
+                        packet.cmsgs()?.find_map(dropped_before).unwrap_or(0),
+                    )
                 }
                 Err(Errno::EAGAIN) => return Ok(()),
                 Err(Errno::EINTR | Errno::ENETDOWN) => continue,
                 Err(error) => return Err(error.into()),
             };
+            if std::mem::replace(&mut self.dropped, dropped) != dropped {
+                self.give(time, Input::Dropped)?;
+            }
             let packet = self.buffer[..length].to_vec();
             self.give(time, if is_sent { Input::Sent(packet) } else { Input::Received(packet) })?;
             if time > until {
@@ -178,6 +199,11 @@ impl Listener<'_> {
 fn captured_at(message: ControlMessageOwned) -> Option<Time> {
     let ControlMessageOwned::ScmTimestamp(time) = message else { return None };
     u64::try_from(time.tv_sec() * 1_000 + time.tv_usec() / 1_000).ok().map(Time)
+}
+
+fn dropped_before(message: ControlMessageOwned) -> Option<u32> {
+    let ControlMessageOwned::RxqOvfl(count) = message else { return None };
+    Some(count)
 }
 
 /// Classic BPF for `tcp port PORT`. A jump counts the instructions that it skips.

@@ -19,6 +19,9 @@ mod feeder;
 mod mirror;
 mod monitor;
 mod observer;
+mod packet;
+mod receipts;
+mod run;
 mod sighting;
 mod sockets;
 mod spool;
@@ -36,7 +39,8 @@ use inquest_roster::Time;
 
 pub use self::config::Config;
 pub use self::observer::{Counters, Input, Observer};
-use self::sighting::Record;
+use self::receipts::Receipts;
+use self::run::Run;
 use self::spool::Spool;
 
 /// How many packets may wait to be decoded. After that the kernel drops them, which is a gap.
@@ -74,27 +78,21 @@ pub fn run(config: &Config) -> Result<()> {
     }
 }
 
-/// One unbroken run of the feed.
+/// One run of the feed.
 fn observe(config: &Config, inputs: Receiver<(Time, Input)>, spool: &Spool) -> std::io::Result<()> {
-    let (mut writer, mut observer) = (spool.begin_run()?, Observer::new(config.port));
-    let (mut open, mut since) = (None::<Record>, None);
-    let (mut reported, mut report_at) = (Counters::default(), Time(0));
+    let (mut writer, mut run) = (spool.begin_run()?, Run::new(config.port));
+    let (mut receipts, mut reported, mut report_at) =
+        (Receipts::default(), Counters::default(), Time(0));
     for (time, input) in inputs {
-        let seen = open.as_ref().map_or(time, |open| open.seen.max(time));
-        let renews = matches!(input, Input::Sockets { .. });
-        let ends_run = matches!(input, Input::Failed);
-        let sightings = observer.take(seen, input);
-        if ends_run {
-            return Ok(());
-        } else if observer.has_begun() && (renews || !sightings.is_empty()) {
-            let since = *since.get_or_insert(seen);
-            let mut record = Record { since, seen, sightings };
-            writer.append(&record)?;
-            record.sightings.clear();
-            open = Some(record);
+        if matches!(input, Input::Failed) {
+            break;
         }
-        if observer.counters() != reported && seen >= report_at {
-            (reported, report_at) = (observer.counters(), seen.plus_ms(REPORT_MS));
+        receipts.add(time, input);
+        while let Some((time, input)) = receipts.next_input() {
+            run.take(time, input).iter().try_for_each(|record| writer.append(record))?;
+        }
+        if run.observer.counters() != reported && time >= report_at {
+            (reported, report_at) = (run.observer.counters(), time.plus_ms(REPORT_MS));
             tracing::warn!("skipped so far: {reported}");
         }
     }

@@ -17,6 +17,8 @@ pub const TABLES: [&str; 8] =
     ["route", "heard", "sent", "session", "neighbor", "config", "blind", "unadvertised"];
 const NO_ADVERTISE: Community = Community::Standard(0xffff_ff02);
 const MAX_TEXT_BYTES: usize = 255;
+const UNSURE: &str = "a packet was dropped, and nothing has been acknowledged since";
+const CUT: &str = "cut short: the AS path or the communities were too long to keep whole";
 
 /// Changes that go to the node together.
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -46,6 +48,9 @@ pub struct Mirror {
     up: BTreeSet<IpAddr>,
     hasher: RandomState,
     out: Vec<Changes>,
+    /// Whether the sighting at hand is inside a [`Sighting::Found`], and inside a [`Sighting::Cut`].
+    is_found: bool,
+    is_cut: bool,
     /// Set if only a new run can make the best paths whole.
     pub needs_new_run: bool,
 }
@@ -112,8 +117,23 @@ impl Mirror {
         std::mem::take(&mut self.out)
     }
 
+    fn apply_as(&mut self, flag: fn(&mut Self) -> &mut bool, sightings: Vec<Sighting>) {
+        *flag(self) = true;
+        sightings.into_iter().for_each(|sighting| self.apply_one(sighting));
+        *flag(self) = false;
+    }
+
     fn apply_one(&mut self, sighting: Sighting) {
         match sighting {
+            Sighting::Found(sightings) => self.apply_as(|it| &mut it.is_found, sightings),
+            Sighting::Cut(sightings) => self.apply_as(|it| &mut it.is_cut, sightings),
+            Sighting::Unsure(rib, is_unsure) => {
+                let (table, peer) = (rib.table(), rib.peer());
+                let standing = self.facts.get(&tuple("blind", &[table, &peer]));
+                if standing.is_none_or(|it| *it == tuple("blind", &[table, &peer, UNSURE])) {
+                    self.set_blind(rib, is_unsure.then_some(UNSURE));
+                }
+            }
             Sighting::Began(up) => {
                 self.set_blind(Rib::Best, Some("the tap has just started"));
                 for peer in &self.up - &up.into_iter().collect() {
@@ -290,6 +310,7 @@ impl Mirror {
     }
 
     fn push(&mut self, change: Change, found: bool, why: &str) {
+        let (found, why) = (found || self.is_found, if self.is_cut { CUT } else { why });
         match self.out.last_mut().filter(|last| last.found == found && last.why == why) {
             Some(last) => last.changes.push(change),
             None => self.out.push(Changes { changes: vec![change], found, why: why.to_owned() }),

@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
-use etherparse::{LaxNetSlice, LaxSlicedPacket, TransportSlice};
 use inquest_roster::Time;
 
 use self::best::Best;
 use self::connection::{Connection, Happening, Side};
+use crate::packet::Packet;
 use crate::sighting::{Rib, Sighting};
 
 /// Anyone can make the daemon's port see packets, so beyond this many only the daemon's own words count.
@@ -24,6 +24,10 @@ pub enum Input {
     /// An IP packet that the machine got.
     Received(Vec<u8>),
     Sent(Vec<u8>),
+    /// One that it got, and did not acknowledge in time.
+    Untaken(Vec<u8>),
+    /// The kernel had no room for some packets before the next.
+    Dropped,
     /// The machine's addresses, and its established connections on the BGP port. Those were read
     /// after `read_at`, and every packet from before then has been given.
     Sockets {
@@ -57,6 +61,8 @@ pub struct Observer {
     connections: BTreeMap<Ends, Connection>,
     /// For each peer, the connection that carries its session, and since when.
     sessions: BTreeMap<IpAddr, (Ends, Time)>,
+    /// Whether packets were dropped since the last [`Input::Sockets`].
+    has_missed: bool,
     best: Best,
     counters: Counters,
     sightings: Vec<Sighting>,
@@ -65,13 +71,24 @@ pub struct Observer {
 impl Observer {
     pub fn new(port: u16) -> Self {
         let (addresses, connections, sessions, best, counters, sightings) = Default::default();
-        Self { port, addresses, connections, sessions, best, counters, sightings }
+        Self {
+            port,
+            addresses,
+            connections,
+            sessions,
+            has_missed: false,
+            best,
+            counters,
+            sightings,
+        }
     }
 
     pub fn take(&mut self, now: Time, input: Input) -> Vec<Sighting> {
         match input {
-            Input::Received(packet) => self.packet(now, Side::Peer, &packet),
-            Input::Sent(packet) => self.packet(now, Side::Local, &packet),
+            Input::Received(packet) => self.packet(now, Side::Peer, &packet, true),
+            Input::Untaken(packet) => self.packet(now, Side::Peer, &packet, false),
+            Input::Sent(packet) => self.packet(now, Side::Local, &packet, true),
+            Input::Dropped => self.doubt_all(now),
             Input::Sockets { read_at, addresses, established } => {
                 self.sockets(now, read_at, addresses, established);
                 self.best.tick(now, &mut self.sightings);
@@ -83,12 +100,7 @@ impl Observer {
             Input::Config(sighting) => self.sightings.push(sighting),
             Input::Failed => {}
         }
-        if self.has_begun() { std::mem::take(&mut self.sightings) } else { Vec::new() }
-    }
-
-    /// Whether it knows which sessions were up at its start.
-    pub fn has_begun(&self) -> bool {
-        self.addresses.is_some()
+        if self.addresses.is_some() { std::mem::take(&mut self.sightings) } else { Vec::new() }
     }
 
     pub fn counters(&self) -> Counters {
@@ -103,12 +115,17 @@ impl Observer {
         mut established: BTreeSet<Ends>,
     ) {
         established.retain(|(_, peer)| !is_local(&addresses, peer.ip()));
-        if self.addresses.replace(addresses).is_none() {
+        let is_first = self.addresses.replace(addresses).is_none();
+        if is_first {
             let peers = established.iter().map(|(_, peer)| peer.ip()).collect();
             self.sightings.insert(0, Sighting::Began(peers));
+        }
+        if std::mem::take(&mut self.has_missed) || is_first {
             for &ends in &established {
-                self.connections.insert(ends, Connection::joined(ends.1.ip()));
-                self.open(now, ends, true);
+                if is_first || !self.sessions.contains_key(&ends.1.ip()) {
+                    self.connections.insert(ends, Connection::joined(ends.1.ip()));
+                    self.open(now, ends, true);
+                }
             }
         }
         // When a link goes down, the daemon's last words never reach the wire.
@@ -124,46 +141,39 @@ impl Observer {
         self.connections.retain(|ends, it| established.contains(ends) || it.is_recent(read_at));
     }
 
-    fn packet(&mut self, now: Time, side: Side, packet: &[u8]) {
-        self.counters.malformed_packets += u64::from(self.segment(now, side, packet).is_none());
+    fn doubt_all(&mut self, now: Time) {
+        self.has_missed = true;
+        let doubts = self.connections.iter_mut().flat_map(|(&ends, connection)| {
+            [Side::Peer, Side::Local].map(|side| (ends, connection.doubt(side)))
+        });
+        Vec::from_iter(doubts).into_iter().for_each(|(ends, doubt)| self.apply(now, ends, doubt));
     }
 
-    /// None if it is malformed.
-    fn segment(&mut self, now: Time, side: Side, packet: &[u8]) -> Option<()> {
-        let packet = LaxSlicedPacket::from_ip(packet).ok()?;
-        let (from, to): (IpAddr, IpAddr) = match packet.net? {
-            LaxNetSlice::Ipv4(ip) => {
-                (ip.header().source_addr().into(), ip.header().destination_addr().into())
-            }
-            LaxNetSlice::Ipv6(ip) => {
-                (ip.header().source_addr().into(), ip.header().destination_addr().into())
-            }
-            _ => return None,
+    fn packet(&mut self, now: Time, side: Side, packet: &[u8], is_taken: bool) {
+        let Some(Packet { from, to, segment }) = Packet::parse(packet) else {
+            self.counters.malformed_packets += 1;
+            return;
         };
-        let TransportSlice::Tcp(segment) = packet.transport? else { return Some(()) };
-        let (from, to) = (
-            SocketAddr::new(from, segment.source_port()),
-            SocketAddr::new(to, segment.destination_port()),
-        );
-        let Some(addresses) = &self.addresses else { return Some(()) };
+        let Some(addresses) = &self.addresses else { return };
         let ends = match [from, to].map(|end| is_local(addresses, end.ip())) {
-            _ if from.port() != self.port && to.port() != self.port => return Some(()),
+            _ if from.port() != self.port && to.port() != self.port => return,
             [true, false] if side == Side::Local => (from, to),
             [false, true] if side == Side::Peer => (to, from),
             // The tap's own session, one that only passes through, or a forged source.
-            _ => return Some(()),
+            _ => return,
         };
         let is_new = segment.syn() && self.connections.len() < MAX_CONNECTIONS
             || side == Side::Local && !segment.payload().is_empty();
         if !is_new && !self.connections.contains_key(&ends) {
-            return Some(());
+            return;
         }
         let connection =
             self.connections.entry(ends).or_insert_with(|| Connection::new(ends.1.ip()));
-        for happening in connection.take(now, side, &segment, &mut self.counters) {
-            self.apply(now, ends, happening);
-        }
-        Some(())
+        let happenings = match is_taken {
+            true => connection.take(now, side, &segment, &mut self.counters),
+            false => Vec::from_iter(connection.set_aside(&segment)),
+        };
+        happenings.into_iter().for_each(|happening| self.apply(now, ends, happening));
     }
 
     fn apply(&mut self, now: Time, ends: Ends, happening: Happening) {

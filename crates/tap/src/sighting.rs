@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
-    /// When this run of the tap began.
+    /// The tap has watched without a break from then on.
     pub since: Time,
     pub seen: Time,
     pub sightings: Vec<Sighting>,
@@ -46,6 +46,12 @@ pub enum Sighting {
     ConfigUnread(Option<String>),
     /// Announced in reply to a request for the table, and so perhaps long ago too.
     Repeated(Rib, Vec<Destination>, Attributes),
+    /// These happened at some time while the tap was held up.
+    Found(Vec<Sighting>),
+    /// These have an AS path or communities that were too long to keep whole.
+    Cut(Vec<Sighting>),
+    /// Whether the tap and the receiver may have different bytes. An acknowledgement will tell.
+    Unsure(Rib, bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! One direction of a TCP connection, from segments in any order to BGP messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{Buf, Bytes, BytesMut};
 
@@ -11,6 +11,8 @@ const MAX_WINDOW: u64 = 1 << 26;
 /// What may wait behind a hole, with an allowance for each segment.
 const MAX_EARLY_BYTES: usize = 1 << 24;
 const SEGMENT_BYTES: usize = 64;
+/// If an older one is acknowledged after all, that is a hole.
+const MAX_ASIDE: usize = 1_024;
 
 #[derive(Default)]
 pub struct Stream {
@@ -18,6 +20,8 @@ pub struct Stream {
     next: Option<u64>,
     early: BTreeMap<u64, Vec<u8>>,
     early_bytes: usize,
+    /// Segments that the receiver may have dropped, in the order of their arrival.
+    aside: VecDeque<(u32, Vec<u8>)>,
     pub messages: Framer,
 }
 
@@ -60,11 +64,33 @@ impl Stream {
         self.pass_on();
     }
 
-    /// The receiver has all before `sequence`. If the tap lacks some, it will never see that.
-    /// Returns whether it has skipped one such hole, so call it again after taking the messages.
-    pub fn skip_acknowledged(&mut self, sequence: u32) -> bool {
+    /// Returns whether it may have bytes that the stream lacks.
+    pub fn set_aside(&mut self, sequence: u32, payload: &[u8]) -> bool {
+        let last = sequence.wrapping_add(payload.len() as u32).wrapping_sub(1);
+        let is_new = !payload.is_empty() && self.is_in_window(last);
+        if is_new {
+            self.aside.drain(..self.aside.len().saturating_sub(MAX_ASIDE - 1));
+            self.aside.push_back((sequence, payload.to_vec()));
+        }
+        is_new
+    }
+
+    /// The receiver has all before `sequence`. What the tap lacks of that it has set aside, or will
+    /// never see. Returns whether it has moved on, so call it again after taking the messages.
+    pub fn catch_up(&mut self, sequence: u32) -> bool {
         let Some(next) = self.next else { return false };
-        let (acknowledged, early) = (unwrapped(sequence, next), self.early.keys().next().copied());
+        let acknowledged = unwrapped(sequence, next);
+        let start = |(sequence, _): &(u32, Vec<u8>)| unwrapped(*sequence, next);
+        self.aside.retain(|it| start(it) + it.1.len() as u64 > next);
+        let taken = self
+            .aside
+            .iter()
+            .rposition(|it| start(it) <= next && start(it) + it.1.len() as u64 <= acknowledged);
+        if let Some((sequence, payload)) = taken.and_then(|at| self.aside.remove(at)) {
+            self.add(sequence, &payload);
+            return true;
+        }
+        let early = self.early.keys().next().copied();
         // A FIN takes one number.
         let is_lost = (next + 2..next + MAX_WINDOW).contains(&acknowledged);
         let resumes = match early {

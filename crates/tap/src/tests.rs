@@ -1,6 +1,7 @@
 //! The tap without a network: captured bytes go in, and the node's changes come out.
 
 mod feeding;
+mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
@@ -14,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::bgp::encode;
 use crate::mirror::{Change, Mirror};
+use crate::sighting::Sighting;
 use crate::{Input, Observer};
 
 /// As FRR 8.4, BIRD 2.0 and GoBGP 3.10 sent them, each after its marker. FRR takes ADD-PATH.
@@ -62,6 +64,13 @@ fn on_the_wire(packet: Vec<u8>) -> Input {
     if packet[12..16] == [192, 0, 2, 1] { Input::Sent(packet) } else { Input::Received(packet) }
 }
 
+fn sockets(read_at: Time, is_up: bool) -> Input {
+    let ends: (SocketAddr, _) = (LOCAL.parse().unwrap(), PEER.parse().unwrap());
+    let (addresses, established) =
+        (BTreeSet::<IpAddr>::from([ends.0.ip()]), is_up.then_some(ends).into_iter().collect());
+    Input::Sockets { read_at, addresses, established }
+}
+
 impl Wire {
     fn new(is_up: bool) -> Self {
         let peers = BTreeMap::from([("192.0.2.2".parse().unwrap(), "r2".to_owned())]);
@@ -89,10 +98,7 @@ impl Wire {
     }
 
     fn sockets(&mut self, is_up: bool) {
-        let ends: (SocketAddr, _) = (LOCAL.parse().unwrap(), PEER.parse().unwrap());
-        let (addresses, established) =
-            (BTreeSet::<IpAddr>::from([ends.0.ip()]), is_up.then_some(ends).into_iter().collect());
-        self.give(Input::Sockets { read_at: self.now.plus_ms(1), addresses, established });
+        self.give(sockets(self.now.plus_ms(1), is_up));
     }
 
     fn packet(&self, is_peer: bool, sequence: u32, payload: &[u8], flags: &str) -> Vec<u8> {
@@ -130,10 +136,15 @@ impl Wire {
             .for_each(|packet| self.give(on_the_wire(packet)));
     }
 
-    /// What was found has `?` before it, and a drop `-`.
     fn give(&mut self, input: Input) {
         self.now = self.now.plus_ms(1);
-        for group in self.mirror.apply(self.observer.take(self.now, input)) {
+        let sightings = self.observer.take(self.now, input);
+        self.show(sightings);
+    }
+
+    /// What was found has `?` before it, and a drop `-`.
+    fn show(&mut self, sightings: Vec<Sighting>) {
+        for group in self.mirror.apply(sightings) {
             let found = if group.found { "?" } else { "" };
             self.changes.extend(group.changes.iter().map(|change| {
                 match change {
@@ -341,7 +352,10 @@ fn a_malformed_message_is_counted_and_skipped_and_a_long_path_keeps_its_ends() {
             &hex::decode(format!("0000{:04x}{attributes}100a02", attributes.len() / 2)).unwrap(),
         ),
     );
-    assert!(wire.take()[0].contains(&format!("[{},200]", (1..=126).join(","))));
+    let long = wire.take().remove(0);
+    assert!(
+        long.contains(&format!("[{},200]", (1..=126).join(","))) && long.contains(") cut short")
+    );
     let counters = wire.observer.counters();
     assert_eq!((counters.malformed_messages, counters.shortened), (1, 1));
 }

@@ -1,11 +1,12 @@
 //! The lines of the application stream.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use inquest_check::Cluster;
 use inquest_net::{Change, Refusal};
 use inquest_roster::{Position, Roster};
-use inquest_rules::{TableId, Value};
+use inquest_rules::{Observed, TableId, Value};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -79,6 +80,9 @@ pub(super) enum Outgoing {
     Hello {
         protocol: u32,
         node: String,
+        /// The tables of each feed.
+        #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+        feeds: BTreeMap<String, Vec<String>>,
     },
     Logged {
         id: u64,
@@ -151,7 +155,15 @@ impl Incoming {
 
 impl Outgoing {
     pub fn hello(app: &App) -> Self {
-        Self::Hello { protocol: PROTOCOL, node: app.cluster().roster().name(app.node()) }
+        let cluster = app.cluster();
+        let tables = cluster.latest_program().tables();
+        let of_kind = |kind| tables.iter().filter(move |table| table.observed == Some(kind));
+        let feeds = of_kind(Observed::Lease).map(|feed| {
+            let fed = of_kind(Observed::From(feed.id)).map(|table| table.name.clone());
+            (feed.name.clone(), fed.collect())
+        });
+        let node = cluster.roster().name(app.node());
+        Self::Hello { protocol: PROTOCOL, node, feeds: feeds.collect() }
     }
 
     /// A long message loses its middle, since the cause comes last.

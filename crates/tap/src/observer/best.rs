@@ -63,7 +63,7 @@ impl Best {
                         loading.families.retain(|&family| Some(family) != update.end_of_rib);
                         loading.last_news = Some(now);
                     }
-                    out.extend(sightings(Rib::Best, update));
+                    out.extend(sightings(Rib::Best, update, false));
                     self.tick(now, out);
                 }
                 Some(_) => {}

@@ -50,6 +50,8 @@ struct Direction {
     stream: Stream,
     open: Option<Open>,
     has_kept_alive: bool,
+    /// Until an acknowledgement shows that the tap has just what the receiver has.
+    is_unsure: bool,
     /// The families of which it has sent routes, and not the whole table since the tap last missed any.
     unrefreshed: BTreeSet<Family>,
     refreshing: BTreeSet<Family>,
@@ -93,9 +95,8 @@ impl Connection {
         if !self.stream(side).is_in_window(end) {
             return out;
         }
-        while segment.ack() && self.stream(other).skip_acknowledged(segment.acknowledgment_number())
-        {
-            self.read(other, counters, &mut out);
+        if segment.ack() {
+            self.acknowledge(other, segment.acknowledgment_number(), counters, &mut out);
         }
         // A TCP keepalive is numbered one too low, so an empty segment does not say where a stream is.
         let is_numbered = segment.syn() || segment.fin() || start != end;
@@ -113,6 +114,18 @@ impl Connection {
         out
     }
 
+    /// Keeps a segment of the peer's in case it is acknowledged after all.
+    pub fn set_aside(&mut self, segment: &TcpSlice) -> Option<Happening> {
+        let is_new =
+            self.stream(Side::Peer).set_aside(segment.sequence_number(), segment.payload());
+        is_new.then(|| self.doubt(Side::Peer))
+    }
+
+    pub fn doubt(&mut self, side: Side) -> Happening {
+        self.directions[side as usize].is_unsure = true;
+        Happening::Seen(Sighting::Unsure(self.rib(side), true))
+    }
+
     pub fn close(&mut self) {
         *self = Self { is_closed: true, last_packet: self.last_packet, ..Self::new(self.peer) };
     }
@@ -123,6 +136,22 @@ impl Connection {
 
     fn stream(&mut self, side: Side) -> &mut Stream {
         &mut self.directions[side as usize].stream
+    }
+
+    fn acknowledge(
+        &mut self,
+        sender: Side,
+        sequence: u32,
+        counters: &mut Counters,
+        out: &mut Vec<Happening>,
+    ) {
+        while self.stream(sender).catch_up(sequence) {
+            self.read(sender, counters, out);
+        }
+        let direction = &mut self.directions[sender as usize];
+        if direction.stream.has_reached(sequence) && std::mem::take(&mut direction.is_unsure) {
+            out.push(Happening::Seen(Sighting::Unsure(self.rib(sender), false)));
+        }
     }
 
     fn read(&mut self, side: Side, counters: &mut Counters, out: &mut Vec<Happening>) {
@@ -179,12 +208,7 @@ impl Connection {
                 if is_repeated {
                     direction.repeats_until = self.last_packet.plus_ms(REPEATING_MS);
                 }
-                out.extend(sightings(rib, update).map(|sighting| match sighting {
-                    Sighting::Announced(rib, list, attributes) if is_repeated => {
-                        Happening::Seen(Sighting::Repeated(rib, list, attributes))
-                    }
-                    other => Happening::Seen(other),
-                }));
+                out.extend(sightings(rib, update, is_repeated).map(Happening::Seen));
             }
             Message::Refresh(family) => {
                 let asked = &mut self.directions[side.other() as usize];
@@ -242,11 +266,14 @@ impl Side {
 
 pub fn sightings(
     rib: Rib,
-    Update { withdrawn, announced, .. }: Update,
+    Update { withdrawn, announced, is_shortened, .. }: Update,
+    is_repeated: bool,
 ) -> impl Iterator<Item = Sighting> {
     let withdrawn = (!withdrawn.is_empty()).then_some(Sighting::Withdrawn(rib, withdrawn));
+    let kind = if is_repeated { Sighting::Repeated } else { Sighting::Announced };
     let announced = announced
         .into_iter()
-        .map(move |(list, attributes)| Sighting::Announced(rib, list, attributes));
+        .map(move |(list, attributes)| kind(rib, list, attributes))
+        .map(move |it| if is_shortened { Sighting::Cut(vec![it]) } else { it });
     withdrawn.into_iter().chain(announced)
 }
