@@ -11,7 +11,7 @@ const HEADERS: [u8; 40] = *b"\x45\0\0\0\0\0\0\0\x01\x06\0\0\xc0\0\x02\x02\xc0\0\
 
 libfuzzer_sys::fuzz_target!(|parts: Vec<(u8, Vec<u8>)>| {
     let ends = ("192.0.2.1:179".parse().unwrap(), "192.0.2.2:40000".parse().unwrap());
-    let (addresses, established) = (["192.0.2.1".parse().unwrap()].into(), [ends].into());
+    let (addresses, established) = (["192.0.2.1".parse().unwrap()].into(), [(ends, true)].into());
     let (mut observer, mut next) = (Observer::new(179), 0_u32);
     observer.take(Time(1), Input::Sockets { read_at: Time(1), addresses, established });
     for (how, bytes) in parts {

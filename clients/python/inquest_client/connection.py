@@ -30,7 +30,10 @@ class Connection:
         self._reader = self._socket.makefile("rb")
         self._sending = threading.Lock()
         self._is_mid_line = False
-        hello = json.loads(self._reader.readline() or "{}")
+        try:
+            hello = json.loads(self._reader.readline())
+        except (OSError, ValueError):
+            hello = {"message": f"the connection to {path} ended, or gave no greeting"}
         if hello.get("protocol") != PROTOCOL:
             self.close()
             other = f"{path} does not speak stream protocol {PROTOCOL}"

@@ -27,11 +27,14 @@ def task_name(key: object) -> str:
     """How a task is named in questions: `load-3`, or `sum/0/1` for a key with parts."""
     whole = "/".join(map(str, key)) if isinstance(key, tuple) else str(key)
     name = "".join(letter if letter.isprintable() else " " for letter in whole)
-    encoded = name.encode()
-    if name == whole and len(encoded) <= MAX_NAME_BYTES:
+    if name == whole and len(name.encode()) <= MAX_NAME_BYTES:
         return name
+    return _with_digest(name, whole)
+
+
+def _with_digest(name: str, whole: str) -> str:
     digest = hashlib.sha256(whole.encode(errors="backslashreplace")).hexdigest()[:12]
-    return f"{encoded[: MAX_NAME_BYTES - 13].decode(errors='ignore')}~{digest}"
+    return f"{name.encode()[: MAX_NAME_BYTES - 13].decode(errors='ignore')}~{digest}"
 
 
 class Recorder(SchedulerPlugin):
@@ -50,7 +53,15 @@ class Recorder(SchedulerPlugin):
         _recorders[self._socket] = self
         self._scheduler, self._feed = scheduler, Feed(self._socket, "dask", renews=False)
         self._loop = asyncio.get_running_loop()
-        self._workers: set[str] = set()
+        self._workers: dict[str, str | None] = {}
+        """The nanny of each."""
+        self._deaths: dict[str | None, str] = {}
+        """For each nanny, the key of the worker that it has yet to replace."""
+        self._arrivals: dict[str, str] = {}
+        """For each worker that replaced another, the key of that one."""
+        self._freed: dict[str, str] = {}
+        """For each worker, the key of the task that last left it."""
+        self._names: set[str] = set()
         self._rows: dict[object, list[str]] = {}
         self._touched: set[object] = set()
         self._order: dict[object, int] = {}
@@ -76,15 +87,19 @@ class Recorder(SchedulerPlugin):
             self._touch(msg[1])
 
     def add_worker(self, scheduler: Scheduler, worker: str) -> None:
-        self._workers.add(worker)
+        nanny = self._workers[worker] = scheduler.workers[worker].nanny
+        if nanny and nanny in self._deaths:
+            self._arrivals[task_name(worker)] = self._deaths.pop(nanny)
         self._feed.observe([put(fact("worker", *self._worker_row(worker)))])
 
     def remove_worker(
         self, scheduler: Scheduler, worker: str, *, stimulus_id: str, **_: Any
     ) -> None:
         if worker in self._workers:
-            self._workers.remove(worker)
             self._last_worker = (stimulus_id, fact("worker", task_name(worker)))
+            self._deaths[self._workers.pop(worker)] = self._last_worker[1]
+            self._arrivals.pop(task_name(worker), None)
+            self._freed.pop(task_name(worker), None)
             self._feed.observe([drop(self._last_worker[1])], why=task_name(stimulus_id))
 
     def transition(
@@ -92,32 +107,41 @@ class Recorder(SchedulerPlugin):
     ) -> None:
         # Dask releases a dead worker's tasks before it calls `remove_worker`.
         if len(self._workers) > len(self._scheduler.workers):
-            for worker in self._workers - self._scheduler.workers.keys():
+            for worker in self._workers.keys() - self._scheduler.workers.keys():
                 self.remove_worker(self._scheduler, worker, stimulus_id=stimulus_id)
-        own, task = fact("task", task_name(key)), self._scheduler.tasks.get(key)
-        cites = [own] if key in self._order else []
+        task, cites = self._scheduler.tasks.get(key), self._cite(key)
+        if start == "processing" and cites:
+            self._freed[self._rows[key][2]] = cites[0]
         if finish == "forgotten" or task is None:
             return self._give(key, None, cites)
+        row, cites = self._task_row(key), cites if key in self._order else []
         if stimulus_id == self._last_worker[0]:
             cites.append(self._last_worker[1])
-        if start == "waiting" and task.dependencies:
-            last = max(task.dependencies, key=lambda it: self._order.get(it.key, 0))
-            cites.append(fact("task", task_name(last.key)))
-        elif finish == "processing" and task.processing_on:
-            cites.append(fact("worker", task_name(task.processing_on.address)))
-        why = task_name(task.exception_text) if finish == "erred" else ""
-        self._give(key, self._task_row(key), cites, why)
+        failed = (
+            [it for it in task.dependencies if it.state == "erred"] if finish == "erred" else []
+        )
+        if inputs := failed or (start == "waiting" and task.dependencies):
+            cites += self._cite(
+                max((it.key for it in inputs), key=lambda it: self._order.get(it, 0))
+            )
+        elif finish == "processing":
+            worker = self._arrivals.get(row[2], fact("worker", row[2]))
+            cites.append(self._freed.get(row[2], worker) if start == "queued" else worker)
+        self._give(key, row, cites, task_name((finish == "erred" and task.exception_text) or ""))
+
+    def _cite(self, key: object) -> list[str]:
+        return [fact("task", name) for name in self._rows.get(key, [])[:1]]
 
     def _give(self, key: object, row: list[str] | None, cites: list[str], why: str = "") -> None:
         self._touched.discard(key)
         self._changes += 1
         if row:
             self._rows[key], self._order[key] = row, self._changes
-        else:
-            self._rows.pop(key, None)
+            self._feed.observe([put(fact("task", *row))], why=why, cites=cites)
+        elif key in self._rows:
+            self._feed.observe(map(drop, self._cite(key)), cites=cites)
+            self._names.discard(self._rows.pop(key)[0])
             self._order.pop(key, None)
-        edit = put(fact("task", *row)) if row else drop(fact("task", task_name(key)))
-        self._feed.observe([edit], why=why, cites=cites)
 
     def _watching(self, method: Callable[..., Any]) -> Callable[..., Any]:
         def watched(task: Any, *rest: Any, **named: Any) -> Any:
@@ -136,7 +160,7 @@ class Recorder(SchedulerPlugin):
             key = self._touched.pop()
             row = self._task_row(key) if key in self._scheduler.tasks else None
             if row != self._rows.get(key):
-                self._give(key, row, [fact("task", task_name(key))] if key in self._rows else [])
+                self._give(key, row, self._cite(key))
 
     def _is_registered(self) -> bool:
         """Dask does not tell a plugin that it has been taken off."""
@@ -158,8 +182,9 @@ class Recorder(SchedulerPlugin):
 
     def _keep_whole(self) -> None:
         if not self._feed.is_whole:
-            self._workers = set(self._scheduler.workers)
+            self._workers = {it.address: it.nanny for it in self._scheduler.workers.values()}
             self._rows = {key: self._task_row(key) for key in self._scheduler.tasks}
+            self._names = {row[0] for row in self._rows.values()}
             self._feed.replace("worker", map(self._worker_row, self._workers))
             self._feed.replace("task", self._rows.values())
 
@@ -172,4 +197,13 @@ class Recorder(SchedulerPlugin):
         names = {task_name(worker.address) for worker in workers}
         # Of a result's copies, the same one is named for as long as it lasts.
         kept = names.intersection(self._rows.get(key, [])[2:])
-        return [task_name(key), task.state, min(kept or names, default="none")]
+        return [self._name(key), task.state, min(kept or names, default="none")]
+
+    def _name(self, key: object) -> str:
+        """Of two keys written alike, such as `("a", 0)` and `"a/0"`, one gets a digest."""
+        if key in self._rows:
+            return self._rows[key][0]
+        name = task_name(key)
+        name = _with_digest(name, repr(key)) if name in self._names else name
+        self._names.add(name)
+        return name

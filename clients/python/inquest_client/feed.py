@@ -97,10 +97,7 @@ class Feed:
         self._add(edits=list(edits), why=why, cites=cited)
 
     def replace(self, table: str, rows: Iterable[Sequence[Column]]) -> None:
-        """Gives a whole table. What differs from the node's is logged as found, not as seen.
-
-        Write each column as a watch gives it.
-        """
+        """Gives a whole table. What differs from the node's is logged as found, not as seen."""
         self._add(whole=(table, [list(row) for row in rows]))
 
     def renew(self) -> None:
@@ -263,8 +260,10 @@ class Feed:
 
         tuples = {fact(table, *row) for row in rows}
         give([put(text) for text in sorted(tuples)])
-        held = (fact(table, *row) for row in self._state(table))
-        give([Edit(text, False) for text in held if text not in tuples])
+        held = {fact(table, *row) for row in self._state(table)}
+        give([Edit(text, False) for text in sorted(held - tuples)])
+        # Those that the node spells in another way have just gone too.
+        give([put(text) for text in sorted(tuples - held)])
 
     def _state(self, table: str) -> list[list[Any]]:
         self._ask({"id": 0, "changes": []}, "logged")

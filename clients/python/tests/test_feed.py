@@ -1,11 +1,12 @@
 """Feeds and the Dask plugin against a real node. INQUEST names the binary."""
 
-import importlib.util
 import json
 import os
-import signal
+import select
+import socket
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 from collections.abc import Callable
@@ -15,13 +16,10 @@ from typing import Any
 from test_node import HOST, INQUEST, PATIENCE, free_ports
 
 from inquest_client import Feed, InquestError, Node, drop, fact, put
+from inquest_client.connection import Connection
 from inquest_client.feed import STALL_MS
 
 RULES = Path(__file__).parents[3] / "programs/dask.rules"
-
-
-def work(seconds: float, *_: object) -> None:
-    time.sleep(seconds)
 
 
 def now() -> str:
@@ -86,6 +84,8 @@ class OneNode(unittest.TestCase):
     def first_cause(self, answer: Any) -> Any:
         return next(it for it in answer["vertices"] if it["id"] == answer["root_causes"][0])
 
+
+class Feeds(OneNode):
     def test_a_feed_gives_each_change_once_through_a_restart_of_its_node(self) -> None:
         with Feed(self.socket, "dask") as feed:
             began = str(time.time_ns() // 1_000_000 + 1)
@@ -105,10 +105,10 @@ class OneNode(unittest.TestCase):
         odd = 'a "b", c\\ (_)'
         with Feed(self.socket, "dask") as feed:
             feed.observe([put(fact("worker", name, "old")) for name in ("gone", odd)])
-            feed.replace("worker", [[odd, "_"], ["new", ""]])
+            feed.replace("worker", [[odd, "_"], ["new", ""], [7, 7]])
         with Node(self.socket) as node:
             state = node.watch("worker").next(PATIENCE).changes
-        self.assertCountEqual([it.values for it in state], [[odd, "_"], ["new", ""]])
+        self.assertCountEqual([it.values for it in state], [[odd, "_"], ["new", ""], ["7", "7"]])
 
     def test_the_time_from_a_refused_change_until_a_whole_table_is_a_gap(self) -> None:
         with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
@@ -156,6 +156,29 @@ class OneNode(unittest.TestCase):
             after = now()
             self.assertEqual([self.whole("worker", at) for at in (during, after)], [None, []])
 
+    def test_a_planned_restart_of_the_node_loses_no_batch(self) -> None:
+        with Feed(self.socket, "dask") as feed:
+            feed.replace("task", [])
+            self.whole("task", now())
+            self.process.terminate()
+            count = 0
+            while self.process.poll() is None:
+                feed.observe([put(fact("task", str(count := count + 1), now(), "none"))])
+            self.start_node()
+            self.assertEqual((len(self.whole("task", now()) or []), feed.error), (count, None))
+
+    def test_a_node_that_dies_before_its_greeting_is_an_ordinary_error(self) -> None:
+        with socket.socket(socket.AF_UNIX) as hung:
+            hung.bind(path := f"{self.socket}-hung")
+            hung.listen()
+
+            def die() -> None:
+                select.select([hung], [], [], PATIENCE)
+                hung.close()
+
+            threading.Thread(target=die).start()
+            self.assertRaises(InquestError, Connection, path)
+
     def test_a_citation_in_the_same_millisecond_is_followed(self) -> None:
         with Feed(self.socket, "dask") as feed:
             feed.observe([put("worker(w, w)")])
@@ -180,56 +203,3 @@ class OneNode(unittest.TestCase):
             self.assertTrue((update := workers.next(PATIENCE)).is_state)
             changes = update.changes or workers.next(PATIENCE).changes
             self.assertEqual([it.values for it in changes], [["later", "w"]])
-
-    @unittest.skipUnless(importlib.util.find_spec("distributed"), "needs dask[distributed]")
-    def test_why_late_names_a_killed_dask_worker(self) -> None:
-        from distributed import Client, LocalCluster, wait
-
-        from inquest_client.dask import Recorder
-
-        options = {"n_workers": 2, "threads_per_worker": 1, "host": "127.0.0.1"}
-        with LocalCluster(dashboard_address=None, **options) as cluster, Client(cluster) as client:
-            client.register_plugin(Recorder(self.socket))
-            load = client.submit(work, 0, key="load")
-            part = client.submit(work, 3, load, key="part")
-            report = client.submit(work, 0, part, key="report")
-            pids = client.run(os.getpid)
-            deadline = time.monotonic() + PATIENCE
-            while not (busy := [it for it, keys in client.processing().items() if "part" in keys]):
-                self.assertLess(time.monotonic(), deadline)
-            os.kill(pids[busy[0]], signal.SIGKILL)
-            wait(report, PATIENCE)
-            answer = self.ask("why-late", "s", "report")
-        cause = self.first_cause(answer)
-        self.assertEqual(cause["kind"], "retract", answer)
-        self.assertIn(busy[0], cause["tuple"])
-        self.assertGreaterEqual(answer["waits"][0]["ms"], 3_000)
-
-    @unittest.skipUnless(importlib.util.find_spec("distributed"), "needs dask[distributed]")
-    def test_a_complete_answer_has_the_schedulers_own_tasks(self) -> None:
-        from distributed import Client, LocalCluster, wait
-
-        from inquest_client.dask import Recorder
-
-        def assert_same() -> None:
-            held = client.who_has().items()
-            true = sorted(f"task({key}, memory, {workers[0]})" for key, workers in held)
-            self.assertEqual(self.whole("task", now()), true)
-
-        options = {"n_workers": 2, "threads_per_worker": 1, "host": "127.0.0.1"}
-        with LocalCluster(dashboard_address=None, **options) as cluster, Client(cluster) as client:
-            client.register_plugin(Recorder(self.socket))
-            table = client.scatter({"table": [1, 2]})["table"]
-            wait(report := client.submit(sum, table, key="report"), PATIENCE)
-            assert_same()
-            client.retire_workers(list(client.who_has([report])["report"]))
-            assert_same()
-            client.unregister_scheduler_plugin("inquest")
-            wait(unseen := client.submit(len, table, key="unseen"), PATIENCE)
-            without = now()
-            client.register_plugin(Recorder(self.socket))
-            self.kill_node()
-            wait(_later := client.submit(abs, unseen, key="later"), PATIENCE)
-            self.start_node()
-            assert_same()
-            self.assertIsNone(self.whole("task", without))

@@ -101,12 +101,18 @@ fn a_local_pref_and_a_shut_session_are_first_causes() {
     assert!((0..3).all(|_| !has_changed().unwrap()));
     lab.birdc("r3", &["configure"]).unwrap();
     lab.wait_for("the edit", has_changed).unwrap();
-    assert_first_cause(&ask(&lab, &["why", "r3", "config"]), "r3", "description (hidden); password (hidden);");
+    assert_first_cause(
+        &ask(&lab, &["why", "r3", "config"]),
+        "r3",
+        "description (hidden); password (hidden);",
+    );
 
     // So is one of an included file, and the return to what was loaded before.
     let including = std::fs::read_to_string(&file).unwrap() + "include \"*.conf\";\n";
-    let edits = [("config", &*including, "+ include"), ("a.conf", "define A = 7;", "+ define A = 7;")];
-    let is_logged = |words| anyhow::Ok(lab.ask(&["why", "r3", "config", "--last", "--json"])?.contains(words));
+    let edits =
+        [("config", &*including, "+ include"), ("a.conf", "define A = 7;", "+ define A = 7;")];
+    let is_logged =
+        |words| anyhow::Ok(lab.ask(&["why", "r3", "config", "--last", "--json"])?.contains(words));
     for (name, text, words) in edits {
         std::fs::write(file.with_file_name(name), text).unwrap();
         lab.birdc("r3", &["configure"]).unwrap();

@@ -1,18 +1,16 @@
 //! Decodes BGP messages, as far as IPv4 and IPv6 unicast go.
 //!
-//! `bgpkit-parser` reads all but the lists of prefixes. It has one ADD-PATH setting for all
-//! families, and takes a list that starts with the default route for one with path identifiers.
+//! `bgpkit-parser` reads all but capabilities and the lists of prefixes. It gives up on a capability
+//! that names a family which it does not know, has one ADD-PATH setting for all families, and takes
+//! a list that starts with the default route for one with path identifiers.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use bgpkit_parser::models::capabilities::AddPathSendReceive;
-use bgpkit_parser::models::{
-    self, AsnLength, AttributeValue, BgpError, CapabilityValue, ParamValue,
-};
+use bgpkit_parser::models::{self, AsnLength, AttributeValue, BgpError};
 use bgpkit_parser::parser::bgp::attributes::parse_attributes;
 use bgpkit_parser::parser::bgp::messages::{
-    parse_bgp_notification_message, parse_bgp_open_message, parse_bgp_route_refresh_message,
+    parse_bgp_notification_message, parse_bgp_route_refresh_message,
 };
 use bytes::Bytes;
 use inquest_rules::{Community, IpNet, MAX_WORDS};
@@ -26,6 +24,11 @@ pub const KEEPALIVE: u8 = 4;
 const UPDATE: u8 = 2;
 const NOTIFICATION: u8 = 3;
 pub const ROUTE_REFRESH: u8 = 5;
+
+const MULTIPROTOCOL: u8 = 1;
+const GRACEFUL_RESTART: u8 = 64;
+const LONG_ASN: u8 = 65;
+const ADD_PATH: u8 = 69;
 
 const ORIGIN: u8 = 1;
 const AS_PATH: u8 = 2;
@@ -100,7 +103,7 @@ pub fn encode(kind: u8, body: &[u8]) -> Vec<u8> {
 /// None if it is malformed.
 pub fn decode(kind: u8, mut body: Bytes, encoding: Option<&Encoding>) -> Option<Message> {
     Some(match kind {
-        OPEN => Message::Open(open(&parse_bgp_open_message(&mut body).ok()?)),
+        OPEN => Message::Open(open(&body)?),
         UPDATE => Message::Update(update(&body, encoding)?),
         NOTIFICATION => Message::Notification(notification(body)),
         KEEPALIVE => Message::Keepalive,
@@ -117,35 +120,35 @@ pub fn decode(kind: u8, mut body: Bytes, encoding: Option<&Encoding>) -> Option<
     })
 }
 
-fn open(message: &models::BgpOpenMessage) -> Open {
-    let mut open = Open { asn: message.asn.into(), ..Open::default() };
-    let capabilities = message.opt_params.iter().flat_map(|it| match &it.param_value {
-        ParamValue::Capacities(capabilities) => &capabilities[..],
-        ParamValue::Raw(_) => &[],
-    });
-    let mut is_multiprotocol = false;
-    for capability in capabilities {
-        match &capability.value {
-            CapabilityValue::FourOctetAs(long) => (open.asn, open.has_long_asns) = (long.asn, true),
-            CapabilityValue::GracefulRestart(_) => open.marks_end = true,
-            CapabilityValue::MultiprotocolExtensions(it) => {
-                is_multiprotocol = true;
-                open.families.extend(Family::of(it.afi.into(), it.safi.into()));
-            }
-            CapabilityValue::AddPath(add_path) => {
-                for it in &add_path.address_families {
-                    let family = Family::of(it.afi.into(), it.safi.into());
-                    open.sends_ids
-                        .extend(family.filter(|_| it.send_receive != AddPathSendReceive::Receive));
-                    open.takes_ids
-                        .extend(family.filter(|_| it.send_receive != AddPathSendReceive::Send));
+fn open(mut rest: &[u8]) -> Option<Open> {
+    const CAPABILITIES: u8 = 2;
+    let [_version, high, low, _, _, _, _, _, _] = take(&mut rest)?;
+    let mut open = Open { asn: u16::from_be_bytes([high, low]).into(), ..Open::default() };
+    // RFC 9072.
+    let is_extended = matches!(rest, [1.., 255, ..]) && take::<2>(&mut rest).is_some();
+    let (mut parameters, mut is_multiprotocol) = (sized(&mut rest, is_extended)?, false);
+    while let Some([kind]) = take(&mut parameters) {
+        let mut capabilities = sized(&mut parameters, is_extended)?;
+        while let Some([code]) = take(&mut capabilities).filter(|_| kind == CAPABILITIES) {
+            is_multiprotocol |= code == MULTIPROTOCOL;
+            open.marks_end |= code == GRACEFUL_RESTART;
+            for &entry in sized(&mut capabilities, false)?.as_chunks().0 {
+                let [high, low, third, last] = entry;
+                let family = |safi| Family::of(u16::from_be_bytes([high, low]), safi);
+                match code {
+                    MULTIPROTOCOL => open.families.extend(family(last)),
+                    LONG_ASN => (open.asn, open.has_long_asns) = (u32::from_be_bytes(entry), true),
+                    ADD_PATH => {
+                        open.takes_ids.extend(family(third).filter(|_| matches!(last, 1 | 3)));
+                        open.sends_ids.extend(family(third).filter(|_| matches!(last, 2 | 3)));
+                    }
+                    _ => {}
                 }
             }
-            _ => {}
         }
     }
     open.families.extend((!is_multiprotocol).then_some(Family::V4));
-    open
+    Some(open)
 }
 
 fn notification(body: Bytes) -> String {

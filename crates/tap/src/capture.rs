@@ -1,6 +1,5 @@
 //! Reads the wire, the kernel's sockets and the best paths, in an order that puts causes first.
 
-use std::collections::BTreeSet;
 use std::io::{self, IoSliceMut};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::mpsc::SyncSender;
@@ -16,7 +15,7 @@ use nix::sys::time::TimeVal;
 use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use crate::monitor::Monitor;
-use crate::observer::{Ends, Input};
+use crate::observer::{Established, Input};
 use crate::{Config, sockets};
 
 /// Every protocol, in network order. No narrower socket sees what the machine sends.
@@ -39,7 +38,7 @@ struct Listener<'a> {
     dial_at: Instant,
     /// Why the tap's own session was last down.
     trouble: String,
-    established: BTreeSet<Ends>,
+    established: Established,
     /// How many packets the kernel has dropped, as far as it has said.
     dropped: u32,
 }

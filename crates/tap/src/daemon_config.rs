@@ -24,7 +24,7 @@ const LONGEST: Duration = Duration::from_secs(10);
 const MAX_BYTES: u64 = 64 << 20;
 /// In the spool's folder: the last configuration, so that a change between two runs has its difference.
 const FILE: &str = "configuration";
-/// A first line that begins with this names what follows. Alone, it stands for what had that name.
+/// A first line that begins with this names what follows. Whatever follows it later is not read.
 const NAME: &[u8] = b"loaded ";
 
 /// The last two different outputs of `show_config`, the latest first. BIRD can undo one change.
@@ -43,9 +43,8 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
         let is_new = show(Command::new(program).args(arguments)).and_then(|it| outputs.take(it));
         let trouble = is_new.as_ref().err().map(|error| format!("`{program}`: {error}"));
         let is_due = is_new.is_ok_and(|is_new| is_new || last_read.is_none());
-        let read = || outputs.text().map(|text| Snapshot::of(text, last.as_ref()));
-        if is_due {
-            let new = read().or(last.clone()).unwrap_or_else(|| Snapshot::of(b"", None));
+        if let Some(text) = outputs.text().filter(|_| is_due) {
+            let new = Snapshot::of(text, last.as_ref());
             let difference = last.map(|last| last.difference(&new)).unwrap_or_default();
             let is_found = last_read.is_none_or(|it| it.elapsed() > LATE);
             give(Sighting::Config { digest: new.digest(), difference, is_found });
@@ -65,13 +64,13 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
 impl Outputs {
     /// Returns whether the latest has changed. An empty output means no change.
     fn take(&mut self, output: Vec<u8>) -> io::Result<bool> {
-        let is_name = output.starts_with(NAME) && without_name(&output).is_empty();
-        let is_meant = |it: &Vec<u8>| if is_name { it.starts_with(&output) } else { *it == output };
+        let name = &output[..output.len() - without_name(&output).len()];
+        let is_meant = |it: &Vec<u8>| *it == output || !name.is_empty() && it.starts_with(name);
         match self.0.iter().position(|it| it.as_ref().is_some_and(is_meant)) {
-            _ if output.is_empty() => return Ok(false),
+            _ if output.is_empty() && self.0[0].is_some() => return Ok(false),
             Some(0) => return Ok(false),
             Some(_) => self.0.reverse(),
-            None if is_name => {
+            None if output == name => {
                 return Err(io::Error::other("a file has an edit that is not loaded"));
             }
             None => self.0 = [Some(output), self.0[0].take()],

@@ -64,6 +64,16 @@ struct Held {
     values: Vec<Value>,
 }
 
+/// How far the node has got.
+#[derive(Default)]
+struct Standing {
+    /// The offset in its lease.
+    logged: u64,
+    /// Whether it has ended that run by refusing a part.
+    has_ended: bool,
+    is_confirmed: bool,
+}
+
 struct Feeder<'a> {
     spool: &'a Spool,
     peers: &'a BTreeMap<IpAddr, String>,
@@ -96,12 +106,18 @@ impl Feeder<'_> {
         let stream = UnixStream::connect(socket)?;
         let mut replies = BufReader::new(&stream);
         let mut mirror = Mirror::new(self.peers.clone());
-        let (logged, has_ended) = state(&stream, &mut replies, &mut mirror)?;
+        let Standing { logged, has_ended, is_confirmed } =
+            state(&stream, &mut replies, &mut mirror)?;
+        let logged = self.spool.own_offset(logged);
         if has_ended {
             self.void_until = self.spool.abandon_run();
             thread::sleep(PAUSE);
         }
-        self.open.lock().clear();
+        // The first batch, which is empty, is confirmed after all that earlier connections gave.
+        *self.open.lock() = BTreeMap::from([(0, logged)]);
+        if is_confirmed {
+            self.spool.release(logged);
+        }
         let records = self.spool.read_from(logged.max(self.void_until));
         let error = thread::scope(|scope| {
             let listener = scope.spawn(|| {
@@ -189,33 +205,33 @@ impl Feeder<'_> {
     }
 }
 
-/// Mirrors what the node holds once all earlier batches are logged. Returns the offset of its lease,
-/// and whether it has ended that run by refusing a part.
+/// Mirrors what the node holds once all earlier batches are logged.
 fn state(
     mut stream: &UnixStream,
     replies: &mut impl BufRead,
     mirror: &mut Mirror,
-) -> Result<(u64, bool)> {
+) -> Result<Standing> {
     let mut ask = |line: Value| writeln!(stream, "{line}");
-    let (mut logged, mut has_ended) = (0, false);
+    let mut standing = Standing::default();
     ask(json!({"id": 0, "changes": []}))?;
     loop {
         let reply = next_reply(replies)?;
         match &*reply.kind {
             "error" => bail!("{}", reply.message.unwrap_or_default()),
             "logged" => ask(json!({"watch": ([&[FEED][..], &TABLES].concat())}))?,
+            "confirmed" => standing.is_confirmed = true,
             "state" => {
                 for Held { table, values } in reply.changes {
                     match (&*table, &values[..]) {
                         (FEED, [since, until, sequence]) => {
-                            logged = sequence.as_u64().unwrap_or(0);
-                            has_ended = since.as_u64() > until.as_u64();
+                            standing.logged = sequence.as_u64().unwrap_or(0);
+                            standing.has_ended = since.as_u64() > until.as_u64();
                         }
                         _ => _ = mirror.restore(&table, &values),
                     }
                 }
                 if !reply.more {
-                    return Ok(ask(json!({"watch": []})).map(|()| (logged, has_ended))?);
+                    return Ok(ask(json!({"watch": []})).map(|()| standing)?);
                 }
             }
             _ => {}

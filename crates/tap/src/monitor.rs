@@ -76,13 +76,20 @@ impl Monitor {
 
 /// An OPEN in the daemon's own AS. It offers both families, graceful restart for the End-of-RIB, and
 /// route refresh, without which the command that refreshes all peers reports an error. It takes
-/// IPv6 next hops for IPv4 routes (RFC 8950), or the daemon would give its own address in their place.
+/// IPv6 next hops for IPv4 routes (RFC 8950), or the daemon would give its own address in their place,
+/// and long-lived stale routes (RFC 9494), or it would withdraw them.
 fn reply(asn: u32) -> Vec<u8> {
     let families = [1, 4, 0, 1, 0, 1, 1, 4, 0, 2, 0, 1];
     let ipv6_next_hops = [5, 6, 0, 1, 0, 1, 0, 2];
-    let capabilities =
-        [&families[..], &ipv6_next_hops, &[2, 0], &[64, 2, 0, 0], &[65, 4], &asn.to_be_bytes()]
-            .concat();
+    let capabilities = [
+        &families[..],
+        &ipv6_next_hops,
+        &[2, 0],
+        &[64, 2, 0, 0, 71, 0],
+        &[65, 4],
+        &asn.to_be_bytes(),
+    ]
+    .concat();
     let (short_asn, length) = (u16::try_from(asn).unwrap_or(AS_TRANS), capabilities.len() as u8);
     let header = [&[4][..], &short_asn.to_be_bytes(), &HOLD_S.to_be_bytes(), &IDENTIFIER];
     encode(OPEN, &[&header.concat()[..], &[length + 2, 2, length], &capabilities].concat())

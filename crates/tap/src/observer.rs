@@ -14,11 +14,15 @@ use self::connection::{Connection, Happening, Side};
 use crate::packet::Packet;
 use crate::sighting::{Rib, Sighting};
 
-/// Anyone can make the daemon's port see packets, so beyond this many only the daemon's own words count.
+/// Anyone can make the daemon's port see packets, so beyond this many only the kernel's list counts.
 const MAX_CONNECTIONS: usize = 4_096;
+const MAX_STRAYS: usize = 1_024;
 
 /// The local end of a connection, and then the peer's.
 pub type Ends = (SocketAddr, SocketAddr);
+
+/// The established TCP connections on the BGP port, and whether the peer has sent any data on each.
+pub type Established = BTreeMap<Ends, bool>;
 
 pub enum Input {
     /// An IP packet that the machine got.
@@ -33,7 +37,7 @@ pub enum Input {
     Sockets {
         read_at: Time,
         addresses: BTreeSet<IpAddr>,
-        established: BTreeSet<Ends>,
+        established: Established,
     },
     /// What the daemon has told the tap's own session.
     Best(Vec<u8>),
@@ -61,8 +65,8 @@ pub struct Observer {
     connections: BTreeMap<Ends, Connection>,
     /// For each peer, the connection that carries its session, and since when.
     sessions: BTreeMap<IpAddr, (Ends, Time)>,
-    /// Whether packets were dropped since the last [`Input::Sockets`].
-    has_missed: bool,
+    /// Packets since the last [`Input::Sockets`] between addresses of which neither was the machine's.
+    strays: Vec<(Side, Vec<u8>)>,
     best: Best,
     counters: Counters,
     sightings: Vec<Sighting>,
@@ -76,7 +80,7 @@ impl Observer {
             addresses,
             connections,
             sessions,
-            has_missed: false,
+            strays: Vec::new(),
             best,
             counters,
             sightings,
@@ -112,25 +116,21 @@ impl Observer {
         now: Time,
         read_at: Time,
         addresses: BTreeSet<IpAddr>,
-        mut established: BTreeSet<Ends>,
+        mut established: Established,
     ) {
-        established.retain(|(_, peer)| !is_local(&addresses, peer.ip()));
-        let is_first = self.addresses.replace(addresses).is_none();
-        if is_first {
-            let peers = established.iter().map(|(_, peer)| peer.ip()).collect();
-            self.sightings.insert(0, Sighting::Began(peers));
+        established.retain(|(_, peer), _| !is_local(&addresses, peer.ip()));
+        if self.addresses.replace(addresses).is_none() {
+            let peers = established.iter().filter(|it| *it.1).map(|((_, peer), _)| peer.ip());
+            self.sightings.insert(0, Sighting::Began(peers.collect()));
         }
-        if std::mem::take(&mut self.has_missed) || is_first {
-            for &ends in &established {
-                if is_first || !self.sessions.contains_key(&ends.1.ip()) {
-                    self.connections.insert(ends, Connection::joined(ends.1.ip()));
-                    self.open(now, ends, true);
-                }
-            }
+        let strays = std::mem::take(&mut self.strays);
+        if strays.len() < MAX_STRAYS {
+            strays.into_iter().for_each(|(side, packet)| self.packet(now, side, &packet, true));
+            self.strays.clear();
         }
         // When a link goes down, the daemon's last words never reach the wire.
         let is_gone =
-            |(ends, since): &&(Ends, Time)| *since < read_at && !established.contains(ends);
+            |(ends, since): &&(Ends, Time)| *since < read_at && !established.contains_key(ends);
         for (ends, _) in Vec::from_iter(self.sessions.values().filter(is_gone).copied()) {
             self.close(
                 ends,
@@ -138,11 +138,30 @@ impl Observer {
                 "its socket closed with no packet, as when a link goes down".into(),
             );
         }
-        self.connections.retain(|ends, it| established.contains(ends) || it.is_recent(read_at));
+        self.connections.retain(|ends, it| it.is_kept(read_at, established.contains_key(ends)));
+        established.retain(|ends, _| !self.connections.contains_key(ends));
+        established.into_iter().for_each(|(ends, has_spoken)| self.join(now, ends, has_spoken));
+    }
+
+    /// Takes up a connection that the kernel lists, and whose start the tap has not followed.
+    fn join(&mut self, now: Time, ends: Ends, has_spoken: bool) {
+        let peer = ends.1.ip();
+        if !has_spoken {
+            self.connections.insert(ends, Connection::new(peer));
+        } else if self.sessions.contains_key(&peer) {
+            self.set_blind(peer, Some("that address has two connections"));
+        } else {
+            self.connections.insert(ends, Connection::joined(peer));
+            self.open(now, ends, true);
+        }
+    }
+
+    fn set_blind(&mut self, peer: IpAddr, reason: Option<&str>) {
+        let ribs = [Rib::Heard(peer), Rib::Sent(peer)];
+        self.sightings.extend(ribs.map(|rib| Sighting::Blind(rib, reason.map(Into::into))));
     }
 
     fn doubt_all(&mut self, now: Time) {
-        self.has_missed = true;
         let doubts = self.connections.iter_mut().flat_map(|(&ends, connection)| {
             [Side::Peer, Side::Local].map(|side| (ends, connection.doubt(side)))
         });
@@ -159,11 +178,14 @@ impl Observer {
             _ if from.port() != self.port && to.port() != self.port => return,
             [true, false] if side == Side::Local => (from, to),
             [false, true] if side == Side::Peer => (to, from),
-            // The tap's own session, one that only passes through, or a forged source.
+            // It only passes through, unless the machine has a new address.
+            [false, false] if self.strays.len() < MAX_STRAYS => {
+                return self.strays.push((side, packet.to_vec()));
+            }
+            // The tap's own session, or a forged source.
             _ => return,
         };
-        let is_new = segment.syn() && self.connections.len() < MAX_CONNECTIONS
-            || side == Side::Local && !segment.payload().is_empty();
+        let is_new = segment.syn() && self.connections.len() < MAX_CONNECTIONS;
         if !is_new && !self.connections.contains_key(&ends) {
             return;
         }
@@ -190,6 +212,7 @@ impl Observer {
                 });
                 self.open(now, ends, is_found);
             }
+            Happening::Carries(family) => self.best.expect(family, &mut self.sightings),
             Happening::Seen(sighting) => {
                 self.sightings.extend((current == Some(ends)).then_some(sighting))
             }
@@ -200,10 +223,9 @@ impl Observer {
         let (local, peer) = (ends.0.ip(), ends.1.ip());
         self.sessions.insert(peer, (ends, now));
         self.sightings.push(Sighting::Up { peer, local, is_found });
-        let reason =
-            is_found.then(|| "the session was up before the tap; refresh its routes".to_owned());
-        self.sightings.extend(
-            [Rib::Heard(peer), Rib::Sent(peer)].map(|rib| Sighting::Blind(rib, reason.clone())),
+        self.set_blind(
+            peer,
+            is_found.then_some("the session was up before the tap; refresh its routes"),
         );
     }
 

@@ -28,7 +28,7 @@ impl Receipts {
             Input::Sockets { read_at, established, .. } => {
                 self.read_at = *read_at;
                 let last = |ends: &Ends| (*ends, self.acknowledged.get(ends).copied().flatten());
-                self.acknowledged = established.iter().map(last).collect();
+                self.acknowledged = established.keys().map(last).collect();
             }
             Input::Sent(packet) => {
                 if let Some(Packet { from, to, segment }) = Packet::parse(packet)

@@ -11,9 +11,10 @@ use nix::libc::{NLM_F_DUMP, NLM_F_REQUEST, NLMSG_DONE, NLMSG_ERROR};
 use nix::sys::socket::SockaddrStorage;
 use socket2::{Socket, Type};
 
-use crate::observer::Ends;
+use crate::observer::{Ends, Established};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const INET_DIAG_INFO: u16 = 2;
 const TCP_ESTABLISHED: u32 = 1;
 const HEADER_BYTES: usize = 16;
 const REQUEST_BYTES: usize = HEADER_BYTES + 56;
@@ -28,24 +29,27 @@ pub fn addresses() -> io::Result<BTreeSet<IpAddr>> {
 
 /// Those with `port` at either end. A list can skip one while others change, so it is read again
 /// if it lacks one of `before`.
-pub fn established(port: u16, before: &BTreeSet<Ends>) -> io::Result<BTreeSet<Ends>> {
+pub fn established(port: u16, before: &Established) -> io::Result<Established> {
     let read = || {
         let mut all = [list(AF_INET)?, list(AF_INET6)?].concat();
-        all.retain(|(local, remote)| local.port() == port || remote.port() == port);
-        io::Result::Ok(BTreeSet::from_iter(all))
+        all.retain(|((local, remote), _)| local.port() == port || remote.port() == port);
+        io::Result::Ok(Established::from_iter(all))
     };
-    let first = read()?;
-    Ok(if first.is_superset(before) { first } else { &first | &read()? })
+    let mut all = read()?;
+    if before.keys().any(|ends| !all.contains_key(ends)) {
+        all.extend(read()?);
+    }
+    Ok(all)
 }
 
-fn list(family: i32) -> io::Result<Vec<Ends>> {
+fn list(family: i32) -> io::Result<Vec<(Ends, bool)>> {
     let mut socket = Socket::new(AF_NETLINK.into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
     let mut request = [
         &(REQUEST_BYTES as u32).to_ne_bytes()[..],
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
         &((NLM_F_REQUEST | NLM_F_DUMP) as u16).to_ne_bytes(),
         &[0; 8],
-        &[family as u8, IPPROTO_TCP as u8, 0, 0],
+        &[family as u8, IPPROTO_TCP as u8, 1 << (INET_DIAG_INFO - 1), 0],
         &(1_u32 << TCP_ESTABLISHED).to_ne_bytes(),
     ]
     .concat();
@@ -65,7 +69,11 @@ fn list(family: i32) -> io::Result<Vec<Ends>> {
                     return Err(io::Error::from_raw_os_error(-code));
                 }
                 NLMSG_DONE => return Ok(all),
-                _ => all.extend(end(body, 4, 8).zip(end(body, 6, 24))),
+                _ => all.extend(
+                    end(body, 4, 8)
+                        .zip(end(body, 6, 24))
+                        .map(|it| (it, bytes_received(body) != Some(0))),
+                ),
             }
         }
     }
@@ -81,6 +89,19 @@ fn end(message: &[u8], port: usize, address: usize) -> Option<SocketAddr> {
     Some(SocketAddr::new(address, u16::from_be_bytes(*message.get(port..)?.first_chunk()?)))
 }
 
+/// From the `tcp_info` among the attributes after an `inet_diag_msg`.
+fn bytes_received(message: &[u8]) -> Option<u64> {
+    let mut rest = message.get(72..)?;
+    loop {
+        let &[a, b, c, d] = rest.first_chunk()?;
+        let length = usize::from(u16::from_ne_bytes([a, b])).next_multiple_of(4).max(4);
+        let attribute = rest.split_off(..length)?;
+        if u16::from_ne_bytes([c, d]) == INET_DIAG_INFO {
+            return Some(u64::from_ne_bytes(*attribute.get(4 + 128..)?.first_chunk()?));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::{TcpListener, TcpStream};
@@ -93,10 +114,12 @@ mod tests {
         let server = listener.local_addr().unwrap();
         let (client, (mut accepted, from)) =
             (TcpStream::connect(server).unwrap(), listener.accept().unwrap());
-        let both = BTreeSet::from([(server, from), (from, server)]);
+        let both = Established::from([((server, from), true), ((from, server), false)]);
+        io::Write::write_all(&mut &client, &[0]).unwrap();
+        accepted.read_exact(&mut [0]).unwrap();
         assert_eq!(established(server.port(), &both).unwrap(), both);
         drop(client);
         assert_eq!(accepted.read(&mut [0]).unwrap(), 0);
-        assert_eq!(established(server.port(), &both).unwrap(), BTreeSet::new());
+        assert_eq!(established(server.port(), &both).unwrap(), Established::new());
     }
 }

@@ -97,8 +97,11 @@ impl Spool {
     }
 
     /// An offset past the end is from a spool that was lost, so nothing here has been given.
+    pub fn own_offset(&self, offset: u64) -> u64 {
+        if offset > self.state.lock().end() { 0 } else { offset }
+    }
+
     pub fn read_from(&self, offset: u64) -> Reader<'_> {
-        let offset = if offset > self.state.lock().end() { 0 } else { offset };
         Reader { spool: self, segment: None, offset, is_broken: false }
     }
 

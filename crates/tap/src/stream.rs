@@ -31,6 +31,8 @@ pub struct Framer {
     bytes: BytesMut,
     /// Whether bytes were passed over since this was last taken.
     pub has_skipped: bool,
+    /// Whether the bytes follow a whole message.
+    is_aligned: bool,
 }
 
 impl Stream {
@@ -98,8 +100,8 @@ impl Stream {
             _ if is_lost => early.map_or(acknowledged, |early| early.min(acknowledged)),
             _ => return false,
         };
-        (self.next, self.messages.has_skipped) = (Some(resumes), true);
-        self.messages.bytes.clear();
+        self.next = Some(resumes);
+        self.messages = Framer { has_skipped: true, ..Framer::default() };
         self.pass_on();
         true
     }
@@ -133,15 +135,16 @@ impl Framer {
             let length = usize::from(u16::from_be_bytes([high, low]));
             // Where ones precede a marker, they would read as the top of a huge length.
             if marker == MARKER
-                && high != 0xff
+                && (high != 0xff || self.is_aligned)
                 && length >= HEADER_BYTES
                 && (OPEN..=ROUTE_REFRESH + 1).contains(&kind)
             {
                 let message = (self.bytes.len() >= length).then(|| self.bytes.split_to(length))?;
+                self.is_aligned = true;
                 return Some((kind, message.freeze().split_off(HEADER_BYTES)));
             }
             self.bytes.advance(1);
-            self.has_skipped = true;
+            (self.has_skipped, self.is_aligned) = (true, false);
         }
     }
 }

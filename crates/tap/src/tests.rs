@@ -1,6 +1,7 @@
 //! The tap without a network: captured bytes go in, and the node's changes come out.
 
 mod feeding;
+mod sessions;
 mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,8 +67,10 @@ fn on_the_wire(packet: Vec<u8>) -> Input {
 
 fn sockets(read_at: Time, is_up: bool) -> Input {
     let ends: (SocketAddr, _) = (LOCAL.parse().unwrap(), PEER.parse().unwrap());
-    let (addresses, established) =
-        (BTreeSet::<IpAddr>::from([ends.0.ip()]), is_up.then_some(ends).into_iter().collect());
+    let (addresses, established) = (
+        BTreeSet::<IpAddr>::from([ends.0.ip()]),
+        is_up.then_some((ends, true)).into_iter().collect(),
+    );
     Input::Sockets { read_at, addresses, established }
 }
 
@@ -406,7 +409,7 @@ fn the_best_paths_are_given_whole_again_with_or_without_an_end_marker() {
     wire.give(Input::Best([GOBGP_OPEN, KEEPALIVE, FRR_V4].map(captured).concat()));
     wire.sockets(false);
     assert!(wire.take().iter().all(|it| it.starts_with("blind(")));
-    wire.now = wire.now.plus_ms(1_000);
+    wire.now = wire.now.plus_ms(5_000);
     wire.sockets(false);
     assert_eq!(wire.take(), ["?-route(2001:db8::/32)", r#"-blind("route","this router")"#]);
 }

@@ -194,6 +194,11 @@ impl Router {
                 "config": {"neighbor-address": address, "peer-as": asn},
                 "transport": {"config": {"passive-mode": true}},
                 "route-reflector": {"config": {"route-reflector-client": address == TAP}},
+                "graceful-restart": {"config": {"enabled": address == TAP}},
+                "afi-safis": [{
+                    "config": {"afi-safi-name": "ipv4-unicast"},
+                    "mp-graceful-restart": {"config": {"enabled": address == TAP}},
+                }],
             })
         };
         let sessions = self.sessions();

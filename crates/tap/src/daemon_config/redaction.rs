@@ -16,21 +16,11 @@ pub const HIDDEN: &str = "(hidden)";
 /// A keyword is any of these, or several that are joined by `-` or `_`.
 static KEYWORDS: LazyLock<BTreeSet<&str>> =
     LazyLock::new(|| include_str!("keywords.txt").split_whitespace().collect());
-/// The first of these in a hidden part is shown, to say what kind of thing is hidden.
-const LABELS: [&str; 10] = [
-    "auth",
-    "authentication",
-    "description",
-    "hostname",
-    "include",
-    "key",
-    "md5",
-    "message",
-    "password",
-    "remark",
-];
+/// In a hidden part, the first word of each list is shown, to say what kind of thing is hidden.
+const TEXT_LABELS: [&str; 5] = ["description", "hostname", "include", "message", "remark"];
+const SECRET_LABELS: [&str; 5] = ["auth", "authentication", "key", "md5", "password"];
 /// The word after one of these is a name. `*` is any keyword.
-const NAMING: [[&str; 2]; 21] = [
+const NAMING: [[&str; 2]; 24] = [
     ["*", "access-list"],
     ["*", "define"],
     ["*", "filter"],
@@ -50,6 +40,9 @@ const NAMING: [[&str; 2]; 21] = [
     ["protocol", "*"],
     ["template", "*"],
     ["aspathset", "*"],
+    ["community", "all"],
+    ["community", "any"],
+    ["community", "invert"],
     ["neighborset", "*"],
     ["prefixset", "*"],
 ];
@@ -135,7 +128,8 @@ impl<'a> Redactor<'a> {
         let next = line(after).split_whitespace().next().unwrap_or_default();
         let is_name = is_named || is_first && next.contains('/') && is_address(next);
         is_name
-            && !is_label(word)
+            && !is_secret_label(word)
+            && !TEXT_LABELS.contains(&word)
             && word.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
             && self.names.insert(word)
     }
@@ -145,17 +139,18 @@ impl<'a> Redactor<'a> {
         let is_comment = self.depth > 0 && (rest.starts_with('#') || rest.starts_with("/*"));
         let hidden =
             &rest[..if is_comment { self.skip(rest) } else { self.end_of_statement(rest) }];
-        let first = line(hidden).trim_end();
-        let words = Vec::from_iter(first.split_whitespace());
+        let mut words = line(hidden).split_whitespace().peekable();
+        let mut shown = Vec::from_iter(words.next_if(|it| TEXT_LABELS.contains(it)));
+        let words = Vec::from_iter(words);
         let mut bare = words.iter().take_while(|it| !it.contains(['"', '\'', '#', '!', '/']));
-        match bare.position(|it| is_label(it.trim_end_matches(':'))) {
-            Some(at) => {
-                let parts = [(at > 0, HIDDEN), (true, words[at]), (at + 1 < words.len(), HIDDEN)];
-                self.out +=
-                    &Vec::from_iter(parts.iter().filter(|it| it.0).map(|it| it.1)).join(" ");
-            }
-            None => self.out += HIDDEN,
-        }
+        let label = bare.position(|it| is_secret_label(it.trim_end_matches(':')));
+        // A last word is no label, but may be the secret.
+        let label = label.filter(|at| at + 1 < words.len());
+        shown.extend(
+            words.iter().enumerate().map(|(at, &it)| if Some(at) == label { it } else { HIDDEN }),
+        );
+        shown.dedup();
+        self.out += &shown.join(" ");
         self.out.extend(hidden.matches('\n').flat_map(|end| [end, HIDDEN]));
         hidden.len()
     }
@@ -217,8 +212,8 @@ fn is_made_of(word: &str, is_known: impl Fn(&str) -> bool) -> bool {
     word == "-" || word.to_ascii_lowercase().split(['-', '_', '.']).all(is_known)
 }
 
-fn is_label(word: &str) -> bool {
-    word != "-" && is_made_of(word, |part| LABELS.contains(&part))
+fn is_secret_label(word: &str) -> bool {
+    word != "-" && is_made_of(word, |part| SECRET_LABELS.contains(&part))
 }
 
 /// Or a prefix.

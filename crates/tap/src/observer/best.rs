@@ -11,9 +11,10 @@ use crate::monitor;
 use crate::sighting::{Family, Rib, Sighting};
 use crate::stream::Framer;
 
-/// A daemon that marks no end of its first table has sent it all after this long without an UPDATE.
-const QUIET_MS: u64 = 1_000;
-/// The same for one that should have marked it. A family with nothing to send may have no marker.
+/// A daemon that marks no end of its first table has sent it all this long after an UPDATE.
+const QUIET_MS: u64 = 5_000;
+/// The same before its first UPDATE, and for one that should have marked the end. A family with
+/// nothing to send may have no marker.
 const UNMARKED_MS: u64 = 30_000;
 
 #[derive(Default)]
@@ -22,12 +23,17 @@ pub struct Best {
     encoding: Option<Encoding>,
     /// Set until the first table is whole.
     loading: Option<Loading>,
+    /// Those of the tap's session, once the daemon has said which.
+    offered: Option<BTreeSet<Family>>,
+    /// Those of which the daemon's other sessions have had routes.
+    expected: BTreeSet<Family>,
 }
 
 struct Loading {
     /// Those whose End-of-RIB has yet to come.
     families: BTreeSet<Family>,
-    quiet_ms: u64,
+    marks_end: bool,
+    has_begun: bool,
     /// None until the daemon has accepted the session.
     last_news: Option<Time>,
 }
@@ -45,9 +51,13 @@ impl Best {
             match decode(kind, body, self.encoding.as_ref()) {
                 Some(Message::Open(open)) => {
                     self.encoding = Some(Encoding::between(&open, &monitor::capabilities()));
-                    let quiet_ms = if open.marks_end { UNMARKED_MS } else { QUIET_MS };
-                    self.loading =
-                        Some(Loading { families: open.families, quiet_ms, last_news: None });
+                    self.offered = Some(open.families.clone());
+                    self.loading = Some(Loading {
+                        families: open.families,
+                        marks_end: open.marks_end,
+                        has_begun: false,
+                        last_news: None,
+                    });
                     out.push(Sighting::Blind(
                         Rib::Best,
                         Some("the daemon is sending its table".into()),
@@ -61,7 +71,7 @@ impl Best {
                     counters.shortened += u64::from(update.is_shortened);
                     if let Some(loading) = &mut self.loading {
                         loading.families.retain(|&family| Some(family) != update.end_of_rib);
-                        loading.last_news = Some(now);
+                        (loading.last_news, loading.has_begun) = (Some(now), true);
                     }
                     out.extend(sightings(Rib::Best, update, false));
                     self.tick(now, out);
@@ -81,17 +91,30 @@ impl Best {
 
     pub fn tick(&mut self, now: Time, out: &mut Vec<Sighting>) {
         let is_whole = |it: &mut Loading| {
+            let quiet_ms = if it.has_begun && !it.marks_end { QUIET_MS } else { UNMARKED_MS };
             it.last_news
-                .is_some_and(|last| it.families.is_empty() || now.ms_since(last) >= it.quiet_ms)
+                .is_some_and(|last| it.families.is_empty() || now.ms_since(last) >= quiet_ms)
         };
         if self.loading.take_if(is_whole).is_some() {
             out.extend(Family::ALL.map(|family| Sighting::EndOfTable(Rib::Best, family)));
-            out.push(Sighting::Blind(Rib::Best, None));
+            out.push(Sighting::Blind(Rib::Best, self.lack()));
         }
     }
 
+    pub fn expect(&mut self, family: Family, out: &mut Vec<Sighting>) {
+        if self.expected.insert(family) && self.lack().is_some() {
+            out.push(Sighting::Blind(Rib::Best, self.lack()));
+        }
+    }
+
+    fn lack(&self) -> Option<String> {
+        let family = self.expected.difference(self.offered.as_ref()?).next()?;
+        let version = if *family == Family::V4 { 4 } else { 6 };
+        Some(format!("the daemon has IPv{version} routes; enable that family on the tap's session"))
+    }
+
     pub fn lose(&mut self, reason: String, out: &mut Vec<Sighting>) {
-        *self = Self::default();
+        *self = Self { expected: std::mem::take(&mut self.expected), ..Self::default() };
         out.push(Sighting::Blind(Rib::Best, Some(reason)));
     }
 }

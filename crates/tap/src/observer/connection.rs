@@ -13,6 +13,8 @@ use crate::stream::Stream;
 
 /// A connection that the kernel does not list is forgotten after this long without a packet.
 const IDLE_MS: u64 = 10_000;
+/// If the kernel still lists a closed connection after this long, the daemon goes on with it.
+const CLOSING_MS: u64 = 1_000;
 /// A table that has no markers counts as sent after this long without a part of it.
 const REPEATING_MS: u64 = 2_000;
 
@@ -32,6 +34,8 @@ pub enum Happening {
         side: Side,
         reason: String,
     },
+    /// It has a route of this family.
+    Carries(Family),
     Seen(Sighting),
 }
 
@@ -42,6 +46,7 @@ pub struct Connection {
     /// Whether the daemon has taken it for a session. Until then, anyone may be at the other end.
     is_accepted: bool,
     is_closed: bool,
+    lingers_since: Option<Time>,
     last_packet: Time,
 }
 
@@ -67,6 +72,7 @@ impl Connection {
             directions: Default::default(),
             is_accepted: false,
             is_closed: false,
+            lingers_since: None,
             last_packet: Time(0),
         }
     }
@@ -130,8 +136,13 @@ impl Connection {
         *self = Self { is_closed: true, last_packet: self.last_packet, ..Self::new(self.peer) };
     }
 
-    pub fn is_recent(&self, now: Time) -> bool {
-        now.ms_since(self.last_packet) < IDLE_MS
+    pub fn is_kept(&mut self, now: Time, is_listed: bool) -> bool {
+        match is_listed {
+            true => {
+                !self.is_closed || now.ms_since(*self.lingers_since.get_or_insert(now)) < CLOSING_MS
+            }
+            false => now.ms_since(self.last_packet) < IDLE_MS,
+        }
     }
 
     fn stream(&mut self, side: Side) -> &mut Stream {
@@ -200,6 +211,7 @@ impl Connection {
                 let prefixes = || update.announced.iter().filter_map(|(list, _)| list.first());
                 let families =
                     Family::ALL.into_iter().filter(|it| prefixes().any(|first| it.has(&first.0)));
+                out.extend(families.clone().map(Happening::Carries));
                 direction
                     .unrefreshed
                     .extend(families.filter(|it| !direction.refreshed.contains(it)));

@@ -152,3 +152,23 @@ fn the_feeder_goes_on_after_the_nodes_lease_and_gives_up_a_run_with_a_refused_re
     spool.begin_run().unwrap().append(&record(0)).unwrap();
     assert_eq!(node.read()["seen"], 0);
 }
+
+#[test]
+fn a_full_spool_empties_once_the_node_confirms_what_it_logged_before_its_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let (socket, spool) =
+        (folder.path().join("socket"), Arc::new(Spool::open(folder.path(), 1_000).unwrap()));
+    let (listener, mut writer) = (UnixListener::bind(&socket).unwrap(), spool.begin_run().unwrap());
+    let kept = (0..).take_while(|&number| writer.append(&record(number)).is_ok()).count();
+    let fed = spool.clone();
+    std::thread::spawn(move || crate::feeder::feed(&socket, &Default::default(), &fed));
+    let mut node = Node::accept(&listener, &json!(0), false);
+    let batches = Vec::from_iter((0..kept).map(|_| node.read()));
+    drop(node);
+    let mut node = Node::accept(&listener, &batches[kept - 1]["lease"]["sequence"], false);
+    assert!(!spool.has_room());
+    node.write(&json!({"type": "confirmed", "id": 0}));
+    drop(node);
+    let _next = listener.accept().unwrap();
+    assert!(spool.has_room());
+}

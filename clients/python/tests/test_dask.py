@@ -1,0 +1,93 @@
+"""The Dask plugin in a real scheduler, against a real node. INQUEST names the binary."""
+
+import importlib.util
+import os
+import signal
+import time
+import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from test_feed import OneNode, now
+from test_node import PATIENCE
+
+if not importlib.util.find_spec("distributed"):
+    raise unittest.SkipTest("needs dask[distributed]")
+
+from distributed import Client, Event, LocalCluster, wait
+
+from inquest_client.dask import Recorder
+
+
+def work(seconds: float, *_: object) -> None:
+    time.sleep(seconds)
+
+
+class Dask(OneNode):
+    @contextmanager
+    def recorded(self, workers: int) -> Iterator[Client]:
+        options = {"n_workers": workers, "threads_per_worker": 1, "host": "127.0.0.1"}
+        with LocalCluster(dashboard_address=None, **options) as cluster, Client(cluster) as client:
+            client.register_plugin(Recorder(self.socket))
+            yield client
+
+    def test_why_late_names_a_killed_dask_worker(self) -> None:
+        with self.recorded(2) as client:
+            load = client.submit(work, 0, key="load")
+            part = client.submit(work, 3, load, key="part")
+            report = client.submit(work, 0, part, key="report")
+            pids = client.run(os.getpid)
+            deadline = time.monotonic() + PATIENCE
+            while not (busy := [it for it, keys in client.processing().items() if "part" in keys]):
+                self.assertLess(time.monotonic(), deadline)
+            os.kill(pids[busy[0]], signal.SIGKILL)
+            wait(report, PATIENCE)
+            answer = self.ask("why-late", "s", "report")
+        cause = self.first_cause(answer)
+        self.assertEqual(cause["kind"], "retract", answer)
+        self.assertIn(busy[0], cause["tuple"])
+        self.assertGreaterEqual(answer["waits"][0]["ms"], 3_000)
+
+    def test_a_complete_answer_has_the_schedulers_own_tasks(self) -> None:
+        def assert_same() -> None:
+            held = client.who_has().items()
+            true = sorted(f"task({key}, memory, {workers[0]})" for key, workers in held)
+            self.assertEqual(self.whole("task", now()), true)
+
+        with self.recorded(2) as client:
+            table = client.scatter({"table": [1, 2]})["table"]
+            wait(report := client.submit(sum, table, key="report"), PATIENCE)
+            assert_same()
+            client.retire_workers(list(client.who_has([report])["report"]))
+            assert_same()
+            client.unregister_scheduler_plugin("inquest")
+            wait(unseen := client.submit(len, table, key="unseen"), PATIENCE)
+            without = now()
+            client.register_plugin(Recorder(self.socket))
+            self.kill_node()
+            wait(_later := client.submit(abs, unseen, key="later"), PATIENCE)
+            self.start_node()
+            assert_same()
+            self.assertIsNone(self.whole("task", without))
+
+    def test_a_queued_task_waits_for_the_one_before_it_and_that_for_a_replaced_worker(self) -> None:
+        with self.recorded(1) as client:
+            gate = Event("gate")
+            parts = client.map(lambda _: gate.wait(), range(6), key=[f"p{it}" for it in range(6)])
+            self.wait_until(lambda: any(client.processing().values()))
+            [(worker, pid)] = client.run(os.getpid).items()
+            os.kill(pid, signal.SIGKILL)
+            gate.set()
+            wait(parts, PATIENCE)
+            at = now()
+            for part in parts:
+                cause = self.first_cause(self.ask("why-late", "s", str(part.key), "--at", at))
+                self.assertTrue(cause["kind"] == "retract" and worker in cause["tuple"], cause)
+
+    def test_a_failed_input_is_the_cause_and_keys_that_look_alike_stay_apart(self) -> None:
+        with self.recorded(1) as client:
+            wait(load := client.submit(work, -1, key=("load", 0)), PATIENCE)
+            wait(_report := client.submit(work, 0, load, key="report"), PATIENCE)
+            wait(_namesake := client.submit(work, 0, key="load/0"), PATIENCE)
+            self.assertIn("load/0", self.first_cause(self.ask("why", "s", "task(report)"))["tuple"])
+            self.assertEqual(len(self.whole("task", now()) or []), 3)

@@ -1,0 +1,117 @@
+//! Which connections are sessions, and what the daemon does not tell the tap.
+
+use super::*;
+
+fn has(changes: &[String], start: &str) -> bool {
+    changes.iter().any(|it| it.starts_with(start))
+}
+
+fn with_port(mut packet: Vec<u8>, port: u16) -> Input {
+    let at = if packet[20..22] == [0, 179] { 22 } else { 20 };
+    packet[at..at + 2].copy_from_slice(&port.to_be_bytes());
+    on_the_wire(packet)
+}
+
+/// The kernel lists connections from these ports of the peer.
+fn list(wire: &mut Wire, ports: &[u16], has_spoken: bool) -> Vec<String> {
+    let (local, peer): (SocketAddr, SocketAddr) = (LOCAL.parse().unwrap(), PEER.parse().unwrap());
+    let established =
+        ports.iter().map(|&it| ((local, (peer.ip(), it).into()), has_spoken)).collect();
+    wire.now = wire.now.plus_ms(1_000);
+    wire.give(Input::Sockets { read_at: wire.now, addresses: [local.ip()].into(), established });
+    wire.take()
+}
+
+/// The packets of a session's start, from this port of the peer.
+fn begin(wire: &mut Wire, port: u16) {
+    for is_peer in [true, false] {
+        let sequence = wire.next[usize::from(is_peer)].wrapping_sub(1);
+        wire.give(with_port(wire.packet(is_peer, sequence, &[], "S"), port));
+    }
+    let opening = [BIRD_OPEN, KEEPALIVE].map(captured).concat();
+    for (is_peer, bytes) in [(true, &opening), (false, &opening), (true, &update("", "100a01"))] {
+        let packet = wire.cut(is_peer, bytes, 1_400).remove(0);
+        wire.give(with_port(packet, port));
+    }
+}
+
+#[test]
+fn a_retransmission_of_a_closed_socket_ends_no_session() {
+    let mut wire = Wire::established(&captured(BIRD_OPEN));
+    wire.give(with_port(wire.packet(false, 7, &update("", "100a09"), ""), 39_999));
+    wire.send(true, &update("", "100a01"));
+    assert_eq!(wire.take(), [heard("10.1.0.0/16", 0)]);
+}
+
+#[test]
+fn a_session_on_an_address_that_the_machine_has_just_got_is_seen_whole() {
+    let mut wire = Wire::new(false);
+    wire.give(Input::Sockets { read_at: wire.now, addresses: [].into(), established: [].into() });
+    wire.take();
+    begin(&mut wire, 40_000);
+    let changes = list(&mut wire, &[40_000], true);
+    assert!(has(&changes, "heard(10.1.") && !has(&changes, "blind"), "{changes:?}");
+}
+
+#[test]
+fn a_connection_on_which_the_peer_has_said_nothing_is_no_session() {
+    let mut wire = Wire::new(false);
+    wire.observer = Observer::new(179);
+    assert!(!has(&list(&mut wire, &[40_000], false), "?session"));
+}
+
+#[test]
+fn two_sessions_with_one_address_are_blind_and_the_one_that_stays_is_found_again() {
+    let mut wire = Wire::established(&captured(BIRD_OPEN));
+    begin(&mut wire, 40_001);
+    list(&mut wire, &[40_000, 40_001], true);
+    assert!(has(&list(&mut wire, &[40_000, 40_001], true), r#"blind("heard""#));
+    let changes = list(&mut wire, &[40_000], true);
+    assert!(has(&changes, r#"?session("192.0.2.2","up")"#), "{changes:?}");
+    assert!(changes.last().unwrap().starts_with("blind("));
+}
+
+#[test]
+fn add_path_is_read_beside_an_unknown_family_and_in_long_parameters() {
+    let capabilities = "41040000fdea45080019460300010102";
+    for lengths in ["120210", "ffff0013020010"] {
+        let open = hex::decode(format!("04fdea00b4c0000202{lengths}{capabilities}")).unwrap();
+        let mut wire = Wire::established(&encode(1, &open));
+        wire.send(true, &update("", "00000007100a01"));
+        assert_eq!(wire.take(), [heard("10.1.0.0/16", 7)]);
+    }
+}
+
+#[test]
+fn the_longest_message_is_read() {
+    let mut wire = Wire::established(&captured(BIRD_OPEN));
+    let longest = update("", &"00".repeat(65_535 + 1 - update("", "00").len()));
+    wire.send(true, &longest);
+    assert_eq!(wire.take(), [heard("0.0.0.0/0", 0)]);
+}
+
+#[test]
+fn best_paths_are_blind_while_a_table_is_slow_to_begin_or_a_family_is_not_offered() {
+    let mut wire = Wire::established(&captured(BIRD_OPEN));
+    let only_ipv4 = GOBGP_OPEN.replace("010400020001", "010400010001");
+    wire.give(Input::Best([&only_ipv4, KEEPALIVE].map(captured).concat()));
+    assert!((0..20).all(|_| !has(&list(&mut wire, &[40_000], true), "-blind")));
+    assert!((0..20).any(|_| has(&list(&mut wire, &[40_000], true), "-blind")));
+    wire.send(true, &captured(FRR_V6));
+    assert!(has(&wire.take(), r#"blind("route","this router","the daemon has IPv6"#));
+}
+
+/// The daemon selects a path and sends it on, but not to the tap, as GoBGP does with its own AS in it.
+#[test]
+#[should_panic(expected = "neither a route nor a gap")]
+fn known_issue_a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
+    let mut wire = Wire::established(&captured(BIRD_OPEN));
+    wire.give(Input::Best(
+        [FRR_OPEN, KEEPALIVE, ENDS_OF_RIB[0], ENDS_OF_RIB[1]].map(captured).concat(),
+    ));
+    wire.take();
+    [true, false].into_iter().for_each(|is_peer| wire.send(is_peer, &update("", "100a01")));
+    let changes = Vec::from_iter((0..60).flat_map(|_| list(&mut wire, &[40_000], true)));
+    let is_marked = has(&changes, "blind(") || has(&changes, "?unadvertised(");
+    assert!(is_marked, "neither a route nor a gap");
+}
