@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from .clock import Clock
 from .connection import Connection
 from .lease import Lease
 from .messages import Column, Edit, InquestError, fact, put, wire
@@ -63,7 +64,8 @@ class Feed:
         self._changed = threading.Condition()
         self._unsent: deque[_Batch] = deque()
         self._unconfirmed: deque[_Batch] = deque()
-        self._began = self._seen = _now()
+        self._clock = Clock()
+        self._began = self._seen = self._clock.now()
         self._first = self._began << 20
         self._sequences = itertools.count(self._first)
         self._logged = 0
@@ -134,7 +136,7 @@ class Feed:
                 )
                 self._unsent.clear()
                 self._unconfirmed.clear()
-            before, self._seen = self._seen, max(self._seen, _now())
+            before, self._seen = self._seen, self._clock.now()
             has_stalled = self._renews and self._has_begun and self._seen - before > STALL_MS
             batch = _Batch(next(self._sequences), self._seen, has_stalled, **content)
             self._replaced.update(batch.whole[:1] if batch.whole else ())
@@ -236,8 +238,9 @@ class Feed:
         return bool(self._unsent) and (is_logged or not self._unsent[0].whole)
 
     def _send(self, connection: Connection, batch: _Batch) -> None:
+        step = self._clock.step()
         if batch.whole:
-            self._send_whole(*batch.whole, batch.seen)
+            self._send_whole(*batch.whole, batch.seen + step)
         with self._changed:
             if batch.follows_stall:
                 self._lease.end(batch.sequence - 1, batch.seen - 1)
@@ -246,10 +249,10 @@ class Feed:
             # A feed that begins with a change, and not with a table, had empty tables until then.
             was_empty = batch.sequence == self._first and not batch.whole
             since = self._lease.since(batch.sequence, self._began if was_empty else batch.seen)
-        line: dict[str, Any] = {"id": batch.sequence, "seen": batch.seen, "why": batch.why}
+        line: dict[str, Any] = {"id": batch.sequence, "seen": batch.seen + step, "why": batch.why}
         line |= {"changes": wire(batch.edits), "cites": batch.cites}
         if since is not None:
-            line["lease"] = {"feed": self._name, "since": since, "sequence": batch.sequence}
+            line["lease"] = {"feed": self._name, "since": since + step, "sequence": batch.sequence}
         connection.send(_checked(line))
 
     def _send_whole(self, table: str, rows: list[list[Column]], seen: int) -> None:
@@ -313,7 +316,3 @@ def _refusal(reply: dict[str, Any]) -> str:
     if reply["type"] == "error":
         return str(reply["message"])
     return str(reply["rejected"][0]["reason"]) if reply.get("rejected") else ""
-
-
-def _now() -> int:
-    return time.time_ns() // 1_000_000

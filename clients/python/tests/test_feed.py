@@ -9,6 +9,7 @@ import tempfile
 import threading
 import time
 import unittest
+import unittest.mock
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -178,6 +179,28 @@ class Feeds(OneNode):
 
             threading.Thread(target=die).start()
             self.assertRaises(InquestError, Connection, path)
+
+    def test_a_backlog_keeps_its_true_times_when_the_clock_is_corrected(self) -> None:
+        self.kill_node()
+        with unittest.mock.patch("time.time_ns", lambda true=time.time_ns: true() + 3_600 * 10**9):
+            feed = Feed(self.socket, "dask")
+            feed.replace("worker", [])
+        with feed:
+            before = now()
+            feed.observe([put("worker(w, w)")])
+            after = now()
+            self.start_node()
+            self.assertEqual(
+                [self.whole("worker", at) for at in (before, after)], [[], ["worker(w, w)"]]
+            )
+
+    @unittest.expectedFailure
+    def test_known_issue_a_table_that_is_first_given_late_is_a_gap_until_then(self) -> None:
+        with Feed(self.socket, "dask") as feed:
+            feed.replace("task", [])
+            between = now()
+            feed.replace("worker", [["w", "there all along"]])
+            self.assertIsNone(self.whole("worker", between))
 
     def test_a_citation_in_the_same_millisecond_is_followed(self) -> None:
         with Feed(self.socket, "dask") as feed:

@@ -125,7 +125,7 @@ fn open(mut rest: &[u8]) -> Option<Open> {
     let [_version, high, low, _, _, _, _, _, _] = take(&mut rest)?;
     let mut open = Open { asn: u16::from_be_bytes([high, low]).into(), ..Open::default() };
     // RFC 9072.
-    let is_extended = matches!(rest, [1.., 255, ..]) && take::<2>(&mut rest).is_some();
+    let is_extended = matches!(rest, [1..=255, 255, ..]) && take::<2>(&mut rest).is_some();
     let (mut parameters, mut is_multiprotocol) = (sized(&mut rest, is_extended)?, false);
     while let Some([kind]) = take(&mut parameters) {
         let mut capabilities = sized(&mut parameters, is_extended)?;
@@ -182,10 +182,16 @@ fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
     let (mut kept, mut reached) = (Vec::new(), vec![(list(rest, Family::V4)?, None)]);
     let mut lacking =
         Vec::from_iter([ORIGIN].into_iter().chain((!rest.is_empty()).then_some(NEXT_HOP)));
+    let mut is_seen = [false; 256];
     while !attributes.is_empty() {
         let whole = attributes;
         let [flags, kind] = take(&mut attributes)?;
         let mut value = sized(&mut attributes, flags & EXTENDED_LENGTH != 0)?;
+        // A receiver discards these (RFC 7606, 3g, and RFC 6793, 4.1).
+        let is_needless = kind == AS4_PATH && encoding.is_some_and(|it| it.has_long_asns);
+        if std::mem::replace(&mut is_seen[usize::from(kind)], true) || is_needless {
+            continue;
+        }
         lacking.retain(|&needed| needed != kind);
         update.is_malformed |= !is_sound(flags, kind, value);
         if KEPT.contains(&kind) {
@@ -301,17 +307,16 @@ fn shorten(Attributes { path, communities, .. }: &mut Attributes) -> bool {
     lengths != (path.len(), communities.len())
 }
 
-/// Read without identifiers, a list that has small ones is full of default routes.
+/// Read without identifiers, a list that has them is full of very short prefixes.
 fn destinations(
     mut rest: &[u8],
     family: Family,
     has_ids: Option<bool>,
 ) -> Option<Vec<Destination>> {
     let Some(has_ids) = has_ids else {
-        let is_likely =
-            |list: &Vec<Destination>| list.iter().filter(|it| it.0.prefix_len() == 0).count() < 2;
-        let plain = destinations(rest, family, Some(false)).filter(is_likely);
-        return plain.or_else(|| destinations(rest, family, Some(true)));
+        let readings =
+            [false, true].into_iter().filter_map(|it| destinations(rest, family, Some(it)));
+        return readings.min_by_key(|list| list.iter().filter(|it| it.0.prefix_len() < 8).count());
     };
     let mut list = Vec::new();
     while !rest.is_empty() {

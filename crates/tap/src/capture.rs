@@ -16,6 +16,7 @@ use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use crate::monitor::Monitor;
 use crate::observer::{Established, Input};
+use crate::run::STALL_MS;
 use crate::{Config, sockets};
 
 /// Every protocol, in network order. No narrower socket sees what the machine sends.
@@ -41,6 +42,8 @@ struct Listener<'a> {
     established: Established,
     /// How many packets the kernel has dropped, as far as it has said.
     dropped: u32,
+    /// Of best paths, since the sockets were last read.
+    late_bytes: usize,
 }
 
 /// A socket that gets a copy of each TCP packet to or from `port`, from its IP header on.
@@ -51,12 +54,16 @@ pub fn open(port: u16) -> Result<Socket> {
         socket.attach_filter(&filter(port))?;
         setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
         setsockopt(&socket, sockopt::RxqOvfl, &1)?;
-        if setsockopt(&socket, sockopt::RcvBufForce, &BUFFER_BYTES).is_err() {
-            socket.set_recv_buffer_size(BUFFER_BYTES)?;
-        }
+        enlarge(&socket)?;
         io::Result::Ok(socket)
     };
     attempt().context("cannot capture packets; the tap needs CAP_NET_RAW")
+}
+
+/// Gives a socket room for a burst.
+pub fn enlarge(socket: &Socket) -> io::Result<()> {
+    setsockopt(socket, sockopt::RcvBufForce, &BUFFER_BYTES)
+        .or_else(|_| socket.set_recv_buffer_size(BUFFER_BYTES))
 }
 
 /// Returns once nobody takes the inputs.
@@ -66,7 +73,7 @@ pub fn listen(config: &Config, packets: &Socket, inputs: &SyncSender<(Time, Inpu
             "a burst of routes may overflow the capture buffer; raise net.core.rmem_max to {BUFFER_BYTES}"
         );
     }
-    let (monitor, trouble, established, dropped) = Default::default();
+    let (monitor, trouble, established, dropped, late_bytes) = Default::default();
     let (buffer, dial_at) = (vec![0; MAX_PACKET_BYTES], Instant::now());
     let mut listener = Listener {
         config,
@@ -78,6 +85,7 @@ pub fn listen(config: &Config, packets: &Socket, inputs: &SyncSender<(Time, Inpu
         trouble,
         established,
         dropped,
+        late_bytes,
     };
     let Err(error) = listener.run();
     let is_heard = inputs.send((Time::now(), Input::Failed)).is_ok();
@@ -99,8 +107,19 @@ impl Listener<'_> {
                 }
                 self.read_packets(Time::now())?;
             }
+            let caught_up = Time::now();
+            self.read_packets(caught_up)?;
             let (best, lost) = self.read_best();
+            // Best paths keep their order, so none is read with these packets.
+            let monitor = self.monitor.take_if(|_| !best.is_empty());
             let read_at = self.read_sockets(true)?;
+            self.monitor = self.monitor.take().or(monitor);
+            // With that much unread, the daemon may have had to wait.
+            let was_full =
+                std::mem::take(&mut self.late_bytes) > self.packets.recv_buffer_size()? / 8;
+            if was_full || !best.is_empty() && read_at.ms_since(caught_up) > STALL_MS {
+                self.give(read_at, Input::Late)?;
+            }
             for input in (!best.is_empty())
                 .then_some(Input::Best(best))
                 .into_iter()
@@ -183,6 +202,12 @@ impl Listener<'_> {
                 self.give(time, Input::Dropped)?;
             }
             let packet = self.buffer[..length].to_vec();
+            let is_late = u128::from(Time::now().ms_since(time)) > IDLE.as_millis();
+            if let Some(best) = self.monitor.as_mut().and_then(|it| it.read_until(&packet, is_late))
+            {
+                self.late_bytes += best.len();
+                self.give(time, Input::Best(best))?;
+            }
             self.give(time, if is_sent { Input::Sent(packet) } else { Input::Received(packet) })?;
             if time > until {
                 return Ok(());

@@ -32,7 +32,7 @@ mod tests;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use inquest_roster::Time;
@@ -83,7 +83,15 @@ fn observe(config: &Config, inputs: Receiver<(Time, Input)>, spool: &Spool) -> s
     let (mut writer, mut run) = (spool.begin_run()?, Run::new(config.port));
     let (mut receipts, mut reported, mut report_at) =
         (Receipts::default(), Counters::default(), Time(0));
+    let began = (Time::now(), Instant::now());
     for (time, input) in inputs {
+        if has_stepped(began, (Time::now(), Instant::now())) {
+            // The node would read the times in it by the new clock.
+            let end = spool.abandon_run();
+            spool.begin_run()?;
+            spool.release(end);
+            return Err(std::io::Error::other("the machine's clock has been set"));
+        }
         if matches!(input, Input::Failed) {
             break;
         }
@@ -97,4 +105,9 @@ fn observe(config: &Config, inputs: Receiver<(Time, Input)>, spool: &Spool) -> s
         }
     }
     Ok(())
+}
+
+fn has_stepped(before: (Time, Instant), now: (Time, Instant)) -> bool {
+    let expected = before.0.plus_ms((now.1 - before.1).as_millis() as u64);
+    expected.0.abs_diff(now.0.0) > run::STALL_MS
 }

@@ -61,8 +61,8 @@ struct Table {
     routes: HashMap<Destination, (u64, bool)>,
     /// The families whose whole table is on its way.
     refreshing: BTreeSet<Family>,
-    /// A whole table began before the mirror was made, so it is not known what that left out.
-    has_missed_start: bool,
+    /// Their whole tables began before the mirror was made, so it is not known what they left out.
+    missed: BTreeSet<Family>,
 }
 
 impl Mirror {
@@ -155,7 +155,7 @@ impl Mirror {
             Sighting::StartOfTable(rib, family) if self.is_blind(rib) => {
                 let table = self.ribs.entry(rib).or_default();
                 table.refreshing.insert(family);
-                table.has_missed_start = false;
+                table.missed.remove(&family);
                 table
                     .routes
                     .iter_mut()
@@ -164,14 +164,17 @@ impl Mirror {
             }
             Sighting::StartOfTable(..) => {}
             Sighting::EndOfTable(rib, family) => {
+                let is_blind = self.is_blind(rib);
                 let table = self.ribs.entry(rib).or_default();
                 let stale = table.routes.iter().filter(|(it, held)| held.1 && family.has(&it.0));
                 let stale = stale.map(|(&destination, _)| destination).sorted().collect();
-                table.has_missed_start |= !table.refreshing.remove(&family);
+                table
+                    .missed
+                    .extend((!table.refreshing.remove(&family) && is_blind).then_some(family));
                 self.withdraw(rib, stale, true);
             }
             Sighting::Blind(rib, None)
-                if self.ribs.get(&rib).is_some_and(|it| it.has_missed_start) =>
+                if self.ribs.get(&rib).is_some_and(|it| !it.missed.is_empty()) =>
             {
                 self.needs_new_run |= rib == Rib::Best;
             }

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
 
-use crate::Config;
 use crate::bgp::{KEEPALIVE, Message, OPEN, Open, decode, encode};
+use crate::packet::Packet;
 use crate::stream::Framer;
+use crate::{Config, capture};
 
 /// So the daemon soon drops a tap that is frozen, and queues nothing more for it.
 const HOLD_S: u16 = 9;
@@ -27,6 +28,10 @@ pub struct Monitor {
     /// Until the daemon's OPEN has been answered.
     opening: Option<Framer>,
     last_sent: Instant,
+    local: SocketAddr,
+    /// The sequence number of the daemon's SYN, once that is captured.
+    first: Option<u32>,
+    read_bytes: u32,
 }
 
 /// What the tap's OPEN says, apart from its AS and its families.
@@ -38,20 +43,44 @@ impl Monitor {
     pub fn connect(config: &Config) -> io::Result<Self> {
         let router = SocketAddr::new(config.router, config.port);
         let socket = Socket::new(Domain::for_address(router), Type::STREAM, None)?;
+        capture::enlarge(&socket)?;
         socket.bind(&SocketAddr::new(config.source, 0).into())?;
         socket.connect_timeout(&router.into(), CONNECT_WAIT)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
+        let socket = TcpStream::from(socket);
         Ok(Self {
-            socket: socket.into(),
+            local: socket.local_addr()?,
+            first: None,
+            read_bytes: 0,
+            socket,
             opening: Some(Framer::default()),
             last_sent: Instant::now(),
         })
     }
 
+    /// What the daemon had sent by a captured packet, if that is of this session and `is_late`.
+    pub fn read_until(&mut self, packet: &[u8], is_late: bool) -> Option<Vec<u8>> {
+        let Packet { segment, .. } = Packet::parse(packet).filter(|it| it.to == self.local)?;
+        self.first = self.first.or(segment.syn().then_some(segment.sequence_number()));
+        let next = self.first?.wrapping_add(1).wrapping_add(self.read_bytes);
+        let end = segment.sequence_number().wrapping_add(segment.payload().len() as u32);
+        let unread = u64::try_from(end.wrapping_sub(next) as i32).ok();
+        let (unread, mut bytes) =
+            (unread.filter(|_| is_late && self.opening.is_none())?, Vec::new());
+        let _next_read_fails_too = self.append(unread, &mut bytes);
+        Some(bytes).filter(|it| !it.is_empty())
+    }
+
+    fn append(&mut self, most: u64, into: &mut Vec<u8>) -> io::Result<usize> {
+        let (before, outcome) = (into.len(), (&self.socket).take(most).read_to_end(into));
+        self.read_bytes = self.read_bytes.wrapping_add((into.len() - before) as u32);
+        outcome
+    }
+
     /// Appends what the daemon has sent, and keeps the session up.
     pub fn read(&mut self, into: &mut Vec<u8>) -> io::Result<()> {
-        match (&self.socket).take(MAX_READ_BYTES).read_to_end(into) {
+        match self.append(MAX_READ_BYTES, into) {
             Ok(length) if (length as u64) < MAX_READ_BYTES => {
                 return Err(io::Error::other("the daemon closed the session"));
             }
@@ -93,4 +122,23 @@ fn reply(asn: u32) -> Vec<u8> {
     let (short_asn, length) = (u16::try_from(asn).unwrap_or(AS_TRANS), capabilities.len() as u8);
     let header = [&[4][..], &short_asn.to_be_bytes(), &HOLD_S.to_be_bytes(), &IDENTIFIER];
     encode(OPEN, &[&header.concat()[..], &[length + 2, 2, length], &capabilities].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use bgpkit_parser::models::ParamValue;
+    use bgpkit_parser::parser::bgp::messages::parse_bgp_open_message;
+
+    use crate::bgp::HEADER_BYTES;
+
+    #[test]
+    fn the_tap_asks_for_ipv6_next_hops_and_stale_routes() {
+        let open =
+            parse_bgp_open_message(&mut super::reply(1).split_off(HEADER_BYTES).into()).unwrap();
+        let ParamValue::Capacities(all) = &open.opt_params[0].param_value else {
+            panic!("{open:?}")
+        };
+        let codes = Vec::from_iter(all.iter().map(|it| u8::from(it.ty)));
+        assert!(codes.contains(&5) && codes.contains(&71), "{codes:?}");
+    }
 }

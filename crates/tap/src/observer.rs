@@ -41,6 +41,8 @@ pub enum Input {
     },
     /// What the daemon has told the tap's own session.
     Best(Vec<u8>),
+    /// The time of the next best paths is not known.
+    Late,
     /// That session is down, for this reason.
     BestLost(String),
     Config(Sighting),
@@ -102,7 +104,7 @@ impl Observer {
             }
             Input::BestLost(reason) => self.best.lose(reason, &mut self.sightings),
             Input::Config(sighting) => self.sightings.push(sighting),
-            Input::Failed => {}
+            Input::Late | Input::Failed => {}
         }
         if self.addresses.is_some() { std::mem::take(&mut self.sightings) } else { Vec::new() }
     }

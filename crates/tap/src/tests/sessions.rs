@@ -115,3 +115,33 @@ fn known_issue_a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
     let is_marked = has(&changes, "blind(") || has(&changes, "?unadvertised(");
     assert!(is_marked, "neither a route nor a gap");
 }
+
+#[test]
+fn attributes_that_a_receiver_discards_are_passed_over() {
+    for extra in ["c01106020100011111", "c0080400020002", "c00803000200"] {
+        let (mut wire, plain) = (Wire::established(&captured(BIRD_OPEN)), update("", "100a01"));
+        let attributes = hex::encode(&plain[23..plain.len() - 3]) + extra;
+        let body = format!("0000{:04x}{attributes}100a01", attributes.len() / 2);
+        wire.send(true, &encode(2, &hex::decode(body).unwrap()));
+        assert_eq!(wire.take(), [heard("10.1.0.0/16", 0)]);
+    }
+}
+
+#[test]
+fn a_large_path_identifier_is_recognised_without_the_opens() {
+    let mut wire = Wire::new(true);
+    wire.take();
+    wire.send(true, &update("", "00010518100a02"));
+    assert_eq!(wire.take(), [heard("10.2.0.0/16", 0x10518)]);
+}
+
+#[test]
+fn a_refresh_whose_start_the_node_missed_ends_no_blindness() {
+    let (mut wire, marker) = (Wire::new(true), |afi, subtype| encode(5, &[0, afi, subtype, 1]));
+    wire.send(true, &marker(1, 1));
+    wire.take();
+    wire.mirror = Mirror::default();
+    wire.mirror.restore("blind", &["heard", "192.0.2.2", "it began late"].map(Into::into));
+    wire.send(true, &[marker(1, 2), marker(2, 1), marker(2, 2)].concat());
+    assert!(!has(&wire.take(), "-blind"));
+}

@@ -68,10 +68,11 @@ impl Tap {
 }
 
 #[test]
-fn a_stall_in_which_a_best_path_changed_has_no_lease() {
+fn a_stall_in_which_a_best_path_changed_at_an_unknown_time_has_no_lease() {
     let mut tap = Tap::new();
     let (before, during, _) = (tap.pass(0), tap.pass(700), tap.pass(700));
     tap.give(sockets(tap.wire.now, true));
+    tap.give(Input::Late);
     tap.give(Input::Best(update("100a04", "")));
     assert_eq!(tap.idle(), ["?-route(10.4.0.0/16)"]);
     assert_eq!([before, during, tap.wire.now].map(|it| tap.covers(it)), [true, false, true]);
@@ -137,4 +138,12 @@ fn a_reset_that_leaves_the_socket_standing_ends_no_session() {
     let mut tap = Tap::new();
     tap.give(on_the_wire(tap.wire.packet(true, tap.wire.next[1], &[], "R")));
     assert_eq!(tap.idle(), [""; 0]);
+}
+
+#[test]
+fn a_step_of_the_clock_is_told_from_a_pause() {
+    let began = std::time::Instant::now();
+    let later = began + std::time::Duration::from_secs(60);
+    let has_stepped = |wall| crate::has_stepped((Time(100_000), began), (Time(wall), later));
+    assert_eq!([140_000, 160_000, 180_000].map(has_stepped), [true, false, true]);
 }

@@ -1,0 +1,9 @@
+# IPv6 next hops of IPv4 routes were misread
+
+**How it showed.** An independent test of 0.4.0 found it. `route` had the daemon's own address, and a failover was not logged.
+
+**Cause.** The tap's OPEN did not offer RFC 8950.
+
+**Fix.** It does, and the manual's BIRD session has `extended next hop`.
+
+**Tests.** `the_tap_asks_for_ipv6_next_hops_and_stale_routes` in `crates/tap/src/monitor.rs`.
