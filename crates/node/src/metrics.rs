@@ -11,7 +11,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use inquest_check::FaultKind;
 use inquest_proto::Phase;
-use inquest_roster::{COPIES, Time};
+use inquest_roster::Time;
 use inquest_rules::Observed;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
@@ -71,9 +71,9 @@ fn feeds(board: &Board, page: &mut Page) {
 
 fn own_log(board: &Board, page: &mut Page) {
     let status = board.status.borrow().clone();
-    let wanted = COPIES.min(board.cluster().roster().active().count().saturating_sub(1));
     let lacks_own = board.refilling.lock().as_ref().is_some_and(|logs| logs.contains(&board.me));
-    let missing = wanted.saturating_sub(status.holders.len()) + usize::from(lacks_own);
+    let missing = board.cluster().rosters().duties().missing_copies(board.me, &status.holders)
+        + usize::from(lacks_own);
     let unconfirmed = status.blocks.saturating_sub(status.confirmed_blocks);
     let counters = status.counters;
     page.add("recording", "1 if the node takes inputs", u8::from(status.phase == Phase::Recording));

@@ -1,5 +1,5 @@
-//! Which logs have too few whole copies. A recording owner says so itself. For one that is out, down
-//! or waiting, the keepers are asked.
+//! Which logs have too few whole copies, or all in one rack. A recording owner says so itself. For one
+//! that is out, down or waiting, the keepers are asked.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -47,22 +47,34 @@ impl Asker {
         admitted: &Admitted,
     ) -> Option<NodeId> {
         let cluster = self.cluster();
-        let wanted = cluster.rosters().duties().witness_line(owner).take(COPIES).count();
-        if let Some(whole) = reports.get(&owner).and_then(|it| it.whole_copies) {
-            return (whole < wanted).then_some(owner);
+        let duties = cluster.rosters().duties();
+        if let Some(whole) = reports.get(&owner).and_then(|it| it.whole_copies.as_ref()) {
+            return (duties.missing_copies(owner, whole) > 0).then_some(owner);
         }
         let (roster, row) = (cluster.roster(), seal.row(owner)?);
         let age_ms = seal.time().ms_since(row.head.body.closed);
         if !roster.is_active(owner) && age_ms > roster.timing.retention_ms {
             return None;
         }
-        let line = cluster.rosters().duties().witness_line(owner);
+        let line = duties.witness_line(owner);
         let keepers = row.holders.iter().copied().take(COPIES).chain(line).unique();
-        let running = keepers.filter(|node| *node != owner && reports.contains_key(node));
-        let calls: FuturesUnordered<_> =
-            running.take(ASKED).map(|keeper| self.has_whole(keeper, row, admitted)).collect();
-        let whole = calls.filter(|&is_whole| std::future::ready(is_whole)).take(wanted).count();
-        (whole.await < wanted).then_some(owner)
+        let mut running = keepers.filter(|node| *node != owner && reports.contains_key(node));
+        let mut asked: Vec<_> = running.by_ref().take(ASKED).collect();
+        if let Some(&first) = asked.first() {
+            let is_apart = |node: &NodeId| !duties.fail_together(first, *node);
+            let more = COPIES.saturating_sub(asked.iter().copied().filter(is_apart).count());
+            asked.extend(running.filter(is_apart).take(more));
+        }
+        let ask = async |keeper| self.has_whole(keeper, row, admitted).await.then_some(keeper);
+        let (mut calls, mut whole) =
+            (FuturesUnordered::from_iter(asked.into_iter().map(ask)), Vec::new());
+        while let Some(keeper) = calls.next().await {
+            whole.extend(keeper);
+            if duties.missing_copies(owner, &whole) == 0 {
+                return None;
+            }
+        }
+        Some(owner)
     }
 
     async fn has_whole(&self, keeper: NodeId, row: &Row, admitted: &Admitted) -> bool {

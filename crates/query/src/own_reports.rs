@@ -24,8 +24,8 @@ pub(crate) struct OwnReport {
     /// The least skew that explains the reply, so that a slow one does not look like a wrong clock.
     /// A clock that is ahead is positive.
     pub skew_ms: i64,
-    /// How many witnesses have all of its log. None unless it is recording.
-    pub whole_copies: Option<usize>,
+    /// The witnesses that have all of its log. None unless it is recording.
+    pub whole_copies: Option<Vec<NodeId>>,
     pub sealing: Sealing,
 }
 
@@ -67,7 +67,7 @@ impl Asker {
         let Ok(Response::Status(status)) = status else { return None };
         let nearest = status.clock.max(asked).min(replied);
         let skew_ms = i64::try_from(status.clock.0).ok()?.saturating_sub_unsigned(nearest.0);
-        let whole_copies = status.recording.then_some(status.holders.len());
+        let whole_copies = status.recording.then_some(status.holders);
         Some((node, OwnReport { skew_ms, whole_copies, sealing: sealing.unwrap_or_default() }))
     }
 }

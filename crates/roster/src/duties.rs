@@ -6,6 +6,7 @@
 mod places;
 mod ring;
 mod seats;
+mod spread;
 
 use std::collections::BTreeSet;
 

@@ -9,6 +9,7 @@ mod reunion;
 mod seals;
 mod size;
 mod spares;
+mod spread;
 
 use std::io;
 
@@ -24,6 +25,7 @@ use overload::Brake;
 use promise::Promise;
 use reserve::Reserve;
 use spares::Shortage;
+use spread::Spread;
 
 /// How often a slow witness is reminded, and the search for a spare is widened.
 const REVIEW_MS: u64 = 250;
@@ -40,7 +42,7 @@ const MAX_WIDENING: usize = 12;
 /// How long a new incarnation looks for other witnesses before it [insists](Offer::insists).
 const INSIST_MS: u64 = 10_000;
 
-/// Works down the owner's line of witnesses until three keep up.
+/// Works down the owner's line of witnesses until three keep up, and not all in its own rack.
 pub struct Replicator {
     rosters: Rosters,
     store: LogStore,
@@ -58,6 +60,7 @@ pub struct Replicator {
     promise: Promise,
     reserve: Reserve,
     shortage: Shortage,
+    spread: Spread,
     next_review: Option<Time>,
     next_challenge: Time,
     challenges: usize,
@@ -92,6 +95,7 @@ impl Replicator {
             promise: Promise::default(),
             reserve: Reserve::default(),
             shortage: Shortage::default(),
+            spread: Spread::default(),
             next_review: None,
             next_challenge: now.plus_ms(CHALLENGE_EVERY_MS),
             challenges: 0,
@@ -148,7 +152,7 @@ impl Replicator {
 
     /// How many witnesses are keeping up.
     pub fn copies(&self) -> usize {
-        self.candidates.iter().filter(|candidate| candidate.counts()).count()
+        self.tally(Candidate::counts)
     }
 
     /// Those of them that hold the whole log.
@@ -245,6 +249,7 @@ impl Replicator {
         self.candidates
             .iter_mut()
             .for_each(|candidate| candidate.review(now, late_ms, patience_ms));
+        self.review_spread(now, out);
         self.note_shortage(now);
         self.cope_with_lag(now, out);
         self.enlist_and_release(now, out);
@@ -261,17 +266,20 @@ impl Replicator {
 
     fn remind_and_ask(&mut self, now: Time, out: &mut Outbox) {
         let (reminder, spares_from) = (self.offer(now, None), self.spares_from(now));
-        let mut short = self.wanted();
+        let (wanted, mut ahead) = (self.wanted(), self.empty_tally());
         for (rank, candidate) in self.candidates.iter_mut().enumerate() {
             if candidate.needs_reminder(now, self.head.blocks) {
                 out.push((candidate.node, reminder.clone()));
             }
             let may_serve = candidate.has_copy(now) || spares_from.is_some_and(|from| rank >= from);
-            let is_candidate = short > 0 && may_serve && !candidate.is_enlisted();
+            let has_place = ahead.count < wanted && ahead.has_place_for(candidate);
+            let is_candidate = has_place && may_serve && !candidate.is_enlisted();
             if candidate.needs_ping(now) || is_candidate && candidate.needs_asking(now, rank) {
                 out.push((candidate.node, CopyMessage::AskTail));
             }
-            short = short.saturating_sub(usize::from(candidate.counts()));
+            if candidate.counts() {
+                ahead.add(candidate);
+            }
         }
     }
 
@@ -288,10 +296,15 @@ impl Replicator {
         let considered = line.iter().rposition(in_use).map_or(0, |last| last + 1).max(COPIES);
         for (rank, &node) in line.iter().enumerate().take(considered) {
             let kept = old.iter().position(|candidate| candidate.node == node);
+            let is_apart = !rosters.duties().fail_together(self.store.owner(), node);
             let mut candidate =
-                kept.map_or_else(|| Candidate::new(node), |index| old.swap_remove(index));
+                kept.map_or_else(|| Candidate::new(node, is_apart), |index| old.swap_remove(index));
+            candidate.is_apart = is_apart;
             candidate.set_usual(rank < COPIES);
             self.candidates.push(candidate);
+        }
+        if !std::ptr::eq(rosters.duties(), self.rosters.duties()) {
+            self.spread = Spread::Required;
         }
         (self.rosters, self.line_length) = (rosters, line.len());
     }
@@ -305,19 +318,22 @@ impl Replicator {
     }
 
     fn consider_up_to(&mut self, count: usize) {
-        let line = self.rosters.duties().witness_line(self.store.owner());
-        self.candidates.extend(line.take(count).skip(self.candidates.len()).map(Candidate::new));
+        let (owner, duties) = (self.store.owner(), self.rosters.duties());
+        let new = duties.witness_line(owner).take(count).skip(self.candidates.len());
+        self.candidates.extend(new.map(|it| Candidate::new(it, !duties.fail_together(owner, it))));
     }
 
     /// Enlists the first in line that answer. Releases a surplus one once no seal names it.
     fn enlist_and_release(&mut self, now: Time, out: &mut Outbox) {
-        let (wanted, mut enlisted, mut counted) = (self.wanted(), 0, 0);
+        let (wanted, mut enlisted, mut counted) = (self.wanted(), 0, self.empty_tally());
         let mut spares_from = self.spares_from(now);
         for rank in 0..self.candidates.len() {
             let surplus = self.candidates[rank].is_enlisted() && self.is_surplus(rank);
-            let fits =
-                counted < wanted && enlisted < MAX_ENLISTED && self.candidates[rank].is_ready(now);
-            let returns = fits && self.may_return(&self.candidates[rank], now);
+            let candidate = &self.candidates[rank];
+            let has_place = counted.count < wanted && counted.has_place_for(candidate);
+            let fits = has_place && enlisted < MAX_ENLISTED && candidate.is_ready(now);
+            let returns =
+                fits && self.may_return(candidate, now) || self.would_spread(candidate, now);
             // Spares that have had no room would otherwise take turns, ahead of one that has some.
             let yields = self.candidates[rank].was_full()
                 && self.candidates[rank..].iter().any(|it| it.is_ready(now) && !it.was_full());
@@ -334,7 +350,9 @@ impl Replicator {
             }
             let candidate = &self.candidates[rank];
             enlisted += usize::from(candidate.is_enlisted());
-            counted += usize::from(candidate.counts() || candidate.is_awaited(now));
+            if candidate.counts() || candidate.is_awaited(now) {
+                counted.add(candidate);
+            }
         }
         let enlisted = self.candidates.iter().filter(|candidate| candidate.is_enlisted());
         self.store.set_keepers(enlisted.map(|candidate| candidate.node).collect());
@@ -352,6 +370,10 @@ impl Replicator {
             || (holding.head.blocks < self.head.blocks && self.store.has(&holding.head))
     }
 
+    fn choose<'a>(&self, able: impl Iterator<Item = &'a Candidate>) -> Vec<NodeId> {
+        self.rosters.duties().choose_keepers(self.store.owner(), able.map(|it| it.node))
+    }
+
     fn count_copies(&mut self) {
         // Spares on their way out are left out, so that the seal stops naming them.
         let is_needed = |rank: usize| self.candidates[rank].held() > 0 && !self.is_surplus(rank);
@@ -364,7 +386,7 @@ impl Replicator {
         let mut held: Vec<_> = candidates.iter().map(|candidate| candidate.held()).collect();
         held.sort_unstable_by(|a, b| b.cmp(a));
         let blocks = match self.wanted().min(floor).checked_sub(1) {
-            Some(last) => held.get(last).copied().unwrap_or(0),
+            Some(last) => held.get(last).copied().unwrap_or(0).min(self.spread_blocks(&candidates)),
             None => self.head.blocks,
         };
         if blocks <= self.copied.as_ref().map_or(0, |copied| copied.head.body.blocks) {
@@ -378,7 +400,7 @@ impl Replicator {
         let mut holders: Vec<_> =
             candidates.iter().filter(|candidate| candidate.held() >= blocks).collect();
         holders.sort_by_key(|candidate| !candidate.is_settled());
-        let holders: Vec<_> = holders.iter().take(COPIES).map(|candidate| candidate.node).collect();
+        let holders = self.choose(holders.into_iter().copied());
         let Some(head) = head.filter(|head| head.incarnation == tail.incarnation) else { return };
         if self
             .copied

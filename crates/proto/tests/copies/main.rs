@@ -7,6 +7,7 @@ mod fleet;
 mod holes;
 mod liars;
 mod overload;
+mod racks;
 mod refills;
 mod rollbacks;
 mod spares;

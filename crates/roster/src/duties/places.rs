@@ -55,6 +55,14 @@ impl Places {
         self.places[node.index()]
     }
 
+    /// The number of the largest part of the fleet that fails with the node, and that the rest can
+    /// outlive: its rack, or its host if there is only one rack. None if there is only one host.
+    pub fn domain(&self, node: NodeId) -> Option<u16> {
+        let place = self.places.get(node.index())?;
+        let rack = (self.racks.occupied > 1).then_some(place.rack);
+        rack.or((self.hosts.occupied > 1).then_some(place.host))
+    }
+
     pub fn len(&self) -> usize {
         self.places.len()
     }

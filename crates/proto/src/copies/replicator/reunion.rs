@@ -6,8 +6,8 @@
 use inquest_check::Certified;
 use inquest_roster::{NodeId, Time};
 
-use super::Replicator;
 use super::overload::LATE_ROW_MS;
+use super::{Candidate, Replicator};
 
 /// How long they have to connect and catch up.
 const REUNION_MS: u64 = 20_000;
@@ -45,10 +45,8 @@ impl Replicator {
     /// Whether the nodes that have a copy will be enough, once they are back.
     pub(super) fn awaits_reunion(&self, now: Time) -> bool {
         let Reunion { until, absent, .. } = &self.brake.reunion;
-        let keepers = self.candidates.iter().filter(|it| it.has_copy(now));
-        now < *until
-            && keepers.filter(|it| it.counts() || !absent.contains(&it.node)).count()
-                >= self.wanted()
+        let may_return = |it: &Candidate| it.counts() || !absent.contains(&it.node);
+        now < *until && self.tally(|it| it.has_copy(now) && may_return(it)) >= self.wanted()
     }
 
     pub(super) fn note_absences(&mut self, now: Time, seal: &Certified) {

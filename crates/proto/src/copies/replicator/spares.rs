@@ -5,7 +5,7 @@
 
 use inquest_roster::Time;
 
-use super::Replicator;
+use super::{Candidate, Replicator};
 
 /// How long to wait for one missing copy to come back, and for more than one.
 const ONE_MISSING_MS: u64 = 300_000;
@@ -29,16 +29,20 @@ impl Shortage {
 }
 
 impl Replicator {
-    /// Whether enough of those ahead of this candidate keep up, with as much of the log as it has. So a
-    /// change of witness never leaves fewer whole copies.
+    /// Whether others are chosen before this candidate, which keep up with as much of the log as it has.
+    /// So a change of witness never leaves fewer whole copies, nor all in one rack.
     pub(super) fn is_surplus(&self, rank: usize) -> bool {
-        let whole = self.candidates[rank].has_whole_log();
-        let ahead = self.candidates[..rank].iter().filter(|candidate| candidate.keeps_up());
-        ahead.filter(|candidate| candidate.has_whole_log() || !whole).count() >= self.wanted()
+        let this = &self.candidates[rank];
+        let is_as_good =
+            |it: &Candidate| it.keeps_up() && (it.has_whole_log() || !this.has_whole_log());
+        let able = self.candidates.iter().filter(|it| it.node == this.node || is_as_good(it));
+        !self.choose(able).contains(&this.node)
     }
 
     pub(super) fn note_shortage(&mut self, now: Time) {
-        let whole = self.candidates.iter().filter(|candidate| candidate.is_settled()).count();
-        self.shortage.note(now, self.wanted().saturating_sub(whole));
+        let whole = || self.candidates.iter().filter(|candidate| candidate.is_settled());
+        // Copies that all fail with the owner's are as good as none.
+        let count = if whole().any(|it| it.is_apart) { whole().count() } else { 0 };
+        self.shortage.note(now, self.wanted().saturating_sub(count));
     }
 }

@@ -1,7 +1,7 @@
 //! How a copy ends: it expires, or it is deleted once it is surplus.
 //!
 //! The owner's word is not enough for that, or a liar could have its correct keepers forget its past.
-//! Three keepers that come earlier in the owner's line must each say that they hold all of the copy.
+//! Three keepers that are chosen before this one must each say that they hold all of the copy.
 
 use std::ops::Range;
 
@@ -36,7 +36,7 @@ impl Surplus {
         Self { since: now, next_inquiry: now.plus_ms(LINGER_MS), awaited: Vec::new() }
     }
 
-    /// Asks the `keepers`, or else the sealed holders, if they all come before this node.
+    /// Asks the `keepers`, or else the sealed holders, if they are chosen before this node.
     pub fn inquire(
         &mut self,
         store: &LogStore,
@@ -54,10 +54,13 @@ impl Surplus {
             context.send(store.owner(), CopyMessage::Handover(block));
         }
         let keepers = keepers.unwrap_or_else(|| row.holders.iter().copied().take(COPIES).collect());
-        let line = context.cluster.rosters().duties().witness_line(store.owner());
-        let ahead =
-            line.take_while(|&node| node != context.me).filter(|node| keepers.contains(node));
-        if let Some(spans) = spans.filter(|_| ahead.count() == COPIES) {
+        let duties = context.cluster.rosters().duties();
+        let line = duties.witness_line(store.owner());
+        let able = line.filter(|node| *node == context.me || keepers.contains(node));
+        let chosen = duties.choose_keepers(store.owner(), able);
+        if let Some(spans) =
+            spans.filter(|_| chosen.len() == COPIES && !chosen.contains(&context.me))
+        {
             let of = |&keeper| spans.iter().map(move |&span| (keeper, span));
             self.awaited = keepers.iter().flat_map(of).collect();
             for &(keeper, span) in &self.awaited {

@@ -14,6 +14,7 @@ use super::absences::runs;
 use crate::copies::{CopyMessage, Span};
 
 /// Only this many of the first in line that run can be made to wait, whomever a lying owner names.
+/// So can as many in other racks, one of which may have the only copy there.
 const REACH: usize = 2 * COPIES;
 
 #[derive(Default)]
@@ -56,7 +57,10 @@ impl FormerDuties {
             once_ahead.iter().chain(&ahead).any(|ahead| !ahead.contains(node))
                 && !self.vouched.contains(&(owner, *node))
         });
-        if awaited.contains(&me) {
+        let duties = rosters.duties();
+        let apart = duties.witness_line(owner).filter(|&node| !duties.fail_together(owner, node));
+        let mut apart = apart.filter(|&node| node == me || runs(seal, node)).take(REACH);
+        if awaited.contains(&me) || holders.contains(&me) && apart.any(|node| node == me) {
             return true;
         }
         for &holder in &awaited {

@@ -2,6 +2,7 @@
 //!
 //! Each keeper asks the first three that answer, among the sealed holders and then the owner's
 //! line, to keep it. They all go through the same order, so they settle on the same three.
+//! If all copies would share a rack, the third is the first that runs in another.
 //! A new keeper pulls the sealed log. Blocks beyond that are handed to it one by one, oldest first,
 //! so that they displace nothing and leave no gap.
 
@@ -13,6 +14,7 @@ use inquest_roster::{COPIES, NodeId, Rosters, Time};
 use inquest_store::{LogStore, SignedBlock};
 
 use super::Context;
+use super::absences::runs;
 use super::disposal::Surplus;
 use crate::copies::CopyMessage;
 
@@ -43,8 +45,21 @@ pub(super) fn is_gone(seal: &Certified, owner: NodeId) -> bool {
     seal.row(owner).is_some_and(|row| row.head.body.closed.plus_ms(GONE_MS) < seal.time())
 }
 
+/// Who is to keep the log, of the nodes that are able to.
+pub(super) fn keepers(
+    row: &Row,
+    seal: &Certified,
+    rosters: &Rosters,
+    is_able: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    // To try each node of a rack that is down would leave two keepers for a long time.
+    let able = candidates(row, rosters).filter(|&node| is_able(node)).enumerate();
+    let able = able.filter(|&(rank, node)| rank < COPIES || runs(seal, node));
+    rosters.duties().choose_keepers(row.head.signer, able.map(|(_, node)| node))
+}
+
 /// The order in which nodes are asked to keep the log.
-pub(super) fn candidates(row: &Row, rosters: &Rosters) -> impl Iterator<Item = NodeId> {
+fn candidates(row: &Row, rosters: &Rosters) -> impl Iterator<Item = NodeId> {
     let holders = &row.holders[..row.holders.len().min(COPIES)];
     let line = rosters.duties().witness_line(row.head.signer);
     let active = holders.iter().copied().filter(|&node| rosters.latest().is_active(node));
@@ -64,24 +79,25 @@ pub(super) fn give_up_own_log(store: &LogStore, context: &mut Context) {
 impl Orphan {
     pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
         let (owner, rosters) = (store.owner(), context.cluster.rosters());
-        let row = context.last_seal().and_then(|seal| seal.row(owner));
+        let Some(seal) = context.last_seal() else { return };
+        let row = seal.row(owner);
         let round_ms = if context.absences.is_fleet_late { LATE_ROUND_MS } else { ROUND_MS };
         let is_due = context.now.ms_since(self.last_round) >= round_ms;
         let Some(row) = row.filter(|row| is_due && store.has(&row.head.body)) else { return };
         self.last_round = context.now;
         self.handed_over.clear();
-        let mut keepers = Vec::new();
-        for node in candidates(row, rosters) {
-            let unanswered = self.unanswered.entry(node).or_default();
-            if *unanswered < SILENT_ROUNDS {
-                keepers.push(node);
-            }
+        let is_silent = |node| self.unanswered.get(&node).is_some_and(|&it| it >= SILENT_ROUNDS);
+        let keepers = keepers(row, seal, rosters, |node| !is_silent(node));
+        let would_keep = |&node: &NodeId| {
+            self::keepers(row, seal, rosters, |it| it == node || !is_silent(it)).contains(&node)
+        };
+        let silent = self.unanswered.keys().copied().filter(|&node| is_silent(node));
+        let asked: Vec<_> = silent.filter(would_keep).chain(keepers.iter().copied()).collect();
+        for node in asked {
             if node != context.me {
+                let unanswered = self.unanswered.entry(node).or_default();
                 *unanswered = unanswered.saturating_add(1);
                 context.send(node, CopyMessage::Adopt(owner));
-            }
-            if keepers.len() == COPIES {
-                break;
             }
         }
         if keepers.contains(&context.me) {

@@ -173,8 +173,7 @@ fn keepers(me: NodeId, owner: NodeId, seal: &Certified, cluster: &Cluster) -> Ve
     let Some(row) = seal.row(owner).filter(|_| is_gone(owner, seal, cluster)) else {
         return cluster.rosters().duties().witness_line(owner).take(COPIES).collect();
     };
-    let candidates = orphan::candidates(row, cluster.rosters());
-    candidates.filter(|&node| node == me || runs(seal, node)).take(COPIES).collect()
+    orphan::keepers(row, seal, cluster.rosters(), |node| node == me || runs(seal, node))
 }
 
 fn is_gone(owner: NodeId, seal: &Certified, cluster: &Cluster) -> bool {

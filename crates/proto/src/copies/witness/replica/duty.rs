@@ -120,10 +120,7 @@ impl Replica {
             return 0;
         };
         match Wholeness::of(&self.store, &row.head.body, rosters, seal.time(), &row.lost) {
-            Wholeness::Whole => {
-                let wanted = rosters.duties().witness_line(owner).take(COPIES).count();
-                wanted.saturating_sub(self.store.keepers().len())
-            }
+            Wholeness::Whole => rosters.duties().missing_copies(owner, &self.store.keepers()),
             Wholeness::HoleUntil(_) | Wholeness::Partial => 1,
         }
     }
