@@ -15,6 +15,7 @@ mod aside;
 mod compact;
 mod holes;
 mod length;
+mod parity;
 mod read;
 mod rebuild;
 mod write;

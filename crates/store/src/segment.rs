@@ -113,14 +113,17 @@ impl Segment {
     }
 
     pub fn block_at(&self, frame: u64, number: u64) -> Found<Stored> {
-        let (checksum, parts) = self.pair(frame, 0)?;
+        decode_frame(&self.frame_bytes(frame)?.into(), number).map(Stored).ok_or(Absent)
+    }
+
+    /// Unchecked.
+    pub fn frame_bytes(&self, frame: u64) -> Found<Vec<u8>> {
+        let (_, parts) = self.pair(frame, 0)?;
         let (_, size) = self.bounds(frame, parts.checked_sub(1).ok_or(Absent)?)?;
         if size > MAX_BLOCK_BYTES as u64 || frame.saturating_add(size) > self.0.size()? {
             return Err(Absent);
         }
-        decode_frame(&self.read(frame, size)?.into(), (checksum, parts), number)
-            .map(Stored)
-            .ok_or(Absent)
+        self.read(frame, size)
     }
 
     /// Stores a block with one sync. A power loss can leave its slot pointing at a torn frame, so
@@ -200,7 +203,7 @@ impl Segment {
         Ok((both & u64::from(u32::MAX), both >> 32))
     }
 
-    fn read(&self, offset: u64, size: u64) -> Found<Vec<u8>> {
+    pub fn read(&self, offset: u64, size: u64) -> Found<Vec<u8>> {
         let mut bytes = vec![0; size as usize];
         self.0.read(offset, &mut bytes)?;
         Ok(bytes)
@@ -235,8 +238,9 @@ fn encode_frame(block: &SignedBlock, out: &mut Vec<u8>) -> io::Result<()> {
     Ok(())
 }
 
-fn decode_frame(bytes: &Bytes, (checksum, parts): (u64, u64), number: u64) -> Option<SignedBlock> {
-    if u64::from(crc32fast::hash(bytes.get(4..)?)) != checksum {
+pub(crate) fn decode_frame(bytes: &Bytes, number: u64) -> Option<SignedBlock> {
+    let [checksum, parts] = bytes.as_chunks().0.first_chunk()?.map(u32::from_le_bytes);
+    if crc32fast::hash(&bytes[4..]) != checksum {
         return None;
     }
     let starts = bytes.get(FRAME_HEADER_BYTES as usize..)?.as_chunks().0.get(..=parts as usize)?;

@@ -106,6 +106,43 @@ fn a_damaged_cold_block_hides_the_rest_of_its_span_until_it_is_fetched_again() {
     assert_holds(&store, &LOG.blocks[..12]);
 }
 
+/// The file was compacted by a release that made no parity.
+#[test]
+fn each_block_that_a_cold_one_needs_is_mended_without_another_copy() {
+    let disk = LOG.disk.backup();
+    let store = open(&disk);
+    compact(&store, 1).unwrap();
+    let needed = LOG.blocks.windows(2).filter(|pair| store.is_cold(pair[1].head()));
+    let needed: Vec<_> = needed.map(|pair| &pair[0]).collect();
+    assert!(needed.iter().any(|block| block.outline().unwrap().has_snapshot));
+    for block in needed {
+        assert!(disk.flip_in(block.label.head.signature.as_bytes()));
+        assert_eq!(
+            (store.check(block.number()), store.take_damage()),
+            (None, vec![block.number()])
+        );
+        assert!(store.mend(block.number()), "block {}", block.number());
+    }
+    disk.lose_power();
+    assert_holds(&open(&disk), &LOG.blocks);
+}
+
+#[test]
+fn a_blank_sector_or_slot_in_a_compacted_file_is_mended_and_the_parity_expires_with_the_file() {
+    for (offset, size) in [(8 * 5, 16), (36 << 10, 4 << 10), (60 << 10, 4 << 10)] {
+        let (disk, store) = whole(0, &LOG.blocks[..60]);
+        compact(&store, 60).unwrap();
+        let path = disk.folder().path().join("logs/0/00000000.blocks");
+        disk.open(&path, false).unwrap().write(offset, &vec![0; size]).unwrap();
+        let store = open(&disk);
+        let lost: Vec<_> = (0..60).rev().filter(|&number| store.check(number).is_none()).collect();
+        assert!(!lost.is_empty() && lost.iter().all(|&number| store.mend(number)), "{lost:?}");
+        assert_holds(&open(&disk), &LOG.blocks[..60]);
+        store.expire(u64::MAX).unwrap();
+        assert!(disk.open(&path.with_extension("parity"), false).is_err());
+    }
+}
+
 #[test]
 fn a_block_that_rebuilds_to_another_head_is_never_given_out_and_counts_as_damaged() {
     let mut roster = LOG.cluster.rosters().version(0).unwrap().clone();

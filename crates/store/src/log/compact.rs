@@ -10,7 +10,7 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_log::Log;
 
-use super::{LogStore, State, segment_name};
+use super::{LogStore, State, parity, segment_name};
 use crate::cold::{Cooler, Stored};
 use crate::segment::{Segment, for_certain};
 use crate::{SEGMENT_BLOCKS, SignedBlock};
@@ -77,7 +77,7 @@ impl LogStore {
 
     /// None if the next file turns out to need none.
     fn compaction(&self, max_bytes: usize) -> io::Result<Option<Compaction>> {
-        let _writing = self.0.writing.lock();
+        let writing = self.0.writing.lock();
         if self.0.state.lock().has_draft {
             return Err(interrupted("is being compacted already"));
         }
@@ -88,7 +88,8 @@ impl LogStore {
         let done = start + self.try_read(start, Segment::compacted)?.unwrap_or(0);
         self.0.state.lock().compacted.insert(index, done);
         if done >= until {
-            return Ok(None);
+            drop(writing);
+            return self.protect(index).map(|()| None);
         }
         self.end_renaming()?;
         let draft = Segment::draft(self.0.folder.file(DRAFT_FILE)?, until - start)?;
@@ -198,8 +199,10 @@ impl Compaction {
         self.store.0.folder.file(RENAMING_FILE)?;
         // Closing it frees its space, for which no writer should wait.
         let _old = self.store.segment(self.index * SEGMENT_BLOCKS)?;
+        self.store.0.folder.remove(&parity::file_name(self.index))?;
         self.replace()?;
-        self.store.end_renaming()
+        self.store.end_renaming()?;
+        self.store.protect(self.index)
     }
 
     fn replace(&self) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use inquest_log::Head;
 
-use super::{LogStore, segment_name};
+use super::{LogStore, parity, segment_name};
 use crate::segment::Segment;
 use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
 
@@ -219,6 +219,7 @@ impl LogStore {
         self.0.folder.remove(&segment_name(index))?;
         self.0.state.lock().segments.remove(&index);
         self.0.caches.close(self.owner(), index);
-        Ok(())
+        let parity = parity::file_name(index);
+        self.0.folder.existing(&parity)?.map_or(Ok(()), |_| self.0.folder.remove(&parity))
     }
 }

@@ -171,6 +171,9 @@ impl Repair {
                 None => return,
             },
         };
+        if target.is_none() && self.failures == 0 && store.mend(head.blocks.saturating_sub(1)) {
+            return;
+        }
         if let Some(asked) = self.follow_up.take().filter(|asked| asked.gap == head) {
             return self.ask(Asked { at: context.now, ..asked }, context);
         }
