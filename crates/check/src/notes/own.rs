@@ -13,9 +13,10 @@ use crate::{View, Window};
 
 /// None if the pages do not tell all that is asked.
 pub(crate) fn in_own_pages(view: &View, query: &NotesQuery) -> Read<Option<FleetNotes>> {
+    let program = view.program_at_time(query.to)?;
     from_header(view, [query.from, query.to], |period| {
         let flat = Flat::of([(view.node(), period)].into_iter(), None);
-        let tells = flat.falling_short(query, view.cluster.latest_program()).is_empty();
+        let tells = flat.falling_short(query, program).is_empty();
         tells.then(|| flat.pick(query, &[]))
     })
 }

@@ -38,13 +38,11 @@ impl Loss {
     /// The total loss that took a missing page. Any other error stays as it is.
     pub fn explaining(view: &View, error: Unread) -> Read<Self> {
         let Unread::Missing(page) = error else { return Err(error) };
-        let find = || {
-            let Some(lost) = view.log.loss_before(view.head.body.closed)? else { return Ok(None) };
-            let first = view.log.block_by_time(lost.plus_ms(1))?;
-            let loss = Self { position: first.positions.start, after: None, until: first.closed };
-            Read::Ok((page != PageRef::NONE && page.id.block < first.number).then_some(loss))
-        };
-        find().ok().flatten().ok_or(error)
+        let Ok(Some(lost)) = view.log.loss_before(view.head.body.closed) else { return Err(error) };
+        // Nobody may have the missing page, so an asker must fetch those that tell first.
+        let first = view.log.block_by_time(lost.plus_ms(1))?;
+        let loss = Self { position: first.positions.start, after: None, until: first.closed };
+        (page != PageRef::NONE && page.id.block < first.number).then_some(loss).ok_or(error)
     }
 
     /// Whether the log is whole again from a time on.

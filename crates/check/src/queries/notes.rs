@@ -88,7 +88,7 @@ impl Search<'_> {
     fn sessions(&mut self, query: &NotesQuery) -> Read<()> {
         let (log, links) = (&self.view.log, LinkKey::Incoming.prefix());
         let tables = query.keys.iter().map(|keys| keys.table());
-        let tables = self.view.cluster.latest_program().joined_with(tables);
+        let tables = self.view.program_at_time(query.to)?.joined_with(tables);
         let last = log.changes_within(&links, self.earlier.clone(), MAX_VERSIONS, LAST_OF_EACH)?;
         self.cut_at = self.cut_at.max(last.cut_at);
         let mut down = BTreeSet::new();

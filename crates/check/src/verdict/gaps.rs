@@ -93,7 +93,21 @@ impl Gap {
 
 impl Graph<'_> {
     pub fn gap(&mut self, node: NodeId, under: Option<usize>, reason: GapReason) {
-        self.gaps.push(Gap { node, under, reason });
+        let gap = Gap { node, under, reason };
+        if gap.is_undone_lookup() {
+            self.guessed_from.get_or_insert(self.vertices.len());
+        }
+        self.gaps.push(gap);
+    }
+
+    /// Runs a search that goes on by a default where it lacks a lookup. The complete answer may go another
+    /// way there, so nothing that the search adds from then on is verified.
+    pub fn deciding(&mut self, search: impl FnOnce(&mut Self)) {
+        self.guessed_from = None;
+        search(self);
+        for vertex in self.vertices.iter_mut().skip(self.guessed_from.unwrap_or(usize::MAX)) {
+            vertex.trust.lower_to(Trust::listed("a lookup that led to it could not be made"));
+        }
     }
 
     /// Runs a check that this [`CHECKER`](crate::CHECKER) was the first to make. A proof that an earlier one

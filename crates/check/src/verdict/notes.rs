@@ -38,7 +38,7 @@ pub(crate) struct NotesRead {
 }
 
 /// The nodes whose pages nobody has served, in order.
-type Unserved = Vec<(NodeId, Unread)>;
+type Unserved = Vec<(NodeId, Unknown)>;
 
 impl<'w> Graph<'w> {
     /// None while a finding is wanted.
@@ -65,7 +65,7 @@ impl<'w> Graph<'w> {
     ) -> Option<Arc<FleetNotes>> {
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
         let flat = chains.flat(self.cluster.memo());
-        let mut in_logs = flat.falling_short(query, self.cluster.latest_program());
+        let mut in_logs = flat.falling_short(query, self.rules);
         let is_in_log = |(_, chain): &&(NodeId, Chain)| {
             matches!(chain, Chain::Read(..) | Chain::InLog)
                 && chain.covering([query.from, query.to]).is_none()
@@ -79,7 +79,7 @@ impl<'w> Graph<'w> {
             let unknown = match chain {
                 Chain::Lacking(_) => {
                     let at = unserved.binary_search_by_key(&node, |&(node, _)| node).ok();
-                    at.map(|at| Unknown::Unread(unserved[at].1))
+                    at.map(|at| unserved[at].1)
                 }
                 _ if in_logs.binary_search(&node).is_ok() => {
                     let read = LogQuery::NotesAsWritten(Box::new(query.until(end)));
@@ -211,19 +211,19 @@ impl<'w> Graph<'w> {
             // The task starts at the row, so that it is the same whatever was at hand.
             let whole = seal.row(node).and_then(|row| span.of(row, cluster.roster()));
             let task = Task::Query(LogQuery::NotePages(Box::new(whole.unwrap_or(lacking))));
-            let error = match self.find(node, &task) {
+            let unknown = match self.find(node, &task) {
                 Some(Ok(Finding::NotePages(pages))) => {
                     for page in pages.iter().rev() {
                         is_new |= fetched.insert(node, page.clone());
                         shelf.insert(node, page.clone());
                     }
-                    Unread::Malformed("a page of its notes does not decode")
+                    Unknown::Unread(Unread::Malformed("a page of its notes does not decode"))
                 }
-                Some(Ok(_)) => Unread::Missing(lacking.page),
-                Some(Err(error)) => error,
+                Some(Ok(_)) => Unknown::Lost,
+                Some(Err(error)) => Unknown::Unread(error),
                 None => continue,
             };
-            unserved.push((node, error));
+            unserved.push((node, unknown));
         }
         self.read = read;
         if is_new {

@@ -77,7 +77,7 @@ impl<'w> Graph<'w> {
             _ => return None,
         };
         let (scope, found, conditions) = (question.scope, Found::default(), Vec::new());
-        let mut inquiry = Inquiry { graph: self, program, scope, found, conditions };
+        let mut inquiry = Inquiry { program: self.rules, graph: self, scope, found, conditions };
         match event {
             Some(event) => inquiry.explain_root(event),
             None => inquiry.start(&question.subject),

@@ -4,10 +4,25 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::Program;
 
 use super::graph::Graph;
-use crate::LogQuery;
 use crate::queries::Finding;
+use crate::{LogQuery, Task};
 
 impl<'w> Graph<'w> {
+    /// What holds for a question as a whole goes by the asked node's rules at the end of the window. If
+    /// its log does not tell, the rest of the question meets the same gap.
+    pub fn find_rules(&mut self) -> Option<()> {
+        let (node, pattern) = self.question.subject.about();
+        let node = node.filter(|_| self.cluster.only_program().is_none())?;
+        let version = Task::Query(LogQuery::Version(self.question.scope.to));
+        let Ok(Finding::Version(first, covering)) = self.find(node, &version)? else { return None };
+        // A table that is newer than the window has only its first rules.
+        let mut programs =
+            (covering.unwrap_or(*first)..=u32::MAX).map_while(|it| self.cluster.program(it));
+        self.rules =
+            programs.find(|it| pattern.is_none_or(|keys| it.table(keys.table()).is_some()))?;
+        Some(())
+    }
+
     /// The rules that `node` was under at `time`. As with [`Graph::query`], none means that a finding
     /// is wanted, or that a gap has been listed under the vertex.
     pub fn program_at(

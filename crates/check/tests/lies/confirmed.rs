@@ -8,7 +8,9 @@ use inquest_check::{
 };
 use inquest_log::Head;
 use inquest_roster::{Hash, Member, Standing};
+use inquest_rules::STANDARD;
 
+use crate::bursts::ORIGIN;
 use crate::files::resaved;
 use crate::stage::{PREFIX, ROUTE, Stage, id, key, operator};
 
@@ -121,4 +123,29 @@ fn new_rules_change_no_answer_about_the_time_before_them() {
     for (before, after) in before.into_iter().zip(past(&stage)) {
         assert_eq!(before, Answer { nearest: before.nearest.clone(), ..after });
     }
+}
+
+/// `r-3` had a dear route over its own link, and then for a short while a cheaper and longer one.
+#[test]
+fn a_new_preference_changes_no_past_why_not_in_a_large_fleet() {
+    let mut stage = Stage::of(17, STANDARD, &[(0, 3, 10), (0, 1, 1), (1, 2, 1), (2, 3, 1)]);
+    let filter = format!("deny(r-1, {PREFIX})");
+    stage.put(0, &filter);
+    stage.put(0, ORIGIN);
+    stage.wait(2);
+    stage.retract(0, &filter);
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    stage.wait(2);
+    let question = stage.question(Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) });
+    let before = stage.walk(question.clone()).1.answer;
+
+    stage.amend(|it| {
+        it.program = it.program.replace("min cost, min len(path)", "min len(path), min cost")
+    });
+    (0..17).for_each(|node| stage.upgrade(node));
+    stage.close(1_000);
+    let after = stage.walk(question).1.answer;
+    assert!(before.is_clean() && after.is_clean());
+    assert_eq!(after.digest, before.digest);
 }

@@ -329,3 +329,16 @@ fn the_members_of_a_time_are_known_without_reading_a_log() {
     };
     assert_eq!([before, stage.now.minus_ms(1)].map(members_at), [5, 4]);
 }
+
+/// Its row still names pages that went with the log. To ask again would not bring them back.
+#[test]
+fn notes_that_were_lost_with_a_whole_log_are_a_permanent_gap() {
+    let mut stage = Stage::converged(&CHAIN);
+    let (notes, then) = (stage.nodes[0].notes, stage.now.minus_ms(1));
+    crate::spans::start_empty(&mut stage, true);
+    stage.close(1_000);
+    stage.nodes[0].notes = notes;
+    let keys = vec![stage.pattern("link(_)")];
+    let query = NotesQuery { keys, since: then, from: then, to: then };
+    assert_eq!(stage.notes_for(&query).0.unknown, [(id(0), Unknown::Lost)]);
+}

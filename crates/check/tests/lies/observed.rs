@@ -665,3 +665,17 @@ fn give_nonsense(lab: &mut Lab, rng: &mut ChaCha8Rng) {
     let stamp = Stamp { cites: cites.collect(), seen: Time(seen), is_found: rng.random() };
     lab.log(1, &stamp, &format!("{}{}", sign(rng.random()), texts.choose(rng).unwrap()));
 }
+
+#[test]
+fn a_later_change_of_explanations_changes_no_past_answer() {
+    let mut lab = Lab::converged();
+    let then = lab.stage.now;
+    let before = lab.why();
+    lab.stage.amend(|it| {
+        it.program = it.program.replace("explain select in order:", "explain choose in order:")
+    });
+    (0..ROUTERS).for_each(|node| lab.stage.upgrade(node));
+    lab.wait(1);
+    assert_eq!(lab.ask_about(lab.route_at(3), then, then).vertices, before.vertices);
+    assert_ne!(lab.why().vertices, before.vertices);
+}

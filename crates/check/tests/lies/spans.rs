@@ -299,7 +299,7 @@ fn lose_some_seconds(stage: &mut Stage) -> (Evidence, Time) {
 }
 
 /// `r-0` logs a loss, of the time since its last block or of all its pages.
-fn start_empty(stage: &mut Stage, is_total: bool) {
+pub fn start_empty(stage: &mut Stage, is_total: bool) {
     let node = &mut stage.nodes[0];
     node.engine = Engine::new(stage.cluster.latest_program().clone(), id(0));
     if is_total {
@@ -353,4 +353,23 @@ fn ask_knowing(stage: &Stage, question: Question, losses: &[Evidence]) -> Answer
 fn has_gap(answer: &Answer) -> bool {
     let mut gaps = answer.missing.iter();
     gaps.any(|gap| gap.node == "r-0" && !gap.retry && gap.reason.contains("lacked writes"))
+}
+
+/// A node of another release serves only whole blocks, and only those that the asker names.
+#[test]
+fn a_whole_loss_is_found_by_an_asker_that_fetches_block_by_block() {
+    let mut stage = Stage::converged(&[]);
+    let question = stage.question(Subject::Get { node: id(0), pattern: stage.pattern(ROUTE) });
+    start_empty(&mut stage, true);
+    (0..5).for_each(|_| stage.close(1_000));
+    let mut walk = stage.start(question);
+    assert!(walk.conclude().is_none());
+    let mut job = walk.jobs().into_iter().find(|job| job.node() == id(0)).unwrap();
+    job.accept_blocks(Vec::new(), 0);
+    while !job.is_done() {
+        let (blocks, mut pages) = (job.lacking_blocks(), stage.nodes[0].pages.packed());
+        pages.retain(|page| blocks.contains(&page.id.block));
+        assert!(!pages.is_empty(), "it asks only for the lost blocks {blocks:?}");
+        job.accept_blocks(pages, 0);
+    }
 }

@@ -200,3 +200,38 @@ fn a_restart_that_is_dated_by_an_old_seal_leaves_all_the_lost_time_in_doubt() {
 fn effects_whose_receive_was_rolled_back_are_partial() {
     assert_eq!(run(8_250_000_914, Some(Kind::Random)).violations, []);
 }
+
+#[test]
+fn a_renewal_that_only_mends_a_false_rule_is_not_verified() {
+    assert_eq!(run(9_630_000_764, Some(Kind::Random)).violations, []);
+}
+
+#[test]
+fn a_why_late_that_is_cut_short_verifies_no_attempt_that_it_guessed_at() {
+    assert_eq!(run(8_810_000_201, None).violations, []);
+}
+
+#[test]
+fn a_dropped_message_is_no_verified_absence_although_its_sender_lost_it() {
+    assert_eq!(run(9_300_000_507, None).violations, []);
+}
+
+#[test]
+fn a_message_that_was_acknowledged_before_an_absence_is_not_verified_after_it() {
+    assert_eq!(run(9_300_002_627, None).violations, []);
+}
+
+#[test]
+fn a_trace_ends_at_a_receive_that_is_dated_before_its_send() {
+    assert_eq!(run(9_300_002_121, None).violations, []);
+}
+
+#[test]
+fn resets_that_lead_in_a_circle_are_no_gap() {
+    assert_eq!(run(9_300_003_719, None).violations, []);
+}
+
+#[test]
+fn heartbeats_that_were_signed_ahead_of_a_rotation_count() {
+    assert_eq!(run(9_630_000_526, None).violations, []);
+}

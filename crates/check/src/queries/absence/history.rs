@@ -137,8 +137,8 @@ impl<'a> History<'a> {
                 Some((true, Derivation { tuple, .. }, _)) if *tuple == value.tuple => {
                     return Ok(Some(()));
                 }
-                Some((true, later, _)) if view.cluster.latest_program().outranks(later, &value) => {
-                }
+                Some((true, later, _))
+                    if view.program_at(change.position)?.outranks(later, &value) => {}
                 _ => best = Some((ms >= PAUSE_MS, value, before)),
             }
             Ok((ms >= SETTLED_MS).then_some(()))

@@ -404,13 +404,13 @@ impl Start {
 
 /// `ends` are as many versions from each end of a burst.
 fn flaps(view: &View, ends: &[Version]) -> Read<bool> {
+    let Some(last) = ends.iter().map(|it| it.position).max() else { return Ok(false) };
+    let program = view.program_at(last)?;
     let best = |versions: &[Version]| {
         let mut best = None::<Tuple>;
         for Version { key, position, .. } in versions.iter().filter(|it| it.live) {
             if let Some(tuple) = record_of(view, key, *position)?.as_ref().and_then(tuple_in)
-                && best
-                    .as_ref()
-                    .is_none_or(|it| is_better(view.cluster.latest_program(), tuple, it))
+                && best.as_ref().is_none_or(|it| is_better(program, tuple, it))
             {
                 best = Some(tuple.clone());
             }

@@ -186,13 +186,14 @@ impl Difference {
         let closed = view.head.body.closed;
         let start =
             view.search_start(since.min(until).min(closed), until.min(closed))?.max(view.floor);
+        let position = record.position;
         let comparison = Comparison { view, asked: self, record, event, keys, start };
         let found = if self.side == Side::Began { comparison.began() } else { comparison.ended() }?;
         let is_choice = found.cause.is_some() && matches!(event.cause, Cause::Choice { .. });
         let cause = found.cause.map(|(position, _)| view.cause(position)).transpose()?;
         let is_resend = cause.is_some_and(|cause| matches!(cause.entry, Entry::Open { .. }));
         let has_many_rivals = found.next.len() > FEW_RIVALS
-            && view.cluster.latest_program().is_recursive(event.tuple.table());
+            && view.program_at(position)?.is_recursive(event.tuple.table());
         Ok(Differed { is_choice, is_resend, has_many_rivals, ..found })
     }
 }

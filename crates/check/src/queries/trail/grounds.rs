@@ -51,13 +51,16 @@ impl Grounds {
         Ok(grounds)
     }
 
-    /// None if the log, which goes past the `time` of the receive, does not have that send.
+    /// None if the log, which goes past the `time` of the receive, does not have that send by then.
     pub(super) fn of_send(view: &View, received: &Received, time: Time) -> Read<Option<Self>> {
         let (head, position) = (&view.head.body, received.message.sent_at);
         if position >= head.end && head.closed >= time {
             return Ok(None);
         }
-        received.was_sent_by(&view.cause(position)?).then(|| Self::read(view, position)).transpose()
+        let send = view.cause(position)?;
+        (received.was_sent_by(&send) && send.time <= time)
+            .then(|| Self::read(view, position))
+            .transpose()
     }
 }
 

@@ -122,10 +122,9 @@ impl<'w> Graph<'w> {
 
     /// The standing inputs that forbid something, the latest first.
     pub(super) fn filters_in(&self, notes: &FleetNotes) -> Vec<(NodeId, Tuple)> {
-        let names = self.cluster.latest_program();
         let latest = notes.earlier.iter().sorted_by_key(|it| it.time).rev();
         let filters = latest.filter_map(|noted| match &noted.what {
-            Note::Input { tuple, present: true, .. } if names.is_negated(tuple.table()) => {
+            Note::Input { tuple, present: true, .. } if self.rules.is_negated(tuple.table()) => {
                 Some((noted.node, tuple.clone()))
             }
             _ => None,

@@ -44,7 +44,7 @@ impl<'w> Graph<'w> {
         let net = self.trails.bursts.and_then(|it| it.net_change.as_deref());
         let cause = self.direct_cause(&self.trails_of(last)).and_then(|at| self.step_at(at));
         let is_its_own = |Event { tuple, .. }: &Event| {
-            let slice = Slice::new(&[self.cluster.latest_program()], from_ref(&burst.span.keys));
+            let slice = Slice::new(&[self.rules], from_ref(&burst.span.keys));
             slice.given().iter().any(|it| !it.is_whole_table() && it.matches_key(tuple.key()))
         };
         let input =

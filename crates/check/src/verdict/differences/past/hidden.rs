@@ -135,7 +135,7 @@ impl<'w> Past<'w> {
             Unknown::Unsealed { .. } => true,
             // It would be a gap once its log is served.
             Unknown::Unread(_) if graph.may_have_lost(*it.0) => false,
-            Unknown::Unread(_) => self.can_guess_inputs(graph.cluster.latest_program()),
+            Unknown::Unread(_) => self.can_guess_inputs(graph.rules),
             Unknown::Lost => false,
         });
         let mut nodes = hidden.map(|(&node, _)| node).collect_vec();
