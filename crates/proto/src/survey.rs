@@ -52,12 +52,16 @@ pub fn inventory(
         let unexpired = |first| if first <= expired { 0 } else { first };
         let (whole_from, restarts) = (unexpired(store.whole_from()), restarts(&store, &tail));
         let has_snapshot = reaches_snapshot(&store, &tail.head.body, whole_from);
-        copies.push(LogCopy { tail: tail.head, whole_from, has_snapshot, rows, noted, restarts });
+        let tail = tail.head;
+        let all_restarts = restarts.clone();
+        copies.push(LogCopy { tail, whole_from, has_snapshot, rows, noted, restarts });
 
         let part = |tail: Signed<Head>| {
             let whole_from = unexpired(store.branch_start(&tail.body));
             let has_snapshot = reaches_snapshot(&store, &tail.body, whole_from);
-            let (rows, noted, restarts) = Default::default();
+            let (rows, noted) = Default::default();
+            let restarts = all_restarts.iter().filter(|it| it.until <= tail.body.closed);
+            let restarts = restarts.copied().collect();
             LogCopy { tail, whole_from, has_snapshot, rows, noted, restarts }
         };
         let (below_tail, mut ends) = ends_below_gaps(&store);
@@ -91,20 +95,23 @@ fn expired_blocks(store: &LogStore, tail: &Head) -> u64 {
     store.floor().max(first.unwrap_or(0))
 }
 
-/// The times between one incarnation and the next, oldest first.
+/// The times between one incarnation and the next, oldest first. Holes in the copy hide none.
 fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
-    let start_of = |last: Label| {
-        let oldest = store.whole_from();
-        let first = partition_point(oldest..last.number(), |number| {
-            store.label(number).is_some_and(|it| it.head.incarnation != last.head.incarnation)
+    let before = |number| store.label(store.last_before(number)?);
+    let (mut spans, mut last) = (Vec::new(), tail.clone());
+    loop {
+        let first = partition_point(0..last.number(), |number| {
+            before(number + 1).is_none_or(|it| it.head.incarnation != last.head.incarnation)
         });
-        store.label(first).filter(|_| first > oldest)
-    };
-    let starts =
-        successors(start_of(tail.clone()), |start| start_of(store.label(start.number() - 1)?));
-    let span =
-        |start: Label| LostSpan { from: start.previous.closed, until: caught_up(store, start) };
-    let mut spans: Vec<_> = starts.take(LogCopy::MAX_RESTARTS).map(span).collect();
+        let Some(earlier) = before(first) else { break };
+        let until = caught_up(store, store.label(first).unwrap_or(last));
+        if spans.len() + 1 == LogCopy::MAX_RESTARTS {
+            spans.push(LostSpan { from: Time(1), until });
+            break;
+        }
+        spans.push(LostSpan { from: earlier.head.body.closed, until });
+        last = earlier;
+    }
     spans.reverse();
     spans
 }

@@ -27,6 +27,11 @@ impl Intervals {
         (self.block_ms.saturating_mul(5) / 2).saturating_add(self.seal_ms)
     }
 
+    /// How far a disk that keeps up may be behind, in its log or in its seal.
+    pub fn lag_ms(self) -> u64 {
+        self.block_ms.saturating_add(self.seal_ms)
+    }
+
     /// The least time between two reports of one node, and between two batches of one notary.
     pub fn batch_ms(self) -> u64 {
         (10 + self.nodes / 8).min(self.seal_ms / 4)

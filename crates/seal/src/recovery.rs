@@ -7,11 +7,13 @@
 mod branch;
 mod doubts;
 mod history;
+mod outages;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use inquest_check::LostSpan;
 use inquest_check::seal::Table;
 use inquest_log::Head;
 use inquest_roster::{Doubt, Era, LogEnds, NodeId, NotedHead, Signed, Time};
@@ -40,6 +42,13 @@ pub struct Orders {
     pub stopped: Option<Time>,
 }
 
+impl Orders {
+    /// Whether the operator's times leave it open that a node was restored in this span.
+    fn allow_restore(&self, span: &LostSpan) -> bool {
+        Some(span.until) > self.backup && self.restarted.is_none_or(|time| span.from < time)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// These three are for the next roster version.
@@ -53,6 +62,10 @@ pub struct Plan {
     pub last_seal: Option<Time>,
     /// Whether some logs are in doubt only for want of [`Orders::stopped`].
     pub may_end_later: bool,
+    /// The nodes that are not [named](Orders::restored), although their disks may be old too.
+    pub unnamed: Vec<NodeId>,
+    /// Whether logs are in doubt from an earlier time than [`Orders::backup`] might allow.
+    pub may_begin_later: bool,
     /// By node.
     pub logs: Vec<LogPlan>,
 }
@@ -119,5 +132,9 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     };
     let ledger = Arc::new(Ledger::of_era(rosters.latest().version + 1, &era, table, peaks));
     let may_end_later = history.may_end_later && history.knows_end && !history.has_forked;
-    Ok(Plan { era, doubts, notes, ledger, last_seal: history.last_seal, may_end_later, logs })
+    let unnamed = history.unnamed.keys().copied().filter(|it| survey.replies.contains_key(it));
+    let unnamed = unnamed.filter(|it| !logs[it.index()].doubts.is_empty()).collect();
+    let may_begin_later = orders.backup.is_none() && history.rollbacks.len() > 1;
+    let last_seal = history.last_seal;
+    Ok(Plan { era, doubts, notes, ledger, last_seal, may_end_later, unnamed, may_begin_later, logs })
 }

@@ -16,7 +16,7 @@ pub struct Sealing {
     pub ledger: Option<Arc<Ledger>>,
     /// Its own row in the latest seal that it has seen.
     pub seen: Option<Arc<Excerpt>>,
-    /// The one that it started with, if its key has changed since. No other may vouch for a restored log.
+    /// The one that it started with.
     pub started_with: Option<Arc<Excerpt>>,
     /// A later seal, whose table it waits for.
     pub shown: Option<Arc<Excerpt>>,

@@ -62,11 +62,6 @@ impl<'a> Branch<'a> {
         self.end.as_ref().map_or(0, |end| end.head.roster_version)
     }
 
-    /// When its first block closed, unless that has expired.
-    pub fn began(&self) -> Option<Time> {
-        self.copies().find_map(|copy| copy.head_at(1)).map(|head| head.closed)
-    }
-
     /// Those that have the head.
     pub fn copies(&self) -> impl Iterator<Item = &'a KnownCopy> + Clone + use<'a> {
         let head = self.head();

@@ -1,10 +1,11 @@
 //! The spans in which a log may lack confirmed writes.
 //!
-//! | span | when |
+//! | span | is in doubt unless |
 //! |---|---|
-//! | From the head to the era | The head is not [known to be the last](History::is_last) that was sealed. |
-//! | A restart of a restored node | The restored nodes may have sealed a second history from there. |
-//! | From a fork to the end of the other branch | That branch was sealed, or may have been. |
+//! | From the head to the era | The head is [known to be the last](History::is_last) that was sealed. |
+//! | A [break](super::outages) before the head | The node's disk has survived, or the seals show that no history was left there. |
+//! | From a break after an outage to the era | Likewise. The lost history can have any dates, since clocks may have been behind. |
+//! | From a fork to the end of the other branch | That branch cannot have been sealed. |
 
 use std::collections::BTreeSet;
 
@@ -14,8 +15,9 @@ use inquest_roster::{COPIES, Doubt, NodeId, Time};
 
 use super::branch::Branch;
 use super::history::History;
+use super::outages::{breaks_in, joined, overlap};
 use super::survey::{KnownCopy, KnownSeal, Survey};
-use super::{Orders, SPARE_HEIGHTS};
+use super::SPARE_HEIGHTS;
 use crate::expiry_ms;
 
 /// What the rollbacks that release 0.3.0 dealt with may have cost.
@@ -26,7 +28,8 @@ pub fn inherited_doubts(survey: &Survey) -> Vec<Doubt> {
     let rollbacks = survey.rollbacks.iter().map(|(it, _)| it);
     let rollbacks: Vec<_> = rollbacks.filter(|it| are_many || it.is_genuine(rosters)).collect();
     for log in &survey.logs {
-        let (restarts, mut spans) = (restarts_in(log.copies.iter()), Vec::new());
+        let (mut restarts, mut spans) = (breaks_in(log, log.copies.iter()), Vec::new());
+        restarts.retain(|it| it.from > Time(0));
         let end = log.rows.values().flatten().map(|row| row.head.body.closed).max();
         for rollback in rollbacks.iter().filter(|it| it.may_concern(log.node, rosters)) {
             let lost = rollback.lost_seal();
@@ -45,7 +48,7 @@ impl History<'_> {
     pub fn doubts(&self, branch: &Branch) -> (Vec<Doubt>, Vec<Doubt>) {
         let tail = LostSpan { from: branch.head().closed, until: self.now };
         let mut spans = Vec::from_iter((!self.is_last(branch)).then_some(tail));
-        spans.extend(self.restores(branch).into_iter().map(|it| self.unless_undated(branch, it)));
+        spans.extend(self.restores(branch));
         spans.extend(self.missed_by_last_era(branch));
         spans.extend(branch.log.copies.iter().filter_map(|copy| self.other_branch(branch, copy)));
         spans.extend(self.unheld_branches(branch));
@@ -68,30 +71,21 @@ impl History<'_> {
             self.horizon.max(self.orders.stopped.unwrap_or_default().minus_ms(self.grace_ms));
         // The seals of a second history have the row of a node that is away as the backup had it.
         let may_be_cut = self.has_forked && head.closed < horizon;
-        // The doubt about a restart covers the lost seals of a log that has gone on from its backup.
-        let is_restart_doubted = self.has_forked
-            && self.orders.restored.contains(&node)
-            && !self.restarts(branch).is_empty();
-        let may_end_later = self.may_end_later && !is_restart_doubted;
-        let knows_end = self.knows_end && !may_end_later;
+        let knows_end = self.knows_end && !self.may_end_later;
         let mut rows = branch.rows().filter(|(_, row)| row.is_none_or(|it| has(&it.body)));
         let is_in_last_seal = rows.any(|(seal, _)| {
             let is_final = rosters.is_excluded_since(node, seal.header.next_roster_version)
                 && !(self.has_forked && self.may_be_second(seal, branch));
             let is_latest = knows_end
-                && (is_restart_doubted || !self.may_lack_a_seal)
+                && !self.may_lack_a_seal
                 && Some(seal.header.time) >= self.last_seal;
             self.survey.is_true(seal) && (is_final || is_latest && !may_be_cut)
         });
-        // What a restored node has lost lies before the second history, if that has overtaken the first.
-        let has_gone_on = self.survey.replies.get(&node).is_some_and(|it| it.has_advanced)
-            && self.lost.iter().any(|it| self.survey.is_true(it))
-            && head.closed >= horizon;
-        let owner_agrees = (self.current.contains(&node) || has_gone_on)
+        let owner_agrees = self.current.contains(&node)
             && branch.seen_by_owner().is_none_or(|it| has(&it.body));
         let sound = branch.log.copies.iter().filter(|copy| {
             copy.keeper != node
-                && !self.orders.restored.contains(&copy.keeper)
+                && self.has_survived(copy.keeper)
                 && copy.tail.body == head
         });
         let sound: BTreeSet<_> = sound.map(|copy| copy.keeper).collect();
@@ -102,7 +96,7 @@ impl History<'_> {
             || owner_agrees
             || knows_end && !sound.is_empty() && head.closed >= horizon
             || !self.ends_at_backup
-                && !may_end_later
+                && !self.may_end_later
                 && witnesses.count() > rosters.duties().max_liars().min(COPIES - 1)
     }
 
@@ -113,77 +107,68 @@ impl History<'_> {
         !is_lost && (!branch.untrusted().is_empty() || !is_noted)
     }
 
-    /// Where a restored node has gone on from its backup.
+    fn has_survived(&self, node: NodeId) -> bool {
+        !self.orders.restored.contains(&node) && !self.unnamed.contains_key(&node)
+    }
+
+    /// Each break at which the node may have gone on from an old or empty disk, and the dates that the lost
+    /// blocks may bear.
     fn restores(&self, branch: &Branch) -> Vec<LostSpan> {
-        if !self.has_forked || !self.orders.restored.contains(&branch.log.node) {
-            return Vec::new();
-        }
-        let seals = self.lost.iter().filter(|seal| self.survey.is_true(seal));
-        let (stopped, mut spans) = (self.orders.stopped, self.restarts(branch));
-        let lost = seals.clone().map(|seal| seal.header.time).chain(stopped);
-        let around = lost.flat_map(|time| self.around(branch, time));
-        // The operator's time may be only an upper bound, unless it falls into a restart.
-        let has_stop = |it: &LostSpan| stopped.is_some_and(|at| (it.from..it.until).contains(&at));
-        if seals.count() > 0 || spans.iter().any(has_stop) {
-            return around.collect();
-        }
-        match spans.last_mut() {
-            // Nothing shows that the clocks were not behind.
-            Some(last) => last.until = self.now,
-            None => spans.extend(before_start(branch).filter(|_| self.may_be_new(branch))),
-        }
-        spans.extend(around);
-        spans
+        let (foundings, outages): (Vec<&LostSpan>, _) =
+            self.rollbacks.iter().partition(|it| it.from == Time(0));
+        let is_founding = |it: &LostSpan| foundings.iter().any(|one| overlap(it, one));
+        let follows_outage = |it: &LostSpan| {
+            outages.iter().any(|one| one.from <= it.until) || it.from > Time(0) && is_founding(it)
+        };
+        let mut breaks = self.unproven_breaks(branch);
+        breaks.retain(|it| {
+            let may_be_alone = it.from > Time(0) || self.rollbacks.is_empty();
+            follows_outage(it) || is_founding(it) || self.has_forked && may_be_alone
+        });
+        let known_end = self.lost.iter().filter(|it| self.survey.is_true(it));
+        let known_end = known_end.map(|it| it.header.time.plus_ms(self.grace_ms)).max();
+        let first = breaks.iter().find(|it| follows_outage(it));
+        let end = branch.head().closed.plus_ms(2 * self.grace_ms);
+        let has_gone_on = foundings.iter().all(|it| end >= it.until.min(self.horizon));
+        let last = breaks.last().filter(|_| outages.is_empty() && has_gone_on);
+        let dates = first.or(last).and_then(|&LostSpan { from, .. }| {
+            // Or else no log of a young cluster could be whole.
+            let is_start = first.is_none() && from == Time(0);
+            let end = self.orders.stopped.unwrap_or(self.now);
+            Some(LostSpan { from, until: known_end.max((!is_start).then_some(end))? })
+        });
+        breaks.extend(dates);
+        breaks
     }
 
-    /// A run's first blocks keep the log's old time. So a log that ends with its restart does not show when
-    /// its node was back, and lost seals may be later.
-    fn unless_undated(&self, branch: &Branch, restart: LostSpan) -> LostSpan {
-        let is_undated = restart.until == branch.head().closed;
-        let until = if is_undated && self.may_end_later { self.now } else { restart.until };
-        LostSpan { until, ..restart }
-    }
-
-    /// Whether a log without a restart may have begun on an empty disk. One that has come from a backup
-    /// stands still, while others have restarted.
-    fn may_be_new(&self, branch: &Branch) -> bool {
-        let mut copies = self.survey.logs.iter().flat_map(|log| &log.copies);
-        branch.head().closed >= self.horizon || copies.all(|copy| copy.restarts.is_empty())
-    }
-
-    /// Where a log has left a history that reached `lost`. With right clocks, that is the restart which
-    /// spans it. With clocks behind, it can be any earlier one.
-    fn around(&self, branch: &Branch, lost: Time) -> Vec<LostSpan> {
-        let restarts = self.restarts(branch);
-        let next = restarts.iter().find(|it| it.until > lost).copied();
-        let earliest =
-            restarts.first().map(|it| it.from).or(self.orders.backup).unwrap_or_default();
-        let is_spanned = next.is_some_and(|it| it.from <= lost);
-        // A log without a restart has begun anew, unless it ends before that.
-        let has_gone_on =
-            !restarts.is_empty() || branch.head().closed.ms_since(lost) > self.grace_ms;
-        let until = if next.is_some() { lost.plus_ms(self.grace_ms) } else { self.now };
-        let earlier = (!is_spanned && has_gone_on && earliest < lost)
-            .then_some(LostSpan { from: earliest, until });
-        next.into_iter().chain(earlier).collect()
-    }
-
-    /// Those that may be from the backup.
-    fn restarts(&self, branch: &Branch) -> Vec<LostSpan> {
-        let Orders { backup, restarted, .. } = *self.orders;
-        let mut restarts = restarts_in(branch.copies());
-        restarts
-            .retain(|it| Some(it.until) > backup && restarted.is_none_or(|time| it.from < time));
-        restarts
+    /// Those that neither the operator's times nor a surviving disk show to be of the first history.
+    fn unproven_breaks(&self, branch: &Branch) -> Vec<LostSpan> {
+        let (node, head) = (branch.log.node, branch.head());
+        let forks = branch.log.copies.iter().filter_map(|copy| {
+            branch.fork_with(copy).filter(|&fork| self.is_of_lost_history(copy, fork))
+        });
+        let is_first_history = !self.has_forked && head.closed >= self.horizon;
+        let whole_until = forks.min().max(is_first_history.then_some(head.closed));
+        let lost = self.lost.iter().map(|it| it.header.time);
+        let stopped = self.orders.stopped.map(|it| lost.fold(it, Time::max).plus_ms(self.grace_ms));
+        let mut breaks = breaks_in(branch.log, branch.copies());
+        breaks.retain(|it| {
+            let mut alike = self.unnamed.get(&node).into_iter().flatten();
+            (self.orders.restored.contains(&node) || alike.any(|one| overlap(it, one)))
+                && whole_until.is_none_or(|time| it.from >= time)
+                && self.orders.allow_restore(it)
+                && stopped.is_none_or(|time| it.from <= time)
+        });
+        breaks
     }
 
     /// A late disk shows that sealing went on for longer than the last era's survey found.
     fn missed_by_last_era(&self, branch: &Branch) -> Vec<LostSpan> {
         let rosters = &self.survey.rosters;
         let Some(((version, era), late)) = rosters.era().zip(self.late) else { return Vec::new() };
-        let mut spans = restarts_in(branch.copies());
+        let mut spans = breaks_in(branch.log, branch.copies());
+        let has_restarted = spans.iter().any(|it| it.from > Time(0));
         spans.push(LostSpan { from: branch.head().closed, until: era.time });
-        spans.extend(before_start(branch));
         let is_beyond = late.horizon.ms_since(era.horizon) > self.grace_ms;
         let reached = late.horizon.min(era.time);
         spans.retain(|it| is_beyond && it.from < reached && reached <= it.until);
@@ -192,6 +177,7 @@ impl History<'_> {
         let older = rosters.up_to(version - 1).map(|it| it.doubts().to_vec()).unwrap_or_default();
         let own =
             rosters.doubts().iter().filter(|it| it.node == branch.log.node && !older.contains(it));
+        let own = own.filter(|it| it.from > Time(0) || !has_restarted);
         let own: Vec<_> = own.filter(|it| it.from < late.time).collect();
         if late.height.saturating_add(SPARE_HEIGHTS) > era.height
             && own.iter().all(|it| it.until < late.time)
@@ -206,17 +192,19 @@ impl History<'_> {
     fn other_branch<'b>(&self, branch: &Branch<'b>, copy: &'b KnownCopy) -> Option<LostSpan> {
         let fork = branch.fork_with(copy)?;
         let vouched = branch.vouched_in(copy).filter(|it| branch.has(&it.body) == Some(false));
-        let is_of_lost_time = !self.orders.restored.contains(&copy.keeper)
-            && self
-                .lost
-                .iter()
-                .any(|it| fork < it.header.time && copy.tail.body.closed >= it.header.horizon);
         // Its owner's word proves nothing if that is excluded, but the operator has named it.
         let seen = branch.seen_by_owner().filter(|it| {
             self.orders.restored.contains(&branch.log.node) && copy.has(&it.body) == Some(true)
         });
-        let end = is_of_lost_time.then_some(&copy.tail).or(vouched).or(seen)?;
+        let end = self.is_of_lost_history(copy, fork).then_some(&copy.tail).or(vouched).or(seen)?;
         Some(LostSpan { from: fork, until: end.body.closed })
+    }
+
+    /// Whether a copy that parts from the log at `fork` reaches a lost seal.
+    fn is_of_lost_history(&self, copy: &KnownCopy, fork: Time) -> bool {
+        let reaches =
+            |it: &&KnownSeal| fork < it.header.time && copy.tail.body.closed >= it.header.horizon;
+        !self.orders.restored.contains(&copy.keeper) && self.lost.iter().any(reaches)
     }
 
     /// Sealed heads that are not in this branch, and that no copy has to show where it parted.
@@ -236,21 +224,17 @@ impl History<'_> {
         let left = sealed
             .clone()
             .filter(|it| !branch.has_expired(it) && is_left(it) && !is_held(it) && !is_doubted(it));
-        let spans = left.flat_map(|head| {
-            let spans = self.around(branch, head.closed.minus_ms(1));
-            let is_placed = self.orders.restored.contains(&branch.log.node)
-                && spans.iter().any(|it| it.from < head.closed);
-            if is_placed || may_follow(&head) {
-                spans
-            } else {
-                vec![LostSpan { from: Time(0), until: head.closed }]
-            }
+        let restores = self.restores(branch);
+        let spans = left.filter(|head| !may_follow(head)).map(|head| {
+            let restarts = restores.iter().map(|it| it.from).filter(|&it| it > Time(0));
+            let from = restarts.filter(|&it| it < head.closed).min();
+            LostSpan { from: from.unwrap_or_default(), until: head.closed }
         });
         spans.collect()
     }
 
     /// A doubt goes once it is past retention. It shrinks if its log has stood still since, and a late
-    /// disk has more of it.
+    /// disk has more of it. One about the time before the log goes if that disk's branch has the same start.
     fn carried(&self, branch: &Branch) -> Vec<Doubt> {
         let rosters = &self.survey.rosters;
         let has_stood_still = rosters.era().is_some_and(|(version, _)| branch.version() < version);
@@ -266,20 +250,13 @@ impl History<'_> {
         };
         let oldest = self.now.minus_ms(expiry_ms(&rosters.latest().timing));
         let own = rosters.doubts().iter().filter(|it| it.node == branch.log.node);
+        let forks = branch.log.copies.iter().filter_map(|copy| branch.fork_with(copy));
+        let is_start_shared = self.late.is_some() && forks.min() > Some(Time(0));
+        let breaks = breaks_in(branch.log, branch.copies());
+        let start = breaks.first().filter(|it| is_start_shared && it.from == Time(0));
+        let own = own.filter(|it| start != Some(&span_of(it)));
         own.map(shrunk).filter(|it| it.from < it.until && it.until >= oldest).collect()
     }
-}
-
-/// On the owner's word if it has a copy, so that a lying keeper cannot spoil a correct node's log.
-fn restarts_in<'a>(copies: impl Iterator<Item = &'a KnownCopy>) -> Vec<LostSpan> {
-    let (own, others): (Vec<_>, _) =
-        copies.partition(|it| it.keeper == it.tail.signer && it.whole_from == 0);
-    let copies = if own.is_empty() { others } else { own };
-    joined(copies.iter().flat_map(|copy| &copy.restarts).copied().collect())
-}
-
-fn before_start(branch: &Branch) -> Option<LostSpan> {
-    branch.began().map(|until| LostSpan { from: Time(0), until })
 }
 
 fn span_of(&Doubt { from, until, .. }: &Doubt) -> LostSpan {
@@ -288,17 +265,4 @@ fn span_of(&Doubt { from, until, .. }: &Doubt) -> LostSpan {
 
 fn as_doubts(node: NodeId, spans: Vec<LostSpan>) -> Vec<Doubt> {
     joined(spans).into_iter().map(|LostSpan { from, until }| Doubt { node, from, until }).collect()
-}
-
-fn joined(mut spans: Vec<LostSpan>) -> Vec<LostSpan> {
-    spans.retain(|span| span.from < span.until);
-    spans.sort_unstable();
-    spans.dedup_by(|next, one| {
-        let touches = next.from <= one.until;
-        if touches {
-            one.until = one.until.max(next.until);
-        }
-        touches
-    });
-    spans
 }

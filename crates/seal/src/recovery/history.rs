@@ -1,11 +1,13 @@
 //! What a survey shows of the seals as a whole. Liars can raise neither its times nor its height.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use inquest_check::LostSpan;
 use inquest_check::seal::Header;
 use inquest_roster::{NodeId, Time};
 
 use super::Orders;
+use super::outages::{OPEN, Outages};
 use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
 use crate::conflict::headers_conflict;
 use crate::intervals::Intervals;
@@ -21,7 +23,11 @@ pub(super) struct History<'a> {
     pub height: u64,
     pub horizon: Time,
     pub last_seal: Option<Time>,
-    /// The nodes that were not restored, and saw the last seals.
+    /// The nodes that are not named as restored, with the breaks in which they may have been.
+    pub unnamed: BTreeMap<NodeId, Vec<LostSpan>>,
+    /// The outages after which a second history may have been sealed.
+    pub rollbacks: Vec<LostSpan>,
+    /// The nodes whose disks have survived, and saw the last seals.
     pub current: BTreeSet<NodeId>,
     /// Whether those have seen no more than a backup has, and so may have been away ever since.
     pub ends_at_backup: bool,
@@ -34,7 +40,7 @@ pub(super) struct History<'a> {
     pub may_lack_a_seal: bool,
     /// Whether nobody was restored, and the last table is there.
     pub is_intact: bool,
-    /// Whether restored nodes may have sealed a second history.
+    /// False only if the seals show that no second history was sealed.
     pub has_forked: bool,
     /// Whether seals or logs show that they have.
     pub has_parted: bool,
@@ -51,12 +57,32 @@ impl<'a> History<'a> {
         let intervals = Intervals::of(rosters.latest());
         let grace_ms = intervals.grace_ms();
         let last_seal = latest(survey, |it| it.time);
+        let sealed_until = last_seal.max(era.map(|it| it.time)).unwrap_or_default();
+        let now = clock(survey).max(sealed_until.plus_ms(1));
+        let mut seals: Vec<_> = survey.seals.values().filter(|it| survey.is_true(it)).collect();
+        seals.sort_by_key(|seal| seal.header.rank(rosters));
+        let (last, conflicts) = (seals.last().copied(), conflicts(survey, &seals));
+        let unreached = last.filter(|last| !is_reached(last, survey, orders));
+        let went_back = survey.replies.iter().map(|(&node, reply)| (node, reply.went_back));
+        let has_parted = survey.backed(went_back) == Some(true)
+            || !conflicts.is_empty()
+            || survey.logs.iter().any(|it| has_two_branches(it, survey, orders));
+        let lost =
+            conflicts.iter().map(|&[earlier, later]| match is_reached(later, survey, orders) {
+                true => earlier,
+                false => later,
+            });
+        let mut lost: Vec<_> = lost.collect();
+        let outages = Outages::of(survey, orders, now);
+        let unnamed = unnamed(survey, orders, &outages, has_parted, &lost);
+
         let end = last_seal.max(orders.stopped).max(last_noted(survey));
         let recent = end.unwrap_or_default().minus_ms(grace_ms);
         let saw_end = |header: &Header| header.time >= recent && !header.is_superseded(rosters);
-        let mut current: BTreeSet<_> = survey.replies.keys().copied().collect();
-        current
-            .retain(|it| !orders.restored.contains(it) && survey.seen_by(*it).is_some_and(saw_end));
+        let has_survived = |it: &NodeId| !orders.restored.contains(it) && !unnamed.contains_key(it);
+        let survivors = survey.replies.keys().copied().filter(has_survived);
+        let current: BTreeSet<_> =
+            survivors.clone().filter(|&it| survey.seen_by(it).is_some_and(saw_end)).collect();
         let version = rosters.latest().version;
         let mut terms = (rosters.era_of(version)..=version).filter_map(|it| rosters.duties_at(it));
         let may_have_sealed_unseen = terms.any(|duties| {
@@ -74,39 +100,43 @@ impl<'a> History<'a> {
         let unseen_ms = orders.stopped.zip(last_seal).map(|(stop, seen)| stop.ms_since(seen));
         let may_go_on_for = |ms| may_have_sealed_unseen && unseen_ms.is_none_or(|it| it >= ms);
 
-        let mut seals: Vec<_> = survey.seals.values().filter(|it| survey.is_true(it)).collect();
-        seals.sort_by_key(|seal| seal.header.rank(rosters));
-        let (last, conflicts) = (seals.last().copied(), conflicts(survey, &seals));
-        let unreached = last.filter(|last| !is_reached(last, survey, orders));
-        let went_back = survey.replies.iter().map(|(&node, reply)| (node, reply.went_back));
-        let has_parted = survey.backed(went_back) == Some(true)
-            || !conflicts.is_empty()
-            || survey.logs.iter().any(|it| has_two_branches(it, survey, orders));
         // Sealing also goes on if a table has turned up, and the other nodes then follow it. That shows
         // it to have been the last table only if no quorum could have sealed without them.
-        let has_advanced = restored.clone().any(|(_, it)| it.has_advanced);
+        let are_behind = restored.clone().all(|(_, it)| {
+            !it.has_advanced && Some(it.started_with.plus_ms(outages.margin_ms)) < last_seal
+        });
         let has_forked = has_parted
-            || has_advanced && (!knows_end || unreached.is_some() || may_have_sealed_unseen);
+            || !are_behind && (!knows_end || unreached.is_some() || may_have_sealed_unseen);
+        lost.extend(unreached.filter(|_| has_forked));
+        let shared_until = shared_until(survey, orders, &current);
+        let mut rollbacks = outages.spans.clone();
+        rollbacks.retain(|it| {
+            // If the notaries had founded the cluster anew, a surviving log would be older than theirs.
+            let began_with_it = |node| {
+                outages.breaks(node).first().is_some_and(|start| {
+                    start.from == Time(0) && start.until.plus_ms(grace_ms) >= it.until
+                })
+            };
+            let is_founding = it.from == Time(0) && survivors.clone().any(began_with_it);
+            let is_shared = it.from.plus_ms(outages.margin_ms) < shared_until;
+            !is_founding && (has_forked || it.until != OPEN && !is_shared)
+        });
         let late = seals.iter().rfind(|seal| {
             let mut unheard = era.iter().flat_map(|era| &era.unheard);
             seal.header.is_superseded(rosters) && unheard.any(|node| seal.shown_by.contains(node))
         });
-        let lost =
-            conflicts.iter().map(|&[earlier, later]| match is_reached(later, survey, orders) {
-                true => earlier,
-                false => later,
-            });
-        let sealed_until = last_seal.max(era.map(|it| it.time)).unwrap_or_default();
         Self {
             survey,
             orders,
             grace_ms,
-            now: clock(survey).max(sealed_until.plus_ms(1)),
+            now,
             height: latest(survey, |it| it.height).max(era.map(|it| it.height)).unwrap_or(0),
             horizon: latest(survey, |it| it.horizon)
                 .max(era.map(|it| it.horizon))
                 .unwrap_or_default(),
             last_seal,
+            unnamed,
+            rollbacks,
             current,
             ends_at_backup,
             knows_end,
@@ -118,9 +148,51 @@ impl<'a> History<'a> {
             has_forked,
             has_parted,
             late: late.map(|seal| &seal.header),
-            lost: lost.chain(unreached.filter(|_| has_forked)).collect(),
+            lost,
         }
     }
+}
+
+/// A name can be forgotten. So once seals may be lost, a node counts as a survivor only if its disk shows that.
+fn unnamed(
+    survey: &Survey,
+    orders: &Orders,
+    outages: &Outages,
+    has_parted: bool,
+    lost: &[&KnownSeal],
+) -> BTreeMap<NodeId, Vec<LostSpan>> {
+    let duties = survey.rosters.duties();
+    let is_sound = |it: &&NodeId| !orders.restored.contains(it) && survey.replies.contains_key(it);
+    let unsound = duties.notaries().len() - duties.notaries().iter().filter(is_sound).count();
+    let has_resumed = outages.spans.iter().any(|it| it.from > Time(0) && it.until != OPEN);
+    let may_have_lost = has_parted
+        || unsound + duties.max_liars() >= duties.quorum()
+        || has_resumed && unsound + duties.quorum() > duties.notaries().len();
+    let reached = orders.restored.iter().filter_map(|&it| survey.seen_by(it)).map(|it| it.time);
+    let reached = reached.max().unwrap_or_default().plus_ms(outages.margin_ms);
+    let is_newer = |node: &NodeId| {
+        !has_parted && survey.replies.get(node).is_some_and(|it| it.started_with > reached)
+    };
+    let misses_a_seal = |it: &&LostSpan| {
+        lost.iter().any(|seal| it.from < seal.header.horizon && seal.header.time < it.until)
+    };
+    let nodes = survey.logs.iter().map(|log| log.node);
+    let nodes = nodes.filter(|it| may_have_lost && !orders.restored.contains(it) && !is_newer(it));
+    let breaks = nodes.map(|node| {
+        let mut breaks = outages.like_restores(node);
+        breaks.extend(outages.breaks(node).iter().filter(misses_a_seal));
+        (node, breaks)
+    });
+    breaks.filter(|(_, breaks)| !breaks.is_empty()).collect()
+}
+
+/// How far the seals on the restored disks have the logs of the `current` nodes.
+fn shared_until(survey: &Survey, orders: &Orders, current: &BTreeSet<NodeId>) -> Time {
+    let seen = orders.restored.iter().filter_map(|it| survey.replies.get(it)?.seen);
+    let seen: BTreeSet<_> = seen.collect();
+    let rows = current.iter().flat_map(|it| &survey.logs[it.index()].rows);
+    let rows = rows.filter(|(seal, _)| seen.contains(seal)).flat_map(|(_, row)| row);
+    rows.map(|row| row.head.body.closed).max().unwrap_or_default()
 }
 
 /// The most that a true seal has reached.
@@ -142,10 +214,8 @@ fn last_noted(survey: &Survey) -> Option<Time> {
 fn clock(survey: &Survey) -> Time {
     let mut clocks: Vec<_> = survey.replies.values().map(|reply| reply.clock).collect();
     clocks.sort_unstable();
-    let logged = survey.logs.iter().filter_map(|log| {
-        let own = log.copies.iter().find(|copy| copy.keeper == log.node)?;
-        Some((log.node, own.tail.body.closed))
-    });
+    let logged =
+        survey.logs.iter().filter_map(|log| Some((log.node, log.own_copy()?.tail.body.closed)));
     clocks[(clocks.len() - 1) / 2].max(survey.backed(logged).unwrap_or_default())
 }
 

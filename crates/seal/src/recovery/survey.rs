@@ -43,7 +43,8 @@ pub struct LogCopy {
     pub rows: Vec<Arc<Excerpt>>,
     /// Its heads that the roster has noted.
     pub noted: Vec<Signed<Head>>,
-    /// The latest ones, from the end of an incarnation's last block to that of the next one's first.
+    /// From the end of an incarnation's last block to that of the next one's first, in order. If there are too
+    /// many, the first stands for all time before the second.
     pub restarts: Vec<LostSpan>,
 }
 
@@ -73,6 +74,8 @@ pub(super) struct Reply {
     pub clock: Time,
     pub has_advanced: bool,
     pub went_back: bool,
+    /// The time of the last seal that was on its disk when it started.
+    pub started_with: Time,
     /// The latest seal that it has seen.
     pub seen: Option<Hash>,
 }
@@ -104,7 +107,7 @@ pub(super) struct KnownCopy {
 }
 
 impl LogCopy {
-    pub const MAX_RESTARTS: usize = 16;
+    pub const MAX_RESTARTS: usize = 1_024;
 }
 
 impl Survey {
@@ -128,8 +131,11 @@ impl Survey {
         }
         let seen = seen.filter(|seen| seen.node == node).and_then(|it| self.add_excerpt(node, &it));
         let went_back = matches!(halt, Some(Halt::WentBack(_)));
-        self.replies.insert(node, Reply { clock, has_advanced, went_back, seen });
-        for excerpt in shown.iter().chain(&late).chain(&started_with) {
+        let first = started_with.and_then(|it| self.add_excerpt(node, &it));
+        let first = first.or(seen.filter(|_| !has_advanced));
+        let started_with = first.map_or(Time(0), |it| self.seals[&it].header.time);
+        self.replies.insert(node, Reply { clock, has_advanced, went_back, started_with, seen });
+        for excerpt in shown.iter().chain(&late) {
             self.add_excerpt(node, excerpt);
         }
         if let Some(conflict) = conflict.filter(|it| !it.is_superseded(&self.rosters))
@@ -280,6 +286,11 @@ impl Survey {
 }
 
 impl KnownLog {
+    /// The branch that the owner's disk ends in.
+    pub fn own_copy(&self) -> Option<&KnownCopy> {
+        self.copies.iter().find(|copy| copy.keeper == self.node)
+    }
+
     /// Some more than once.
     pub fn heads(&self) -> impl Iterator<Item = &Signed<Head>> {
         let sealed = self.rows.values().flatten().map(|row| &row.head);

@@ -19,6 +19,12 @@ const IF_SEALING_WENT_ON: &str = concat!(
     "        logs are in doubt from then. If you know that it did not, give that time as `--stopped`.\n",
 );
 
+/// No disk tells a restore from a power cut.
+const IF_RESTORED_EARLIER: &str = concat!(
+    "        Most notaries have been down together more than once, and each time may have been the\n",
+    "        restore. To keep the earlier ones out of doubt, give the backup's time as `--backup`.\n",
+);
+
 #[derive(Serialize)]
 pub struct Report {
     /// The active nodes that did not answer.
@@ -26,6 +32,10 @@ pub struct Report {
     last_seal: Option<String>,
     #[serde(skip)]
     may_end_later: bool,
+    #[serde(skip)]
+    may_begin_later: bool,
+    /// The nodes that `--restored` lacks, and whose disks do not show that they have survived.
+    unnamed: Vec<String>,
     era: String,
     /// How many logs get no new doubt.
     whole: usize,
@@ -63,6 +73,8 @@ impl Report {
             silent: silent.map(|node| roster.name(node)).collect(),
             last_seal: plan.last_seal.map(|time| time.to_string()),
             may_end_later: plan.may_end_later,
+            may_begin_later: plan.may_begin_later,
+            unnamed: plan.unnamed.iter().map(|&node| roster.name(node)).collect(),
             era: plan.era.time.to_string(),
             whole: plan.logs.len().saturating_sub(doubted.len()),
             doubts: new.into_iter().map(named).collect(),
@@ -102,6 +114,13 @@ impl fmt::Display for Report {
             writeln!(f, "DOUBT   {node} may lack writes from {from} to {until}")?;
         }
         write_rest(f, self.doubts.len())?;
+        if self.may_begin_later && !self.doubts.is_empty() {
+            f.write_str(IF_RESTORED_EARLIER)?;
+        }
+        if !self.unnamed.is_empty() {
+            let names = self.unnamed.join(", ");
+            writeln!(f, "UNNAMED {names}: not in `--restored`, but no newer than the restored disks")?;
+        }
         for tail in self.untrusted.iter().chain(&self.trusted) {
             let Tail { node, keeper, until, inputs, is_whole, is_trusted, .. } = tail;
             writeln!(

@@ -1,0 +1,138 @@
+//! Where in its logs a fleet may have been restored, and which disks are known to have survived that.
+//!
+//! A node that goes on from an old or empty disk begins an incarnation. So a log can have lost a branch
+//! only at a *break*: before its first block, at a restart, or after its last block. Seals are lost only in
+//! an *outage*, in which the logs of a quorum of notaries have a break. A power cut leaves the same.
+
+use std::collections::BTreeMap;
+
+use inquest_check::LostSpan;
+use inquest_roster::{NodeId, Time};
+
+use super::Orders;
+use super::survey::{KnownCopy, KnownLog, Survey};
+use crate::intervals::Intervals;
+
+/// Where a break or an outage that is not over ends.
+pub(super) const OPEN: Time = Time(u64::MAX);
+
+pub(super) struct Outages {
+    /// The earliest comes first. One that is from time zero ends with a founding of the cluster.
+    pub spans: Vec<LostSpan>,
+    /// Those of each node's log, in order.
+    breaks: BTreeMap<NodeId, Vec<LostSpan>>,
+    /// The restored nodes that have answered.
+    restored: Vec<NodeId>,
+    /// The time of the latest seal that one of them had on its disk when it last started.
+    pub restored_until: Time,
+    /// How far apart two disks may end that were stopped or copied together.
+    pub margin_ms: u64,
+}
+
+impl Outages {
+    pub fn of(survey: &Survey, orders: &Orders, now: Time) -> Self {
+        let (rosters, duties) = (&survey.rosters, survey.rosters.duties());
+        let intervals = Intervals::of(rosters.latest());
+        let (margin_ms, recent) = (intervals.lag_ms(), now.minus_ms(intervals.grace_ms()));
+        let breaks: BTreeMap<_, _> =
+            survey.logs.iter().map(|log| (log.node, breaks_of(log, survey, recent))).collect();
+
+        let padded = |it: &LostSpan| LostSpan { until: it.until.plus_ms(margin_ms), ..*it };
+        let absences = duties.notaries().iter().map(|it| joined(breaks[it].iter().map(padded)));
+        let fewest = duties.quorum().saturating_sub(duties.max_liars()).max(1);
+        let mut spans = covered(absences.flatten(), fewest);
+        // The seals of an era follow from its table, so nothing before it can have been lost since.
+        let is_era_sealed = survey.replies.keys().filter_map(|&it| survey.seen_by(it));
+        let is_era_sealed = is_era_sealed.filter(|it| !it.is_superseded(rosters)).count()
+            > survey.replies.len() / 2;
+        let era = rosters.era().filter(|_| is_era_sealed).map(|(_, era)| era.time);
+        spans.retain(|it| (Some(it.from) >= era || it.until == OPEN) && orders.allow_restore(it));
+
+        let restored = survey.replies.iter().filter(|(node, _)| orders.restored.contains(node));
+        let restored_until = restored.clone().map(|(_, it)| it.started_with).max();
+        let restored = restored.map(|(&node, _)| node).collect();
+        let restored_until = restored_until.unwrap_or_default();
+        Self { spans, breaks, restored, restored_until, margin_ms }
+    }
+
+    pub fn breaks(&self, node: NodeId) -> &[LostSpan] {
+        &self.breaks[&node]
+    }
+
+    /// The breaks in which a node looks just like the restored ones, since the last outage in which it does not.
+    pub fn like_restores(&self, node: NodeId) -> Vec<LostSpan> {
+        let alike = |outage| {
+            let (backup, resumed) = self.of_restored_nodes(outage);
+            self.breaks(node).iter().copied().find(|it| {
+                it.from <= backup.plus_ms(self.margin_ms)
+                    && it.until.plus_ms(self.margin_ms) >= resumed
+            })
+        };
+        self.spans.iter().rev().map_while(alike).collect()
+    }
+
+    /// How far their disks reached in an outage at most, and when the first of them was back.
+    fn of_restored_nodes(&self, outage: &LostSpan) -> (Time, Time) {
+        let own = |&node| self.breaks(node).iter().find(|it| overlap(it, outage));
+        let breaks = self.restored.iter().filter_map(own);
+        let backup = breaks.clone().map(|it| it.from.min(self.restored_until)).max();
+        let resumed = breaks.map(|it| it.until).min();
+        (backup.unwrap_or(outage.from), resumed.unwrap_or(outage.from))
+    }
+}
+
+/// Of the branch that the owner has, or else of the latest. A log that ends before `recent` stands still.
+fn breaks_of(log: &KnownLog, survey: &Survey, recent: Time) -> Vec<LostSpan> {
+    let reply = survey.replies.get(&log.node);
+    let latest = || log.copies.iter().max_by_key(|it| it.tail.body.closed);
+    let Some(last) = reply.map_or_else(latest, |_| log.own_copy()) else {
+        return vec![LostSpan { from: Time(0), until: OPEN }];
+    };
+    let end = last.tail.body.closed;
+    let is_running = end >= recent && reply.is_some_and(|it| it.has_advanced);
+    let copies = log.copies.iter().filter(|it| it.parts_from(last).is_none());
+    let tail = (!is_running).then_some(LostSpan { from: end, until: OPEN });
+    joined(breaks_in(log, copies).into_iter().chain(tail))
+}
+
+/// The start of a branch, unless that has expired, and its restarts. Those are on the owner's word if it has
+/// a whole copy, so that a lying keeper cannot spoil a correct node's log.
+pub(super) fn breaks_in<'a>(
+    log: &KnownLog,
+    copies: impl Iterator<Item = &'a KnownCopy> + Clone,
+) -> Vec<LostSpan> {
+    let own = log.own_copy().filter(|it| it.whole_from == 0);
+    let restarts = match own.filter(|&own| copies.clone().any(|it| std::ptr::eq(it, own))) {
+        Some(own) => joined(own.restarts.iter().copied()),
+        None => joined(copies.clone().flat_map(|it| &it.restarts).copied()),
+    };
+    let first = copies.clone().find_map(|copy| copy.head_at(1));
+    let start = first.map(|head| LostSpan { from: Time(0), until: head.closed });
+    start.into_iter().chain(restarts).collect()
+}
+
+/// The times that at least `fewest` of the spans cover.
+fn covered(spans: impl Iterator<Item = LostSpan>, fewest: usize) -> Vec<LostSpan> {
+    let (mut starts, mut ends): (Vec<_>, Vec<_>) = spans.map(|it| (it.from, it.until)).unzip();
+    starts.sort_unstable();
+    ends.sort_unstable();
+    let pairs = starts.into_iter().skip(fewest - 1).zip(ends);
+    joined(pairs.map(|(from, until)| LostSpan { from, until }))
+}
+
+pub(super) fn overlap(one: &LostSpan, other: &LostSpan) -> bool {
+    one.from < other.until && other.from <= one.until
+}
+
+pub(super) fn joined(spans: impl IntoIterator<Item = LostSpan>) -> Vec<LostSpan> {
+    let mut spans: Vec<_> = spans.into_iter().filter(|span| span.from < span.until).collect();
+    spans.sort_unstable();
+    spans.dedup_by(|next, one| {
+        let touches = next.from <= one.until;
+        if touches {
+            one.until = one.until.max(next.until);
+        }
+        touches
+    });
+    spans
+}
