@@ -7,7 +7,7 @@ use inquest_check::seal::{Excerpt, Header, Row, Seal};
 use inquest_roster::Rosters;
 use serde::{Deserialize, Serialize};
 
-/// Two seals that no one history has, shown by one node's rows.
+/// Two seals that no one history has, shown by their headers or by one node's rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict(pub [Arc<Excerpt>; 2]);
 
@@ -20,8 +20,8 @@ impl Conflict {
     /// None if the seals can be of one history. Signatures are not checked.
     pub(crate) fn between(one: &Arc<Excerpt>, other: &Arc<Excerpt>) -> Option<Self> {
         let [a, b] = [one, other].map(|it| (&it.header, it.row.as_ref()));
-        let conflicts = headers_conflict(a.0, b.0) || rows_conflict(a, b);
-        (one.node == other.node && conflicts).then(|| Self([one.clone(), other.clone()]))
+        let conflicts = headers_conflict(a.0, b.0) || one.node == other.node && rows_conflict(a, b);
+        conflicts.then(|| Self([one.clone(), other.clone()]))
     }
 
     /// Likewise, by any row.

@@ -46,6 +46,10 @@ pub(crate) enum Entry {
     /// An era, and a seal that its survey has missed.
     Late(u32, Arc<Excerpt>),
     Milestone(Milestone),
+    /// The table that was on its disk at a start.
+    StartedWith(Arc<Seal>),
+    /// The first seal after a pause.
+    Resumed(Arc<Excerpt>),
 }
 
 pub(crate) struct Loaded {
@@ -103,7 +107,7 @@ impl Loaded {
             Entry::Seen(_) | Entry::Rollback(_) | Entry::Conflict(_) | Entry::Late(..) => {
                 self.remembered.push(entry)
             }
-            Entry::Milestone(_) => self.remembered.push(entry),
+            Entry::Milestone(_) | Entry::StartedWith(_) | Entry::Resumed(_) => self.remembered.push(entry),
             Entry::LastRow(_) => {}
             _ if !follows_tip => {}
             Entry::Skipped(to) => self.skipped = Some(to),

@@ -1,9 +1,10 @@
 //! What a node can tell of the seals: to operators, to askers, and to a [survey](crate::recovery).
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use inquest_check::seal::Excerpt;
+use inquest_check::seal::{Excerpt, Seal};
 use inquest_roster::{NodeId, Rosters, Time};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,23 @@ pub struct Sealing {
     pub rollbacks: Vec<Arc<Rollback>>,
     /// Neither its disk nor a keeper has the log that the seal names. Its notary cannot tell that.
     pub lacks_sealed_log: bool,
+    /// The tables that its notary has started with. Only [some rows](Self::earlier_rows) are ever sent.
+    #[serde(skip)]
+    pub earlier: Vec<Arc<Seal>>,
+}
+
+impl Sealing {
+    /// The rows of these nodes in the earlier tables, each head once.
+    pub fn earlier_rows(&self, nodes: &[NodeId]) -> Vec<Excerpt> {
+        let (mut rows, mut heads) = (Vec::new(), BTreeSet::new());
+        for seal in self.earlier.iter().rev() {
+            let tree = seal.table.tree();
+            let listed = nodes.iter().filter_map(|&node| seal.table.row(node));
+            let news = listed.filter(|row| heads.insert((row.head.signer, row.head.body.root)));
+            rows.extend(news.map(|row| seal.excerpt_from(&tree, row.head.signer)));
+        }
+        rows
+    }
 }
 
 /// Whether the notaries look restored, given the nodes that lack their sealed logs. They may have taken a

@@ -54,6 +54,7 @@ pub async fn push(
 ) -> Result<Pushed> {
     let (latest, mut since) = (rosters.latest().version, Instant::now());
     check_format(&survey, rosters)?;
+    check_era(&survey)?;
     let mut reached = 0;
     loop {
         let whole = Step::to(latest, rosters, &survey);
@@ -242,6 +243,17 @@ pub fn check_format(survey: &Survey, rosters: &Rosters) -> Result<()> {
          node has, and another of its number would make correct nodes look like liars. If a node has \
          ever had it, start that node, or copy this roster.json to the nodes and restart them. Only if \
          none has, go back to a roster.json of version {known} or earlier, and make the change again"
+    );
+    Ok(())
+}
+
+/// Refuses to spread an era that no node has. Only the `recover` that signed it had its table.
+fn check_era(survey: &Survey) -> Result<()> {
+    let era = survey.rosters.era().map_or(0, |(version, _)| version);
+    ensure!(
+        survey.running.values().any(|it| it.version() >= era),
+        "an `inquest recover` was interrupted after it had signed version {era}, and sending that \
+         would stop the sealing; run `inquest recover` again first"
     );
     Ok(())
 }

@@ -96,6 +96,10 @@ impl World {
             told(host.me, &mut inventory);
             survey.add(host.me, inventory);
         }
+        let unreached = survey.unreached();
+        for (host, process) in self.nodes().filter_map(|node| self.answering(node)) {
+            survey.add_rows(host.me, &process.sealing.earlier_rows(&unreached));
+        }
         while let wanted = survey.links()
             && !wanted.is_empty()
         {

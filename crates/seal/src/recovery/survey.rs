@@ -13,7 +13,7 @@ use inquest_log::{Extension, Head};
 use inquest_roster::{Hash, NodeId, NotedHead, Rosters, Signed, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Ledger, Tip};
+use crate::ledger::{Ledger, Tip, is_listed};
 use crate::{Conflict, Halt, Rollback, Sealing};
 
 const MAX_COPIES: usize = 4_096;
@@ -56,7 +56,8 @@ pub struct Link {
     pub from: u64,
 }
 
-/// [Add](Self::add) every inventory first. Then get the [links](Self::links) until no more are wanted.
+/// [Add](Self::add) every inventory first, and then the [earlier rows](Self::unreached). Then get the
+/// [links](Self::links) until no more are wanted.
 pub struct Survey {
     pub(super) rosters: Rosters,
     pub(super) replies: BTreeMap<NodeId, Reply>,
@@ -147,6 +148,27 @@ impl Survey {
         }
         rollbacks.into_iter().take(Rollback::MAX_KEPT).for_each(|it| self.add_rollback(node, it));
         copies.into_iter().take(MAX_COPIES).for_each(|copy| self.add_copy(node, copy));
+    }
+
+    /// The logs for which [earlier rows](Sealing::earlier_rows) may vouch: no whole copy has the latest row,
+    /// and no witness has one under the present key.
+    pub fn unreached(&self) -> Vec<NodeId> {
+        let version = self.rosters.latest().version;
+        let is_unreached = |log: &&KnownLog| {
+            let sealed = log.rows.values().flatten().map(|row| row.head.body.blocks).max();
+            let suffices = |copy: &KnownCopy| {
+                let is_witnessed =
+                    copy.keeper != log.node && is_listed(&copy.tail, version, &self.rosters);
+                let has_row = sealed.is_some_and(|it| it <= copy.tail.body.blocks);
+                copy.whole_from == 0 && (is_witnessed || has_row)
+            };
+            !log.copies.is_empty() && !log.copies.iter().any(suffices)
+        };
+        self.logs.iter().filter(is_unreached).map(|log| log.node).collect()
+    }
+
+    pub fn add_rows(&mut self, from: NodeId, rows: &[Excerpt]) {
+        rows.iter().take(MAX_COPIES).for_each(|row| _ = self.add_excerpt(from, row));
     }
 
     /// What to ask each keeper next.
