@@ -1,7 +1,6 @@
 //! A node's answers to the survey of `inquest recover`. They only read, and run on any thread.
 
 use std::cmp::Reverse;
-use std::iter::successors;
 use std::sync::Arc;
 
 use inquest_check::{LostSpan, Seal};
@@ -13,7 +12,7 @@ use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
 
 use crate::Phase;
 use crate::copies::LastRow;
-use crate::copies::branches::{ends_below_gaps, noted_heads, partition_point};
+use crate::copies::branches::{all_ends_below_gaps, ends_below_gaps, noted_heads, partition_point};
 
 const MAX_NOTED: usize = 4;
 /// How many roster versions a starting node is taken to move through.
@@ -68,8 +67,8 @@ pub fn inventory(
         ends.extend(store.ends_aside());
         ends.sort_by_key(|end| Reverse(end.body.closed));
         copies.extend(ends.into_iter().take(MAX_BRANCHES).map(part));
-        let mut parts = below_tail.into_iter().map(part);
-        copies.extend(parts.by_ref().take(MAX_RUNS));
+        copies.extend(below_tail.into_iter().take(MAX_RUNS).map(part));
+        let mut parts = all_ends_below_gaps(&store).map(part);
         copies.extend(parts.find(|it| it.whole_from == 0 || it.has_snapshot));
     }
     Inventory { clock, sealing, copies }

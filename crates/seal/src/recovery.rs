@@ -136,5 +136,15 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     let unnamed = unnamed.filter(|it| !logs[it.index()].doubts.is_empty()).collect();
     let may_begin_later = orders.backup.is_none() && history.rollbacks.len() > 1;
     let last_seal = history.last_seal;
-    Ok(Plan { era, doubts, notes, ledger, last_seal, may_end_later, unnamed, may_begin_later, logs })
+    Ok(Plan {
+        era,
+        doubts,
+        notes,
+        ledger,
+        last_seal,
+        may_end_later,
+        unnamed,
+        may_begin_later,
+        logs,
+    })
 }

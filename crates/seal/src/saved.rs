@@ -107,7 +107,9 @@ impl Loaded {
             Entry::Seen(_) | Entry::Rollback(_) | Entry::Conflict(_) | Entry::Late(..) => {
                 self.remembered.push(entry)
             }
-            Entry::Milestone(_) | Entry::StartedWith(_) | Entry::Resumed(_) => self.remembered.push(entry),
+            Entry::Milestone(_) | Entry::StartedWith(_) | Entry::Resumed(_) => {
+                self.remembered.push(entry)
+            }
             Entry::LastRow(_) => {}
             _ if !follows_tip => {}
             Entry::Skipped(to) => self.skipped = Some(to),

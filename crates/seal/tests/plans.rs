@@ -26,6 +26,8 @@ const WITNESS: usize = 1;
 /// They keep no copy of the log.
 const OTHERS: [usize; 2] = [5, 6];
 const DAY: u64 = 86_400;
+/// The time before the log, which is in doubt if the fleet may have been founded anew on empty disks.
+const START: (u64, u64) = (0, 101);
 
 /// A name, what differs from the usual scene, when the era's head closed, and the doubts.
 type Case = (&'static str, fn(&mut Scene), u64, &'static [(u64, u64)]);
@@ -34,7 +36,7 @@ type Case = (&'static str, fn(&mut Scene), u64, &'static [(u64, u64)]);
 #[rustfmt::skip]
 fn a_log_is_whole_only_if_its_end_is_known() {
     check(&[
-        ("every disk is restored", |_| {}, 110, &[(110, 200)]),
+        ("every disk is restored", |_| {}, 110, &[START, (110, 200)]),
         ("a witness and another node kept theirs", |it| it.keep(&[WITNESS, 5], 130), 130, &[(130, 200)]),
         ("and saw the end, says the operator", |it| it.ended().keep(&[WITNESS, 5], 130), 130, &[]),
         ("one more seal may have been due by then", |it| { it.keep(&[WITNESS, 5], 130); it.orders.stopped = Some(at(132)) }, 130, &[(130, 200)]),
@@ -45,8 +47,8 @@ fn a_log_is_whole_only_if_its_end_is_known() {
         ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
         ("the owner stopped early", |it| { it.ended().keep(&[0], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
         ("the witness stopped early", |it| { it.ended().keep(&[WITNESS], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
-        ("no disk is newer than the backup", |it| { it.keep(&OTHERS, 110); it.orders.stopped = Some(at(110)) }, 110, &[(110, 200)]),
-        ("nor are those of two witnesses", |it| { it.keep(&[WITNESS, 2], 110); it.orders.stopped = Some(at(110)) }, 110, &[(110, 200)]),
+        ("no disk is newer than the backup", |it| { it.keep(&OTHERS, 110); it.orders.stopped = Some(at(110)) }, 110, &[START, (110, 200)]),
+        ("nor are those of two witnesses", |it| { it.keep(&[WITNESS, 2], 110); it.orders.stopped = Some(at(110)) }, 110, &[START, (110, 200)]),
         ("but no quorum could seal without them", |it| it.keep(&[3, 4, 5, 6, 7], 110), 110, &[]),
         ("the operator knows of later seals", |it| { it.keep(&[WITNESS, 5], 120); it.orders.stopped = Some(at(130)) }, 120, &[(120, 200)]),
         ("a note on another log shows later seals", |it| { it.keep(&[WITNESS, 5], 120); it.orders.stopped = Some(at(120)); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 120, &[(120, 200)]),
@@ -83,18 +85,21 @@ fn a_former_key_vouches_for_nothing() {
 #[rustfmt::skip]
 fn a_second_history_stays_and_the_first_is_a_doubt() {
     check(&[
-        ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[(110, 200)]),
+        ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[START, (110, 200)]),
         ("the fleet was founded anew", |it| it.go_on(0, &[150..=190]), 190, &[(0, 150), (190, 200)]),
         ("so it was, at a time that nobody knows", |it| { it.go_on(0, &[150..=190]); it.orders.stopped = Some(it.now) }, 190, &[(0, 150), (190, 200)]),
-        ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[(110, 150), (160, 200)]),
-        ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.stopped = Some(at(130)) }, 190, &[(110, 150), (190, 200)]),
+        ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[START, (110, 200)]),
+        ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.stopped = Some(at(130)) }, 190, &[START, (110, 150), (190, 200)]),
         ("the backup is from after the first", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.backup = Some(at(159)) }, 190, &[(160, 200)]),
-        ("a lost seal shows which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.come_late(&OTHERS) }, 190, &[(110, 150)]),
-        ("a witness has the first", |it| { it.go_on(110, &[150..=190]); it.come_late(&[WITNESS, 5]) }, 190, &[(110, 150)]),
-        ("clocks were behind", |it| { it.go_on(110, &[113..=190]); it.come_late(&OTHERS) }, 190, &[(110, 200)]),
+        ("a lost seal does not show that there was only one", |it| { it.go_on(110, &[150..=160, 170..=190]); it.come_late(&OTHERS) }, 190, &[START, (110, 200)]),
+        ("a witness has the first", |it| { it.go_on(110, &[150..=190]); it.come_late(&[WITNESS, 5]) }, 190, &[(110, 200)]),
+        ("the nodes have restarted since", |it| { it.go_on(110, &[150..=190]); it.restart_all() }, 190, &[START, (110, 200)]),
+        ("so have those of a fleet that was founded anew", |it| it.go_on(0, &[150..=160, 170..=190]), 190, &[(0, 150), (160, 200)]),
+        ("the owner is not named", |it| { it.go_on(110, &[150..=190]); it.come_late(&OTHERS); it.orders.restored.remove(&OWNER); }, 190, &[(110, 200)]),
+        ("clocks were behind", |it| { it.go_on(110, &[113..=190]); it.come_late(&OTHERS) }, 190, &[START, (110, 200)]),
         ("the first even ends later", |it| { it.go_on(110, &[113..=120]); it.keep(&[WITNESS, 5], 130) }, 120, &[(110, 200)]),
-        ("a retired owner sealed alone", |it| { it.go_on(0, &[150..=160]); (1..8).for_each(|node| it.keep_table(node, 130)); it.rotate_all(); changes::set_standing(&mut it.fleet, OWNER, Standing::Retired) }, 130, &[(0, 160)]),
-        ("a liar hides its fork", |it| { it.go_on(104, &[105..=190]); it.come_late(&[WITNESS, 5]); it.copy(0).restarts = vec![span(129, 131)] }, 190, &[(104, 131)]),
+        ("a retired owner sealed alone", |it| { it.go_on(0, &[150..=160]); (1..8).for_each(|node| it.keep_table(node, 130)); it.rotate_all(); changes::set_standing(&mut it.fleet, OWNER, Standing::Retired) }, 130, &[(0, 200)]),
+        ("a liar hides its fork", |it| { it.go_on(104, &[105..=190]); it.come_late(&[WITNESS, 5]); it.copy(0).restarts = vec![span(129, 131)] }, 190, &[(104, 200)]),
     ]);
 }
 
@@ -121,12 +126,12 @@ fn an_unlinked_row_is_a_doubt_unless_it_is_past_the_present_retention() {
 #[rustfmt::skip]
 fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
     check(&[
-        ("nothing has turned up", |it| it.recover(), 110, &[(110, 200)]),
-        ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep(&[7], 130) }, 110, &[(110, 200)]),
-        ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep(&[7], 130) }, 120, &[(110, 133)]),
+        ("nothing has turned up", |it| it.recover(), 110, &[START, (110, 200)]),
+        ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep(&[7], 130) }, 110, &[START, (110, 200)]),
+        ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep(&[7], 130) }, 120, &[START, (110, 133)]),
         ("the only keeper withholds it, and is stopped", |it| { it.keep(&[WITNESS, 5], 130); it.recover(); it.away(WITNESS); it.orders.restored.insert(OWNER); }, 110, &[(110, 300)]),
-        ("a witness has, and the owner can fetch it", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 110, &[(110, 200)]),
-        ("a witness has, and the owner is gone", |it| { it.recover(); it.away(0); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
+        ("a witness has, and the owner can fetch it", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 110, &[START, (110, 200)]),
+        ("a witness has, and the owner is gone", |it| { it.recover(); it.away(0); it.keep(&[WITNESS], 130) }, 130, &[START, (130, 200)]),
     ]);
 }
 
@@ -323,6 +328,10 @@ impl Scene {
             node.sealing.has_advanced = true;
             self.nodes[index] = Some(node);
         }
+    }
+
+    fn restart_all(&mut self) {
+        self.nodes.iter_mut().flatten().for_each(|it| it.sealing.has_advanced = false);
     }
 
     /// These nodes saw the end of the first history, and have now seen the second.

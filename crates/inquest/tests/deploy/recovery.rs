@@ -3,7 +3,8 @@
 use std::fs;
 
 use inquest_check::FaultKind;
-use inquest_roster::Time;
+use inquest_net::read_key;
+use inquest_roster::{Era, Hash, Time};
 use serde_json::{Value, json};
 
 use crate::founding::{back_up, lose_disk};
@@ -213,4 +214,24 @@ fn a_tail_under_an_excluded_key_is_printed_and_taken_only_on_the_operators_word(
     let plan = site.printed(&["recover", "--yes", "--trust-tail", "r-0"]);
     assert!(plan.contains(&format!("put {WRITE}")) && plan.contains("They are kept"), "{plan}");
     assert_eq!(get(&site, "r-0", &at)["tuples"], json!([WRITE]));
+}
+
+/// The folder is as a `recover` leaves it that is killed before it has sent anything.
+#[test]
+fn no_roster_change_sends_the_era_of_an_interrupted_recovery() {
+    let site = Site::running(4);
+    let time = site.sealed_now();
+    let era = Era { height: 1_000, time, horizon: time, table: Hash::default(), unheard: vec![] };
+    let (rosters, root) =
+        (site.dir.rosters().unwrap(), read_key(&site.dir.root_key_path()).unwrap());
+    let signed = rosters.extended_recovering(&root, Some(era), Vec::new(), Vec::new());
+    site.dir.keep_rosters(&signed.unwrap()).unwrap();
+
+    site.refuse(&["roster", "hold", "7"], "run `inquest recover` again");
+    site.refuse(&["roster", "push"], "run `inquest recover` again");
+    site.put("r-0", WRITE);
+    assert_eq!(site.run(&["recover", "--yes", "--restored"])["plan"]["doubts"], json!([]));
+    site.run(&["roster", "hold", "7"]);
+    site.put("r-1", WRITE);
+    assert_eq!(site.run(&["get", "r-0", WRITE])["tuples"], json!([WRITE]));
 }

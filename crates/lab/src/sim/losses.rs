@@ -7,6 +7,7 @@
 mod absent;
 mod choices;
 mod cold;
+mod doubts;
 mod histories;
 mod mixes;
 mod notaries;
@@ -17,6 +18,7 @@ mod remnants;
 mod replaced;
 mod restored;
 mod silent;
+mod survivals;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -16,10 +16,14 @@ const MAX_AT_ONE_TIME: usize = 16;
 /// incarnation, and those of earlier ones.
 pub(crate) fn ends_below_gaps(store: &LogStore) -> (Vec<Signed<Head>>, Vec<Signed<Head>>) {
     let Some(tail) = store.head() else { return Default::default() };
+    all_ends_below_gaps(store).take(MAX_RUNS).partition(|end| end.incarnation == tail.incarnation)
+}
+
+/// Each of them, of any incarnation.
+pub(crate) fn all_ends_below_gaps(store: &LogStore) -> impl Iterator<Item = Signed<Head>> {
     let first = store.last_before(store.whole_from()).filter(|&last| last >= store.floor());
     let lasts = successors(first, |&last| store.last_before(store.run_start(last + 1)));
-    let ends = lasts.take(MAX_RUNS).filter_map(|last| Some(store.label(last)?.head));
-    ends.partition(|end| end.incarnation == tail.incarnation)
+    lasts.filter_map(|last| Some(store.label(last)?.head))
 }
 
 /// The heads that the roster notes, be they stored or aside. The latest is last.

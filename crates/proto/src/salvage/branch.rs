@@ -1,17 +1,20 @@
 //! Reads one abandoned branch from its keeper, newest block first, back to where it left the log.
+//!
+//! A hole in the keeper's copy costs only its own writes. Not even those are lost if they stand in a snapshot above it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::LostSpan;
-use inquest_log::{Entry, Head, Log, Records, UnchangedReader};
+use inquest_log::{Entry, Head, Key, Log, Records, Unchanged, UnchangedReader};
 use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signed, Standing, Time};
-use inquest_rules::Cause;
+use inquest_rules::{Cause, Tuple};
 use inquest_store::{LogStore, SignedBlock};
 
 use super::Stranded;
+use super::remnants::standing_in;
 use super::verdict::LastWrites;
 use crate::copies::branches::is_noted;
-use crate::copies::{CopyMessage, Fetch, Outbox};
+use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
 
 /// A question is repeated after this long, and then after twice as long each time.
 const FETCH_TIMEOUT_MS: u64 = 1_000;
@@ -28,7 +31,13 @@ pub(super) struct Branch {
     is_linked: bool,
     /// The last head that the branch shares with the log, once that is known.
     pub fork: Option<Head>,
-    /// Its keeper lacks the wanted block.
+    /// Whether it is the whole log before an accepted loss.
+    pub is_lost_log: bool,
+    /// The earliest block with a snapshot that has been read since the last hole.
+    snapshot: Option<SignedBlock>,
+    /// The snapshot that stands in for the blocks of a hole.
+    bridge: Option<Bridge>,
+    /// Its keeper has no earlier block of it.
     is_broken: bool,
     is_full: bool,
     /// The store lacks the block that would tell whether this is the fork, as it does for a while
@@ -39,6 +48,13 @@ pub(super) struct Branch {
     writes: LastWrites,
     next_ask: Time,
     timeouts: u32,
+}
+
+struct Bridge {
+    /// The branch is the log up to this time at least.
+    shared_until: Time,
+    /// The keys that stand in the snapshot. None if others may have gone in an accepted loss.
+    keys: Option<BTreeSet<Key>>,
 }
 
 /// What the node knows of its own log.
@@ -85,6 +101,9 @@ impl Branch {
             wanted: end,
             is_linked,
             fork: None,
+            is_lost_log: false,
+            snapshot: None,
+            bridge: None,
             is_broken: false,
             is_full: false,
             is_premature: false,
@@ -96,9 +115,20 @@ impl Branch {
         }
     }
 
-    /// The fork, or else the earliest head of the branch that is known.
-    pub fn start(&self) -> Head {
-        self.fork.unwrap_or(self.wanted)
+    /// `end` is the head that the block of an accepted loss follows.
+    pub fn of_lost_log(end: Head, now: Time) -> Self {
+        Self { is_lost_log: true, ..Self::new(end, true, now) }
+    }
+
+    /// The time of the fork, or else the earliest from which the branch has writes.
+    pub fn start(&self) -> Time {
+        let bridged = self.bridge.iter().map(|it| it.shared_until);
+        self.left_at().map_or(bridged.fold(self.wanted.closed, Time::min), |fork| fork.closed)
+    }
+
+    /// The head after which the log went on without the branch, if that is known.
+    pub fn left_at(&self) -> Option<Head> {
+        self.fork.or(self.is_lost_log.then_some(self.end))
     }
 
     pub fn is_ready(&self) -> bool {
@@ -106,12 +136,24 @@ impl Branch {
     }
 
     /// The part that there was no room for.
-    pub fn rest(&self, now: Time) -> Option<Self> {
-        self.is_full.then(|| Self::new(self.wanted, self.is_linked, now))
+    pub fn rest(self, now: Time) -> Option<Self> {
+        let Self { is_lost_log, snapshot, bridge, .. } = self;
+        // The drops are given with the first part.
+        let bridge = bridge.map(|it| Bridge { keys: None, ..it });
+        let rest = Self::new(self.wanted, self.is_linked, now);
+        self.is_full.then_some(Self { is_lost_log, snapshot, bridge, end: self.end, ..rest })
     }
 
-    /// The latest first.
-    pub fn take_writes(&mut self) -> Vec<Stranded> {
+    /// The latest first. `given` are the inputs and choices that the node has now.
+    pub fn take_writes(&mut self, given: impl FnOnce() -> Vec<Tuple>) -> Vec<Stranded> {
+        if let Some(Bridge { shared_until, keys: Some(keys) }) = &self.bridge {
+            // They bear the earliest time that they can, so that any write since the fork wins.
+            let dropped = given().into_iter().filter(|it| !keys.contains(it.key())).map(|tuple| {
+                let drop = Unchanged { tuple, present: false, first_given: None, owed: None };
+                Stranded::unchanged(0, shared_until.plus_ms(1), drop)
+            });
+            self.writes.add_earlier(dropped.collect());
+        }
         let mut writes = std::mem::take(&mut self.writes).in_order();
         writes.reverse();
         writes
@@ -139,28 +181,76 @@ impl Branch {
             return;
         }
         (self.next_ask, self.timeouts) = (now, 0);
-        for (block, writes) in fetch.verified(own.rosters, blocks, writes_in) {
+        if blocks.first().is_none_or(|first| first.head().root != fetch.head.root) {
+            return self.cross_hole(&blocks, own);
+        }
+        for (block, mut writes) in fetch.verified(own.rosters, blocks, writes_in) {
             if !self.is_linked && !is_genuine(own.rosters, owner, &block.label.head) {
                 break;
             }
-            self.is_linked = block.outline().is_some();
-            if is_within(own.spans, block.head()) {
-                self.writes.add_earlier(writes);
-            }
+            let info = block.outline();
+            self.is_linked = info.is_some();
+            let counts = self.is_lost_log || is_within(own.spans, block.head());
+            writes.retain(|write| counts && !(write.present && self.bridge.is_some()));
+            self.writes.add_earlier(writes);
             self.roots.push(block.head().root);
             self.incarnations.insert(block.label.head.incarnation);
             self.wanted = block.label.previous;
-            let Some(goes_on) = is_abandoned(own.store, &self.wanted) else {
-                return self.is_premature = true;
-            };
-            let joined = (!goes_on).then_some(self.wanted);
-            self.fork = own.settled.get(&self.wanted.root).copied().or(joined);
+            if counts && info.as_ref().is_some_and(|it| it.has_snapshot) {
+                self.snapshot = Some(block);
+            }
+            if self.is_lost_log {
+                if info.is_some_and(|it| it.is_self_contained()) {
+                    self.take_snapshot(own);
+                    self.fork = Some(self.end);
+                }
+            } else {
+                let Some(goes_on) = is_abandoned(own.store, &self.wanted) else {
+                    return self.is_premature = true;
+                };
+                let joined = (!goes_on).then_some(self.wanted);
+                self.fork = own.settled.get(&self.wanted.root).copied().or(joined);
+            }
             self.is_full = self.writes.count() >= MAX_KEYS;
             if self.is_ready() {
                 return;
             }
         }
-        self.is_broken = self.wanted == fetch.head;
+        if self.wanted == fetch.head {
+            self.cross_hole(&[], own);
+        }
+    }
+
+    /// A keeper that lacks the wanted block has `shown` the last one that it has before it.
+    fn cross_hole(&mut self, shown: &[SignedBlock], own: &Own) {
+        self.take_snapshot(own);
+        let is_next = |block: &&SignedBlock| {
+            let head = block.head();
+            head.blocks < self.wanted.blocks
+                && head.closed <= self.wanted.closed
+                && (leads_to(head, &self.end, &block.page_set())
+                    || is_genuine(own.rosters, own.store.owner(), &block.label.head))
+                && is_abandoned(own.store, head) == Some(true)
+        };
+        // Another keeper may have given the hole's writes when the loss was accepted.
+        match shown.iter().take(2).rfind(is_next).filter(|_| !self.is_lost_log) {
+            Some(next) => (self.wanted, self.is_linked) = (*next.head(), true),
+            None => self.is_broken = true,
+        }
+    }
+
+    /// Takes what stands in the last snapshot that was read, in place of all earlier puts.
+    fn take_snapshot(&mut self, own: &Own) {
+        let Some(block) = self.snapshot.take().filter(|_| self.bridge.is_none()) else { return };
+        let Some(mut writes) = standing_in(&block, None) else { return };
+        let spans = own.spans.iter().filter(|&it| is_within(&[*it], block.head()));
+        let from = spans.map(|it| it.from).min().filter(|_| !self.is_lost_log);
+        let has_all = from.is_some() && block.outline().is_some_and(|it| it.origin == 0);
+        let keys = writes.iter().map(|it| Key::from_slice(it.tuple.key()));
+        let (shared_until, keys) = (from.unwrap_or_default(), has_all.then(|| keys.collect()));
+        writes.retain(|write| write.time > shared_until);
+        self.writes.add_earlier(writes);
+        self.bridge = Some(Bridge { shared_until, keys });
     }
 }
 

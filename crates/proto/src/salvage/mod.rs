@@ -3,7 +3,7 @@
 //! A starting node hears the witnesses that its row names. After a restore of the fleet from a backup,
 //! that row may be from before the only sound copy's keeper became a witness. When that keeper later
 //! shows blocks that the node once signed and its log lacks, the node gives the last write of each key
-//! in them again, unless that key has been written since.
+//! in them again, unless that key has been written since. It does the same if a [lost log](lost_log) turns up.
 //!
 //! | a keeper might | why it cannot |
 //! |---|---|
@@ -14,6 +14,7 @@
 
 mod branch;
 mod gathering;
+mod lost_log;
 mod remnants;
 mod unchanged;
 mod verdict;
@@ -30,6 +31,7 @@ use crate::recorder::{Moment, Recorder};
 use branch::{Branch, was_quarantined};
 pub use gathering::FormerKeys;
 pub(crate) use gathering::Gathering;
+use lost_log::LostLog;
 pub(crate) use remnants::carry_past_oversize;
 pub(crate) use unchanged::RELOG_MS;
 use unchanged::UnchangedWrites;
@@ -55,6 +57,7 @@ pub(crate) struct Salvage {
     settled: BTreeMap<Hash, Head>,
     /// The heads that each keeper has shown, and could not give back to the log.
     broken: BTreeMap<NodeId, Vec<Hash>>,
+    lost_log: LostLog,
     next_poll: Time,
 }
 
@@ -80,6 +83,7 @@ impl Salvage {
             restoring: None,
             settled: BTreeMap::new(),
             broken: BTreeMap::new(),
+            lost_log: LostLog::default(),
             next_poll: Time(0),
         }
     }
@@ -108,7 +112,16 @@ impl Salvage {
             {
                 self.branches.insert(from, Branch::new(head.body, self.was_own(from, &head), now));
             }
+            CopyMessage::Stray(_) if self.lost_log.end.is_some() => {
+                self.lost_log.keepers.insert(from);
+            }
             CopyMessage::Fetched(fetch, blocks) => {
+                let given = blocks.first().map(|block| *block.head());
+                if let Some(end) = given.filter(|&it| Some(it) == self.lost_log.end)
+                    && self.may_read(from, &end)
+                {
+                    self.branches.insert(from, Branch::of_lost_log(end, now));
+                }
                 let Self { rosters, store, spans, settled, .. } = self;
                 if let Some(branch) = self.branches.get_mut(&from) {
                     let own = branch::Own { rosters, store, spans, settled };
@@ -133,6 +146,7 @@ impl Salvage {
         recorder: &mut Recorder,
         out: &mut Outbox,
     ) -> Option<LostSpan> {
+        self.lost_log.ask(now.steady, &recorder.head(), (&self.store, &self.rosters), out);
         self.next_deadline().filter(|&due| due <= now.steady)?;
         self.next_poll = now.steady.plus_ms(POLL_MS);
         let owner = self.store.owner();
@@ -143,7 +157,7 @@ impl Salvage {
         let mut work = self.restoring.take()?;
         let had_begun = work.restored > 0;
         let outcome = self.restore_some(now, &mut work, recorder);
-        let (from, until) = (work.branch.start().closed, now.clock.max(work.branch.end.closed));
+        let (from, until) = (work.branch.start(), now.clock.max(work.branch.end.closed));
         let span = (work.restored > 0).then_some(LostSpan { from, until });
         match outcome {
             Ok(()) if !work.writes.is_empty() => {
@@ -159,15 +173,20 @@ impl Salvage {
     }
 
     fn is_news(&self, keeper: NodeId, head: &Signed<Head>, signer: &Signer) -> bool {
-        let broken = self.broken.get(&keeper).map_or(&[][..], Vec::as_slice);
         head.incarnation != signer.incarnation
             && branch::is_within(&self.spans, &head.body)
-            && !self.branches.contains_key(&keeper)
-            && self.restoring.as_ref().is_none_or(|work| work.keeper != keeper)
-            && !self.settled.contains_key(&head.body.root)
-            && broken.len() < MAX_BROKEN
-            && !broken.contains(&head.body.root)
+            && self.may_read(keeper, &head.body)
             && branch::is_abandoned(&self.store, &head.body) == Some(true)
+    }
+
+    /// Whether the keeper is free, and the branch has not been dealt with.
+    fn may_read(&self, keeper: NodeId, end: &Head) -> bool {
+        let broken = self.broken.get(&keeper).map_or(&[][..], Vec::as_slice);
+        !self.branches.contains_key(&keeper)
+            && self.restoring.as_ref().is_none_or(|work| work.keeper != keeper)
+            && !self.settled.contains_key(&end.root)
+            && broken.len() < MAX_BROKEN
+            && !broken.contains(&end.root)
     }
 
     fn is_genuine(&self, keeper: NodeId, head: &Signed<Head>) -> bool {
@@ -182,7 +201,8 @@ impl Salvage {
     fn begin_restoring(&mut self, recorder: &mut Recorder) {
         let ready = self.branches.extract_if(.., |_, branch| branch.is_ready()).next();
         self.restoring = ready.map(|(keeper, mut branch)| {
-            let (writes, traced_from) = (branch.take_writes(), recorder.trace_writes(true));
+            let writes = branch.take_writes(|| recorder.given());
+            let traced_from = recorder.trace_writes(true);
             Restoring { keeper, branch, writes, traced_from, unchanged: None, restored: 0 }
         });
     }
@@ -220,14 +240,20 @@ impl Salvage {
     }
 
     fn finish(&mut self, now: Moment, Restoring { keeper, branch, restored, .. }: Restoring) {
-        let (from, name) = (branch.start().closed, self.rosters.latest().name(keeper));
+        let (from, name) = (branch.start(), self.rosters.latest().name(keeper));
         if restored > 0 {
             tracing::warn!("restored {restored} writes from after {from}, which {name} had kept");
         }
-        match (branch.fork, branch.rest(now.steady)) {
-            (Some(fork), _) => self.settled.extend(branch.roots.iter().map(|&root| (root, fork))),
-            (None, Some(rest)) => drop(self.branches.insert(keeper, rest)),
-            (None, None) => self.broken.entry(keeper).or_default().push(branch.end.root),
+        let end = branch.end.root;
+        if let Some(fork) = branch.fork {
+            self.settled.extend(branch.roots.iter().map(|&root| (root, fork)));
+            if branch.is_lost_log {
+                self.lost_log.stop();
+            }
+        } else if let Some(rest) = branch.rest(now.steady) {
+            self.branches.insert(keeper, rest);
+        } else {
+            self.broken.entry(keeper).or_default().push(end);
         }
     }
 }

@@ -44,18 +44,8 @@ impl Remnants {
     pub fn add(&mut self, block: &SignedBlock, store: Option<&LogStore>) {
         let (pages, head) = (block.page_set(), block.head());
         let Some(info) = block.outline_from(&pages).filter(|_| self.may_need(head)) else { return };
-        let log = Log::new(head, &pages);
-        let snapshot = info.has_snapshot.then(|| log.snapshot_before(info.positions.end));
-        let writes = match snapshot {
-            // Its copy of the last write that changed nothing may be of a key that has gone since.
-            Some(Ok(snapshot)) => writes_among(snapshot.records, None),
-            _ => writes_in(block),
-        };
-        let mut writes = writes.unwrap_or_default();
-        if info.has_snapshot {
-            let owed = store.map_or_else(|| owed_at(&log), |it| owed_at(&Log::new(head, it)));
-            writes.extend(owed.unwrap_or_default());
-        }
+        let writes = info.has_snapshot.then(|| standing_in(block, store)).flatten();
+        let writes = writes.or_else(|| writes_in(block)).unwrap_or_default();
         let place = (head.closed, head.blocks);
         if info.is_self_contained() {
             (self.blocks, self.base) = (self.blocks.split_off(&place), Some(place));
@@ -70,6 +60,17 @@ impl Remnants {
         let standing = last_writes.in_order().into_iter().filter(|write| write.present);
         standing.map(|write| write.tuple).collect()
     }
+}
+
+/// The inputs and choices in a block's snapshot. `store` has the block, if any does.
+pub(super) fn standing_in(block: &SignedBlock, store: Option<&LogStore>) -> Option<Vec<Stranded>> {
+    let (pages, head) = (block.page_set(), block.head());
+    let log = Log::new(head, &pages);
+    // Its copy of the last write that changed nothing may be of a key that has gone since.
+    let mut writes = writes_among(log.snapshot_before(head.end).ok()?.records, None)?;
+    let owed = store.map_or_else(|| owed_at(&log), |it| owed_at(&Log::new(head, it)));
+    writes.extend(owed.unwrap_or_default());
+    Some(writes)
 }
 
 /// The choices that wait at the end of a log. A snapshot says only where they are listed.

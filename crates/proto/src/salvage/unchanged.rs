@@ -25,9 +25,9 @@ pub(super) struct Logged {
 impl UnchangedWrites {
     /// All that can be later than a write in `branch`, or can stand for one that is.
     pub fn read(log: &Log, branch: &Branch) -> Read<Self> {
-        let earliest = branch.start().closed.min(log.head().closed).minus_ms(RELOG_MS);
+        let earliest = branch.start().min(log.head().closed).minus_ms(RELOG_MS);
         let start =
-            branch.fork.map_or_else(|| log.position_after(earliest), |fork| Ok(fork.end))?;
+            branch.left_at().map_or_else(|| log.position_after(earliest), |fork| Ok(fork.end))?;
         let (mut last, mut reader) = (BTreeMap::new(), UnchangedReader::default());
         let mut pieces = Vec::new();
         for stretch in between_losses(log, start)?.into_iter().rev() {

@@ -96,12 +96,13 @@ impl<'a> Since<'a> {
     /// None if the whole log has been lost since, so that nothing tells which keys were written again.
     pub fn read(log: Log<'a>, branch: &'a Branch) -> Read<Option<Self>> {
         let head = *log.head();
-        if log.loss_before(head.closed)? >= Some(branch.start().closed) {
+        let whole_from = branch.start().plus_ms(u64::from(branch.is_lost_log));
+        if log.loss_before(head.closed)? >= Some(whole_from) {
             return Ok(None);
         }
-        let (start, left_at) = match branch.fork {
+        let (start, left_at) = match branch.left_at() {
             Some(fork) => (fork.end, log.block(fork.blocks)?.positions.end),
-            None => (log.position_after(branch.start().closed.min(head.closed))?, Position::MAX),
+            None => (log.position_after(branch.start().min(head.closed))?, Position::MAX),
         };
         let stretches = between_losses(&log, start)?;
         Ok(Some(Self { log, branch, stretches, left_at }))
@@ -133,7 +134,7 @@ impl<'a> Since<'a> {
 
     /// Who wrote the log's block of the time of `write`, and so ran until then at least.
     fn rival(&self, write: &Stranded) -> Read<Incarnation> {
-        let logged = write.time.max(self.branch.start().closed.plus_ms(1));
+        let logged = write.time.max(self.branch.start().plus_ms(1));
         Ok(self.log.block_by_time(logged.min(self.log.head().closed))?.incarnation)
     }
 }

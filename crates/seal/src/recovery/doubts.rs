@@ -13,11 +13,11 @@ use inquest_check::LostSpan;
 use inquest_log::Head;
 use inquest_roster::{COPIES, Doubt, NodeId, Time};
 
+use super::SPARE_HEIGHTS;
 use super::branch::Branch;
 use super::history::History;
 use super::outages::{breaks_in, joined, overlap};
 use super::survey::{KnownCopy, KnownSeal, Survey};
-use super::SPARE_HEIGHTS;
 use crate::expiry_ms;
 
 /// What the rollbacks that release 0.3.0 dealt with may have cost.
@@ -76,17 +76,14 @@ impl History<'_> {
         let is_in_last_seal = rows.any(|(seal, _)| {
             let is_final = rosters.is_excluded_since(node, seal.header.next_roster_version)
                 && !(self.has_forked && self.may_be_second(seal, branch));
-            let is_latest = knows_end
-                && !self.may_lack_a_seal
-                && Some(seal.header.time) >= self.last_seal;
+            let is_latest =
+                knows_end && !self.may_lack_a_seal && Some(seal.header.time) >= self.last_seal;
             self.survey.is_true(seal) && (is_final || is_latest && !may_be_cut)
         });
-        let owner_agrees = self.current.contains(&node)
-            && branch.seen_by_owner().is_none_or(|it| has(&it.body));
+        let owner_agrees =
+            self.current.contains(&node) && branch.seen_by_owner().is_none_or(|it| has(&it.body));
         let sound = branch.log.copies.iter().filter(|copy| {
-            copy.keeper != node
-                && self.has_survived(copy.keeper)
-                && copy.tail.body == head
+            copy.keeper != node && self.has_survived(copy.keeper) && copy.tail.body == head
         });
         let sound: BTreeSet<_> = sound.map(|copy| copy.keeper).collect();
         let witnesses = branch.witnesses().into_iter();

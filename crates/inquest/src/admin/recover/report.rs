@@ -119,7 +119,10 @@ impl fmt::Display for Report {
         }
         if !self.unnamed.is_empty() {
             let names = self.unnamed.join(", ");
-            writeln!(f, "UNNAMED {names}: not in `--restored`, but no newer than the restored disks")?;
+            writeln!(
+                f,
+                "UNNAMED {names}: not in `--restored`, but no newer than the restored disks"
+            )?;
         }
         for tail in self.untrusted.iter().chain(&self.trusted) {
             let Tail { node, keeper, until, inputs, is_whole, is_trusted, .. } = tail;

@@ -107,7 +107,7 @@ impl Trial {
         self.run(outage_ms / 4);
     }
 
-    fn stop_all(&mut self) {
+    pub(super) fn stop_all(&mut self) {
         self.world.nodes().for_each(|node| self.world.act(Action::Stop(node, Stop::PowerLoss)));
     }
 }

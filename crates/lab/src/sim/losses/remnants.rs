@@ -515,16 +515,7 @@ impl Trial {
     }
 
     fn lose_block_at(&mut self, keeper: NodeId, missing: u64) {
-        let owner = self.owner;
-        self.world.act(Action::Stop(keeper, Stop::Kill));
-        let open = |disk: &MemoryDisk| Shelf::open(&disk.folder()).unwrap().log(owner).unwrap();
-        let copy = open(&self.world.host(keeper).disk);
-        let kept = (0..copy.head().unwrap().body.blocks).filter(|&number| number != missing);
-        let blocks: Vec<_> = kept.map(|number| copy.block(number).unwrap()).collect();
-        drop(copy);
-        self.lose_copy_at(keeper);
-        let copy = open(&self.world.host(keeper).disk);
-        blocks.iter().for_each(|block| copy.append(block).unwrap());
+        let copy = self.keep_blocks_at(keeper, |number| number != missing);
         assert_eq!((copy.first(), copy.whole_from()), (Some(0), missing + 1));
     }
 
@@ -559,7 +550,7 @@ impl Trial {
         self.world.heal();
     }
 
-    fn lose_copy_at(&mut self, node: NodeId) {
+    pub(super) fn lose_copy_at(&mut self, node: NodeId) {
         self.world.act(Action::Stop(node, Stop::Kill));
         let logs = self.world.host(node).disk.folder().subfolder("logs").unwrap();
         let copy = logs.subfolder(&self.owner.0.to_string()).unwrap();
@@ -578,10 +569,14 @@ impl Trial {
     }
 
     fn accept_loss_with(&mut self, former_keys: FormerKeys) {
+        self.tell_to_accept_loss(former_keys);
+        self.recover();
+    }
+
+    pub(super) fn tell_to_accept_loss(&mut self, former_keys: FormerKeys) {
         self.await_operator();
         let operator = Author { who: "operator".into(), why: "a fire".into() };
         self.world.tell(self.owner, Input::AcceptLoss(operator, former_keys));
-        self.recover();
     }
 
     /// By the blocks since the loss, which only the owner's disk is sure to have.

@@ -6,6 +6,7 @@ use inquest_log::{Key, Note, Unchanged};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Refused, Tuple};
 
+use super::given;
 use crate::recorder::{Moment, Recorder};
 use crate::salvage::{RELOG_MS, Stranded};
 
@@ -30,6 +31,11 @@ impl Recorder {
 
     pub fn has_traced(&self, key: &[u8]) -> bool {
         self.writes.written.traced.as_ref().is_some_and(|keys| keys.contains(key))
+    }
+
+    /// The inputs and choices that stand.
+    pub(crate) fn given(&mut self) -> Vec<Tuple> {
+        given(&mut self.scribe.engine)
     }
 
     /// Gives a write that no client waits for, and says whether the state lacked it. None if the

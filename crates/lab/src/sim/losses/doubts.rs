@@ -1,0 +1,158 @@
+//! More restarts, a forgotten name or a wrong clock may widen a gap, and never hide one.
+
+use inquest_roster::NodeId;
+use inquest_seal::recovery::Orders;
+use itertools::iproduct;
+
+use super::{Action, Stop, Trial};
+
+#[test]
+fn a_restore_of_every_disk_is_a_gap_whatever_else_goes_wrong() {
+    suffer_slips(Stop::Restore, 0);
+}
+
+#[test]
+fn the_loss_of_every_disk_is_a_gap_whatever_else_goes_wrong() {
+    suffer_slips(Stop::Wipe, 0);
+}
+
+#[test]
+fn a_restore_beside_late_survivors_is_a_gap_whatever_else_goes_wrong() {
+    suffer_slips(Stop::Restore, 3);
+}
+
+fn suffer_slips(stop: Stop, survivors: usize) {
+    for (restarts, is_named, is_behind) in iproduct!(0..3, [true, false], [false, true]) {
+        // A fleet that is founded anew an hour early has no date in common with the lost one.
+        if is_behind && matches!(stop, Stop::Wipe) {
+            continue;
+        }
+        println!("{restarts} restarts, named: {is_named}, clocks behind: {is_behind}");
+        let mut trial = Trial::of_plain_node(7);
+        let kept: Vec<_> = trial.strangers().into_iter().take(survivors).collect();
+        trial.back_up_all();
+        trial.run(8_000);
+        trial.confirm_writes();
+        trial.stop_all();
+        trial.world.act(Action::StepEveryClock(if is_behind { -3_600_000 } else { 0 }));
+        trial.seal_a_second_history(stop, &kept);
+        for _ in 0..restarts {
+            trial.run(5_000);
+            trial.stop_all();
+            trial.start_all_but(&kept);
+        }
+        trial.world.heal();
+        trial.run(100);
+        let mut orders = trial.orders();
+        orders.restored.retain(|&node| is_named || node != trial.owner);
+        trial.recover_by(&orders);
+        trial.assert_losses_are_gaps(false);
+    }
+}
+
+#[test]
+fn survivors_get_no_gap_beside_a_node_that_is_not_named() {
+    let mut trial = Trial::of_plain_node(7);
+    let kept = trial.strangers();
+    trial.stop_all();
+    trial.recover();
+    trial.back_up_all();
+    trial.run(5_000);
+    trial.confirm_writes();
+    trial.stop_all();
+    trial.seal_a_second_history(Stop::Restore, &kept);
+    trial.world.heal();
+    trial.wait(|world| world.needs_recovery());
+    let mut orders = trial.orders();
+    orders.restored.remove(&trial.owner);
+    let stopped = trial.world.history.confirmed.last().unwrap().1;
+    let plan = trial.world.recover(&orders).unwrap();
+    assert_eq!(plan.unnamed, [trial.owner]);
+    let mut doubts = plan.doubts.iter().filter(|it| kept.contains(&it.node));
+    assert!(doubts.all(|it| it.from.plus_ms(2_000) >= stopped), "{:?}", plan.doubts);
+    trial.recover();
+    trial.assert_losses_are_gaps(false);
+}
+
+#[test]
+fn a_log_that_began_anew_is_in_doubt_whether_its_node_restarts_or_is_down() {
+    for restarts in [0, 1, 20] {
+        let mut trial = Trial::of_plain_node(7);
+        let owner = trial.owner;
+        trial.confirm_writes();
+        trial.seal_a_second_history(Stop::Wipe, &[]);
+        for _ in 0..restarts {
+            trial.restart_owner(Stop::Kill);
+        }
+        trial.world.act(Action::Stop(owner, Stop::Kill));
+        trial.run(10_000);
+        trial.recover_by(&trial.orders());
+        trial.assert_losses_are_gaps(false);
+    }
+}
+
+#[test]
+fn a_crash_loop_hides_no_restore() {
+    let mut trial = Trial::of_plain_node(7);
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.seal_a_second_history(Stop::Restore, &[]);
+    let owner = trial.owner;
+    for _ in 0..20 {
+        trial.world.act(Action::Stop(owner, Stop::Kill));
+        trial.world.start(owner);
+        trial.run(4_000);
+    }
+    trial.recover_by(&trial.orders());
+    trial.assert_losses_are_gaps(false);
+}
+
+/// Its own row is the same in both histories, and the second has grown higher than the first.
+#[test]
+fn a_survivor_that_was_waiting_when_it_saw_the_lost_seals_stops_the_notaries() {
+    let mut trial = Trial::of_plain_node(7);
+    let (survivor, silent) = (trial.owner, trial.plain_witness());
+    trial.stop_all();
+    trial.start_all_but(&[silent]);
+    trial.run(10_000);
+    assert!(!trial.world.is_recording(survivor));
+    trial.back_up_all();
+    trial.run(8_000);
+    trial.stop_all();
+    trial.seal_a_second_history(Stop::Restore, &[survivor, silent]);
+    trial.stop_all();
+    trial.start_all_but(&[survivor, silent]);
+    trial.run(10_000);
+    assert!(!trial.world.needs_recovery());
+    trial.world.heal();
+    trial.wait(|world| world.needs_recovery());
+}
+
+impl Trial {
+    /// The nodes that are no notaries, and keep no copy of the owner's log.
+    pub(super) fn strangers(&self) -> Vec<NodeId> {
+        let duties = self.world.cluster.rosters().duties();
+        let keeps = |node| duties.keepers(self.owner).any(|it| it == node);
+        self.world.nodes().filter(|&node| !duties.is_notary(node) && !keeps(node)).collect()
+    }
+
+    fn seal_a_second_history(&mut self, stop: Stop, kept: &[NodeId]) {
+        for node in self.world.nodes().filter(|node| !kept.contains(node)) {
+            self.world.act(Action::Stop(node, stop));
+        }
+        self.run(1_000);
+        self.world.history.seals.clear();
+        self.start_all_but(kept);
+        self.run(20_000);
+    }
+
+    pub(super) fn start_all_but(&mut self, down: &[NodeId]) {
+        self.world.nodes().filter(|it| !down.contains(it)).for_each(|it| self.world.start(it));
+    }
+
+    fn recover_by(&mut self, orders: &Orders) {
+        self.world.recover(orders).unwrap();
+        self.world.heal();
+        self.run(10_000);
+    }
+}
