@@ -116,6 +116,8 @@ pub enum Request {
     AcceptLossTrusting {
         why: String,
     },
+    /// These nodes' rows in the tables that a notary has started with. Gives [`Response::Rows`].
+    EarlierRows(Vec<NodeId>),
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -163,6 +165,7 @@ pub enum Response {
     /// The proof of each link in turn, if the node has it.
     Links(Vec<Option<Extension>>),
     Notes(NotesReply),
+    Rows(Vec<Excerpt>),
 }
 
 /// A node's own word on what is on its disk.

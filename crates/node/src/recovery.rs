@@ -30,6 +30,11 @@ impl RequestHandler {
         Response::Inventory(Box::new(inventory))
     }
 
+    pub(crate) fn earlier_rows(&self, nodes: &[NodeId]) -> Response {
+        let nodes = &nodes[..nodes.len().min(Sealing::MAX_ASKED)];
+        self.with_sealing(|sealing| Response::Rows(sealing.earlier_rows(nodes)))
+    }
+
     pub(crate) fn links(&self, links: &[Link]) -> Response {
         Response::Links(survey::links(&self.shelf, &links[..links.len().min(MAX_LINKS)]))
     }

@@ -37,6 +37,9 @@ pub struct Sealing {
 }
 
 impl Sealing {
+    /// How many nodes' earlier rows one request is served.
+    pub const MAX_ASKED: usize = 32;
+
     /// The rows of these nodes in the earlier tables, each head once.
     pub fn earlier_rows(&self, nodes: &[NodeId]) -> Vec<Excerpt> {
         let (mut rows, mut heads) = (Vec::new(), BTreeSet::new());

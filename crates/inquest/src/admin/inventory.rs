@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use inquest_net::{Request, Response};
 use inquest_roster::{NodeId, Standing};
-use inquest_seal::{Halt, recovery};
+use inquest_seal::{Halt, Sealing, recovery};
 
 use super::survey::Survey;
 
@@ -33,7 +33,24 @@ impl Inventories {
                 found.add(node, *inventory);
             }
         }
-        Self { found, answered, shows_rollback }
+        let mut inventories = Self { found, answered, shows_rollback };
+        inventories.add_earlier_rows(survey).await;
+        inventories
+    }
+
+    /// A node that fails is not asked again. Release 0.4.0 refuses, and has kept none.
+    async fn add_earlier_rows(&mut self, survey: &Survey) {
+        let mut asked = self.answered.clone();
+        for nodes in self.found.unreached().chunks(Sealing::MAX_ASKED) {
+            let ask = |node| (node, Request::EarlierRows(nodes.to_vec()));
+            let mut replies = survey.call_patiently(std::mem::take(&mut asked).into_iter().map(ask));
+            while let Some(reply) = replies.join_next().await {
+                if let Ok((node, _, Ok(Response::Rows(rows)))) = reply {
+                    asked.insert(node);
+                    self.found.add_rows(node, &rows);
+                }
+            }
+        }
     }
 
     /// Finds out which heads are on one branch.
