@@ -95,7 +95,7 @@ fn expired_blocks(store: &LogStore, tail: &Head) -> u64 {
 }
 
 /// The times between one incarnation and the next, oldest first. Holes in the copy hide none.
-fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
+pub(crate) fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
     let before = |number| store.label(store.last_before(number)?);
     let (mut spans, mut last) = (Vec::new(), tail.clone());
     loop {

@@ -338,7 +338,9 @@ fn needs_recovery(
     all().find_map(|(name, it)| {
         let what = match (&it.conflict, &it.late) {
             (Some(_), _) => "it has seen the seals go back",
-            (_, Some(seen)) if is_late(seen) => "the last recovery missed its disk",
+            (_, Some(seen)) if is_late(seen) => {
+                "the last recovery missed its disk, or its last seals"
+            }
             _ => return None,
         };
         Some(format!("{name} says that {what}; if so, run `inquest recover`"))

@@ -46,8 +46,8 @@ pub(crate) enum Entry {
     /// An era, and a seal that its survey has missed.
     Late(u32, Arc<Excerpt>),
     Milestone(Milestone),
-    /// The table that was on its disk at a start.
-    StartedWith(Arc<Seal>),
+    /// The table that was on its disk at a start, or that it left for an era.
+    Earlier(Arc<Seal>),
     /// The first seal after a pause.
     Resumed(Arc<Excerpt>),
 }
@@ -107,7 +107,7 @@ impl Loaded {
             Entry::Seen(_) | Entry::Rollback(_) | Entry::Conflict(_) | Entry::Late(..) => {
                 self.remembered.push(entry)
             }
-            Entry::Milestone(_) | Entry::StartedWith(_) | Entry::Resumed(_) => {
+            Entry::Milestone(_) | Entry::Earlier(_) | Entry::Resumed(_) => {
                 self.remembered.push(entry)
             }
             Entry::LastRow(_) => {}

@@ -24,6 +24,7 @@ pub struct Sealing {
     /// One that it has seen itself, or that is proven.
     pub conflict: Option<Arc<Conflict>>,
     /// Its last seal before this era, if the era's survey has missed it and may have had use for its disk.
+    /// Or a row that was sealed after that survey, and that the era still lacks.
     pub late: Option<Arc<Excerpt>>,
     /// Whether it has seen a new seal in this run.
     pub has_advanced: bool,

@@ -43,7 +43,8 @@ impl Inventories {
         let mut asked = self.answered.clone();
         for nodes in self.found.unreached().chunks(Sealing::MAX_ASKED) {
             let ask = |node| (node, Request::EarlierRows(nodes.to_vec()));
-            let mut replies = survey.call_patiently(std::mem::take(&mut asked).into_iter().map(ask));
+            let mut replies =
+                survey.call_patiently(std::mem::take(&mut asked).into_iter().map(ask));
             while let Some(reply) = replies.join_next().await {
                 if let Ok((node, _, Ok(Response::Rows(rows)))) = reply {
                     asked.insert(node);

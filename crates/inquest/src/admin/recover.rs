@@ -8,7 +8,8 @@ use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use inquest_net::Dir;
+use inquest_check::Certified;
+use inquest_net::{Dir, Request, Response};
 use inquest_query::When;
 use inquest_roster::{NodeId, Roster, Time};
 use inquest_seal::recovery::{self, Orders, Plan};
@@ -54,8 +55,19 @@ struct Proposal {
 }
 
 impl Recover {
-    pub async fn run(self, dir: &Dir, json: bool) -> Result<Outcome> {
+    pub async fn run(mut self, dir: &Dir, json: bool) -> Result<Outcome> {
         let root = Root::take(dir)?;
+        let (mut text, mut value) = self.sign(&root, dir, json).await?;
+        if has_missed_a_row(dir).await? {
+            self.restored = Some(Vec::new());
+            let first_plan = value["plan"].take();
+            (text, value) = self.sign(&root, dir, json).await?;
+            value["second_plan"] = std::mem::replace(&mut value["plan"], first_plan);
+        }
+        Ok((text, value))
+    }
+
+    async fn sign(&self, root: &Root, dir: &Dir, json: bool) -> Result<Outcome> {
         let mut agreed = None;
         if !self.yes {
             let report = self.propose(dir).await?.report;
@@ -128,6 +140,28 @@ impl Recover {
         );
         Ok(orders)
     }
+}
+
+/// Whether a node confirmed writes after the survey, and has stopped since. The notaries tell that
+/// once the horizon has passed it by.
+async fn has_missed_a_row(dir: &Dir) -> Result<bool> {
+    let (mut survey, began) = (Survey::take(dir).await?, Instant::now());
+    let Some((version, era)) = survey.rosters.era().map(|(version, it)| (version, it.clone()))
+    else {
+        return Ok(false);
+    };
+    let resumed = survey.seal.as_ref().map(Certified::time);
+    while survey.seal.as_ref().map(Certified::horizon) < resumed && began.elapsed() < PATIENCE[1] {
+        tokio::time::sleep(POLL).await;
+        survey.fetch_seal(version).await;
+    }
+    tokio::time::sleep(POLL).await;
+    let duties = survey.rosters.duties();
+    let heard = duties.notaries().iter().filter(|it| !era.unheard.contains(it));
+    let replies = survey.call_each(heard.map(|&it| (it, Request::Sealing))).await;
+    let missed =
+        replies.iter().filter(|it| matches!(&it.2, Ok(Response::Sealing(it)) if it.late.is_some()));
+    Ok(missed.count() > duties.max_liars())
 }
 
 async fn take_stock(dir: &Dir) -> Result<(Survey, Inventories)> {

@@ -70,6 +70,11 @@ impl World {
         told: impl Fn(NodeId, &mut Inventory),
     ) -> Result<Plan, PlanError> {
         let plan = plan(&self.survey(told), orders)?;
+        self.begin_era(&plan);
+        Ok(plan)
+    }
+
+    pub fn begin_era(&mut self, plan: &Plan) {
         let Plan { era, doubts, notes, .. } = plan.clone();
         let rosters =
             self.cluster.rosters().extended_recovering(&root_key(), Some(era), doubts, notes);
@@ -80,7 +85,6 @@ impl World {
             }
         }
         self.history.restored.clear();
-        Ok(plan)
     }
 
     pub fn survey(&self, told: impl Fn(NodeId, &mut Inventory)) -> Survey {

@@ -9,8 +9,10 @@ use std::sync::Arc;
 use inquest_check::LostSpan;
 use inquest_check::seal::Excerpt;
 use inquest_log::Head;
-use inquest_roster::{Signed, Time, decode, encode};
+use inquest_roster::{Rosters, Signed, Time, decode, encode};
 use inquest_store::{Folder, LogStore};
+
+use crate::survey::restarts;
 
 const FILE: &str = "earlier-rows";
 const MAX_KEPT: usize = 8;
@@ -32,14 +34,14 @@ impl Abandoned {
     }
 
     /// Takes the node's row in the latest seal. Gives the spans to admit, each once in a run.
-    pub fn see(&mut self, seen: Option<&Arc<Excerpt>>) -> Vec<LostSpan> {
+    pub fn see(&mut self, seen: Option<&Arc<Excerpt>>, rosters: &Rosters) -> Vec<LostSpan> {
         let sealed = seen.and_then(|seen| seen.row.as_ref()).map(|row| &row.head);
         let news = sealed.filter(|&head| Some(head) != self.sealed.as_ref());
         // A failure changes nothing, so the next call tries again.
-        news.and_then(|head| self.try_see(head).ok()).unwrap_or_default()
+        news.and_then(|head| self.try_see(head, rosters).ok()).unwrap_or_default()
     }
 
-    fn try_see(&mut self, sealed: &Signed<Head>) -> io::Result<Vec<LostSpan>> {
+    fn try_see(&mut self, sealed: &Signed<Head>, rosters: &Rosters) -> io::Result<Vec<LostSpan>> {
         let before = match &self.earlier {
             Some(earlier) => earlier.clone(),
             None => self.folder.load(FILE)?.and_then(|it| decode(&it).ok()).unwrap_or_default(),
@@ -48,7 +50,7 @@ impl Abandoned {
         let ended = self.sealed.iter().filter(|last| last.incarnation != sealed.incarnation);
         earlier.extend(ended.map(|last| (last.body, None)));
         if !earlier.is_empty() && self.store.has(&sealed.body) {
-            earlier.retain_mut(|(head, span)| self.judge(head, &sealed.body, span));
+            earlier.retain_mut(|(head, span)| self.judge(head, &sealed.body, span, rosters));
         }
         earlier.drain(..earlier.len().saturating_sub(MAX_KEPT));
         if earlier != before {
@@ -61,7 +63,13 @@ impl Abandoned {
     }
 
     /// Whether `head` is still worth keeping, now that the store has the `sealed` one.
-    fn judge(&self, head: &Head, sealed: &Head, span: &mut Option<LostSpan>) -> bool {
+    fn judge(
+        &self,
+        head: &Head,
+        sealed: &Head,
+        span: &mut Option<LostSpan>,
+        rosters: &Rosters,
+    ) -> bool {
         if span.is_some() || sealed.closed <= head.closed {
             return true;
         }
@@ -74,8 +82,19 @@ impl Abandoned {
             self.store.block_of(head).map(|block| block.label.previous)
         });
         let fork = branch.find(|head| self.is_in_log(head, sealed) == Some(true));
-        *span = Some(LostSpan { from: fork.map_or(Time(0), |it| it.closed), until: sealed.closed });
+        let from = fork.map_or_else(|| self.earliest_fork(head, rosters), |it| it.closed);
+        *span = Some(LostSpan { from, until: sealed.closed });
         true
+    }
+
+    /// For a branch whose blocks are gone. Unless a recovery has placed it, it can have left at any restart.
+    fn earliest_fork(&self, head: &Head, rosters: &Rosters) -> Time {
+        let doubt = rosters.doubt_about(self.store.owner(), head.closed);
+        let restart = || {
+            let tail = self.store.tail().filter(|_| self.store.is_complete())?;
+            restarts(&self.store, &tail).first().map(|it| it.from).filter(|&it| it < head.closed)
+        };
+        doubt.map(|it| it.from).or_else(restart).unwrap_or_default()
     }
 
     /// None while that cannot be told. What is stored below a gap may be of either branch.

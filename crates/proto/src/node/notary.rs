@@ -108,7 +108,8 @@ impl NotaryMachine {
             }
         };
         // The seal on its disk comes first, since this input may replace it.
-        let mut spans = self.abandoned.see(running.notary.seen());
+        let mut spans =
+            self.abandoned.see(running.notary.seen(), self.credentials.cluster.rosters());
         if self.credentials.cluster.roster().is_retired(self.credentials.me)
             && !std::mem::replace(&mut self.has_told_own_row, true)
         {
@@ -135,7 +136,7 @@ impl NotaryMachine {
         out.extend(said.double_votes.into_iter().map(accuse));
         out.extend((!said.notes.is_empty()).then_some(Output::Notes(said.notes)));
         let cluster = self.credentials.cluster.clone();
-        spans.extend(self.abandoned.see(running.notary.seen()));
+        spans.extend(self.abandoned.see(running.notary.seen(), self.credentials.cluster.rosters()));
         if let Some(seen) = running.notary.seen().filter(|it| it.header.time != self.seen) {
             self.seen = seen.header.time;
             out.push(Output::Seen(seen.clone()));

@@ -3,7 +3,7 @@
 use super::{Format, RosterError, Rosters};
 use crate::amendment::Notes;
 use crate::era::Recovery;
-use crate::{Doubt, Era, LogEnds, Roster, SecretKey};
+use crate::{Doubt, Era, LogEnds, NodeId, Roster, SecretKey, Time};
 
 impl Rosters {
     /// This chain with one more version of the same members, in the latest format. `doubts` replace
@@ -29,6 +29,11 @@ impl Rosters {
     /// The latest version up to `version` that began an era, or else 0.
     pub fn era_of(&self, version: u32) -> u32 {
         self.versions.get(version as usize).map_or(self.last().era, |it| it.era)
+    }
+
+    /// One in force that covers this time of a node's log.
+    pub fn doubt_about(&self, node: NodeId, time: Time) -> Option<&Doubt> {
+        self.doubts().iter().find(|it| it.node == node && it.from < time && time <= it.until)
     }
 
     /// Those in force under the latest version.

@@ -3,12 +3,13 @@
 //! | it keeps | because |
 //! |---|---|
 //! | The tables that it has started with | It may take a later table whose heads no restored copy reaches. Under a former key, only the earlier one then vouches for those copies. |
+//! | The table that it leaves for an era | Sealing may have gone on after the survey. |
 //! | The first seal after each pause | A seal that was lost in the pause is higher and yet earlier. The latest seal no longer shows that, once it is higher too. |
 
 use std::sync::Arc;
 
 use inquest_check::seal::{Excerpt, Seal};
-use inquest_roster::Rosters;
+use inquest_roster::{Rosters, Time};
 use itertools::Itertools;
 
 use crate::Conflict;
@@ -55,12 +56,27 @@ impl EarlierSeals {
         self.resumptions.iter().rev().find_map(|it| Conflict::between(it, excerpt))
     }
 
+    /// A row that was sealed after the survey of the present era, and that the `latest` seal lacks without a
+    /// doubt. A node that runs gets its row back by itself.
+    pub fn row_after_survey(&self, latest: &Seal, rosters: &Rosters) -> Option<Arc<Excerpt>> {
+        let (_, era) = rosters.era().filter(|_| !latest.header.is_superseded(rosters))?;
+        let left = self.tables.iter().rfind(|it| it.header.is_superseded(rosters))?;
+        let row = left.table.rows().find(|row| {
+            let (node, closed) = (row.head.signer, row.head.body.closed);
+            let present = latest.table.row(node).map_or(Time(0), |it| it.head.body.closed);
+            left.header.time >= era.time
+                && present < closed.min(latest.header.horizon)
+                && rosters.doubt_about(node, closed).is_none()
+        })?;
+        Some(Arc::new(left.excerpt(row.head.signer)))
+    }
+
     pub fn review(&mut self, rosters: &Rosters) {
         self.resumptions.retain(|it| !it.header.is_superseded(rosters));
     }
 
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
-        let tables = self.tables.iter().cloned().map(Entry::StartedWith);
+        let tables = self.tables.iter().cloned().map(Entry::Earlier);
         tables.chain(self.resumptions.iter().cloned().map(Entry::Resumed))
     }
 }

@@ -150,7 +150,7 @@ impl Survey {
         copies.into_iter().take(MAX_COPIES).for_each(|copy| self.add_copy(node, copy));
     }
 
-    /// The logs for which [earlier rows](Sealing::earlier_rows) may vouch: no whole copy has the latest row,
+    /// The logs for which [earlier rows](Sealing::earlier_rows) may vouch: no whole copy ends at the latest row,
     /// and no witness has one under the present key.
     pub fn unreached(&self) -> Vec<NodeId> {
         let version = self.rosters.latest().version;
@@ -159,7 +159,7 @@ impl Survey {
             let suffices = |copy: &KnownCopy| {
                 let is_witnessed =
                     copy.keeper != log.node && is_listed(&copy.tail, version, &self.rosters);
-                let has_row = sealed.is_some_and(|it| it <= copy.tail.body.blocks);
+                let has_row = sealed == Some(copy.tail.body.blocks);
                 copy.whole_from == 0 && (is_witnessed || has_row)
             };
             !log.copies.is_empty() && !log.copies.iter().any(suffices)
@@ -222,8 +222,7 @@ impl Survey {
 
     /// Whether the roster already has a doubt about the time of this head.
     pub(super) fn is_doubted(&self, node: NodeId, head: &Head) -> bool {
-        let mut own = self.rosters.doubts().iter().filter(|it| it.node == node);
-        own.any(|it| it.from < head.closed && head.closed <= it.until)
+        self.rosters.doubt_about(node, head.closed).is_some()
     }
 
     pub(super) fn seen_by(&self, node: NodeId) -> Option<&Header> {

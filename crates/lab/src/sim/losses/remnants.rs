@@ -9,7 +9,7 @@ use inquest_proto::copies::CopyMessage;
 use inquest_proto::{Author, FormerKeys, Input, Message, Role};
 use inquest_roster::{COPIES, NodeId, Signer, Standing};
 use inquest_seal::recovery::Inventory;
-use inquest_store::{Label, MemoryDisk, Shelf, SignedBlock};
+use inquest_store::{Label, Shelf, SignedBlock};
 
 use super::mixes::has_row;
 use super::{Action, Stop, Trial};

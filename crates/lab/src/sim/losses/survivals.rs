@@ -3,6 +3,7 @@
 use inquest_log::Log;
 use inquest_proto::FormerKeys;
 use inquest_roster::NodeId;
+use inquest_seal::recovery::{Orders, plan};
 use inquest_store::{LogStore, Shelf};
 
 use super::{Action, Stop, Trial};
@@ -41,6 +42,39 @@ fn the_backups_seals_vouch_for_a_log_whose_key_has_ended_since() {
         trial.attend(30_000);
         trial.assert_nothing_is_lost();
     }
+}
+
+#[test]
+fn the_notaries_ask_for_a_row_that_was_sealed_after_the_survey_if_its_node_has_died() {
+    let mut trial = Trial::of_plain_node(7);
+    let plan = plan(&trial.world.survey(|_, _| {}), &Orders::default()).unwrap();
+    trial.run(2_000);
+    trial.confirm(NEW);
+    trial.world.act(Action::Stop(trial.owner, Stop::Kill));
+    trial.world.begin_era(&plan);
+    trial.wait(|world| world.needs_recovery());
+    trial.retire_owner();
+    trial.world.recover(&Orders::default()).unwrap();
+    trial.run(15_000);
+    assert!(!trial.world.needs_recovery());
+    trial.assert_nothing_is_lost();
+    trial.assert_no_gaps();
+}
+
+/// It hears of the lost head in the seals that go on from a surviving notary's table.
+#[test]
+fn a_node_that_restarted_after_the_backup_admits_no_loss_from_before_it() {
+    let mut trial = Trial::of_plain_node(7);
+    let kept = trial.notaries().into_iter().find(|node| !trial.witnesses().contains(node));
+    let sealed = trial.sealed_until();
+    trial.back_up_all();
+    trial.restart_owner(Stop::Kill);
+    for node in trial.world.nodes().filter(|&node| Some(node) != kept) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+    }
+    trial.recover();
+    let spans = trial.admitted_spans(trial.owner);
+    assert!(!spans.is_empty() && spans.iter().all(|it| it.from >= sealed), "{spans:?}");
 }
 
 #[test]
