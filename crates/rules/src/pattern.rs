@@ -110,6 +110,14 @@ impl Pattern {
         }
     }
 
+    /// The keys that both match, if there can be any.
+    pub fn common_keys(&self, other: &Self) -> Option<Self> {
+        let pairs = self.given().zip(other.given()).take(self.shape.key_columns());
+        let agree = (self.space(), self.shape) == (other.space(), other.shape)
+            && pairs.clone().all(|(own, other)| own.zip(other).is_none_or(|(a, b)| a == b));
+        agree.then(|| Self::new(self.shape, self.space(), pairs.map(|(own, other)| own.or(other))))
+    }
+
     /// Every key that has the same first column, from or to any peer.
     pub fn by_first_column(&self) -> Self {
         let kept = usize::from(self.shape.key_columns() > usize::from(self.is_message()));
