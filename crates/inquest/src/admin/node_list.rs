@@ -33,7 +33,7 @@ pub fn rack(text: &str) -> Result<String> {
 fn parse(text: &str) -> Result<Vec<Listed>> {
     let (mut listed, mut taken) = (Vec::new(), HashSet::new());
     for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
-        let words: Vec<_> = line.split('#').next().unwrap_or("").split_whitespace().collect();
+        let words = words(line);
         if let Some(twice) = words.iter().find(|&&it| !it.starts_with(RACK) && !taken.insert(it)) {
             bail!("line {number}: `{twice}` is listed twice");
         }
@@ -41,6 +41,21 @@ fn parse(text: &str) -> Result<Vec<Listed>> {
     }
     ensure!(!listed.is_empty(), "it lists no node; write lines such as `r-0 10.0.0.7:7400`");
     Ok(listed)
+}
+
+/// The words before a comment. A `#` inside a rack's name begins none, or two racks could pass for one.
+fn words(line: &str) -> Vec<&str> {
+    let mut words = Vec::new();
+    for word in line.split_whitespace() {
+        match word.split_once('#').filter(|_| !word.starts_with(RACK)) {
+            Some((last, _)) => {
+                words.extend(Some(last).filter(|it| !it.is_empty()));
+                break;
+            }
+            None => words.push(word),
+        }
+    }
+    words
 }
 
 fn parse_line(words: &[&str]) -> Result<Option<Listed>> {
@@ -83,6 +98,7 @@ mod tests {
             ("r-0 a:1 12ab", "64 hex digits"),
             ("r-0,a:1", "expected `NAME HOST:PORT`"),
             ("r-0 a:1 rack=", "cannot be a rack"),
+            ("r-0 a:1#first\nr-1 b:1 rack=row#2", "line 2: `row#2` cannot be a rack"),
             ("r-0 a:1 rack=a rack=b", "64 hex digits"),
             ("rack=a", "expected `NAME HOST:PORT`"),
             ("# nothing", "lists no node"),
