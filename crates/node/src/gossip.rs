@@ -53,7 +53,7 @@ pub(crate) struct Handles {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Gossip {
+pub(crate) enum Gossip {
     Offer(Vec<FaultId>),
     Want(Vec<FaultId>),
     Evidence(FaultId, Box<Evidence>),

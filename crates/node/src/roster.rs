@@ -1,5 +1,7 @@
 //! The roster chain at a node: which one it starts with, and how it takes a longer one.
 
+mod fetch;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -8,7 +10,9 @@ use anyhow::{Context, bail};
 use inquest_check::Cluster;
 use inquest_net::Mesh;
 use inquest_proto::Input;
-use inquest_roster::{Amendment, Format, Hash, NodeId, PublicKey, Rosters, decode, encode};
+use inquest_roster::{
+    Amendment, Format, Hash, NodeId, PublicKey, Rosters, SecretKey, decode, encode,
+};
 use inquest_store::Folder;
 use parking_lot::Mutex;
 
@@ -50,13 +54,13 @@ pub(crate) fn load(
     config: &Config,
     configured: Rosters,
     folder: &Folder,
-    key: PublicKey,
+    key: &SecretKey,
 ) -> anyhow::Result<(Arc<Cluster>, NodeId, Progress)> {
     let saved = folder.load(SAVED)?.and_then(|bytes| String::from_utf8(bytes).ok());
     let saved = saved.and_then(|text| Rosters::from_json(&text).ok());
     let is_part = |saved: &&Rosters| saved.cluster() == configured.cluster();
     let saved_version = saved.as_ref().filter(is_part).map_or(0, |saved| saved.latest().version);
-    let rosters = match saved {
+    let mut rosters = match saved {
         Some(saved) if saved.extends(&configured) => saved,
         Some(saved) if saved.cluster() == configured.cluster() && !configured.extends(&saved) => {
             bail!(
@@ -68,6 +72,10 @@ pub(crate) fn load(
         _ => configured,
     };
     let me = rosters.latest().find(&config.name).context("`name` is not in the roster")?;
+    if !rosters.versions().any(|roster| roster.members().any(|(_, it)| it.key == key.public())) {
+        rosters = fetch::until_listed(config, rosters, me, key)?;
+    }
+    let key = key.public();
     if rosters.latest().member(me).map(|member| member.key) != Some(key) {
         bail!(
             "{} is not the key that roster version {} lists for {}; install the right key, or list \

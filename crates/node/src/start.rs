@@ -1,6 +1,6 @@
 //! Starting and stopping a node's threads.
 
-mod host;
+pub(crate) mod host;
 mod jobs;
 
 use std::io;
@@ -71,7 +71,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     let (key, configured) = (read_key(&config.key)?, read_rosters(&config.roster)?);
     let folder = Folder::open(&config.data)?;
     host::make_private(&config);
-    let (cluster, me, progress) = roster::load(&config, configured, &folder, key.public())?;
+    let (cluster, me, progress) = roster::load(&config, configured, &folder, &key)?;
     let (inboxes, writes) = (Arc::new(Inboxes::default()), Arc::new(Writes::new()));
     let (stopper, sealed) =
         (Stopper::new(inboxes.clone(), writes.clone()), progress.sealed_version);

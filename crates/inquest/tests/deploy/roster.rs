@@ -77,6 +77,33 @@ fn an_old_roster_file_takes_no_new_node_for_another() {
 }
 
 #[test]
+fn a_node_with_a_rotated_key_comes_back_on_an_empty_disk_before_or_after_its_peers() {
+    let mut site = routed(5);
+    site.run(&["roster", "rotate", "r-1"]);
+    site.await_exit("r-1");
+    site.start("r-1");
+    site.await_ready("r-1");
+    site.put("r-1", "originate(10.5.0.0/16)");
+    for names in [&["r-1"][..], &["r-1", "r-0", "r-2", "r-3", "r-4"]] {
+        names.iter().for_each(|name| site.kill(name));
+        fs::remove_dir_all(site.path("nodes/r-1")).unwrap();
+        names.iter().for_each(|name| site.start(name));
+        site.await_ready("r-1");
+        site.await_holding("r-1", "route(10.5.0.0/16", true);
+    }
+}
+
+#[test]
+fn a_node_exits_if_its_peers_do_not_list_its_key_either() {
+    let mut site = Site::running(3);
+    site.kill("r-1");
+    fs::remove_file(site.path("keys/r-1.key")).unwrap();
+    site.run(&["keygen", "keys/r-1.key"]);
+    site.start("r-1");
+    assert!(site.await_exit("r-1").contains("install the right key"));
+}
+
+#[test]
 fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
     let mut site = routed(5);
     let (old_roster, before) = (fs::read(site.dir.roster_path()).unwrap(), site.sealed_now());

@@ -60,8 +60,7 @@ fn node_with_a_loss(listeners: &[TcpListener; 2]) -> Handles {
         state_limit: None,
     };
     let folder = MemoryDisk::new(1).folder();
-    let (cluster, me, progress) =
-        roster::load(&config, rosters.clone(), &folder, key(0).public()).unwrap();
+    let (cluster, me, progress) = roster::load(&config, rosters.clone(), &folder, &key(0)).unwrap();
     let inboxes = Arc::new(Inboxes::default());
     let mesh = Mesh::new(key(0), rosters, 0, inboxes.clone()).unwrap();
     let shifts = ShiftLog::open(folder.clone(), Hash::default(), None);

@@ -21,7 +21,7 @@ const PLACEHOLDERS: [IpAddr; 3] = [
     IpAddr::V6(Ipv6Addr::LOCALHOST),
 ];
 
-pub(super) fn listen(configured: Option<SocketAddr>, listed: &str) -> anyhow::Result<TcpListener> {
+pub(crate) fn listen(configured: Option<SocketAddr>, listed: &str) -> anyhow::Result<TcpListener> {
     let resolved =
         || io::Result::Ok(reachable(listed, &listed.to_socket_addrs()?.collect::<Vec<_>>()));
     let addresses = configured.map_or_else(resolved, |address| Ok(vec![address]));
