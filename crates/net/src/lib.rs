@@ -5,6 +5,7 @@
 
 mod calls;
 mod client;
+mod cuts;
 mod dir;
 mod directory;
 mod mesh;

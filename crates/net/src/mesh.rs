@@ -16,15 +16,16 @@ use inquest_roster::{Member, NodeId, Operator, PublicKey, Rosters, SecretKey};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::calls::{Call, Caller};
+use crate::cuts;
 use crate::directory::{Directory, Former, Party};
 use crate::offers::{self, Arriving};
 use crate::outbox::Outbox;
-use crate::tls::{Accepted, Acceptor, Dialer, Stream, explain, is_other_key};
+use crate::tls::{Accepted, Acceptor, Dialer, Stream, explain, is_other_key, reset};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
 
 const MAX_DIALS: usize = 256;
@@ -82,6 +83,8 @@ struct Peer {
     writing: tokio::sync::Mutex<()>,
     /// Changes with each connection from this peer, which ends the one before.
     accepted: watch::Sender<()>,
+    /// Changes when a [cut](cuts) has ended, which ends all connections.
+    mended: watch::Sender<()>,
     state: Mutex<PeerState>,
 }
 
@@ -89,6 +92,8 @@ struct Peer {
 struct PeerState {
     connections: usize,
     dialing: bool,
+    /// Whether to dial even with nothing to send, since the peer has something.
+    is_awaited: bool,
     backoff: Duration,
     /// When the last message went either way, gossip apart, and the last of a link.
     used: Option<Instant>,
@@ -232,8 +237,9 @@ impl Mesh {
 
     fn dial_if_needed(&self, node: NodeId, peer: &Arc<Peer>) {
         let mut state = peer.state.lock();
-        if state.connections == 0 && !state.dialing && !peer.outbox.is_empty() {
-            state.dialing = true;
+        if state.connections == 0 && !state.dialing && (state.is_awaited || !peer.outbox.is_empty())
+        {
+            (state.dialing, state.is_awaited) = (true, false);
             let wait = state.backoff.mul_f64(rand::random_range(0.5..1.0));
             drop(state);
             self.0.runtime.spawn(self.clone().dial(node, peer.clone(), wait));
@@ -328,7 +334,7 @@ impl Mesh {
         }
     }
 
-    /// Carries messages both ways until the connection ends. Returns whether any came.
+    /// Carries messages both ways until the connection ends. False if the peer may have refused this node.
     async fn carry(
         &self,
         node: NodeId,
@@ -342,11 +348,14 @@ impl Mesh {
         wire.traffic.connections.fetch_add(1, Relaxed);
         handler.connected(node);
 
-        let (reader, writer) = tokio::io::split(stream);
-        let opened = Instant::now();
-        let mut has_spoken = false;
-        let read = wire.read(reader, Lane::limit_between_nodes, |lane, message| {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let (opened, heard, mut mended) = (Instant::now(), Notify::new(), peer.mended.subscribe());
+        let (mut has_spoken, mut was_cut) = (false, false);
+        let read = wire.read(&mut reader, Lane::limit_between_nodes, |lane, message| {
             has_spoken = true;
+            if lane == Lane::Quick {
+                heard.notify_one();
+            }
             peer.note_use(lane);
             let former = directory.borrow().former(node);
             Ok(match former {
@@ -356,7 +365,7 @@ impl Mesh {
         });
         let write = async {
             let _turn = peer.writing.lock().await;
-            wire.write(writer, &peer.outbox).await
+            wire.write(&mut writer, &peer.outbox).await
         };
         let idle = async {
             loop {
@@ -375,15 +384,36 @@ impl Mesh {
             Err(error) = read => tracing::debug!("node {}: {}", node.0, explain(&error)),
             Some(_) = async { Some(accepted.as_mut()?.changed().await) } => {}
             () = idle => {}
+            _ = mended.changed() => was_cut = true,
+            () = cuts::mended(&heard, || self.clone().probe(node)) => {
+                peer.mended.send_replace(());
+                was_cut = true;
+            }
+        }
+        if was_cut {
+            reset(reader.unsplit(writer));
         }
 
         wire.traffic.connections.fetch_sub(1, Relaxed);
         let mut state = peer.state.lock();
         state.connections -= 1;
+        state.is_awaited |= was_cut;
         if opened.elapsed() > LONGEST_BACKOFF {
             state.backoff = Duration::ZERO;
         }
-        has_spoken
+        has_spoken || was_cut
+    }
+
+    /// Returns only if the node's machine takes a connection, or refuses it.
+    async fn probe(self, node: NodeId) {
+        let directory = self.0.directory.borrow().clone();
+        if let Some(member) = directory.rosters.latest().member(node) {
+            let error = self.0.dialer.reach(member).await.err();
+            if error.is_none_or(|it| it.kind() == io::ErrorKind::ConnectionRefused) {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// When a connection to `node` will have been idle for long enough, if nothing more passes.

@@ -68,6 +68,11 @@ impl Dialer {
         self.connect(member, OFFERS).await
     }
 
+    /// A bare connection, which proves no key.
+    pub async fn reach(&self, member: &Member) -> io::Result<TcpStream> {
+        TcpStream::connect(&self.resolver.resolve(&member.address).await?[..]).await
+    }
+
     async fn connect(&self, member: &Member, protocol: &str) -> io::Result<Stream> {
         let builder = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -85,9 +90,7 @@ impl Dialer {
         // (journal/library-assumptions.md). Turn it on only if tickets end with a revocation.
         config.resumption = Resumption::disabled();
 
-        let connect =
-            async { TcpStream::connect(&self.resolver.resolve(&member.address).await?[..]).await };
-        let socket = timeout(CONNECT_TIMEOUT, connect).await??;
+        let socket = timeout(CONNECT_TIMEOUT, self.reach(member)).await??;
         let name = ServerName::from(socket.peer_addr()?.ip());
         let handshake = TlsConnector::from(Arc::new(config)).connect(name, tuned(socket)?);
         Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
@@ -164,6 +167,11 @@ pub(crate) fn explain(error: &io::Error) -> String {
         _ => return error.to_string(),
     };
     text.to_owned()
+}
+
+/// Ends a connection at both ends at once. A plain close would wait behind what is still to be repeated.
+pub(crate) fn reset(stream: Stream) {
+    let _ = SockRef::from(stream.get_ref().0.get_ref()).set_linger(Some(Duration::ZERO));
 }
 
 fn tuned(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {

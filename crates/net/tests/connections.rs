@@ -9,8 +9,10 @@ use inquest_net::{Call, CallError, Client, Former, Handler, Lane, Mesh, Request,
 use inquest_roster::{
     Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing, decode,
 };
-use tokio::net::TcpListener;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
 const ROOT: u8 = 100;
 const OPERATOR: u8 = 101;
@@ -109,6 +111,55 @@ async fn two_nodes_share_one_connection() {
     second.mesh.send(NodeId(0), Lane::Bulk, "pong".into());
     assert_eq!(first.inbox.recv().await, Some((NodeId(1), "pong".into())));
     assert_eq!(first.mesh.traffic().connections.load(Relaxed), 1);
+}
+
+/// The first node's address is a relay. In the cut it carries nothing, and its full backlog drops each dial.
+#[tokio::test]
+async fn a_node_that_misses_heartbeats_dials_again_as_soon_as_a_cut_ends() {
+    let (rosters, [relay, listener]) = roster_of_two().await;
+    let hidden = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (front, back) = (relay.local_addr().unwrap(), hidden.local_addr().unwrap());
+    let (mut first, mut second) =
+        (start(key(0), &rosters, hidden), start(key(1), &rosters, listener));
+    let accept =
+        async || (relay.accept().await.unwrap().0, TcpStream::connect(back).await.unwrap());
+
+    second.mesh.send(NodeId(0), Lane::Bulk, "hello".into());
+    let (mut near, mut far) = accept().await;
+    let heartbeat = async {
+        first.inbox.recv().await;
+        first.mesh.send(NodeId(1), Lane::Quick, "before".into());
+        second.inbox.recv().await
+    };
+    tokio::select! {
+        ended = copy_bidirectional(&mut near, &mut far) => panic!("{ended:?}"),
+        _ = heartbeat => {}
+    }
+
+    socket2::SockRef::from(&relay).listen(0).unwrap();
+    let _queued = TcpStream::connect(front).await.unwrap();
+    sleep(Duration::from_secs(4)).await;
+    socket2::SockRef::from(&relay).listen(16).unwrap();
+
+    let carry = async {
+        loop {
+            let (mut near, mut far) = accept().await;
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    };
+    let heartbeats = async {
+        loop {
+            first.mesh.send(NodeId(1), Lane::Quick, "after".into());
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        () = carry => {}
+        () = heartbeats => {}
+        heard = timeout(Duration::from_secs(10), second.inbox.recv()) => {
+            assert_eq!(heard.unwrap(), Some((NodeId(0), "after".into())));
+        }
+    }
 }
 
 #[tokio::test]

@@ -125,6 +125,8 @@ impl Handler for Inboxes {
 
     fn connected(&self, peer: NodeId) {
         let _ = self.gossip.push(peer.0.into(), 0, GossipJob::Greet(peer));
+        let job = Job::Input(Input::Connected(peer));
+        let _ = self.machine(Role::Owner).push(sender(peer, Lane::Quick), 0, job);
     }
 
     fn offered(&self, offer: Bytes) {

@@ -4,7 +4,10 @@
 //! the last seal's time plus the time elapsed since is a floor under the true time. The machine's
 //! wall clock only fills in how old the seal was, so a wrong one moves log time very little.
 
+use std::collections::VecDeque;
+
 use inquest_roster::Time;
+use itertools::Itertools;
 
 use crate::Now;
 
@@ -13,34 +16,94 @@ pub const WALL_LEAD_MS: u64 = 3_000;
 /// How far above the floor a node dates its own records, at most. Peers take that without waiting.
 const DATE_LEAD_MS: u64 = 500;
 
-/// The floor sinks by a millisecond in this many, in case the monotonic clock runs fast.
+/// While seals come, the floor sinks by a millisecond in this many, in case the monotonic clock runs fast.
 const DRIFT_PERIOD_MS: u64 = 5_000;
 /// And by one in this many while it is above both the seals and the wall clock, as when the
 /// cluster's time is ahead and slews back.
 const SLEW_PERIOD_MS: u64 = 5;
+/// Seals that slew back lose a millisecond in this many.
+const SEAL_SLEW_PERIOD_MS: u64 = 10;
+/// The pace of the seals is judged by so many of the last, which lie at least this far apart.
+const PACE_SEALS: usize = 16;
+const PACE_STEP_MS: u64 = 500;
 
 /// A seal that comes this soon after the one before cannot be much older than that.
 const PROMPT_SEAL_MS: u64 = 5_000;
 /// If seals stay slow for this long, it is better to date records early than to record nothing.
 const MAX_DOUBT_MS: u64 = 60_000;
 
-#[derive(Clone, Copy, Debug, Default)]
+/// A node that has not run for this long was paused, and the seals may have lost more than [`DATE_LEAD_MS`].
+const PAUSE_MS: u64 = DATE_LEAD_MS * SEAL_SLEW_PERIOD_MS;
+/// How long it then waits for a seal. Its peers wait longer for it, if they were paused too.
+const WAKING_MS: u64 = 2_000;
+
+#[derive(Clone, Debug, Default)]
 pub struct Clock {
     /// A floor, and the steady time then.
     anchor: Option<(Time, Time)>,
     /// When the first seal was heard, and when the last.
     heard: Option<(Time, Time)>,
     is_set: bool,
+    /// The times of recent seals, each with the steady time at which it was heard.
+    recent: VecDeque<(Time, Time)>,
+    /// Whether those slew back. They are then taken to go on so until they meet the wall clock.
+    is_slewing: bool,
+    /// When the node last ran.
+    awake: Time,
+    waits_until: Option<Time>,
 }
 
 impl Clock {
+    /// Comes first whenever the node runs.
+    pub(crate) fn wake(&mut self, now: Now) {
+        let gap_ms = now.steady.ms_since(std::mem::replace(&mut self.awake, now.steady));
+        self.waits_until.take_if(|until| *until <= now.steady);
+        if gap_ms > PAUSE_MS
+            && self.floor(now).is_some_and(|floor| floor.ms_since(now.wall) > DATE_LEAD_MS)
+        {
+            self.waits_until = Some(now.steady.plus_ms(WAKING_MS));
+        }
+    }
+
+    /// Until when, on the steady clock, nothing is to be dated unless a new seal comes. A node that wakes
+    /// with its wall clock behind cannot tell how far the cluster's time has slewed meanwhile.
+    pub(crate) fn waits_until(&self) -> Option<Time> {
+        self.waits_until
+    }
+
     pub(crate) fn observe_seal(&mut self, now: Now, seal_time: Time) {
-        self.follow(now, seal_time);
+        if let Some((anchor, heard)) = self.anchor.filter(|_| self.waits_until.is_some()) {
+            let elapsed_ms = now.steady.ms_since(heard);
+            let slowest = anchor.plus_ms(elapsed_ms - elapsed_ms / SEAL_SLEW_PERIOD_MS);
+            if slowest.ms_since(seal_time) > WALL_LEAD_MS {
+                // It has lain in the socket.
+                return;
+            }
+            self.waits_until = None;
+        }
         let is_prompt = self.heard.is_some_and(|(first, last)| {
             now.steady.ms_since(last) <= PROMPT_SEAL_MS || now.steady.ms_since(first) > MAX_DOUBT_MS
         });
-        self.is_set |= is_prompt || now.wall <= self.upper_bound(now);
         self.heard = Some((self.heard.map_or(now.steady, |(first, _)| first), now.steady));
+        self.follow(now, seal_time);
+        self.judge_pace(now, seal_time);
+        self.is_set |= is_prompt || now.wall <= self.upper_bound(now);
+    }
+
+    /// Each pair of seals has a vote, so a few that came late change nothing.
+    fn judge_pace(&mut self, now: Now, seal_time: Time) {
+        if self.recent.back().is_some_and(|&(_, last)| now.steady.ms_since(last) < PACE_STEP_MS) {
+            return;
+        }
+        if self.recent.len() == PACE_SEALS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((seal_time, now.steady));
+        let votes = self.recent.iter().tuple_combinations().map(|(earlier, later)| {
+            let (sealed_ms, steady_ms) = (later.0.ms_since(earlier.0), later.1.ms_since(earlier.1));
+            if sealed_ms < steady_ms - steady_ms / SEAL_SLEW_PERIOD_MS / 2 { 1 } else { -1 }
+        });
+        self.is_slewing = votes.sum::<i32>() > 1;
     }
 
     /// False while every seal may have been old when it came, and the wall clock says so. A seal
@@ -78,7 +141,10 @@ impl Clock {
     fn floor(&self, now: Now) -> Option<Time> {
         let (seal_time, heard) = self.anchor?;
         let elapsed_ms = now.steady.ms_since(heard);
-        Some(seal_time.plus_ms(elapsed_ms - elapsed_ms / DRIFT_PERIOD_MS))
+        let drift_ms = self.heard?.1.min(now.steady).ms_since(heard) / DRIFT_PERIOD_MS;
+        let slew_ms = if self.is_slewing { elapsed_ms / SEAL_SLEW_PERIOD_MS } else { 0 };
+        let counted = seal_time.plus_ms(elapsed_ms - drift_ms);
+        Some(now.wall.clamp(counted.minus_ms(slew_ms), counted))
     }
 }
 
@@ -120,6 +186,42 @@ mod tests {
             clock.observe_seal(now, SEALED.plus_ms(second * 900));
             assert_eq!(clock.read(now), SEALED.plus_ms(second * 900));
         }
+    }
+
+    /// The wall clock is `lag_ms` behind the first seal.
+    fn behind(steady_ms: u64, lag_ms: u64) -> Now {
+        at(steady_ms, SEALED.minus_ms(lag_ms).plus_ms(steady_ms))
+    }
+
+    /// Seals that gain `pace_ms` a second, and take a while to arrive.
+    fn after_seals(pace_ms: u64, lag_ms: u64) -> Clock {
+        let mut clock = Clock::default();
+        for (second, delay_ms) in (0..).zip([20, 90, 10, 700, 40, 120, 30, 60, 900, 20]) {
+            let now = behind(second * 1_000 + delay_ms, lag_ms);
+            clock.observe_seal(now, SEALED.plus_ms(second * pace_ms));
+        }
+        clock
+    }
+
+    #[test]
+    fn without_seals_it_keeps_the_pace_of_the_last() {
+        for pace_ms in [900, 1_000] {
+            let read = after_seals(pace_ms, HOUR_MS).read(behind(HOUR_MS, HOUR_MS));
+            let error_ms = read.0.abs_diff(SEALED.plus_ms(3_600 * pace_ms).0);
+            assert!(error_ms < 200, "{error_ms} ms at a pace of {pace_ms}");
+        }
+    }
+
+    #[test]
+    fn without_seals_it_stops_slewing_at_the_wall_clock() {
+        let now = behind(HOUR_MS, 60_000);
+        assert_eq!(after_seals(900, 60_000).read(now), now.wall);
+    }
+
+    #[test]
+    fn a_day_without_seals_costs_a_right_clock_no_time() {
+        let now = behind(24 * HOUR_MS, 0);
+        assert_eq!(after_seals(1_000, 0).read(now), now.wall);
     }
 
     #[test]

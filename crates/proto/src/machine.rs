@@ -70,6 +70,8 @@ pub enum Input {
         from: NodeId,
         message: Message,
     },
+    /// The transport has a new connection to this node.
+    Connected(NodeId),
     /// Answered by [`Output::Written`].
     Write(Write),
     /// An operator's word that a starting node is to go on without the data that it waits for.
@@ -101,7 +103,7 @@ impl Input {
         match self {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
-            Self::AcceptLoss(..) | Self::RolledBack(_) => &[Role::Owner],
+            Self::AcceptLoss(..) | Self::RolledBack(_) | Self::Connected(_) => &[Role::Owner],
             Self::Seal(_) | Self::OwnRow(_) => &[Role::Witness],
             Self::Announced(_) => &[Role::Witness, Role::Notary],
             Self::Grown(_) => &[Role::Auditor],

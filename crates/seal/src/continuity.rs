@@ -8,9 +8,10 @@
 //!
 //! - it has followed that seal, and the seal had a head of the notary's own present process. So the
 //!   process is older than the seal, whatever the clocks say and whoever repeats old messages;
-//! - every table that it has precommitted or followed since has the same incarnation of the node.
+//! - the node's heads in all the tables that it has precommitted or followed since lie on one chain. Those of
+//!   one incarnation do. So does the next incarnation's, if the notary has checked that it extends the longest.
 //!
-//! It then gives the longest head of that incarnation in any of those tables.
+//! It then gives the longest head in any of those tables.
 //!
 //! Every confirmed write is in the milestone's head, or was signed after the milestone's seal existed. In
 //! the second case a quorum has precommitted it since. If more notaries answer than a quorum leaves out,
@@ -51,12 +52,15 @@ pub(crate) struct Recollection {
     runs: BTreeMap<NodeId, Run>,
 }
 
-/// The incarnation that a node's row had last.
+/// The chain that a node's row was on last.
 struct Run {
+    /// That of the longest head.
     incarnation: Incarnation,
-    /// No table from this height on had another.
+    /// The longest head extends those of all tables from this height on.
     since: u64,
     longest: Head,
+    /// The head in the last seal that was followed, if it is known to be on this chain.
+    sealed: Option<Head>,
     /// The height at which that last grew, and the seals near it that are too old for the common list.
     moved: u64,
     last_headers: Vec<(u64, Hash)>,
@@ -66,7 +70,7 @@ struct Run {
 pub(crate) struct Inquiry {
     milestone: Option<Milestone>,
     /// A deposit's seal has the incarnation of its head. So that head is part of any longer one that a
-    /// correct notary gives, and an emptied disk need not reach back to it.
+    /// correct notary gives, as far as it was confirmed, and an emptied disk need not reach back to it.
     is_deposit: bool,
     nonce: u64,
     /// With the latest roster version of each notary.
@@ -87,26 +91,37 @@ impl Statement for Milestone {
 
 impl Recollection {
     pub fn precommitted(&mut self, height: u64, table: &Table) {
+        self.note(height, table, true);
+    }
+
+    /// `is_checked` says that each row is proven to extend that of the last seal that was followed.
+    fn note(&mut self, height: u64, table: &Table, is_checked: bool) {
         for head in table.rows().map(|row| &row.head) {
             let (incarnation, longest) = (head.incarnation, head.body);
-            let new = |since| Run {
+            let new = |since, sealed| Run {
                 incarnation,
                 since,
                 longest,
+                sealed,
                 moved: height,
                 last_headers: Vec::new(),
             };
-            let run = self.runs.entry(head.signer).or_insert_with(|| new(height));
-            if run.incarnation != head.incarnation {
-                *run = new(height.max(run.since.saturating_add(1)));
+            let run = self.runs.entry(head.signer).or_insert_with(|| new(height, None));
+            let is_on_chain = run.incarnation == incarnation
+                || run.sealed.is_some_and(|it| it == head.body || is_checked && it == run.longest);
+            if !is_on_chain {
+                *run = new(height.max(run.since.saturating_add(1)), None);
             } else if run.longest.blocks < head.body.blocks {
-                *run = new(run.since);
+                *run = new(run.since, run.sealed);
             }
         }
     }
 
-    pub fn followed(&mut self, me: NodeId, header: &Header, table: &Table) {
-        self.precommitted(header.height, table);
+    pub fn followed(&mut self, me: NodeId, header: &Header, table: &Table, is_checked: bool) {
+        self.note(header.height, table, is_checked);
+        for (&node, run) in &mut self.runs {
+            run.sealed = table.row(node).map(|row| row.head.body);
+        }
         if table.row(me).is_some_and(|row| Some(row.head.incarnation) == self.incarnation) {
             self.headers.push_back((header.height, header.hash()));
         }
@@ -227,25 +242,41 @@ mod tests {
     }
 
     #[test]
-    fn a_notary_answers_only_for_seals_that_are_younger_than_its_process_and_for_one_incarnation() {
+    fn a_notary_answers_only_for_seals_that_are_younger_than_its_process_and_for_one_chain() {
         let mut memory =
             Recollection { incarnation: Some(Incarnation([2; 8])), ..Default::default() };
         let since = |memory: &Recollection, header: &Header| {
             memory.longest_since(NODE, &Milestone::new(header, Head::EMPTY)).map(|it| it.blocks)
         };
-        memory.followed(NOTARY, &header(1), &table([(1, 1), (7, 10)]));
-        memory.followed(NOTARY, &header(2), &table([(2, 2), (7, 11)]));
+        memory.followed(NOTARY, &header(1), &table([(1, 1), (7, 10)]), true);
+        memory.followed(NOTARY, &header(2), &table([(2, 2), (7, 11)]), true);
         assert_eq!([1, 2, 3].map(|it| since(&memory, &header(it))), [None, Some(11), None]);
         assert_eq!(since(&memory, &Header { round: 1, ..header(2) }), None);
 
         // A head that it voted for counts, even if the seals that it then follows lack it.
         memory.precommitted(3, &table([(2, 3), (7, 13)]));
-        memory.followed(NOTARY, &header(3), &table([(2, 3), (7, 11)]));
+        memory.followed(NOTARY, &header(3), &table([(2, 3), (7, 11)]), true);
         assert_eq!(since(&memory, &header(2)), Some(13));
 
         memory.precommitted(4, &table([(2, 4), (8, 12)]));
-        memory.followed(NOTARY, &header(4), &table([(2, 4), (7, 11)]));
+        memory.followed(NOTARY, &header(4), &table([(2, 4), (7, 11)]), true);
         assert_eq!([2, 3, 4].map(|it| since(&memory, &header(it))), [None; 3]);
+    }
+
+    #[test]
+    fn a_chain_goes_on_through_restarts_only_if_the_notary_has_checked_them() {
+        let mut memory =
+            Recollection { incarnation: Some(Incarnation([2; 8])), ..Default::default() };
+        let first = Milestone::new(&header(1), Head::EMPTY);
+        memory.followed(NOTARY, &header(1), &table([(2, 1), (7, 10)]), true);
+        memory.precommitted(2, &table([(2, 2), (8, 11)]));
+        memory.followed(NOTARY, &header(2), &table([(2, 2), (7, 10)]), true);
+        memory.followed(NOTARY, &header(3), &table([(2, 3), (8, 11)]), true);
+        memory.followed(NOTARY, &header(4), &table([(2, 4), (9, 12)]), true);
+        assert_eq!(memory.longest_since(NODE, &first).map(|it| it.blocks), Some(12));
+
+        memory.followed(NOTARY, &header(9), &table([(2, 9), (10, 13)]), false);
+        assert_eq!(memory.longest_since(NODE, &first), None);
     }
 
     #[test]
@@ -253,7 +284,12 @@ mod tests {
         let mut memory =
             Recollection { incarnation: Some(Incarnation([2; 8])), ..Default::default() };
         for height in 1..MAX_HEADERS as u64 + 1_000 {
-            memory.followed(NOTARY, &header(height), &table([(2, height), (7, height.min(500))]));
+            memory.followed(
+                NOTARY,
+                &header(height),
+                &table([(2, height), (7, height.min(500))]),
+                true,
+            );
         }
         let since = |node, height| {
             memory.longest_since(node, &Milestone::new(&header(height), Head::EMPTY))

@@ -6,6 +6,7 @@
 
 mod absent;
 mod choices;
+mod clocks;
 mod cold;
 mod doubts;
 mod histories;

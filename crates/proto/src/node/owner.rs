@@ -97,6 +97,7 @@ impl Machine for Owner {
             }
             return;
         }
+        self.clock.wake(now);
         let result = self.take(now, input, out).and_then(|()| self.settle(now, out));
         if let Err(error) = result {
             self.is_stuck = error.kind() == io::ErrorKind::Deadlock;
@@ -120,7 +121,9 @@ impl Machine for Owner {
             Stage::StandingBy { .. } => NEVER,
             Stage::CatchingUp(_) if self.is_gathering() => self.gathering.next_deadline(),
             Stage::CatchingUp(recovery) => recovery.next_deadline(),
-            Stage::Writing(life) => life.next_deadline(),
+            Stage::Writing(life) => {
+                self.clock.waits_until().unwrap_or_else(|| life.next_deadline())
+            }
         };
         stage.min(self.reporter.next_deadline().unwrap_or(NEVER))
     }
@@ -155,6 +158,7 @@ impl Machine for Owner {
 
     fn has_room(&self) -> bool {
         matches!(&self.stage, Stage::Writing(life) if life.phase() == Phase::Recording && life.recorder.has_room())
+            && self.clock.waits_until().is_none()
     }
 }
 
@@ -198,6 +202,9 @@ impl Owner {
         let moment = self.moment(now);
         match input {
             Input::Timer => self.tick(moment, out)?,
+            // Its sender repeats what matters.
+            Input::Message { message: Message::Link(_), .. }
+                if self.clock.waits_until().is_some() => {}
             Input::Message { from, message: Message::Link(message) } => {
                 if let Some(recorder) = self.stage.recorder() {
                     recorder.receive(moment, from, message, out);
@@ -236,6 +243,11 @@ impl Owner {
                 }
                 self.credentials.cluster = cluster;
             }
+            Input::Connected(peer) => {
+                if let Some(recorder) = self.stage.recorder() {
+                    recorder.reconnected(moment, peer);
+                }
+            }
             Input::WantSeal => self.reporter.fetch_seal(now.steady, &mut self.reporter_outputs),
             Input::Seal(_) | Input::Announced(_) | Input::OwnRow(_) | Input::Grown(_) => {}
         }
@@ -264,6 +276,7 @@ impl Owner {
                 self.gathering = Gathering::new(self.store.clone());
             }
             Stage::CatchingUp(recovery) => recovery.tick(now.steady, &mut self.outbox),
+            Stage::Writing(_) if self.clock.waits_until().is_some() => {}
             Stage::Writing(life) => {
                 life.tick(now, out)?;
                 if life.keeper.replicator.wants_whole_seal() {
@@ -448,7 +461,10 @@ impl Owner {
                     }
                     self.sealed(now, header.time, row.as_ref(), out);
                     self.seal = Some((*header, row));
-                    if let Some(tail) = self.stage.recorder().and_then(|_| self.store.head()) {
+                    // A milestone's seal must have all that was confirmed before it.
+                    if !self.is_rolled_back()
+                        && let Some(tail) = self.stage.recorder().and_then(|_| self.store.head())
+                    {
                         self.reporter.mark(&tail, &mut self.reporter_outputs);
                     }
                 }
@@ -558,14 +574,19 @@ impl Owner {
             }
             Stage::Writing(life) => {
                 life.describe(&mut status);
-                if life.keeper.replicator.saved().is_some_and(|it| it.blocks > status.sealed_blocks)
-                {
+                if self.is_rolled_back() {
                     status.waiting_for = Some(ROLLBACK.into());
                 }
             }
         }
         status.awaits_lost_data |= self.is_stuck || status.phase == Phase::Halted;
         out.push(Output::Status(Box::new(status)));
+    }
+
+    /// Whether the latest seal lacks blocks that this incarnation has seen sealed.
+    fn is_rolled_back(&self) -> bool {
+        let Stage::Writing(life) = &self.stage else { return false };
+        life.keeper.replicator.saved().is_some_and(|it| it.blocks > self.sealed_head().blocks)
     }
 
     fn sealed_head(&self) -> Head {

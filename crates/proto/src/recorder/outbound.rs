@@ -12,6 +12,14 @@ use crate::link::{Cut, Envelope, LinkMessage, heartbeat_ms};
 use crate::{Counters, Output, Step};
 
 impl Recorder {
+    /// The last connection to `peer` may have lost heartbeats, so the next one does not wait its turn.
+    pub fn reconnected(&mut self, now: Moment, peer: NodeId) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.sender.force();
+            self.want(now.steady);
+        }
+    }
+
     /// Gives up the sessions that have stalled, and opens those that are due.
     pub(super) fn review_sessions(&mut self, now: Moment) {
         let (timing, live_keys) = (self.timing(), self.scribe.engine.live_keys());

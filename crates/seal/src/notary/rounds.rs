@@ -129,7 +129,7 @@ impl Notary {
         let followed = changes.is_some();
         let before = std::mem::replace(&mut self.tip, tip);
         (self.tip_changes, self.current) = (changes, true);
-        self.recollection.followed(self.me(), self.tip.header(), self.tip.table());
+        self.recollection.followed(self.me(), self.tip.header(), self.tip.table(), followed);
         self.forget_shown();
         self.clocks.observe_seal(self.tip.header().time, self.now);
         self.ahead.clear();

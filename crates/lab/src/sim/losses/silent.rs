@@ -4,7 +4,7 @@ use inquest_proto::Message;
 use inquest_proto::copies::CopyMessage;
 use inquest_roster::NodeId;
 
-use super::{Action, Stop, Trial};
+use super::{Action, Stop, Trial, World};
 
 const RESTART_MS: u64 = 3_000;
 const SEAL_MS: u64 = 1_000;
@@ -29,6 +29,16 @@ fn a_node_restarts_beside_a_silent_witness_after_every_notary_has_restarted() {
     }
     trial.confirm_writes();
     trial.restart_beside_a_silent_witness(Stop::Kill, RESTART_MS);
+}
+
+#[test]
+fn a_node_that_was_killed_as_it_came_up_restarts_beside_a_silent_witness() {
+    for (seed, stop) in [(59, Stop::Kill), (60, Stop::Wipe)] {
+        let mut trial = Trial::of_plain_node(seed);
+        trial.confirm_writes();
+        (0..3).for_each(|_| trial.restart_until_its_first_block_is_sealed());
+        trial.restart_beside_a_silent_witness(stop, RESTART_MS + SEAL_MS);
+    }
 }
 
 #[test]
@@ -137,6 +147,27 @@ impl Trial {
         self.world.start(silent);
         self.recover();
         self.assert_nothing_is_lost();
+    }
+
+    /// The owner does not hear of that seal.
+    fn restart_until_its_first_block_is_sealed(&mut self) {
+        let owner = self.owner;
+        let sealed = |world: &World| {
+            world.history.latest_seal().unwrap().seal().table.row(owner).unwrap().head.incarnation
+        };
+        let before = sealed(&self.world);
+        self.world.act(Action::Stop(owner, Stop::Kill));
+        let meddler = Box::new(move |_, _, message| match &message {
+            Message::Seal(inquest_seal::Message::Row(it)) if it.node == owner => {
+                it.row.iter().all(|row| row.head.incarnation == before).then_some(message)
+            }
+            _ => Some(message),
+        });
+        let usual = std::mem::replace(&mut self.world.meddler, meddler);
+        self.world.start(owner);
+        self.wait(|world| sealed(world) != before);
+        assert!(!self.world.is_recording(owner));
+        self.world.meddler = usual;
     }
 
     /// Only the owner starts again.
