@@ -306,6 +306,20 @@ pub struct Stats {
     pub bytes: u64,
 }
 
+impl Change {
+    /// Whether only the causes of its tuple changed.
+    pub fn is_renewal(&self) -> bool {
+        self.change == ChangeKind::Flip && self.before.as_ref() == Some(&self.tuple)
+    }
+}
+
+impl Vertex {
+    /// Whether only the causes of its tuple changed.
+    pub fn is_renewal(&self) -> bool {
+        self.kind == Kind::Replace && self.before.as_ref() == Some(&self.tuple)
+    }
+}
+
 impl Answer {
     pub fn names_a_liar(&self) -> bool {
         self.faults.iter().any(|fault| fault.kind == FaultKind::Lied)

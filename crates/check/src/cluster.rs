@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use inquest_log::notes::{NoteShelf, Plan};
+use inquest_log::{Read, Unread};
 use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
@@ -20,6 +21,7 @@ pub struct Cluster {
     memo: Memo,
     notes: Arc<NoteShelf>,
     older_proof: Option<Arc<OlderProof>>,
+    pub(crate) highest_cap: usize,
 }
 
 /// The proof under check was saved by an earlier [`CHECKER`](crate::CHECKER).
@@ -50,7 +52,19 @@ impl Cluster {
         }
         let notes = NoteShelf::new(NOTES_BYTES / rosters.latest().nodes.len().max(1));
         let notes = Arc::new(notes.with_overflow(NOTES_OVERFLOW_BYTES));
-        Ok(Self { rosters, programs, memo: Memo::default(), notes, older_proof: None })
+        Ok(Self {
+            rosters,
+            programs,
+            memo: Memo::default(),
+            notes,
+            older_proof: None,
+            highest_cap: usize::MAX,
+        })
+    }
+
+    /// The same cluster, in which no search goes further than this. It lets small tests meet every cap.
+    pub fn with_caps_of(self, highest_cap: usize) -> Self {
+        Self { highest_cap, memo: Memo::default(), ..self }
     }
 
     /// The same cluster with nothing at hand, and with room for so many bytes of each node's notes.
@@ -73,6 +87,14 @@ impl Cluster {
     pub(crate) fn may_lack_pages(&self, first: u32) -> bool {
         let proof = self.older_proof.as_ref().filter(|it| it.checker < first);
         proof.inspect(|it| it.has_lacked_pages.store(true, Relaxed)).is_some()
+    }
+
+    /// What checker `first` was the first to read, or the default if an older proof lacks its pages.
+    pub(crate) fn since_checker<T: Default>(&self, first: u32, read: Read<T>) -> Read<T> {
+        match read {
+            Err(Unread::Missing(_)) if self.may_lack_pages(first) => Ok(T::default()),
+            read => read,
+        }
     }
 
     /// Whether any has.
@@ -98,6 +120,7 @@ impl Cluster {
     pub fn up_to(&self, version: u32) -> Option<Self> {
         let programs = self.programs.get(..=version as usize)?.to_vec();
         Some(Self {
+            highest_cap: self.highest_cap,
             rosters: self.rosters.up_to(version)?,
             programs,
             memo: self.memo.clone(),

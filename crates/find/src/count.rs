@@ -1,5 +1,7 @@
 //! A node's side of `changes`: it counts in its own index, and sends only its busiest keys.
 
+mod renewals;
+
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::panic::resume_unwind;
@@ -10,7 +12,7 @@ use inquest_check::observed::seen_between;
 use inquest_check::{Cluster, View};
 use inquest_log::{Count, Head, Key, LinkKey, Log, Pages, Read, Unread, Version};
 use inquest_roster::{NodeId, Position, Signed, Time};
-use inquest_rules::Pattern;
+use inquest_rules::{Kind, Pattern};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -92,13 +94,13 @@ pub fn count(cluster: &Cluster, pages: &dyn Pages, request: &CountRequest) -> Re
         match seen.transpose()?.flatten() {
             Some(seen) => {
                 let keys = Counted { patterns: vec![pattern.clone()], resets: false };
-                all.extend(count_keys(&log, &keys, seen)?);
+                all.extend(count_keys(cluster, &log, &keys, seen)?);
             }
             None => plain.patterns.push(pattern.clone()),
         }
     }
     if plain.resets || !plain.patterns.is_empty() {
-        let observed = std::mem::replace(&mut all, count_keys(&log, &plain, start..end)?);
+        let observed = std::mem::replace(&mut all, count_keys(cluster, &log, &plain, start..end)?);
         all.extend(observed);
     }
 
@@ -118,11 +120,25 @@ pub fn count(cluster: &Cluster, pages: &dyn Pages, request: &CountRequest) -> Re
     Ok(Counts { busiest: busiest.collect::<Read<_>>()?, changes, keys, lost_until })
 }
 
-fn count_keys(log: &Log, keys: &Counted, positions: Range<Position>) -> Read<HashMap<Key, Count>> {
+fn count_keys(
+    cluster: &Cluster,
+    log: &Log,
+    keys: &Counted,
+    positions: Range<Position>,
+) -> Read<HashMap<Key, Count>> {
     let prefixes = keys.patterns.iter().map(Pattern::prefix).collect_vec();
     let mut all =
         in_parts(positions.clone(), |part, most| log.count_changes(&prefixes, part, most))?;
     all.retain(|key, _| keys.patterns.iter().any(|pattern| pattern.matches_key(key)));
+    for pattern in &keys.patterns {
+        if cluster
+            .latest_program()
+            .table(pattern.table())
+            .is_some_and(|it| it.kind == Kind::Derived)
+        {
+            renewals::discount(log, pattern, &positions, &mut all)?;
+        }
+    }
     for reset in if keys.resets { resets(log, positions)? } else { Vec::new() } {
         all.entry(reset.key).or_default().add(Count { changes: 1, last: reset.position });
     }

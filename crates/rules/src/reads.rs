@@ -43,7 +43,7 @@ impl Program {
 
     fn sources_among(&self, me: NodeId, keys: &Pattern, given: &[Kind]) -> Vec<Pattern> {
         let (mut seen, mut sources) = (BTreeSet::new(), BTreeSet::new());
-        let (mut queue, env) = (vec![keys.keys_only()], &mut Env::default());
+        let mut queue = vec![keys.keys_only()];
         while let Some(keys) = queue.pop() {
             let Some(table) = self.table_of(&keys).filter(|_| seen.insert(keys.clone())) else {
                 continue;
@@ -52,18 +52,25 @@ impl Program {
                 sources.insert(keys);
                 continue;
             }
-            for rule in self.writers_of(keys.space()) {
-                env.start(me, &rule.body.constants);
-                let Some(bound) = rule.head.assume(keys.given(), rule.body.known, env) else {
-                    continue;
-                };
-                queue.extend(rule.body.reads().map(|(_, atom)| {
-                    let given = atom.given(bound) & atom.key_mask();
-                    atom.pattern(self.table_at(atom.space), given, env)
-                }));
-            }
+            queue.extend(self.read_for(me, &keys));
         }
         sources.into_iter().collect()
+    }
+
+    /// The keys that the rules for some keys read themselves.
+    pub fn read_for(&self, me: NodeId, keys: &Pattern) -> Vec<Pattern> {
+        let (mut read, env) = (Vec::new(), &mut Env::default());
+        for rule in self.writers_of(keys.space()) {
+            env.start(me, &rule.body.constants);
+            let Some(bound) = rule.head.assume(keys.given(), rule.body.known, env) else {
+                continue;
+            };
+            read.extend(rule.body.reads().map(|(_, atom)| {
+                let given = atom.given(bound) & atom.key_mask();
+                atom.pattern(self.table_at(atom.space), given, env)
+            }));
+        }
+        read
     }
 
     /// The key of `read`, and those of its values that can decide whether a rule gives a tuple that

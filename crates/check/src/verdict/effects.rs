@@ -34,11 +34,19 @@ pub(super) struct Onward<'w> {
     inevitable: HashSet<Place>,
     /// Likewise, the records that seem to have enough grounds without the root.
     well_founded: Vec<(usize, &'w Record)>,
+    /// Those that cite a value which may only have been another without the root.
+    doubtful: Vec<(usize, &'w Record)>,
+    /// Those that cite only a renewal of the vertex.
+    indirect: Vec<(usize, &'w Record)>,
     /// And those that came long after a dependent which they cite. It may have ceased to depend by then.
     /// Late removals that may have come anyway are tried with them.
     late: Vec<(usize, &'w Record)>,
     /// From this vertex on, no chain of citations need lead to the root.
     first_dependent: Option<usize>,
+    /// The vertices from this one on are there because of trials.
+    first_tried: Option<usize>,
+    /// The vertices whose tuples have been given other causes since.
+    pub superseded: HashSet<usize>,
     /// The edges and links that rest on trials.
     tried: HashSet<(usize, usize)>,
     /// Some of the vertices to which a chain of triggers leads from the root.
@@ -55,10 +63,15 @@ impl<'w> Graph<'w> {
             self.query(node, LogQuery::Effects { position }, under)
         {
             self.vertices[at].live = Some(effects.live);
+            self.trails.onward.superseded.extend(effects.is_renewed.then_some(at));
+            self.trails.limits.extend(effects.limits.iter().cloned());
             // What a liar has tainted does not go through these.
-            for &removal in
-                effects.forestalled.iter().filter(|_| self.question.subject.about().1.is_some())
-            {
+            let has_root = self.question.subject.about().1.is_some();
+            for &effect in effects.indirect.iter().filter(|_| has_root) {
+                let record = self.unchecked(node, effect);
+                self.trails.onward.indirect.extend(record.map(|record| (at, record)));
+            }
+            for &removal in effects.forestalled.iter().filter(|_| has_root) {
                 let known = self.vertices.len();
                 if let Some(added) = self.record(node, removal, under).filter(|&it| it >= known) {
                     self.put_behind(at, added, "another change had just done this");
@@ -142,6 +155,7 @@ impl<'w> Graph<'w> {
 
     /// Adds the records that have waited for trials, but for those that the root made no difference to.
     pub fn add_waiting(&mut self) {
+        self.trails.onward.first_tried.get_or_insert(self.vertices.len());
         while self.wanted.is_empty() {
             let (known, edges) = (self.vertices.len(), self.trails.onward.tried.len());
             for (at, removal) in take(&mut self.trails.onward.removals) {
@@ -157,16 +171,25 @@ impl<'w> Graph<'w> {
                 }
             }
             let well_founded = take(&mut self.trails.onward.well_founded);
-            let (mut needing, late) =
-                (self.that_needed_the_root(well_founded), take(&mut self.trails.onward.late));
+            let doubtful = take(&mut self.trails.onward.doubtful);
+            let late = take(&mut self.trails.onward.late);
+            let mut needing = self.that_needed_the_root(well_founded, true);
+            needing.extend(self.that_needed_the_root(doubtful, false));
             needing.extend(self.that_still_depended(late));
             for (at, record) in needing {
                 self.add_tried(at, record.position);
             }
+            self.expand_from(known);
+            let mut indirect = take(&mut self.trails.onward.indirect);
+            indirect.retain(|&(at, it)| {
+                !self.has(&Id::Record(self.vertices[at].id.node(), it.position))
+            });
+            for (at, record) in self.that_needed_the_root(indirect, true) {
+                self.add_dependent(at, (self.vertices[at].id.node(), record.position));
+            }
             if self.trails.onward.tried.len() == edges {
                 break;
             }
-            self.expand_from(known);
         }
     }
 
@@ -176,11 +199,15 @@ impl<'w> Graph<'w> {
         let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
         let first = self.place_of(chain.take(self.vertices.len()).last()?)?;
         self.trails.onward.inevitable.get(&first)?;
-        let Cause::Rule { replaces, .. } = self.ground(removal).ok()?.entry.event()?.cause else {
-            return None;
-        };
-        let (old, (_, root)) = (self.ground((removal.0, replaces?)).ok()?, self.undoable_root()?);
-        Some(is_appearance(old.entry.event()?) && old.time >= root.time.minus_ms(RACE_MS))
+        let (raced, mut record) =
+            (self.undoable_root()?.1.time.minus_ms(RACE_MS), self.ground(removal).ok()?);
+        while let Cause::Rule { replaces: Some(earlier), .. } = record.entry.event()?.cause
+            && earlier < record.position
+            && record.time >= raced
+        {
+            record = self.ground((removal.0, earlier)).ok()?;
+        }
+        Some(is_appearance(record.entry.event()?) && record.time >= raced)
     }
 
     /// Adds a record that depends on the root by way of the vertex `above`, although it does not cite
@@ -275,13 +302,48 @@ impl<'w> Graph<'w> {
             }
         }
         match self.need_for_root(at, effect) {
-            Need::Possible => match self.long_after_a_dependent(at, effect) {
+            need @ (Need::Possible | Need::Unknown)
+                if let Some(record) = self.in_doubt(at, effect, matches!(need, Need::Unknown)) =>
+            {
+                self.trails.onward.doubtful.push((at, record));
+            }
+            Need::Possible | Need::Unknown => match self.long_after_a_dependent(at, effect) {
                 Some(record) => self.trails.onward.late.push((at, record)),
                 None => _ = self.add_effect(at, effect),
             },
             Need::Unread => self.add_tried(at, effect),
             Need::Unlikely(record) => self.trails.onward.well_founded.push((at, record)),
         }
+    }
+
+    /// The record of an effect that the root did not set off, if it may not need what it cites of the vertex:
+    /// that took the place of another value, is one of a group, or is itself there by a trial.
+    fn in_doubt(&mut self, at: usize, effect: Position, is_unknown: bool) -> Option<&'w Record> {
+        let (node, cited) = self.undoable_root().and(self.place_of(at))?;
+        let (cause, step) = (self.step_at(at)?, self.unchecked_step(node, effect)?);
+        let (read, event) = (&cause.record.entry.event()?.tuple, step.record.entry.event()?);
+        let is_choice = matches!(event.cause, Cause::Choice { .. });
+        let is_prompt = !is_choice && step.causes().iter().skip(1).all(|&it| it != cited);
+        if self.has(&Id::Record(node, effect)) || is_prompt && self.is_set_off(at) {
+            return None;
+        }
+        let program = self.cluster.program(step.roster_version)?;
+        let source = self.vertices[at].trigger.filter(|_| message_in(&cause.record).is_some());
+        let source = source.and_then(|send| self.step_at(send)).unwrap_or(cause);
+        let is_in_doubt = if step.is_in_loop(self.cluster) {
+            // Trials take the whole fleet here. A rule that only passes a value on needs it.
+            let part = program.part_read(&program.pattern_of(&event.tuple)?, read)?;
+            source.is_flip
+                && (part == part.keys_only() || program.needs_trials(event.tuple.table()))
+        } else {
+            (is_unknown
+                || source.is_flip
+                || source.before.is_some()
+                || program.gathers(&event.tuple, read)
+                || self.trails.onward.first_tried.is_some_and(|first| first <= at))
+                && program.needs_trials(event.tuple.table())
+        };
+        is_in_doubt.then_some(&step.record)
     }
 
     /// Whether a vertex keeps a value on grounds that the root has no part in. What only cites it would
@@ -326,8 +388,12 @@ impl<'w> Graph<'w> {
 
     /// A record that is no vertex yet.
     fn unchecked(&mut self, node: NodeId, position: Position) -> Option<&'w Record> {
+        Some(&self.unchecked_step(node, position)?.record)
+    }
+
+    fn unchecked_step(&mut self, node: NodeId, position: Position) -> Option<&'w Step> {
         match self.find(node, &Task::Query(LogQuery::step(position)))? {
-            Ok(Finding::Step(step)) => Some(&step.record),
+            Ok(Finding::Step(step)) => Some(step),
             _ => None,
         }
     }
@@ -359,9 +425,12 @@ impl<'w> Graph<'w> {
     /// triggers leads to it from the root.
     fn may_be_inevitable(&mut self, at: usize) -> bool {
         let Some((_, root)) = self.undoable_root() else { return false };
-        if self.step_at(at).is_some_and(|it| it.record.time > root.time.plus_ms(QUIET_MS)) {
-            return false;
-        }
+        self.step_at(at).is_none_or(|it| it.record.time <= root.time.plus_ms(QUIET_MS))
+            && !self.is_set_off(at)
+    }
+
+    /// Whether a chain of triggers leads from the root to a vertex.
+    fn is_set_off(&mut self, at: usize) -> bool {
         let is_set_off =
             |at: usize| Some(at) == self.root || self.trails.onward.set_off.contains(&at);
         let trigger = |&at: &usize| self.vertices[at].trigger.filter(|_| !is_set_off(at));
@@ -369,6 +438,6 @@ impl<'w> Graph<'w> {
             Vec::from_iter(std::iter::successors(Some(at), trigger).take(self.vertices.len()));
         let is_set_off = chain.last().is_some_and(|&first| is_set_off(first));
         self.trails.onward.set_off.extend(chain.into_iter().take_while(|_| is_set_off));
-        !is_set_off
+        is_set_off
     }
 }

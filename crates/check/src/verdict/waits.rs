@@ -13,15 +13,17 @@ use inquest_rules::Cause;
 use super::graph::{Body, Graph};
 use super::trails::Trail;
 use crate::answer::WaitKind;
+use crate::cap::Cap;
 use crate::queries::{PAUSE_MS, TrailFinding, Work};
 use crate::view::message_in;
 use crate::{LogQuery, TrailQuery};
 
 const MAX_WAITS: usize = 50;
-/// Behind how many holds in a row the time is followed.
-const MAX_HOLDS: usize = 64;
-/// How many changes that only shared a tick with its cause one trail passes over.
-const MAX_DIVERSIONS: usize = 16;
+const HOLDS: Cap = Cap::new(64, "only the last {} holds were followed");
+const DIVERSIONS: Cap = Cap::new(
+    16,
+    "over {} changes shared a tick, so the one that is named may have made no difference",
+);
 /// Shorter waits are the ordinary pace of ticks.
 const EXAMINED_MS: u64 = 100;
 
@@ -55,10 +57,14 @@ impl<'w> Leg<'w> {
 
 impl<'w> Graph<'w> {
     pub fn follow_waits(&mut self) -> Option<()> {
-        let (mut waits, root) = (Vec::new(), self.root?);
-        if (0..=MAX_HOLDS).try_fold(root, |start, _| self.follow_leg(start, &mut waits)).is_some() {
-            self.trails.limits.insert(format!("only the last {MAX_HOLDS} holds were followed"));
-            self.trails.has_more_waits = true;
+        let (mut waits, mut above, mut start) = (Vec::new(), Trail::new(), self.root?);
+        for holds in 1.. {
+            let Some(ready) = self.follow_leg(&mut above, start, &mut waits) else { break };
+            if HOLDS.is_exceeded_by(holds, self.cluster, &mut self.trails.limits) {
+                self.trails.has_more_waits = true;
+                break;
+            }
+            start = ready;
         }
         let paused = self.wait_for_paused_root(&waits);
         let longest_first = |wait: &Wait| Reverse(wait.to.ms_since(wait.from));
@@ -94,11 +100,19 @@ impl<'w> Graph<'w> {
     }
 
     /// Adds the waits from a vertex back to its cause. Gives the vertex that this cause set free.
-    fn follow_leg(&mut self, start: usize, waits: &mut Vec<Wait<'w>>) -> Option<usize> {
+    fn follow_leg(
+        &mut self,
+        above: &mut Trail,
+        start: usize,
+        waits: &mut Vec<Wait<'w>>,
+    ) -> Option<usize> {
         let mut leg = self.leg_from(start);
-        for _ in 0..MAX_DIVERSIONS {
+        for count in 1.. {
             let Some(()) = self.divert(&leg.trail) else { break };
             leg = self.leg_from(start);
+            if DIVERSIONS.is_exceeded_by(count, self.cluster, &mut self.trails.limits) {
+                break;
+            }
         }
         let end = *leg.trail.last()?;
         if self.is_standing(end) {
@@ -110,7 +124,7 @@ impl<'w> Graph<'w> {
             && (!self.is_choice(end) || self.gaps.iter().all(|gap| gap.under != Some(end)));
         self.trails.has_more_waits |= !is_whole && !leg.is_over;
         waits.append(&mut leg.waits);
-        let ready = (is_whole && !leg.is_over).then(|| self.wait_behind(&leg.trail, waits));
+        let ready = (is_whole && !leg.is_over).then(|| self.wait_behind(above, &leg.trail, waits));
         self.trails.from.insert(start, leg.trail);
         self.follow_branches(start);
         ready?

@@ -77,14 +77,17 @@ struct NodeCounts {
 }
 
 impl Query {
+    fn is_about_all_inputs(&self) -> bool {
+        self.tuple.iter().all(|text| matches!(&*inquest_rules::unpasted(text), "_" | "*"))
+    }
+
     fn changes(&self, cluster: &Cluster, now: &Zoned) -> Result<ChangesQuestion, BadQuery> {
         self.check_fits(None)?;
         let program = cluster.latest_program();
-        let is_all = |text: &String| matches!(&*inquest_rules::unpasted(text), "_" | "*");
         // A table of the program's own keeps its name.
         let is_resets = self.tuple.as_ref().is_some_and(|it| inquest_rules::unpasted(it) == RESET)
             && program.tables().iter().all(|table| table.name != RESET);
-        let is_table = !is_resets && !self.tuple.iter().all(is_all);
+        let is_table = !is_resets && !self.is_about_all_inputs();
         let pattern = if is_table { self.pattern(cluster)? } else { None };
         let inputs = program
             .tables()
@@ -177,6 +180,10 @@ pub async fn ask_changes<S: Source>(
     mut query: Query,
     now: &Zoned,
 ) -> Result<Result<Changes, BadQuery>, S::Error> {
+    if query.is_about_all_inputs() {
+        // A roster version that is yet to be learned may have more tables.
+        let _asked_again_below = source.horizon().await;
+    }
     let about = |question: &ChangesQuestion| Some((question.node, question.scope));
     let dated = match read_in_cluster_time(source, &mut query, now, Query::changes, about).await? {
         Ok(dated) => dated,
@@ -279,12 +286,22 @@ impl Tally {
                 |(node, KeyCount { key, count, .. })| async move {
                     let pattern = cluster.latest_program().pattern_of_key(&key)?;
                     let scope = leavers.get(&node).map_or(scope, |&end| scope.until(end));
-                    let sealed = sealed_count(source, Subject::History { node, pattern }, scope);
+                    let sealed = SealedCount::read(source, node, pattern, scope);
                     Some((node, key, count, timeout_at(deadline, sealed).await.ok()??))
                 },
             );
-            let mut is_disproved = false;
+            let mut has_moved = false;
             for (node, key, said, sealed) in join_all(checks).await.into_iter().flatten() {
+                let SealedCount { records, least, most } = sealed;
+                if least == most && said == records && said != most {
+                    // Nodes of release 0.4.0 count renewals too.
+                    self.correct(node, &key, most);
+                    has_moved = true;
+                    continue;
+                } else if least < most && (least..=records).contains(&said) {
+                    continue;
+                }
+                let sealed = said.clamp(least, most);
                 self.checked.insert((node, key), said == sealed);
                 if let Some(NodeCounts { by, .. }) =
                     (said != sealed).then(|| self.counts.remove(&node)).flatten()
@@ -295,16 +312,24 @@ impl Tally {
                          so its counts are left out"
                     );
                     self.gaps.insert(node, (reason, false));
-                    is_disproved = true;
+                    has_moved = true;
                 }
             }
-            if !is_disproved {
+            if !has_moved {
                 return;
             }
         }
     }
 
-    /// A node that was restored has admitted that its log lacks writes for a time.
+    fn correct(&mut self, node: NodeId, key: &Key, count: u64) -> Option<()> {
+        let Counts { busiest, changes, keys, .. } = &mut self.counts.get_mut(&node)?.counts;
+        let listed = busiest.iter_mut().find(|it| it.key == *key)?;
+        *changes = changes.saturating_sub(std::mem::replace(&mut listed.count, count) - count);
+        *keys = keys.saturating_sub(u64::from(count == 0));
+        busiest.retain(|it| it.count > 0);
+        Some(())
+    }
+
     fn unchecked_leaders(&self) -> Vec<(NodeId, KeyCount)> {
         let leaders = self.by_tuple().into_iter().take(PROVEN).map(|nodes| nodes[0]);
         let leaders = leaders.map(|(node, busiest)| (node, busiest.clone()));
@@ -312,20 +337,37 @@ impl Tally {
     }
 }
 
-/// How many changes a history has in the window, if that can be proven.
-async fn sealed_count(source: &impl Source, subject: Subject, window: Scope) -> Option<u64> {
-    // The history of one instant is the last change by then, so a wider one is asked for.
-    let is_instant = window.from == window.to;
-    let scope = Scope { from: window.from.minus_ms(is_instant.into()), ..window };
-    let history = source.answer(Question { subject, scope }).await.ok()?;
-    if !history.is_clean() || history.more_changes {
-        return None;
-    } else if !is_instant {
-        return Some(history.change_count);
+/// What a key's sealed history proves of a window. Only the records that it lists can be told from renewals.
+struct SealedCount {
+    records: u64,
+    least: u64,
+    most: u64,
+}
+
+impl SealedCount {
+    async fn read(
+        source: &impl Source,
+        node: NodeId,
+        pattern: Pattern,
+        window: Scope,
+    ) -> Option<Self> {
+        let can_renew =
+            source.cluster().latest_program().table(pattern.table())?.kind == Kind::Derived;
+        // The history of one instant is the last change by then, so a wider one is asked for.
+        let is_instant = window.from == window.to;
+        let scope = Scope { from: window.from.minus_ms(is_instant.into()), ..window };
+        let subject = Subject::History { node, pattern };
+        let history = source.answer(Question { subject, scope }).await.ok()?;
+        let unlisted = history.change_count.checked_sub(history.changes.len() as u64)?;
+        if !history.is_clean() || history.more_changes || is_instant && unlisted > 0 {
+            return None;
+        }
+        let instant = window.to.to_string();
+        let listed = history.changes.iter().filter(|change| !is_instant || change.time == instant);
+        let records = unlisted + listed.clone().count() as u64;
+        let most = records - listed.filter(|it| can_renew && it.is_renewal()).count() as u64;
+        Some(Self { records, most, least: if can_renew { most - unlisted } else { most } })
     }
-    let (listed, instant) = (&history.changes, window.to.to_string());
-    let at_instant = listed.iter().filter(|change| change.time == instant).count();
-    (listed.len() as u64 == history.change_count).then_some(at_instant as u64)
 }
 
 #[cfg(test)]

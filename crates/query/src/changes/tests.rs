@@ -1,6 +1,8 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use inquest_check::Answer;
+use inquest_check::answer::Change;
+use inquest_check::{Answer, ChangeKind};
 use inquest_net::Lead;
 use inquest_roster::{Member, Roster, Rosters, SecretKey, Standing, Timing};
 
@@ -10,6 +12,8 @@ use inquest_find::KEYS_PER_TABLE;
 const NODES: u16 = 8;
 const LIARS: u16 = 5;
 const TRUE_COUNT: u64 = 4;
+/// With the renewals.
+const RECORDS: u64 = 9;
 
 /// Sealed logs in which every key changed [`TRUE_COUNT`] times, and the lead of their dates.
 struct Sealed(Arc<Cluster>, Lead);
@@ -38,11 +42,56 @@ impl Source for Sealed {
     }
 
     async fn answer(&self, _: Question) -> Result<Answer, Self::Error> {
-        Ok(Answer { complete: true, change_count: TRUE_COUNT, ..Answer::default() })
+        let flip = |before: &str| Change {
+            id: String::new(),
+            time: String::new(),
+            change: ChangeKind::Flip,
+            tuple: "new".into(),
+            before: Some(before.into()),
+        };
+        let mut changes = vec![flip("old"); TRUE_COUNT as usize];
+        changes.resize(RECORDS as usize, flip("new"));
+        Ok(Answer { complete: true, change_count: RECORDS, changes, ..Answer::default() })
+    }
+}
+
+/// It learns a second roster with its first seal, and fails with the number of tables that it is to count.
+struct Outdated([Arc<Cluster>; 2], AtomicUsize);
+
+impl Source for Outdated {
+    type Error = String;
+
+    fn cluster(&self) -> Arc<Cluster> {
+        self.0[self.1.load(Relaxed)].clone()
+    }
+
+    async fn horizon(&self) -> Result<Time, String> {
+        self.1.store(1, Relaxed);
+        Ok(Time::now())
+    }
+
+    async fn present(&self, _: Option<NodeId>) -> Result<Time, String> {
+        Ok(Time::now())
+    }
+
+    async fn leads(&self, _: [Time; 2]) -> Result<[Lead; 2], String> {
+        Ok(Default::default())
+    }
+
+    async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, String> {
+        Err(question.keys.patterns.len().to_string())
+    }
+
+    async fn answer(&self, _: Question) -> Result<Answer, String> {
+        Err("not asked for".into())
     }
 }
 
 fn cluster() -> Cluster {
+    cluster_with("")
+}
+
+fn cluster_with(more_rules: &str) -> Cluster {
     let member = |number| Member {
         name: format!("r-{number}"),
         key: SecretKey::generate().public(),
@@ -50,7 +99,7 @@ fn cluster() -> Cluster {
         standing: Standing::Active,
     };
     let (nodes, operators) = ((0..NODES).map(member).collect(), Vec::new());
-    let program = include_str!("../../../../programs/routing.rules").to_owned();
+    let program = include_str!("../../../../programs/routing.rules").to_owned() + more_rules;
     let roster = Roster { version: 0, nodes, operators, program, timing: Timing::default() };
     Cluster::new(Rosters::found(&SecretKey::generate(), roster).unwrap()).unwrap()
 }
@@ -133,6 +182,26 @@ async fn liars_cannot_put_keys_of_their_choice_at_the_top() {
     let [only] = &tally.by_tuple()[..] else { panic!("a false count is still listed") };
     assert!(only.len() == usize::from(NODES - LIARS) && only[0].1.key == key(99));
     assert!(tally.gaps.keys().copied().eq((0..LIARS).map(NodeId)));
+}
+
+#[tokio::test]
+async fn a_node_that_counts_renewals_is_corrected_and_not_doubted() {
+    let (sealed, mut tally) = (Sealed(Arc::new(cluster()), Lead::default()), Tally::default());
+    let busiest =
+        vec![KeyCount { key: route(&sealed.0, 1), count: RECORDS, last: 0, until: Time(0) }];
+    let counts = Counts { busiest, ..Counts::default() };
+    tally.counts.insert(NodeId(0), NodeCounts { by: NodeId(0), counts });
+    tally.prove_leaders(&sealed, Scope { from: Time(0), to: Time(1), lookback_ms: 0 }).await;
+    assert_eq!(tally.by_tuple()[0][0].1.count, TRUE_COUNT);
+    assert!(tally.gaps.is_empty() && tally.checked.values().eq([&true]));
+}
+
+#[tokio::test]
+async fn all_inputs_are_those_of_the_newest_roster() {
+    let versions = ["", "input drain()."].map(|more| Arc::new(cluster_with(more)));
+    let query = Query { to: Some("-1m".into()), ..Query::default() };
+    let counted = ask_changes(&Outdated(versions, 0.into()), query, &Zoned::now()).await;
+    assert_eq!(counted.err().as_deref(), Some("4"));
 }
 
 #[tokio::test]

@@ -22,6 +22,8 @@ impl<'a> Screen<'a> {
         }
         let effects = answer.vertices.iter().filter(|v| Some(&v.id) != answer.root.as_ref());
         let (messages, changes): (Vec<_>, Vec<_>) = effects.partition(|v| is_message(v));
+        let (renewals, changes): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|v| v.is_renewal());
         let nodes = changes.iter().map(|vertex| &vertex.node).unique().count();
         let (changed, messages) = (changes.len(), messages.len());
         let (live, undone): (Vec<_>, Vec<_>) =
@@ -41,7 +43,11 @@ impl<'a> Screen<'a> {
             self.tainted(tainted);
             return self.line("EFFECTS", format!("{summary}, those of its true messages included"));
         }
-        self.line("EFFECTS", format!("{summary}; {messages} sends and receives folded"));
+        let renewals = match renewals.len() {
+            0 => String::new(),
+            count => format!(", and {count} records that only renew a tuple's causes"),
+        };
+        self.line("EFFECTS", format!("{summary}; {messages} sends and receives folded{renewals}"));
         // What is still lost, and then what still stands, is what an operator has to deal with.
         if lost.is_empty() && live.is_empty() {
             self.list(&undone);

@@ -27,6 +27,7 @@ pub(super) fn bare_deed(vertex: &Vertex) -> String {
         (Kind::Retract, _) => format!("dropped {tuple}"),
         (Kind::Choice, _) => format!("chose {tuple}"),
         (Kind::Appear, _) => format!("found: {said}"),
+        (Kind::Replace, _) if vertex.is_renewal() => format!("renewed: {said}"),
         (Kind::Replace, _) => format!("changed: {said}"),
         (Kind::Disappear, _) => format!("lost {tuple}"),
         (Kind::Send, false) => format!("sent {tuple}"),

@@ -17,15 +17,19 @@ use crate::syntax::{Row, Value};
 
 /// An episode is shorter than a burst's quiet time, so that it has at most one burst of each key.
 const MAX_EPISODE_MS: u64 = QUIET_MS - 1_000;
+const PULSE_MS: u64 = 300;
 const CALM: Step = Step::Wait(QUIET_MS + 2_000);
 pub const MAX_QUESTIONS: usize = 16;
+/// From this seed on, every other case has leases that are renewed, or derived quotas.
+pub const FIRST_WITH_SERVICES: u64 = 10_000_000_000;
 
 pub fn case(seed: u64) -> Case {
     let mut random = StdRng::seed_from_u64(seed);
+    let has_services = seed >= FIRST_WITH_SERVICES && seed.is_multiple_of(2);
     let rules = match random.random_range(0..20) {
         0 => "program routing".to_owned(),
         1 => "program election".to_owned(),
-        _ => rules::draw(&mut random),
+        _ => rules::draw(&mut random, has_services),
     };
     let case = Case::parse(&format!("\n{rules}\nnodes {}", random.random_range(2..=4_usize)));
     let mut author = Author { past: Past::new(&case), case, random };
@@ -97,7 +101,30 @@ impl Author {
             };
             left_ms -= if step == Step::Tick(node) { 0 } else { ms };
             self.case.story.push(step);
+            while left_ms >= 2 * PULSE_MS && self.pulse() {
+                left_ms -= 2 * PULSE_MS;
+            }
         }
+    }
+
+    /// Half of the time, nearly all heartbeats go on by one, and then all clocks.
+    fn pulse(&mut self) -> bool {
+        let given = self.past.now().clone();
+        if !given.keys().any(|key| key.table.starts_with("clock")) || self.random.random() {
+            return false;
+        }
+        for (stem, chance) in [("beat", 0.8), ("clock", 1.0)] {
+            for (key, row) in given.iter().filter(|(key, _)| key.table.starts_with(stem)) {
+                if let [columns @ .., Value::Int(tick)] = &row[..]
+                    && self.random.random_bool(chance)
+                {
+                    let next = [columns, &[Value::Int(tick + 1)]].concat();
+                    self.write((key.clone(), Some(next.into())));
+                }
+            }
+            self.case.story.push(Step::Wait(PULSE_MS));
+        }
+        true
     }
 
     /// Mostly a change that has an effect, and often of a key that has changed since `start`.

@@ -1,6 +1,7 @@
 //! Holds the answers under random rules and stories to what would have happened otherwise.
 //! docs/lab.md says how to run a sweep.
 
+mod caps;
 mod case;
 mod cures;
 mod draw;
@@ -63,6 +64,13 @@ fn get_and_history_have_the_true_values_under_any_rules() {
     judge_fixed_seeds(&[Verb::Get, Verb::History]);
 }
 
+#[test]
+fn renewals_and_quotas_alter_no_cause_wait_or_effect() {
+    let verbs = [Verb::Why, Verb::WhyLate, Verb::Effects];
+    let sweep = Sweep::run(draw::FIRST_WITH_SERVICES, 800, &verbs, 0);
+    assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+}
+
 /// One asker runs trials for shortest paths, and then for another table on top of them.
 #[test]
 fn questions_about_other_tables_share_no_topology() {
@@ -93,7 +101,8 @@ fn known_issue_some_cases_have_a_bystander() {
 #[ignore = "takes minutes, and draws fresh seeds"]
 fn sweep() {
     let number = |name| env::var(name).ok().map(|it| it.parse::<usize>().expect(name));
-    let seed = number("INQUEST_SEED").map_or(rand::random::<u32>().into(), |seed| seed as u64);
+    let fresh = draw::FIRST_WITH_SERVICES + u64::from(rand::random::<u32>());
+    let seed = number("INQUEST_SEED").map_or(fresh, |seed| seed as u64);
     let verbs = env::var("INQUEST_VERBS").unwrap_or_default();
     let verbs = verbs.split_terminator(',').map(Verb::parse).collect_vec();
     let sweep = Sweep::run(

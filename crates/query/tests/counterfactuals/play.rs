@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 
-use inquest_check::{Answer, Scope, Subject};
+use inquest_check::{Answer, Cluster, Scope, Subject};
 use inquest_roster::Time;
+use itertools::Itertools;
 
 use crate::case::{Case, Question, Step, Verb};
 use crate::facts::{Edit, Key, Pattern};
@@ -75,6 +76,10 @@ impl Played {
         }
     }
 
+    pub fn lower_caps(&mut self, most: usize) {
+        self.stage.cluster = Cluster::clone(&self.stage.cluster).with_caps_of(most).into();
+    }
+
     pub fn scope(&self, question: &Question) -> Scope {
         let now = self.stage.question(Subject::Members).scope;
         Scope { from: if question.has_window { self.from } else { now.from }, ..now }
@@ -82,6 +87,12 @@ impl Played {
 
     pub fn ask(&self, question: &Question) -> Answer {
         self.stage.walk(self.question(question)).1.answer
+    }
+
+    /// As [`Self::ask`], without a check of the saved answer.
+    pub fn ask_live(&self, question: &Question) -> Answer {
+        let mut walk = self.stage.start(self.question(question));
+        walk.run(|source, request| self.stage.reply(source, request)).answer
     }
 
     /// Asks while nobody serves one node's log.
@@ -96,6 +107,13 @@ impl Played {
     /// that passed while messages were on their way.
     pub fn logged(&self, pattern: &Pattern) -> Vec<(Time, Option<Row>)> {
         self.records_of(pattern).into_iter().map(|(_, time, row)| (time, row)).collect()
+    }
+
+    /// Whether a key has had one value from the record with this id on.
+    pub fn has_stood_since(&self, key: &Key, id: &str) -> bool {
+        let first: usize = id.rsplit_once('@').and_then(|it| it.1.parse().ok()).expect("an id");
+        let since = self.records_of(&key.pattern()).into_iter().filter(|it| it.0 >= first);
+        since.map(|it| it.2).all_equal_value().is_ok_and(|it| it.is_some())
     }
 
     /// The values that a key went through, each with how many ms after a step of the story it came.

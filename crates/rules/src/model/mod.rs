@@ -418,6 +418,19 @@ impl<'p> Model<'p> {
         Ok(candidates.collect())
     }
 
+    /// Whether a node's rules allow a choice. It takes from `work_left` as [`Self::settle`] does.
+    pub fn allows(
+        &self,
+        node: NodeId,
+        choice: &Tuple,
+        work_left: &mut u64,
+    ) -> Result<bool, Unsettled> {
+        let rules = self.rules(node).and_then(|it| Some((it, it.pattern_of(choice)?)));
+        let Some((program, choice)) = rules else { return Ok(false) };
+        let mut facts = ModelFacts { model: self, node, read: Vec::new(), work_left };
+        Ok(program.obstacles(node, &choice, &mut facts)?.is_empty())
+    }
+
     /// In key order, some tuples among which are all that match.
     fn near<'a>(
         &'a self,

@@ -6,12 +6,16 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Pattern};
 
 use super::roster_at;
+use crate::cap::{Cap, Limits};
 use crate::queries::changes::SNAPSHOTS_FOR_ONE;
 use crate::queries::trail::stalled_until;
 use crate::{Scope, View};
 
 /// How many of the beliefs that went in the reset are listed.
-const MAX_DROPPED: usize = 8;
+const DROPPED: Cap = Cap::new(
+    1_024,
+    "only the first {} messages that a reset dropped were looked at, so it may be a cause too",
+);
 
 /// A record that dropped a belief in a reset.
 #[derive(Debug)]
@@ -47,20 +51,26 @@ impl Standstill {
 
 /// The first records that dropped a belief in the reset. None if a session from the peer stood at the
 /// end of the window.
-pub(super) fn dropped(view: &View, scope: &Scope, peer: NodeId) -> Read<Vec<Dropped>> {
+pub(super) fn dropped(view: &View, scope: &Scope, peer: NodeId) -> Read<(Vec<Dropped>, Limits)> {
     let (key, end) = (LinkKey::Incoming.of(peer), view.position_after(scope.to)?);
-    let mut dropped = Vec::new();
+    let (mut dropped, mut limits) = (Vec::new(), Limits::new());
     if end <= view.floor || view.log.version(&key, end)?.is_some() {
-        return Ok(dropped);
+        return Ok((dropped, limits));
     }
     let reach = Reach { only_last: true, whole_key: true, snapshots: SNAPSHOTS_FOR_ONE };
     let Some(reset) = view.log.changes_within(&key, view.floor..end, 1, reach)?.versions.pop()
     else {
-        return Ok(dropped);
+        return Ok((dropped, limits));
     };
     for position in reset.position + 1..end {
-        let Record { entry, time, .. } = view.log.record(position)?;
-        if entry.opens_step() || dropped.len() == MAX_DROPPED {
+        let record = match view.log.record(position).map(Some) {
+            record if dropped.is_empty() => record?,
+            record => view.cluster.since_checker(5, record)?,
+        };
+        let Some(Record { entry, time, .. }) = record else { break };
+        if entry.opens_step()
+            || DROPPED.is_exceeded_by(dropped.len() + 1, view.cluster, &mut limits)
+        {
             break;
         }
         let went = entry.event().filter(|it| it.cause == Cause::Reset { reset: reset.position });
@@ -68,5 +78,5 @@ pub(super) fn dropped(view: &View, scope: &Scope, peer: NodeId) -> Read<Vec<Drop
         let keys = keys.filter(|it| it.is_message() && it.peer() == Some(peer));
         dropped.extend(keys.map(|it| Dropped { position, time, sent: it.mirrored(view.node()) }));
     }
-    Ok(dropped)
+    Ok((dropped, limits))
 }

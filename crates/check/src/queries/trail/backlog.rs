@@ -8,9 +8,8 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Cause;
 
 use crate::View;
+use crate::queries::changes::MAX_VERSIONS;
 
-/// How many of the sender's latest batches are read.
-const MAX_BATCHES: usize = 256;
 /// How many records are searched for the end of a tick.
 const MAX_RECORDS: usize = 4096;
 
@@ -24,7 +23,11 @@ pub(super) fn behind_until(
 ) -> Read<Time> {
     let start = view.search_start(since, view.log.record(before)?.time)?.max(view.floor);
     let (link, mut until) = (LinkKey::Incoming.of(sender), since);
-    for version in view.log.changes(&link, start.min(before)..before, MAX_BATCHES)? {
+    let batches = view.log.changes(&link, start.min(before)..before, MAX_VERSIONS)?;
+    if batches.len() == MAX_VERSIONS {
+        return Err(Unread::TooLarge);
+    }
+    for version in batches {
         let record = view.log.record(version.position)?;
         if matches!(&record.entry, Entry::Batch(signed) if signed.body.time <= until) {
             until = until.max(record.time);

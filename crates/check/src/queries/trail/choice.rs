@@ -4,23 +4,26 @@
 //! then, or what was wrong with the choice before it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use inquest_log::{Entry, Reach, Read, Record, Version};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Event, Kind, Pattern, Program, Tuple};
+use inquest_rules::{Cause, Event, Kind, Pattern, Program, Slice, Tuple};
 use itertools::Itertools;
 
-use super::what_if::WhatIf;
+use super::what_if::{Swap, WhatIf};
 use super::{QUIET_MS, record_of};
 use crate::View;
-use crate::queries::changes::{SNAPSHOTS_FOR_WHY, belongs, under_prefix};
+use crate::cap::{Cap, Limits};
+use crate::queries::changes::{SNAPSHOTS_FOR_WHY, belongs, changed, under_prefix};
 
 /// How many of the latest changes one search looks at.
 const MAX_CHANGES: usize = 256;
 /// How often a search starts again with more keys.
 const MAX_PASSES: usize = 4;
+const RENEWALS: Cap =
+    Cap::new(16_384, "what allowed a choice was followed back through only {} renewals");
 
 #[derive(Debug, Default)]
 pub(crate) struct Occasion {
@@ -30,8 +33,7 @@ pub(crate) struct Occasion {
     pub bans: Vec<Ban>,
     /// What ended the grounds of the choice before it, or else what that choice had brought about.
     pub lapse: Option<Record>,
-    /// A search stopped early.
-    pub is_cut: bool,
+    pub limits: Limits,
 }
 
 #[derive(Debug)]
@@ -43,7 +45,7 @@ pub(crate) struct Ban {
 struct Search<'a> {
     view: &'a View<'a>,
     program: &'a Program,
-    is_cut: bool,
+    limits: Limits,
 }
 
 impl Occasion {
@@ -54,12 +56,12 @@ impl Occasion {
         else {
             return Ok(Self::default());
         };
-        let mut search = Search { view, program: view.program_at(position)?, is_cut: false };
+        let mut search = Search::at(view, position)?;
         let met = if *present { search.last_met(tuple, support, position)? } else { None };
         let bans = met.as_ref().map(|met| search.bans(tuple, met, position)).transpose()?;
         let lapse = search.lapse(tuple.key(), met.as_ref(), position)?;
         let lapse = lapse.map(|lapse| or_its_reset(view, lapse)).transpose()?;
-        Ok(Self { met, bans: bans.unwrap_or_default(), lapse, is_cut: search.is_cut })
+        Ok(Self { met, bans: bans.unwrap_or_default(), lapse, limits: search.limits })
     }
 
     /// The record since which the rules have allowed it.
@@ -82,7 +84,32 @@ impl Occasion {
     }
 }
 
-impl Search<'_> {
+/// The times since a record in which the rules forbade the choice at a position, latest first.
+pub(super) fn bans_since(
+    view: &View,
+    choice: &Tuple,
+    since: &Record,
+    position: Position,
+    limits: &mut Limits,
+) -> Read<Vec<Ban>> {
+    let mut search = Search::at(view, position)?;
+    let bans = search.bans(choice, since, position)?;
+    limits.append(&mut search.limits);
+    Ok(bans)
+}
+
+impl<'a> Search<'a> {
+    fn at(view: &'a View<'a>, position: Position) -> Read<Self> {
+        Ok(Self { view, program: view.program_at(position)?, limits: Limits::new() })
+    }
+
+    fn note_cut(&mut self, is_cut: bool) {
+        self.limits.extend(is_cut.then(|| {
+            let node = self.view.cluster.roster().name(self.view.node());
+            format!("only the latest changes were searched for what led {node} to choose")
+        }));
+    }
+
     /// That is the newest tuple that it cites, unless the rules allowed it before that came.
     fn last_met(
         &mut self,
@@ -90,14 +117,33 @@ impl Search<'_> {
         cited: &[Position],
         end: Position,
     ) -> Read<Option<Record>> {
-        let newest = cited.iter().filter(|&&at| at < end).max();
-        let end = match newest.map(|&at| self.view.cause(at)).transpose()? {
-            Some(it) if it.step < self.view.floor || !self.allows(choice, it.step)?.0 => {
-                return Ok(Some(it));
-            }
-            newest => newest.map_or(end, |it| it.step),
-        };
+        let end =
+            match self.newest_change(cited.iter().copied().filter(|&at| at < end).collect())? {
+                Some(it) if it.step < self.view.floor || !self.allows(choice, it.step)?.0 => {
+                    return Ok(Some(it));
+                }
+                newest => newest.map_or(end, |it| it.step),
+            };
         Ok(self.turns(choice, 0..end, 1)?.pop())
+    }
+
+    /// The newest record that gave one of some tuples its value. Later ones only renewed their causes.
+    fn newest_change(&mut self, mut cited: BTreeSet<Position>) -> Read<Option<Record>> {
+        let mut count = 0;
+        while let Some(position) = cited.pop_last() {
+            let record = self.view.cause(position)?;
+            count += 1;
+            match record.entry.event().map(|it| &it.cause) {
+                Some(&Cause::Rule { replaces: Some(earlier), .. })
+                    if changed(self.view, &record)?.is_some_and(|it| !it.is_real())
+                        && !RENEWALS.is_exceeded_by(count, self.view.cluster, &mut self.limits) =>
+                {
+                    cited.insert(earlier)
+                }
+                _ => return Ok(Some(record)),
+            };
+        }
+        Ok(None)
     }
 
     fn bans(&mut self, choice: &Tuple, met: &Record, end: Position) -> Read<Vec<Ban>> {
@@ -120,14 +166,40 @@ impl Search<'_> {
         }
         let Some((old, end)) = ended else { return Ok(None) };
         let Some(Event { tuple, .. }) = old.entry.event() else { return Ok(None) };
-        if self.allows(tuple, end)?.0 {
+        if self.allows(tuple, end)?.0
+            || self.view.cluster.since_checker(5, self.is_only_in_its_own_way(tuple, end))?
+        {
             return self.lost_result(&old, end);
         }
-        // A choice can end its own grounds, as one does that takes the last free place.
         match self.turns(tuple, old.position + 1..end, 1)?.pop() {
             None => self.lost_result(&old, end),
             lapse => Ok(lapse),
         }
+    }
+
+    /// Whether the rules would allow a choice before a position if it did not stand itself. A full pool allows no
+    /// more tasks, but that gives those that fill it no cause to end.
+    fn is_only_in_its_own_way(&self, choice: &Tuple, before: Position) -> Read<bool> {
+        let (view, program) = (self.view, self.program);
+        let Some(pattern) = program.pattern_of(choice) else { return Ok(false) };
+        let gone = |key: &[u8]| Swap { key: key.into(), actual: None, other: None };
+        let (mut swaps, mut due) = (vec![gone(choice.key())], VecDeque::from([choice.key_only()]));
+        let read = Slice::new(&[program], &program.read_for(view.node(), &pattern.keys_only()));
+        while let Some(tuple) = due.pop_front().filter(|it| read.contains(it.key())) {
+            for keys in
+                program.affected(view.node(), &Event { tuple, present: false, cause: Cause::Input })
+            {
+                let is_derived =
+                    program.table(keys.table()).is_some_and(|it| it.kind == Kind::Derived);
+                if let Some(key) = keys.exact_key().filter(|it| is_derived && read.contains(it)) {
+                    view.pages.spend(swaps.len())?;
+                    let winner = WhatIf::new(view, program, keys.clone(), before).winner(&swaps)?;
+                    swaps.push(Swap { other: winner.map(|it| (before, it.tuple)), ..gone(key) });
+                    due.push_back(Tuple::new(key, &[]));
+                }
+            }
+        }
+        WhatIf::new(view, program, pattern, before).is_allowed(&swaps)
     }
 
     /// The last removal of a tuple that the node had derived from a choice, and still lacked at `end`.
@@ -139,20 +211,31 @@ impl Search<'_> {
         let results = affected.into_iter().flatten().filter(is_derived);
         let (changes, is_cut) = self.changes(results, choice.position..end)?;
         let cause_of = |at| Read::Ok(view.cause(at)?.entry.event().map(|it| it.cause.clone()));
+        let cites_choice = |at| {
+            let cause = cause_of(at)?;
+            Read::Ok(
+                matches!(cause, Some(Cause::Rule { support, .. }) if support.contains(&choice.position)),
+            )
+        };
+        // In a loop, a result hunts through other values before it goes.
+        let fell_back = |last: &Version| {
+            let spell =
+                changes.iter().filter(|it| it.key == last.key).skip(1).take_while(|it| it.live);
+            spell.map(|it| cites_choice(it.position)).process_results(|mut all| all.any(|it| it))
+        };
         for last in changes.iter().unique_by(|it| &it.key).filter(|last| !last.live) {
             if let Some(removal) = record_of(view, &last.key, last.position)?
                 && let Some(Cause::Rule { trigger, replaces: Some(result), .. }) =
                     cause_of(last.position)?
                 && trigger.max(result) < last.position
-                && let Some(Cause::Rule { support, .. }) = cause_of(result)?
-                && support.contains(&choice.position)
+                && (cites_choice(result)? || fell_back(last)?)
                 // What the application removes by another choice is no news to it.
                 && !matches!(cause_of(trigger)?, Some(Cause::Choice { .. }))
             {
                 return Ok(Some(removal));
             }
         }
-        self.is_cut |= is_cut;
+        self.note_cut(is_cut);
         Ok(None)
     }
 
@@ -189,11 +272,11 @@ impl Search<'_> {
                 }
             }
             if read.len() == known {
-                self.is_cut |= is_cut && turns.len() < most;
+                self.note_cut(is_cut && turns.len() < most);
                 return Ok(turns);
             }
         }
-        self.is_cut = true;
+        self.note_cut(true);
         Ok(turns)
     }
 
@@ -201,7 +284,7 @@ impl Search<'_> {
     fn allows(&self, choice: &Tuple, before: Position) -> Read<(bool, Vec<Pattern>)> {
         let Some(choice) = self.program.pattern_of(choice) else { return Ok((true, Vec::new())) };
         let mut state = WhatIf::new(self.view, self.program, choice, before);
-        Ok((state.is_allowed()?, state.patterns()))
+        Ok((state.is_allowed([])?, state.patterns()))
     }
 
     /// The latest changes to some keys, latest first, and whether there may be more.

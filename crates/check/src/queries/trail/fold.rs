@@ -182,7 +182,7 @@ fn previous(view: &View, record: &Record) -> Read<Option<Record>> {
     Ok(earlier.map(|earlier| record_of(view, key, earlier)).transpose()?.flatten())
 }
 
-pub(super) fn is_better(program: &Program, one: &Tuple, other: &Tuple) -> bool {
+pub(crate) fn is_better(program: &Program, one: &Tuple, other: &Tuple) -> bool {
     let bare = |tuple: &Tuple| Derivation {
         tuple: tuple.clone(),
         rule: RuleId(0),

@@ -1,141 +1,209 @@
 //! Whether a step had all else that it needs, long before what set it off.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use inquest_log::{Key, Reach, Read, Record};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Event, Tuple};
+use inquest_rules::{Cause, Event, Pattern, Tuple};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::choice::{Ban, bans_since};
 use super::fold::is_better;
 use super::what_if::{Swap, WhatIf, held_in, tuple_in};
-use super::{RACE_MS, before_renewals, real_trigger};
+use super::{RACE_MS, real_trigger};
+use crate::View;
+use crate::cap::{Cap, Limits};
 use crate::queries::changes::SNAPSHOTS_FOR_WHY;
-use crate::{Scope, View};
 
-/// How many of a step's latest conditions are looked at.
-const MAX_CONDITIONS: usize = 64;
-/// A rule that cites more records than this is not run with other conditions.
-const MAX_WEIGHED: usize = 1_024;
-/// Through how many of its values a condition is followed back.
-const MAX_VALUES: usize = 64;
+const CUT_SHORT: &str =
+    "a hold may have begun earlier: its conditions changed too often to follow them all back";
+/// The earlier records of a step's conditions that are read.
+const RECORDS: Cap = Cap::new(100_000, CUT_SHORT);
+/// The rows that its rules read, in all runs with earlier conditions.
+const ROWS: Cap = Cap::new(1 << 22, CUT_SHORT);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HoldQuery {
     pub position: Position,
     /// When its trail began.
     pub until: Time,
-    /// The key that the question is about.
-    pub topic: Key,
+    /// The key that the question is about. Without one, this only asks when all else was ready.
+    pub topic: Option<Key>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Hold {
-    /// The condition that was kept from having its effect.
+    /// The last condition that was kept from having its effect.
     pub ready: Record,
     /// It had had one before the hold.
     pub had_effect: bool,
     pub since: Time,
+    /// For a choice: the times since `ready` in which the rules forbade it, latest first.
+    pub bans: Vec<Ban>,
+    pub limits: Limits,
+}
+
+/// Takes back the changes to a step's conditions, newest first.
+struct Rewind<'a> {
+    view: &'a View<'a>,
+    state: WhatIf<'a>,
+    is_choice: bool,
+    swaps: BTreeMap<Key, Swap>,
+    /// The records that may yet be taken back.
+    due: BTreeSet<Position>,
 }
 
 impl HoldQuery {
-    pub(super) fn read(&self, view: &View, scope: &Scope) -> Read<Option<Hold>> {
+    pub(super) fn read(&self, view: &View) -> Read<Option<Hold>> {
         let (record, position) = (view.cause(self.position)?, self.position);
-        let Some(Event { tuple, cause: Cause::Rule { trigger, support, replaces, .. }, .. }) =
-            record.entry.event().filter(|event| event.present && position >= view.floor)
-        else {
+        let event = record.entry.event().filter(|event| event.present && position >= view.floor);
+        let Some(event @ Event { tuple, cause, .. }) = event else { return Ok(None) };
+        let (Cause::Rule { support, .. } | Cause::Choice { support, .. }) = cause else {
             return Ok(None);
         };
-        let trigger = real_trigger(view, &record)?.unwrap_or(*trigger).min(position);
-        let was_blocked = !support.contains(&trigger);
-        // Every tuple needs some input that came last. Only a window says that this one was awaited.
-        if (!was_blocked && scope.is_instant()) || view.cause(trigger)?.entry.event().is_none() {
+        if self.topic.is_some() && !can_be_held_up(view, &record, event)? {
             return Ok(None);
-        }
-        // A fallback does not wait for the better value to go.
-        if let Some(old) = *replaces {
-            let (program, old) = (view.program_at(position)?, view.cause(old.min(position))?);
-            if !was_blocked || tuple_in(&old).is_none_or(|old| !is_better(program, tuple, old)) {
-                return Ok(None);
-            }
         }
         let end = view.search_start(self.until.minus_ms(1).min(record.time), record.time)?;
-        let Some(ready) = self.last_on_topic(view, support, end.min(position))? else {
+        let (end, mut limits) = (end.min(position), Limits::new());
+        let is_choice = matches!(cause, Cause::Choice { .. });
+        let program = view.program_at(position)?;
+        let keys =
+            if is_choice { program.pattern_of(tuple) } else { program.pattern_of_key(tuple.key()) };
+        let (Some(keys), true) = (keys, self.is_on_topic(view, support, end)?) else {
             return Ok(None);
         };
-        let ready = match was_blocked && replaces.is_none() && support.len() <= MAX_WEIGHED {
-            true => self.last_needed(view, tuple, support, end.min(position))?.unwrap_or(ready),
-            false => ready,
+        let rewind = Rewind {
+            view,
+            state: WhatIf::new(view, program, keys, position),
+            is_choice,
+            swaps: BTreeMap::new(),
+            due: support.iter().copied().filter(|&cited| cited < position).collect(),
         };
-        let reach = Reach { whole_key: true, only_last: true, snapshots: SNAPSHOTS_FOR_WHY };
-        let span = ready.position.max(view.floor)..position;
-        let (since, had_effect) =
-            match view.log.changes_within(tuple.key(), span, 1, reach)?.versions.first() {
-                Some(last) => (view.log.record(last.position)?.time, true),
-                None => (ready.time, false),
-            };
-        Ok((self.until.ms_since(since) >= RACE_MS).then_some(Hold { ready, had_effect, since }))
-    }
-
-    /// The record before `end` since which each condition has had values that give the key a tuple.
-    fn last_needed(
-        &self,
-        view: &View,
-        tuple: &Tuple,
-        support: &[Position],
-        end: Position,
-    ) -> Read<Option<Record>> {
-        let program = view.program_at(self.position)?;
-        let Some(keys) = program.pattern_of_key(tuple.key()) else { return Ok(None) };
-        let (mut state, mut last) =
-            (WhatIf::new(view, program, keys, self.position), None::<Record>);
-        'conditions: for &cited in
-            support.iter().filter(|&&cited| cited < end).k_largest(MAX_CONDITIONS)
-        {
-            let known = last.as_ref().map(|it| it.position);
-            if Some(cited) <= known {
-                break;
-            }
-            let mut condition = view.cause(cited)?;
-            let Some(key) = tuple_in(&condition).map(|it| Key::from(it.key())) else { continue };
-            let mut swap = Swap { key, actual: held_in(&condition), other: None };
-            for _ in 0..MAX_VALUES {
-                if condition.position < view.floor || Some(condition.position) <= known {
-                    break;
-                }
-                let earlier = view.standing(&swap.key, condition.position)?;
-                swap.other = earlier.as_ref().and_then(held_in);
-                match (state.winner([&swap])?, earlier) {
-                    (Some(_), Some(earlier)) => condition = earlier,
-                    // It is only a member of a group, and no other tuple takes its place.
-                    (Some(other), None) if other.support.len() < support.len() => {
-                        continue 'conditions;
-                    }
-                    _ => break,
-                }
-            }
-            last = last.into_iter().chain([condition]).max_by_key(|it| it.position);
+        let Some(ready) = rewind.last_needed(end, &mut limits)? else { return Ok(None) };
+        let mut hold = Hold { since: ready.time, ready, had_effect: false, bans: vec![], limits };
+        if self.topic.is_none() {
+            return Ok(Some(hold));
         }
-        Ok(last)
+        let reach = Reach { whole_key: true, only_last: true, snapshots: SNAPSHOTS_FOR_WHY };
+        let span = hold.ready.position.max(view.floor)..position;
+        let found = view.log.changes_within(tuple.key(), span, 1, reach)?;
+        if let Some(last) = found.versions.first() {
+            (hold.since, hold.had_effect) = (view.log.record(last.position)?.time, true);
+        } else if found.cut_at.is_some() {
+            hold.limits.insert("a hold was too long to search all of it for a break".into());
+        }
+        if is_choice {
+            hold.bans = bans_since(view, tuple, &hold.ready, position, &mut hold.limits)?;
+        }
+        let is_long = self.until.ms_since(hold.since) >= RACE_MS;
+        Ok((is_long || !hold.limits.is_empty()).then_some(hold))
     }
 
-    /// The last condition before `end` that names a value of the topic, as a route names its prefix.
-    /// Any other, such as a link, is no thing on its way.
-    fn last_on_topic(
-        &self,
-        view: &View,
-        support: &[Position],
-        end: Position,
-    ) -> Read<Option<Record>> {
+    /// Whether a condition that had a value at `end` names a value of the topic, as a route names its
+    /// prefix. Any other, such as a link, is no thing on its way.
+    fn is_on_topic(&self, view: &View, support: &[Position], end: Position) -> Read<bool> {
+        let Some(topic) = &self.topic else { return Ok(true) };
         let program = view.cluster.latest_program();
         let values = |tuple: &Tuple| program.values(tuple).into_iter().flatten();
-        let topic = values(&Tuple::new(&self.topic, &[])).collect_vec();
-        let is_on_topic = |it: &Tuple| topic.is_empty() || values(it).any(|it| topic.contains(&it));
-        for &cited in support.iter().filter(|&&cited| cited < end).k_largest(MAX_CONDITIONS) {
-            let condition = view.cause(cited)?;
-            if tuple_in(&condition).is_some_and(is_on_topic) {
-                return before_renewals(view, condition).map(Some);
+        let topic = values(&Tuple::new(topic, &[])).collect_vec();
+        let is_on_topic =
+            |it: &&Tuple| topic.is_empty() || values(it).any(|it| topic.contains(&it));
+        for &cited in support.iter().filter(|&&cited| cited < self.position).sorted() {
+            if let Some(tuple) = tuple_in(&view.cause(cited)?).filter(is_on_topic)
+                && (cited < end || view.standing(tuple.key(), end)?.is_some())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// A fallback does not wait for the better value to go, nor a new value for the old one.
+fn can_be_held_up(view: &View, record: &Record, event: &Event) -> Read<bool> {
+    let position = record.position;
+    let Cause::Rule { trigger, ref support, replaces, .. } = event.cause else {
+        return Ok(view.standing(event.tuple.key(), position)?.is_none());
+    };
+    let trigger = real_trigger(view, record)?.unwrap_or(trigger).min(position);
+    if view.cause(trigger)?.entry.event().is_none() {
+        return Ok(false);
+    }
+    let Some(old) = replaces else { return Ok(true) };
+    let (program, old) = (view.program_at(position)?, view.cause(old.min(position))?);
+    Ok(!support.contains(&trigger)
+        && program.table(event.tuple.table()).is_some_and(|it| it.selects())
+        && tuple_in(&old).is_some_and(|old| is_better(program, &event.tuple, old)))
+}
+
+impl Rewind<'_> {
+    /// The record before `end` since which the conditions have had values that give the key a tuple. Later
+    /// changes stay if that needs them, since they ended the hold.
+    fn last_needed(mut self, end: Position, limits: &mut Limits) -> Read<Option<Record>> {
+        let (view, size) = (self.view, self.due.len());
+        let (mut records, mut rows, mut groups) = (0, 0, BTreeSet::new());
+        while let Some(position) = self.due.pop_last() {
+            let record = view.cause(position)?;
+            let Some(tuple) = tuple_in(&record) else { continue };
+            records += 1;
+            if position < view.floor
+                || RECORDS.is_exceeded_by(records, view.cluster, limits)
+                || ROWS.is_exceeded_by(rows, view.cluster, limits)
+            {
+                return Ok(Some(record));
+            }
+            let earlier = view.cluster.since_checker(5, view.standing(tuple.key(), position))?;
+            let other = earlier.as_ref().and_then(held_in).filter(|it| it.0 < position);
+            let before = other.as_ref().map(|it| it.0);
+            let swap = Swap { key: tuple.key().into(), actual: held_in(&record), other };
+            if position >= end && before.is_none() {
+                continue;
+            }
+            rows += size * usize::from(swap.is_real());
+            if swap.is_real()
+                && !view.cluster.since_checker(5, self.take_back(vec![swap], position))?
+            {
+                if position < end {
+                    return Ok(Some(record));
+                }
+                continue;
+            }
+            self.due.extend(before);
+            if before.is_none() && groups.insert(tuple.table()) {
+                let group = view.program_at(position)?.pattern(tuple.table(), &[]);
+                group.map_or(Ok(()), |group| self.spare(&group, position))?;
             }
         }
         Ok(None)
+    }
+
+    /// Takes back all the earlier members of a group at once, if none is needed.
+    fn spare(&mut self, group: &Pattern, before: Position) -> Read<()> {
+        let due: Vec<_> = self.due.iter().map(|&it| self.view.cause(it)).try_collect()?;
+        let members =
+            due.iter().filter_map(held_in).filter(|it| group.matches(&it.1)).collect_vec();
+        let swaps =
+            members.iter().map(|it| Swap { key: it.1.key().into(), actual: None, other: None });
+        if self.take_back(swaps.collect(), before)? {
+            members.iter().for_each(|it| _ = self.due.remove(&it.0));
+        }
+        Ok(())
+    }
+
+    /// Unless the step needs the present values. What the rules cite in their place becomes due, if it came
+    /// `before` them.
+    fn take_back(&mut self, swaps: Vec<Swap>, before: Position) -> Read<bool> {
+        let all = self.swaps.values().chain(&swaps);
+        let cited = match self.is_choice {
+            true => self.state.is_allowed(all)?.then(Default::default),
+            false => self.state.winner(all)?.map(|it| it.support),
+        };
+        let Some(cited) = cited else { return Ok(false) };
+        self.view.pages.spend(cited.len() + self.swaps.len())?;
+        self.due.extend(cited.into_iter().filter(|&it| it < before));
+        self.swaps.extend(swaps.into_iter().map(|it| (it.key.clone(), it)));
+        Ok(true)
     }
 }

@@ -51,16 +51,23 @@ impl<'a> WhatIf<'a> {
         swaps: impl IntoIterator<Item = &'s Swap>,
     ) -> Read<Option<Derivation>> {
         let (program, me, keys) = (self.program, self.view.node(), self.keys.clone());
-        let others = swaps.into_iter().map(|swap| (&swap.key[..], &swap.other)).collect();
-        let candidates = program.evaluate(me, &keys, &mut Swapped { state: self, others })?;
+        let candidates = program.evaluate(me, &keys, &mut self.swapped(swaps))?;
         Ok(candidates.into_iter().next())
     }
 
     /// For a choice, whether the application could make it.
-    pub fn is_allowed(&mut self) -> Read<bool> {
+    pub fn is_allowed<'s>(&mut self, swaps: impl IntoIterator<Item = &'s Swap>) -> Read<bool> {
         let (program, me, choice) = (self.program, self.view.node(), self.keys.clone());
-        let mut facts = Swapped { state: self, others: HashMap::default() };
-        Ok(program.obstacles(me, &choice, &mut facts)?.is_empty())
+        Ok(program.obstacles(me, &choice, &mut self.swapped(swaps))?.is_empty())
+    }
+
+    /// Of two swaps of one key, the later counts.
+    fn swapped<'w, 's: 'w>(
+        &'w mut self,
+        swaps: impl IntoIterator<Item = &'s Swap>,
+    ) -> Swapped<'a, 'w> {
+        let others = swaps.into_iter().map(|swap| (&swap.key[..], &swap.other)).collect();
+        Swapped { state: self, others }
     }
 
     /// What the rules have looked up so far.

@@ -18,6 +18,8 @@ use crate::verdict::graph::{Graph, Id, Trust};
 
 /// A message that has been on its way for longer than this has not reopened a link that was reset.
 const PROMPT_MS: u64 = 1_000;
+/// Of the messages that a reset dropped, one of the first few mostly still stands at its sender.
+const ASKED_AT_ONCE: usize = 8;
 
 impl<'w> Graph<'w> {
     /// Returns a note on the absence `at`, if its vertices do not say all.
@@ -168,17 +170,29 @@ impl<'w> Graph<'w> {
     /// peer that has nothing to send opens no session, so it must still stand by something that was
     /// dropped.
     fn severing(&mut self, at: usize, node: NodeId, peer: NodeId, since: Time) -> Option<usize> {
-        let query = WhyNotQuery::Severed(peer);
-        let WhyNotFinding::Severed(dropped) = self.why_not_query(node, query, Some(at))? else {
+        let (query, gaps) = (WhyNotQuery::Severed(peer), self.gaps.len());
+        let WhyNotFinding::Severed((dropped, limits)) =
+            self.why_not_query(node, query, Some(at))?
+        else {
             return None;
         };
-        let mut went = None;
-        for Dropped { position, sent, .. } in dropped.iter().filter(|it| it.time >= since) {
-            if self.absence(peer, sent, Some(at)).is_some_and(|it| !it.standing.is_empty()) {
-                went = went.or(Some(*position));
+        for some in dropped.chunks(ASKED_AT_ONCE) {
+            let mut went = None;
+            for Dropped { position, sent, .. } in some.iter().filter(|it| it.time >= since) {
+                if self.absence(peer, sent, Some(at)).is_some_and(|it| !it.standing.is_empty()) {
+                    went = went.or(Some(*position));
+                }
+            }
+            if went.is_some()
+                || some[0].time < since
+                || !self.wanted.is_empty()
+                || self.gaps.len() > gaps
+            {
+                return self.reset_under(at, node, went?);
             }
         }
-        self.reset_under(at, node, went?)
+        self.trails.limits.extend(limits.iter().cloned());
+        None
     }
 
     /// A node that stands still keeps what has been withdrawn since. To get that from it would cure

@@ -280,12 +280,12 @@ impl Nominating<'_> {
                 if self.cures(&others)? { rest = others } else { shared.push(undo) }
             }
             if shared == cure {
-                break;
+                return Some(());
             } else if shared.len() + 1 == cure.len() {
                 self.try_with(&shared, &mut rest)?;
             }
         }
-        Some(())
+        None
     }
 
     /// Nominates each of the `rest` that is a cure with the `shared` ones, and takes it out.

@@ -6,11 +6,12 @@ use inquest_roster::{NodeId, Roster};
 use inquest_rules::{Pattern, Program, Tuple, Type, Value};
 use itertools::Itertools;
 
+use crate::cap::Cap;
 use crate::notes::{FleetNotes, Note, Noted};
 use crate::verdict::graph::Graph;
 
 /// How many withdrawals behind a gap are shown.
-const MAX_WITHDRAWALS: usize = 16;
+const WITHDRAWALS: Cap = Cap::new(16, "only {} of the withdrawals behind the gap are shown");
 
 impl<'w> Graph<'w> {
     /// Whether a tuple names a node that has taken the asked thing back, and no other node has that. No
@@ -51,7 +52,9 @@ impl<'w> Graph<'w> {
             return None;
         }
         let first = self.vertices.len();
-        for Noted { node, what, .. } in sources.iter().take(MAX_WITHDRAWALS) {
+        for Noted { node, what, .. } in
+            WITHDRAWALS.take(&sources, self.cluster, &mut self.trails.limits)
+        {
             let Note::Input { tuple, .. } = what else { continue };
             let key = self.cluster.latest_program().pattern_of_key(tuple.key());
             let removal = key.and_then(|key| self.removal(*node, &key, root)?.position);

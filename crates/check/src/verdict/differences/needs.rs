@@ -1,34 +1,57 @@
-//! For `effects`: whether a tuple that has other grounds ever needed the input.
+//! For `effects`: whether a tuple or a choice that cites the input's effects ever needed them.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use inquest_log::Record;
 use inquest_roster::NodeId;
-use inquest_rules::Tuple;
+use inquest_rules::{Cause, Model, Tuple};
 use itertools::Itertools;
 
 use super::past::{Past, Unfit};
-use super::trials::End;
+use super::search::Place;
+use super::trials::{End, Set, Trials};
+use crate::cap::Cap;
 use crate::queries::Period;
-use crate::verdict::graph::Graph;
+use crate::verdict::graph::{Graph, Id};
 
-/// After up to so many later changes, a tuple is tried with and without the input.
-const MAX_LATER: usize = 256;
+/// The later changes after which a tuple is tried with and without the input.
+const LATER: Cap =
+    Cap::new(4_096, "a tuple is left out that did not need the input during the next {} changes");
 
 /// A tuple at a node, and whether it stands or its key has no value.
 type Held<'w> = (NodeId, &'w Tuple, bool);
 
+/// What did not need the root.
+#[derive(Default)]
+struct Unmoved<'w> {
+    /// Each with whether it stood in some settled state.
+    tuples: HashMap<Held<'w>, bool>,
+    choices: HashSet<Place>,
+}
+
+/// Compares states since the input with the same states without it.
+struct Comparison<'w> {
+    trials: Trials<'w>,
+    /// The input, the choices that are its effects, and both.
+    sources: Vec<Set>,
+}
+
 impl<'w> Graph<'w> {
     /// Leaves out the records whose tuples would have stood without the root whenever they stood with
-    /// it. Each comes after a vertex of its node.
+    /// it, and the choices that would have been allowed. Each comes after a vertex of its node. A value
+    /// that only passed cannot be tried, and stays unless it `has_other_grounds`.
     pub fn that_needed_the_root(
         &mut self,
         mut records: Vec<(usize, &'w Record)>,
+        has_other_grounds: bool,
     ) -> Vec<(usize, &'w Record)> {
-        let tuples = records.iter().filter_map(|&(at, record)| self.held_beside(at, record));
         let unmoved =
-            HashSet::from_iter(self.unmoved(tuples.unique().collect()).unwrap_or_default());
-        records
-            .retain(|&(at, it)| self.held_beside(at, it).is_none_or(|it| !unmoved.contains(&it)));
+            self.since_checker(5, |graph| graph.unmoved(&records)).flatten().unwrap_or_default();
+        records.retain(|&(at, record)| {
+            let node = self.vertices[at].id.node();
+            let has_settled = held(node, record).and_then(|it| unmoved.tuples.get(&it));
+            !unmoved.choices.contains(&(node, record.position))
+                && has_settled.is_none_or(|&has_settled| !has_settled && !has_other_grounds)
+        });
         records
     }
 
@@ -38,31 +61,38 @@ impl<'w> Graph<'w> {
         &mut self,
         mut records: Vec<(usize, &'w Record)>,
     ) -> Vec<(usize, &'w Record)> {
-        let pair = |&(at, record): &(usize, &'w Record)| {
-            Some([self.held_beside(at, &self.step_at(at)?.record)?, self.held_beside(at, record)?])
-        };
-        let pairs = records.iter().map(pair).collect_vec();
-        let tuples = pairs.iter().flatten().flatten().copied().unique().collect();
-        let unmoved = HashSet::from_iter(self.unmoved(tuples).unwrap_or_default());
-        let mut outcomes = pairs.into_iter().map(|it| Some(it?.map(|it| unmoved.contains(&it))));
-        records.retain(|_| outcomes.next().flatten() != Some([false, true]));
+        let cited = records.iter().filter_map(|&(at, _)| Some((at, &self.step_at(at)?.record)));
+        let both = cited.chain(records.iter().copied()).collect_vec();
+        let unmoved = self.unmoved(&both).unwrap_or_default();
+        records.retain(|&(at, record)| {
+            let node = self.vertices[at].id.node();
+            let is_unmoved = |record: &'w Record| {
+                held(node, record).is_some_and(|it| unmoved.tuples.contains_key(&it))
+                    || unmoved.choices.contains(&(node, record.position))
+            };
+            !is_unmoved(record) || self.step_at(at).is_none_or(|it| is_unmoved(&it.record))
+        });
         records
     }
 
-    /// What a record leaves at the node of a vertex.
-    fn held_beside(&self, at: usize, record: &'w Record) -> Option<Held<'w>> {
-        let event = record.entry.event()?;
-        Some((self.vertices[at].id.node(), &event.tuple, event.present))
-    }
-
-    fn unmoved(&mut self, tuples: Vec<Held<'w>>) -> Option<Vec<Held<'w>>> {
+    fn unmoved(&mut self, records: &[(usize, &'w Record)]) -> Option<Unmoved<'w>> {
         let (root, (node, input)) =
-            (self.root?, self.undoable_root().filter(|_| !tuples.is_empty())?);
+            (self.root?, self.undoable_root().filter(|_| !records.is_empty())?);
         let program = self.program_at(node, input.time, Some(root))?;
-        let names = self.cluster.latest_program();
-        let keys =
-            tuples.iter().map(|(node, it, _)| Some((*node, names.pattern_of_key(it.key())?)));
-        let keys = keys.collect::<Option<Vec<_>>>()?;
+        let records = records.iter().map(|&(at, it)| (self.vertices[at].id.node(), it));
+        let records = records.unique_by(|(node, it)| (*node, it.position)).collect_vec();
+        let mut keys = Vec::new();
+        for &(node, record) in &records {
+            let tuple = &record.entry.event()?.tuple;
+            let read = match held(node, record) {
+                Some(_) => vec![self.cluster.latest_program().pattern_of_key(tuple.key())?],
+                None => {
+                    let program = self.program_at(node, record.time, Some(root))?;
+                    program.read_for(node, &program.pattern_of_key(tuple.key())?)
+                }
+            };
+            keys.extend(read.into_iter().map(|keys| (node, keys)));
+        }
         let period = Period { since: input.time.minus_ms(1), until: self.question.scope.to };
         let asked = keys.iter().map(|(_, keys)| keys.clone()).unique().collect();
         let mut past = Past::new(self, root, program, asked, period);
@@ -70,42 +100,113 @@ impl<'w> Graph<'w> {
             keys.into_iter()
                 .map(|keys| past.read_upstream(self, keys))
                 .fold(Ok(()), Result::and)?;
-            self.try_in_turn(&mut past, (node, input), tuples)
+            self.try_in_turn(&mut past, node, &records)
         });
-        past.finish(self, unmoved).ok()?
+        past.finish(self, unmoved).map_err(|_| self.could_not_rerun()).ok()?
     }
 
-    /// Compares each state since the input with the same state without it.
     fn try_in_turn(
         &mut self,
         past: &mut Past<'w>,
-        (node, input): (NodeId, &Record),
-        mut tuples: Vec<Held<'w>>,
-    ) -> Result<Vec<Held<'w>>, Unfit> {
+        asked: NodeId,
+        records: &[(NodeId, &'w Record)],
+    ) -> Result<Unmoved<'w>, Unfit> {
         if !self.wanted.is_empty() {
             return Err(Unfit::Unread);
         }
-        let mut trials = past.trials(self, End::Last, usize::MAX)?;
-        let (changes, place) = (trials.changes(), Some((node, input.position)));
-        let own = changes.iter().position(|it| it.place() == place).ok_or(Unfit::Unlike)?;
+        let trials = past.trials(self, End::Last, usize::MAX)?;
+        let changes = trials.changes();
+        let vertices = changes.iter().map(|it| {
+            it.place().and_then(|(node, position)| self.index_of(&Id::Record(node, position)))
+        });
+        let root = trials.set_of(vertices.clone().positions(|at| at == self.root));
+        let choices = trials.set_of(vertices.positions(|at| at.is_some() && at != self.root));
+        let both = &root | &choices;
+        // What comes by a message that the trials hold fixed stays.
+        let Some(own) = both.minimum() else { return Ok(Unmoved::default()) };
         let (dated, all) = (changes.partition_point(|it| it.place().is_some()), changes.len());
-        if dated - own > MAX_LATER {
-            return Err(Unfit::TooLarge);
+        let moment = |record: &Record| changes.partition_point(|it| it.time <= record.time);
+        let moments = records.iter().map(|it| moment(it.1)).sorted().dedup().collect_vec();
+        let sources = [root, choices, both].into_iter().filter(|it| !it.is_clear()).unique();
+        let mut comparison = Comparison { trials, sources: sources.collect() };
+
+        let mut unmoved = Unmoved::default();
+        for &(node, record) in records {
+            if let Some(tuple) = held(node, record) {
+                unmoved.tuples.insert(tuple, false);
+            } else if comparison.allows_anyway(node, record)? {
+                unmoved.choices.insert((node, record.position));
+            }
         }
-        // Messages that no change accounts for come last, and may have come at any time.
-        for (first, end) in (own + 1..=dated).cartesian_product([dated, all]).dedup() {
-            let [with, without] = [None, Some(own)].map(|own| {
-                trials.without(&trials.set_of((first..end).chain(own)), |model, _| {
-                    let stands = |&(node, it, present): &Held| {
-                        model.get(node, it.key()) == present.then_some(it)
-                    };
-                    tuples.iter().map(stands).collect_vec()
-                })
-            });
-            self.spend(node, trials.spent() as usize + tuples.len());
-            let mut pairs = with?.into_iter().zip(without?);
-            tuples.retain(|_| pairs.next() != Some((true, false)));
+        // Most that need the input do so when they come.
+        let firsts = moments.into_iter().map(|it| (0, it)).chain((1..).zip(own + 1..=dated));
+        for (count, first) in firsts.unique_by(|it| it.1) {
+            if unmoved.tuples.is_empty()
+                || LATER.is_exceeded_by(count, self.cluster, &mut past.limits)
+            {
+                break;
+            }
+            // Messages that no change accounts for come last, and may have come at any time.
+            for end in [dated, all].into_iter().dedup() {
+                let later = comparison.trials.set_of(first..end);
+                comparison.drop_moved(&later, &mut unmoved.tuples)?;
+            }
         }
-        Ok(tuples)
+        self.spend(asked, comparison.trials.spent() as usize);
+        Ok(unmoved)
     }
+}
+
+impl<'w> Comparison<'w> {
+    /// Whether the rules would have allowed a choice without the sources.
+    fn allows_anyway(&mut self, node: NodeId, choice: &Record) -> Result<bool, Unfit> {
+        let tuple = &choice.entry.event().ok_or(Unfit::Unlike)?.tuple;
+        let later = self.trials.changes().iter().positions(|it| match it.place() {
+            Some((at, position)) if at == node => position >= choice.position,
+            _ => it.time > choice.time,
+        });
+        let later = self.trials.set_of(later);
+        for undone in self.sources.iter().map(|it| it | &later).chain([later.clone()]) {
+            let mut left = self.trials.work_left();
+            let allowed = left;
+            let allows =
+                self.trials.without(&undone, |model, _| model.allows(node, tuple, &mut left))?;
+            self.trials.spend((allowed - left) as usize)?;
+            if !allows.map_err(|_| Unfit::TooLarge)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Drops the tuples that stand before some `later` changes, and would not without a source.
+    fn drop_moved(
+        &mut self,
+        later: &Set,
+        tuples: &mut HashMap<Held<'w>, bool>,
+    ) -> Result<(), Unfit> {
+        let stands = |model: &Model, &(node, it, present): &Held| {
+            model.get(node, it.key()) == present.then_some(it)
+        };
+        self.trials.spend(tuples.len())?;
+        let standing = self.trials.without(later, |model, _| {
+            tuples.keys().copied().filter(|it| stands(model, it)).collect_vec()
+        })?;
+        tuples.extend(standing.iter().map(|&it| (it, true)));
+        for source in self.sources.iter().filter(|_| !standing.is_empty()) {
+            self.trials.without(&(later | source), |model, _| {
+                standing
+                    .iter()
+                    .filter(|it| !stands(model, it))
+                    .for_each(|it| _ = tuples.remove(it));
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// What a record leaves at its node, unless it is a choice.
+fn held(node: NodeId, record: &Record) -> Option<Held<'_>> {
+    let event = record.entry.event().filter(|it| !matches!(it.cause, Cause::Choice { .. }))?;
+    Some((node, &event.tuple, event.present))
 }

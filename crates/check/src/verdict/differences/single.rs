@@ -2,13 +2,14 @@
 
 use foldhash::HashSet;
 use inquest_roster::Format;
+use inquest_rules::Slice;
 use itertools::Itertools;
 
 use super::Causes;
 use super::search::Place;
 use super::undoing::Undoing;
 use crate::TrailQuery;
-use crate::queries::{Period, RACE_MS, TrailFinding};
+use crate::queries::{Follow, Period, QUIET_MS, RACE_MS, TrailFinding};
 use crate::verdict::graph::Graph;
 
 impl Graph<'_> {
@@ -52,6 +53,41 @@ impl Graph<'_> {
         let [one, other] = [*one.last()?, *other.last()?];
         let apart = self.step_at(one)?.record.time.0.abs_diff(self.step_at(other)?.record.time.0);
         Some(apart < RACE_MS && self.vertices[one].id.node() == self.vertices[other].id.node())
+    }
+
+    /// For `why-late`. Of several changes that raced, the trail leads to one that the result may not have needed.
+    pub(super) fn weigh_late(&mut self) -> Option<()> {
+        let root = self.root.filter(|_| self.question.follow() == Follow::Triggers)?;
+        let trail = self.trails_of(root);
+        self.can_be_tried(&trail, false)?;
+        let (step, cause) = (self.step_at(root)?, *trail.last()?);
+        let (node, time) = (self.vertices[cause].id.node(), self.step_at(cause)?.record.time);
+        let program = self.cluster.program(step.roster_version)?;
+        let asked = program.pattern_of_key(step.record.entry.event()?.tuple.key())?;
+        let since = time.minus_ms(RACE_MS).max(self.question.scope.cutoff());
+        let period =
+            Period { since, until: step.record.time.plus_ms(QUIET_MS).min(self.question.scope.to) };
+        let (position, mut has_raced) = (self.place_of(cause)?.1, false);
+        // Within one node, a trigger is the change that gave the tuple.
+        let has_crossed = trail.iter().any(|&at| self.vertices[at].id.node() != node);
+        for keys in Slice::new(&[program], &[asked]).given().into_iter().filter(|_| has_crossed) {
+            let query = TrailQuery::Courses(Box::new((keys, period)));
+            if let Some(TrailFinding::Courses(courses)) = self.trail_query(node, query, Some(cause))
+            {
+                for turns in courses.values().map(|it| &it.turns) {
+                    match turns.iter().position(|it| it.position == position) {
+                        // Trials would take a cause that has been undone since for idle.
+                        Some(own) if own + 1 < turns.len() => return None,
+                        Some(_) => {}
+                        None => has_raced |= turns.iter().any(|it| it.time < time.plus_ms(RACE_MS)),
+                    }
+                }
+            }
+        }
+        let mut causes = has_raced.then(Causes::default)?;
+        self.weigh_ends(&mut causes, &[root]);
+        self.trails.others.push(causes);
+        Some(())
     }
 
     /// A burst that ended as it began leaves no difference to try. So each of its `ends` is tried by itself.

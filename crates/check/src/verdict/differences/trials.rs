@@ -79,6 +79,8 @@ pub(super) struct Script<'w> {
     pub changes: Vec<Change>,
     /// The nodes whose changes are in [`Group::Busy`].
     busy: BTreeSet<NodeId>,
+    /// The changes before which their keys had other values that are left out.
+    pub after_unweighed: BTreeSet<Place>,
 }
 
 /// The values of one thing at one node.
@@ -383,6 +385,10 @@ impl<'w> Trials<'w> {
     /// All changes to the key of one, oldest first.
     pub fn of_its_key(&self, change: usize) -> impl DoubleEndedIterator<Item = usize> + '_ {
         self.script.tracks[self.changes()[change].tracks[0]].turns.iter().map(|it| it.0)
+    }
+
+    pub fn follows_unweighed(&self, change: &Place) -> bool {
+        self.script.after_unweighed.contains(change)
     }
 
     pub fn is_busy(&self, node: NodeId) -> bool {

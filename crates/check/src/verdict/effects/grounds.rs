@@ -34,6 +34,8 @@ pub(super) struct Grounds<'w> {
 pub(super) enum Need<'w> {
     Possible,
     Unlikely(&'w Record),
+    /// Its proof is too large to try by itself.
+    Unknown,
     /// A part of its proof is wanted, or is a gap.
     Unread,
 }
@@ -47,10 +49,12 @@ impl<'w> Graph<'w> {
         }
         let Some(record) = self.resting_on_root(at, effect) else { return Need::Possible };
         let need = match self.other_grounds(place.0, record) {
-            Ok(grounds) if self.follows_from(&grounds, place.0, record) == Some(true) => {
-                Need::Unlikely(record)
-            }
-            Ok(_) => Need::Possible,
+            Ok(grounds) => match self.follows_from(&grounds, place.0, record) {
+                Some(true) => Need::Unlikely(record),
+                Some(false) => Need::Possible,
+                None if self.wanted.is_empty() => Need::Unknown,
+                None => Need::Possible,
+            },
             Err(Need::Unread) => Need::Unread,
             Err(need) => return need,
         };
@@ -71,7 +75,7 @@ impl<'w> Graph<'w> {
         }
         let record = self.unchecked(node, effect)?;
         let Cause::Rule { support, .. } = &record.entry.event()?.cause else { return None };
-        (support.len() < MAX_GROUNDS && support.contains(&cause.position)).then_some(record)
+        support.contains(&cause.position).then_some(record)
     }
 
     /// The inputs and choices of a record's proof, but for the root. What met the root in one rule is
@@ -105,7 +109,7 @@ impl<'w> Graph<'w> {
                 }
             };
             if seen.len() + cited.len() > MAX_GROUNDS {
-                return Err(Need::Possible);
+                return Err(Need::Unknown);
             }
             let is_beside_root = is_beside_root || cited.contains(&root);
             for place in cited {
@@ -169,10 +173,10 @@ impl<'w> Graph<'w> {
             model.pin(node, ground, Some(Pin::Always(Some(ground.clone()))));
         }
         let follows =
-            model.settle(&mut work).is_ok() && model.get(node, tuple.key()) == Some(tuple);
+            model.settle(&mut work).ok().map(|()| model.get(node, tuple.key()) == Some(tuple));
         model.roll_back(empty);
         self.spend(node, grounds.len() + (MAX_WORK - work) as usize);
-        Some(follows)
+        follows
     }
 
     fn empty_model(&mut self) -> Option<Model<'w>> {

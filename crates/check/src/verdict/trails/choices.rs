@@ -90,12 +90,9 @@ impl<'w> Graph<'w> {
         let TrailFinding::Occasion(occasion) = self.trail_query(node, query, Some(under))? else {
             return None;
         };
-        if occasion.is_cut {
-            let node = self.cluster.roster().name(node);
-            let limit =
-                format!("only the latest changes were searched for what led {node} to choose");
-            self.trails.limits.insert(limit);
-        }
+        self.trails.limits.extend(occasion.limits.iter().cloned());
+        self.trails.has_more_waits |=
+            !occasion.limits.is_empty() && matches!(self.question.subject, Subject::WhyLate { .. });
         Some(occasion)
     }
 }

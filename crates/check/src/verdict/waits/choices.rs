@@ -3,6 +3,7 @@
 use inquest_roster::Time;
 
 use super::{Leg, Wait};
+use crate::queries::MAX_EARLIER;
 use crate::verdict::graph::Graph;
 use crate::verdict::trails::Attempt;
 
@@ -30,6 +31,11 @@ impl<'w> Graph<'w> {
             return trigger;
         }
         wait.from = allowed.time;
+        let earlier = self.earlier(at);
+        if earlier.len() == MAX_EARLIER && allowed.position < earlier[0].position {
+            let limit = "only the last attempts are listed, and the time of any before them counts as the chooser's";
+            self.trails.limits.insert(limit.to_owned());
+        }
         for Attempt { made, ended, lapse } in attempts {
             let named = self.nodes_in(&made.entry.event()?.tuple);
             let node = named.into_iter().find(|&node| node != wait.node).unwrap_or(wait.node);

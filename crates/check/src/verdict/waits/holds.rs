@@ -2,41 +2,71 @@
 
 use inquest_log::Record;
 use inquest_roster::Time;
+use inquest_rules::Cause;
 use itertools::Itertools;
 
 use super::Wait;
 use crate::TrailQuery;
 use crate::answer::WaitKind;
-use crate::queries::{Hold, HoldQuery, TrailFinding};
+use crate::queries::{Ban, Hold, HoldQuery, RACE_MS, TrailFinding, is_better};
 use crate::verdict::graph::Graph;
+use crate::verdict::trails::Trail;
 
 struct Held<'w> {
     ready: &'w Record,
     /// What it waited for before an earlier effect is no part of this wait.
     had_effect: bool,
     /// Latest first.
-    held: Vec<Wait<'w>>,
+    waits: Vec<Wait<'w>>,
+    hold: Option<&'w Hold>,
 }
 
 impl<'w> Graph<'w> {
-    /// Adds the waits of what a trail's cause set free, and gives the vertex that had been ready.
+    /// Adds the waits of what a trail's cause set free, and gives the vertex that had been ready. `above`
+    /// leads from the root to the step that this trail had made ready, and is left at the one that it set free.
     pub(super) fn wait_behind(
         &mut self,
+        above: &mut Trail,
         trail: &[usize],
         waits: &mut Vec<Wait<'w>>,
     ) -> Option<usize> {
-        let cause = *trail.last()?;
+        let (cause, scope) = (*trail.last()?, self.question.scope);
         let (node, to) = (self.vertices[cause].id.node(), self.step_at(cause)?.record.time);
-        let held = trail.iter().rev().filter_map(|&vertex| {
+        let (known, mut is_lifted) = (above.len(), false);
+        above.extend(trail);
+        let steps = above.iter().copied().enumerate().skip(known.saturating_sub(1));
+        let held = steps.rev().filter_map(|(index, vertex)| {
             let peer = Some(self.vertices[vertex].id.node()).filter(|&place| place != node);
             let (kind, from, is_self_reported, work) = (WaitKind::Held, to, true, None);
             let wait = Wait { node, peer, kind, from, to, vertex, is_self_reported, work };
-            if self.is_choice(vertex) { self.banned(wait) } else { self.blocked(wait) }
+            let is_own = index >= known;
+            let was_blocked = is_lifted || is_own && self.was_unblocked(vertex);
+            is_lifted = self.lifts_a_block(vertex, was_blocked) == Some(true);
+            let held = match self.is_choice(vertex) {
+                true => is_own.then(|| self.banned(wait)).flatten(),
+                // Every tuple needs some input that came last. Only a window says that this one was awaited.
+                false if is_own && !scope.is_instant() => {
+                    return Some((index, self.blocked(wait)?));
+                }
+                false => None,
+            };
+            Some((index, held.or_else(|| was_blocked.then(|| self.blocked(wait))?)?))
         });
         // All steps are asked about at once.
-        let Held { ready, had_effect, held } = held.collect_vec().into_iter().next()?;
-        let (scope, Wait { from, vertex, .. }) = (self.question.scope, held[0]);
+        let (mut index, mut held) = held.collect_vec().into_iter().next()?;
+        let mut since = held.waits.last()?.from;
+        if let Some((later, hold)) = self.last_ready(&above[..=index], since, to) {
+            (index, since) = (later, hold.since);
+            (held.ready, held.had_effect, held.hold) = (&hold.ready, false, Some(hold));
+        }
+        if let Some(Hold { limits, .. }) = held.hold {
+            self.trails.limits.extend(limits.iter().cloned());
+            self.trails.has_more_waits |= !limits.is_empty();
+            held.had_effect |= !limits.is_empty();
+            (to.ms_since(since) >= RACE_MS).then_some(())?;
+        }
         let opened = if scope.is_instant() { Time(0) } else { scope.from };
+        let from = held.waits[0].from.max(since);
         let is_cut = from < opened;
         if is_cut {
             let limit = format!(
@@ -44,21 +74,70 @@ impl<'w> Graph<'w> {
             );
             self.trails.limits.insert(limit);
             self.trails.has_more_waits = true;
-            waits.push(Wait { from: opened, ..held[0] });
+            waits.push(Wait { from: opened, ..held.waits[0] });
         } else {
-            waits.extend(held.into_iter().map(|wait| Wait { to: wait.to.min(to), ..wait }));
+            let clipped = |it: Wait<'w>| Wait { from: it.from.max(since), to: it.to.min(to), ..it };
+            waits.extend(held.waits.into_iter().map(clipped));
         }
-        self.add_condition(vertex, ready).filter(|_| !is_cut && !had_effect)
+        above.truncate(index + 1);
+        self.add_condition(above[index], held.ready).filter(|_| !is_cut && !held.had_effect)
     }
 
-    /// The times in which the rules forbade a choice, and its application's between them.
+    /// Whether a vertex was set off by a change that it does not cite, such as the end of a filter.
+    fn was_unblocked(&self, at: usize) -> bool {
+        self.step_at(at).is_some_and(|step| {
+            matches!(step.record.entry.event().map(|it| &it.cause), Some(Cause::Rule { support, .. })
+                if step.trigger().is_some_and(|it| !support.contains(&it)))
+        })
+    }
+
+    /// Whether a vertex ends a value that can have been in the way of the next step, or passes such an end on.
+    /// A fallback does not, and a new choice starts afresh.
+    fn lifts_a_block(&self, at: usize, was_blocked: bool) -> Option<bool> {
+        let step = self.step_at(at)?;
+        let (event, program) =
+            (step.record.entry.event()?, self.cluster.program(step.roster_version)?);
+        Some(match &step.before {
+            _ if !event.present => true,
+            Some(old) if self.was_unblocked(at) && program.table(old.table())?.selects() => {
+                is_better(program, &event.tuple, old)
+            }
+            _ => step.is_flip || was_blocked && !self.is_choice(at),
+        })
+    }
+
+    /// The step of a trail whose other conditions were the last to be ready, if that was after its last step was
+    /// held up. What lies beyond a choice waits for its application. Under a loop, another way may have stood.
+    fn last_ready(
+        &mut self,
+        trail: &[usize],
+        since: Time,
+        until: Time,
+    ) -> Option<(usize, &'w Hold)> {
+        let is_plain = |&(_, at): &(usize, usize)| {
+            let step = self.step_at(at).filter(|_| !self.is_choice(at));
+            step.is_some_and(|step| !step.is_in_loop(self.cluster))
+        };
+        let steps = trail.iter().copied().enumerate().rev().take_while(is_plain).skip(1);
+        let steps = steps.collect_vec().into_iter();
+        let holds = steps.filter_map(|(index, at)| Some((index, self.hold(at, until, false)?)));
+        holds.filter(|it| it.1.since > since).max_by_key(|it| it.1.since)
+    }
+
+    /// For a choice whose requirements were met while something forbade it.
     fn banned(&mut self, last: Wait<'w>) -> Option<Held<'w>> {
         let occasion = self.occasion(last.vertex)?;
         let met = occasion.met.as_ref().filter(|met| met.time <= last.to)?;
-        let (ban, earlier) = occasion.bans.split_first()?;
-        if occasion.trigger()?.position != ban.lifted_by.position {
+        if occasion.trigger()?.position != occasion.bans.first()?.lifted_by.position {
             return None;
         }
+        let waits = self.waits_between(&occasion.bans, met.time, last)?;
+        Some(Held { ready: met, had_effect: false, waits, hold: None })
+    }
+
+    /// The times in which the rules forbade a choice, and its application's between them.
+    fn waits_between(&self, bans: &[Ban], since: Time, last: Wait<'w>) -> Option<Vec<Wait<'w>>> {
+        let (ban, earlier) = bans.split_first()?;
         let own = Wait { node: self.vertices[last.vertex].id.node(), peer: None, ..last };
         let (mut waits, mut to) = (vec![Wait { from: ban.since, ..last }], ban.since);
         for ban in earlier {
@@ -66,22 +145,29 @@ impl<'w> Graph<'w> {
             waits.push(Wait { from: ban.since, to: ban.lifted_by.time, ..own });
             to = ban.since;
         }
-        waits.push(Wait { kind: WaitKind::Choice, from: met.time, to, ..own });
-        Some(Held { ready: met, had_effect: false, held: waits })
+        waits.push(Wait { kind: WaitKind::Choice, from: since, to, ..own });
+        Some(waits)
     }
 
     fn blocked(&mut self, wait: Wait<'w>) -> Option<Held<'w>> {
-        let step = self.step_at(wait.vertex).filter(|step| step.rule.is_some())?;
-        let topic = self.step_at(self.root?)?.record.entry.key()?.0;
-        let asked = HoldQuery { position: step.record.position, until: wait.to, topic };
-        let (node, query) = (self.vertices[wait.vertex].id.node(), TrailQuery::Hold(asked.into()));
-        let TrailFinding::Hold(hold) = self.trail_query(node, query, Some(wait.vertex))? else {
-            return None;
-        };
-        let &Hold { ref ready, had_effect, since } = hold.as_deref()?;
-        let held = vec![Wait { from: since, ..wait }];
+        let hold @ &Hold { ref ready, had_effect, since, ref bans, .. } =
+            self.hold(wait.vertex, wait.to, true)?;
+        let bans = &bans[bans.partition_point(|ban| ban.since > wait.to)..];
+        let waits = self.waits_between(bans, since, wait);
+        let waits = waits.unwrap_or_else(|| vec![Wait { from: since, ..wait }]);
         // The value can be lost before the hold begins, as when a link goes down at its far end first.
-        (self.had_arrived_until() < Some(ready.time)).then_some(Held { ready, had_effect, held })
+        let is_late = self.had_arrived_until() < Some(ready.time);
+        is_late.then_some(Held { ready, had_effect, waits, hold: Some(hold) })
+    }
+
+    fn hold(&mut self, at: usize, until: Time, needs_topic: bool) -> Option<&'w Hold> {
+        let position = self.step_at(at).filter(|step| step.rule.is_some())?.record.position;
+        let topic = Some(self.step_at(self.root?)?.record.entry.key()?.0).filter(|_| needs_topic);
+        let query = TrailQuery::Hold(HoldQuery { position, until, topic }.into());
+        match self.trail_query(self.vertices[at].id.node(), query, Some(at))? {
+            TrailFinding::Hold(hold) => hold.as_deref(),
+            _ => None,
+        }
     }
 
     /// When the root's key last lost the very value that it gets. What comes back was not late.

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 
 use crate::syntax::without_lone_variables;
 
-pub fn draw(random: &mut StdRng) -> String {
+pub fn draw(random: &mut StdRng, has_services: bool) -> String {
     let mut program = Writer { random, tables: Vec::new(), lines: Vec::new() };
     program.declare("input", "link", "P", true);
     program.declare("input", "level", "K", true);
@@ -25,7 +25,12 @@ pub fn draw(random: &mut StdRng) -> String {
         ]);
         program.declare("input", name, keys, has_value);
     }
-    for _ in 0..program.random.random_range(1..=4) {
+    if has_services {
+        let (has_lease, has_quota) = program.pick(&[(true, false), (false, true), (true, true)]);
+        has_lease.then(|| program.lease());
+        has_quota.then(|| program.quota());
+    }
+    for _ in 0..program.random.random_range(if has_services { 0..=2 } else { 1..=4 }) {
         match program.random.random_range(0..16) {
             0..5 => program.derived(),
             5..9 => program.message(),
@@ -119,6 +124,40 @@ impl Writer<'_> {
         for body in bodies {
             let head = table.atom(|key| key, body.numbers.first().map_or("_", String::as_str));
             self.rule("allow", &head, body);
+        }
+    }
+
+    /// A peer is alive while its last heartbeat is at most one tick old.
+    fn lease(&mut self) {
+        let clock = self.declare("input", "clock", "", true).name;
+        let beat = self.declare("input", "beat", "K", true).name;
+        let renew = self.declare("message", "renew", "PK", true).name;
+        self.tables.retain(|table| table.name != beat && table.name != renew);
+        let tell = Body::of(format!("{beat}(K, N), link0(P, _)"), "PK");
+        self.rule("rule", &format!("{renew}(P, K, N)"), tell);
+        let hear = format!("{renew}(P, K, N), link0(P, _), {clock}(Now), Now <= N + 1");
+        let alive = self.declare("derived", "alive", "PK", false).name;
+        self.rule("rule", &format!("{alive}(P, K)"), Body::of(hear, "PK"));
+    }
+
+    /// Parts are admitted, by a rule or by choice, while a derived table says that there is room.
+    fn quota(&mut self) {
+        let is_chosen = self.random.random();
+        let taken = match is_chosen {
+            true => self.declare("choice", "run", "KT", false).name,
+            false => self.declare("input", "taken", "KT", false).name,
+        };
+        let queued = self.declare("input", "queued", "KT", false).name;
+        let free = self.declare("derived", "free", "K", true).name;
+        let room = Body::of(format!("level1(K, All), Used = count {taken}(K, _)"), "K");
+        self.rule("rule", &format!("{free}(K, All - Used)"), room);
+        let fits = Body::of(format!("{queued}(K, T), {free}(K, Free), Free > 0"), "KT");
+        let admitted = self.declare("derived", "admitted", "KT", false).atom(|key| key, "");
+        if is_chosen {
+            self.rule("allow", &format!("{taken}(K, T)"), fits);
+            self.rule("rule", &admitted, Body::of(format!("{taken}(K, T)"), "KT"));
+        } else {
+            self.rule("rule", &admitted, fits);
         }
     }
 

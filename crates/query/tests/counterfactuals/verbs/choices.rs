@@ -16,8 +16,13 @@ impl Hearing<'_> {
         let choices = self.named().filter(|&it| past.is_choice(&past.changes[it].key));
         for choice in choices.filter(|&it| self.is_decisive(it)) {
             let old = past.changes[choice].undone();
-            if !past.allows(&past.at(choice), &old) {
-                let is_named = self.named().any(|it| self.bears_on_allowing(it, choice, &old));
+            // One that fills a quota is only in its own way.
+            let is_free = |moment| past.allows(&past.with(moment, [&(old.0.clone(), None)]), &old);
+            if !past.allows(&past.at(choice), &old) && !is_free(choice) {
+                let is_named = self.named().any(|it| {
+                    self.bears_on_allowing(it, choice, &old)
+                        || it < choice && is_free(it) && !is_free(it + 1)
+                });
                 require(is_named, "omits what ended a choice's grounds", past.show(choice))?;
             } else if self.is_retry(choice) {
                 let made = past.changes[..choice].iter().rposition(|it| it.key == old.0);

@@ -7,10 +7,11 @@ use itertools::Itertools;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::{Hearing, Ruling, forbid, is_removal, is_renewal, require, row, screen};
+use super::{Hearing, Ruling, forbid, is_removal, is_renewal, require, row, screen, time};
 use crate::facts::{Key, Pattern, edited};
 use crate::model::Fleet;
 use crate::past::combinations;
+use crate::play::Played;
 
 /// In how many drawn states a change must make no difference to a key, to have nothing to do with it.
 const UPHEAVALS: usize = 20_000;
@@ -44,6 +45,13 @@ impl Hearing<'_> {
                 "calls live what has ended",
                 show(key),
             )?;
+            require(
+                vertex.kind == Kind::Receive
+                    || is_renewal(vertex)
+                    || vertex.live == Some(self.played.has_stood_since(key, &vertex.id)),
+                "mistakes whether an effect is live",
+                show(key),
+            )?;
             // A message is only a step on the way to an effect.
             let is_effect = is_renewal(vertex)
                 || vertex.kind == Kind::Receive
@@ -59,6 +67,19 @@ impl Hearing<'_> {
                 show(key),
             )?;
         }
+        let has_waited = |key, vertex: &Vertex| {
+            let tuple = Some(row(&vertex.tuple));
+            let delays = |run: &Played| {
+                run.course(key).into_iter().filter(|it| it.1 == tuple).map(|it| it.0).max()
+            };
+            delays(self.played) != delays(&without)
+        };
+        let idle = listed
+            .iter()
+            .find(|(key, it)| self.would_have_come(at, &sources, key, it) && !has_waited(key, it));
+        forbid("names a tuple that would have come anyway", idle.map(|it| show(&it.0)))?;
+        let idle = sources.iter().find(|&&it| it != at && self.was_allowed_anyway(it, &sources));
+        forbid("names a choice that was allowed anyway", idle.map(|&it| past.show(it)))?;
         self.partial_effects()?;
 
         let later = Vec::from_iter(past.round(at).end..=past.end());
@@ -75,6 +96,33 @@ impl Hearing<'_> {
         };
         let hidden = lost.first().filter(|_| !lost.iter().any(is_shown));
         forbid("keeps every loss off the screen", hidden.map(|key| show(key)))
+    }
+
+    /// Whether a vertex gives a tuple in a later round than a change, and that tuple never needed any of the
+    /// `sources`.
+    fn would_have_come(&self, at: usize, sources: &[usize], key: &Key, vertex: &Vertex) -> bool {
+        let (past, tuple) = (self.past, key.with(&row(&vertex.tuple)));
+        let came = past.round(past.last_by(time(&vertex.time)).unwrap_or(at));
+        let stands = |fleet: &Fleet| !fleet.select(&tuple).is_empty();
+        matches!(vertex.kind, Kind::Appear | Kind::Replace)
+            && !is_renewal(vertex)
+            && past.changes[came.start].time > past.changes[at].time
+            && came.start > at
+            && stands(&past.at(came.end))
+            && (at + 1..=past.end()).all(|it| !self.needs(it, sources, stands))
+    }
+
+    fn was_allowed_anyway(&self, choice: usize, sources: &[usize]) -> bool {
+        let made = self.past.changes[choice].done();
+        !self.needs(choice, sources, |fleet| self.past.allows(fleet, &made))
+    }
+
+    /// Whether something holds at a moment, but would not without some of the `sources` before that.
+    fn needs(&self, moment: usize, sources: &[usize], holds: impl Fn(&Fleet) -> bool) -> bool {
+        let earlier = sources.iter().filter(|&&it| it < moment).sorted().rev();
+        let undone = earlier.map(|&it| self.past.changes[it].undone()).collect_vec();
+        holds(&self.past.at(moment))
+            && undone.chunks(1).chain([&undone[..]]).any(|it| !holds(&self.past.with(moment, it)))
     }
 
     /// With or without any one log, each verified receive has its send, and nothing else is verified.

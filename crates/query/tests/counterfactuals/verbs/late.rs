@@ -6,8 +6,9 @@ use inquest_roster::Time;
 use itertools::Itertools;
 
 use super::{Hearing, Ruling, forbid, require, screen, time};
+use crate::facts::Key;
 use crate::model::Fleet;
-use crate::syntax::node_number;
+use crate::syntax::{Row, node_number};
 
 /// The ticks and hops of one round take less than this, and every wait of a story takes more.
 const SLACK_MS: u64 = 150;
@@ -36,6 +37,7 @@ impl Hearing<'_> {
         if round.len() == 1 && self.value_at(round.start) != self.value_at(round.end) {
             self.has_wait_for_choice(round.start)?;
             self.has_wait_for_block(round.start)?;
+            self.invents_no_hold(round.start)?;
         }
         self.follows_choices()?;
         self.names_only("names a bystander", |it| {
@@ -97,10 +99,27 @@ impl Hearing<'_> {
         self.accounts_for(kind, start, choice.time, |wait| wait.kind == WaitKind::Choice)
     }
 
-    /// If only an input that was then dropped kept the new value away, that time is its node's.
+    /// Nothing is held up while it lacks an input of its own node that has yet to be given at all.
+    fn invents_no_hold(&self, at: usize) -> Ruling {
+        let past = self.past;
+        let is_last = |it: &&Wait| time(&it.from).plus_ms(it.ms) == past.changes[at].time;
+        let hold = self.waits().filter(|it| it.kind == WaitKind::Held).find(is_last);
+        let root = self.answer.vertices.iter().find(|it| Some(&it.id) == self.answer.root.as_ref());
+        let Some((hold, root)) = hold.zip(root) else { return Ok(()) };
+        let is_lacking = |&it: &usize| {
+            let change = &past.changes[it];
+            root.causes.contains(&change.id)
+                && past.changes[..it].iter().all(|it| it.key.table != change.key.table)
+                && self.value(&past.with(at + 1, [&change.undone()])).is_none()
+        };
+        let lacking = (past.since(time(&hold.from).plus_ms(SLACK_MS)).start..at).find(is_lacking);
+        forbid("invents a hold", lacking.map(|it| past.show(it)))
+    }
+
+    /// If only an input that was then dropped or replaced kept the new value away, that time is its node's.
     fn has_wait_for_block(&self, at: usize) -> Ruling {
         let (past, block, new) = (self.past, &self.past.changes[at], self.value_at(at + 1));
-        if block.after.is_some() || new.is_none() || self.value_at(at).is_some() {
+        if block.before.is_none() || new.is_none() || self.value_at(at).is_some() {
             return Ok(());
         }
         // By the manual, neither a value that only comes back nor a fallback is held up.
@@ -109,7 +128,11 @@ impl Hearing<'_> {
         let [before, after] = [at, at + 1].map(|moment| past.model.results(&past.at(moment)));
         let beneath = past.model.program.beneath(&self.question.pattern.table);
         let mut before = before.iter().filter(|(key, _)| beneath.contains(&key.table));
-        if comes_back || before.any(|(key, old)| after.get(key).is_some_and(|it| it != old)) {
+        let may_fall_back = |(key, old): (&Key, &Row)| {
+            let is_sole = ["free", "renew"].iter().any(|stem| key.table.starts_with(stem));
+            !is_sole && after.get(key).is_some_and(|it| it != old)
+        };
+        if comes_back || before.any(may_fall_back) {
             return Ok(());
         }
         let is_held = |rest| {

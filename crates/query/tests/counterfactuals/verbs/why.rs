@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use super::{Hearing, Ruling, forbid, require, row, time};
-use crate::facts::show;
+use crate::facts::{Edit, Key, show};
 use crate::past::Span;
 
 impl Hearing<'_> {
@@ -13,7 +13,8 @@ impl Hearing<'_> {
         let Some(burst) = self.answer.bursts.iter().flatten().next() else {
             return forbid("misses the last burst", turn.map(|turn| past.show(turn.start)));
         };
-        let episode = past.episode(past.last_by(time(&burst.to)).unwrap_or(0));
+        let last = past.last_by(time(&burst.to)).unwrap_or(0);
+        let episode = past.episode(last);
         let later = turn.as_ref().filter(|turn| turn.start >= episode.end);
         forbid("misses the last burst", later.map(|turn| past.show(turn.start)))?;
         let right = [episode.start, episode.end].map(|moment| self.value_at(moment));
@@ -25,12 +26,12 @@ impl Hearing<'_> {
         }
 
         if self.differs_across(&self.window) {
-            self.explains_difference(&self.window)?;
+            self.explains_difference(&self.window, last)?;
             let first = self.named().next().filter(|&it| !self.made_difference(it, &self.window));
             let first = first.filter(|_| !self.has_choice(&self.window));
             forbid("does not begin with the window's difference", first.map(|it| past.show(it)))?;
         } else if self.differs_across(&episode) {
-            self.explains_difference(&episode)?;
+            self.explains_difference(&episode, last)?;
         } else {
             self.explains_both_ends(&episode)?;
         }
@@ -57,7 +58,55 @@ impl Hearing<'_> {
         })
     }
 
-    fn explains_difference(&self, span: &Span) -> Ruling {
+    /// The key has had its value since the change `last`. Later ones are causes only in place of an earlier one.
+    fn explains_difference(&self, span: &Span, last: usize) -> Ruling {
+        let (past, new) = (self.past, self.value_at(span.end));
+        // It may have gone and come again within a tick, unheard of.
+        let moved = |&it: &usize| self.value_at(it) != self.value_at(it + 1);
+        let last = (last..span.end).rfind(moved).unwrap_or(last);
+        let early = span.start..past.round(last).end;
+        let gives_new = |moment, edits: &[Edit]| self.value(&past.with(moment, edits)) == new;
+        let mut undone = Vec::new();
+        for edit in past.keys(&early).map(|key| past.as_at(span.start, key)) {
+            let more = [&undone[..], &[edit]].concat();
+            if gives_new(span.end, &more) {
+                undone = more;
+            }
+        }
+        if !gives_new(early.end, &undone) {
+            return self.names_a_stand_in(span, &early, &undone);
+        }
+        let late = self.named().find(|&it| it >= early.end);
+        forbid("names a cause that came after its effect", late.map(|it| past.show(it)))?;
+        self.names_what_is_needed(span).or_else(|_| self.names_what_is_needed(&early))?;
+        self.shows_what_is_needed(span)
+    }
+
+    /// The causes give the new value without the keys that were `undone`.
+    fn names_a_stand_in(&self, span: &Span, early: &Span, undone: &[Edit]) -> Ruling {
+        let (past, new) = (self.past, self.value_at(span.end));
+        self.names_what_is_needed(span).or_else(|mistake| {
+            let late = self.named().filter(|&it| it >= early.end);
+            let late = late.map(|it| past.as_at(span.end, &past.changes[it].key)).collect_vec();
+            let suffice = self.value(&past.with(early.end, late.iter().chain(undone))) == new;
+            if suffice { self.shows_what_is_needed(span) } else { Err(mistake) }
+        })
+    }
+
+    /// What only kept the value in place is a vertex.
+    fn shows_what_is_needed(&self, span: &Span) -> Ruling {
+        let (past, new) = (self.past, self.value_at(span.end));
+        let is_shown = |key: &Key| {
+            let mut own = past.changes[span.clone()].iter().filter(|it| it.key == *key);
+            own.any(|change| self.answer.vertices.iter().any(|it| it.id == change.id))
+        };
+        let is_needed =
+            |key: &Key| self.value(&past.with(span.end, [&past.as_at(span.start, key)])) != new;
+        let omitted = past.keys(span).find(|key| is_needed(key) && !is_shown(key));
+        forbid("omits what kept the new value", omitted.map(|key| show(&past.as_at(span.end, key))))
+    }
+
+    fn names_what_is_needed(&self, span: &Span) -> Ruling {
         let (past, new) = (self.past, self.value_at(span.end));
         let named = self.named().filter(|it| span.contains(it)).map(|it| &past.changes[it]);
         let gives_new = |edit| self.value(&past.with(span.end, [&edit])) == new;

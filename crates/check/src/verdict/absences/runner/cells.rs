@@ -11,10 +11,12 @@ use itertools::Itertools;
 
 use super::Runner;
 use crate::WhyNotQuery;
+use crate::cap::Cap;
 use crate::queries::{Premises, WhyNotFinding};
 
 /// For how many of a large fleet's inputs the logs are read, and from how long before the tuple ended.
-const MAX_HISTORIES: usize = 64;
+const HISTORIES: Cap =
+    Cap::new(64, "earlier values were tried for only the {} inputs that changed last");
 const MAX_REWIND_MS: u64 = 1 << 15;
 
 pub(super) struct Cell<'w> {
@@ -171,7 +173,9 @@ impl<'g, 'w> Runner<'g, 'w> {
             it.time >= ended.minus_ms(MAX_REWIND_MS) && !unknown.contains(node)
         });
         changes.sort_by_key(|(node, it)| Reverse((it.time, *node, it.position)));
-        for (node, change) in changes.into_iter().take(MAX_HISTORIES) {
+        for (node, change) in
+            HISTORIES.take(changes, self.graph.cluster, &mut self.graph.why_not.unrewound)
+        {
             let key = self.program().pattern_of_key(change.key.key())?;
             let at = self.cell(node, &key);
             self.cells[at].premises = self.premises(node, &key);

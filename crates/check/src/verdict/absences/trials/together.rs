@@ -5,9 +5,10 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 
 use super::{MAX_TOGETHER, Part, Trials};
+use crate::cap::Cap;
 
 /// How often the changes that only a trial has read are taken in.
-const MAX_REWINDS: usize = 4;
+const REWINDS: Cap = Cap::new(4, "not all changes since the tuple last stood were undone together");
 const UNNAMED: &str = "more changes stand in the way together than are named";
 
 /// A suspect, and the place of one of its edits.
@@ -34,7 +35,7 @@ impl Trials<'_, '_> {
         let graph = &*self.runner.graph;
         let ended = graph.ended()?;
         let mut cure = None;
-        for _ in 0..MAX_REWINDS {
+        for next in 2.. {
             let mut changes = Vec::new();
             for (at, suspect) in self.suspects.iter().enumerate() {
                 for (time, position, before) in suspect.change.iter().flat_map(|it| &it.1.history) {
@@ -51,10 +52,18 @@ impl Trials<'_, '_> {
             cure = self.shortest(&changes, counts);
             let known = self.suspects.len();
             self.gather_changes();
-            if self.suspects.len() == known {
+            let graph = &mut *self.runner.graph;
+            if self.suspects.len() == known
+                || REWINDS.is_exceeded_by(next, graph.cluster, &mut graph.why_not.unrewound)
+            {
                 break;
             }
         }
+        let graph = &mut *self.runner.graph;
+        graph
+            .trails
+            .limits
+            .extend(graph.why_not.unrewound.iter().filter(|_| cure.is_none()).cloned());
         cure
     }
 

@@ -18,7 +18,9 @@ use crate::verdict::graph::Graph;
 use crate::verdict::notes::Models;
 
 /// How many turns of one key are weighed from before the focus, if it has another value at the end.
-const MAX_EARLY_TURNS: usize = 8;
+const EARLY_TURNS: usize = 8;
+/// The keys share so many more, for values that those few do not have.
+const MORE_EARLY_TURNS: usize = 1_024;
 /// The start is worked out from the end if that takes no more than this share of the work.
 const NEAR_SHARE: u64 = 8;
 /// After so many passes that each pin only the beliefs that differ, all are pinned.
@@ -67,14 +69,22 @@ impl<'w> Past<'w> {
         // An input that is there for the asked key alone is the likeliest to change it everywhere.
         let whole = slice.given().into_iter().filter(|keys| keys.is_whole_table());
         let whole = whole.map(|keys| keys.table()).collect_vec();
-        for ((node, key), (first, turns)) in self.changed_keys() {
+        let keys = self.changed_keys();
+        let busy = keys.values().filter(|(_, turns)| turns.len() > EARLY_TURNS).count();
+        let most = EARLY_TURNS + MORE_EARLY_TURNS / busy.max(1);
+        for ((node, key), (first, turns)) in keys {
             let table = self.verifier.cluster().latest_program().table(key.table());
             let is_choice = table.is_some_and(|it| it.kind == Kind::Choice);
             let early = turns.partition_point(|&(_, time, _)| time <= self.focus.since);
             let is_net = turns.last().is_some_and(|(.., last)| *last != first);
             let is_named = |turn: &(Position, _, _)| self.on_trails.contains(&(node, turn.0));
             if is_net || early < turns.len() || turns.iter().any(is_named) {
-                let left_out = early.saturating_sub(MAX_EARLY_TURNS);
+                let repeated = (0..early).rev().unique_by(|&at| &turns[at].2).min().unwrap_or(0);
+                let repeated = repeated.min(early.saturating_sub(EARLY_TURNS));
+                let left_out = repeated.max(early.saturating_sub(most));
+                script
+                    .after_unweighed
+                    .extend((left_out > repeated).then(|| (node, turns[left_out].0)));
                 let edit = |tuple| Edit::Given(key.clone(), tuple);
                 let turns = turns.into_iter().enumerate();
                 let turns = turns.filter(|(index, turn)| *index >= left_out || is_named(turn));

@@ -9,11 +9,14 @@ use super::super::super::cures::Leaf;
 use super::super::super::runner::{Edit, Stop};
 use super::super::Values;
 use super::{Holders, UNWEIGHED};
+use crate::cap::Cap;
 use crate::queries::LastChange;
 use crate::verdict::trust::is_self_reported;
 
 /// Among more holders than this, not every pair is tried.
-const MAX_PAIRED: usize = 96;
+const PAIRED: Cap = Cap::new(96, "over {} things hold it up, so pairs of them were not tried");
+/// More than this are taken to be idle if the tuple can do without each, and without all at once.
+const MANY_HOLDERS: usize = 96;
 
 /// What decides nothing.
 pub(super) struct Idle {
@@ -93,11 +96,13 @@ impl Holders<'_, '_> {
                 spare.extend((!self.note_if_cut(&[holder])?).then_some(holder));
             }
         }
-        let is_few = spare.len() <= MAX_PAIRED;
-        if !is_few && !self.is_cut(&spare)? {
+        if spare.len() > MANY_HOLDERS && !self.is_cut(&spare)? {
             return Ok(spare);
         }
-        for (&one, &other) in spare.iter().filter(|_| in_pairs && is_few).tuple_combinations() {
+        let graph = &mut *self.runner.graph;
+        let in_pairs = in_pairs
+            && !PAIRED.is_exceeded_by(spare.len(), graph.cluster, &mut graph.trails.limits);
+        for (&one, &other) in spare.iter().filter(|_| in_pairs).tuple_combinations() {
             let is_new = !(deciding.contains(&one) && deciding.contains(&other));
             if is_new && self.note_if_cut(&[one, other])? {
                 deciding.extend([one, other]);
@@ -154,7 +159,7 @@ impl Holders<'_, '_> {
 
     /// Under `!=`, a cut that can spare no single member can still spare several.
     fn start_of(&mut self, cut: Vec<usize>) -> Result<Vec<usize>, Stop> {
-        for length in 2..cut.len().saturating_sub(1).min(MAX_PAIRED) {
+        for length in 2..cut.len().saturating_sub(1).min(MANY_HOLDERS) {
             if self.is_cut(&cut[..length])? {
                 return self.least_of(cut[..length].to_vec());
             }

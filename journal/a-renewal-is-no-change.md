@@ -1,0 +1,22 @@
+# A renewal is no change
+
+**Found by** an independent test that modelled leases in its own rules. All answers were complete and exited 0.
+
+A derived key gets a new record whenever its causes change, so a lease has one for each heartbeat. Three places took such a record for a change.
+
+| how it showed | cause | fix |
+|---|---|---|
+| `effects` said "0 still live" of a tuple that stood. | `live` ended at the key's next record. | It ends at the next real change (`Spell`). |
+| `effects` lost what came of a tuple after its first renewal. Found while fixing the above. | Later records cite the renewal, which cites no effect. | Real changes that cite a renewal are tried, and listed if they need the input. |
+| An idle tick "changed" the leader. | The screen called each `replace` a change. | A renewal that never needs the input is left out. Others are called `renewed`, and counted apart. |
+| `changes` ranked a steady key first, and verified that. | It counted index entries, which have no values, and so did its proof. | Nodes read the records of derived keys: all if they are few, or else until the top 100 are settled. The proof counts the real changes of the history. |
+
+**Options.** Making every renewal a vertex would keep each edge a citation, but a day of heartbeats is 86,400 vertices for each tuple. So the citing change is put behind the effect, like any dependent.
+
+What a liar has tainted still goes by records: a tuple that has been renewed on true grounds does not rest on the false step.
+
+A node of 0.4.0 counts renewals. Its count is then that of the sealed records, so the asker corrects it and doubts nobody.
+
+**Tests.** `renewals.rs` in the checker's tests, and `a_node_that_counts_renewals_is_corrected_and_not_doubted`. The judge of random rules now draws leases, and holds `live` to the log in both directions. Before the fix, that found 15 wrong answers in 3,004 questions.
+
+**Cost.** `effects` reads each renewal of an effect, up to 16,384. `changes` of a derived table reads up to 4 million records at a node, and a derived key with over 1,000 records in the window is no longer marked as verified.
