@@ -4,9 +4,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use axum::Extension;
+use axum::body::Body;
 use axum::extract::Request;
+use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::Next;
 use axum::response::Response;
+use bytes::Bytes;
+use http_body_util::BodyExt;
 use inquest_check::answer::event_id;
 use inquest_check::{Cluster, Question, Subject};
 
@@ -41,6 +45,8 @@ struct Line {
     asked: Asked,
     began: Instant,
     status: Option<u16>,
+    /// Of the reply.
+    unsent_bytes: usize,
 }
 
 pub(crate) async fn log(
@@ -57,11 +63,25 @@ pub(crate) async fn log(
         asked: Asked::default(),
         began: Instant::now(),
         status: None,
+        unsent_bytes: 0,
     };
     request.extensions_mut().insert(line.asked.clone());
     let response = next.run(request).await;
     line.status = Some(response.status().as_u16());
-    response
+    let length =
+        response.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    line.unsent_bytes = length.unwrap_or(0);
+    response.map(|body| {
+        Body::new(
+            body.inspect_frame(move |frame| line.sent(frame.data_ref().map_or(0, Bytes::len))),
+        )
+    })
+}
+
+impl Line {
+    fn sent(&mut self, bytes: usize) {
+        self.unsent_bytes = self.unsent_bytes.saturating_sub(bytes);
+    }
 }
 
 impl Asked {
@@ -94,11 +114,46 @@ impl Drop for Line {
             status = self.status,
             ms = self.began.elapsed().as_millis(),
             "{}",
-            if self.status.is_some() { "served" } else { "abandoned" },
+            if self.status.is_some() && self.unsent_bytes == 0 { "served" } else { "abandoned" },
         );
     }
 }
 
 fn brief(text: &str) -> String {
     text.chars().take(MAX_CHARS).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{pipe, read_to_string};
+    use std::sync::Mutex;
+
+    use axum::Router;
+    use axum::middleware::{from_fn, map_response_with_state};
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+
+    use super::*;
+    use crate::replies::{Replies, charge};
+
+    #[tokio::test]
+    async fn a_reply_is_served_only_once_all_of_it_has_gone_out() {
+        for (pieces, word) in [(1, "abandoned"), (16, "served")] {
+            let (written, writer) = pipe().unwrap();
+            let lines = tracing_subscriber::fmt().with_writer(Mutex::new(writer)).finish();
+            let logging = tracing::subscriber::set_default(lines);
+            let routes = Router::new()
+                .fallback(async || vec![0_u8; 1 << 20])
+                .layer(map_response_with_state(Replies::default(), charge))
+                .layer(from_fn(log))
+                .layer(Extension(Client { address: None, user: None }));
+            let reply = TowerToHyperService::new(routes).call(Request::new(Body::empty())).await;
+            let mut body = reply.unwrap().into_body();
+            for _ in 0..pieces {
+                body.frame().await.unwrap().unwrap();
+            }
+            drop((body, logging));
+            assert!(read_to_string(written).unwrap().contains(word));
+        }
+    }
 }

@@ -12,7 +12,7 @@ use axum::response::Response;
 use crate::{Cause, Problem};
 
 /// Longer than an asker gives to a question's checks, so that a large one still gets its answer.
-const MAX_REQUEST_TIME: Duration = Duration::from_secs(110);
+pub(crate) const MAX_REQUEST_TIME: Duration = Duration::from_secs(110);
 
 /// Dropping the handler frees its place in the queue, and stops a walk that nobody else awaits.
 pub(crate) async fn enforce(request: Request, next: Next) -> Result<Response, Problem> {

@@ -17,6 +17,7 @@ use tokio::sync::SetOnce;
 
 use crate::admission::{Admission, Place};
 use crate::outbox::Outboxes;
+use crate::server::TurnedAway;
 use crate::sharing::{Progress, Sharing};
 use crate::{Limits, Problem};
 
@@ -38,6 +39,7 @@ pub(crate) struct Gateway {
     admission: Admission,
     walks: Sharing<Result<Arc<Inquiry>, Problem>>,
     counts: Mutex<Counts>,
+    pub turned_away: TurnedAway,
 }
 
 #[derive(Clone, Default)]
@@ -46,7 +48,6 @@ struct Counts {
     walks: Histogram,
     partial: u64,
     naming_liars: u64,
-    turned_away: u64,
     abandoned: u64,
 }
 
@@ -57,6 +58,7 @@ impl Gateway {
     pub fn new(asker: Asker, operator: String, limits: Limits) -> Self {
         let (dropped_lines, notes, walks, counts) = Default::default();
         Self {
+            turned_away: Arc::default(),
             asker,
             operator,
             dropped_lines,
@@ -111,7 +113,7 @@ impl Gateway {
 
     /// [`Asker::present`], which waits in the queue and takes no turn.
     pub async fn present(&self, node: Option<NodeId>) -> Result<Time, Problem> {
-        let _place = self.admission.enter().inspect_err(|_| self.counts.lock().turned_away += 1)?;
+        let _place = self.admission.enter()?;
         Ok(self.asker.present(node).await?)
     }
 
@@ -158,10 +160,7 @@ impl Gateway {
         };
         let inquiry = tokio::select! {
             inquiry = self.asker.ask_through(question, watch, outlet) => inquiry?,
-            Err(busy) = moving => {
-                self.counts.lock().turned_away += 1;
-                return Err(busy);
-            }
+            Err(busy) = moving => return Err(busy),
         };
         self.count(&inquiry, started.elapsed());
         if !inquiry.evidence.is_empty() {
@@ -173,12 +172,9 @@ impl Gateway {
 
     /// `first` runs in the queue, so that waiting for a seal keeps no other question from walking.
     async fn admit(&self, first: impl Future<Output = ()>) -> Result<Place, Problem> {
-        let place = async {
-            let place = self.admission.enter()?;
-            first.await;
-            self.admission.take_turn(place).await
-        };
-        place.await.inspect_err(|_| self.counts.lock().turned_away += 1)
+        let place = self.admission.enter()?;
+        first.await;
+        self.admission.take_turn(place).await
     }
 
     async fn await_seal(&self, question: &Question) {
@@ -222,7 +218,11 @@ impl Monitored for Gateway {
         page.add_histogram("gateway_walk_seconds", "From its turn to an answer", &counts.walks);
         page.add("gateway_partial_answers_total", "Answers with a gap", counts.partial);
         page.add("gateway_liar_answers_total", "Answers that name a liar", counts.naming_liars);
-        page.add("gateway_turned_away_total", "Requests refused as busy", counts.turned_away);
+        page.add(
+            "gateway_turned_away_total",
+            "Requests refused as busy",
+            self.turned_away.load(Relaxed),
+        );
         page.add("gateway_abandoned_total", "Questions whose client left", counts.abandoned);
         let parts = self.outboxes.parts.load(Relaxed);
         page.add("gateway_parts_total", "Parts of proofs that were sent during their walk", parts);

@@ -15,6 +15,7 @@ mod outbox;
 mod page;
 mod problem;
 mod remote;
+mod replies;
 mod server;
 mod sharing;
 mod source;

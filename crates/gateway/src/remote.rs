@@ -26,12 +26,17 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
+use tokio::time::error::Elapsed;
+use tokio::time::timeout;
+use tower_http::timeout::TimeoutBody;
 
-use crate::server::MAX_IDLE;
+use crate::deadline::MAX_REQUEST_TIME;
+use crate::server::{MAX_IDLE, MAX_STALL};
 use crate::{Cause, Problem, Token};
 
 const MAX_REPLY_BYTES: usize = 1 << 30;
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
+/// For all of a reply that keeps coming.
 const REPLY_WAIT: Duration = Duration::from_secs(300);
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 
@@ -206,14 +211,16 @@ impl Remote {
     }
 
     async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Bytes>, RemoteError> {
-        let reply = tokio::time::timeout(REPLY_WAIT, self.exchange(request)).await;
+        let reply = timeout(REPLY_WAIT, self.exchange(request)).await;
         match reply.map_err(|late| unreachable(&self.url, &late))? {
             Ok(reply) if reply.status().is_success() => Ok(reply),
             Ok(reply) => Err(match serde_json::from_slice(reply.body()) {
                 Ok(problem) => RemoteError::Refused(problem),
                 Err(_) => RemoteError::Foreign { url: self.url.clone(), status: reply.status() },
             }),
-            Err(error) if is_about_connecting(&*error) => Err(unreachable(&self.url, &*error)),
+            Err(error) if is_about_connecting(&*error) || error.is::<Elapsed>() => {
+                Err(unreachable(&self.url, &*error))
+            }
             Err(error) => {
                 Err(RemoteError::CutShort { url: self.url.clone(), reason: root_cause(&*error) })
             }
@@ -224,10 +231,15 @@ impl Remote {
         &self,
         request: Request<Full<Bytes>>,
     ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
-        let (head, body) = self.http.request(request).await?.into_parts();
+        let (head, body) = timeout(MAX_REQUEST_TIME + CONNECT_WAIT, self.http.request(request))
+            .await??
+            .into_parts();
         Ok(Response::from_parts(
             head,
-            Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes(),
+            Limited::new(TimeoutBody::new(MAX_STALL, body), MAX_REPLY_BYTES)
+                .collect()
+                .await?
+                .to_bytes(),
         ))
     }
 
@@ -257,4 +269,32 @@ fn unreachable(url: &str, error: &(dyn Error + 'static)) -> RemoteError {
 
 fn root_cause(error: &(dyn Error + 'static)) -> String {
     std::iter::successors(Some(error), |&error| error.source()).tail(1).join("")
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_roster::{Member, Roster, SecretKey, Standing, Timing};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_frozen_gateway_is_given_up_soon_after_it_should_have_refused() {
+        let (name, address, standing) = ("r-0".into(), "host:1".into(), Standing::Active);
+        let nodes =
+            [Member { name, key: SecretKey::generate().public(), address, standing }].into();
+        let (program, timing) = (inquest_rules::STANDARD.to_owned(), Timing::default());
+        let roster = Roster { version: 0, nodes, operators: Vec::new(), program, timing };
+        let cluster =
+            Cluster::new(Rosters::found(&SecretKey::generate(), roster).unwrap()).unwrap();
+        let frozen = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let remote =
+            Remote::new(&format!("http://{}", frozen.local_addr().unwrap()), None, cluster)
+                .unwrap();
+        let asking = tokio::spawn(async move { remote.refresh_roster().await });
+        let connection = frozen.accept().await.unwrap();
+        connection.0.readable().await.unwrap();
+        tokio::time::pause();
+        let outcome = timeout(MAX_REQUEST_TIME + 2 * CONNECT_WAIT, asking).await;
+        assert!(matches!(outcome, Ok(Ok(Err(RemoteError::Unreachable { .. })))));
+    }
 }

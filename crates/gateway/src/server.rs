@@ -3,11 +3,15 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
 use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::serve::Listener;
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
@@ -24,7 +28,7 @@ use tokio_io_timeout::TimeoutStream;
 use tower_http::timeout::RequestBodyTimeout;
 
 use crate::gateway::Gateway;
-use crate::transfer::{Room, charge_reply};
+use crate::replies::{self, Replies};
 use crate::{Cause, Limits, Problem, Token, access, api, guard, page};
 
 /// Further clients are told that the gateway is busy.
@@ -38,7 +42,10 @@ const MAX_HEAD_BYTES: usize = 128 << 10;
 /// How long a connection may be idle, or take over its request's headers.
 pub(crate) const MAX_IDLE: Duration = Duration::from_secs(60);
 /// How long a client may pause in the middle of its request's body, or stop reading its reply.
-const MAX_STALL: Duration = Duration::from_secs(10);
+pub(crate) const MAX_STALL: Duration = Duration::from_secs(10);
+
+/// How many requests were refused as busy.
+pub(crate) type TurnedAway = Arc<AtomicU64>;
 
 /// A gateway that has its socket, and answers once it is run.
 pub struct Server {
@@ -98,17 +105,18 @@ impl Server {
         tokio::spawn(self.gateway.clone().keep_fresh());
         tokio::spawn(self.gateway.asker.clone().survey());
         let routes = self.routes();
-        accept(self.listener, routes, MAX_CONNECTIONS).await;
+        accept(self.listener, routes, MAX_CONNECTIONS, self.gateway.turned_away.clone()).await;
     }
 
     fn routes(&self) -> Router {
         api::routes(self.gateway.clone())
-            .layer(map_response_with_state(Room::for_replies(), charge_reply))
+            .layer(map_response_with_state(Replies::default(), replies::charge))
+            .layer(map_response_with_state(self.gateway.turned_away.clone(), count_busy))
             .merge(monitor::routes(self.gateway.clone()))
             .route_layer(from_fn_with_state(self.token.clone(), guard::guard))
-            .route_layer(from_fn(access::log))
             .merge(page::routes())
             .fallback(api::unknown)
+            .layer(from_fn(access::log))
             .layer(map_response(page::harden))
     }
 }
@@ -121,8 +129,11 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(MAX_CONNECTIONS as u32)
 }
 
-async fn accept(mut listener: TcpListener, routes: Router, places: usize) {
-    let refusal = Router::new().fallback(refuse).layer(map_response(page::harden));
+async fn accept(mut listener: TcpListener, routes: Router, places: usize, turned_away: TurnedAway) {
+    let refusal = Router::new()
+        .fallback(refuse)
+        .layer(map_response_with_state(turned_away, count_busy))
+        .layer(map_response(page::harden));
     let room = Arc::new(Semaphore::new(places + MAX_REFUSING));
     let places = Arc::new(Semaphore::new(places));
     while let Ok(open) = room.clone().acquire_owned().await {
@@ -141,6 +152,11 @@ async fn accept(mut listener: TcpListener, routes: Router, places: usize) {
             drop(open);
         });
     }
+}
+
+async fn count_busy(State(turned_away): State<TurnedAway>, response: Response) -> Response {
+    turned_away.fetch_add((response.status() == StatusCode::SERVICE_UNAVAILABLE).into(), Relaxed);
+    response
 }
 
 async fn refuse() -> impl IntoResponse {
@@ -174,6 +190,7 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+    use crate::transfer::Room;
 
     const REPLY_BYTES: usize = 64 << 10;
     const WHOLE: &str = "POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: 4\r\n\r\nbody";
@@ -218,7 +235,13 @@ mod tests {
         let mut first = TcpStream::connect(address).await.unwrap();
         let mut second = TcpStream::connect(address).await.unwrap();
         second.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-        tokio::spawn(accept(listener, Router::new().route("/", post(async |_: Bytes| ())), 1));
+        let turned_away = TurnedAway::default();
+        tokio::spawn(accept(
+            listener,
+            Router::new().route("/", post(async |_: Bytes| ())),
+            1,
+            turned_away.clone(),
+        ));
 
         let (mut refused, mut served) = (String::new(), String::new());
         second.read_to_string(&mut refused).await.unwrap();
@@ -229,6 +252,7 @@ mod tests {
         first.write_all(WHOLE.as_bytes()).await.unwrap();
         first.read_to_string(&mut served).await.unwrap();
         assert!(served.starts_with("HTTP/1.1 200"), "{served}");
+        assert_eq!(turned_away.load(Relaxed), 1);
     }
 
     #[tokio::test]

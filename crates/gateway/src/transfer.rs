@@ -1,24 +1,18 @@
-//! Large bodies on their way in and out. They hold no turn and no question's memory, so a slow client
-//! delays nobody. What they hold in all is bounded, and past that a large transfer is refused.
+//! Large bodies on their way in. They hold no turn and no question's memory, so a slow client delays
+//! nobody. What they hold in all is bounded, and past that a large one is refused.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody, to_bytes};
-use axum::extract::State;
-use axum::http::header::CONTENT_LENGTH;
-use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use axum::body::Body;
+use futures_util::StreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Cause, Problem};
 
-/// Any connection may hold a reply of this size.
-const FREE_BYTES: usize = 64 << 10;
-const REPLIES_BYTES: usize = 2 << 30;
+/// Any connection may hold a body of this size.
+pub(crate) const FREE_BYTES: usize = 64 << 10;
 const UPLOADS_BYTES: usize = 512 << 20;
 const MAX_UPLOAD_BYTES: usize = 32 << 20;
 const MAX_QUESTION_BYTES: usize = 64 << 10;
@@ -38,10 +32,6 @@ pub(crate) struct Upload {
 }
 
 impl Room {
-    pub fn for_replies() -> Self {
-        Self::of(REPLIES_BYTES)
-    }
-
     pub fn for_uploads() -> Self {
         Self::of(UPLOADS_BYTES)
     }
@@ -71,7 +61,10 @@ impl Room {
                 if upload.bytes.len() + chunk.len() > most {
                     return Err(bad(&format!("the body is over {in_words}")));
                 }
-                upload.held.merge(self.take(chunk.len())?);
+                let length = upload.bytes.len() + chunk.len();
+                if length > FREE_BYTES.min(self.bytes) {
+                    upload.held.merge(self.take(length - upload.held.num_permits())?);
+                }
                 upload.bytes.extend_from_slice(&chunk);
             }
             Ok(upload)
@@ -89,48 +82,25 @@ impl Room {
         Self { free: Semaphore::new(bytes).into(), bytes }
     }
 
-    /// What is larger than the room takes all of it.
     fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
-        let taken = self.free.clone().try_acquire_many_owned(bytes.min(self.bytes) as u32);
-        taken.map_err(|_| {
-            let error = "the gateway is busy, and other clients' large transfers fill its memory";
-            Problem::new(Cause::Busy, error, "ask again in a second, or run another gateway")
-        })
+        let taken = self.free.clone().try_acquire_many_owned(bytes as u32);
+        taken.map_err(|_| full())
     }
 }
 
-/// Charges a large reply to `room` until its last piece has been taken, or its client has gone.
-pub(crate) async fn charge_reply(State(room): State<Room>, response: Response) -> Response {
-    let length = response.body().size_hint().lower() as usize;
-    if length <= FREE_BYTES {
-        return response;
-    }
-    let held = match room.take(length) {
-        Ok(held) => held,
-        Err(busy) => return busy.into_response(),
-    };
-    let (mut head, body) = response.into_parts();
-    let bytes = to_bytes(body, usize::MAX).await.expect("every reply is in memory");
-    head.headers.insert(CONTENT_LENGTH, length.into());
-    // In one piece, the server would copy it all to a buffer of its own, and free the room at once.
-    let pieces = (0..length).step_by(FREE_BYTES).map(move |from| {
-        let _until_the_last = &held;
-        Ok::<Bytes, Infallible>(bytes.slice(from..length.min(from + FREE_BYTES)))
-    });
-    Response::from_parts(head, Body::from_stream(stream::iter(pieces)))
+pub(crate) fn full() -> Problem {
+    let error = "the gateway is busy, and other clients' large transfers fill its memory";
+    Problem::new(Cause::Busy, error, "ask again in a second, or run another gateway")
 }
 
 #[cfg(test)]
 mod tests {
-    use axum::http::StatusCode;
-    use futures_util::FutureExt;
+    use std::convert::Infallible;
+
+    use futures_util::{FutureExt, stream};
     use tokio::time::{Instant, sleep};
 
     use super::*;
-
-    async fn reply(room: &Room, bytes: usize) -> Response {
-        charge_reply(State(room.clone()), vec![7_u8; bytes].into_response()).await
-    }
 
     /// A body that sends so many bytes every three seconds, for ever.
     fn trickle(bytes: usize) -> Body {
@@ -140,23 +110,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn unread_replies_fill_only_their_own_room() {
-        let (room, half) = (Room::of(1 << 20), 1 << 19);
-        let (first, _second) = (reply(&room, half).await, reply(&room, half).await);
-        let refused = reply(&room, FREE_BYTES + 1).await;
-        assert_eq!(refused.status(), StatusCode::SERVICE_UNAVAILABLE);
-        assert_eq!(reply(&room, FREE_BYTES).await.status(), StatusCode::OK);
-
-        assert_eq!(to_bytes(first.into_body(), half).await.unwrap(), vec![7; half]);
-        assert_eq!(reply(&room, half).await.status(), StatusCode::OK);
-    }
-
-    #[tokio::test]
-    async fn a_reply_larger_than_the_room_is_sent_alone() {
+    async fn a_small_upload_needs_no_room() {
         let room = Room::of(1 << 20);
-        let alone = reply(&room, (2 << 20) + 1).await;
-        assert_eq!(reply(&room, 1 << 19).await.status(), StatusCode::SERVICE_UNAVAILABLE);
-        assert_eq!(to_bytes(alone.into_body(), usize::MAX).await.unwrap().len(), (2 << 20) + 1);
+        let _all = room.read(vec![0; 1 << 20].into(), "").await.unwrap();
+        assert!(room.read(vec![0; FREE_BYTES].into(), "").await.is_ok());
+        assert!(room.read(vec![0; FREE_BYTES + 1].into(), "").await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster};
@@ -19,10 +19,14 @@ use crate::notes::KeptNotes;
 use crate::shifts::ShiftLog;
 use crate::waking::Waking;
 
+/// The owner reports many times as often, unless it waits for the disk.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
+
 pub(crate) struct Board {
     pub me: NodeId,
     pub cluster: watch::Sender<Arc<Cluster>>,
     pub status: watch::Sender<Status>,
+    pub status_at: Mutex<Instant>,
     pub replays: Mutex<Replays>,
     /// The logs that it has yet to hold whole since it started, once that is known.
     pub refilling: Mutex<Option<Vec<NodeId>>>,
@@ -58,6 +62,7 @@ impl Board {
             me,
             cluster,
             status,
+            status_at: Instant::now().into(),
             replays,
             refilling,
             keeping: Mutex::default(),
@@ -83,7 +88,9 @@ impl Board {
         let cluster = self.cluster();
         let has_old_rules = self.status.borrow().has_old_rules(cluster.rosters());
         let upgrade = || has_old_rules.then(|| "it has yet to take up the new rules".into());
-        self.obstacle().or_else(|| self.halt()).or_else(upgrade).or_else(|| {
+        let stall =
+            || self.is_stalled().then(|| "it has logged nothing for 10 s; check its disk".into());
+        self.obstacle().or_else(|| self.halt()).or_else(upgrade).or_else(stall).or_else(|| {
             let is_judged = self.keeping.lock().roster_version >= cluster.roster().version;
             match self.refilling.lock().as_deref().filter(|_| is_judged) {
                 None => Some("it is checking its copies".into()),
@@ -98,6 +105,11 @@ impl Board {
                 }
             }
         })
+    }
+
+    /// Whether the status is too old to be believed.
+    pub fn is_stalled(&self) -> bool {
+        self.status_at.lock().elapsed() >= MAX_SILENCE
     }
 
     /// Why its notary does not vote, and what to do about that.
@@ -127,7 +139,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_node_is_not_ready_under_new_rules_before_its_owner_has_said_anything() {
+    fn a_node_is_not_ready_under_new_rules_before_its_owner_has_said_anything_nor_once_that_is_silent()
+     {
         let root = SecretKey::from_seed([9; 32]);
         let (name, address) = ("r-0".into(), "host:1".into());
         let key = SecretKey::from_seed([1; 32]).public();
@@ -156,5 +169,7 @@ mod tests {
         assert!(board.unreadiness().is_some_and(|why| why.contains("checking its copies")));
         board.keeping.lock().roster_version = 1;
         assert_eq!(board.unreadiness(), None);
+        *board.status_at.lock() -= MAX_SILENCE;
+        assert!(board.unreadiness().is_some_and(|why| why.contains("check its disk")));
     }
 }

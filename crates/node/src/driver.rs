@@ -186,6 +186,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             Output::Standing { id, tuples } => node.subscribers.start(id, tuples, &node.inboxes),
             Output::Changed(changes) => node.subscribers.publish(changes),
             Output::Status(status) => {
+                *node.board.status_at.lock() = Instant::now();
                 node.board.shifts.lock().follow(&status);
                 node.board.waking.lock().note_running(Instant::now());
                 let (before, _) = (node.board.obstacle(), node.board.status.send_replace(*status));

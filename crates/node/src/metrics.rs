@@ -76,7 +76,11 @@ fn own_log(board: &Board, page: &mut Page) {
         + usize::from(lacks_own);
     let unconfirmed = status.blocks.saturating_sub(status.confirmed_blocks);
     let counters = status.counters;
-    page.add("recording", "1 if the node takes inputs", u8::from(status.phase == Phase::Recording));
+    page.add(
+        "recording",
+        "1 if the node takes inputs",
+        u8::from(status.phase == Phase::Recording && !board.is_stalled()),
+    );
     page.add("events_total", "Events in the node's log", status.events);
     page.add("blocks_total", "Blocks in the node's log", status.blocks);
     page.add("unconfirmed_blocks", "Blocks that too few witnesses hold", unconfirmed);

@@ -11,6 +11,7 @@ use inquest_roster::{decode, encode};
 
 use super::asking::Sealed;
 use super::{Remote, RemoteError};
+use crate::Cause;
 
 const MAX_REQUESTS: usize = 16;
 
@@ -58,8 +59,10 @@ impl Remote {
                 None => return Ok(Some(chains)),
                 Some(_) if is_stuck => break,
                 Some(request) => {
-                    let pages = self.call(Method::POST, "/api/notes", encode(&request)).await?;
-                    fetched = Some((request, pages));
+                    match self.call(Method::POST, "/api/notes", encode(&request)).await {
+                        Err(RemoteError::Refused(problem)) if problem.cause == Cause::Busy => break,
+                        pages => fetched = Some((request, pages?)),
+                    }
                 }
             }
         }
