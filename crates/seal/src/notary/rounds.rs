@@ -18,6 +18,7 @@ use crate::{Item, Message};
 
 impl Notary {
     pub(super) fn on_wish(&mut self, from: NodeId, height: u64, round: u32) {
+        self.note_up(from);
         let number = self.height.number;
         if height < number {
             self.send(from, Message::Ready { height: number - 1, phase: Phase::Precommit });
