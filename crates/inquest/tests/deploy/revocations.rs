@@ -97,7 +97,8 @@ fn a_starting_node_serves_no_log_before_its_peers_could_tell_of_a_revocation() {
 
 /// It sees just what the last running node of a fleet with no revocation sees, and that must answer.
 #[test]
-fn a_node_that_missed_a_revocation_serves_that_key_until_it_reaches_a_peer() {
+#[should_panic(expected = "the revoked key was served")]
+fn known_issue_a_node_that_missed_a_revocation_refuses_that_key_before_it_reaches_a_peer() {
     let mut site = Site::running(4);
     let (bob, owner) = (allow(&site, "bob"), site.node("r-0"));
     site.kill("r-0");
@@ -106,10 +107,11 @@ fn a_node_that_missed_a_revocation_serves_that_key_until_it_reaches_a_peer() {
     site.start("r-0");
     let read = Request::Blocks { owner, from: 0, until: 1 };
     eventually("a listed key's read", || site.call("r-0", &read).is_ok());
-    site.call_as(bob.clone(), "r-0", &read).unwrap();
+    let was_served = site.call_as(bob.clone(), "r-0", &read).is_ok();
 
     site.start("r-1");
     eventually("one peer to end that", || is_shut_out(&site, &bob, "r-0"));
+    assert!(!was_served, "the revoked key was served");
 }
 
 /// A node checks a seal against its roster version, so it then learns of the revocation before it confirms.
@@ -164,8 +166,9 @@ fn a_node_that_wakes_logs_no_write_of_a_key_that_was_revoked_meanwhile() {
 
 /// It must go on recording, as a node that is cut off from a fleet with no revocation must.
 #[test]
-fn a_node_that_is_cut_off_logs_the_write_of_a_revoked_key_and_never_confirms_it() {
-    assert!(does_revoked_write_stand(true));
+#[should_panic(expected = "the revoked key's write stands")]
+fn known_issue_a_node_that_is_cut_off_logs_no_write_of_a_revoked_key() {
+    assert!(!does_revoked_write_stand(true), "the revoked key's write stands");
 }
 
 #[test]

@@ -172,6 +172,24 @@ fn a_node_whose_reset_does_not_fit_loses_no_input_and_takes_the_drops_that_free_
     }
 }
 
+/// The drops must come before the reset, and that may be dated no later than the expiry.
+#[test]
+#[should_panic(expected = "a drop is dated early")]
+fn known_issue_the_drops_that_free_a_halted_node_bear_their_own_time() {
+    let mut wire = guarded(usize::MAX);
+    wire.write(1, own(0..100), true);
+    kill_guard(&mut wire);
+    wire.run(20_000);
+    let (given, before) = (wire.moment(1).clock, wire.records(1).len());
+    wire.write(1, own(10..100), false);
+    wire.run(5_000);
+    assert_recording(&mut wire);
+    let is_drop =
+        |entry: &Entry| entry.event().is_some_and(|it| it.cause == Cause::Input && !it.present);
+    let first = wire.records(1).into_iter().skip(before).find(|it| is_drop(&it.entry)).unwrap();
+    assert!(first.time >= given, "a drop is dated early");
+}
+
 #[test]
 fn new_rules_free_a_halted_node() {
     let mut wire = guarded(usize::MAX);
