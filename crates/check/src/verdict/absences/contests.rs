@@ -28,7 +28,7 @@ impl Graph<'_> {
     pub(super) fn selection(&mut self, at: usize, contest: &Contest) -> Goal {
         let node = self.vertices[at].id.node();
         // In a large fleet, the trials find what has changed for one that used to win.
-        let floods = self.why_not.outset.is_some_and(|it| it.floods() && it.others.is_empty());
+        let floods = self.why_not.outset.is_some_and(|it| it.floods());
         let loser = if floods && contest.has_ever_won { &[] } else { &contest.loser[..] };
         let mut standing = |keys| self.standing_vertex(at, node, keys);
         let winner = standing(&contest.winner);

@@ -37,9 +37,7 @@ impl<'w> Graph<'w> {
 
     /// Asks now for what the trials of a lost selection will read, since this try is lost anyway.
     pub(super) fn ask_ahead_of_trials(&mut self, root: usize) -> Option<()> {
-        self.why_not.outset.filter(|it| {
-            it.floods() && it.others.is_empty() && !self.why_not.selections.is_empty()
-        })?;
+        self.why_not.outset.filter(|it| it.floods() && !self.why_not.selections.is_empty())?;
         let slice = self.slice(self.pattern_of(root)?);
         for (node, keys) in self.owners().into_iter().sorted().cartesian_product(slice.messages()) {
             self.find(node, &Task::Query(LogQuery::state(&keys)));

@@ -289,7 +289,12 @@ impl Graph<'_> {
 
     /// The leaves of the cheapest cures, and then of other short ones. Those of a cure that fails
     /// when it is rehearsed come last, since only one of the paths from them has been tried.
-    fn causes_of_cures(&mut self, search: &Search, root: usize, subject: &[Value]) -> Vec<Leaf> {
+    pub(super) fn causes_of_cures(
+        &mut self,
+        search: &Search,
+        root: usize,
+        subject: &[Value],
+    ) -> Vec<Leaf> {
         let (mut leaves, mut failed, mut spent) = (Vec::new(), Vec::new(), HashSet::default());
         let (mut first, mut is_gone) = (None, false);
         while let Some(cures) = search.cheapest(Goal::Vertex(root), &spent) {
@@ -349,7 +354,7 @@ impl Graph<'_> {
     /// For a table that rests on itself and has had no trials, the causes that a rehearsal speaks for.
     /// None if the others are not to be doubted.
     fn rehearsed(&mut self, causes: &[Leaf]) -> Option<HashSet<usize>> {
-        let outset = self.why_not.outset.filter(|it| it.is_recursive && it.address.is_none())?;
+        let outset = self.why_not.outset.filter(|it| it.is_recursive)?;
         // Nearly any cost bears on a next hop, so a whole cure for one takes long to find or rule out.
         let values = |it| self.cluster.latest_program().pattern_values(it).into_iter();
         let keys = outset.pattern.keys_only();
@@ -508,8 +513,9 @@ impl Graph<'_> {
         shown.copied().sorted_by_cached_key(order).collect()
     }
 
+    /// Whether the root is a tuple that stands. Only an absent one has an outset.
     pub(super) fn is_about_staying(&self) -> bool {
-        matches!(self.question.subject, Subject::WhyStill { .. })
+        matches!(self.question.subject, Subject::WhyStill { .. }) && self.why_not.outset.is_none()
     }
 
     pub(super) fn is_recursive(&self) -> bool {

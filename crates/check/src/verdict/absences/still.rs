@@ -28,7 +28,12 @@ impl<'w> Graph<'w> {
             return self.question_state(node, pattern);
         }
         let keys = Box::new(pattern.clone());
-        if holding?.held.is_empty() {
+        let stands = !holding?.held.is_empty();
+        if stands && asked.keys_only().address() && asked.keys_only() != *asked {
+            let outset = self.outset(node, asked)?;
+            self.why_not.address = Some(self.address(node, asked, outset)?);
+        }
+        if !stands {
             let root = self.add(Id::Absent(node, keys), Body::Absence, None);
             (self.root, self.why_not.settled) = (Some(root), Some(Outcome::NeverHeld));
             self.verify_absence(root, pattern, true);

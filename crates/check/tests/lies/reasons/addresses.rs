@@ -179,3 +179,74 @@ fn listed(answer: &Answer) -> Vec<&str> {
     let tuples = answer.changes.iter().map(|change| &change.tuple["route(".len()..]);
     tuples.map(|rest| rest.split([',', ')']).next().unwrap()).collect()
 }
+
+/// A chain of four in a small fleet, and in a large one.
+fn chains() -> [Stage; 2] {
+    [4, 20].map(|nodes| Stage::of(nodes, inquest_rules::STANDARD, &chain(4)))
+}
+
+/// `r-3` has the /16, and `r-1` keeps the /22 of `r-0` from `r-2`.
+fn filter_the_longer_prefix(stage: &mut Stage) -> &'static str {
+    stage.put(3, WIDE);
+    stage.put(1, "deny(r-2, 10.4.0.0/22)");
+    stage.wait(6);
+    stage.put(0, NARROW);
+    stage.wait(6);
+    "r-1 Input deny(r-2, 10.4.0.0/22)"
+}
+
+#[test]
+fn a_filter_on_a_longer_prefix_is_found_under_a_shorter_one_that_stands() {
+    for mut stage in chains() {
+        let filter = filter_the_longer_prefix(&mut stage);
+        let answer = stage.why_not(2, "route(10.4.1.1, r-1)");
+        assert_reason(&answer, Outcome::Filtered, filter);
+        assert_eq!(causes(&answer), [filter]);
+
+        stage.put(0, "originate(0.0.0.0/0)");
+        stage.wait(6);
+        let answer = stage.why_not(2, "route(10.4.1.1, r-1)");
+        assert_reason(&answer, Outcome::Filtered, filter);
+        assert_eq!(causes(&answer), [filter, &format!("r-3 Input {WIDE}")]);
+    }
+}
+
+#[test]
+fn a_hop_stays_for_want_of_a_longer_prefix_that_has_another() {
+    for mut stage in chains() {
+        let filter = filter_the_longer_prefix(&mut stage);
+        stage.put(3, "deny(r-2, 10.4.1.0/24)");
+        stage.put(3, "originate(10.4.1.0/24)");
+        stage.wait(6);
+        for (asked, filters) in [("route(10.4.1.1, r-3)", vec![filter]), (ADDRESS, vec![])] {
+            let answer =
+                stage.ask(Subject::WhyStill { node: id(2), pattern: stage.pattern(asked) });
+            assert_reason(&answer, Outcome::NeverRetracted, &format!("r-3 Input {WIDE}"));
+            let named = causes(&answer).into_iter().filter(|it| it.contains("deny"));
+            assert_eq!(Vec::from_iter(named), filters);
+        }
+    }
+}
+
+#[test]
+fn each_withdrawn_prefix_that_would_carry_an_address_is_a_cause() {
+    for order in [[WIDE, NARROW], [NARROW, WIDE]] {
+        for mut stage in chains() {
+            stage.put(3, "originate(0.0.0.0/0)");
+            order.iter().for_each(|it| _ = stage.put(0, it));
+            stage.wait(6);
+            let from = stage.now;
+            for origin in order {
+                stage.retract(0, origin);
+                stage.wait(6);
+            }
+            let why = since(&stage, from, |pattern| Subject::Burst { node: id(2), pattern });
+            for answer in [stage.why_not(2, "route(10.4.1.1, r-1)"), why] {
+                assert!(answer.is_clean(), "{answer:#?}");
+                let mut named = causes(&answer);
+                named.sort();
+                assert_eq!(named, [WIDE, NARROW].map(|it| format!("r-0 Retract {it}")));
+            }
+        }
+    }
+}

@@ -26,8 +26,7 @@ impl<'w> Graph<'w> {
         proposed: &[Leaf],
         ways: &[Way],
     ) -> Option<(Vec<Suspect>, bool)> {
-        // The other prefixes of an address are other keys.
-        self.why_not.outset.filter(|it| it.is_recursive && it.others.is_empty())?;
+        self.why_not.outset.filter(|it| it.is_recursive)?;
         // A condition that turns a key's value down might pass the one that the key would select otherwise.
         let is_refused = self.why_not.has_refusal
             && !proposed.is_empty()
