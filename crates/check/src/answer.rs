@@ -205,6 +205,9 @@ pub struct Observed {
     /// The feed did not see the change, but found that it had been made.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub found: bool,
+    /// Only time speaks for its trigger, and another change, seen or not, would fit as well.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub guessed: bool,
     /// None for the start of `effects`.
     pub basis: Option<Basis>,
 }

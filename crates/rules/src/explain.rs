@@ -6,7 +6,7 @@ use inquest_roster::NodeId;
 
 use crate::expr::{Env, Slot, Slots};
 use crate::plan::Probe;
-use crate::rule::{Atom, Body, Check};
+use crate::rule::{Atom, Body, Check, Role};
 use crate::{Pattern, Program, TableId, Tuple};
 
 /// A search stops after it has tried this many rows.
@@ -46,15 +46,19 @@ pub trait Observations {
     /// The tuples that stood or, if `changed`, those that a change gave or dropped. Others may be among them.
     fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Self::Row, Tuple)>;
 
-    /// For `not`.
-    fn stands(&mut self, node: NodeId, pattern: &Pattern) -> bool;
+    /// For `not`: the matches that leave no time without one.
+    fn blockers(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Self::Row>;
 }
 
 /// How a branch of a search ended.
 #[derive(Debug)]
 pub enum Branch<Row> {
-    /// One row for each plain atom, and as much of the head as they determine.
-    Holds { rows: Vec<Row>, head: Pattern },
+    /// One row for each plain atom, the pattern of each `not`, and as much of the head as they determine.
+    Holds { rows: Vec<Row>, negated: Vec<Pattern>, head: Pattern },
+    /// These rows match a `not`.
+    Blocked { by: Vec<Row> },
+    /// A condition is false for the values that these rows gave.
+    Fails { on: Vec<Row> },
     /// No tuple matches this atom.
     Lacks { node: NodeId, pattern: Pattern },
     /// The search was given up, so there may be further branches.
@@ -68,6 +72,11 @@ struct Search<'a, O: Observations> {
     observations: &'a mut O,
     env: Env,
     rows: Vec<O::Row>,
+    /// For each row, the slots that it was the first to bind.
+    gave: Vec<Slots>,
+    negated: Vec<Pattern>,
+    /// Set if the search goes on past a `not` that fails: the rows that it has passed.
+    blockers: Option<Vec<O::Row>>,
     tries: usize,
     branches: Vec<Branch<O::Row>>,
 }
@@ -87,10 +96,19 @@ impl Program {
         head: &Pattern,
         observations: &mut O,
     ) -> Vec<Branch<O::Row>> {
-        let mut search = Search::new(self, rule, me, observations);
-        let bound = (self.table_of(head).filter(|table| table.id == rule.table()))
-            .and_then(|_| rule.head.assume(head.given(), rule.body.known, &mut search.env));
-        search.run(bound)
+        Search::new(self, rule, me, observations).run_for(head)
+    }
+
+    /// The same, with a branch for each `not` and each condition that is in the way.
+    pub fn hindrances<O: Observations>(
+        &self,
+        rule: &Explanation,
+        me: NodeId,
+        head: &Pattern,
+        observations: &mut O,
+    ) -> Vec<Branch<O::Row>> {
+        let search = Search::new(self, rule, me, observations);
+        Search { blockers: Some(Vec::new()), ..search }.run_for(head)
     }
 
     /// The keys at node `me` for which a rule may read the tuple `cause` of node `holder`.
@@ -113,6 +131,11 @@ impl Program {
             let bound = atom.assume_bytes(cause.columns(), known, &mut search.env);
             branches.extend(search.run(bound));
         }
+        for atom in rule.negated().filter(|it| it.space == cause.space() && holder == me) {
+            let mut search = Search::new(self, rule, me, observations);
+            let bound = atom.assume_bytes(cause.columns(), rule.body.known, &mut search.env);
+            branches.extend(search.run(bound));
+        }
         branches
     }
 }
@@ -128,12 +151,16 @@ impl Explanation {
         self.claim == Claim::RestsOn && self.body.atoms.is_empty()
     }
 
-    /// Whether it reads a table in a plain atom at another node or, if not `remotely`, at its own.
+    /// Whether it reads a table at another node or, if not `remotely`, at its own.
     pub fn reads(&self, table: TableId, remotely: bool) -> bool {
         let mut atoms = self.body.atoms.iter().zip(&self.places);
         atoms.any(|(atom, place)| {
             atom.space / 2 == table.0 && (self.body.known >> place & 1 == 0) == remotely
-        })
+        }) || !remotely && self.negated().any(|atom| atom.space / 2 == table.0)
+    }
+
+    fn negated(&self) -> impl Iterator<Item = &Atom> {
+        self.body.reads().filter(|it| it.0 == Role::Negated).map(|it| it.1)
     }
 }
 
@@ -141,7 +168,27 @@ impl<'a, O: Observations> Search<'a, O> {
     fn new(program: &'a Program, rule: &'a Explanation, me: NodeId, source: &'a mut O) -> Self {
         let (mut env, rows, branches) = (Env::default(), Vec::new(), Vec::new());
         env.start(me, &rule.body.constants);
-        Self { program, rule, me, observations: source, env, rows, tries: 0, branches }
+        let (gave, negated, blockers, observations) = (Vec::new(), Vec::new(), None, source);
+        Self {
+            program,
+            rule,
+            me,
+            observations,
+            env,
+            rows,
+            gave,
+            negated,
+            blockers,
+            tries: 0,
+            branches,
+        }
+    }
+
+    fn run_for(mut self, head: &Pattern) -> Vec<Branch<O::Row>> {
+        let rule = self.rule;
+        let bound = (self.program.table_of(head).filter(|table| table.id == rule.table()))
+            .and_then(|_| rule.head.assume(head.given(), rule.body.known, &mut self.env));
+        self.run(bound)
     }
 
     fn run(mut self, bound: Option<Slots>) -> Vec<Branch<O::Row>> {
@@ -161,22 +208,25 @@ impl<'a, O: Observations> Search<'a, O> {
         };
         while let Some(at) = (0..body.filters.len()).find(|&at| is_due(at, bound, done)) {
             let check = &body.filters[at].check;
-            let passes = match check {
-                Check::Not(Probe { atom, .. }) => {
-                    let pattern = self.pattern(atom, bound);
-                    !self.observations.stands(self.me, &pattern)
+            if let Check::Not(Probe { atom, .. }) = check {
+                let pattern = self.pattern(atom, bound);
+                let found = self.observations.blockers(self.me, &pattern);
+                match &mut self.blockers {
+                    Some(blockers) => blockers.extend(found),
+                    None if found.is_empty() => {}
+                    None => return,
                 }
-                _ => check.computes(&mut self.env, check.gives() & !bound != 0),
-            };
-            if !passes {
-                return;
+                self.negated.push(pattern);
+            } else if !check.computes(&mut self.env, check.gives() & !bound != 0) {
+                return self.note_failure(body.filters[at].needs | check.gives());
             }
             (bound, done) = (bound | check.gives(), done | 1 << at);
         }
         let at = self.rows.len();
         let Some(atom) = body.atoms.get(at) else {
-            let head = self.pattern(head, bound);
-            return self.branches.push(Branch::Holds { rows: self.rows.clone(), head });
+            let (head, negated) = (self.pattern(head, bound), self.negated.clone());
+            let holds = Branch::Holds { rows: self.rows.clone(), negated, head };
+            return self.branches.push(self.blocked().unwrap_or(holds));
         };
         let Some(&node) = self.env.get(places[at]).first_chunk() else { return };
         let (node, pattern) = (NodeId(u16::from_be_bytes(node)), self.pattern(atom, bound));
@@ -189,13 +239,41 @@ impl<'a, O: Observations> Search<'a, O> {
             }
             if probe.unify(&tuple, &mut self.env) {
                 any = true;
+                let (negated, blockers) = (self.negated.len(), self.blockers.clone());
                 self.rows.push(row);
+                self.gave.push(atom.slots() & !bound);
                 self.descend(bound | atom.slots(), done);
                 self.rows.pop();
+                self.gave.pop();
+                self.negated.truncate(negated);
+                self.blockers = blockers;
             }
             self.env.cut(height);
         }
-        self.branches.extend((!any).then_some(Branch::Lacks { node, pattern }));
+        if !any {
+            self.branches.push(Branch::Lacks { node, pattern });
+            self.branches.extend(self.blocked());
+        }
+    }
+
+    fn blocked(&self) -> Option<Branch<O::Row>> {
+        self.blockers.clone().filter(|it| !it.is_empty()).map(|by| Branch::Blocked { by })
+    }
+
+    /// A condition that reads some slots is false.
+    fn note_failure(&mut self, mut read: Slots) {
+        if self.blockers.is_none() {
+            return;
+        }
+        let filters = || self.rule.body.filters.iter();
+        while let Some(earlier) =
+            filters().find(|it| it.check.gives() & read != 0 && it.needs & !read != 0)
+        {
+            read |= earlier.needs;
+        }
+        let rows = self.rows.iter().zip(&self.gave).filter(|&(_, gave)| gave & read != 0);
+        let on: Vec<_> = rows.map(|(row, _)| row.clone()).collect();
+        self.branches.extend((!on.is_empty()).then_some(Branch::Fails { on }));
     }
 
     fn pattern(&self, atom: &Atom, bound: Slots) -> Pattern {

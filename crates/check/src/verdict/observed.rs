@@ -6,10 +6,13 @@
 
 mod absences;
 mod account;
+mod bursts;
 mod effects;
 mod reading;
 mod render;
+mod stays;
 mod trails;
+mod vacancies;
 
 use foldhash::HashMap;
 use inquest_roster::{NodeId, Time};
@@ -21,7 +24,7 @@ use super::gaps::GapReason;
 use super::graph::{Body, Graph, Id};
 use super::start::{CHANGES_BESIDE, CHANGES_IN_HISTORY};
 use crate::answer::{Basis, Outcome};
-use crate::queries::{Finding, Observation, ObservedQuery, QUIET_MS};
+use crate::queries::{Finding, Observation, ObservedQuery};
 use crate::{ChangeKind, LogQuery, Scope, Subject};
 
 /// How far back a burst is followed from its last change.
@@ -45,6 +48,10 @@ pub(super) struct Found<'w> {
     causes: Vec<usize>,
     /// What may be a cause in place of a trigger, or with it.
     possible: Vec<usize>,
+    /// The vertices whose triggers are guesses.
+    guesses: Vec<usize>,
+    /// The tuples that stay without grounds, each with the change that ended those.
+    outlived: Vec<(usize, Sighting<'w>)>,
     outcome: Option<Outcome>,
     /// `effects`: the drops that lasted.
     lost: Vec<usize>,
@@ -57,6 +64,8 @@ pub(super) struct Found<'w> {
     /// Latest first, each with its causes if it is explained.
     bursts: Vec<(Vec<Sighting<'w>>, Vec<usize>)>,
     is_burst_cut: bool,
+    /// The same for the way between the window's ends, if that is more than the last burst.
+    net_change: Option<(Vec<Sighting<'w>>, Vec<usize>)>,
 }
 
 impl<'w> Graph<'w> {
@@ -116,7 +125,7 @@ impl<'w> Inquiry<'_, 'w> {
             Subject::Burst { node, ref pattern } => {
                 self.list_changes(node, pattern, None)
                     .into_iter()
-                    .for_each(|it| self.explain_burst(it));
+                    .for_each(|it| self.explain_burst(it, pattern.keys_only() != *pattern));
             }
             Subject::Effects { node, pattern: Some(ref pattern) } => {
                 self.list_changes(node, pattern, None)
@@ -208,35 +217,6 @@ impl<'w> Inquiry<'_, 'w> {
         self.graph.root = Some(root);
         let cause = self.follow_trail(root, change);
         self.found.causes.extend(cause);
-    }
-
-    /// Explains the last and the first change of the last burst, and of a window that began with another value.
-    fn explain_burst(&mut self, last: Sighting<'w>) {
-        self.explain_root(last);
-        let Some(key) = self.program.pattern_of_key(last.it.tuple.key()) else { return };
-        let from = last.it.seen().minus_ms(LONGEST_BURST_MS).min(self.scope.from);
-        let span = (from, last.it.seen());
-        let (mut changes, _) =
-            self.quietly(|this| this.changes(last.node, &key, span, span.1, None));
-        changes.retain(|change| change.it.position < last.it.position);
-        changes.push(last);
-        let is_near = |a: &Sighting, b: &Sighting| b.it.seen().ms_since(a.it.seen()) < QUIET_MS;
-        let bursts = changes.chunk_by(is_near).rev().enumerate();
-        let is_asked = |(at, burst): &(usize, &[Sighting])| {
-            *at == 0 || burst.last().is_some_and(|it| it.it.seen() >= self.scope.from)
-        };
-        let bursts = bursts.take_while(is_asked).map(|(_, burst)| (burst.to_vec(), Vec::new()));
-        self.found.bursts = bursts.collect();
-        let first = self.found.bursts[0].0[0];
-        self.found.is_burst_cut =
-            first.it.seen().ms_since(from) < QUIET_MS && from < self.scope.from;
-        if !self.scope.is_instant() || first.it.before.is_some() || last.it.present {
-            let start = self.vertex(first, None);
-            self.graph.starts.push(start);
-            let cause = self.follow_trail(start, first);
-            self.found.causes.extend(cause);
-        }
-        self.found.bursts[0].1 = self.found.causes.clone();
     }
 
     /// The vertex of an observation, added if it is new.

@@ -1,5 +1,7 @@
 //! Routers in a row, as taps report them: `r-0` - `r-1` - `r-2` - `r-3`. A peer's address is its name.
 
+mod meanings;
+
 use inquest_check::answer::{Basis, Outcome, Status};
 use inquest_check::observed::Stamp;
 use inquest_check::{Answer, Question, Scope, Subject};

@@ -1,6 +1,7 @@
 //! What an answer about observed tables must say beside its trail.
 
 use inquest_check::answer::Basis;
+use itertools::Itertools;
 
 use super::{Screen, words};
 
@@ -29,6 +30,17 @@ impl Screen<'_> {
                 "several changes came in time to be the cause, and nothing but time ranks them",
             );
         }
+        let vertices = self.answer.vertices.iter();
+        let guessed = vertices.filter(|it| it.observed.as_ref().is_some_and(|it| it.guessed));
+        let triggers = guessed.filter_map(|it| self.vertex(it.trigger.as_ref()?));
+        let lines = triggers.unique_by(|it| &it.id).map(|it| {
+            let (deed, time) = (words::bare_deed(it), self.clock(&it.time, "%T%.3f"));
+            (
+                "GUESS",
+                format!("only its time, {time}, links this to what followed: {} {deed}", it.node),
+            )
+        });
+        self.some_of(lines.collect(), "guesses");
         if self.answer.vertices.iter().any(|vertex| vertex.observed.is_some()) {
             let text =
                 "each step is its node's signed word on what it saw; rules and times link them";

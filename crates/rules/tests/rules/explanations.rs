@@ -16,8 +16,8 @@ impl Observations for Seen {
         rows.map(|(at, it)| (at, it.1.clone())).collect()
     }
 
-    fn stands(&mut self, node: NodeId, pattern: &Pattern) -> bool {
-        !self.rows(node, pattern, false).is_empty()
+    fn blockers(&mut self, node: NodeId, pattern: &Pattern) -> Vec<usize> {
+        self.rows(node, pattern, false).into_iter().map(|(row, _)| row).collect()
     }
 }
 

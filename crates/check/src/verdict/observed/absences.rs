@@ -1,17 +1,16 @@
 //! Why an observed tuple never came, or never went.
 //!
 //! The rules are run backwards from the missing tuple, until they meet a node that had all that it
-//! would rest on, a tuple with another value, or an origin that was withdrawn.
+//! would rest on, a tuple that is in the way, or an origin that was withdrawn.
 
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
-use inquest_rules::explain::{Branch, Claim};
+use inquest_rules::explain::{Branch, Explanation};
 use itertools::Itertools;
 
 use super::Inquiry;
 use super::reading::{Sighting, Spell};
-use crate::ChangeKind;
-use crate::answer::{Basis, Outcome};
+use crate::answer::Outcome;
 use crate::verdict::graph::{Body, Id, Trust};
 
 /// What keeps the tuple away, and the cause of that if it is known.
@@ -20,13 +19,7 @@ type Obstacle = (Outcome, Option<usize>);
 impl<'w> Inquiry<'_, 'w> {
     pub fn explain_absence(&mut self, node: NodeId, pattern: &Pattern) {
         let (from, to, prefixes) = (self.scope.from, self.scope.to, pattern.covering());
-        let stood = prefixes.iter().find_map(|pattern| {
-            let spells = self.covered(node, &pattern.keys_only(), from, to, None);
-            let is_it =
-                |it: &&Spell| pattern.matches(&it.start.it.tuple) && it.distance_ms(from, to) == 0;
-            spells.iter().rfind(is_it).map(|spell| spell.start)
-        });
-        if let Some(stood) = stood {
+        if let Some(stood) = self.last_in_force(node, &prefixes, (from, to)) {
             self.found.outcome = Some(Outcome::Happened);
             let whole = self.whole(stood);
             return self.explain_root(whole);
@@ -36,10 +29,10 @@ impl<'w> Inquiry<'_, 'w> {
         }
         let root = self.absence(node, pattern, None);
         self.graph.root = Some(root);
+        let (mut obstacles, mut at) = (Vec::new(), 0);
         if prefixes.len() > 1 {
-            self.absent_prefixes(root, node, &prefixes);
+            (obstacles, at) = (self.absent_prefixes(root, node, &prefixes), 1);
         }
-        let (mut obstacles, mut at) = (Vec::new(), usize::from(prefixes.len() > 1));
         while at < self.graph.vertices.len() && self.has_room(at) {
             if let Id::Absent(node, pattern) = self.graph.vertices[at].id.clone() {
                 obstacles.extend(self.obstacles(at, node, &pattern));
@@ -52,8 +45,14 @@ impl<'w> Inquiry<'_, 'w> {
                 prefixes.iter().flat_map(|it| this.removals(root, node, it)).collect_vec();
             this.cause_of(root, removal.into_iter().max_by_key(Sighting::order)?)
         });
+        if obstacles.is_empty() && self.graph.gaps.is_empty() {
+            obstacles.extend(took.map(|cause| (Outcome::Withdrawn, Some(cause))));
+        }
         obstacles.sort_by_key(|&(_, cause)| (cause.is_none(), cause != took));
-        self.found.causes.extend(obstacles.iter().filter_map(|&(_, cause)| cause));
+        self.follow_conditions();
+        let is_echo = |it: &Obstacle| it.1.is_some_and(|at| self.is_echo(at, node, &prefixes));
+        let obstacles = obstacles.into_iter().min_set_by_key(is_echo);
+        self.found.causes.splice(..0, obstacles.iter().filter_map(|&(_, cause)| cause));
         self.found.outcome = Some(match obstacles.first() {
             Some(&(outcome, Some(_))) => outcome,
             _ if !self.graph.gaps.is_empty() => Outcome::Unknown,
@@ -65,52 +64,78 @@ impl<'w> Inquiry<'_, 'w> {
         }
     }
 
-    pub fn explain_stay(&mut self, node: NodeId, pattern: &Pattern) {
-        let removal = self.list_changes(node, pattern, Some(ChangeKind::Disappear));
-        self.found.changes.clear();
-        self.found.nearest.clear();
-        if let Some(removal) = removal.filter(|it| it.it.seen() >= self.scope.from) {
-            self.found.outcome = Some(Outcome::Happened);
-            return self.explain_root(removal);
+    /// Whether what an absence withholds rests on one of the keys that were `asked` about at a node. A
+    /// key has one value at a time, so that could not give it another.
+    fn is_echo(&self, at: usize, node: NodeId, asked: &[Pattern]) -> bool {
+        let (mut below, mut next) =
+            (Vec::from_iter(self.observation(at).is_none().then_some(at)), 0);
+        while let Some(&at) = below.get(next) {
+            let new = self.graph.vertices[at].next.iter().copied();
+            below.extend(
+                new.filter(|&it| self.observation(it).is_some() && !below.contains(&it))
+                    .collect_vec(),
+            );
+            next += 1;
         }
-        let root = self.graph.add(Id::Still(node, Box::new(pattern.clone())), Body::Absence, None);
-        let held = self.held(node, pattern, Some(root));
-        self.graph.root = Some(root);
-        self.check_absence(root);
-        self.found.outcome = Some(match held.is_empty() {
-            _ if !self.graph.gaps.is_empty() => Outcome::Unknown,
-            true => Outcome::NeverHeld,
-            false => Outcome::NeverRetracted,
-        });
-        for held in held {
-            let vertex = self.vertex(held, Some(root));
-            self.conditions.push((vertex, self.scope.to));
-        }
-        self.follow_conditions();
-        // What holds it up is an origin of a table that others can explain, such as a route.
-        let explained = |it: Sighting| {
-            let rules = self.program.explanations().iter();
-            let mut own = rules.filter(|rule| rule.table() == it.it.tuple.table());
-            own.any(|rule| rule.is_origin())
-        };
-        let origins = self.found.bases.iter().filter(|(_, basis)| basis.0 == Basis::Origin);
-        let origins =
-            origins.map(|(&at, _)| at).filter(|&at| self.observation(at).is_some_and(explained));
-        let depth = |&at: &usize| (std::cmp::Reverse(self.graph.vertices[at].depth), at);
-        let origins = origins.sorted_by_key(depth).collect_vec();
-        self.found.causes.extend(origins);
+        let mut own =
+            below.into_iter().filter_map(|at| self.observation(at)).filter(|it| it.node == node);
+        own.any(|own| asked.iter().any(|keys| keys.matches_key(own.it.tuple.key())))
     }
 
-    /// An address lacks every prefix that covers it, and that any node has or had.
-    fn absent_prefixes(&mut self, root: usize, node: NodeId, prefixes: &[Pattern]) {
-        let (fleet, to) = (self.graph.fleet(), self.scope.to);
-        for prefix in prefixes {
-            let known =
-                fleet.iter().flat_map(|&node| self.last(node, &prefix.keys_only(), to, Some(root)));
-            if known.count() > 0 {
-                self.absence(node, prefix, Some(root));
+    /// The change that last gave a match in a span. Of the `prefixes` of an address, the longest counts.
+    pub fn last_in_force(
+        &mut self,
+        node: NodeId,
+        prefixes: &[Pattern],
+        (from, to): (Time, Time),
+    ) -> Option<Sighting<'w>> {
+        let mut longer = Vec::<Spell>::new();
+        for (place, prefix) in prefixes.iter().enumerate() {
+            let keys = prefix.keys_only();
+            let spells = self.covered(node, &keys, from, to, None);
+            for spell in spells.iter().rev().filter(|it| prefix.matches(&it.start.it.tuple)) {
+                let gives_it = |change: &Sighting| {
+                    let at = change.it.seen().max(from);
+                    let since = if change.is(&spell.start) { from } else { at };
+                    spell.distance_ms(since, at) == 0
+                        && longer.iter().all(|it| it.distance_ms(at, at) > 0)
+                };
+                let ends = longer.iter().filter_map(|it| it.end);
+                if let Some(change) = [spell.start].into_iter().chain(ends).find(gives_it) {
+                    return Some(change);
+                }
+            }
+            // An address in a value has one key for all of its prefixes.
+            if prefixes.get(place + 1).is_some_and(|next| next.keys_only() != keys) {
+                longer.extend(spells);
             }
         }
+        None
+    }
+
+    /// An address lacks every prefix that covers it, and that any node has or had. Returns the longer
+    /// prefixes that hide a match.
+    fn absent_prefixes(
+        &mut self,
+        root: usize,
+        node: NodeId,
+        prefixes: &[Pattern],
+    ) -> Vec<Obstacle> {
+        let (fleet, to) = (self.graph.fleet(), self.scope.to);
+        let (mut longer, mut obstacles) = (Vec::new(), Vec::new());
+        for prefix in prefixes {
+            let keys = prefix.keys_only();
+            let standing = self.standing(node, &keys, to);
+            if standing.iter().any(|it| prefix.matches(&it.start.it.tuple)) {
+                obstacles = self.in_the_way(root, &longer, Outcome::LostSelection);
+                break;
+            } else if fleet.iter().flat_map(|&it| self.last(it, &keys, to, Some(root))).count() > 0
+            {
+                self.absence(node, prefix, Some(root));
+            }
+            longer.extend(standing);
+        }
+        obstacles
     }
 
     /// Adds the absences that one rests on, and returns the obstacles at it.
@@ -123,30 +148,32 @@ impl<'w> Inquiry<'_, 'w> {
         let removals = self.removals(at, node, pattern);
         self.check_absence(at);
 
-        let mut obstacles = Vec::new();
+        let (mut obstacles, mut failed) = (Vec::new(), Vec::new());
         let (mut is_lacking, mut has_grounds) = (false, false);
-        let rules = self.program.explanations().iter();
-        for rule in rules.filter(|it| it.claim == Claim::RestsOn && it.table() == keys.table()) {
+        for rule in self.grounding(&keys) {
             if rule.is_origin() {
-                for &removal in &removals {
-                    let old = self.program.pattern_of(removal.it.subject());
-                    let ways = old.map(|old| self.at_instant(rule, node, &old, to, Some(at)));
-                    if ways.iter().flatten().any(|way| matches!(way, Branch::Holds { .. })) {
-                        obstacles.push((Outcome::Withdrawn, self.cause_of(at, removal)));
-                    }
-                }
+                let ended = removals.iter().filter(|_| other.is_none());
+                obstacles.extend(ended.filter_map(|&it| self.ended_origin(at, rule, it)));
                 continue;
             }
-            let (lacked, mut due) = (is_lacking, None);
-            for branch in self.at_instant(rule, node, pattern, to, Some(at)) {
+            let (lacked, mut due, mut blockers) = (is_lacking, None, Vec::new());
+            for branch in self.hindrances(rule, node, pattern, Some(at)) {
                 match branch {
                     Branch::Holds { rows, .. } => due = due.or(Some(rows)),
-                    Branch::Lacks { node, pattern } if !has_grounds => {
+                    _ if has_grounds => {}
+                    Branch::Lacks { node, pattern } => {
                         is_lacking = true;
                         self.absence(node, &pattern, Some(at));
                     }
-                    _ => {}
+                    Branch::Blocked { by } => blockers.extend(by),
+                    // Beside a rule that would give the asked value, one that compares with it only picks.
+                    Branch::Fails { on } if !lacked || keys == *pattern => failed.extend(on),
+                    Branch::Fails { .. } | Branch::TooLarge => {}
                 }
+            }
+            if due.is_none() {
+                is_lacking |= !blockers.is_empty();
+                obstacles.extend(self.in_the_way(at, &blockers, Outcome::Filtered));
             }
             // A later rule is another way to the tuple, and says nothing while the first is blocked.
             if let Some(rows) =
@@ -158,11 +185,71 @@ impl<'w> Inquiry<'_, 'w> {
                 obstacles.push(self.withheld(at, node, &rows, ended));
             }
         }
-        if let Some(other) = other.filter(|_| !has_grounds && !is_lacking) {
-            let other = self.whole(other);
-            obstacles.push((Outcome::Withdrawn, self.cause_of(at, other)));
+        if has_grounds {
+            return obstacles;
+        }
+        obstacles.extend(self.turned_down(at, failed, &removals));
+        if !is_lacking && obstacles.is_empty() {
+            let is_origin = other.is_some() || self.grounding(&keys).next().is_none();
+            for &removal in removals.iter().filter(|_| is_origin) {
+                obstacles.push((Outcome::Withdrawn, self.cause_of(at, removal)));
+            }
+            if let Some(other) = other.filter(|_| removals.is_empty()).map(|it| self.whole(it)) {
+                obstacles.push((Outcome::Filtered, self.cause_of(at, other)));
+            }
         }
         obstacles
+    }
+
+    /// None unless a `removal` took away what a rule calls an origin.
+    fn ended_origin(
+        &mut self,
+        at: usize,
+        rule: &Explanation,
+        removal: Sighting<'w>,
+    ) -> Option<Obstacle> {
+        let old = self.program.pattern_of(removal.it.before.as_ref()?)?;
+        let outcome = match self.hindrances(rule, removal.node, &old, Some(at)).pop()? {
+            Branch::Holds { .. } => Outcome::Withdrawn,
+            Branch::Blocked { by } => {
+                let trigger = self.trace(removal, at).swap_remove(0).account.trigger?;
+                by.iter().any(|it| it.start.is(&trigger)).then_some(Outcome::Filtered)?
+            }
+            _ => return None,
+        };
+        Some((outcome, self.cause_of(at, removal)))
+    }
+
+    /// Conditions have `failed` on some rows. If the tuple has stood, only those that changed since count.
+    fn turned_down(
+        &mut self,
+        at: usize,
+        failed: Vec<Spell<'w>>,
+        removals: &[Sighting<'w>],
+    ) -> Vec<Obstacle> {
+        let removal = removals.iter().copied().max_by_key(Sighting::order);
+        let earlier = removal.filter(|_| !failed.is_empty()).map(|it| (it, self.history(at, it)));
+        let came = earlier.and_then(|(removal, all)| {
+            all.into_iter().rfind(|it| it.it.position < removal.it.position)
+        });
+        let is_new = |row: &Spell| came.is_some_and(|came| row.start.it.seen() > came.it.seen());
+        self.in_the_way(at, &failed.into_iter().max_set_by_key(is_new), Outcome::Filtered)
+    }
+
+    /// The causes of some tuples that stand, the newest first.
+    fn in_the_way(&mut self, at: usize, rows: &[Spell<'w>], outcome: Outcome) -> Vec<Obstacle> {
+        let starts = rows.iter().map(|it| it.start).sorted_by_key(Sighting::order).rev();
+        let obstacle = |start: Sighting<'w>| {
+            let start = self.whole(start);
+            // It is in the way, whatever gave it before the feed began.
+            if start.it.stamp.is_found {
+                let vertex = self.vertex(start, Some(at));
+                self.conditions.push((vertex, self.scope.to));
+                return (outcome, Some(vertex));
+            }
+            (outcome, self.cause_of(at, start))
+        };
+        starts.dedup_by(Sighting::is).map(obstacle).collect()
     }
 
     /// All that a tuple would rest on stood, and yet it was not seen. It may have `ended` since.
@@ -196,16 +283,30 @@ impl<'w> Inquiry<'_, 'w> {
         (outcome, cause.or(Some(at).filter(|&at| self.graph.vertices[at].trust == Trust::Verified)))
     }
 
-    fn cause_of(&mut self, under: usize, change: Sighting<'w>) -> Option<usize> {
+    pub fn cause_of(&mut self, under: usize, change: Sighting<'w>) -> Option<usize> {
         let vertex = self.vertex(change, Some(under));
         self.follow_trail(vertex, change)
     }
 
     /// The last changes that took a match away.
     fn removals(&mut self, under: usize, node: NodeId, pattern: &Pattern) -> Vec<Sighting<'w>> {
-        let mut last = self.last(node, &pattern.keys_only(), self.scope.to, Some(under));
-        last.retain(|it| !it.it.present && pattern.matches(it.it.subject()));
-        last
+        let last = self.last(node, &pattern.keys_only(), self.scope.to, Some(under));
+        last.into_iter().filter_map(|it| self.end_of_match(under, it, pattern)).collect()
+    }
+
+    /// Given a key's `last` change, the one that ended its last match. It may have had other values since.
+    pub fn end_of_match(
+        &mut self,
+        under: usize,
+        last: Sighting<'w>,
+        pattern: &Pattern,
+    ) -> Option<Sighting<'w>> {
+        let ends_one = |it: &Sighting| it.it.before.as_ref().is_some_and(|it| pattern.matches(it));
+        match last {
+            _ if last.it.present && pattern.matches(&last.it.tuple) => None,
+            _ if ends_one(&last) => Some(last),
+            _ => self.history(under, last).into_iter().rfind(ends_one),
+        }
     }
 
     /// The same record, with the tuple that it replaced.
@@ -229,7 +330,7 @@ impl<'w> Inquiry<'_, 'w> {
         at
     }
 
-    fn check_absence(&mut self, at: usize) {
+    pub fn check_absence(&mut self, at: usize) {
         let node = self.graph.vertices[at].id.node();
         let bears = |gap: &crate::verdict::gaps::Gap| {
             gap.node == node && gap.under.is_none_or(|it| it == at)

@@ -9,6 +9,7 @@ use inquest_rules::explain::{Branch, Claim, Explanation};
 use itertools::Itertools;
 
 use super::reading::{Around, Lookup, Sighting, Spell};
+use super::vacancies::Vacancy;
 use super::{Inquiry, LONGEST_BURST_MS};
 use crate::ChangeKind;
 use crate::answer::Basis;
@@ -18,7 +19,7 @@ use crate::verdict::gaps::{Gap, GapReason};
 /// Within this time, a feed's order and its clock say little about what came first.
 const PROMPT_MS: u64 = 1_000;
 /// Before an observation is called unexplained, the feeds must have run this long on each side of it.
-const PATIENCE_MS: u64 = 5_000;
+pub(super) const PATIENCE_MS: u64 = 5_000;
 
 pub(super) struct Account<'w> {
     pub basis: Basis,
@@ -29,6 +30,8 @@ pub(super) struct Account<'w> {
     pub has_rivals: bool,
     /// Other changes of the trigger's key that fit the same rule. Only time speaks for the trigger.
     pub fellows: Vec<Sighting<'w>>,
+    /// See [`crate::answer::Observed::guessed`].
+    pub is_guess: bool,
 }
 
 /// One way in which a rule holds.
@@ -38,6 +41,19 @@ struct Way<'w> {
     /// The rule's place among the others.
     rank: usize,
     rows: Vec<Spell<'w>>,
+    /// One for each `not`.
+    vacancies: Vec<Vacancy<'w>>,
+}
+
+/// What is to be accounted for.
+#[derive(Clone, Copy)]
+enum Matter<'a, 'w> {
+    /// None of these is taken for its trigger.
+    Change { barred: &'a [Sighting<'w>] },
+    /// That the tuple stood, by all that stood near that time.
+    State,
+    /// The same, by what stood at that very time.
+    Instant,
 }
 
 /// A change that may have set the observation off.
@@ -50,7 +66,8 @@ struct Search<'a, 'g, 'w> {
     inquiry: &'a mut Inquiry<'g, 'w>,
     change: Sighting<'w>,
     at: Time,
-    after_ms: u64,
+    /// None if only that instant counts.
+    after_ms: Option<u64>,
     under: usize,
     lookups: Vec<Lookup<'w>>,
 }
@@ -64,7 +81,26 @@ impl Account<'_> {
             trigger: None,
             has_rivals: false,
             fellows: Vec::new(),
+            is_guess: false,
         }
+    }
+}
+
+impl<'w> Way<'w> {
+    /// The changes that gave what it rests on.
+    fn starts(&self) -> impl Iterator<Item = Sighting<'w>> {
+        self.rows.iter().map(|it| it.start).chain(self.vacancies.iter().filter_map(|it| it.start))
+    }
+
+    fn ends(&self) -> impl Iterator<Item = Sighting<'w>> {
+        self.rows.iter().map(|it| it.end).chain(self.vacancies.iter().map(|it| it.end)).flatten()
+    }
+
+    /// Whether each `not` held in a span. Where it only says when a rule applies, near is not enough.
+    fn is_open(&self, from: Time, to: Time) -> bool {
+        let is_guard = self.rule.is_origin() || self.rule.claim != Claim::RestsOn;
+        let slack_ms = if is_guard { 0 } else { AFTER_MS };
+        self.vacancies.iter().all(|it| it.distance_ms(from, to) <= slack_ms)
     }
 }
 
@@ -77,26 +113,37 @@ impl<'w> Inquiry<'_, 'w> {
         barred: &[Sighting<'w>],
         under: usize,
     ) -> Account<'w> {
-        self.account(change, at, Some(barred), under)
+        self.account(change, at, Matter::Change { barred }, under)
     }
 
     /// For a tuple that stood `at` some time. It has no trigger.
     pub fn account_for_state(&mut self, held: Sighting<'w>, at: Time, under: usize) -> Account<'w> {
-        Account { trigger: None, ..self.account(held, at, None, under) }
+        Account { trigger: None, ..self.account(held, at, Matter::State, under) }
+    }
+
+    /// The same, without the grounds that had gone by then.
+    pub fn account_for_instant(
+        &mut self,
+        held: Sighting<'w>,
+        at: Time,
+        under: usize,
+    ) -> Account<'w> {
+        Account { trigger: None, ..self.account(held, at, Matter::Instant, under) }
     }
 
     fn account(
         &mut self,
         change: Sighting<'w>,
         at: Time,
-        barred: Option<&[Sighting<'w>]>,
+        matter: Matter<'_, 'w>,
         under: usize,
     ) -> Account<'w> {
+        let barred = if let Matter::Change { barred } = matter { Some(barred) } else { None };
         if !change.it.stamp.cites.is_empty() {
             return self.cited(change, barred.unwrap_or_default(), under);
         }
         let wanted = self.graph.wanted.len();
-        let mut after_ms = AFTER_MS;
+        let mut after_ms = (!matches!(matter, Matter::Instant)).then_some(AFTER_MS);
         loop {
             let ((mut account, lookups), mut gaps) = self.quietly(|inquiry| {
                 let mut search =
@@ -121,8 +168,9 @@ impl<'w> Inquiry<'_, 'w> {
             if account.trigger.is_some_and(|trigger| ends_here(change, trigger)) {
                 gaps.retain(|gap| gap.node == change.node);
             }
-            if account.basis == Basis::Unexplained && gaps.is_empty() && after_ms < PATIENCE_MS {
-                after_ms = PATIENCE_MS;
+            if account.basis == Basis::Unexplained && gaps.is_empty() && after_ms == Some(AFTER_MS)
+            {
+                after_ms = Some(PATIENCE_MS);
                 continue;
             }
             // What has yet to be read may hold a nearer explanation.
@@ -197,11 +245,12 @@ fn ends_here(change: Sighting, trigger: Sighting) -> bool {
         && at.ms_since(seen) < PROMPT_MS / 4
 }
 
-impl<'w> Search<'_, '_, 'w> {
+impl<'g, 'w> Search<'_, 'g, 'w> {
     fn run(&mut self, barred: Option<&[Sighting]>) -> Account<'w> {
         let (it, at) = (self.change.it, self.at);
         let has_rules = self.rules().any(|(_, rule)| rule.claim == Claim::RestsOn);
-        let new = if it.present { self.ways(&it.tuple, Claim::RestsOn) } else { Vec::new() };
+        let mut new = if it.present { self.ways(&it.tuple, Claim::RestsOn) } else { Vec::new() };
+        new.retain(|way| way.is_open(at, at));
         let way = nearest(new, at, at).pop();
         if it.present && has_rules && way.is_none() {
             return Account::of(Basis::Unexplained);
@@ -209,14 +258,14 @@ impl<'w> Search<'_, '_, 'w> {
         let mut grounds = way.iter().flat_map(|way| &way.rows).map(|row| row.start).collect_vec();
         let mut rule = way.as_ref().map(|way| way.rule);
         let (mut trigger, mut has_rivals, wants_trigger) = (None, false, barred.is_some());
-        let mut fellows = Vec::new();
+        let (mut fellows, mut is_guess) = (Vec::new(), false);
         if let Some(barred) = barred {
             let previous = self.previous();
-            let old = it.before.iter().flat_map(|old| self.ways(old, Claim::RestsOn)).collect_vec();
+            let since = previous.unwrap_or(Time(0));
+            let old = it.before.iter().flat_map(|old| self.ways(old, Claim::RestsOn));
+            let old = old.filter(|way| way.is_open(since, at)).collect_vec();
             // The first rule's grounds may have ended too late to be seen yet, and another's in time.
-            let (since, ended) = (previous.unwrap_or(Time(0)), |way: &&Way| {
-                way.rows.iter().any(|row| row.end.is_some())
-            });
+            let ended = |way: &&Way| way.ends().next().is_some();
             let others = nearest(old.iter().filter(ended).cloned().collect(), since, at);
             let old = nearest(old, since, at);
             let mut candidates = self.candidates(way.as_ref(), &old, previous);
@@ -230,6 +279,8 @@ impl<'w> Search<'_, '_, 'w> {
             if let Some(best) = best {
                 fellows = self.fellows(best, &candidates, previous);
                 let partner = self.partner(best).filter(|it| !barred.iter().any(|no| no.is(it)));
+                is_guess = self.is_by_time_alone(best)
+                    || partner.is_none() && self.has_twin(best, previous);
                 if let Some(partner) = partner {
                     grounds
                         .iter_mut()
@@ -253,7 +304,15 @@ impl<'w> Search<'_, '_, 'w> {
             None if wants_trigger => Basis::Unprompted,
             None => Basis::Explained,
         };
-        Account { basis, rule: rule.map(|rule| &*rule.name), grounds, trigger, has_rivals, fellows }
+        Account {
+            basis,
+            rule: rule.map(|rule| &*rule.name),
+            grounds,
+            trigger,
+            has_rivals,
+            fellows,
+            is_guess,
+        }
     }
 
     /// A `changed` atom whose key no rule explains may fit several changes, as it does the edits
@@ -264,10 +323,7 @@ impl<'w> Search<'_, '_, 'w> {
         all: &[Candidate<'w>],
         previous: Option<Time>,
     ) -> Vec<Sighting<'w>> {
-        let (table, rules) = (best.change.it.tuple.table(), self.inquiry.program.explanations());
-        if best.rule.claim == Claim::RestsOn
-            || rules.iter().any(|rule| rule.table() == table && rule.claim != Claim::Doubt)
-        {
+        if !self.is_by_time_alone(best) {
             return Vec::new();
         }
         let is_fellow = |it: &Sighting| {
@@ -278,6 +334,33 @@ impl<'w> Search<'_, '_, 'w> {
         };
         let fellows = all.iter().map(|it| it.change).filter(is_fellow);
         fellows.sorted_by_key(Sighting::order).rev().dedup_by(Sighting::is).collect()
+    }
+
+    /// Whether it matches a `changed` atom of a table that no rule explains.
+    fn is_by_time_alone(&self, Candidate { change, rule }: &Candidate) -> bool {
+        let (table, rules) = (change.it.tuple.table(), self.inquiry.program.explanations());
+        rule.claim != Claim::RestsOn
+            && rules.iter().all(|rule| rule.table() != table || rule.claim == Claim::Doubt)
+    }
+
+    /// Whether its key made the same change again, so near that the feeds' times cannot tell which
+    /// one this observation follows. One from before the `previous` change here has had its effect.
+    fn has_twin(
+        &mut self,
+        &Candidate { change, rule }: &Candidate,
+        previous: Option<Time>,
+    ) -> bool {
+        let is_local = change.node == self.change.node;
+        let spent = previous.filter(|_| is_local && rule.in_order).map(|at| at.minus_ms(PROMPT_MS));
+        let from = change.it.seen().min(self.at).minus_ms(AFTER_MS).max(spent.unwrap_or_default());
+        let to = self.at.plus_ms(if rule.in_order { 0 } else { AFTER_MS });
+        let Some(key) = self.inquiry.program.pattern_of_key(change.it.tuple.key()) else {
+            return false;
+        };
+        let (near, _) =
+            self.inquiry.quietly(|it| it.changes(change.node, &key, (from, to), to, None));
+        let made = |it: &Sighting| (it.it.present, it.it.subject().clone());
+        near.iter().any(|it| !it.is(&change) && made(it) == made(&change))
     }
 
     /// Under a rule that is `in step`: the other node's change that has this one's place in its
@@ -302,11 +385,10 @@ impl<'w> Search<'_, '_, 'w> {
                 && own.it.seen().0.abs_diff(their.it.seen().0) <= AFTER_MS
         };
         let has_start = seen.ms_since(span.0) + AFTER_MS < LONGEST_BURST_MS;
-        let partner = *theirs.get(own.len() - 1).filter(|it| has_start && !it.is(&near))?;
+        let partner = *theirs.get(own.len() - 1).filter(|_| has_start)?;
         let ways = self.ways(change.it.subject(), rule.claim);
-        let rows = ways.iter().flat_map(|way| &way.rows);
-        let fits =
-            rows.flat_map(|row| row.end.into_iter().chain([row.start])).any(|it| it.is(&partner));
+        let fits = partner.is(&near)
+            || ways.iter().flat_map(|way| way.starts().chain(way.ends())).any(|it| it.is(&partner));
         (fits && own.iter().zip(&theirs).all(agree)).then_some(partner)
     }
 
@@ -330,20 +412,18 @@ impl<'w> Search<'_, '_, 'w> {
         let it = self.change.it;
         let is_since =
             |change: &Sighting| previous.is_none_or(|at| change.it.seen().plus_ms(PROMPT_MS) > at);
-        let old_rows =
-            || old.iter().flat_map(|way| way.rows.iter().map(move |row| (way.rule, row)));
         let is_new = |start: &Sighting| {
-            it.before.is_some() && !old_rows().any(|(_, row)| row.start.is(start))
+            it.before.is_some() && !old.iter().flat_map(Way::starts).any(|it| it.is(start))
         };
-        let starts =
-            new.into_iter().flat_map(|way| way.rows.iter().map(|row| (way.rule, row.start)));
+        let starts = new.into_iter().flat_map(|way| way.starts().map(|start| (way.rule, start)));
         // What stood by the key's previous change, long ago, has had its effect.
         let settled = previous.filter(|&previous| self.at.ms_since(previous) > PATIENCE_MS);
         let is_spent =
             |start: &Sighting| settled.is_some_and(|at| start.it.seen() <= at.plus_ms(PROMPT_MS));
         let starts =
             starts.filter(|(_, start)| !is_spent(start) && (is_since(start) || is_new(start)));
-        let ends = old_rows().filter_map(|(rule, row)| Some((rule, row.end.filter(is_since)?)));
+        let ends =
+            old.iter().flat_map(|way| way.ends().filter(is_since).map(|end| (way.rule, end)));
         let mut all =
             starts.chain(ends).map(|(rule, change)| Candidate { change, rule }).collect_vec();
         all.retain(|it| self.at.ms_since(it.change.it.seen()) <= it.rule.within_ms);
@@ -352,7 +432,8 @@ impl<'w> Search<'_, '_, 'w> {
             !it.change.it.stamp.is_found && (!it.rule.in_order || it.change.it.seen() <= self.at)
         };
         let tables = all.iter().filter(counts).map(|it| table(&it.change)).collect_vec();
-        for Way { rule, rows, .. } in self.ways(it.subject(), Claim::Follows(0)) {
+        let ways = self.ways(it.subject(), Claim::Follows(0)).into_iter();
+        for Way { rule, rows, .. } in ways.filter(|way| way.is_open(self.at, self.at)) {
             let Claim::Follows(changed) = rule.claim else { continue };
             let change = rows[changed].start;
             let is_first_sight = change.it.stamp.is_found && change.it.before.is_none();
@@ -396,18 +477,28 @@ impl<'w> Search<'_, '_, 'w> {
             std::mem::discriminant(&rule.claim) == std::mem::discriminant(&kind)
         };
         for (rank, rule) in self.rules().filter(|(_, rule)| is_of_kind(rule)) {
-            let span = (at.minus_ms(rule.within_ms), at.plus_ms(self.after_ms));
-            let (under, lookups) = (Some(self.under), &mut self.lookups);
-            let around = Around { inquiry: self.inquiry, at, span, under, lookups };
+            let near = |after_ms| (at.minus_ms(rule.within_ms), at.plus_ms(after_ms));
+            let span = self.after_ms.map_or((at, at), near);
+            let search = self.around(span);
             for branch in
-                around.run(node, |program, around| program.explain(rule, node, &head, around))
+                search.run(node, |program, around| program.explain(rule, node, &head, around))
             {
-                if let Branch::Holds { rows, .. } = branch {
-                    ways.push(Way { rule, rank, rows });
-                }
+                let Branch::Holds { rows, negated, .. } = branch else { continue };
+                let near = |it| Vacancy::near(&self.around(span).vacancies(node, it), at);
+                let choices = negated.iter().map(near).multi_cartesian_product();
+                ways.extend(choices.map(|vacancies| Way {
+                    rule,
+                    rank,
+                    rows: rows.clone(),
+                    vacancies,
+                }));
             }
         }
         ways
+    }
+
+    fn around(&mut self, span: (Time, Time)) -> Around<'_, 'g, 'w> {
+        Around { inquiry: self.inquiry, span, under: Some(self.under), lookups: &mut self.lookups }
     }
 
     fn rules(&self) -> impl Iterator<Item = (usize, &'w Explanation)> + use<'w> {
@@ -419,7 +510,9 @@ impl<'w> Search<'_, '_, 'w> {
 /// The ways that came nearest to holding in a span. Among those that came near, the first rule wins.
 fn nearest(ways: Vec<Way>, from: Time, to: Time) -> Vec<Way> {
     ways.into_iter().min_set_by_key(|way| {
-        let distance_ms = way.rows.iter().map(|row| row.distance_ms(from, to)).max().unwrap_or(0);
+        let rows = way.rows.iter().map(|it| it.distance_ms(from, to));
+        let vacancies = way.vacancies.iter().map(|it| it.distance_ms(from, to));
+        let distance_ms = rows.chain(vacancies).max().unwrap_or(0);
         (distance_ms.max(PROMPT_MS), way.rank, distance_ms)
     })
 }

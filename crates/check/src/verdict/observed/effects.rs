@@ -41,6 +41,7 @@ impl<'w> Inquiry<'_, 'w> {
                 if account.trigger.is_some_and(|trigger| trigger.is(&cause)) {
                     let vertex = self.vertex(effect, Some(at));
                     self.graph.vertices[vertex].trigger = Some(at);
+                    self.found.guesses.extend(account.is_guess.then_some(vertex));
                     self.found.bases.insert(vertex, (account.basis, account.rule));
                 }
             }
@@ -63,13 +64,7 @@ impl<'w> Inquiry<'_, 'w> {
             let sides = cause.it.before.iter().chain(cause.it.present.then_some(&cause.it.tuple));
             for (&node, side) in nodes.cartesian_product(sides) {
                 let mut lookups = Vec::new();
-                let around = Around {
-                    inquiry: self,
-                    at: seen,
-                    span,
-                    under: Some(at),
-                    lookups: &mut lookups,
-                };
+                let around = Around { inquiry: self, span, under: Some(at), lookups: &mut lookups };
                 let branches = around.run(node, |program, around| {
                     program.explained_by(rule, node, (cause.node, side), around)
                 });

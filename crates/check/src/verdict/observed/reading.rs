@@ -3,9 +3,10 @@
 use foldhash::HashMap;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::explain::{Branch, Claim, Explanation, Observations};
-use inquest_rules::{Observed, Pattern, Tuple};
+use inquest_rules::{Observed, Pattern, Program, Tuple};
 
 use super::Inquiry;
+use super::vacancies::Vacancy;
 use crate::queries::{Finding, Observation, ObservedQuery, Seen};
 use crate::verdict::gaps::{Gap, GapReason};
 use crate::{ChangeKind, LogQuery};
@@ -36,7 +37,6 @@ pub(super) struct Lookup<'w> {
 /// The observations around one instant, as rules read them.
 pub(super) struct Around<'a, 'g, 'w> {
     pub inquiry: &'a mut Inquiry<'g, 'w>,
-    pub at: Time,
     pub span: (Time, Time),
     pub under: Option<usize>,
     pub lookups: &'a mut Vec<Lookup<'w>>,
@@ -63,9 +63,19 @@ impl Sighting<'_> {
 impl Spell<'_> {
     /// How far it is from having stood at some time in a span.
     pub fn distance_ms(&self, from: Time, to: Time) -> u64 {
-        let ended = self.end.map_or(0, |end| from.plus_ms(1).ms_since(end.it.seen()));
-        ended.max(self.start.it.seen().ms_since(to))
+        distance_ms(Some(self.start), self.end, from, to)
     }
+}
+
+/// How far the time between two changes is from a span.
+pub(super) fn distance_ms(
+    start: Option<Sighting>,
+    end: Option<Sighting>,
+    from: Time,
+    to: Time,
+) -> u64 {
+    let ended = end.map_or(0, |end| from.plus_ms(1).ms_since(end.it.seen()));
+    ended.max(start.map_or(0, |start| start.it.seen().ms_since(to)))
 }
 
 impl<'w> Inquiry<'_, 'w> {
@@ -127,6 +137,23 @@ impl<'w> Inquiry<'_, 'w> {
         self.found.more_changes |= seen.is_cut;
         let changes = seen.observations.iter().filter(|it| it.seen() >= from);
         changes.map(|it| Sighting { node, it }).collect()
+    }
+
+    /// The changes of an observation's key within the lookback, up to that one. None is sought in a
+    /// time that the feed will never give.
+    pub fn history(&mut self, under: usize, last: Sighting<'w>) -> Vec<Sighting<'w>> {
+        let Some(key) = self.program.pattern_of_key(last.it.tuple.key()) else { return Vec::new() };
+        let (node, from) = (last.node, self.scope.cutoff());
+        let query = ObservedQuery::Span { keys: key, from, to: last.it.seen().max(from) };
+        let (seen, gaps) = self.quietly(|this| this.read(node, query, Some(under)));
+        self.graph.gaps.extend(gaps.into_iter().filter(|it| it.retry() || it.is_undone_lookup()));
+        let Some(seen) = seen else {
+            self.found.unsearched = self.found.unsearched.max(Some(last.it.seen()));
+            return vec![last];
+        };
+        let oldest = seen.observations.first().filter(|_| seen.is_cut);
+        self.found.unsearched = self.found.unsearched.max(oldest.map(Observation::seen));
+        seen.observations.iter().map(|it| Sighting { node, it }).collect()
     }
 
     /// What stood at some time in a span. What the feed did not see of that is a gap.
@@ -211,10 +238,39 @@ impl<'w> Inquiry<'_, 'w> {
         span: (Time, Time),
         under: Option<usize>,
     ) -> Vec<Branch<Spell<'w>>> {
+        self.search(node, span, under, |program, around| program.explain(rule, node, head, around))
+    }
+
+    /// Runs a rule at the end of the window, and also says what is in its way.
+    pub fn hindrances(
+        &mut self,
+        rule: &Explanation,
+        node: NodeId,
+        head: &Pattern,
+        under: Option<usize>,
+    ) -> Vec<Branch<Spell<'w>>> {
+        let span = (self.scope.to, self.scope.to);
+        self.search(node, span, under, |program, around| {
+            program.hindrances(rule, node, head, around)
+        })
+    }
+
+    /// The rules that say what some tuples rest on.
+    pub fn grounding(&self, tuples: &Pattern) -> impl Iterator<Item = &'w Explanation> + use<'w> {
+        let (rules, table) = (self.program.explanations().iter(), tuples.table());
+        rules.filter(move |it| it.claim == Claim::RestsOn && it.table() == table)
+    }
+
+    fn search(
+        &mut self,
+        node: NodeId,
+        span: (Time, Time),
+        under: Option<usize>,
+        search: impl FnOnce(&'w Program, &mut Around<'_, '_, 'w>) -> Vec<Branch<Spell<'w>>>,
+    ) -> Vec<Branch<Spell<'w>>> {
         let mut lookups = Vec::new();
-        let around = Around { inquiry: self, at: span.1, span, under, lookups: &mut lookups };
         let branches =
-            around.run(node, |program, around| program.explain(rule, node, head, around));
+            Around { inquiry: self, span, under, lookups: &mut lookups }.run(node, search);
         for Lookup { node, keys, seen, .. } in lookups {
             self.note_unseen(node, &keys, seen, span, under);
         }
@@ -290,13 +346,20 @@ impl<'w> Around<'_, '_, 'w> {
     pub fn run(
         mut self,
         node: NodeId,
-        search: impl FnOnce(&'w inquest_rules::Program, &mut Self) -> Vec<Branch<Spell<'w>>>,
+        search: impl FnOnce(&'w Program, &mut Self) -> Vec<Branch<Spell<'w>>>,
     ) -> Vec<Branch<Spell<'w>>> {
         let branches = search(self.inquiry.program, &mut self);
         if matches!(branches.last(), Some(Branch::TooLarge)) {
             self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
         }
         branches
+    }
+
+    pub fn vacancies(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Vacancy<'w>> {
+        match self.look_up(node, &pattern.keys_only(), false) {
+            Some(seen) => Vacancy::all(node, seen, pattern, self.span.0),
+            None => vec![Vacancy { start: None, end: None }],
+        }
     }
 
     fn look_up(&mut self, node: NodeId, keys: &Pattern, only_changes: bool) -> Option<&'w Seen> {
@@ -325,12 +388,12 @@ impl<'w> Observations for Around<'_, '_, 'w> {
         rows.into_iter().map(|row| (row, row.start.it.subject().clone())).collect()
     }
 
-    fn stands(&mut self, node: NodeId, pattern: &Pattern) -> bool {
-        let spells = self.look_up(node, &pattern.keys_only(), false).map(|seen| spells(node, seen));
-        let stood = |it: &Spell| {
-            it.distance_ms(self.at, self.at) == 0 && pattern.matches(&it.start.it.tuple)
-        };
-        spells.iter().flatten().any(stood)
+    fn blockers(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Spell<'w>> {
+        if !self.vacancies(node, pattern).is_empty() {
+            return Vec::new();
+        }
+        let rows = self.rows(node, &pattern.keys_only(), false).into_iter();
+        rows.filter(|(_, tuple)| pattern.matches(tuple)).map(|(row, _)| row).collect()
     }
 }
 

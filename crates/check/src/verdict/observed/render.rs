@@ -36,6 +36,13 @@ impl<'w> Found<'w> {
             let Some(body) = body else { continue };
             words.describe(*body, self.bases.get(&at).copied(), &mut answer.vertices[at]);
         }
+        for &at in &self.guesses {
+            answer.vertices[at].observed.iter_mut().for_each(|it| it.guessed = true);
+        }
+        for &(at, ending) in &self.outlived {
+            let note = &mut answer.vertices[at].note;
+            *note = Some(note.take().into_iter().chain([words.outlived(ending)]).join("; "));
+        }
         let verified = |answer: &Answer, list: &[usize]| {
             let vertices = list.iter().unique().map(|&at| &answer.vertices[at]);
             vertices
@@ -61,6 +68,10 @@ impl<'w> Found<'w> {
                     words.burst(changes, verified(answer, causes), self.is_burst_cut && at == 0)
                 });
                 answer.bursts = Some(bursts.collect());
+                let net = self.net_change.as_ref();
+                answer.net_change = net.and_then(|(changes, causes)| {
+                    words.burst(changes, verified(answer, causes), false)
+                });
                 answer.more_bursts = self.bursts.len() > LISTED_BURSTS;
             }
             Subject::WhyLate { .. } => {
@@ -93,7 +104,13 @@ impl Wording<'_> {
         (out.self_reported, out.note) = (true, it.note.clone());
         out.rule = basis.and_then(|(_, rule)| rule.map(str::to_owned));
         let (logged, found) = (it.logged.to_string(), it.stamp.is_found);
-        out.observed = Some(Box::new(Observed { logged, found, basis: basis.map(|it| it.0) }));
+        out.observed =
+            Some(Box::new(Observed { logged, found, guessed: false, basis: basis.map(|it| it.0) }));
+    }
+
+    fn outlived(&self, Sighting { node, it }: Sighting) -> String {
+        let (node, end) = (self.roster.name(node), if it.present { "" } else { "the end of " });
+        format!("kept although {node} saw {end}{} at {}", self.show(it.subject()), it.seen())
     }
 
     fn change(&self, sighting @ Sighting { it, .. }: Sighting) -> answer::Change {

@@ -107,8 +107,9 @@ impl<'w> Inquiry<'_, 'w> {
         }
     }
 
-    fn link(&mut self, at: usize, account: Account<'w>, time: Time) {
+    pub fn link(&mut self, at: usize, account: Account<'w>, time: Time) {
         self.found.bases.insert(at, (account.basis, account.rule));
+        self.found.guesses.extend(account.is_guess.then_some(at));
         if let Some(trigger) = account.trigger {
             self.graph.vertices[at].trigger = Some(self.vertex(trigger, Some(at)));
         }

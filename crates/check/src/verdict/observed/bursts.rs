@@ -1,0 +1,108 @@
+//! `why` about an observed key: its bursts, and the way from one value to another.
+
+use foldhash::HashMap;
+use inquest_roster::Time;
+use itertools::Itertools;
+
+use super::reading::Sighting;
+use super::{Inquiry, LONGEST_BURST_MS};
+use crate::queries::QUIET_MS;
+use crate::verdict::gaps::GapReason;
+
+impl<'w> Inquiry<'_, 'w> {
+    /// Explains the last burst, and the difference between the ends of a window.
+    pub fn explain_burst(&mut self, last: Sighting<'w>, has_value: bool) {
+        self.explain_root(last);
+        let Some(key) = self.program.pattern_of_key(last.it.tuple.key()) else { return };
+        let from = last.it.seen().minus_ms(LONGEST_BURST_MS).min(self.scope.from);
+        let span = (from, last.it.seen());
+        let (mut changes, _) =
+            self.quietly(|this| this.changes(last.node, &key, span, span.1, None));
+        changes.retain(|change| change.it.position < last.it.position);
+        changes.push(last);
+        let is_near = |a: &Sighting, b: &Sighting| b.it.seen().ms_since(a.it.seen()) < QUIET_MS;
+        let bursts = changes.chunk_by(is_near).rev().enumerate();
+        let is_asked = |(at, burst): &(usize, &[Sighting])| {
+            *at == 0 || burst.last().is_some_and(|it| it.it.seen() >= self.scope.from)
+        };
+        let bursts = bursts.take_while(is_asked).map(|(_, burst)| (burst.to_vec(), Vec::new()));
+        self.found.bursts = bursts.collect();
+        let burst = self.found.bursts[0].0.clone();
+        let first = burst[0];
+        self.found.is_burst_cut =
+            first.it.seen().ms_since(from) < QUIET_MS && from < self.scope.from;
+        if !self.scope.is_instant() || first.it.before.is_some() || last.it.present {
+            let cause = self.explain_beside(first);
+            self.found.causes.extend(cause);
+        }
+        let causes = self.causes_of_difference(&burst);
+        self.found.causes.extend(causes);
+        self.found.bursts[0].1 = self.found.causes.clone();
+
+        changes.retain(|it| it.it.seen() >= self.scope.from);
+        if changes.len() > burst.len() && !has_value {
+            self.compare_ends(&changes, &burst);
+        }
+    }
+
+    /// `changes` are those of the window, and end with the last `burst`.
+    fn compare_ends(&mut self, changes: &[Sighting<'w>], burst: &[Sighting]) {
+        if self.found.more_changes {
+            let reason = GapReason::Limit("it changed too often to compare the window's ends");
+            self.graph.gap(burst[0].node, self.graph.root, reason);
+        }
+        let steps = lasting(changes);
+        let (Some(first), Some(last)) = (steps.first(), steps.last()) else { return };
+        if first.it.position >= burst[0].it.position {
+            return;
+        }
+        let causes = self.causes_of_difference(changes);
+        if lasting(burst).is_empty() {
+            self.found.causes.clear();
+        }
+        self.found.causes.splice(..0, causes.clone());
+        let span = first.it.position..=last.it.position;
+        let net = changes.iter().copied().filter(|it| span.contains(&it.it.position));
+        self.found.net_change = Some((net.collect(), causes));
+    }
+
+    /// The causes of each step from the value before some changes to the one after, the latest first.
+    /// One that was undone is left out, unless all were.
+    fn causes_of_difference(&mut self, changes: &[Sighting<'w>]) -> Vec<usize> {
+        let steps = lasting(changes).into_iter().rev();
+        let causes = steps.filter_map(|it| self.explain_beside(it)).unique().collect_vec();
+        let end = changes.last().map_or(self.scope.to, |it| it.it.seen());
+        causes.into_iter().min_set_by_key(|&at| self.was_undone(at, end) == Some(true))
+    }
+
+    fn explain_beside(&mut self, change: Sighting<'w>) -> Option<usize> {
+        let start = self.vertex(change, None);
+        self.graph.starts.push(start);
+        self.follow_trail(start, change)
+    }
+
+    fn was_undone(&mut self, at: usize, by: Time) -> Option<bool> {
+        let cause = self.observation(at)?;
+        let key = self.program.pattern_of_key(cause.it.tuple.key())?;
+        let now = self.quietly(|this| this.last(cause.node, &key, by, None)).0.pop()?.it;
+        let value = now.present.then_some(&now.tuple);
+        Some(now.position > cause.it.position && value == cause.it.before.as_ref())
+    }
+}
+
+/// The changes of one key, without each run of them that ends as it began.
+fn lasting<'w>(changes: &[Sighting<'w>]) -> Vec<Sighting<'w>> {
+    let value = |change: &Sighting<'w>| change.it.present.then_some(&change.it.tuple);
+    let mut reached = HashMap::from_iter(changes.first().map(|it| (it.it.before.as_ref(), 0)));
+    let mut steps = Vec::new();
+    for change in changes {
+        match reached.get(&value(change)) {
+            Some(&count) => steps.drain(count..).for_each(|it| _ = reached.remove(&value(&it))),
+            None => {
+                steps.push(*change);
+                reached.insert(value(change), steps.len());
+            }
+        }
+    }
+    steps
+}

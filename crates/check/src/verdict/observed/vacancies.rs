@@ -1,0 +1,49 @@
+//! What a `not` rests on: the times for which nothing matched.
+
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Pattern;
+use itertools::Itertools;
+
+use super::reading::{Sighting, distance_ms};
+use crate::queries::Seen;
+
+/// An end is None if it lies outside the span that was read.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Vacancy<'w> {
+    /// The change that ended the last match.
+    pub start: Option<Sighting<'w>>,
+    /// The one that gave the next.
+    pub end: Option<Sighting<'w>>,
+}
+
+impl<'w> Vacancy<'w> {
+    /// Those of a span that begins at `from`, oldest first.
+    pub fn all(node: NodeId, seen: &'w Seen, pattern: &Pattern, from: Time) -> Vec<Self> {
+        let (mut all, mut matches) = (vec![Self { start: None, end: None }], Vec::new());
+        for it in seen.observations.iter().sorted_by_key(|it| it.seen()) {
+            let (was_vacant, change) = (matches.is_empty(), Some(Sighting { node, it }));
+            matches.retain(|&key| key != it.tuple.key());
+            matches.extend((it.present && pattern.matches(&it.tuple)).then(|| it.tuple.key()));
+            match (was_vacant, matches.is_empty(), all.last_mut()) {
+                (true, false, Some(last)) => last.end = change,
+                (false, true, _) => all.push(Self { start: change, end: None }),
+                _ => {}
+            }
+        }
+        all.retain(|it| it.end.is_none_or(|end| end.it.seen() > from));
+        all
+    }
+
+    pub fn distance_ms(&self, from: Time, to: Time) -> u64 {
+        distance_ms(self.start, self.end, from, to)
+    }
+
+    /// The one that is nearest to a time, and the nearest that ended.
+    pub fn near(all: &[Self], at: Time) -> Vec<Self> {
+        let nearest = |has_ended: bool| {
+            let places = all.iter().positions(|it| !has_ended || it.end.is_some());
+            places.min_by_key(|&place| all[place].distance_ms(at, at))
+        };
+        [false, true].into_iter().filter_map(nearest).dedup().map(|place| all[place]).collect()
+    }
+}
