@@ -1,5 +1,7 @@
 //! A window's changes, grouped into bursts.
 
+mod address;
+
 use inquest_log::{Read, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
@@ -38,6 +40,8 @@ pub(crate) struct Bursts {
     pub listed: Vec<Span>,
     /// The burst that began the longest absence, if that is not the last.
     longest_absence: Option<usize>,
+    /// For an address, the changes to other prefixes that its new value needs.
+    pub beside: Vec<Burst>,
     /// The way from the value at the window's start to another at its end, if that is not the last
     /// burst.
     pub net_change: Option<Box<Burst>>,
@@ -118,8 +122,10 @@ impl Bursts {
         {
             bursts.compare_ends(view, scope, pattern)?;
         }
+        bursts.beside = bursts.of_other_prefixes(view, scope, pattern)?;
         let lasts = bursts.explained().map(|burst| burst.last).collect_vec();
-        for burst in bursts.latest.iter_mut().filter(|burst| lasts.contains(&burst.last)) {
+        let all = bursts.latest.iter_mut().chain(&mut bursts.beside);
+        for burst in all.filter(|burst| lasts.contains(&burst.last)) {
             // Only then do trials find a cause that the fold hides.
             let is_net = burst.before.is_some() && burst.before != burst.after && !burst.is_cut;
             if is_net && burst.changes > LONG_HUNT && burst.first >= view.floor {
@@ -170,10 +176,11 @@ impl Bursts {
         bursts.flat_map(Burst::ends).map(start)
     }
 
-    /// The last burst, the one that began the longest absence, and the net change.
+    /// The last burst, the one that began the longest absence, those of other prefixes, and the net change.
     pub fn explained(&self) -> impl Iterator<Item = &Burst> {
         let longest_absence = self.longest_absence.map(|at| &self.latest[at]);
-        self.latest.first().into_iter().chain(longest_absence).chain(self.net_change.as_deref())
+        let own = self.latest.first().into_iter().chain(longest_absence);
+        own.chain(&self.beside).chain(self.net_change.as_deref())
     }
 
     /// The span that is checked in place of one that it holds.
@@ -186,7 +193,10 @@ impl Bursts {
 
     /// The bursts that end with a long hunt, each with its fold.
     pub fn hunts(&self) -> impl Iterator<Item = (&Burst, &Fold)> {
-        self.latest.iter().filter_map(|burst| Some((burst, burst.hunt.as_ref()?)))
+        self.latest
+            .iter()
+            .chain(&self.beside)
+            .filter_map(|burst| Some((burst, burst.hunt.as_ref()?)))
     }
 
     /// Finds the net change of the last burst's key or, for an address, of any of its prefixes.

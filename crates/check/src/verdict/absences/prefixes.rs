@@ -119,16 +119,10 @@ impl<'w> Graph<'w> {
         let (mut ways, stood) = (Vec::new(), self.why_not.stood);
         let mut reasons = self.conclude_prefix(root, &mut ways);
         for prefix in address.prefixes.iter().take_while(|it| **it != address.outset.pattern) {
-            let mut cure = |keys: &Pattern| {
-                self.explain_prefix(root, keys, &mut ways).filter(is_cure).unwrap_or_default()
-            };
-            let of_any = cure(&prefix.keys_only());
-            let mut of_same = if of_any.is_empty() { Vec::new() } else { cure(prefix) };
-            // A change that brings the same value only together with others brings another by itself.
-            if of_same.iter().any(|same| of_any.iter().all(|any| any.2 != same.2)) {
-                of_same.clear();
-            }
-            let of_other = of_any.into_iter().filter(|any| of_same.iter().all(|it| it.2 != any.2));
+            let of_any = self.explain_prefix(root, &prefix.keys_only(), &mut ways).filter(is_cure);
+            let same = self.why_not.would_give.iter().filter(|it| prefix.matches(&it.1));
+            let of_other =
+                of_any.into_iter().flatten().filter(|it| same.clone().all(|same| same.0 != it.2));
             reasons.extend(of_other.map(|(reason, _, at)| (reason, Outcome::NeverRetracted, at)));
         }
         self.why_not.turn_to(None);

@@ -315,7 +315,9 @@ impl Graph<'_> {
             let mut causes = self.causes_among(shown, subject);
             // What lets a message pass may also bring its sender a better offer, which only a trial shows.
             let is_message = self.pattern_of(root).is_some_and(Pattern::is_message);
-            if matches!(rehearsal, Rehearsal::Gives(_)) {
+            if let Rehearsal::Gives(tuple) = &rehearsal {
+                let leaves = cures.leaves_of_one.iter();
+                self.why_not.would_give.extend(leaves.map(|it| (it.2, tuple.clone())));
                 let is_sure = !is_message || self.floods();
                 let is_late = |&(.., at): &Leaf| {
                     let time = self.step_at(at).map(|it| it.record.time);

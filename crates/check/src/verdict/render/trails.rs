@@ -8,7 +8,7 @@ use super::super::trails::Attempt;
 use super::super::waits::Wait;
 use super::{describe_link, kind_of};
 use crate::answer::{self, Folded, InFlight, Replaced, Retry, event_id};
-use crate::queries::{Burst, FEW_VALUES, Follow, SETTLED_MS, Work};
+use crate::queries::{Burst, Bursts, FEW_VALUES, Follow, SETTLED_MS, Work};
 use crate::{Answer, Subject};
 
 /// How many of a fold's changes are listed by id.
@@ -39,7 +39,7 @@ impl Graph<'_> {
             }
         }
         let ends = self.trails.bursts.and_then(|it| it.net_change.as_ref().zip(it.latest.first()));
-        let Some((net, last)) = ends else { return paths };
+        let Some((net, last)) = ends else { return self.with_other_prefixes(paths) };
         // The causes of a burst that changed nothing, or that began before the window, are not the window's.
         let is_older = last.from < self.question.scope.from || last.is_restless;
         if last.before == last.after || is_older || self.trails.is_one_hunt {
@@ -58,7 +58,15 @@ impl Graph<'_> {
         let is_folded = index == 0 && self.trails.is_one_hunt;
         let index = if is_folded { self.trails.burst_ends.len() - 1 } else { index };
         let trails = self.trails.burst_ends[index].iter().flat_map(|&end| self.trails_of(end));
-        self.with_other_causes(index, trails.unique().collect())
+        let paths = self.with_other_causes(index, trails.unique().collect());
+        let is_main =
+            self.trails.bursts.and_then(Bursts::main).is_some_and(|it| std::ptr::eq(it, burst));
+        if is_main { self.with_other_prefixes(paths) } else { paths }
+    }
+
+    fn with_other_prefixes(&self, paths: Vec<usize>) -> Vec<usize> {
+        let beside = self.trails.bursts.iter().flat_map(|it| &it.beside);
+        paths.into_iter().chain(beside.flat_map(|it| self.paths_of(it))).unique().collect()
     }
 
     /// Adds the chains of triggers from the other changes that ended what a send replaced.

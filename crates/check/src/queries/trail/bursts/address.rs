@@ -1,0 +1,57 @@
+//! An address falls back on a prefix only if that stands and all longer ones have gone. What happened
+//! to those while a longer one hid them is no change of the address, and yet a cause of its next.
+
+use inquest_log::Read;
+use inquest_rules::Pattern;
+
+use super::{Burst, Bursts, QUIET_MS, Transition};
+use crate::queries::changes::{is_in_key, longest_match, versions};
+use crate::queries::{Changes, Loss};
+use crate::{Scope, View};
+
+impl Bursts {
+    /// The one that the answer is about.
+    pub fn main(&self) -> Option<&Burst> {
+        self.net_change.as_deref().or(self.latest.first())
+    }
+
+    /// The net change of each other prefix down to the one in force, if the main burst's prefix went.
+    pub(super) fn of_other_prefixes(
+        &self,
+        view: &View,
+        scope: &Scope,
+        pattern: &Pattern,
+    ) -> Read<Vec<Burst>> {
+        let has_fallen_back =
+            |it: &&Burst| is_in_key(pattern) && it.is_gone && it.before != it.after;
+        let Some(main) = self.main().filter(has_fallen_back) else { return Ok(Vec::new()) };
+        let spans_window = main.transition.as_ref().is_some_and(|it| it.spans_window);
+        let (from, to) = match spans_window {
+            true => (scope.from, scope.to),
+            false => (main.from.minus_ms(QUIET_MS), main.to),
+        };
+        let (period, address) = (Scope { from, to, ..*scope }, pattern.keys_only());
+        if from <= scope.cutoff() || Loss::during(view, from, to)?.is_some() {
+            return Ok(Vec::new());
+        }
+        let (start, end) = (view.search_start(from.minus_ms(1), to)?, view.position_after(to)?);
+        let (in_force, mut found) = (longest_match(view, &address, end)?, Vec::new());
+        for keys in address.covering() {
+            if keys != main.span.keys && !versions(view, &keys, start..end, 1)?.0.is_empty() {
+                let changes = Changes::read(view, &period, &keys, None, 1)?;
+                for last in changes.latest.iter().filter(|it| Some(it.position) == changes.lead) {
+                    let burst = Burst::read(view, scope, keys.clone(), last)?;
+                    found.extend(burst.since(view, scope, start, None)?);
+                }
+            }
+            if in_force.as_ref() == Some(&keys) {
+                break;
+            }
+        }
+        for burst in &mut found {
+            let transition = Transition::read(view, scope, burst.first, burst.last)?;
+            burst.transition = transition.map(|it| Transition { spans_window, ..it });
+        }
+        Ok(found)
+    }
+}
