@@ -3,9 +3,10 @@
 /** @import { Answer, Fault, Gap, Params, Reply, Select, Vertex } from "./types.js" */
 
 import { linkTo } from "./address.js";
-import { download, save } from "./api.js";
+import { download, save, status } from "./api.js";
 import { detail } from "./detail.js";
 import { button, el, facts, paged, section } from "./dom.js";
+import { linkToEffects } from "./fleet.js";
 import { Graph, isMessage } from "./graph.js";
 import { Lanes } from "./lanes.js";
 import { action, faultCard, gapRow, holdings, nextStep, vertexRow } from "./rows.js";
@@ -85,10 +86,21 @@ export function faults(reply) {
     const { node, offence } = fault;
     const text = reply.evidence.find((it) => it.node === node && it.offence === offence)?.text;
     const file = `${node}.${offence}.json`;
+    const href = linkTo({ verb: "effects", node });
+    const effects = el("a", { href }, `What else did ${node} cause?`);
+    // It may have been quarantined since this answer.
+    effects.addEventListener("click", async (click) => {
+      if (click.ctrlKey || click.metaKey || click.shiftKey) return;
+      click.preventDefault();
+      location.hash = await status().then(
+        (fleet) => linkToEffects(node, fleet),
+        () => href,
+      );
+    });
     const made = faultCard(
       fault,
       text && button("", () => save(file, new Blob([text])), "Download evidence"),
-      el("a", { href: linkTo({ verb: "effects", node }) }, `What else did ${node} cause?`),
+      effects,
       el("span", "muted", `${offence}, ${place(fault)}`),
     );
     if (fault.kind === "lied") made.append(nextStep(node, reply.quarantined.includes(node)));

@@ -24,8 +24,8 @@ export async function fleetPage(signal, reopen) {
   const draw = (earlier, failure) => {
     const states = statesOf(fleet);
     head.show(Date.now(), () => summary(fleet, states, earlier, failure));
-    faults.show([fleet.faults, barred(fleet)], () => provenFaults(fleet));
-    nodes.show([[...states], fleet.waiting], () => nodeMap(states, fleet.waiting));
+    faults.show([fleet.faults, fleet.former_faults, barred(fleet)], () => provenFaults(fleet));
+    nodes.show([[...states], troubles(fleet), fleet.waiting], () => nodeMap(fleet, states));
   };
   const refresh = async () => {
     const earlier = fleet;
@@ -61,8 +61,13 @@ class Part {
 /** What is wrong with each node, the worst thing only. @param {Fleet} fleet */
 function statesOf(fleet) {
   const states = new Map(fleet.nodes.map(({ name }) => [name, ""]));
-  /** @type {[string, string[]][]} */
-  const ranked = [
+  for (const [state, names] of troubles(fleet)) for (const name of names) states.set(name, state);
+  return states;
+}
+
+/** Each state with its nodes, the worst last. @param {Fleet} fleet @returns {[string, string[]][]} */
+function troubles(fleet) {
+  return [
     ["skewed", fleet.skewed],
     ["late", fleet.late],
     ["short of copies", fleet.short_of_copies],
@@ -73,8 +78,6 @@ function statesOf(fleet) {
     ["quarantined", barred(fleet)],
     ["retired", fleet.nodes.filter((n) => n.standing === "retired").map((n) => n.name)],
   ];
-  for (const [state, names] of ranked) for (const name of names) states.set(name, state);
-  return states;
 }
 
 /**
@@ -176,14 +179,20 @@ function firstQuestions(program) {
 
 /** @param {Fleet} fleet */
 function provenFaults(fleet) {
-  const out = barred(fleet);
+  const [out, former] = [barred(fleet), fleet.former_faults ?? []];
   /** @param {Fault} fault */
   const card = (fault) => {
-    const path = `faults/${encodeURIComponent(fault.node)}/${fault.kind}`;
-    // The log of a quarantined node has ended.
-    const ended = fleet.nodes.find(({ name }) => name === fault.node && out.includes(name));
-    const effects = given({ verb: "effects", node: fault.node, at: ended?.sealed_until });
-    const href = linkTo(inClusterTime(effects));
+    const isFormer = former.includes(fault);
+    const path = `faults/${encodeURIComponent(fault.node)}/${fault.kind}${isFormer ? ".former" : ""}`;
+    if (isFormer) {
+      const remark = el("span", "muted", `Under a key that ${fault.node} no longer has.`);
+      return faultCard(
+        fault,
+        action("Download evidence", () => download(path)),
+        remark,
+      );
+    }
+    const href = linkToEffects(fault.node, fleet);
     const made = faultCard(
       fault,
       action("Download evidence", () => download(path)),
@@ -193,12 +202,19 @@ function provenFaults(fleet) {
     return made;
   };
   const ranked = fleet.faults.toSorted((a, b) => +out.includes(a.node) - +out.includes(b.node));
+  ranked.push(...former);
   const title = count(ranked.length, "proven fault");
   return ranked.length > 0 && section("faults", title, paged(ranked, card, 3));
 }
 
-/** @param {Map<string, string>} states @param {Fleet["waiting"]} waiting */
-function nodeMap(states, waiting) {
+/** The log of a node that is out has ended, so the question is about then. @param {string} node @param {Fleet} fleet */
+export function linkToEffects(node, fleet) {
+  const ended = fleet.nodes.find(({ name, standing }) => name === node && standing !== "active");
+  return linkTo(inClusterTime(given({ verb: "effects", node, at: ended?.sealed_until })));
+}
+
+/** @param {Fleet} fleet @param {Map<string, string>} states */
+function nodeMap(fleet, states) {
   /** @param {string} node */
   const href = (node) => linkTo({ verb: "changes", node, at: "sealed", typed_to: "now" });
   const isNamed = states.size <= NAMED_TILES;
@@ -206,10 +222,8 @@ function nodeMap(states, waiting) {
     const title = state ? `${node}: ${state}` : node;
     return el("a", { href: href(node), title, "data-state": state, tabindex: -1 }, isNamed && node);
   });
-  const amiss = [...new Set(states.values())].filter((state) => state).sort();
-  /** @param {string} state @returns {[string, Node | undefined]} */
-  const listed = (state) => {
-    const names = [...states].filter(([, own]) => own === state).map(([node]) => node);
+  /** @param {[string, string[]]} trouble @returns {[string, Node | undefined]} */
+  const listed = ([state, names]) => {
     const links = names.map((node) => el("a", { href: href(node) }, node));
     return [state[0]?.toUpperCase() + state.slice(1), someOf(links, LISTED, "names")];
   };
@@ -218,8 +232,13 @@ function nodeMap(states, waiting) {
     { class: isNamed ? "tiles named" : "tiles", "aria-hidden": "true" },
     ...tiles,
   );
-  const reasons = Object.entries(waiting).map(([node, why]) => el("p", "", `${node}: ${why}`));
-  const lists = facts([...amiss.map(listed), ["Not recording", someOf(reasons, 3)]]);
+  const reasons = Object.entries(fleet.waiting).map(([node, why]) =>
+    el("p", "", `${node}: ${why}`),
+  );
+  const lists = facts([
+    ...troubles(fleet).reverse().map(listed),
+    ["Not recording", someOf(reasons, 3)],
+  ]);
   return section("nodes-map", "Nodes", map, lists);
 }
 

@@ -21,7 +21,7 @@ export interface Vertex {
   folded?: { changes: number; ids: string[] };
   folded_causes?: string[];
   behind?: string;
-  observed?: { logged: string; found: boolean; basis?: string };
+  observed?: { logged: string; found: boolean; guessed?: boolean; basis?: string };
 }
 
 export interface Change {
@@ -130,7 +130,18 @@ export interface Answer {
 }
 
 /** The reply to `format=page`. */
+/** A line of the command's verdict. */
+export interface Line {
+  /** Empty if it goes on from the line before. */
+  label: string;
+  text: string;
+  vertex: string | null;
+  /** The command only counts it. */
+  folded: boolean;
+}
+
 export interface Reply {
+  lines: Line[];
   answer: Answer;
   deeds: string[];
   outcome: string | null;
@@ -180,6 +191,8 @@ export interface Fleet {
   skewed: string[];
   lapsed_feeds?: { node: string; feed: string; until: string | null }[];
   faults: Fault[];
+  /** Those under keys that their nodes no longer have. */
+  former_faults?: Fault[];
   faults_complete: boolean;
   /** Nodes that are out, and whose logs a restore may have cut short. */
   cut_short: string[];

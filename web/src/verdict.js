@@ -5,16 +5,14 @@
 /** @import { Answer, Fault, Select, Vertex } from "./types.js" */
 
 import { followUp } from "./address.js";
-import { badge, button, el, facts, someOf } from "./dom.js";
+import { badge, el, facts, someOf } from "./dom.js";
 import { isGone } from "./graph.js";
 import { headline } from "./headline.js";
-import { faultBadge, notes, observedBadge } from "./rows.js";
-import { waitWords } from "./spans.js";
-import { clock, count, duration, named, place, table } from "./words.js";
+import { commandLines } from "./lines.js";
+import { faultBadge, notes } from "./rows.js";
+import { count, named, place } from "./words.js";
 
 const LISTED = 3;
-/** The most causes that the verdict can unfold. The list of all steps has the rest. */
-const MAX_CAUSES = 500;
 const PUNCTUATION = /([\s(),[\]]+)/;
 /** How many values and separators of a tuple are compared. */
 const MAX_MARKED = 400;
@@ -26,7 +24,6 @@ export function verdict(graph, select) {
   const tone = liars ? "faulty" : clean && reply.notes.length === 0 ? "verified" : "unverified";
   const burst = graph.explained;
   const [title, when] = headline(graph);
-  const unproven = !clean && !graph.isForward && graph.root;
   return el(
     "section",
     { id: "verdict", class: `card ${tone}` },
@@ -36,28 +33,8 @@ export function verdict(graph, select) {
       ? states(burst.before, burst.after, true)
       : graph.root && graph.root.kind !== "absent" && beforeAndAfter(graph.root),
     facts([
-      ["Limit", notes(answer.limits ?? [])],
       ["Note", notes(reply.notes)],
-      ["Longest wait", longestWait(graph)],
-      [
-        "Cause",
-        steps(graph, answer.root_causes, select) ??
-          (unproven && "Not established: the trail ends at a fault or a gap."),
-      ],
-      ["Unexplained", steps(graph, answer.unexplained ?? [], select)],
-      ["Still lost", steps(graph, answer.lost ?? [], select)],
-      ["Lead", leads(graph, select)],
-      ["In flight", inFlight(graph)],
-      ["Retried", retries(graph)],
-      ...trustFacts(answer),
-      [
-        "Sealed late",
-        someOf(
-          answer.late.map((node) => el("span", "", node)),
-          8,
-          "names",
-        ),
-      ],
+      ...commandLines(graph, select, trust(answer)),
       ["Checked by", checker(graph)],
       ["Ask next", nextQuestions(graph)],
     ]),
@@ -120,76 +97,6 @@ function contrasted(tuple, other) {
     ...parts.map((part, at) => (at % 2 || shared.has(part) ? part : el("mark", "", part))),
     rest,
   );
-}
-
-/**
- * Most direct first, but one of each node, kind and table before any second.
- * @param {Graph} graph
- * @param {string[]} ids
- * @param {Select} select
- */
-function steps(graph, ids, select) {
-  const [all, seen] = [graph.all(ids), new Set()];
-  /** @param {Vertex} vertex */
-  const isNew = (vertex) => {
-    const sort = `${vertex.node} ${vertex.kind} ${table(vertex.tuple)}`;
-    return !seen.has(sort) && seen.add(sort);
-  };
-  const ranked = [...new Set([...all.filter(isNew), ...all])];
-  const lines = ranked.slice(0, MAX_CAUSES).map((cause) =>
-    el(
-      "p",
-      "",
-      button("link strong", () => select(cause), `${cause.node} ${graph.deed(cause)}`),
-      cause.kind !== "absent" && el("time", "", ` ${clock(cause.time)}`),
-      " ",
-      cause.self_reported && badge("note", "self-reported"),
-      " ",
-      observedBadge(cause),
-    ),
-  );
-  const rest = all.length - lines.length;
-  if (rest > 0) lines.push(el("p", "muted", `The whole answer, below, has ${rest} more.`));
-  return someOf(lines, LISTED);
-}
-
-/** @param {Graph} graph @param {Select} select */
-function leads(graph, select) {
-  const found = steps(graph, graph.answer.leads ?? [], select);
-  const meaning = "Authentic, but behind a fault or a gap, so not proven to be the cause.";
-  return found && el("div", "", found, el("p", "muted", meaning));
-}
-
-/** @param {Graph} graph */
-function longestWait(graph) {
-  const [wait] = graph.answer.waits ?? [];
-  return wait && el("strong", "", `${duration(wait.ms)}: ${wait.node} ${waitWords(graph, wait)}`);
-}
-
-/** @param {Graph} graph */
-function inFlight({ answer }) {
-  const lines = (answer.in_flight ?? []).map(({ from, to, since }) =>
-    el(
-      "p",
-      "",
-      `News that ends this has been on its way from ${from} to ${to} since ${clock(since)}.`,
-    ),
-  );
-  return someOf(lines, LISTED);
-}
-
-/** @param {Graph} graph */
-function retries({ answer }) {
-  const earlier = (answer.retries ?? []).flatMap((retry) => retry.earlier);
-  const { node, tuple: asked } = answer.question;
-  const lines = earlier.map(({ tuple, until, lapse }) => {
-    // An attempt that never got going lost nothing, so the question is what stood in its way.
-    const href = followUp(
-      lapse ? { verb: "why", event: lapse } : { verb: "why-not", node, tuple: asked, at: until },
-    );
-    return el("p", "", el("a", { href }, tuple), ` stood until ${clock(until)}`);
-  });
-  return someOf(lines, LISTED);
 }
 
 /** @param {Graph} graph */

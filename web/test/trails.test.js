@@ -64,11 +64,14 @@ test("a search that stopped at a limit says so, as text", async () => {
   assert.doesNotMatch(await text("#verdict"), /Limit/);
   await page.route("**/api/why?*", async (route) => {
     const reply = await (await route.fetch()).json();
-    const answer = { ...JSON.parse(reply.saved), limits: ["too much changed", "<b>r-4</b> raced"] };
-    await route.fulfill({ json: { ...reply, saved: JSON.stringify(answer) } });
+    const limits = ["too much changed", "<b>r-4</b> raced"].map((text) => ({
+      label: "LIMIT",
+      text,
+    }));
+    await route.fulfill({ json: { ...reply, lines: [...reply.lines, ...limits] } });
   });
   await open(url, { verb: "why", node: "r-7", tuple: "route(10.5.0.0/16)" });
-  assert.match(await text("#verdict"), /Limit.*too much changed.*<b>r-4<\/b> raced.*Cause/is);
+  assert.match(await text("#verdict"), /Cause.*Limit.*too much changed.*<b>r-4<\/b> raced/is);
 });
 
 test("a job's name leads to the worker that made it late, or that holds it up", async () => {
@@ -85,7 +88,7 @@ test("a job's name leads to the worker that made it late, or that holds it up", 
   await open(url, { verb: "why", tuple: "nightly" });
   await page.getByRole("link", { name: "Why was it late?" }).click();
   assert.match(await text("#waits .row >> nth=0"), /^\d+\.\d s\s+r-3/);
-  assert.match(await text("#verdict"), /Took \d+\.\d s.*Longest wait\s+\d+\.\d s: r-3/s);
+  assert.match(await text("#verdict"), /Took \d+\.\d s.*Waits\s+\d+\.\d s\s+[\d:.]+\s+r-3/s);
   await screenshot(page, "why-late");
   await page.route("**/api/why-late?*", async (route) => {
     const reply = await (await route.fetch()).json();
@@ -111,7 +114,7 @@ test("a cause behind a liar is a lead, and its lie has what still rests on it", 
   await lab.until("LEAD", "why", "r-7", "10.6.0.0/16");
   await lab.until("and r-4 told r-5 so", "why", "r-7", "10.6.0.0/16");
   await open(url, { verb: "why", node: "r-7", tuple: "10.6.0.0/16" });
-  assert.match(await text("#verdict"), /r-5 lied.*Not established.*Lead\s+r-0 put originate/s);
+  assert.match(await text("#verdict"), /r-5 lied.*not established.*Lead\s+r-0 put originate/s);
   await page.locator("#verdict").getByRole("button", { name: "r-0 put originate" }).click();
   assert.match(await text("#path"), /Path from a lead.*r-0.*unverified.*faulty.*r-7/s);
   await screenshot(page, "lead");
@@ -125,5 +128,5 @@ test("a cause behind a liar is a lead, and its lie has what still rests on it", 
   const old = ["why", "r-7", "10.5.0.0/16"];
   await lab.until('"known_liars":[{"node":"r-5"', ...old, "--gateway", url, "--json");
   await open(url, { verb: "why", node: "r-7", tuple: "10.5.0.0/16" });
-  assert.match(await text("#verdict"), /r-0 put originate.*Known liars\s+lied r-5/s);
+  assert.match(await text("#verdict"), /r-0 put originate.*Known liars\s+r-5/s);
 });

@@ -221,8 +221,11 @@ async fn evidence(
 ) -> Result<Response, Problem> {
     let Ok(Path((node, kind))) = path else { return Err(unknown().await) };
     let (fleet, name) = (status.get(&gateway).await?, format!("{node}.{kind}.json"));
-    let kind = named(kind).ok();
-    let mut proven = fleet.faults.iter().zip(&fleet.evidence);
+    let (kind, mut proven) = match kind.strip_suffix(".former") {
+        Some(kind) => (kind, fleet.former_faults.iter().zip(&fleet.former_evidence)),
+        None => (&*kind, fleet.faults.iter().zip(&fleet.evidence)),
+    };
+    let kind = named(kind.to_owned()).ok();
     let found = proven.find(|(fault, _)| fault.node == node && Some(fault.kind) == kind);
     let text = found.and_then(|(_, proof)| save_evidence(proof, &gateway.asker.cluster()).ok());
     let fix = "take a node and a kind from /api/faults";

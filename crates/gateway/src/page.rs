@@ -32,6 +32,7 @@ const FILES: &[(&str, &str)] = &files![
     "icon.svg",
     "index.html",
     "lanes.js",
+    "lines.js",
     "main.js",
     "problem.js",
     "rows.js",

@@ -6,7 +6,7 @@ use jiff::Zoned;
 use jiff::tz::TimeZone;
 
 use crate::dating::{ambiguous, as_typed_again};
-use crate::screen::{Screen, printable, repeat_command};
+use crate::screen::{Line, Screen, printable, repeat_command};
 use crate::spelling::{self, may_be_about_a_typo};
 use crate::{BadQuery, Dated, Query, Source, Verb, read_in_cluster_time};
 
@@ -154,5 +154,9 @@ impl Noted<'_> {
         let notes = self.notes.iter().map(|note| format!("NOTE    {}\n", printable(note)));
         text.insert_str(last_line, &notes.collect::<String>());
         text
+    }
+
+    pub fn lines(&self, zone: TimeZone) -> Vec<Line> {
+        Screen::new(self.answer, zone).naming_clock(self.names_clock).lines()
     }
 }

@@ -3,7 +3,7 @@
 use inquest_check::answer::{Asked, Burst, Kind, Retry, Status, Vertex};
 use itertools::Itertools;
 
-use super::{LISTED, Screen, deed, words};
+use super::{LISTED, Screen, UNFOLDED, deed, words};
 use crate::date_to_type;
 
 impl<'a> Screen<'a> {
@@ -46,6 +46,7 @@ impl<'a> Screen<'a> {
         let first = self.vertex(&burst.first).filter(|&first| cause(first) != cause(end));
         if let Some(first) = first {
             self.line("FIRST", format!("how the burst began, {}", first.id));
+            self.link([&first.id]);
             self.trail(first);
             self.line("LAST", format!("how it ended, {}", end.id));
         }
@@ -75,6 +76,7 @@ impl<'a> Screen<'a> {
         };
         for start in causes.take(LISTED).filter_map(start).unique_by(|it| &it.id).collect_vec() {
             self.line("BESIDES", format!("how another cause bore on it, {}", start.id));
+            self.link([&start.id]);
             self.trail(start);
         }
     }
@@ -127,6 +129,7 @@ impl<'a> Screen<'a> {
             if let Some(cause) = trail.find(|it| it.self_reported && it.status == Status::Verified)
             {
                 self.line("", format!("  given up after {} {}", cause.node, deed(cause)));
+                self.link([&cause.id]);
             }
         }
     }
@@ -178,7 +181,8 @@ impl<'a> Screen<'a> {
                 format!("{} {} at {time}{}", lead.node, deed(lead), told.unwrap_or_default());
             ("LEAD", text)
         };
-        let lines = leads.map(line).collect();
+        let (ids, lines): (Vec<_>, _) = leads.map(|lead| (&lead.id, line(lead))).unzip();
         self.some_of(lines, "leads");
+        self.link(ids.into_iter().take(LISTED + UNFOLDED + 1));
     }
 }

@@ -16,6 +16,7 @@ use inquest_check::{ChangeKind, FaultKind};
 use inquest_roster::Time;
 use itertools::Itertools;
 use jiff::tz::TimeZone;
+use serde::Serialize;
 
 use crate::dating::{as_typed_again, is_ahead};
 
@@ -28,12 +29,28 @@ const FEW_CAUSES: usize = 5;
 /// How many nodes one line names.
 const NAMED: usize = 8;
 
+/// How many lines of one kind the web page can unfold.
+const UNFOLDED: usize = 500;
+
+/// A line of the verdict, other than a row of a trail. The web page shows these too.
+#[derive(Debug, Serialize)]
+pub struct Line {
+    /// Empty if it goes on from the line before.
+    pub label: String,
+    pub text: String,
+    /// The id of the vertex that it is about.
+    pub vertex: Option<String>,
+    /// The command only counts it.
+    pub folded: bool,
+}
+
 /// Lays out one answer, with times in one zone.
 pub struct Screen<'a> {
     answer: &'a Answer,
     zone: TimeZone,
     by_id: HashMap<&'a str, &'a Vertex>,
     text: String,
+    lines: Vec<Line>,
     /// Whether the commands that it suggests say that their times are the cluster's.
     names_clock: bool,
 }
@@ -46,6 +63,7 @@ impl<'a> Screen<'a> {
             zone,
             by_id,
             text: String::new(),
+            lines: Vec::new(),
             names_clock: is_ahead(&answer.question.to),
         }
     }
@@ -55,6 +73,17 @@ impl<'a> Screen<'a> {
     }
 
     pub fn verdict(mut self) -> String {
+        self.lay_out();
+        self.line("ASKED", self.command(&self.answer.question));
+        self.text
+    }
+
+    pub fn lines(mut self) -> Vec<Line> {
+        self.lay_out();
+        self.lines
+    }
+
+    fn lay_out(&mut self) {
         match self.answer.question.verb.as_str() {
             "get" | "find" => self.holdings(),
             "history" => self.history(),
@@ -73,8 +102,6 @@ impl<'a> Screen<'a> {
             self.line("LIMIT", limit.clone());
         }
         self.trust();
-        self.line("ASKED", self.command(&self.answer.question));
-        self.text
     }
 
     fn command(&self, asked: &Asked) -> String {
@@ -208,16 +235,23 @@ impl<'a> Screen<'a> {
         let unfolded = unfolded.collect_vec();
         let sort = |it: &'a Vertex| (table(it), unfolded.contains(&table(it)).then_some(&it.id));
         let counts = causes.iter().map(|vertex| sort(vertex)).counts();
-        for (index, cause) in causes.iter().unique_by(|v| sort(v)).take(FEW_CAUSES).enumerate() {
+        let said = |cause: &Vertex, more: &str| {
             let reported = if cause.self_reported { "  (self-reported)" } else { "" };
+            format!("{} {}{more}{reported}", cause.node, deed(cause))
+        };
+        let shown = causes.iter().unique_by(|v| sort(v)).take(FEW_CAUSES).collect_vec();
+        for (index, cause) in shown.iter().enumerate() {
             let more = Some(counts[&sort(cause)] - 1).filter(|&more| more > 0);
             let more = more.map(|more| format!(", and {more} more like it")).unwrap_or_default();
-            let text = format!("{} {}{more}{reported}", cause.node, deed(cause));
-            self.line(if index == 0 { "CAUSE" } else { "" }, text);
+            self.line(if index == 0 { "CAUSE" } else { "" }, said(cause, &more));
+            self.link([&cause.id]);
         }
         if counts.len() > FEW_CAUSES {
-            self.line("", format!("and others; --json lists all {} causes", causes.len()));
+            self.print("", &format!("and others; --json lists all {} causes", causes.len()));
         }
+        let others = causes.iter().filter(|it| shown.iter().all(|shown| shown.id != it.id));
+        self.fold(others.clone().map(|it| ("", said(it, ""))));
+        self.link(others.take(UNFOLDED + 1).map(|it| &it.id));
         if causes.is_empty() && !self.answer.is_clean() {
             let ends_at = |node: &str| {
                 let end = self.root().and_then(|root| self.chain(root).pop());
@@ -295,7 +329,25 @@ impl<'a> Screen<'a> {
     fn some_of(&mut self, lines: Vec<(&str, String)>, what: &str) {
         lines.iter().take(LISTED).for_each(|(label, text)| self.line(label, text));
         if lines.len() > LISTED {
-            self.line("", format!("and {} more {what}; --json lists all", lines.len() - LISTED));
+            self.print("", &format!("and {} more {what}; --json lists all", lines.len() - LISTED));
+        }
+        self.fold(lines.into_iter().skip(LISTED));
+    }
+
+    /// Adds lines that only the page has.
+    fn fold<'l>(&mut self, mut lines: impl Iterator<Item = (&'l str, String)>) {
+        let mut kept = lines.by_ref().take(UNFOLDED).collect_vec();
+        let rest = Some(lines.count()).filter(|&rest| rest > 0);
+        kept.extend(rest.map(|rest| ("", format!("and {rest} more in the whole answer"))));
+        for (label, text) in kept {
+            self.lines.push(Line { label: label.to_owned(), text, vertex: None, folded: true });
+        }
+    }
+
+    /// Says which vertex each of the last lines is about.
+    fn link<'i>(&mut self, ids: impl IntoIterator<Item = &'i String>) {
+        for (line, id) in self.lines.iter_mut().rev().zip(Vec::from_iter(ids).into_iter().rev()) {
+            line.vertex = Some(id.clone());
         }
     }
 
@@ -342,7 +394,16 @@ impl<'a> Screen<'a> {
     }
 
     fn line(&mut self, label: &str, text: impl AsRef<str>) {
-        let _ = writeln!(self.text, "{label:<7} {}", printable(text.as_ref()));
+        self.print(label, text.as_ref());
+        self.keep(label, text.as_ref().to_owned());
+    }
+
+    fn keep(&mut self, label: &str, text: String) {
+        self.lines.push(Line { label: label.to_owned(), text, vertex: None, folded: false });
+    }
+
+    fn print(&mut self, label: &str, text: &str) {
+        let _ = writeln!(self.text, "{label:<7} {}", printable(text));
     }
 }
 

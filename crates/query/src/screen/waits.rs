@@ -41,6 +41,8 @@ impl Screen<'_> {
             let reported = if wait.self_reported { "  (self-reported)" } else { "" };
             let row = format!("{span:>8}  {from}  {:<7} {}{reported}", wait.node, self.wait(wait));
             let _ = writeln!(self.text, "  {}", printable(&row));
+            self.keep("WAITS", row);
+            self.link([&wait.vertex]);
         }
         if let Some(next) = waits.get(LISTED_WAITS) {
             self.line(
