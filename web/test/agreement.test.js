@@ -91,9 +91,16 @@ test("the status asks for the token when that has changed", async () => {
 test("a fleet with too few copies of a log does not look healthy", async () => {
   /** @type {string[]} */
   let short = [];
+  /** @type {string[]} */
+  let silent = [];
   await page.route("**/api/status", async (route) => {
     const fleet = await (await route.fetch()).json();
-    const well = { horizon_state: "current", faults_complete: true, overdue: [], not_serving: [] };
+    const well = {
+      horizon_state: "current",
+      faults_complete: true,
+      overdue: [],
+      not_serving: silent,
+    };
     await route.fulfill({ json: { ...fleet, ...well, short_of_copies: short } });
   });
   await open(url, { verb: "status" });
@@ -101,6 +108,10 @@ test("a fleet with too few copies of a log does not look healthy", async () => {
   short = ["r-3"];
   await text("#fleet.unverified");
   assert.match(await text("#nodes-map dl"), /Short of copies\s*r-3/);
+  silent = ["r-3"];
+  await page
+    .locator("#nodes-map dl", { hasText: /Silent\s*r-3.*Short of copies\s*r-3/s })
+    .waitFor();
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 

@@ -27,6 +27,8 @@ pub struct Way {
     /// Some check needs the values of a missing tuple, and was left out.
     pub(super) is_partial: bool,
     pub rule: RuleId,
+    /// As much of its head's key as was known at the first obstacle in the rule's body.
+    pub keys: Option<Pattern>,
     /// The variables that the question gives.
     pub(super) bound: Slots,
     /// What a count found too few of.
@@ -36,7 +38,7 @@ pub struct Way {
 impl Way {
     pub(super) fn new(rule: RuleId, bound: Slots, on: Support) -> Self {
         let (obstacles, counted, is_guess, is_partial, short) = Default::default();
-        Self { obstacles, on, counted, is_guess, is_partial, rule, bound, short }
+        Self { obstacles, on, counted, is_guess, is_partial, rule, keys: None, bound, short }
     }
 
     pub fn is_too_wide(&self) -> bool {
@@ -146,6 +148,9 @@ impl Program {
             Step::Join(probe) => bound | probe.atom.slots(),
             Step::Filter { filter, .. } => bound | filters[*filter].check.gives(),
         });
+        let head = &solver.rule.head;
+        let given = head.given(bound) & head.key_mask();
+        way.keys = Some(head.pattern(self.table_at(head.space), given, &solver.scratch.env));
         self.run_rest(solver, plan, end, bound, way);
     }
 

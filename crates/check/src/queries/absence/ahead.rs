@@ -6,6 +6,7 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, Program, Value};
 
 use super::history::{History, row_of};
+use super::holding::Holding;
 use super::outset::matching;
 use crate::{LogQuery, Scope, View, WhyNotQuery};
 
@@ -34,20 +35,29 @@ pub(super) fn along(
 }
 
 /// None if the guess was wrong.
-pub(super) fn query_for(
+pub(super) fn queries_for(
     view: &View,
     scope: &Scope,
-    send: &Pattern,
+    keys: &Pattern,
     stood: Option<Time>,
-) -> Read<Option<LogQuery>> {
-    let end = view.position_after(scope.to)?;
-    if !send.is_exact() || matching(view, send, end)?.is_some() == stood.is_some() {
-        return Ok(None);
+) -> Read<Vec<(NodeId, LogQuery)>> {
+    let (node, end) = (view.node(), view.position_after(scope.to)?);
+    if !keys.is_exact() || matching(view, keys, end)?.is_some() == stood.is_some() {
+        return Ok(Vec::new());
     }
-    let Some(time) = stood else {
-        return Ok(Some(WhyNotQuery::Holding(Box::new(send.keys_only())).into()));
-    };
-    let last = History::new(view, scope, end).match_at(send, time)?;
+    let Some(time) = stood else { return under(view, scope, keys.keys_only()) };
+    let last = History::new(view, scope, end).match_at(keys, time)?;
     let last = last.and_then(|it| view.cluster.latest_program().pattern_of(&row_of(&it)?.1));
-    Ok(last.map(|it| LogQuery::absence(&it, stood)))
+    Ok(Vec::from_iter(last.map(|it| (node, LogQuery::absence(&it, stood)))))
+}
+
+/// What holds up a key, and on through all that allows each choice there.
+fn under(view: &View, scope: &Scope, key: Pattern) -> Read<Vec<(NodeId, LogQuery)>> {
+    let (node, Holding { supports, grounds, .. }) =
+        (view.node(), Holding::read(view, scope, &key)?);
+    let sender = key.peer().filter(|_| !key.is_outgoing()).map(|peer| (peer, key.mirrored(node)));
+    let below = supports.into_iter().chain(grounds.into_iter().flatten()).map(|it| (node, it));
+    let below = below.chain(sender).map(|(node, key)| (node, WhyNotQuery::under(key)));
+    let all = below.chain([(node, WhyNotQuery::Holding(Box::new(key)))]);
+    Ok(all.map(|(node, query)| (node, query.into())).collect())
 }

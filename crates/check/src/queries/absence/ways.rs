@@ -4,7 +4,7 @@
 //! value that would pass a condition or win a selection. The log has those. So the rules are also run
 //! on the state with some earlier tuples put back, and then these are what is missing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_log::{Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
@@ -19,6 +19,9 @@ use super::sweep::Instant;
 use super::{is_given, roster_at};
 use crate::queries::changes::SNAPSHOTS_FOR_ALL;
 use crate::{Claim, Scope, View};
+
+/// Up to this many records are each tried for all the keys that a question leaves open.
+const FEW_TRIED: usize = 64;
 
 /// The tuple appears once all of these are lifted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -336,25 +339,32 @@ impl<'a, 'i> Ways<'a, 'i> {
                 || (turns_on_values(way) && !is_explained && way.missing().next().is_none())
         };
         let (view, program, end) = (self.view, self.state.program, self.state.before);
-        let tried: BTreeSet<_> = ways.iter().filter(is_close).flat_map(|it| &it.on).collect();
-        for key in keys_of(view, &tried.into_iter().rev().copied().collect_vec(), end)? {
-            if !self.has_values(&key) {
+        let mut tried = BTreeMap::<_, Vec<_>>::new();
+        for way in ways.iter().filter(is_close) {
+            way.on.iter().for_each(|&it| tried.entry(it).or_default().push(way));
+        }
+        for (&position, own) in tried.iter().rev() {
+            let Some(key) = keys_of(view, &[position], end)?.pop().filter(|it| self.has_values(it))
+            else {
                 continue;
-            }
+            };
+            let head = (tried.len() > FEW_TRIED).then(|| self.only_head(own)).flatten();
+            let head = head.as_ref().unwrap_or(self.pattern);
             let (mut history, mut seen) = (self.history.clone(), BTreeSet::new());
             let earlier = history.find(&key, |change| {
                 let Some(row) = replaced_by(view, change)?.as_ref().and_then(row_of) else {
                     return Ok(None);
                 };
                 let exact = program.pattern_of(&row.1).filter(|it| seen.insert(it.clone()));
-                let is_cure = exact.is_some() && self.is_cured_by(Supposition::Restored(&[row]))?;
+                let is_cure =
+                    exact.is_some() && self.is_cured_by(head, Supposition::Restored(&[row]))?;
                 Ok(exact.filter(|_| is_cure))
             })?;
             self.history.unsearched = self.history.unsearched.max(history.unsearched);
             let mut others = Vec::from_iter(earlier);
             for rival in program.evaluate(view.node(), &key, self.state)?.into_iter().skip(1) {
                 let row = [(end, rival.tuple)];
-                if self.is_cured_by(Supposition::Restored(&row))? {
+                if self.is_cured_by(head, Supposition::Restored(&row))? {
                     others.extend(program.pattern_of(&row[0].1));
                     break;
                 }
@@ -369,13 +379,30 @@ impl<'a, 'i> Ways<'a, 'i> {
             self.ending.map(|ending| view.log.record(ending)).transpose()?.map(|it| it.step);
         let counted = ways.iter().filter(|way| turns_on_values(way)).flat_map(|it| &it.counted);
         for &position in counted.sorted().rev().dedup() {
-            if self.is_cured_by(Supposition::Without(position))? {
+            if self.is_cured_by(self.pattern, Supposition::Without(position))? {
                 let hindrances = Vec::from_iter(self.blocker(position)?);
                 let is_aside = since.is_none_or(|since| position < since);
                 self.found.push(Way { hindrances, is_aside, ..Way::default() });
             }
         }
         Ok(())
+    }
+
+    /// The part of what was asked for that some ways all lead to.
+    fn only_head(&self, ways: &[&rules::Way]) -> Option<Pattern> {
+        let program = self.state.program;
+        let keys = ways.iter().map(|way| match &way.obstacles[..] {
+            [Obstacle::Outranked { candidate, .. }] => {
+                program.pattern_of_key(candidate.tuple.key())
+            }
+            _ => way.keys.clone(),
+        });
+        let keys = program.pattern_values(&{ keys }.all_equal_value().ok()??);
+        let values = program.pattern_values(self.pattern).into_iter().zip(keys);
+        program
+            .pattern(self.pattern.table(), &values.map(|(asked, key)| asked.or(key)).collect_vec())
+            .ok()
+            .map(|it| if self.pattern.is_outgoing() { it.outgoing() } else { it })
     }
 
     fn refused_under(&mut self, key: &Pattern) -> Read<Option<Tuple>> {
@@ -394,17 +421,17 @@ impl<'a, 'i> Ways<'a, 'i> {
         program.ways(self.view.node(), self.pattern, &mut Supposed(self.state, supposition))
     }
 
-    fn is_cured_by(&mut self, supposition: Supposition) -> Read<bool> {
-        let (pattern, program) = (self.pattern, self.state.program);
+    fn is_cured_by(&mut self, pattern: &Pattern, supposition: Supposition) -> Read<bool> {
+        let program = self.state.program;
+        let supposed = &mut Supposed(self.state, supposition);
         if self.is_held {
-            let supposed = &mut Supposed(self.state, supposition);
             return Ok(!program.evaluate(self.view.node(), pattern, supposed)?.is_empty());
         }
         let is_open = |way: &rules::Way| match &way.obstacles[..] {
             [Obstacle::Owed(owed)] => pattern.matches(&owed.tuple),
             obstacles => obstacles.is_empty(),
         };
-        Ok(self.suppose(supposition)?.iter().any(is_open))
+        Ok(program.ways(self.view.node(), pattern, supposed)?.iter().any(is_open))
     }
 
     /// Adds a way that the rules would have if the tuples that it is `lacking` stood.

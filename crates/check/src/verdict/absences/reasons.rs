@@ -350,7 +350,7 @@ impl Graph<'_> {
     fn ended_it_after(&self, changes: &[Leaf], others: &[Leaf]) -> bool {
         let time = |&(.., at): &Leaf| self.step_at(at).map(|it| it.record.time);
         let first = changes.iter().map(time).min().flatten();
-        !self.floods() && others.iter().all(|it| time(it) < first) && first <= self.ended()
+        others.iter().all(|it| time(it) < first) && first <= self.ended()
     }
 
     /// For a table that rests on itself and has had no trials, the causes that a rehearsal speaks for.
@@ -365,7 +365,7 @@ impl Graph<'_> {
             return None;
         }
         // A key that only a loop could give is as it should be. Some input may stand in the way of a value.
-        if keys == outset.pattern || self.floods() {
+        if keys == outset.pattern {
             causes.iter().find(|it| it.0 != Reason::Condition)?;
         }
         let is_settled = self.why_not.has_tried_sides || self.is_doubted();

@@ -203,6 +203,34 @@ impl<'g, 'w> Runner<'g, 'w> {
         is_read.then(|| self.model.select(node, keys).cloned().collect()).ok_or(Stop::Unread)
     }
 
+    /// The same, where each of some `choices` is made once the rules allow it.
+    pub fn trial_with_choices<'e>(
+        &mut self,
+        mut made: Vec<&'e Edit>,
+        mut choices: Vec<&'e Edit>,
+    ) -> Result<Vec<Tuple>, Stop> {
+        loop {
+            let (rows, count) = (self.trial(&made)?, made.len());
+            made.extend(choices.extract_if(.., |edit| self.allows(edit)));
+            if made.len() == count {
+                return Ok(rows);
+            }
+        }
+    }
+
+    pub fn choice_of(&self, edit: &Edit) -> Option<Pattern> {
+        let tuple = self.program().pattern_of(edit.to.as_ref()?);
+        tuple.filter(|it| self.graph.is_choice_table(it))
+    }
+
+    /// Whether an edit could be made after the last trial.
+    pub fn allows(&mut self, edit: &Edit) -> bool {
+        self.choice_of(edit).is_none_or(|choice| {
+            let ways = self.ways(edit.node, &choice, true).unwrap_or_default();
+            ways.iter().any(|way| way.obstacles.is_empty())
+        })
+    }
+
     /// Whether the rules would allow a choice under the asked key, after some edits.
     pub fn would_allow(&mut self, choice: &Pattern, edits: &[&Edit]) -> Result<bool, Stop> {
         self.trial(edits)?;

@@ -6,11 +6,11 @@ use inquest_rules::{Kind, Pattern};
 
 use super::Reason;
 use super::cures::{Goal, Leaf, Toll, Way};
-use crate::WhyNotQuery;
 use crate::answer::Outcome;
 use crate::queries::{Holding, WhyNotFinding};
 use crate::verdict::graph::{Body, Graph, Id};
 use crate::view::message_in;
+use crate::{Task, WhyNotQuery};
 
 impl<'w> Graph<'w> {
     pub(in crate::verdict) fn start_still(
@@ -144,6 +144,8 @@ impl<'w> Graph<'w> {
     /// Returns whether the rules still allow the choice under a key.
     fn follow_grounds(&mut self, at: usize, key: &Pattern) -> Option<bool> {
         let node = self.vertices[at].id.node();
+        // Else each choice of a chain would take a try at the verdict.
+        self.find(node, &Task::Query(WhyNotQuery::under(key.clone()).into()));
         let grounds = &self.holding(node, key, Some(at))?.grounds;
         match grounds {
             Some(grounds) => grounds.iter().for_each(|it| _ = self.still_vertex(at, node, it)),

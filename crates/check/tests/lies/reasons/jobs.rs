@@ -331,3 +331,21 @@ fn a_task_that_hangs_behind_a_liar_is_a_lead() {
     let leads = answer.vertices.iter().filter(|it| answer.leads.iter().flatten().contains(&it.id));
     assert_eq!(leads.map(|it| (&*it.node, &*it.tuple)).collect_vec(), [("r-1", "finish(j, t0)")]);
 }
+
+#[test]
+fn what_holds_up_the_end_of_a_chain_takes_work_in_proportion_to_its_length() {
+    let [short, long] = [20_usize, 80].map(|length| {
+        let mut stage = Stage::of(4, STANDARD, &[]);
+        let tasks = (0..length).map(|task| Vec::from_iter(task.checked_sub(1))).collect_vec();
+        submit(&mut stage, &tasks, 1);
+        work(&mut stage, None);
+        stage.wait(1);
+        let pattern = stage.pattern(&format!("partition(j, t{})", length - 1));
+        let question = stage.question(Subject::WhyStill { node: id(0), pattern });
+        let (walk, verdict) = stage.finish(stage.start(question));
+        assert!(verdict.answer.is_clean());
+        assert!(causes(&verdict.answer).iter().any(|it| it.contains("finish(j, t0,")));
+        walk.work()
+    });
+    assert!(long < 8 * short, "{short} for 20 tasks, and {long} for 80");
+}

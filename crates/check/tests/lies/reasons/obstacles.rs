@@ -1,13 +1,13 @@
 //! Where no single change keeps a tuple away, the causes are what stands in its way, and nothing else.
 
-use inquest_check::Answer;
 use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Subject};
 use inquest_rules::STANDARD;
 use itertools::Itertools;
 
 use super::jobs::{submit, work};
 use super::{assert_reason, causes, chain};
-use crate::stage::{ROUTE, Stage};
+use crate::stage::{ROUTE, Stage, id};
 
 const QUOTA: &str = "input quota(-> most: int). input pod(name: text). input request(job: text).
     derived admitted(job: text). choice start(job: text). derived running(job: text).
@@ -165,4 +165,49 @@ fn a_parent_that_does_not_exist_is_named_with_what_asks_for_it() {
         assert_reason(&unplaced, Outcome::NotChosen, "r-0 Absent place(j, t9)");
         assert_eq!(unplaced.root_causes.len(), 1);
     }
+}
+
+#[test]
+fn what_forbids_an_awaited_choice_is_named_and_no_value_that_would_empty_an_every() {
+    let program =
+        "input server(peer: node). input pod(pod: text). input file(name: text -> gb: int).
+        input worker(peer: node). input drain(peer: node). derived full().
+        message ready(peer: node, pod: text). derived runs(peer: node, pod: text).
+        derived spare(-> pods: int). choice evict(pod: text). derived drained(peer: node).
+        rule fill: full() :- server(_), Used = sum Gb of file(_, Gb), Used > 85.
+        rule report: ready(Server, Pod) :- server(Server), pod(Pod), not full().
+        rule hear: runs(Peer, Pod) :- worker(Peer), ready(Peer, Pod).
+        rule tally: spare(N - 1) :- worker(_), N = count runs(_, _).
+        allow eviction: evict(Pod) :- drain(Peer), runs(Peer, Pod), spare(N), N > 0.
+        rule empty: drained(Peer) :- drain(Peer), every runs(Peer, Pod) has evict(Pod).";
+    let mut stage = Stage::of(3, program, &[]);
+    for node in [1, 2] {
+        stage.put(0, &format!("worker(r-{node})"));
+        for input in ["server(r-0)", &format!("pod(db{node})"), "file(logs, 10)", "file(lock, 0)"] {
+            stage.put(node, input);
+        }
+    }
+    stage.wait(6);
+    stage.put(2, "file(logs, 90)");
+    stage.wait(1);
+    stage.put(0, "drain(r-1)");
+    stage.wait(1);
+    let named = causes(&stage.why_not(0, "drained(r-1)"));
+    let files = named.iter().filter(|it| it.contains("file(")).collect_vec();
+    assert_eq!(files, ["r-2 Input file(logs, 90)"], "{named:?}");
+}
+
+#[test]
+fn a_question_about_any_prefix_takes_work_in_proportion_to_their_number() {
+    let [few, many] = [40, 160].map(|prefixes| {
+        let mut stage = Stage::of(3, STANDARD, &[(0, 1, 1), (1, 2, 1), (0, 2, 1)]);
+        (0..prefixes).for_each(|n| _ = stage.put(0, &format!("originate(10.0.{n}.0/24)")));
+        stage.wait(6);
+        let pattern = stage.pattern("route(_, r-1)");
+        let question = stage.question(Subject::WhyNot { node: id(2), pattern });
+        let (walk, verdict) = stage.finish(stage.start(question));
+        assert_eq!(verdict.answer.outcome, Some(Outcome::LostSelection));
+        walk.work()
+    });
+    assert!(many < 8 * few, "{few} for 40 prefixes, and {many} for 160");
 }

@@ -166,11 +166,13 @@ impl<'g, 'w> Runner<'g, 'w> {
     /// those before that too, which the logs have.
     fn read_histories(&mut self, unknown: &HashSet<NodeId>) -> Option<()> {
         let needs_trials = self.program().needs_trials(self.cells[0].keys.table());
-        let ended =
-            self.graph.ended().filter(|_| needs_trials || self.graph.why_not.needs_trials)?;
+        let (ended, shown) = (self.graph.ended()?, self.graph.owners());
+        let reads_all = needs_trials || self.graph.why_not.needs_trials;
         let mut changes = self.last_changes();
         changes.retain(|(node, it)| {
-            it.time >= ended.minus_ms(MAX_REWIND_MS) && !unknown.contains(node)
+            it.time >= ended.minus_ms(MAX_REWIND_MS)
+                && !unknown.contains(node)
+                && (reads_all || shown.contains(node))
         });
         changes.sort_by_key(|(node, it)| Reverse((it.time, *node, it.position)));
         for (node, change) in

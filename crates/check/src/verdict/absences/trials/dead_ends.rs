@@ -125,7 +125,6 @@ impl<'w> Graph<'w> {
         let is_loop = is_recursive
             && !program.needs_trials(absent.table())
             && !self.is_given(&absent)
-            && (absent.keys_only() == absent || self.ended().is_some() || !self.floods())
             && self.root != Some(at);
         let mut runner = Runner::of(self, at, &absent, is_recursive);
         // What a message in flight will alter is the effect of no edit.

@@ -114,8 +114,8 @@ impl Graph<'_> {
         }
         let (mut idle, mut tried, unsearched) =
             (grounds.clone(), HashSet::default(), self.unsearched);
-        let (ways, mut work) = (self.why_not.ways.clone(), 0);
-        let search = Search::new(&ways);
+        let ways = if idle.len() > MAX_TOGETHER { self.why_not.ways.clone() } else { Vec::new() };
+        let (search, mut work) = (Search::new(&ways), 0);
         for (at, choice) in choices {
             let below = self.vertices[*at]
                 .next

@@ -154,8 +154,8 @@ impl<'w> Graph<'w> {
             planner.is_cure(&cure).ok()?;
             rest = unnamed(&cure).iter().filter_map(|edit| planner.suspect_of(edit)).collect();
             longest = cure.len();
-            let is_awaited = cure.iter().all(|it| planner.choice_of(it).is_some());
-            if !is_awaited && (longest == 1 || !planner.runner.graph.floods()) {
+            let is_awaited = cure.iter().all(|it| planner.runner.choice_of(it).is_some());
+            if !is_awaited {
                 let shown = rest.iter().flat_map(|it: &Suspect| &it.edits).cloned().collect_vec();
                 let is_shown = |edit: &Edit| {
                     shown.iter().any(|it| is_rival(it, edit))

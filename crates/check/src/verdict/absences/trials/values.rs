@@ -45,8 +45,7 @@ impl<'w> Values<'w> {
         let fleet = fleet
             .unwrap_or_else(|| runner.graph.cluster.roster().members().map(|it| it.0).collect());
         let nodes = fleet.into_iter().map(Value::Node).take(MAX_VALUES + 1).collect();
-        // Any cost on a path through a large fleet could make up for that.
-        let held = runner.asked().filter(|_| !runner.graph.floods()).unwrap_or_default();
+        let held = runner.asked().unwrap_or_default();
         let pairs = held
             .iter()
             .flat_map(|it| program.values(it).into_iter().zip(program.pattern_values(asked)));

@@ -149,19 +149,12 @@ impl<'g, 'w> Planner<'g, 'w> {
 
     /// Each choice is made only once the rules allow it.
     pub fn is_cure(&mut self, plan: &[Edit]) -> Result<bool, Stop> {
-        let (mut choices, mut made): (Vec<_>, Vec<_>) =
-            plan.iter().partition(|it| self.choice_of(it).is_some());
-        loop {
-            let rows = self
-                .runner
-                .trial(&self.granted.iter().chain(made.iter().copied()).collect_vec())?;
-            let count = made.len();
-            made.extend(choices.extract_if(.., |edit| self.is_allowed(edit)));
-            if made.len() == count {
-                let is_cure = rows.iter().any(|row| self.asked.1.matches(row));
-                return self.runner.is_read().then_some(is_cure).ok_or(Stop::Unread);
-            }
-        }
+        let (choices, inputs): (Vec<_>, Vec<_>) =
+            plan.iter().partition(|it| self.runner.choice_of(it).is_some());
+        let rows =
+            self.runner.trial_with_choices(self.granted.iter().chain(inputs).collect(), choices)?;
+        let is_cure = rows.iter().any(|row| self.asked.1.matches(row));
+        self.runner.is_read().then_some(is_cure).ok_or(Stop::Unread)
     }
 
     /// What some inputs or choices have been, and what else they might be.
@@ -333,7 +326,7 @@ impl<'g, 'w> Planner<'g, 'w> {
             // A count is raised only by a new key.
             keys.is_some_and(|keys| pattern.is_exact() || !self.runner.holds(*node, &keys))
         });
-        edits.retain(|edit| self.is_allowed(edit));
+        edits.retain(|edit| self.runner.allows(edit));
         let edit = if self.below(2) == 0 { self.pick(&edits) } else { self.pick_any(&edits) };
         self.make(edit.cloned())
     }
@@ -355,19 +348,6 @@ impl<'g, 'w> Planner<'g, 'w> {
 
     fn run(&mut self) -> Result<(), Stop> {
         self.runner.trial(&self.granted.iter().chain(&self.plan).collect_vec()).map(drop)
-    }
-
-    pub fn choice_of(&self, edit: &Edit) -> Option<Pattern> {
-        let tuple = self.runner.program().pattern_of(edit.to.as_ref()?);
-        tuple.filter(|it| self.runner.graph.is_choice_table(it))
-    }
-
-    /// Whether an edit could be made after the last trial.
-    fn is_allowed(&mut self, edit: &Edit) -> bool {
-        self.choice_of(edit).is_none_or(|choice| {
-            let ways = self.runner.ways(edit.node, &choice, true).unwrap_or_default();
-            ways.iter().any(|way| way.obstacles.is_empty())
-        })
     }
 
     /// The first is the likeliest.
