@@ -89,7 +89,12 @@ function effects(graph) {
   const least = answer.complete && !isOld ? "" : "At least ";
   const { tainted } = answer;
   const all = tainted?.length ? graph.all(tainted) : answer.vertices;
-  const changes = all.filter((vertex) => vertex !== root && !isMessage(vertex));
+  /** @param {Vertex} vertex */
+  const isRenewal = ({ kind, before, tuple }) =>
+    !tainted?.length && kind === "replace" && before === tuple;
+  const changes = all.filter(
+    (vertex) => vertex !== root && !isMessage(vertex) && !isRenewal(vertex),
+  );
   const nodes = count(new Set(changes.map((vertex) => vertex.node)).size, "node");
   if (tainted?.length) {
     return `${least}${count(changes.length, "result")} on ${nodes} still ${changes.length === 1 ? "rests" : "rest"} on a false step`;

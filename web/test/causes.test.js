@@ -31,7 +31,7 @@ test("a window shows how its ends differ, although its last burst changed nothin
   await lab.run("put", "r-3", "link(r-1, 7)", "link(r-1, 1)");
   await open(url, { verb: "why", node: "r-3", tuple: ROUTE, from: time });
   assert.match(await text("#verdict"), /Flipped at r-3.*Cause\s+r-1 put link\(r-0, 50\)/s);
-  assert.doesNotMatch(await text("#verdict"), /r-3 put link/);
+  assert.doesNotMatch(await text("#verdict dt:text-is('Cause') + dd"), /r-3 put link/);
   assert.match(await text("#bursts"), /flapped.*as r-3 put link/s);
 });
 

@@ -43,8 +43,12 @@ async function compare(lab, url, questions) {
     await open(url, exactly(question));
     let rest = squeezed(await text("#verdict dl"));
     for (const row of screen.split("\n").slice(1)) {
-      // The page draws trails and trust, and unfolds what the command counts.
-      if (/^(TRUST|ASKED|NOTE|$| {2}(\d\d:|\d{4}-|\.\.\.| {12}))|--json lists all/.test(row))
+      // The page draws trails, trust and next questions, and unfolds what the command counts.
+      if (
+        /^(TRUST|ASKED|NOTE|$| {2}(\d\d:|\d{4}-|\.\.\.| {12}))|--json lists all|`inquest why-not/.test(
+          row,
+        )
+      )
         continue;
       const [, label = "", said = ""] = row.match(/^([A-Z]*)(.*)/) ?? [];
       const at = rest.indexOf(squeezed(said));

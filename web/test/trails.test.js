@@ -47,10 +47,9 @@ test("a folded edge names what it skips, and news in flight is shown", async () 
   await page.route("**/api/why?*last*", async (route) => {
     const reply = await (await route.fetch()).json();
     const answer = JSON.parse(reply.saved);
-    const [{ id, time }] = answer.vertices;
     answer.vertices[0].folded = { changes: 36, ids: [answer.root_causes[0]] };
-    answer.in_flight = [{ from: "r-4", to: "r-5", since: time, vertex: id }];
-    await route.fulfill({ json: { ...reply, saved: JSON.stringify(answer) } });
+    const lines = [...reply.lines, { label: "PENDING", text: "news is in flight from r-4 to r-5" }];
+    await route.fulfill({ json: { ...reply, lines, saved: JSON.stringify(answer) } });
   });
   await open(url, { verb: "why", node: "r-7", tuple: ROUTE, last: "true" });
   assert.match(await text("#verdict"), /In flight.*from r-4 to r-5/s);

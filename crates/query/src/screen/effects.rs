@@ -7,7 +7,7 @@ use inquest_check::answer::{Kind, Status, Vertex};
 use itertools::Itertools;
 
 use super::trail::Row;
-use super::{NAMED, Screen, deed};
+use super::{LISTED, NAMED, Screen, UNFOLDED, deed};
 
 impl<'a> Screen<'a> {
     pub(super) fn effects(&mut self) {
@@ -51,10 +51,12 @@ impl<'a> Screen<'a> {
         // What is still lost, and then what still stands, is what an operator has to deal with.
         if lost.is_empty() && live.is_empty() {
             self.list(&undone);
+            self.name(&undone);
         }
         for (label, lasting) in [("MISSING", lost), ("LIVE", live)] {
             self.list(&lasting);
-            self.tables(label, lasting);
+            self.tables(label, lasting.clone());
+            self.name(&lasting);
         }
     }
 
@@ -72,6 +74,7 @@ impl<'a> Screen<'a> {
         };
         self.line("TAINTED", summary);
         self.list(&tainted);
+        self.name(&tainted);
         self.tables("LIVE", tainted);
         // A tainted message with no cause is one that it should have withdrawn.
         let is_tainted: HashSet<_> = ids.iter().collect();
@@ -98,6 +101,14 @@ impl<'a> Screen<'a> {
 
     fn list(&mut self, vertices: &[&Vertex]) {
         self.rows(vertices.iter().map(|&vertex| Row { vertex, hops: 0, waited_ms: 0 }).collect());
+    }
+
+    /// For the page, which has no rows.
+    fn name(&mut self, vertices: &[&Vertex]) {
+        let mut said = vertices.iter().map(|it| ("", format!("{} {}", it.node, deed(it))));
+        said.by_ref().take(LISTED).for_each(|(label, text)| self.keep(label, text));
+        self.fold(said);
+        self.link(vertices.iter().take(LISTED + UNFOLDED + 1).map(|it| &it.id));
     }
 
     fn tables(&mut self, label: &str, all: Vec<&'a Vertex>) {
