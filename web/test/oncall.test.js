@@ -201,7 +201,7 @@ test("the status of 2,400 nodes stays small, and every node can be asked about",
   await page.getByRole("heading", { name: "2,400 nodes, 120 proven liars" }).waitFor();
   assert.ok(Number(await page.evaluate("document.documentElement.scrollHeight")) < 2000);
   await screenshot(page, "status-2400");
-  await page.getByRole("button", { name: "and 550 more" }).click();
+  await page.getByRole("button", { name: "and 580 more" }).click();
   await page.locator("#nodes-map dd").getByRole("link", { name: "r-1599" }).click();
   await awaitField("node", "r-1599");
   await page.unrouteAll({ behavior: "ignoreErrors" });
