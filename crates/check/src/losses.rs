@@ -1,11 +1,11 @@
 //! What a log is known to lack. The roster and the seal say so, and nobody can leave a part of them out.
 
-use inquest_log::PageRef;
-use inquest_roster::{Doubt, NodeId, Rosters};
+use inquest_log::{Head, PageRef};
+use inquest_roster::{Doubt, NodeId, Rosters, Signed, decode};
 use itertools::Itertools;
 
 use crate::seal::{LossKind, SealedLoss};
-use crate::{Certified, LostSpan, Row, Scope};
+use crate::{Certified, LostSpan, Question, Row, Scope, Subject};
 
 /// The spans in which a node's log may lack writes: those that are doubted, and those that it has admitted.
 pub fn lost_spans<'a>(
@@ -16,6 +16,20 @@ pub fn lost_spans<'a>(
     let doubted = doubts.iter().filter(move |doubt| doubt.node == node);
     let admitted = seal.row(node).into_iter().flat_map(|row| &row.lost);
     doubted.map(|&Doubt { from, until, .. }| LostSpan { from, until }).chain(admitted.map(span_of))
+}
+
+/// The branch that a `get` reads in place of the sealed log: the shortest one that a recovery has left, and
+/// that covers its time. That time is in doubt, so the answer has a gap too.
+pub(crate) fn left_row(question: &Question, rosters: &Rosters) -> Option<Row> {
+    let (&Subject::Get { node, .. }, time) = (&question.subject, question.scope.to) else {
+        return None;
+    };
+    rosters.doubt_about(node, time)?;
+    let rows = rosters.left_branches(node).filter(|it| it.from < time).filter_map(|branch| {
+        let head: Signed<Head> = decode(&branch.head).ok()?;
+        (time <= head.body.closed).then(|| Row::new(head, branch.keepers.clone()))
+    });
+    rows.min_by_key(|row| row.head.body.closed)
 }
 
 /// The admitted loss that took a page.

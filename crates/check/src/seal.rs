@@ -68,6 +68,8 @@ pub struct Certified {
     ends: Arc<OnceLock<Vec<Time>>>,
     /// The nodes whose heads have been checked too.
     signed: Arc<Mutex<HashSet<NodeId>>>,
+    /// See [`Certified::reading`].
+    left_row: Option<Arc<Row>>,
 }
 
 /// One node's row of a seal, or the proof that it has none.
@@ -147,6 +149,7 @@ impl Seal {
             with_losses,
             ends: Arc::default(),
             signed: Arc::default(),
+            left_row: None,
         })
     }
 
@@ -200,7 +203,13 @@ impl Certified {
     }
 
     pub fn row(&self, node: NodeId) -> Option<&Row> {
-        self.seal.table.row(node)
+        let left = self.left_row.as_deref().filter(|row| row.head.signer == node);
+        left.or_else(|| self.seal.table.row(node))
+    }
+
+    /// This seal as one question sees it, which reads a branch that the root key has noted in place of a row.
+    pub(crate) fn reading(self, left_row: Option<Row>) -> Self {
+        Self { left_row: left_row.map(Arc::new), ..self }
     }
 
     /// In order of node.
@@ -227,7 +236,8 @@ impl Certified {
         nodes: impl Iterator<Item = NodeId>,
         rosters: &Rosters,
     ) -> Result<(), Uncertified> {
-        let mut heads: Vec<_> = nodes.filter_map(|node| Some(&self.row(node)?.head)).collect();
+        let mut heads: Vec<_> =
+            nodes.filter_map(|node| Some(&self.seal.table.row(node)?.head)).collect();
         heads.retain(|head| !self.signed.lock().contains(&head.signer));
         let check = |heads: &[&Signed<_>]| Signed::verify_all(heads.iter().copied(), rosters);
         let checked = match heads.len() {

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::era::Recovery;
-use crate::{Era, Format, Hash, Member, NodeId, Operator, Roster, Signature, Signed, Time, Timing};
+use crate::{
+    Era, Format, Hash, LeftBranch, Member, NodeId, Operator, Roster, Signature, Signed, Time,
+    Timing,
+};
 
 /// How far the logs were sealed of nodes that a version takes out, or lets back in. For one that it
 /// takes out, also the head that was sealed then.
@@ -46,6 +49,9 @@ pub(crate) struct Notes {
     pub recovery: Option<Recovery>,
     /// The nodes that are in another rack now, or in none.
     pub racks: Vec<(NodeId, Option<String>)>,
+    /// They are encoded after the rest, and only in the fourth format.
+    #[serde(skip)]
+    pub branches: Vec<LeftBranch>,
 }
 
 /// Without notes, it is encoded as in release 0.2.0.
@@ -58,11 +64,12 @@ enum Rest {
     Program(String),
     LogEnds(Option<String>, LogEnds),
     Notes(Option<String>, Notes),
+    Branches(Option<String>, Notes, Vec<LeftBranch>),
 }
 
 impl Notes {
     pub fn of(log_ends: LogEnds) -> Self {
-        Self { log_ends, recovery: None, racks: Vec::new() }
+        Self { log_ends, ..Self::default() }
     }
 
     pub fn era(&self) -> Option<&Era> {
@@ -72,6 +79,7 @@ impl Notes {
     /// The earliest format that has a place for them.
     pub fn format(&self) -> Format {
         match self {
+            Self { branches, .. } if !branches.is_empty() => Format::Fourth,
             Self { recovery: Some(_), .. } => Format::Third,
             Self { racks, .. } if !racks.is_empty() => Format::Third,
             Self { log_ends, .. } if !log_ends.is_empty() => Format::Second,
@@ -115,6 +123,7 @@ impl From<Amendment> for Wire {
             Format::First => changes.program.map_or(Rest::None, Rest::Program),
             Format::Second => Rest::LogEnds(changes.program, notes.log_ends),
             Format::Third => Rest::Notes(changes.program, notes),
+            Format::Fourth => Rest::Branches(changes.program, notes.clone(), notes.branches),
         };
         Self(changes.nodes, changes.operators, rest, changes.timing, signature)
     }
@@ -127,6 +136,7 @@ impl From<Wire> for Amendment {
             Rest::Program(program) => (Some(program), Notes::default()),
             Rest::LogEnds(program, log_ends) => (program, Notes::of(log_ends)),
             Rest::Notes(program, notes) => (program, notes),
+            Rest::Branches(program, notes, branches) => (program, Notes { branches, ..notes }),
         };
         Self { changes: Changes { nodes, operators, program, timing }, notes, signature }
     }

@@ -35,6 +35,8 @@ pub enum Format {
     Second = 2,
     /// No release up to 0.3.0 reads it, so it switches on the rules that those do not follow.
     Third = 3,
+    /// It adds only [left branches](crate::LeftBranch), and a chain moves to it only for one of those.
+    Fourth = 4,
 }
 
 #[derive(Debug)]
@@ -74,7 +76,10 @@ pub enum RosterError {
 }
 
 impl Format {
+    /// That of a new or upgraded cluster.
     pub const LATEST: Self = Self::Third;
+    /// The last that this release reads.
+    pub const NEWEST_READ: Self = Self::Fourth;
 }
 
 impl Rosters {
@@ -354,10 +359,10 @@ impl Rosters {
     ) -> Result<(), RosterError> {
         let (version, last) = (roster.version, self.versions.last());
         let changes = last.map(|last| Changes::between(&last.roster, &roster));
-        let (format, fingerprint) = [Format::Third, Format::Second, Format::First]
+        let (format, fingerprint) = [Format::Fourth, Format::Third, Format::Second, Format::First]
             .into_iter()
             .filter(|&format| notes.format() <= format)
-            .filter(|&format| last.is_none_or(|last| last.format <= format))
+            .filter(|&format| last.map_or(format <= Format::LATEST, |last| last.format <= format))
             .map(|format| {
                 (format, self.fingerprint_with(format, &roster, changes.as_ref(), &notes))
             })

@@ -27,6 +27,19 @@ pub struct Doubt {
     pub until: Time,
 }
 
+/// A branch of a log that may have been sealed, and that an era has not gone on from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LeftBranch {
+    pub node: NodeId,
+    /// When the last block closed that it shares with the log.
+    pub from: Time,
+    /// Its signed head, encoded.
+    #[serde(with = "hex")]
+    pub head: Vec<u8>,
+    pub keepers: Vec<NodeId>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Recovery {

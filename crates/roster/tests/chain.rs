@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use inquest_roster::{
-    COPIES, Doubt, Era, Format, Hash, Incarnation, Member, NodeId, PublicKey, Roster, Rosters,
-    SecretKey, Signer, Standing, Statement, Time, Timing,
+    COPIES, Doubt, Era, Format, Hash, Incarnation, LeftBranch, Member, NodeId, PublicKey, Roster,
+    Rosters, SecretKey, Signer, Standing, Statement, Time, Timing,
 };
 
 #[derive(serde::Serialize)]
@@ -275,4 +275,22 @@ fn no_doubts_can_be_added_to_a_version_that_was_signed_without_any() {
             assert!(refusal.contains("not signed"), "{refusal}");
         }
     }
+}
+
+#[test]
+fn a_left_branch_is_signed_and_moves_the_chain_to_the_fourth_format() {
+    let first = founded(Format::Third, 0..4);
+    let branch =
+        LeftBranch { node: NodeId(1), from: Time(5), head: vec![7], keepers: vec![NodeId(2)] };
+    let left = first.extended_leaving(&root(), None, vec![], vec![], vec![branch.clone()]).unwrap();
+    let chain = left.extended_recovering(&root(), None, vec![], vec![]).unwrap();
+    let amendments = Vec::from_iter(chain.amendments());
+    let sent: Vec<_> = inquest_roster::decode(&inquest_roster::encode(&amendments)).unwrap();
+    for copy in [Rosters::from_json(&chain.to_json()).unwrap(), first.amended(&sent).unwrap()] {
+        assert_eq!((copy.format(), copy.fingerprint()), (Format::Fourth, chain.fingerprint()));
+        assert!(copy.left_branches(NodeId(1)).eq([&branch]));
+    }
+    let cited = first.next_from(&chain.signed_bytes(1).unwrap(), *chain.signature(1).unwrap());
+    assert_eq!(cited.as_ref(), amendments.first());
+    assert!(Rosters::from_json(&chain.to_json().replace("\"07\"", "\"08\"")).is_err());
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use inquest_check::LostSpan;
 use inquest_check::seal::Table;
 use inquest_log::Head;
-use inquest_roster::{Doubt, Era, LogEnds, NodeId, NotedHead, Signed, Time};
+use inquest_roster::{Doubt, Era, LeftBranch, LogEnds, NodeId, NotedHead, Signed, Time};
 
 use crate::ledger::Ledger;
 use branch::Branch;
@@ -51,11 +51,13 @@ impl Orders {
 
 #[derive(Clone, Debug)]
 pub struct Plan {
-    /// These three are for the next roster version.
+    /// These four are for the next roster version.
     pub era: Era,
     pub doubts: Vec<Doubt>,
     /// The ends of abandoned branches under former keys, whose writes their nodes may take back.
     pub notes: LogEnds,
+    /// The other branches that may have confirmed writes, and that the roster lacks.
+    pub branches: Vec<LeftBranch>,
     /// For the notaries, once they have that version.
     pub ledger: Arc<Ledger>,
     /// The time of the last seal that anybody saw.
@@ -100,6 +102,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     let history = History::of(survey, orders);
     let (mut table, mut peaks) = (Table::default(), BTreeMap::new());
     let (mut doubts, mut notes, mut logs) = (Vec::new(), LogEnds::new(), Vec::new());
+    let mut branches = Vec::new();
     for log in &survey.logs {
         let branch = Branch::choose(&history, log);
         if let Some((row, end)) = branch.row() {
@@ -108,6 +111,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         }
         let (all, new) = history.doubts(&branch);
         doubts.extend(all);
+        branches.extend(history.left_branches(&branch));
         let note = |head: &Signed<Head>| (log.node, head.body.closed, Some(NotedHead::of(head)));
         notes.extend(branch.to_note().into_iter().map(note));
         logs.push(LogPlan {
@@ -140,6 +144,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         era,
         doubts,
         notes,
+        branches,
         ledger,
         last_seal,
         may_end_later,

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use inquest_check::Certified;
 use inquest_net::{Dir, Request, Response};
 use inquest_query::When;
-use inquest_roster::{NodeId, Roster, Time};
+use inquest_roster::{Format, NodeId, Roster, Time};
 use inquest_seal::recovery::{self, Orders, Plan};
 
 use self::report::Report;
@@ -88,8 +88,9 @@ impl Recover {
         if self.yes && !json {
             exit::print(&report.to_string());
         }
-        let Plan { era, doubts, notes, ledger, .. } = plan;
-        let next = survey.rosters.extended_recovering(&root.key, Some(era), doubts, notes)?;
+        let Plan { era, doubts, notes, branches, ledger, .. } = plan;
+        let next =
+            survey.rosters.extended_leaving(&root.key, Some(era), doubts, notes, branches)?;
         spread::check_format(&survey, &next)?;
         dir.keep_rosters(&next)?;
         let (text, mut value) = spread::begin_era(survey, &next, ledger).await?;
@@ -119,7 +120,12 @@ impl Recover {
             tails
                 .extend(Tail::all_of(log, orders.trusted_tails.contains(&log.node), &survey).await);
         }
-        let report = Report::of(&plan, tails, &survey, &inventories.answered);
+        let mut report = Report::of(&plan, tails, &survey, &inventories.answered);
+        if !plan.branches.is_empty() {
+            let outdated = survey.unable_to_read(Format::Fourth).await;
+            report.outdated = outdated.iter().map(|&node| roster.name(node)).collect();
+            plan.branches.retain(|_| outdated.is_empty());
+        }
         Ok(Proposal { survey, plan, report })
     }
 

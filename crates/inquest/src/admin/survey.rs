@@ -88,6 +88,14 @@ impl Survey {
         old.map(|(&node, _)| node).filter(|&node| roster.is_active(node)).collect()
     }
 
+    /// The active nodes that run, and do not say that they read a format which the cluster has yet to use.
+    pub async fn unable_to_read(&self, format: Format) -> Vec<NodeId> {
+        let asked = self.rosters.latest().active().filter(|_| self.rosters.format() < format);
+        let mut replies = self.call_each(asked.map(|node| (node, Request::NewestFormat))).await;
+        replies.retain(|it| !matches!(it.2, Ok(Response::NewestFormat(it)) if it >= format as u32));
+        replies.into_iter().map(|(node, ..)| node).collect()
+    }
+
     /// Asks notaries of `version` for a later seal.
     pub async fn fetch_seal(&mut self, version: u32) {
         let duties = self.rosters.duties_at(version).unwrap_or(self.rosters.duties());

@@ -75,9 +75,14 @@ impl World {
     }
 
     pub fn begin_era(&mut self, plan: &Plan) {
-        let Plan { era, doubts, notes, .. } = plan.clone();
-        let rosters =
-            self.cluster.rosters().extended_recovering(&root_key(), Some(era), doubts, notes);
+        let Plan { era, doubts, notes, branches, .. } = plan.clone();
+        let rosters = self.cluster.rosters().extended_leaving(
+            &root_key(),
+            Some(era),
+            doubts,
+            notes,
+            branches,
+        );
         for (node, delay_ms) in self.spread(rosters.expect("the plan is valid")) {
             if self.cluster.rosters().duties().is_notary(node) {
                 let message = Message::Seal(inquest_seal::Message::Latest(plan.ledger.clone()));

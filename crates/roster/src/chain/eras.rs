@@ -3,7 +3,7 @@
 use super::{Format, RosterError, Rosters};
 use crate::amendment::Notes;
 use crate::era::Recovery;
-use crate::{Doubt, Era, LogEnds, NodeId, Roster, SecretKey, Time};
+use crate::{Doubt, Era, LeftBranch, LogEnds, NodeId, Roster, SecretKey, Time};
 
 impl Rosters {
     /// This chain with one more version of the same members, in the latest format. `doubts` replace
@@ -15,9 +15,28 @@ impl Rosters {
         doubts: Vec<Doubt>,
         log_ends: LogEnds,
     ) -> Result<Self, RosterError> {
+        self.extended_leaving(root, era, doubts, log_ends, Vec::new())
+    }
+
+    /// The same, with more `branches` that stay readable.
+    pub fn extended_leaving(
+        &self,
+        root: &SecretKey,
+        era: Option<Era>,
+        doubts: Vec<Doubt>,
+        log_ends: LogEnds,
+        branches: Vec<LeftBranch>,
+    ) -> Result<Self, RosterError> {
         let next = Roster { version: self.latest().version + 1, ..self.latest().clone() };
-        let notes = Notes { recovery: Some(Recovery { era, doubts }), ..Notes::of(log_ends) };
-        self.extended_with(Format::LATEST, root, next, notes)
+        let recovery = Some(Recovery { era, doubts });
+        let notes = Notes { recovery, branches, ..Notes::of(log_ends) };
+        self.extended_with(self.format().max(notes.format()), root, next, notes)
+    }
+
+    /// Those of every version, the latest first.
+    pub fn left_branches(&self, node: NodeId) -> impl Iterator<Item = &LeftBranch> {
+        let all = self.versions.iter().rev().flat_map(|it| &it.notes.branches);
+        all.filter(move |it| it.node == node)
     }
 
     /// The latest era, and the version that began it.

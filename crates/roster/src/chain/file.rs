@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Format, RosterError, Rosters};
 use crate::amendment::{Changes, Notes};
 use crate::era::Recovery;
-use crate::{LogEnds, NodeId, PublicKey, Roster, Signature};
+use crate::{LeftBranch, LogEnds, NodeId, PublicKey, Roster, Signature};
 
 #[derive(Deserialize)]
 struct Label {
@@ -36,6 +36,8 @@ struct Entry {
     recovery: Option<Recovery>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     racks: Vec<(NodeId, Option<String>)>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    branches: Vec<LeftBranch>,
     #[serde(with = "hex")]
     signature: Vec<u8>,
 }
@@ -44,20 +46,20 @@ impl Rosters {
     pub fn from_json(text: &str) -> Result<Self, RosterError> {
         let text = text.trim_start_matches('\u{feff}');
         let Label { format } = serde_json::from_str(text)?;
-        if !(Format::First as u32..=Format::LATEST as u32).contains(&format) {
+        if !(Format::First as u32..=Format::NEWEST_READ as u32).contains(&format) {
             return Err(RosterError::Format(format));
         }
         let file: File = serde_json::from_str(text)?;
         let mut chain = Self::empty(file.root);
         for (number, entry) in (0..).zip(file.versions) {
-            let Entry { roster, changes, log_ends, recovery, racks, signature } = entry;
+            let Entry { roster, changes, log_ends, recovery, racks, branches, signature } = entry;
             let roster = match (roster, changes, chain.versions.last()) {
                 (Some(roster), None, _) => roster,
                 (None, Some(changes), Some(last)) => changes.applied_to(&last.roster),
                 _ => return Err(RosterError::Unsigned(number)),
             };
             let signature = Signature::from_bytes(&signature).unwrap_or_default();
-            chain.push(roster, Notes { log_ends, recovery, racks }, signature)?;
+            chain.push(roster, Notes { log_ends, recovery, racks, branches }, signature)?;
         }
         if chain.versions.is_empty() {
             return Err(RosterError::Unsigned(0));
@@ -76,6 +78,7 @@ impl Rosters {
                 log_ends: version.notes.log_ends.clone(),
                 recovery: version.notes.recovery.clone(),
                 racks: version.notes.racks.clone(),
+                branches: version.notes.branches.clone(),
                 signature: version.signature.as_bytes().to_vec(),
             }
         });

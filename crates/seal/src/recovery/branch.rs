@@ -324,7 +324,7 @@ impl<'a> Branch<'a> {
         (!is_gone && rank(&latest.head.body) > rank(&self.head())).then_some(latest)
     }
 
-    fn is_listed(&self, head: &Signed<Head>) -> bool {
+    pub fn is_listed(&self, head: &Signed<Head>) -> bool {
         is_listed(head, self.survey.rosters.latest().version, &self.survey.rosters)
     }
 }

@@ -11,7 +11,8 @@ use std::collections::BTreeSet;
 
 use inquest_check::LostSpan;
 use inquest_log::Head;
-use inquest_roster::{COPIES, Doubt, NodeId, Time};
+use inquest_roster::{COPIES, Doubt, LeftBranch, NodeId, Signed, Time, encode};
+use itertools::Itertools;
 
 use super::SPARE_HEIGHTS;
 use super::branch::Branch;
@@ -19,6 +20,9 @@ use super::history::History;
 use super::outages::{breaks_in, joined, overlap};
 use super::survey::{KnownCopy, KnownSeal, Survey};
 use crate::expiry_ms;
+
+/// For one log in one era.
+const MAX_LEFT_BRANCHES: usize = 8;
 
 /// What the rollbacks that release 0.3.0 dealt with may have cost.
 pub fn inherited_doubts(survey: &Survey) -> Vec<Doubt> {
@@ -56,6 +60,27 @@ impl History<'_> {
         let (earlier, mut new) = (self.carried(branch), as_doubts(branch.log.node, spans));
         new.retain(|it| !earlier.iter().any(|old| old.from <= it.from && it.until <= old.until));
         (as_doubts(branch.log.node, earlier.iter().chain(&new).map(span_of).collect()), new)
+    }
+
+    /// The other branches of the log, as far as they are known to be its owner's.
+    pub fn left_branches(&self, branch: &Branch) -> Vec<LeftBranch> {
+        let (rosters, node, copies) = (&self.survey.rosters, branch.log.node, &branch.log.copies);
+        let left = |copy| {
+            let LostSpan { from, until } = self.other_branch(branch, copy)?;
+            let is_own = |it: &&Signed<Head>| branch.is_listed(it) && it.body.closed == until;
+            let head = Some(&copy.tail).filter(is_own).or(branch.vouched_in(copy))?;
+            let keepers = copies.iter().filter(|it| it.has(&head.body) == Some(true));
+            let keepers = keepers.map(|it| it.keeper).unique().collect();
+            (head.body.closed > from).then(|| LeftBranch {
+                node,
+                from,
+                head: encode(head),
+                keepers,
+            })
+        };
+        let all = copies.iter().filter_map(left).unique_by(|it| it.head.clone());
+        let news = all.filter(|it| rosters.left_branches(node).all(|old| old.head != it.head));
+        news.take(MAX_LEFT_BRANCHES).collect()
     }
 
     /// Whether no seal can have had more of this log.

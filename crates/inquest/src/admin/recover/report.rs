@@ -19,6 +19,11 @@ const IF_SEALING_WENT_ON: &str = concat!(
     "        logs are in doubt from then. If you know that it did not, give that time as `--stopped`.\n",
 );
 
+const IF_BRANCHES_ARE_KEPT: &str = concat!(
+    "        `get` about that time will read it. The roster is then in format 4, which every node,\n",
+    "        gateway and client needs release 0.5.0 or later to read.\n",
+);
+
 /// No disk tells a restore from a power cut.
 const IF_RESTORED_EARLIER: &str = concat!(
     "        Most notaries have been down together more than once, and each time may have been the\n",
@@ -41,6 +46,10 @@ pub struct Report {
     whole: usize,
     /// Those that the roster does not have yet.
     doubts: Vec<NamedDoubt>,
+    /// The nodes whose logs have another branch that is to stay readable.
+    branches: BTreeSet<String>,
+    /// The nodes whose release stands in the way of that.
+    pub outdated: Vec<String>,
     untrusted: Vec<Tail>,
     trusted: Vec<Tail>,
 }
@@ -78,6 +87,8 @@ impl Report {
             era: plan.era.time.to_string(),
             whole: plan.logs.len().saturating_sub(doubted.len()),
             doubts: new.into_iter().map(named).collect(),
+            branches: plan.branches.iter().map(|it| roster.name(it.node)).collect(),
+            outdated: Vec::new(),
             untrusted,
             trusted,
         }
@@ -123,6 +134,14 @@ impl fmt::Display for Report {
                 f,
                 "UNNAMED {names}: not in `--restored`, but no newer than the restored disks"
             )?;
+        }
+        if !self.branches.is_empty() {
+            let names = Vec::from_iter(self.branches.iter().cloned()).join(", ");
+            writeln!(f, "BRANCH  {names}: a surviving disk has a branch of the lost history")?;
+            match self.outdated.join(", ").as_str() {
+                "" => f.write_str(IF_BRANCHES_ARE_KEPT)?,
+                old => writeln!(f, "        To read it, install this release on {old} first.")?,
+            }
         }
         for tail in self.untrusted.iter().chain(&self.trusted) {
             let Tail { node, keeper, until, inputs, is_whole, is_trusted, .. } = tail;

@@ -78,6 +78,29 @@ fn a_node_that_restarted_after_the_backup_admits_no_loss_from_before_it() {
 }
 
 #[test]
+fn the_writes_of_both_branches_stay_readable_even_if_their_node_is_gone() {
+    for is_gone in [true, false] {
+        let mut trial = Trial::of_plain_node(7).undeclared();
+        let spare = trial.back_up_before_a_spare();
+        trial.confirm(OLD);
+        trial.restore_all_but(spare);
+        trial.drop_write(OLD.into());
+        trial.confirm(NEW);
+        let times = Vec::from_iter(trial.world.history.confirmed.iter().map(|it| it.1));
+        if is_gone {
+            trial.world.act(Action::Stop(trial.owner, Stop::Wipe));
+        }
+        trial.start_all_but_the_owner();
+        trial.run(120_000);
+        for (time, written) in [(times[0], OLD), (times[2], NEW)] {
+            let [answer, _] = trial.answers(time, &[]);
+            assert_eq!((&answer.tuples[..], answer.complete), (&[written.to_owned()][..], false));
+        }
+        trial.assert_nothing_is_lost();
+    }
+}
+
+#[test]
 fn a_write_below_many_holes_comes_back() {
     let mut trial = Trial::of_plain_node(7);
     trial.world.host(trial.owner).snapshot_floor = None;
