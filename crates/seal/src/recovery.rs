@@ -91,6 +91,11 @@ pub enum PlanError {
         "{answered} notaries have answered, and sealing takes {quorum}; start the others, on empty disks if need be"
     )]
     NoQuorum { answered: usize, quorum: usize },
+    #[error(
+        "the notaries were not down together between --backup and --restarted; their logs show that last \
+         after {0}. Correct those times, or leave them out"
+    )]
+    NoOutage(Time),
 }
 
 pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
@@ -100,6 +105,9 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         return Err(PlanError::NoQuorum { answered, quorum: duties.quorum() });
     }
     let history = History::of(survey, orders);
+    if let Some(outage) = history.excluded_outage {
+        return Err(PlanError::NoOutage(outage));
+    }
     let (mut table, mut peaks) = (Table::default(), BTreeMap::new());
     let (mut doubts, mut notes, mut logs) = (Vec::new(), LogEnds::new(), Vec::new());
     let mut branches = Vec::new();

@@ -128,6 +128,11 @@ impl Edit {
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
         let log_ends = survey.log_ends(&draft.roster).await;
+        ensure!(
+            log_ends.is_empty() || !survey.has_missed_a_row().await,
+            "the last recovery has missed writes that were confirmed while it ran, and this change could \
+             lose them; run `inquest recover` again first"
+        );
         let format = base.next_format();
         let next =
             base.extended_placing(format, &root.key, draft.roster, log_ends, &draft.racks)?;

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use inquest_net::{Request, Response};
-use inquest_roster::{NodeId, Standing};
+use inquest_roster::{NodeId, Standing, Time};
 use inquest_seal::{Halt, Sealing, recovery};
 
 use super::survey::Survey;
 
 pub struct Inventories {
     pub found: recovery::Survey,
+    /// When, by this machine's clock.
+    pub asked: Time,
     pub answered: BTreeSet<NodeId>,
     /// Whether a node says that the notaries have lost a seal of the present era.
     pub shows_rollback: bool,
@@ -20,7 +22,7 @@ impl Inventories {
         let (mut found, mut answered) = (recovery::Survey::new(&survey.rosters), BTreeSet::new());
         let members = survey.rosters.latest().members();
         let asked = members.filter(|(_, it)| it.standing != Standing::Quarantined);
-        let mut shows_rollback = false;
+        let (began, mut shows_rollback) = (Time::now(), false);
         let mut replies = survey.call_patiently(asked.map(|(node, _)| (node, Request::Inventory)));
         while let Some(reply) = replies.join_next().await {
             if let Ok((node, _, Ok(Response::Inventory(inventory)))) = reply {
@@ -33,7 +35,7 @@ impl Inventories {
                 found.add(node, *inventory);
             }
         }
-        let mut inventories = Self { found, answered, shows_rollback };
+        let mut inventories = Self { found, asked: began, answered, shows_rollback };
         inventories.add_earlier_rows(survey).await;
         inventories
     }

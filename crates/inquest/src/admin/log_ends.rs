@@ -36,6 +36,17 @@ impl Survey {
         ends
     }
 
+    /// Whether the notaries have sealed a row after the last recovery's survey, which the era still lacks.
+    pub async fn has_missed_a_row(&self) -> bool {
+        let (Some((_, era)), duties) = (self.rosters.era(), self.rosters.duties()) else {
+            return false;
+        };
+        let heard = duties.notaries().iter().filter(|it| !era.unheard.contains(it));
+        let mut replies = self.call_each(heard.map(|&it| (it, Request::Sealing))).await;
+        replies.retain(|it| matches!(&it.2, Ok(Response::Sealing(it)) if it.late.is_some()));
+        replies.len() > duties.max_liars()
+    }
+
     /// Whether no restore of the notaries is known that may have cut a row which is `closed` then.
     async fn is_whole(&self, node: NodeId, closed: Time) -> bool {
         let rosters = &self.rosters;

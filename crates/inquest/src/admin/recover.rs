@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use inquest_check::Certified;
-use inquest_net::{Dir, Request, Response};
-use inquest_query::When;
+use inquest_net::Dir;
+use inquest_query::{Asker, When};
 use inquest_roster::{Format, NodeId, Roster, Time};
 use inquest_seal::recovery::{self, Orders, Plan};
 
@@ -24,6 +24,8 @@ use crate::exit;
 /// How long nodes that have just been started get to answer: any node, and a quorum.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
 const POLL: Duration = Duration::from_millis(500);
+/// Clocks that differ by less count as one.
+const MIN_OFFSET_MS: u64 = 2_000;
 
 #[derive(clap::Args)]
 pub struct Recover {
@@ -111,6 +113,7 @@ impl Recover {
         );
         let orders = self.orders(roster)?;
         inventories.link(&survey).await;
+        let orders = covering_both_clocks(orders, &inventories, dir).await?;
         let mut plan = recovery::plan(&inventories.found, &orders)?;
         plan.doubts.extend(inherited::doubts(&survey, &inventories).await?);
         // What is trusted is printed too, since a keeper can show another tail at each run.
@@ -152,22 +155,40 @@ impl Recover {
 /// once the horizon has passed it by.
 async fn has_missed_a_row(dir: &Dir) -> Result<bool> {
     let (mut survey, began) = (Survey::take(dir).await?, Instant::now());
-    let Some((version, era)) = survey.rosters.era().map(|(version, it)| (version, it.clone()))
-    else {
-        return Ok(false);
-    };
+    let version = survey.rosters.latest().version;
     let resumed = survey.seal.as_ref().map(Certified::time);
     while survey.seal.as_ref().map(Certified::horizon) < resumed && began.elapsed() < PATIENCE[1] {
         tokio::time::sleep(POLL).await;
         survey.fetch_seal(version).await;
     }
     tokio::time::sleep(POLL).await;
-    let duties = survey.rosters.duties();
-    let heard = duties.notaries().iter().filter(|it| !era.unheard.contains(it));
-    let replies = survey.call_each(heard.map(|&it| (it, Request::Sealing))).await;
-    let missed =
-        replies.iter().filter(|it| matches!(&it.2, Ok(Response::Sealing(it)) if it.late.is_some()));
-    Ok(missed.count() > duties.max_liars())
+    Ok(survey.has_missed_a_row().await)
+}
+
+/// The operator's times may be real ones, and logs bear the cluster's. So they are widened to cover both.
+async fn covering_both_clocks(
+    orders: Orders,
+    inventories: &Inventories,
+    dir: &Dir,
+) -> Result<Orders> {
+    let (now, ends) = (Time::now(), [orders.restarted, orders.stopped]);
+    if orders.backup.is_none() && ends == [None; 2] {
+        return Ok(orders);
+    }
+    let present = inventories.found.clock();
+    let [ahead_ms, behind_ms] = [present.ms_since(now), inventories.asked.ms_since(present)]
+        .map(|ms| if ms < MIN_OFFSET_MS { 0 } else { ms });
+    let leads = Asker::open(dir)?.leads(ends.map(|it| it.unwrap_or(now))).await;
+    let [restarted, stopped] = [0, 1].map(|at| {
+        // A time that is still to come can only be the cluster's.
+        ends[at].map(|it| if it > now { it } else { it.plus_ms(ahead_ms.max(leads[at].ms)) })
+    });
+    Ok(Orders {
+        backup: orders.backup.map(|it| it.minus_ms(behind_ms)),
+        restarted,
+        stopped,
+        ..orders
+    })
 }
 
 async fn take_stock(dir: &Dir) -> Result<(Survey, Inventories)> {

@@ -235,3 +235,27 @@ fn no_roster_change_sends_the_era_of_an_interrupted_recovery() {
     site.put("r-1", WRITE);
     assert_eq!(site.run(&["get", "r-0", WRITE])["tuples"], json!([WRITE]));
 }
+
+/// As in a backup of running nodes that copies one file after another.
+#[test]
+fn nodes_record_after_a_recovery_although_their_blocks_end_before_their_noted_lengths() {
+    let (mut site, all) = (Site::running(4), ["r-0", "r-1", "r-2", "r-3"].map(String::from));
+    site.sealed_now();
+    all.iter().for_each(|name| site.kill(name));
+    all.iter().for_each(|name| back_up(&site, name));
+    start(&mut site, &all);
+    site.put("r-0", WRITE);
+    let at = site.sealed_now();
+    eventually("more blocks", || site.sealed_now().ms_since(at) > 3_000);
+    all.iter().for_each(|name| site.kill(name));
+    for name in &all {
+        let paths = [0, 1, 2, 3].map(|log| site.path(&format!("nodes/{name}/logs/{log}/length")));
+        let lengths = paths.map(|path| (fs::read(&path).unwrap(), path));
+        lose_disk(&site, name);
+        lengths.into_iter().for_each(|(length, path)| fs::write(path, length).unwrap());
+        site.start(name);
+    }
+    site.recover(&all);
+    all.iter().for_each(|name| site.await_ready(name));
+    assert_lasting_gap(&site, &at.to_string());
+}

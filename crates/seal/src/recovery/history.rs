@@ -27,6 +27,8 @@ pub(super) struct History<'a> {
     pub unnamed: BTreeMap<NodeId, Vec<LostSpan>>,
     /// The outages after which a second history may have been sealed.
     pub rollbacks: Vec<LostSpan>,
+    /// See [`Outages::excluded`].
+    pub excluded_outage: Option<Time>,
     /// The nodes whose disks have survived, and saw the last seals.
     pub current: BTreeSet<NodeId>,
     /// Whether those have seen no more than a backup has, and so may have been away ever since.
@@ -58,7 +60,7 @@ impl<'a> History<'a> {
         let grace_ms = intervals.grace_ms();
         let last_seal = latest(survey, |it| it.time);
         let sealed_until = last_seal.max(era.map(|it| it.time)).unwrap_or_default();
-        let now = clock(survey).max(sealed_until.plus_ms(1));
+        let now = survey.clock().max(sealed_until.plus_ms(1));
         let mut seals: Vec<_> = survey.seals.values().filter(|it| survey.is_true(it)).collect();
         seals.sort_by_key(|seal| seal.header.rank(rosters));
         let (last, conflicts) = (seals.last().copied(), conflicts(survey, &seals));
@@ -137,6 +139,7 @@ impl<'a> History<'a> {
             last_seal,
             unnamed,
             rollbacks,
+            excluded_outage: outages.excluded,
             current,
             ends_at_backup,
             knows_end,
@@ -208,15 +211,6 @@ fn last_noted(survey: &Survey) -> Option<Time> {
     let ends =
         |version| survey.logs.iter().filter_map(move |it| rosters.noted_end(it.node, version));
     (rosters.era_of(latest) + 1..=latest).flat_map(ends).max()
-}
-
-/// The median clock, unless a correct node has logged a later time.
-fn clock(survey: &Survey) -> Time {
-    let mut clocks: Vec<_> = survey.replies.values().map(|reply| reply.clock).collect();
-    clocks.sort_unstable();
-    let logged =
-        survey.logs.iter().filter_map(|log| Some((log.node, log.own_copy()?.tail.body.closed)));
-    clocks[(clocks.len() - 1) / 2].max(survey.backed(logged).unwrap_or_default())
 }
 
 /// Those that nodes have seen, and those among `seals`, which are in order. The earlier seal is first.

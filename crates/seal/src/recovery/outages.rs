@@ -15,10 +15,14 @@ use crate::intervals::Intervals;
 
 /// Where a break or an outage that is not over ends.
 pub(super) const OPEN: Time = Time(u64::MAX);
+/// How long nodes that have been started may take to found a cluster.
+const START_MS: u64 = 60_000;
 
 pub(super) struct Outages {
     /// The earliest comes first. One that is from time zero ends with a founding of the cluster.
     pub spans: Vec<LostSpan>,
+    /// When the last one began, if the operator's times rule out every one.
+    pub excluded: Option<Time>,
     /// Those of each node's log, in order.
     breaks: BTreeMap<NodeId, Vec<LostSpan>>,
     /// The restored nodes that have answered.
@@ -46,13 +50,21 @@ impl Outages {
         let is_era_sealed = is_era_sealed.filter(|it| !it.is_superseded(rosters)).count()
             > survey.replies.len() / 2;
         let era = rosters.era().filter(|_| is_era_sealed).map(|(_, era)| era.time);
-        spans.retain(|it| (Some(it.from) >= era || it.until == OPEN) && orders.allow_restore(it));
+        spans.retain(|it| Some(it.from) >= era || it.until == OPEN);
+        let last = spans.last().map(|it| it.from).filter(|_| !orders.restored.is_empty());
+        spans.retain(|it| orders.allow_restore(it));
+        let fits = |it: &LostSpan| {
+            it.from > Time(0)
+                || it.until == OPEN
+                || orders.restarted.is_none_or(|time| it.until <= time.plus_ms(START_MS))
+        };
+        let excluded = last.filter(|&from| from > Time(0) && !spans.iter().any(fits));
 
         let restored = survey.replies.iter().filter(|(node, _)| orders.restored.contains(node));
         let restored_until = restored.clone().map(|(_, it)| it.started_with).max();
         let restored = restored.map(|(&node, _)| node).collect();
         let restored_until = restored_until.unwrap_or_default();
-        Self { spans, breaks, restored, restored_until, margin_ms }
+        Self { spans, excluded, breaks, restored, restored_until, margin_ms }
     }
 
     pub fn breaks(&self, node: NodeId) -> &[LostSpan] {

@@ -204,6 +204,16 @@ impl Survey {
         }
     }
 
+    /// The median clock, unless a correct node has logged a later time.
+    pub fn clock(&self) -> Time {
+        let mut clocks: Vec<_> = self.replies.values().map(|reply| reply.clock).collect();
+        clocks.sort_unstable();
+        let logged =
+            self.logs.iter().filter_map(|log| Some((log.node, log.own_copy()?.tail.body.closed)));
+        let median = clocks.get(clocks.len().saturating_sub(1) / 2).copied();
+        median.max(self.backed(logged)).unwrap_or_default()
+    }
+
     /// The latest value that a correct node has reached, of one value from each of some nodes.
     pub(super) fn backed<T: Ord>(
         &self,

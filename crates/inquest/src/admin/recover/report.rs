@@ -94,13 +94,14 @@ impl Report {
         }
     }
 
-    /// Whether it doubts or cuts no log that `other` does not, and takes no other tail.
+    /// Whether it doubts no log from an earlier time than `other` does, cuts no other log, and takes no other tail.
     pub fn is_within(&self, other: &Self) -> bool {
-        self.doubts.iter().all(|it| other.doubts.iter().any(|known| known.node == it.node))
-            && self
-                .untrusted
-                .iter()
-                .all(|it| other.untrusted.iter().any(|known| known.node == it.node))
+        self.doubts.iter().all(|it| {
+            other.doubts.iter().any(|known| known.node == it.node && known.from <= it.from)
+        }) && self
+            .untrusted
+            .iter()
+            .all(|it| other.untrusted.iter().any(|known| known.node == it.node))
             && self.trusted.iter().all(|it| other.trusted.iter().any(|known| known.head == it.head))
     }
 }

@@ -1,7 +1,7 @@
 //! More restarts, a forgotten name or a wrong clock may widen a gap, and never hide one.
 
 use inquest_roster::NodeId;
-use inquest_seal::recovery::Orders;
+use inquest_seal::recovery::{Orders, PlanError};
 use itertools::iproduct;
 
 use super::{Action, Stop, Trial};
@@ -88,6 +88,19 @@ fn a_log_that_began_anew_is_in_doubt_whether_its_node_restarts_or_is_down() {
         trial.run(10_000);
         trial.recover_by(&trial.orders());
         trial.assert_losses_are_gaps(false);
+    }
+}
+
+#[test]
+fn times_that_rule_out_the_only_restore_are_refused() {
+    let mut trial = Trial::of_plain_node(7);
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.seal_a_second_history(Stop::Restore, &[]);
+    let now = trial.world.now;
+    for time in [now.minus_ms(3_600_000), now.plus_ms(3_600_000)] {
+        let orders = Orders { backup: Some(time), restarted: Some(time), ..trial.orders() };
+        assert!(matches!(trial.world.recover(&orders), Err(PlanError::NoOutage(_))));
     }
 }
 

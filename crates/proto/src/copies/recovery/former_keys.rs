@@ -29,10 +29,7 @@ impl Recovery {
     /// a later head. And in its first format, release 0.2.0 confirmed writes before they were sealed.
     pub(super) fn may_cut_confirmed(&self, head: &Head) -> bool {
         let (me, rosters) = (self.store.owner(), &self.rosters);
-        let is_doubted = |time| {
-            let mut doubts = rosters.doubts().iter();
-            doubts.any(|it| it.node == me && it.from < time && time <= it.until)
-        };
+        let is_doubted = |time| rosters.doubt_about(me, time).is_some();
         rosters.noted_heads(me).any(|(_, closed)| closed > head.closed && !is_doubted(closed))
             || self
                 .former_tails_beyond(head)
