@@ -12,7 +12,7 @@ use inquest_check::Certified;
 use inquest_net::Dir;
 use inquest_query::{Asker, When};
 use inquest_roster::{Format, NodeId, Roster, Time};
-use inquest_seal::recovery::{self, Orders, Plan};
+use inquest_seal::recovery::{self, Orders, Plan, PlanError};
 
 use self::report::Report;
 use self::tail::Tail;
@@ -165,7 +165,8 @@ async fn has_missed_a_row(dir: &Dir) -> Result<bool> {
     Ok(survey.has_missed_a_row().await)
 }
 
-/// The operator's times may be real ones, and logs bear the cluster's. So they are widened to cover both.
+/// The operator's times may be real ones, and logs bear the cluster's. Unless they can only be real, they are
+/// widened to cover both.
 async fn covering_both_clocks(
     orders: Orders,
     inventories: &Inventories,
@@ -178,13 +179,18 @@ async fn covering_both_clocks(
     let present = inventories.found.clock();
     let [ahead_ms, behind_ms] = [present.ms_since(now), inventories.asked.ms_since(present)]
         .map(|ms| if ms < MIN_OFFSET_MS { 0 } else { ms });
-    let leads = Asker::open(dir)?.leads(ends.map(|it| it.unwrap_or(now))).await;
+    let asker = Asker::open(dir)?;
+    let [then, _] = asker.leads([orders.backup.unwrap_or(now); 2]).await;
+    let are_real = then.is_skipped
+        || matches!(recovery::plan(&inventories.found, &orders), Err(PlanError::NoOutage(_)));
+    let lead_ms = if are_real { ahead_ms.min(then.ms).saturating_sub(MIN_OFFSET_MS) } else { 0 };
+    let leads = asker.leads(ends.map(|it| it.unwrap_or(now))).await;
     let [restarted, stopped] = [0, 1].map(|at| {
         // A time that is still to come can only be the cluster's.
         ends[at].map(|it| if it > now { it } else { it.plus_ms(ahead_ms.max(leads[at].ms)) })
     });
     Ok(Orders {
-        backup: orders.backup.map(|it| it.minus_ms(behind_ms)),
+        backup: orders.backup.map(|it| it.plus_ms(lead_ms).minus_ms(behind_ms)),
         restarted,
         stopped,
         ..orders

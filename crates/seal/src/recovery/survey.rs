@@ -3,6 +3,7 @@
 //! First each node gives an [`Inventory`]. Then keepers are asked for [`Link`]s, which show which heads
 //! are on one branch, and where two branches part.
 
+use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use inquest_log::{Extension, Head};
 use inquest_roster::{Hash, NodeId, NotedHead, Rosters, Signed, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::intervals::Intervals;
 use crate::ledger::{Ledger, Tip, is_listed};
 use crate::{Conflict, Halt, Rollback, Sealing};
 
@@ -204,14 +206,21 @@ impl Survey {
         }
     }
 
-    /// The median clock, unless a correct node has logged a later time.
+    /// The median clock, unless a correct node has logged a later time. Nodes that are starting have only
+    /// their wall clocks, so they cannot take it past that of a correct node which records.
     pub fn clock(&self) -> Time {
         let mut clocks: Vec<_> = self.replies.values().map(|reply| reply.clock).collect();
         clocks.sort_unstable();
         let logged =
             self.logs.iter().filter_map(|log| Some((log.node, log.own_copy()?.tail.body.closed)));
         let median = clocks.get(clocks.len().saturating_sub(1) / 2).copied();
-        median.max(self.backed(logged)).unwrap_or_default()
+        let grace_ms = Intervals::of(self.rosters.latest()).grace_ms();
+        let recording = logged.clone().filter_map(|(node, closed)| {
+            let clock = self.replies.get(&node).filter(|it| it.has_advanced)?.clock;
+            (clock.ms_since(closed) <= grace_ms).then_some((node, Reverse(clock)))
+        });
+        let limit = self.backed(recording).map(|it| it.0.plus_ms(grace_ms));
+        median.min(limit.or(median)).max(self.backed(logged)).unwrap_or_default()
     }
 
     /// The latest value that a correct node has reached, of one value from each of some nodes.

@@ -105,6 +105,22 @@ fn times_that_rule_out_the_only_restore_are_refused() {
 }
 
 #[test]
+fn restored_nodes_with_fast_clocks_do_not_date_the_era_while_others_record() {
+    let mut trial = Trial::of_plain_node(7);
+    let kept = trial.strangers();
+    trial.back_up_all();
+    trial.run(8_000);
+    for node in trial.world.nodes().filter(|node| !kept.contains(node)) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+        trial.world.act(Action::StepClock(node, 3_600_000));
+    }
+    trial.start_all_but(&kept);
+    trial.run(6_000);
+    let era = trial.world.recover(&trial.orders()).unwrap().era;
+    assert!(era.time.0.abs_diff(trial.world.now.0) < 5_000, "{} at {}", era.time, trial.world.now);
+}
+
+#[test]
 fn a_crash_loop_hides_no_restore() {
     let mut trial = Trial::of_plain_node(7);
     trial.back_up_all();
