@@ -1,6 +1,6 @@
 //! The eras of a chain, and the doubts in force.
 
-use super::{Format, RosterError, Rosters};
+use super::{RosterError, Rosters};
 use crate::amendment::Notes;
 use crate::era::Recovery;
 use crate::{Doubt, Era, LeftBranch, LogEnds, NodeId, Roster, SecretKey, Time};

@@ -31,6 +31,7 @@ pub(super) struct Outages {
     pub restored_until: Time,
     /// How far apart two disks may end that were stopped or copied together.
     pub margin_ms: u64,
+    now: Time,
 }
 
 impl Outages {
@@ -64,7 +65,7 @@ impl Outages {
         let restored_until = restored.clone().map(|(_, it)| it.started_with).max();
         let restored = restored.map(|(&node, _)| node).collect();
         let restored_until = restored_until.unwrap_or_default();
-        Self { spans, excluded, breaks, restored, restored_until, margin_ms }
+        Self { spans, excluded, breaks, restored, restored_until, margin_ms, now }
     }
 
     pub fn breaks(&self, node: NodeId) -> &[LostSpan] {
@@ -75,17 +76,21 @@ impl Outages {
     pub fn like_restores(&self, node: NodeId) -> Vec<LostSpan> {
         let alike = |outage| {
             let (backup, resumed) = self.of_restored_nodes(outage);
-            self.breaks(node).iter().copied().find(|it| {
+            let breaks = self.breaks(node).iter().copied().filter(|it| {
                 it.from <= backup.plus_ms(self.margin_ms)
-                    && it.until.plus_ms(self.margin_ms) >= resumed
-            })
+                    && it.until.plus_ms(self.margin_ms) >= resumed.min(self.now)
+            });
+            Some(Vec::from_iter(breaks)).filter(|it| !it.is_empty())
         };
-        self.spans.iter().rev().map_while(alike).collect()
+        self.spans.iter().rev().map_while(alike).flatten().collect()
     }
 
     /// How far their disks reached in an outage at most, and when the first of them was back.
     fn of_restored_nodes(&self, outage: &LostSpan) -> (Time, Time) {
-        let own = |&node| self.breaks(node).iter().find(|it| overlap(it, outage));
+        let own = |&node| {
+            let breaks = self.breaks(node).iter().filter(|it| overlap(it, outage));
+            breaks.max_by_key(|it| it.until.ms_since(it.from) * u64::from(it.from > Time(0)))
+        };
         let breaks = self.restored.iter().filter_map(own);
         let backup = breaks.clone().map(|it| it.from.min(self.restored_until)).max();
         let resumed = breaks.map(|it| it.until).min();

@@ -121,6 +121,24 @@ fn restored_nodes_with_fast_clocks_do_not_date_the_era_while_others_record() {
 }
 
 #[test]
+fn nodes_that_never_stopped_get_no_gap_from_a_backup_of_the_first_seconds() {
+    let mut trial = Trial::of_plain_node(7);
+    let kept = trial.strangers();
+    trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Wipe)));
+    trial.world.history.seals.clear();
+    trial.world.heal();
+    trial.wait(|world| world.nodes().all(|node| world.is_recording(node)));
+    trial.world.history.restored.clear();
+    trial.run(1_200);
+    trial.back_up_all();
+    trial.run(5_000);
+    trial.stop_notaries(Stop::Restore);
+    trial.recover();
+    assert!(trial.world.cluster.rosters().era().is_some());
+    assert!(kept.iter().all(|&node| trial.admitted_spans(node).is_empty()));
+}
+
+#[test]
 fn a_crash_loop_hides_no_restore() {
     let mut trial = Trial::of_plain_node(7);
     trial.back_up_all();
