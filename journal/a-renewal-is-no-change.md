@@ -8,7 +8,7 @@ A derived key gets a new record whenever its causes change, so a lease has one f
 |---|---|---|
 | `effects` said "0 still live" of a tuple that stood. | `live` ended at the key's next record. | It ends at the next real change (`Spell`). |
 | `effects` lost what came of a tuple after its first renewal. Found while fixing the above. | Later records cite the renewal, which cites no effect. | Real changes that cite a renewal are tried, and listed if they need the input. |
-| An idle tick "changed" the leader. | The screen called each `replace` a change. | A renewal that never needs the input is left out. Others are called `renewed`, and counted apart. |
+| An idle tick "changed" the leader. | The screen called each `replace` a change. | A renewal is called `renewed`, and counted apart. What cites it is tried. |
 | `changes` ranked a steady key first, and verified that. | It counted index entries, which have no values, and so did its proof. | Nodes read the records of derived keys: all if they are few, or else until the top 100 are settled. The proof counts the real changes of the history. |
 
 **Options.** Making every renewal a vertex would keep each edge a citation, but a day of heartbeats is 86,400 vertices for each tuple. So the citing change is put behind the effect, like any dependent.

@@ -14,6 +14,8 @@ The hold is dated by taking back the changes to all of the step's conditions tog
 
 Steps in a loop do not shorten a hold further up. A link that flapped during an hour's filter would otherwise make that a hold of seconds.
 
+**A wrong step.** The first version counted a condition as on topic if its key had any value when the trail began. A route that fell back then seemed to have held up its own offer, which the cause oracle found (seed 9706). The value must be one that would have done.
+
 **Tests.** `renewals.rs` in the checker's tests. The judge of random rules now demands the wait behind a replaced value, and refuses a hold from before a needed input.
 
 **Cost.** One more query for each step between a hold and the next choice or loop, and the earlier records of a held step's conditions.

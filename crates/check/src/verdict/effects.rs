@@ -333,8 +333,9 @@ impl<'w> Graph<'w> {
         let is_in_doubt = if step.is_in_loop(self.cluster) {
             // Trials take the whole fleet here. A rule that only passes a value on needs it.
             let part = program.part_read(&program.pattern_of(&event.tuple)?, read)?;
-            source.is_flip
-                && (part == part.keys_only() || program.needs_trials(event.tuple.table()))
+            cause.before.as_ref() == Some(read)
+                || source.is_flip
+                    && (part == part.keys_only() || program.needs_trials(event.tuple.table()))
         } else {
             (is_unknown
                 || source.is_flip
@@ -375,15 +376,14 @@ impl<'w> Graph<'w> {
         self.unchecked(node, effect).filter(|it| it.time.ms_since(cause.time) >= SETTLED_MS)
     }
 
-    /// The record of a derived tuple's removal, if the vertex replaced a value and another change set
+    /// The record of a removal or a withdrawal, if the vertex replaced a value and another change set
     /// that off. The tuple may have gone with the old value anyway.
     fn ended_by_a_new_value(&mut self, at: usize, removal: Position) -> Option<&'w Record> {
         let step = self.step_at(at).filter(|it| it.before.is_some() && self.root != Some(at))?;
         step.record.entry.event().filter(|it| it.present && self.vertices[at].trigger.is_none())?;
         self.undoable_root()?;
         self.cluster.rosters().has_format(step.roster_version, Format::Third).then_some(())?;
-        let record = self.unchecked(self.vertices[at].id.node(), removal)?;
-        (!record.entry.event()?.tuple.is_outgoing()).then_some(record)
+        self.unchecked(self.vertices[at].id.node(), removal)
     }
 
     /// A record that is no vertex yet.

@@ -154,3 +154,19 @@ fn waits_and_effects_say_that_they_end_at_the_lookback() {
         assert!(limits.iter().any(|it| it.contains("before the lookback")), "{limits:?}");
     }
 }
+
+#[test]
+fn the_offer_of_a_fallback_was_not_held_up() {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1), (2, 3, 9)]);
+    [0, 3].into_iter().for_each(|origin| _ = stage.put(origin, ORIGIN));
+    stage.wait(7);
+    let from = stage.now;
+    stage.wait(3);
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    let mut question =
+        stage.question(Subject::WhyLate { node: id(1), pattern: stage.pattern(ROUTE) });
+    question.scope.from = from;
+    let answer = stage.walk(question).1.answer;
+    assert!(long_waits(&answer).is_empty() && answer.limits.is_empty(), "{answer:#?}");
+}

@@ -49,6 +49,8 @@ struct Rewind<'a> {
     view: &'a View<'a>,
     state: WhatIf<'a>,
     is_choice: bool,
+    /// The keys of the conditions on topic, but for those that were not ready in time.
+    on_topic: BTreeSet<Key>,
     swaps: BTreeMap<Key, Swap>,
     /// The records that may yet be taken back.
     due: BTreeSet<Position>,
@@ -71,13 +73,13 @@ impl HoldQuery {
         let program = view.program_at(position)?;
         let keys =
             if is_choice { program.pattern_of(tuple) } else { program.pattern_of_key(tuple.key()) };
-        let (Some(keys), true) = (keys, self.is_on_topic(view, support, end)?) else {
-            return Ok(None);
-        };
+        let on_topic = self.on_topic(view, support)?;
+        let Some(keys) = keys.filter(|_| !on_topic.is_empty()) else { return Ok(None) };
         let rewind = Rewind {
             view,
             state: WhatIf::new(view, program, keys, position),
             is_choice,
+            on_topic,
             swaps: BTreeMap::new(),
             due: support.iter().copied().filter(|&cited| cited < position).collect(),
         };
@@ -101,23 +103,19 @@ impl HoldQuery {
         Ok((is_long || !hold.limits.is_empty()).then_some(hold))
     }
 
-    /// Whether a condition that had a value at `end` names a value of the topic, as a route names its
-    /// prefix. Any other, such as a link, is no thing on its way.
-    fn is_on_topic(&self, view: &View, support: &[Position], end: Position) -> Read<bool> {
-        let Some(topic) = &self.topic else { return Ok(true) };
+    /// The keys of the conditions that name a value of the topic, as a route names its prefix. Any other, such
+    /// as a link, is no thing on its way.
+    fn on_topic(&self, view: &View, support: &[Position]) -> Read<BTreeSet<Key>> {
         let program = view.cluster.latest_program();
         let values = |tuple: &Tuple| program.values(tuple).into_iter().flatten();
-        let topic = values(&Tuple::new(topic, &[])).collect_vec();
+        let topic = self.topic.iter().flat_map(|key| values(&Tuple::new(key, &[]))).collect_vec();
         let is_on_topic =
             |it: &&Tuple| topic.is_empty() || values(it).any(|it| topic.contains(&it));
-        for &cited in support.iter().filter(|&&cited| cited < self.position).sorted() {
-            if let Some(tuple) = tuple_in(&view.cause(cited)?).filter(is_on_topic)
-                && (cited < end || view.standing(tuple.key(), end)?.is_some())
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let cited = support.iter().filter(|&&cited| cited < self.position);
+        let keys = cited.map(|&at| {
+            Ok(tuple_in(&view.cause(at)?).filter(is_on_topic).map(|it| Key::from(it.key())))
+        });
+        keys.flatten_ok().collect()
     }
 }
 
@@ -158,15 +156,16 @@ impl Rewind<'_> {
             let other = earlier.as_ref().and_then(held_in).filter(|it| it.0 < position);
             let before = other.as_ref().map(|it| it.0);
             let swap = Swap { key: tuple.key().into(), actual: held_in(&record), other };
-            if position >= end && before.is_none() {
-                continue;
-            }
-            rows += size * usize::from(swap.is_real());
-            if swap.is_real()
-                && !view.cluster.since_checker(5, self.take_back(vec![swap], position))?
+            let came_late = position >= end && before.is_none();
+            rows += size * usize::from(swap.is_real() && !came_late);
+            if came_late
+                || swap.is_real()
+                    && !view.cluster.since_checker(5, self.take_back(vec![swap], position))?
             {
                 if position < end {
                     return Ok(Some(record));
+                } else if self.on_topic.remove(tuple.key()) && self.on_topic.is_empty() {
+                    break;
                 }
                 continue;
             }
