@@ -12,7 +12,7 @@ Trying every such record was considered. It would mark a plain join as unverifie
 
 **The same mistake elsewhere.** A task that ended in a full pool was said to have ended because another had started, since "the rules no longer allowed it". A choice that would be allowed but for itself has not lost its grounds. The judge had the same mistake, which no drawn program had met.
 
-A withdrawal that follows a later fallback is now tried too, as the loss of a derived tuple already was. That mends one of the known bystanders.
+A withdrawal that follows a later fallback is now tried too, as the loss of a derived tuple already was. That mends one of the known bystanders. And a removal that raced the input counts if it cited an earlier record of the same tuple, as when an input is dropped, put and dropped again (seed 3892205071).
 
 **Tests.** `renewals.rs` in the checker's tests. The judge of random rules now draws quotas, and refuses a later tuple or choice that never needed the input: 11 wrong answers in 3,004 questions before the fix.
 

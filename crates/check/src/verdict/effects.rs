@@ -199,15 +199,11 @@ impl<'w> Graph<'w> {
         let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
         let first = self.place_of(chain.take(self.vertices.len()).last()?)?;
         self.trails.onward.inevitable.get(&first)?;
-        let (raced, mut record) =
-            (self.undoable_root()?.1.time.minus_ms(RACE_MS), self.ground(removal).ok()?);
-        while let Cause::Rule { replaces: Some(earlier), .. } = record.entry.event()?.cause
-            && earlier < record.position
-            && record.time >= raced
-        {
-            record = self.ground((removal.0, earlier)).ok()?;
-        }
-        Some(is_appearance(record.entry.event()?) && record.time >= raced)
+        let Cause::Rule { replaces, .. } = self.ground(removal).ok()?.entry.event()?.cause else {
+            return None;
+        };
+        let (old, (_, root)) = (self.ground((removal.0, replaces?)).ok()?, self.undoable_root()?);
+        Some(is_appearance(old.entry.event()?) && old.time >= root.time.minus_ms(RACE_MS))
     }
 
     /// Adds a record that depends on the root by way of the vertex `above`, although it does not cite

@@ -78,6 +78,23 @@ fn questions_about_other_tables_share_no_topology() {
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
 }
 
+/// An input is dropped, put and dropped again, and only the first drop is sent.
+#[test]
+fn a_drop_that_repeats_one_just_before_has_its_removal() {
+    let sweep = Sweep::run(3_892_205_071, 1, &[Verb::Effects], 0);
+    assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+}
+
+/// In each, changes race in a loop, and the answer goes by a value that stood for a few milliseconds.
+#[test]
+fn known_issue_some_races_in_a_loop_are_answered_otherwise_than_judged() {
+    for (seed, verb) in
+        [(97_000_260, Verb::Effects), (612_180_112, Verb::Effects), (612_230_082, Verb::WhyLate)]
+    {
+        assert!(!Sweep::run(seed, 1, &[verb], 0).finds.is_empty(), "seed {seed} is mended");
+    }
+}
+
 #[test]
 fn the_examples_are_answered_rightly() {
     let folder = env::var("INQUEST_EXAMPLES");

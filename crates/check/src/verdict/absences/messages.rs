@@ -105,7 +105,10 @@ impl<'w> Graph<'w> {
     /// a node which stood still needs that node back, whichever link shows it.
     pub(super) fn follow_severed_links(&mut self) {
         let mut leaves = self.why_not.ways.iter().flat_map(|way| &way.leaves);
-        if !leaves.any(|&(reason, _)| reason == Reason::NotChosen) {
+        // A node that stood still may wait for an excluded one only because it missed the news of another.
+        let may_be_stale =
+            |reason| matches!(reason, Reason::Excluded | Reason::Expelled) && !self.is_recursive();
+        if !leaves.any(|&(reason, _)| reason == Reason::NotChosen || may_be_stale(reason)) {
             return;
         }
         let (first, asked_at) = (self.vertices.len(), self.question.subject.about().0);

@@ -236,6 +236,29 @@ fn a_task_is_not_just_running_if_its_parent_is_on_a_paused_worker() {
 }
 
 #[test]
+fn a_dead_worker_is_a_cause_if_it_still_waits_for_a_retired_one() {
+    let mut stage = Stage::new(&[]);
+    submit(&mut stage, &[Vec::new(), vec![0]], 1);
+    stage.wait(1);
+    stage.nodes[1].is_dead = true;
+    stage.amend(|roster| roster.nodes[1].standing = inquest_roster::Standing::Retired);
+    [0, 2, 3, 4].into_iter().for_each(|node| stage.upgrade(node));
+    stage.reset_for(0, 1, inquest_log::ResetReason::Excluded);
+    stage.wait(1);
+    stage.nodes[2].outgoing[0] = None;
+    stage.nodes[2].is_dead = true;
+    stage.wait(4);
+    stage.reset(0, 2);
+    stage.put(0, "place(j, t0, r-3, 2)");
+    stage.wait(1);
+    let at = stage.now.minus_ms(1);
+    stage.nodes[2].is_dead = false;
+    stage.close(1_000);
+    let answer = why_not_during(&stage, 0, at..=at, "partition(j, t1)");
+    assert!(causes(&answer).iter().any(|it| it == "r-0 Reset reset(r-2)"), "{answer:#?}");
+}
+
+#[test]
 fn a_node_that_has_logged_nothing_is_no_gap_beside_a_choice() {
     let mut stage = Stage::new(&[]);
     stage.put(0, "task(j, t0)");

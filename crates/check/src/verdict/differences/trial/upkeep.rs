@@ -49,6 +49,6 @@ impl Trial<'_> {
             let idle = self.spare(spared.clone(), &rest)?;
             needed.extend(rest.iter().filter_map(|all| minus(all, &idle).maximum()));
         }
-        Ok([&(causes & &late) & &spared, needed])
+        Ok([minus(&(causes & &late), &needed), needed])
     }
 }
