@@ -11,6 +11,8 @@ A derived key gets a new record whenever its causes change, so a lease has one f
 | An idle tick "changed" the leader. | The screen called each `replace` a change. | A renewal is called `renewed`, and counted apart. What cites it is tried. |
 | `changes` ranked a steady key first, and verified that. | It counted index entries, which have no values, and so did its proof. | Nodes read the records of derived keys: all if they are few, or else until the top 100 are settled. The proof counts the real changes of the history. |
 
+A message is sent again when its causes change, so all of this holds for receives too. The judge found that after the first fix: a new cost of a link "caused" a later route over a repeated offer, and a repeated message passed for what allowed a choice.
+
 **Options.** Making every renewal a vertex would keep each edge a citation, but a day of heartbeats is 86,400 vertices for each tuple. So the citing change is put behind the effect, like any dependent.
 
 What a liar has tainted still goes by records: a tuple that has been renewed on true grounds does not rest on the false step.

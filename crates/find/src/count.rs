@@ -134,7 +134,7 @@ fn count_keys(
         if cluster
             .latest_program()
             .table(pattern.table())
-            .is_some_and(|it| it.kind == Kind::Derived)
+            .is_some_and(|it| matches!(it.kind, Kind::Derived | Kind::Message))
         {
             renewals::discount(log, pattern, &positions, &mut all)?;
         }

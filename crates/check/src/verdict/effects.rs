@@ -329,7 +329,7 @@ impl<'w> Graph<'w> {
         let is_in_doubt = if step.is_in_loop(self.cluster) {
             // Trials take the whole fleet here. A rule that only passes a value on needs it.
             let part = program.part_read(&program.pattern_of(&event.tuple)?, read)?;
-            cause.before.as_ref() == Some(read)
+            source.before.as_ref() == Some(&source.record.entry.event()?.tuple)
                 || source.is_flip
                     && (part == part.keys_only() || program.needs_trials(event.tuple.table()))
         } else {

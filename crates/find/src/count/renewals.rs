@@ -1,4 +1,4 @@
-//! The index has no values, so its count of a derived key includes the records that only renew its causes.
+//! The index has no values, so its count of a derived key or a message includes the records that only renew its causes.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -7,7 +7,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 use inquest_log::{Count, Key, Log, Reach, Read, Unread};
 use inquest_roster::Position;
-use inquest_rules::{Cause, Pattern, Tuple};
+use inquest_rules::{Cause, Event, Pattern, Tuple};
 use itertools::Itertools;
 
 use super::KEYS_PER_TABLE;
@@ -71,13 +71,10 @@ fn real_changes(
         let record = log.record(version.position)?;
         let Some(event) = record.entry.event() else { continue };
         let value = event.present.then(|| event.tuple.clone());
-        let before: Option<Tuple> = match (values.insert(version.key.clone(), value), &event.cause)
-        {
-            (Some(before), _) => before,
-            (None, &Cause::Rule { replaces: Some(earlier), .. }) if event.present => {
-                log.standing(earlier, version.position)?.entry.event().map(|it| it.tuple.clone())
-            }
-            (None, _) => None,
+        let before = match values.insert(version.key.clone(), value) {
+            Some(before) => before,
+            None if event.present => value_before(log, event, version.position)?,
+            None => None,
         };
         if !event.present || before.as_ref() != Some(&event.tuple) {
             counts
@@ -87,4 +84,13 @@ fn real_changes(
         }
     }
     Ok(counts)
+}
+
+fn value_before(log: &Log, event: &Event, position: Position) -> Read<Option<Tuple>> {
+    let earlier = match event.cause {
+        Cause::Rule { replaces, .. } => replaces,
+        _ => log.version(event.tuple.key(), position)?.map(|it| it.position),
+    };
+    let record = earlier.map(|earlier| log.standing(earlier, position)).transpose()?;
+    Ok(record.and_then(|it| Some(it.entry.event()?.tuple.clone())))
 }

@@ -351,8 +351,8 @@ impl SealedCount {
         pattern: Pattern,
         window: Scope,
     ) -> Option<Self> {
-        let can_renew =
-            source.cluster().latest_program().table(pattern.table())?.kind == Kind::Derived;
+        let kind = source.cluster().latest_program().table(pattern.table())?.kind;
+        let can_renew = matches!(kind, Kind::Derived | Kind::Message);
         // The history of one instant is the last change by then, so a wider one is asked for.
         let is_instant = window.from == window.to;
         let scope = Scope { from: window.from.minus_ms(is_instant.into()), ..window };

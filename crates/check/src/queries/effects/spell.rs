@@ -1,4 +1,4 @@
-//! How long a derived tuple stood. A record that only renews its causes does not end it.
+//! How long a derived or received tuple stood. A record that only renews its causes does not end it.
 
 use std::ops::Range;
 

@@ -12,11 +12,11 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Kind, Pattern, Program, Slice, Tuple};
 use itertools::Itertools;
 
-use super::what_if::{Swap, WhatIf};
+use super::what_if::{Swap, WhatIf, tuple_in};
 use super::{QUIET_MS, record_of};
 use crate::View;
 use crate::cap::{Cap, Limits};
-use crate::queries::changes::{SNAPSHOTS_FOR_WHY, belongs, changed, under_prefix};
+use crate::queries::changes::{SNAPSHOTS_FOR_WHY, belongs, under_prefix};
 
 /// How many of the latest changes one search looks at.
 const MAX_CHANGES: usize = 256;
@@ -133,12 +133,14 @@ impl<'a> Search<'a> {
         while let Some(position) = cited.pop_last() {
             let record = self.view.cause(position)?;
             count += 1;
-            match record.entry.event().map(|it| &it.cause) {
-                Some(&Cause::Rule { replaces: Some(earlier), .. })
-                    if changed(self.view, &record)?.is_some_and(|it| !it.is_real())
+            let tuple = tuple_in(&record).filter(|_| position >= self.view.floor);
+            let earlier = tuple.map_or(Ok(None), |it| self.view.standing(it.key(), position));
+            match self.view.cluster.since_checker(5, earlier)? {
+                Some(earlier)
+                    if tuple_in(&earlier) == tuple
                         && !RENEWALS.is_exceeded_by(count, self.view.cluster, &mut self.limits) =>
                 {
-                    cited.insert(earlier)
+                    cited.insert(earlier.position)
                 }
                 _ => return Ok(Some(record)),
             };
