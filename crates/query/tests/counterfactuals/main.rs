@@ -85,6 +85,12 @@ fn a_drop_that_repeats_one_just_before_has_its_removal() {
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
 }
 
+#[test]
+fn known_issue_effects_lists_a_choice_that_a_second_rule_allows_too() {
+    let sweep = Sweep::run(10_000_401_061, 1, &[Verb::Effects], 0);
+    assert!(sweep.counts().contains("allowed anyway"), "it is mended");
+}
+
 /// In each, changes race in a loop, and the answer goes by a value that stood for a few milliseconds.
 #[test]
 fn known_issue_some_races_in_a_loop_are_answered_otherwise_than_judged() {
