@@ -57,7 +57,8 @@ export function headline(graph) {
       `${least}${count(burst.changes, "change")} of ${answer.question.tuple} ${span(burst)}`,
     ];
   }
-  const changed = isGone(root) ? "Gone" : root.before ? "Flipped" : "Appeared";
+  const before = root.before ?? answer.changes.find((change) => change.id === root.id)?.before;
+  const changed = isGone(root) ? "Gone" : before ? "Flipped" : "Appeared";
   const matched =
     answer.change_count > 1 ? `, the last of ${count(answer.change_count, "matching change")}` : "";
   return [

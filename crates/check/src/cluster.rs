@@ -83,6 +83,11 @@ impl Cluster {
         Self { older_proof, memo: Memo::default(), ..self }
     }
 
+    /// Whether the proof under check is to be drawn as it was before that checker.
+    pub(crate) fn is_proof_before(&self, checker: u32) -> bool {
+        self.older_proof.as_ref().is_some_and(|it| it.checker < checker)
+    }
+
     /// Whether a check that checker `first` added may do without a page that it lacks. That is noted.
     pub(crate) fn may_lack_pages(&self, first: u32) -> bool {
         let proof = self.older_proof.as_ref().filter(|it| it.checker < first);

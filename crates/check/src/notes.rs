@@ -20,7 +20,7 @@ pub use self::chains::{Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
 pub(crate) use self::flat::Flat;
 pub(crate) use self::index::mirror_image;
-pub(crate) use self::own::{in_own_pages, omits_receiver};
+pub(crate) use self::own::{in_own_pages, misnoted, omits_receiver};
 pub use self::relay::{LeftOut, Received};
 
 /// It costs each change after `from` and up to `to`, and one for each key before that.
@@ -46,6 +46,8 @@ pub struct FleetNotes {
     pub unknown: Vec<(NodeId, Unknown)>,
     /// Set if some log was not searched for removals and resets up to this time.
     pub unsearched: Option<Time>,
+    /// For each node whose records have taken the place of its notes, a position at which they differ.
+    pub(crate) misnoted: Vec<(NodeId, Position)>,
     index: index::Index,
 }
 

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use inquest_log::notes::{NotesPage, Period, pages_for};
 use inquest_log::{Read, Unread};
-use inquest_roster::Time;
+use inquest_roster::{Position, Time};
 
 use super::chains::{MAX_CHAIN_BYTES, on_grid};
 use super::flat::Flat;
 use super::{FleetNotes, NotesQuery};
-use crate::{View, Window};
+use crate::queries::first_that_holds;
+use crate::{Claim, View, Window};
 
 /// None if the pages do not tell all that is asked.
 pub(crate) fn in_own_pages(view: &View, query: &NotesQuery) -> Read<Option<FleetNotes>> {
@@ -31,6 +32,17 @@ pub(crate) fn omits_receiver(view: &View, window: &Window) -> Read<bool> {
         Some(marks.any(|it| it.0 == peer && it.1.has(window.keys.table())))
     });
     Ok(has_sent? == Some(false))
+}
+
+/// A claim that holds against the pages of a period, or against the block of the position itself.
+pub(crate) fn misnoted(view: &View, position: Position, period: [Time; 2]) -> Read<Option<Claim>> {
+    let blocks = from_header(view, period.map(|it| it.min(view.head.body.closed)), |period| {
+        Some(Vec::from_iter(period.pages().iter().map(|page| page.reference().id.block)))
+    })?;
+    let is_kept = (view.floor..view.head.body.end).contains(&position);
+    let own = is_kept.then(|| view.log.block_at(position)).transpose()?.map(|it| it.number);
+    let blocks = own.into_iter().chain(blocks.into_iter().flatten());
+    first_that_holds(view, blocks.map(|block| Claim::Misnoted { block, position }))
 }
 
 /// Reads what a walk from a row would give, but from the header of the block in which the period ends.

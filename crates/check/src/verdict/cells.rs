@@ -2,8 +2,9 @@
 //!
 //! In a small answer, a step shares its cell with the steps of its block that set it off. Where many
 //! vertices are added at once, all those of one block share one. Both follow from the graph alone.
+//! A step's own check also reads what lies beside it, so an answer with any doubt is made again without cells.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
 use itertools::Itertools;
 
@@ -24,6 +25,8 @@ pub(super) struct Cells<'w> {
     steps: HashMap<(NodeId, Position), InCell<'w>>,
     /// For each cell, the vertices that it has acquitted, each with its step.
     acquitted: Vec<Vec<(usize, &'w Step)>>,
+    /// The nodes whose steps are all checked one by one.
+    alone: HashSet<NodeId>,
     /// Whether a step was taken to pass although its cell lacked a finding. No answer is made of such a graph.
     pub has_guessed: bool,
 }
@@ -51,6 +54,30 @@ impl<'w> Cells<'w> {
 }
 
 impl<'w> Graph<'w> {
+    /// A blank graph that checks steps one by one, if cells have acquitted any beside a liar, a gap or a
+    /// doubt. In a large answer, that is only at the nodes which have one.
+    pub fn without_doubtful_cells(&self) -> Option<Self> {
+        let node_at = |at: usize| self.vertices[at].id.node();
+        let doubted = self.vertices.iter().positions(|it| it.trust != Trust::Verified);
+        let doubted = doubted.chain(self.gaps.iter().filter_map(|gap| gap.under));
+        let mut alone = HashSet::from_iter(doubted.map(node_at));
+        alone.extend(self.faults.iter().map(|(fault, ..)| fault.node));
+        alone.extend(self.known_liars(&self.owners()).iter().map(|lie| lie.fault().node));
+        if !alone.is_empty() && self.vertices.len() < MANY_VERTICES {
+            alone.extend(self.seal.rows().map(|row| row.head.signer));
+        }
+        let mut acquitted = self.cells.acquitted.iter().filter_map(|steps| steps.first());
+        (!self.lacks_pages() && acquitted.any(|&(at, _)| alone.contains(&node_at(at)))).then(|| {
+            let mut blank = self.blank();
+            blank.cells.alone = alone;
+            blank
+        })
+    }
+
+    pub fn uses_cells_at(&self, node: NodeId) -> bool {
+        self.verifier.uses_cells && !self.cells.alone.contains(&node)
+    }
+
     /// If the vertices from `first` on are many, opens a cell for each block that has steps of theirs.
     pub fn open_blocks(&mut self, first: usize) {
         if self.vertices.len() - first < self.verifier.many_vertices {

@@ -110,7 +110,7 @@ impl<'w> Graph<'w> {
             let (node, position, outcome) = table.places.all[row as usize];
             let &Row { step, before, block, .. } =
                 table.rows[row as usize].as_ref().expect("a cause was read");
-            let (block, count) = (block.filter(|_| self.verifier.uses_cells), self.vertices.len());
+            let (block, count) = (block.filter(|_| self.uses_cells_at(node)), self.vertices.len());
             let new = Vertex::new(Id::Record(node, position), Body::Step(step), depth + 1, *time);
             let cause = self.insert(Vertex { before, block, ..new });
             self.vertices[at].next.push(cause);

@@ -73,6 +73,10 @@ impl Gap {
         matches!(self.reason, Unserved(_) | Cut(_) | Limit(_) | LostPages(_) | Expired(_))
     }
 
+    fn lacks_pages(&self) -> bool {
+        matches!(self.reason, GapReason::Unserved(_) | GapReason::Cut(_))
+    }
+
     /// Whether asking again may fill it.
     pub fn retry(&self) -> bool {
         use GapReason::*;
@@ -100,6 +104,11 @@ impl Graph<'_> {
         self.gaps.push(gap);
     }
 
+    /// Whether a page was not served, or the asker had no time or memory for it.
+    pub fn lacks_pages(&self) -> bool {
+        self.gaps.iter().any(Gap::lacks_pages)
+    }
+
     /// Runs a search that goes on by a default where it lacks a lookup. The complete answer may go another
     /// way there, so nothing that the search adds from then on is verified.
     pub fn deciding(&mut self, search: impl FnOnce(&mut Self)) {
@@ -120,10 +129,7 @@ impl Graph<'_> {
         let earlier = self.gaps.len();
         let found = check(self);
         let (all, cluster) = (self.gaps.len(), self.cluster);
-        let is_excused = |gap: &mut Gap| {
-            matches!(gap.reason, GapReason::Unserved(_) | GapReason::Cut(_))
-                && cluster.may_lack_pages(first)
-        };
+        let is_excused = |gap: &mut Gap| gap.lacks_pages() && cluster.may_lack_pages(first);
         self.gaps.extract_if(earlier.., is_excused).for_each(drop);
         (self.gaps.len() == all).then_some(found)
     }

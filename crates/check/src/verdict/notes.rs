@@ -13,7 +13,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use inquest_log::notes::NoteShelf;
 use inquest_log::{PageRef, Unread};
-use inquest_roster::{Hash, NodeId, Time};
+use inquest_roster::{Hash, NodeId, Position, Time};
 use inquest_rules::Tuple;
 use parking_lot::Mutex;
 
@@ -44,6 +44,7 @@ impl<'w> Graph<'w> {
     /// None while a finding is wanted.
     pub fn fleet_notes(&mut self, query: &NotesQuery) -> Option<Arc<FleetNotes>> {
         if let Some(known) = self.verifier.notes.found.lock().get(query) {
+            self.keep_misnoted(query, known);
             return Some(known.clone());
         }
         let ended_by = query.since.min(self.question.scope.cutoff());
@@ -54,7 +55,23 @@ impl<'w> Graph<'w> {
         if !fleet.unknown.iter().any(|(_, unknown)| matches!(unknown, Unknown::Unread(_))) {
             self.verifier.notes.found.lock().insert(query.clone(), fleet.clone());
         }
+        self.keep_misnoted(query, &fleet);
         Some(fleet)
+    }
+
+    fn keep_misnoted(&mut self, query: &NotesQuery, notes: &FleetNotes) {
+        let proof =
+            |&(node, position)| (node, LogQuery::Misnoted(position, [query.from, query.to]));
+        self.misnoted.extend(notes.misnoted.iter().map(proof));
+    }
+
+    /// Call it once all trials have run.
+    pub fn name_false_notes(&mut self) {
+        for (node, proof) in std::mem::take(&mut self.misnoted) {
+            if !self.has_lied(node) {
+                self.seek_offence(node, proof, None);
+            }
+        }
     }
 
     fn gather(
@@ -146,8 +163,10 @@ impl<'w> Graph<'w> {
             let (node, query) = (row.head.signer, Box::new(query.until(row.head.body.closed)));
             let since = query.since;
             match self.notes_in_log(node, LogQuery::Notes(query)) {
-                Some(Ok(notes)) if differs(node, notes, fleet, since) => {
+                Some(Ok(notes)) => {
+                    let Some(position) = difference(node, notes, fleet, since) else { continue };
                     let fleet = Arc::make_mut(fleet);
+                    fleet.misnoted.push((node, position));
                     fleet.earlier.retain(|it| it.node != node);
                     fleet.changes.retain(|it| it.node != node);
                     add(notes, fleet);
@@ -158,7 +177,7 @@ impl<'w> Graph<'w> {
                     all.retain(|it| it.0 != node);
                     all.insert(all.partition_point(|it| it.0 < node), (node, unknown));
                 }
-                _ => {}
+                None => {}
             }
         }
     }
@@ -272,9 +291,14 @@ fn add(from_log: &NodeNotes, fleet: &mut FleetNotes) {
     fleet.unsearched = fleet.unsearched.max(from_log.unsearched);
 }
 
-/// Whether a node's notes and its records tell of other inputs or resets. The records have been searched
+/// Where a node's notes and its records tell of other inputs or resets. The records have been searched
 /// for removals and resets after `since`.
-fn differs(node: NodeId, from_log: &NodeNotes, fleet: &FleetNotes, since: Time) -> bool {
+fn difference(
+    node: NodeId,
+    from_log: &NodeNotes,
+    fleet: &FleetNotes,
+    since: Time,
+) -> Option<Position> {
     fn fact(noted: &Noted) -> Option<Result<(&Tuple, bool), NodeId>> {
         match &noted.what {
             Note::Input { tuple, present, .. } => Some(Ok((tuple, *present))),
@@ -287,5 +311,6 @@ fn differs(node: NodeId, from_log: &NodeNotes, fleet: &FleetNotes, since: Time) 
     let dated = |it| Some((fact(it)?, it.position, it.time));
     let noted: HashSet<_> = fleet.by(node).filter(is_sought).filter_map(dated).collect();
     let logged = from_log.earlier.iter().chain(&from_log.changes);
-    noted != logged.filter(is_sought).filter_map(dated).collect()
+    let logged: HashSet<_> = logged.filter(is_sought).filter_map(dated).collect();
+    noted.symmetric_difference(&logged).map(|&(_, position, _)| position).max()
 }

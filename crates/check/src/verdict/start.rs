@@ -7,6 +7,7 @@ use inquest_rules::Pattern;
 use super::gaps::GapReason;
 use super::graph::Graph;
 use crate::queries::{Changes, Finding};
+use crate::view::message_in;
 use crate::{ChangeKind, LogQuery, Scope, Subject, Task};
 
 /// How many of a window's changes `why` lists, and how many `history` does.
@@ -69,7 +70,11 @@ impl<'w> Graph<'w> {
         let changes = self.list_changes(node, query, self.question.scope)?;
         self.root = changes.lead.and_then(|position| self.record(node, position, None));
         let change = changes.latest.iter().find(|change| Some(change.position) == changes.lead);
-        if let Some(root) = self.root {
+        // A receive must read the same as where it is a cause. Earlier checkers gave it the old belief here.
+        let is_receive = |at| self.step_at(at).is_some_and(|it| message_in(&it.record).is_some());
+        if let Some(root) =
+            self.root.filter(|&at| !is_receive(at) || self.cluster.is_proof_before(5))
+        {
             self.vertices[root].before = change.and_then(|change| change.before.as_ref());
         }
         // Of many keys, the answer speaks of what lies upstream only for the one that it explains.

@@ -361,8 +361,7 @@ fn a_liars_own_false_route_after_a_hunt_has_the_withdrawal_as_its_lead() {
 }
 
 #[test]
-#[should_panic(expected = "the liar is not named")]
-fn known_issue_a_lie_in_the_middle_of_a_folded_hunt_names_nobody() {
+fn a_lie_in_the_middle_of_a_folded_hunt_names_its_liar() {
     let mut stage = mesh();
     stage.retract(0, ORIGIN);
     rounds(&mut stage, 3);

@@ -106,3 +106,14 @@ fn a_false_offer_whose_withdrawal_is_on_its_way_names_its_liar() {
         }
     }
 }
+
+#[test]
+fn a_receive_reads_the_same_as_the_root_and_as_a_cause() {
+    for change in [Stage::retract, |it: &mut Stage, _, _: &str| it.put(1, "link(r-0, 5)")] {
+        let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+        change(&mut stage, 0, ORIGIN);
+        stage.wait(1);
+        let root = stage.why(2, "advert(r-1, _)").vertices.swap_remove(0);
+        assert!(stage.why(2, ROUTE).vertices.contains(&root), "{root:#?}");
+    }
+}

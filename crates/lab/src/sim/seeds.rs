@@ -235,3 +235,19 @@ fn resets_that_lead_in_a_circle_are_no_gap() {
 fn heartbeats_that_were_signed_ahead_of_a_rotation_count() {
     assert_eq!(run(9_630_000_526, None).violations, []);
 }
+
+#[test]
+fn the_gaps_and_faults_of_an_answer_do_not_depend_on_its_cells() {
+    for seed in [9_300_002_502, 9_300_004_420, 9_630_000_432, 9_630_002_048] {
+        assert_eq!(run(seed, None).violations, []);
+    }
+    assert_eq!(run(9_630_000_366, Some(Kind::Random)).violations, []);
+}
+
+/// A step's own check meets a false batch beside it, which its cell does not read.
+#[test]
+#[should_panic(expected = "depends on which steps share a cell")]
+fn known_issue_a_large_answer_meets_every_lie_that_a_small_one_does() {
+    let runs = [run(8_250_001_134, Some(Kind::Random)), run(9_300_001_051, None)];
+    assert_eq!(runs.map(|it| it.violations), [[], []]);
+}

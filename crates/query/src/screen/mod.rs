@@ -136,15 +136,17 @@ impl<'a> Screen<'a> {
     }
 
     fn headline(&mut self, root: &Vertex) {
+        let listed = self.answer.changes.iter().find(|change| change.id == root.id);
+        let before = root.before.as_ref().or(listed.and_then(|change| change.before.as_ref()));
         let label = match root.kind {
             _ if root.withdrawal => "GONE",
             Kind::Disappear | Kind::Retract => "GONE",
             Kind::Standing => "STANDING",
-            _ if root.before.as_ref() == Some(&root.tuple) => "RENEWED",
-            _ if root.before.is_some() => "FLIPPED",
+            _ if before == Some(&root.tuple) => "RENEWED",
+            _ if before.is_some() => "FLIPPED",
             _ => "APPEARED",
         };
-        let what = match root.before.as_ref().filter(|_| label == "FLIPPED") {
+        let what = match before.filter(|_| label == "FLIPPED") {
             Some(before) => words::flip(root, before),
             None => root.tuple.clone(),
         };

@@ -97,7 +97,12 @@ impl Hearing<'_> {
 
     fn is_about_a_renewal(&self) -> bool {
         let is_root = |it: &Vertex| Some(&it.id) == self.answer.root.as_ref();
-        self.answer.vertices.iter().any(|it| is_root(it) && is_renewal(it))
+        // Only the list of changes says what a receive replaced.
+        let with_before = |it: &Vertex| {
+            let listed = self.answer.changes.iter().find(|change| change.id == it.id);
+            Vertex { before: it.before.clone().or_else(|| listed?.before.clone()), ..it.clone() }
+        };
+        self.answer.vertices.iter().any(|it| is_root(it) && is_renewal(&with_before(it)))
     }
 
     /// The changes that are root causes.

@@ -338,11 +338,20 @@ impl<'w> Undoing<'w> {
         let causes = BTreeSet::from_iter(named.chain(&tried.roots).copied());
         let found =
             round.step(("suspects", causes.clone()), move |it, past| it.suspects(past, &causes));
-        let (found, mut suspects) = (found.unwrap_or_default(), Vec::new());
+        if found.as_ref().map_or(true, |it| it.is_cut) && !graph.cluster.may_lack_pages(5) {
+            let limit = "some changes were ruled out by notes that were not held against the logs";
+            past.limits.insert(limit.to_owned());
+        }
+        let (Ok(found), mut suspects) = (found, Vec::new()) else { return false };
         for (node, beliefs, near) in found.regions {
             suspects.extend(past.off_the_model(graph, node, &beliefs).into_iter().chain(near));
         }
         suspects.extend(found.others);
+        for (node, beliefs) in found.ends {
+            if !graph.cluster.may_lack_pages(5) {
+                suspects.extend(past.off_the_model(graph, node, &beliefs));
+            }
+        }
         past.check_notes(graph, &suspects)
     }
 

@@ -7,7 +7,7 @@ use super::{DoubtKind, Graph, Id, Trust};
 use crate::queries::Finding;
 use crate::verdict::NO_EVIDENCE;
 use crate::verdict::gaps::GapReason;
-use crate::{Claim, Evidence, Fault, FaultKind, Task};
+use crate::{Claim, Evidence, Fault, FaultKind, LogQuery, Task};
 
 /// Once a liar is named, further claims that hold against it only mark their vertices.
 const MAX_PROOFS_PER_NODE: usize = 3;
@@ -16,6 +16,15 @@ impl<'w> Graph<'w> {
     /// The trust left to a step of `node`, given a claim that holds against it.
     pub fn convict(&mut self, node: NodeId, claim: &Claim, under: Option<usize>) -> Trust {
         self.convict_by(node, Task::Prove(Box::new(claim.clone())), under)
+    }
+
+    /// Names the node if a query finds an offence in its log.
+    pub fn seek_offence(&mut self, node: NodeId, query: LogQuery, under: Option<usize>) {
+        if let Some(Some(Finding::Offence(Some(claim)))) =
+            self.since_checker(5, |graph| graph.query(node, query, under))
+        {
+            self.convict(node, claim, under);
+        }
     }
 
     pub(super) fn convict_by(&mut self, node: NodeId, proof: Task, under: Option<usize>) -> Trust {

@@ -11,7 +11,7 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::{Model, Pattern, Program, Tuple};
 use itertools::Itertools;
 
-use super::differs;
+use super::difference;
 use crate::LogQuery;
 use crate::notes::{FleetNotes, NotesQuery, mirror_image};
 use crate::verdict::graph::Graph;
@@ -92,11 +92,12 @@ impl Graph<'_> {
             notes.unknown.iter().all(|it| it.0 != node)
                 && self.seal.row(node).is_some()
                 && self.notes_in_log(node, query).is_some_and(|found| {
-                    found.ok().is_none_or(|found| differs(node, found, notes, since))
+                    found.ok().is_none_or(|found| difference(node, found, notes, since).is_some())
                 })
         });
         let before = notes.clone();
         self.compare_with_records(nodes, query, notes);
+        self.keep_misnoted(query, notes);
         self.read = read;
         self.wanted.len() == wanted && !Arc::ptr_eq(&before, notes)
     }

@@ -5,10 +5,10 @@ use inquest_roster::Position;
 use inquest_rules::Cause;
 use itertools::Itertools;
 
-use crate::TrailQuery;
-use crate::queries::{Burst, Bursts, Fold, QUIET_MS, TrailFinding};
+use crate::queries::{Burst, Bursts, Finding, Fold, QUIET_MS, TrailFinding};
 use crate::verdict::graph::{Graph, Id};
 use crate::view::message_in;
+use crate::{LogQuery, Task, TrailQuery, Window};
 
 /// For about how long a stalled link holds up a hunt, until it is reset.
 const STALL_MS: u64 = 20_000;
@@ -125,6 +125,23 @@ impl<'w> Graph<'w> {
         let trust = self.verify_burst(node, if span.to < fold.span.to { &fold.span } else { span });
         self.tie(last, trust);
         Some(())
+    }
+
+    /// A fold skips the sends that led to its changes. So its senders' logs, which are read anyway, are each
+    /// held against the rules for that time.
+    pub fn replay_folded_senders(&mut self) {
+        for (at, Fold { span, .. }) in self.trails.folds.clone() {
+            let own = Task::Query(LogQuery::interval(&span.keys, span.from, span.to));
+            let node = self.vertices[at].id.node();
+            let Some(Ok(Finding::Replay(replay))) = self.find(node, &own) else { continue };
+            for account in replay.beliefs.iter().filter(|it| !it.records.is_empty()) {
+                let (peer, keys) = (account.peer, account.keys.mirrored(node));
+                if !self.has_lied(peer) && self.sealed_until(peer) >= Some(span.to) {
+                    let window = Box::new(Window { keys, from: span.from, to: span.to });
+                    self.seek_offence(peer, LogQuery::OffenceIn(window), Some(at));
+                }
+            }
+        }
     }
 
     /// Gives a vertex the edges to its supports, unless it has them.

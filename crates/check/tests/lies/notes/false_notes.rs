@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use crate::bursts::{ORIGIN, burst};
 use crate::reruns::take_detour;
-use crate::stage::{PREFIX, ROUTE, Stage, id};
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
 /// `r-6` reaches `r-4` through `r-5`, `r-0` and `r-1`, or at a higher cost through `r-2`.
 pub const DETOUR: [(usize, usize, u32); 6] =
@@ -113,16 +113,22 @@ fn a_false_cost_in_notes_hides_no_cut_from_why_not() {
 }
 
 #[test]
-#[should_panic(expected = "the cause is left out")]
-fn known_issue_an_origin_that_notes_leave_out_hides_no_cut() {
+fn an_origin_that_notes_leave_out_hides_no_cut() {
     let (stage, cut) = cut_before_an_origin(leave_out_the_origin);
     assert_names(&burst(&stage, 4, ROUTE), &cut);
 }
 
+#[test]
+fn an_answer_that_finds_false_notes_names_their_node() {
+    let (stage, _) = cut_before_an_origin(leave_out_the_origin);
+    assert_eq!(burst(&stage, 4, ROUTE).named(), ["r-7 misnoted"]);
+    let (stage, _) = two_filters(Some(2));
+    assert_eq!(stage.why_not(3, ROUTE).named(), ["r-2 misnoted"]);
+}
+
 /// The headers of `r-7` name its true notes, and its row at first names false ones.
 #[test]
-#[should_panic(expected = "the past has changed")]
-fn known_issue_a_row_with_other_notes_than_the_headers_changes_no_past_cause() {
+fn a_row_with_other_notes_than_the_headers_changes_no_past_cause() {
     let (lying, _) = cut_before_an_origin(leave_out_the_origin);
     let (mut stage, cut) = cut_before_an_origin(|_| {});
     let mut next = lying.nodes[7].notes.map(|it| it.last);
@@ -238,9 +244,7 @@ fn notes_that_are_sealed_late_change_no_past_answer() {
         let behind = sealed.map(|it| SealedNotes { until: Time(1), ..it });
         let answers = [None, behind, sealed].map(|notes| {
             stage.nodes[2].notes = notes;
-            let answer = stage.walk(question.clone()).1.answer;
-            assert!(answer.is_clean());
-            (answer.digest, answer.root_causes)
+            lasting_facts(stage.walk(question.clone()).1.answer)
         });
         assert!(answers.iter().all(|it| *it == answers[0]), "the past has changed");
     }
@@ -464,9 +468,15 @@ fn assert_outlasts_a_restart_of_notes(mut stage: Stage) {
     let extension = log.extension(head.blocks - 1).unwrap();
     node.notes = proof.check(sealed.as_ref(), &head, &extension).map(|it| it.0).or(sealed);
     let later = stage.walk(question).1.answer;
-    assert!(first.is_clean() && later.is_clean());
-    let facts = |it: Answer| (it.digest, it.root_causes);
-    assert_eq!(facts(later), facts(first), "the past has changed");
+    assert_eq!(lasting_facts(later), lasting_facts(first), "the past has changed");
+}
+
+/// Of an answer that is clean, but for any false notes of `r-2`.
+fn lasting_facts(mut answer: Answer) -> (String, Vec<String>, Vec<String>) {
+    let named = answer.named();
+    answer.faults.retain(|it| (&*it.node, &*it.offence) != ("r-2", "misnoted"));
+    assert!(answer.is_clean());
+    (answer.digest, answer.root_causes, named)
 }
 
 fn assert_names(answer: &Answer, cause: &str) {

@@ -12,12 +12,19 @@ use crate::verdict::differences::search::Place;
 use crate::verdict::differences::trials::Edit;
 use crate::verdict::notes::{MAX_REGIONS, disagree, region};
 
+/// Each costs a log.
+const MAX_ENDS: usize = 256;
+
 #[derive(Clone, Default)]
 pub(in crate::verdict::differences) struct Suspects {
     /// Each node whose input for the asked key made no difference, with its beliefs in the model and the nodes
     /// around it.
     pub regions: Vec<(NodeId, Vec<Tuple>, Vec<NodeId>)>,
+    /// The beliefs of any further such nodes, and at both ends of each such link. False notes upstream show there.
+    pub ends: Vec<(NodeId, Vec<Tuple>)>,
     pub others: Vec<NodeId>,
+    /// Whether some such inputs or links are left out.
+    pub is_cut: bool,
 }
 
 impl Trial<'_> {
@@ -51,11 +58,17 @@ impl Trial<'_> {
                 None => own.push((node, all)),
             }
         }
+        let messages = actual.slice().messages();
+        let beliefs =
+            |node| messages.iter().flat_map(|it| actual.select(node, it)).cloned().collect();
+        let ends = own.iter().skip(MAX_REGIONS).map(|(node, _)| *node);
+        let ends = ends.chain(links.iter().flat_map(|(ends, _)| *ends)).unique();
+        let mut ends = ends.filter(|&it| !past.is_unknown(it));
+        suspects.ends = ends.by_ref().take(MAX_ENDS).map(|it| (it, beliefs(it))).collect();
+        suspects.is_cut = ends.next().is_some();
         for (node, all) in own.into_iter().take(MAX_REGIONS) {
             let near = self.trials.without(&all, |it, _| region(&actual, it, &[(node, None)]))?;
-            let messages = actual.slice().messages();
-            let beliefs = messages.iter().flat_map(|keys| actual.select(node, keys)).cloned();
-            suspects.regions.push((node, beliefs.collect(), near.iter().map(|it| it.0).collect()));
+            suspects.regions.push((node, beliefs(node), near.iter().map(|it| it.0).collect()));
         }
         let pairs = past.notes().first().map(|it| it.pairs(self.names));
         let is_lopsided = pairs.is_some_and(|it| it.is_lopsided);
