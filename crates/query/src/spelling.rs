@@ -8,6 +8,7 @@ use inquest_check::{Answer, Cluster, Question, Scope, Subject};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Column, Kind, Pattern, Program, Table, Type, Value};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{BadQuery, ChangesQuestion, Source};
@@ -31,8 +32,8 @@ pub(crate) async fn check(
     let (cluster, mut notes) = (source.cluster(), Vec::new());
     let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(notes) };
     match timeout(PATIENCE, search.run(question, answer, &mut notes)).await {
-        Ok(searched) => searched?,
-        Err(_) => notes.push(UNFINISHED.to_owned()),
+        Ok(searched) if search.failure.lock().is_none() => searched?,
+        _ => notes.push(UNFINISHED.to_owned()),
     }
     Ok(notes)
 }
@@ -54,31 +55,41 @@ pub(crate) async fn check_unchanged(
 }
 
 /// The node that was given the job, or other such name, in a question that names no node. None if
-/// its tuple has no such name, or belongs at other nodes, as a worker's does.
-pub(crate) async fn home(
-    source: &impl Source,
+/// its tuple has no such name, or belongs at other nodes, as a worker's does. The outer error is the
+/// source's.
+pub(crate) async fn home<S: Source>(
+    source: &S,
     typed: &str,
     question: &Question,
-) -> Result<Option<NodeId>, BadQuery> {
+) -> Result<Result<Option<NodeId>, BadQuery>, S::Error> {
     let cluster = source.cluster();
-    let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(None) };
+    let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(Ok(None)) };
     let program = cluster.latest_program();
     let columns = program.table(search.pattern.table()).into_iter().flat_map(|it| &it.columns);
     let name = Vec::from_iter(columns.filter(|it| it.ty == Type::Text).take(1).cloned());
     if introducing(program, &name).is_some_and(|list| !program.is_held_with(search.pattern, list)) {
-        return Ok(None);
+        return Ok(Ok(None));
     }
     // Unless the name is very new, this need not wait for a seal.
     if let Some(to) = source.horizon().await.ok().filter(|&horizon| horizon < search.scope.to) {
-        let sealed =
-            Search { scope: Scope { from: to, to, ..search.scope }, window: None, ..search };
+        let sealed = Search {
+            scope: Scope { from: to, to, ..search.scope },
+            window: None,
+            failure: Mutex::default(),
+            ..search
+        };
         if let Ok(Names::Known(holder @ Some(_))) = sealed.names().await {
-            return Ok(holder);
+            return Ok(Ok(holder));
         }
     }
-    match search.names().await? {
-        Names::Known(holder) => Ok(holder),
-        Names::Unknown(reason) => Err(BadQuery::Mistaken { reason, meant: None }),
+    let (names, failure) = (search.names().await, search.failure.into_inner());
+    match (names, failure) {
+        (Ok(Names::Known(holder @ Some(_))), _) | (Ok(Names::Known(holder)), None) => {
+            Ok(Ok(holder))
+        }
+        (_, Some(failure)) => Err(failure),
+        (Ok(Names::Unknown(reason)), None) => Ok(Err(BadQuery::Mistaken { reason, meant: None })),
+        (Err(mistake), None) => Ok(Err(mistake)),
     }
 }
 
@@ -106,7 +117,9 @@ pub(crate) fn may_be_about_a_typo(answer: &Answer) -> bool {
     answer.question.tuple.is_some() && answer.outcome.map_or(is_empty, is_unexplained)
 }
 
-struct Search<'a, S> {
+struct Search<'a, S: Source> {
+    /// Why one of its questions got no answer. It then cannot say that a name does not exist.
+    failure: Mutex<Option<S::Error>>,
     source: &'a S,
     cluster: &'a Cluster,
     node: Option<NodeId>,
@@ -136,6 +149,7 @@ impl<'a, S: Source> Search<'a, S> {
         let is_bare = cluster.latest_program().tuple_for_bare(typed).is_some();
         let scope = Scope { from: question.scope.to, ..question.scope };
         Some(Self {
+            failure: Mutex::default(),
             source,
             cluster,
             node,
@@ -293,7 +307,7 @@ impl<'a, S: Source> Search<'a, S> {
         let (mut since, mut is_whole, mut lost) = (window.to, true, None);
         for span_ms in spans.map(|it| it.min(window.lookback_ms.max(SPANS_MS[0]))).dedup() {
             let question = ChangesQuestion::of_key(self.cluster, place, name, window, span_ms);
-            let changes = self.source.changes(&question).await.ok();
+            let changes = self.noted(self.source.changes(&question).await);
             let changed = changes.iter().flat_map(|it| &it.keys);
             let last = changed.max_by(|one, other| one.until.cmp(&other.until));
             if let Some(node) = last.and_then(|last| self.cluster.roster().find(&last.node).ok()) {
@@ -367,7 +381,11 @@ impl<'a, S: Source> Search<'a, S> {
     }
 
     async fn ask(&self, subject: Subject) -> Option<Answer> {
-        self.source.answer(Question { subject, scope: self.scope }).await.ok()
+        self.noted(self.source.answer(Question { subject, scope: self.scope }).await)
+    }
+
+    fn noted<T>(&self, reply: Result<T, S::Error>) -> Option<T> {
+        reply.map_err(|error| *self.failure.lock() = Some(error)).ok()
     }
 
     fn show(&self, pattern: &Pattern) -> String {

@@ -42,7 +42,7 @@ impl Typed {
         let mut question = read_in_cluster_time(source, &mut query, now, read, about).await?;
         if let (Err(BadQuery::NoNode(_)), Some(typed)) = (&question, query.tuple.clone()) {
             let home = match query.question(Verb::Find, &source.cluster(), now) {
-                Ok(find) => spelling::home(source, &typed, &find).await,
+                Ok(find) => spelling::home(source, &typed, &find).await?,
                 Err(mistake) => Err(mistake),
             };
             question = match home {

@@ -11,7 +11,7 @@ use crate::Changes;
 const NOW: Time = Time(1_800_000_000_000);
 const HOUR_MS: u64 = 3_600_000;
 
-/// One node, which cleared a job at some time, and can count only so long a span.
+/// One node, which cleared a job at some time, and can count only so long a span. With none, it is busy.
 struct Cleared {
     cluster: Arc<Cluster>,
     at: Time,
@@ -38,6 +38,7 @@ impl Source for Cleared {
     }
 
     async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, ()> {
+        (self.countable_ms > 0).then_some(()).ok_or(())?;
         let complete = NOW.ms_since(question.scope.from) <= self.countable_ms;
         let key = json!({
             "node": "r-0", "tuple": "", "count": 1, "last": "", "until": "", "self_reported": true,
@@ -79,7 +80,7 @@ async fn found(node: Option<NodeId>, hours: u64, countable_ms: u64) -> Result<No
     let source =
         Cleared { cluster: cluster.into(), at: NOW.minus_ms(hours * HOUR_MS), countable_ms };
     let home = home(&source, "nightly", &Question { subject, scope }).await;
-    home.map(Option::unwrap).map_err(|error| error.to_string())
+    home.map_err(|()| "busy")?.map(Option::unwrap).map_err(|error| error.to_string())
 }
 
 #[tokio::test]
@@ -97,4 +98,9 @@ async fn a_search_for_a_job_that_stops_short_says_where() {
     let refusal = found(None, 9, HOUR_MS).await.unwrap_err();
     assert!(refusal.ends_with(&format!("was found since {}", NOW.minus_ms(HOUR_MS))), "{refusal}");
     assert_eq!(found(Some(NodeId(0)), 9, HOUR_MS).await, Ok(NodeId(0)));
+}
+
+#[tokio::test]
+async fn a_search_that_is_refused_does_not_say_that_there_is_no_such_job() {
+    assert_eq!(found(None, 9, 0).await, Err("busy".into()));
 }
