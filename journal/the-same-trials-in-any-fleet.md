@@ -6,8 +6,8 @@
 
 **Fix.** The histories of recent changes are read at the answer's nodes under any rules, and those five conditions are deleted. The trials' own budget bounds the work.
 
-**Left.** In a large fleet, the planner knows only the inputs that its attempts have read, so it can miss a value that is in the way (seed 612070125).
+Seed 612070125 still failed then: in a large fleet, the planner tried other values only for inputs that its attempts had read. It now tries those of the answer's nodes too.
 
-**Test.** `a_cost_from_two_changes_ago_is_tried_in_a_large_fleet.case`.
+**Tests.** `a_cost_from_two_changes_ago_is_tried_in_a_large_fleet.case` and `a_value_in_the_way_is_named_in_a_large_fleet.case`.
 
 **Cost.** More trials for a question about a cost or a path that a large fleet never had. Not measured.

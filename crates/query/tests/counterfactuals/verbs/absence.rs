@@ -230,7 +230,7 @@ impl Hearing<'_> {
 #[test]
 fn known_issue_some_why_nots_lack_a_cure_or_have_a_wrong_one() {
     let small = [612_060_004, 96_000_961].map(|seed| (seed, 0));
-    let large = [612_070_125, 612_220_061, 612_010_228, 612_070_004].map(|seed| (seed, 16));
+    let large = [612_220_061, 612_010_228, 612_070_004].map(|seed| (seed, 16));
     for (seed, idle) in small.into_iter().chain(large) {
         let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
         assert!(!sweep.finds.is_empty(), "seed {seed} is answered rightly now");

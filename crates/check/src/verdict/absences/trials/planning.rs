@@ -256,7 +256,13 @@ impl Planner<'_, '_> {
         let standing = self.runner.last_changes().into_iter().filter(|it| it.1.now.is_some());
         let mut open: HashSet<_> = standing.map(|(node, it)| (node, it.key.clone())).collect();
         let mut found = Vec::new();
-        for edit in self.all_edits() {
+        // In a large fleet the rules run on the notes, and so do not read what the answer's nodes hold.
+        let (shown, names) = (self.runner.graph.owners(), self.runner.program());
+        let near = open.iter().filter(|it| self.runner.has_all_inputs() || shown.contains(&it.0));
+        let near = near.sorted().filter_map(|it| Some((it.0, names.pattern_of_key(it.1.key())?)));
+        let (near, mut edits) = (near.collect_vec(), self.all_edits());
+        edits.extend(near.iter().flat_map(|keys| self.edits_of(keys)));
+        for edit in edits.into_iter().unique() {
             let place = (edit.node, edit.key.clone());
             if open.contains(&place)
                 && self.has_work()
