@@ -42,7 +42,11 @@ impl Outages {
         let breaks: BTreeMap<_, _> =
             survey.logs.iter().map(|log| (log.node, breaks_of(log, survey, recent))).collect();
 
-        let padded = |it: &LostSpan| LostSpan { until: it.until.plus_ms(margin_ms), ..*it };
+        // With clocks behind, a restart takes next to no time.
+        let padded = |it: &LostSpan| match it.from {
+            Time(0) => *it,
+            _ => LostSpan { until: it.until.plus_ms(margin_ms), ..*it },
+        };
         let absences = duties.notaries().iter().map(|it| joined(breaks[it].iter().map(padded)));
         let fewest = duties.quorum().saturating_sub(duties.max_liars()).max(1);
         let mut spans = covered(absences.flatten(), fewest);
@@ -79,6 +83,7 @@ impl Outages {
             let breaks = self.breaks(node).iter().copied().filter(|it| {
                 it.from <= backup.plus_ms(self.margin_ms)
                     && it.until.plus_ms(self.margin_ms) >= resumed.min(self.now)
+                    && (it.from > Time(0) || it.until >= outage.from)
             });
             Some(Vec::from_iter(breaks)).filter(|it| !it.is_empty())
         };
