@@ -191,7 +191,9 @@ impl Witness {
             CopyMessage::Adopt(owner) if owner == self.me => {
                 Some(CopyMessage::Adopted(owner, None))
             }
-            CopyMessage::Adopted(owner, _) if owner == from => None,
+            CopyMessage::Adopted(owner, _) if owner == from => {
+                return self.replicas.values_mut().for_each(|replica| replica.source_spoke(from));
+            }
             CopyMessage::Adopt(owner) => self.adopt(now, from, owner, out),
             CopyMessage::Adopted(owner, tail) => {
                 return self.with_replica(owner, now, out, |replica, context| {

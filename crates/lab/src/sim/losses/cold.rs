@@ -35,7 +35,7 @@ fn a_wiped_node_gets_its_whole_log_from_cold_copies() {
 
 #[test]
 fn all_witnesses_share_the_rebuilding_of_a_wiped_nodes_log() {
-    assert_eq!(refill_beside(1, Some).len(), COPIES);
+    assert_eq!(refill_beside(1, Some).0.len(), COPIES);
 }
 
 #[test]
@@ -44,6 +44,15 @@ fn a_refill_from_cold_copies_outlasts_a_witness_that_gives_no_blocks() {
         CopyMessage::Fetched(fetch, _) if !fetch.recovering => None,
         other => Some(other),
     });
+}
+
+#[test]
+fn a_witness_that_pauses_costs_a_refill_from_cold_copies_only_seconds() {
+    let (_, usual_ms) = refill_beside(0, Some);
+    for witness in 0..COPIES {
+        let (_, took_ms) = refill_beside(witness, |it| Some(it).filter(CopyMessage::is_for_owner));
+        assert!(took_ms <= usual_ms + 4_000, "{took_ms} ms in place of {usual_ms}");
+    }
 }
 
 #[test]
@@ -67,8 +76,11 @@ fn a_refill_from_cold_copies_outlasts_false_lists_of_spans() {
     });
 }
 
-/// Wipes the owner, and edits what one witness sends. Gives who has rebuilt blocks for it.
-fn refill_beside(witness: usize, edit: fn(CopyMessage) -> Option<CopyMessage>) -> BTreeSet<NodeId> {
+/// Wipes the owner, and edits what one witness sends. Gives who has rebuilt blocks for it, and how long it took.
+fn refill_beside(
+    witness: usize,
+    edit: fn(CopyMessage) -> Option<CopyMessage>,
+) -> (BTreeSet<NodeId>, u64) {
     let (mut trial, _) = Trial::with_cold_copies_of(43, |trial| {
         // The state stays small, so snapshots come often.
         for _ in 0..80 {
@@ -89,11 +101,15 @@ fn refill_beside(witness: usize, edit: fn(CopyMessage) -> Option<CopyMessage>) -
         Some(Message::Copy(message))
     });
     trial.world.act(Action::Stop(owner, Stop::Wipe));
+    let began = trial.world.now;
+    trial.world.start(owner);
+    let is_whole = |own: LogStore| own.head().is_some() && own.whole_from() == 0;
+    trial.wait(|world| copy(world, owner, owner).is_some_and(is_whole));
+    let took_ms = trial.world.now.ms_since(began);
     trial.recover();
-    assert_eq!(copy(&trial.world, owner, owner).unwrap().whole_from(), 0);
     trial.assert_nothing_is_lost();
     let is_cold = |&(from, head): &_| copy(&trial.world, from, owner).unwrap().is_cold(&head);
-    told.try_iter().filter(is_cold).map(|(from, _)| from).collect()
+    (told.try_iter().filter(is_cold).map(|(from, _)| from).collect(), took_ms)
 }
 
 /// Neither copy alone gives the blocks after its damage.

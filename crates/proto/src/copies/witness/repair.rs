@@ -15,7 +15,7 @@ use super::stripes::Stripes;
 use crate::copies::{CopyMessage, Fetch};
 
 const FETCH_TIMEOUT_MS: u64 = 1_500;
-/// For a keeper whose turn it is, and which may still be rebuilding.
+/// For a keeper whose turn it is, and which may still be rebuilding, as long as it shows that it runs.
 const STRIPE_TIMEOUT_MS: u64 = 15_000;
 /// After a fetch that nobody is waiting for, the log rests for as long as that took to come and be
 /// stored, and at most this long. So half of a slow disk or link stays free for recording.
@@ -51,6 +51,8 @@ pub(super) struct Repair {
     denials: Vec<(NodeId, Head)>,
     /// The next question for a source that may have blocks further down in that gap.
     follow_up: Option<Asked>,
+    /// Whether the source that is asked has answered the last ping.
+    is_source_up: bool,
     /// The last target that nobody had.
     lost_target: Option<Head>,
     next_pass: Time,
@@ -107,6 +109,10 @@ impl Repair {
         overdue.or(self.asked.take_if(|asked| is_it(asked)))
     }
 
+    pub fn heard(&mut self, node: NodeId) {
+        self.is_source_up |= self.asked.is_some_and(|asked| asked.source == node);
+    }
+
     /// The source has nothing of the gap that it was `asked` about.
     pub fn denied(&mut self, asked: Asked) {
         self.denials.retain(|&(node, _)| node != asked.source);
@@ -157,7 +163,11 @@ impl Repair {
         context: &mut Context,
     ) {
         if let Some(asked) = self.asked {
-            return self.failed(context.now, asked);
+            let is_early = asked.is_striped && context.now.ms_since(asked.at) < STRIPE_TIMEOUT_MS;
+            return match is_early && self.is_source_up {
+                true => self.ping(asked.source, context),
+                false => self.failed(context.now, asked),
+            };
         }
         if let Some(began) = self.cycle_began.take() {
             let rest_ms = context.now.ms_since(began).clamp(1, MAX_REST_MS);
@@ -210,10 +220,16 @@ impl Repair {
     fn ask(&mut self, asked: Asked, context: &mut Context) {
         context.send(asked.source, CopyMessage::Fetch(asked.fetch));
         self.asked = Some(asked);
-        let usual_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
-        let timeout_ms =
-            if asked.is_striped { STRIPE_TIMEOUT_MS } else { usual_ms << self.failures.min(2) };
-        self.due = Some(context.now.plus_ms(timeout_ms));
+        if asked.is_striped {
+            return self.ping(asked.source, context);
+        }
+        let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
+        self.due = Some(context.now.plus_ms(timeout_ms << self.failures.min(2)));
+    }
+
+    fn ping(&mut self, source: NodeId, context: &mut Context) {
+        context.send(source, CopyMessage::Adopt(source));
+        (self.is_source_up, self.due) = (false, Some(context.now.plus_ms(FETCH_TIMEOUT_MS)));
     }
 
     /// The head of the newest missing block, if the search has got to one.

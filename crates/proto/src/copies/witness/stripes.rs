@@ -48,9 +48,15 @@ impl Stripes {
         self.informant = Some(keeper);
     }
 
+    /// Its spans go to those that have not failed. If there are none, nobody's turn is known.
     pub fn failed(&mut self, keeper: NodeId) {
         self.waited_ms.entry(keeper).and_modify(|ms| *ms += FAILURE_MS);
-        self.spans.clear();
+        let failed_ms = self.waited_ms.get(&keeper).copied().unwrap_or(0);
+        let others = self.waited_ms.iter().filter(|&(_, ms)| ms + MAX_EXCESS_MS < failed_ms);
+        let others: Vec<_> = others.map(|(&other, _)| other).collect();
+        self.spans.retain(|_| !others.is_empty());
+        let orphaned = self.spans.iter_mut().filter(|span| span.keeper == keeper);
+        orphaned.zip(others.iter().cycle()).for_each(|(span, &other)| span.keeper = other);
     }
 
     /// Takes the `ends` of the next spans, the newest first. Gives who is to start on which.
@@ -111,8 +117,8 @@ mod tests {
                 (Some(NodeId(2)), Some(ms)) => (KEEPERS[2], ms, last_list(span)),
                 (Some(NodeId(2)), None) => {
                     stripes.failed(KEEPERS[2]);
-                    assert_eq!(stripes.keeper_of(&end_of(span)), None);
-                    (KEEPERS[0], 300, ends_below(span))
+                    let other = stripes.keeper_of(&end_of(span)).filter(|&it| it != KEEPERS[2]);
+                    (other.unwrap(), 300, ends_below(span))
                 }
                 (keeper, _) => (keeper.unwrap_or(KEEPERS[0]), 300, ends_below(span)),
             };
