@@ -209,6 +209,7 @@ impl Replicator {
             return;
         };
         self.candidates[rank].heard();
+        self.brake.reunion.heard(from);
         match message {
             CopyMessage::Holding(holding) => {
                 let wanted = (self.needed_from(), self.head.blocks);

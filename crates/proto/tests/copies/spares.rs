@@ -146,6 +146,18 @@ fn one_silent_witness_costs_one_spare_in_whatever_order_they_answer() {
 }
 
 #[test]
+fn a_witness_that_dies_soon_after_a_break_in_sealing_is_replaced_as_fast_as_any() {
+    let mut fleet = crate::running(8, 0);
+    fleet.sealing = false;
+    fleet.run(8_000);
+    fleet.sealing = true;
+    fleet.run(5_000);
+    fleet.kill(3);
+    let took_ms = fleet.run_until(10_000, |fleet| fleet.store(4, 0).is_some());
+    assert!(took_ms <= 2_400, "{took_ms} ms");
+}
+
+#[test]
 fn a_copy_counts_only_once_it_is_whole() {
     for wiped in [0, 1] {
         let mut fleet = with_a_long_log();

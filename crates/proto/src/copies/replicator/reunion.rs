@@ -3,6 +3,8 @@
 //! They all seem silent to it, and whichever node it reaches first would get a new copy. But the
 //! seal shows which of them have been running all along. Those need only the blocks that they missed.
 
+use std::collections::BTreeSet;
+
 use inquest_check::Certified;
 use inquest_roster::{NodeId, Time};
 
@@ -19,12 +21,18 @@ pub(super) struct Reunion {
     next_look: Time,
     /// The keepers whose own rows were late at the last look.
     absent: Vec<NodeId>,
+    /// Those that have been heard from since. If one falls silent again, it has failed.
+    reached: BTreeSet<NodeId>,
 }
 
 impl Reunion {
     /// Seals come again after a gap.
     pub fn begin(now: Time) -> Self {
-        Self { until: now.plus_ms(REUNION_MS), next_look: now, absent: Vec::new() }
+        Self { until: now.plus_ms(REUNION_MS), next_look: now, ..Self::default() }
+    }
+
+    pub fn heard(&mut self, node: NodeId) {
+        self.reached.insert(node);
     }
 
     pub fn is_absent(&self, node: NodeId) -> bool {
@@ -44,8 +52,11 @@ impl Reunion {
 impl Replicator {
     /// Whether the nodes that have a copy will be enough, once they are back.
     pub(super) fn awaits_reunion(&self, now: Time) -> bool {
-        let Reunion { until, absent, .. } = &self.brake.reunion;
-        let may_return = |it: &Candidate| it.counts() || !absent.contains(&it.node);
+        let Reunion { until, absent, reached, .. } = &self.brake.reunion;
+        let has_failed = |it: &Candidate| {
+            absent.contains(&it.node) || reached.contains(&it.node) && it.is_silent_since(now)
+        };
+        let may_return = |it: &Candidate| it.counts() || !has_failed(it);
         now < *until && self.tally(|it| it.has_copy(now) && may_return(it)) >= self.wanted()
     }
 
