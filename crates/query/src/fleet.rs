@@ -136,12 +136,13 @@ impl Asker {
         let roster = cluster.roster();
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
-        let mut listed = Vec::new();
+        let (mut listed, mut logged) = (Vec::new(), Vec::new());
         for evidence in offered.into_iter().unique_by(inquest_roster::encode) {
             if let Ok(fault) = evidence.verify(&cluster) {
                 let accusation = Accusation::of(&fault, roster);
                 let is_former = evidence.is_under_former_key(&cluster);
                 listed.extend(evidence.lost_span().map(|span| (fault.node, span)));
+                logged.extend(evidence.logged_loss().map(|span| (fault.node, span)));
                 let proven = if is_former { &mut former } else { &mut current };
                 proven.entry((fault.node, fault.kind)).or_insert((accusation, evidence));
             }
@@ -163,7 +164,7 @@ impl Asker {
         let sealing =
             reports.into_iter().map(|(node, it)| (node, it.sealing)).chain(retired).collect_vec();
         let (faults, evidence): (Vec<Accusation>, _) = current.into_values().unzip();
-        let lost = lost(&cluster, &seal, &rollbacks, &listed);
+        let lost = lost(&cluster, &seal, &rollbacks, &listed, logged);
         let is_named = |node: &String| {
             faults.iter().any(|it| it.node == *node && it.kind == FaultKind::LostData)
         };
@@ -286,9 +287,11 @@ fn lost(
     seal: &Certified,
     skipped: &[Rollback],
     listed: &[(NodeId, LostSpan)],
+    logged: Vec<(NodeId, LostSpan)>,
 ) -> Vec<Lost> {
     let (roster, rosters) = (cluster.roster(), cluster.rosters());
     let mut spans = if cluster.seals_losses() { Vec::new() } else { listed.to_vec() };
+    spans.extend(logged);
     for (node, _) in roster.members() {
         let from = seal.row(node).map_or(Time(0), |row| row.head.body.closed);
         let skipped =

@@ -33,7 +33,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use inquest_log::{
     Commitment, Head, Log, Packed, Page, PageId, PageRef, PageSet, Pages, Read, Touched, Unread,
 };
-use inquest_roster::{Forged, Hash, NodeId, Position, Signed};
+use inquest_roster::{Forged, Hash, NodeId, Position, Signed, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::seal::Vote;
@@ -166,6 +166,18 @@ impl Evidence {
     /// What it says is missing, whether or not it is genuine.
     pub fn lost_span(&self) -> Option<LostSpan> {
         if let Self::LostSpan(span) = self { Some(span.body) } else { None }
+    }
+
+    /// The same for a loss that the log itself admits. Call it only on evidence that has been verified.
+    pub fn logged_loss(&self) -> Option<LostSpan> {
+        let Self::Log { head, claim: Claim::Lost { position }, pages, .. } = self else {
+            return None;
+        };
+        let pages = Metered::new(pages);
+        let log = Log::new(&head.body, &pages);
+        let block = log.block_at(*position).ok()?;
+        let is_total = log.loss_before(block.closed).ok()? == Some(block.opened);
+        Some(LostSpan { from: if is_total { Time(0) } else { block.opened }, until: block.closed })
     }
 
     pub fn kept(&self) -> Option<&Kept> {

@@ -21,6 +21,7 @@ use inquest_roster::{NodeId, PublicKey, Roster, Rosters, SecretKey, Standing};
 use serde_json::{Value, json};
 use tracing_subscriber::fmt::MakeWriter;
 
+pub use self::recover::lost_end::accept_lost_end;
 use self::survey::Survey;
 pub use self::upgrade::{Presence, upgrade};
 

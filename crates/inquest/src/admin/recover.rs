@@ -1,5 +1,6 @@
 //! `inquest recover`: after a rollback of the notaries, signs the table that sealing goes on from.
 
+pub mod lost_end;
 mod report;
 mod tail;
 
@@ -47,6 +48,9 @@ pub struct Recover {
     /// By when sealing had ended. Logs that reach that time are then not in doubt
     #[arg(long, value_name = "TIME", value_parser = when, allow_hyphen_values = true)]
     stopped: Option<When>,
+    /// A plan that the operator has agreed to already.
+    #[arg(skip)]
+    agreed: Option<Report>,
 }
 
 /// A plan, and what it was made from.
@@ -69,8 +73,8 @@ impl Recover {
         Ok((text, value))
     }
 
-    async fn sign(&self, root: &Root, dir: &Dir, json: bool) -> Result<Outcome> {
-        let mut agreed = None;
+    async fn sign(&mut self, root: &Root, dir: &Dir, json: bool) -> Result<Outcome> {
+        let mut agreed = self.agreed.take();
         if !self.yes {
             let report = self.propose(dir).await?.report;
             confirm(&report, json)?;

@@ -61,6 +61,52 @@ fn accept_a_loss_beside_a_retired_witness(is_rotated: bool) {
 }
 
 #[test]
+fn the_accepted_loss_of_the_end_of_a_log_keeps_its_past() {
+    let mut site = Site::running(5);
+    site.put("r-0", EARLY);
+    let at = site.sealed_now().to_string();
+    accept_the_loss_of_every_copy(&mut site, true);
+    eventually("the early write", || {
+        let output = site.command(&["get", "r-0", EARLY, "--at", &at]).output().unwrap();
+        output.status.success() && String::from_utf8_lossy(&output.stdout).contains(EARLY)
+    });
+    eventually("the loss", || lists_a_lost_span(&site));
+}
+
+#[test]
+fn status_lists_the_loss_of_a_whole_log_under_a_new_key_too() {
+    let mut site = Site::running(5);
+    accept_the_loss_of_every_copy(&mut site, false);
+    site.run(&["roster", "rotate", "r-0"]);
+    site.await_exit("r-0");
+    site.start("r-0");
+    site.await_ready("r-0");
+    eventually("the loss", || lists_a_lost_span(&site));
+}
+
+/// Of the log of r-0. A witness may come back with an older one.
+fn accept_the_loss_of_every_copy(site: &mut Site, has_backup: bool) {
+    site.copy("nodes/r-1/logs/0", "copy");
+    site.put("r-0", "originate(10.1.0.0/16)");
+    let names = ["r-0", "r-1", "r-2", "r-3", "r-4"];
+    for name in names {
+        site.kill(name);
+        let _if_it_has_one = fs::remove_dir_all(site.path(&format!("nodes/{name}/logs/0")));
+    }
+    if has_backup {
+        site.copy("copy", "nodes/r-1/logs/0");
+    }
+    names.iter().for_each(|name| site.start(name));
+    eventually("r-0 to wait", || site.page("r-0", "/ready").contains("waiting for an operator"));
+    site.run(&["accept-loss", "r-0", "--why", "all disks"]);
+}
+
+fn lists_a_lost_span(site: &Site) -> bool {
+    let output = site.command(&["status", "--json"]).output().unwrap();
+    serde_json::from_slice::<Value>(&output.stdout).is_ok_and(|it| it["lost"][0]["node"] == "r-0")
+}
+
+#[test]
 fn a_retired_witness_gives_back_the_row_of_a_dead_node_after_a_restore() {
     let (mut site, restored) = backed_up();
     site.put("r-7", EARLY);

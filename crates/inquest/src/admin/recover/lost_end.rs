@@ -1,0 +1,102 @@
+//! `accept-loss` for a log that has lost its sealed head, and is sound up to an earlier one.
+//!
+//! No later head can prove the blocks that are left, so by itself the node could only give them all up.
+//! An era puts the earlier head in the seal.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use inquest_check::Row;
+use inquest_net::{Client, Dir, Request, Response};
+use inquest_roster::{NodeId, Time};
+use tokio::time::timeout;
+
+use super::{POLL, Proposal, Recover, Survey};
+
+/// Longer than a node takes to search for its log, or to go on from the era.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// When the last block closed that is kept. None if this is not what the node waits for.
+pub async fn accept_lost_end(
+    dir: &Dir,
+    client: &Client,
+    (node, name): (NodeId, &str),
+    trusts_former_keys: bool,
+) -> Result<Option<Time>> {
+    if is_recording(client, node).await != Some(false) {
+        return Ok(None);
+    }
+    let recover = Recover {
+        restored: Some(vec![name.into()]),
+        yes: true,
+        trust_tail: trusts_former_keys.then(|| name.into()).into_iter().collect(),
+        backup: None,
+        restarted: None,
+        stopped: None,
+        agreed: None,
+    };
+    let Proposal { survey, plan, report } = match recover.propose(dir).await {
+        Err(_) if !lacks_sealed_log(client, node).await => return Ok(None),
+        other => {
+            other.context("cannot tell how much of the log is left; --whole-log gives it all up")?
+        }
+    };
+    let Some(row) = survey.seal.as_ref().and_then(|it| it.row(node)) else { return Ok(None) };
+    let sealed = row.head.body.blocks;
+    let kept = plan.logs.iter().find(|log| log.node == node).and_then(|log| log.head);
+    let Some(kept) = kept.filter(|head| (1..sealed).contains(&head.blocks)) else {
+        return Ok(None);
+    };
+    if is_end_kept(&survey, row).await
+        || !eventually(async || lacks_sealed_log(client, node).await).await
+    {
+        return Ok(None);
+    }
+    ensure!(
+        dir.root_key_path().exists() && plan.doubts.iter().all(|doubt| doubt.node == node),
+        "the log of {name} is sound up to {}. To keep that, run `inquest recover --restored {name}` with \
+         the root key, and name any other restored nodes too. To give it up, add --whole-log",
+        kept.closed
+    );
+    Recover { agreed: Some(report), ..recover }.run(dir, true).await?;
+    ensure!(
+        eventually(async || is_recording(client, node).await == Some(true)).await,
+        "the loss is sealed, but {name} does not record yet; `inquest status` shows what it waits for"
+    );
+    Ok(Some(kept.closed))
+}
+
+/// If so, the log has a hole, and the node keeps the writes after that without an era.
+async fn is_end_kept(survey: &Survey, row: &Row) -> bool {
+    let (owner, blocks) = (row.head.signer, row.head.body.blocks);
+    let calls = row.holders.iter().chain([&owner]).map(|&keeper| (keeper, Request::Inventory));
+    survey.call_each(calls).await.into_iter().any(|(.., reply)| {
+        let Ok(Response::Inventory(found)) = reply else { return false };
+        found.copies.iter().any(|it| it.tail.signer == owner && it.tail.body.blocks >= blocks)
+    })
+}
+
+async fn is_recording(client: &Client, node: NodeId) -> Option<bool> {
+    let Ok(Response::Status(status)) =
+        timeout(PATIENCE, client.call(node, &Request::Status)).await.ok()?
+    else {
+        return None;
+    };
+    Some(status.recording)
+}
+
+async fn lacks_sealed_log(client: &Client, node: NodeId) -> bool {
+    let reply = timeout(PATIENCE, client.call(node, &Request::Sealing)).await;
+    matches!(reply, Ok(Ok(Response::Sealing(sealing))) if sealing.lacks_sealed_log)
+}
+
+async fn eventually(holds: impl AsyncFn() -> bool) -> bool {
+    let began = Instant::now();
+    while !holds().await {
+        if began.elapsed() > PATIENCE {
+            return false;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    true
+}
