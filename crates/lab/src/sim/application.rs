@@ -16,6 +16,8 @@ pub(super) struct Application {
     pub scheduler: Scheduler,
     /// The watched tables, as the node has told of them.
     pub held: BTreeMap<Vec<u8>, Tuple>,
+    /// Every change that it has given its node, confirmed or not.
+    pub written: Vec<Change>,
     watched: Vec<TableId>,
     /// Whether it has seen what stands since its node last started.
     follows: bool,
@@ -33,6 +35,7 @@ impl Application {
         Self {
             scheduler,
             held: BTreeMap::new(),
+            written: Vec::new(),
             watched,
             follows: false,
             queue: VecDeque::new(),
@@ -50,6 +53,7 @@ impl Application {
             urgent,
             follows: None,
         });
+        self.written.extend_from_slice(&changes);
         self.open.insert(self.next_id, changes);
         self.next_id += 1;
     }

@@ -31,12 +31,28 @@ pub(super) struct History {
     pub restored: BTreeSet<NodeId>,
     /// From a restore of a quorum until the next era has a seal.
     pub is_rolled_back: bool,
+    pub rollback: Option<Rollback>,
     /// By node, if a quorum was restored: the longest copy of that log at a correct node that kept its disk.
     pub survivors: Vec<SealedLog>,
     /// Progress that should have been made, and was not.
     pub stalls: Vec<String>,
     /// If they are wanted: the latest message of each kind, encoded after its sender and receiver.
     pub samples: Option<BTreeMap<[u8; 2], Vec<u8>>>,
+}
+
+/// The restore of a quorum, as it really went.
+pub(super) struct Rollback {
+    last_seal: Option<Certified>,
+    /// When the latest era since then had its first seal.
+    pub ended: Time,
+}
+
+impl Rollback {
+    /// How far a log had been sealed before.
+    pub fn sealed_until(&self, node: NodeId) -> Time {
+        let row = self.last_seal.as_ref().and_then(|seal| seal.row(node));
+        row.map_or(Time(0), |row| row.head.body.closed)
+    }
 }
 
 impl History {
@@ -59,6 +75,7 @@ impl History {
         if std::mem::replace(&mut self.era, era) < era {
             self.seals.clear();
             self.is_rolled_back = false;
+            self.rollback.iter_mut().for_each(|rollback| rollback.ended = now);
         }
         let (_, known) = self.seals.entry(seal.height()).or_insert_with(|| (now, seal.clone()));
         if known.seal().header != seal.seal().header && !self.is_rolled_back {
@@ -67,6 +84,8 @@ impl History {
     }
 
     pub fn roll_back(&mut self, survivors: Vec<SealedLog>) {
+        let last_seal = self.latest_seal().cloned();
+        self.rollback = Some(Rollback { last_seal, ended: Time(u64::MAX) });
         (self.is_rolled_back, self.survivors) = (true, survivors);
     }
 

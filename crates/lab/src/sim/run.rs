@@ -11,7 +11,7 @@ use super::cuts::Cuts;
 use super::host::Host;
 use super::luck::Luck;
 use super::plan::{Action, Plan};
-use super::promises::{Case, EXPOSURE_LIMIT_MS};
+use super::promises::{Answers, Case, EXPOSURE_LIMIT_MS};
 use super::truth::{SealedLog, Truth};
 use super::world::World;
 use super::{Report, Violation, convergence, setup};
@@ -39,6 +39,8 @@ struct Run {
     questions: Vec<Question>,
     asked: Vec<Asked>,
     before_rollback: Vec<Asked>,
+    /// What answers broke, by the history that was sealed when they were given.
+    broken_at_the_time: Vec<Violation>,
     /// A liar may allow no copy of its log and then lose its disk, so its log is read as it grows.
     logs: Vec<SealedLog>,
 }
@@ -85,8 +87,8 @@ fn play(seed: u64, only: Option<Kind>, ask: impl FnOnce(&mut Run)) -> Report {
     let suspects = liars.flat_map(around).collect();
     let (rng, began) = (seeded(seed, "questions", 0), world.now);
     let logs = world.nodes().map(|_| SealedLog::default()).collect();
-    let (questions, asked, before_rollback) = Default::default();
-    let mut run = Run { world, rng, began, suspects, questions, asked, before_rollback, logs };
+    let (questions, asked, before_rollback, broken_at_the_time) = Default::default();
+    let mut run = Run { world, rng, began, suspects, questions, asked, before_rollback, broken_at_the_time, logs };
 
     tracing::debug!(
         "liars: {:?}",
@@ -102,7 +104,7 @@ fn play(seed: u64, only: Option<Kind>, ask: impl FnOnce(&mut Run)) -> Report {
         luck.run_until(&mut run.world, run.began.plus_ms(*time));
         tracing::debug!("{}: {action:?}", run.world.now);
         match action {
-            Action::Ask => run.ask_anew(QUESTIONS_IN_TURMOIL, false),
+            Action::Ask => run.ask_in_turmoil(&plan),
             action => run.world.act(action.clone()),
         }
     }
@@ -124,6 +126,13 @@ fn awaits_full_witness(world: &World, plan: &Plan, owner: NodeId) -> bool {
     let mut usual = world.cluster.rosters().duties().witness_line(owner).take(COPIES);
     row.holders.iter().take(COPIES).chain([&owner]).all(|&node| world.is_liar(node))
         && usual.any(|witness| !world.is_liar(witness) && was_full(witness))
+}
+
+/// `logs` are those that have been read so far.
+fn truth<'a>(world: &'a World, seal: &Certified, mut logs: Vec<SealedLog>) -> Truth<'a> {
+    world.nodes().for_each(|node| logs[node.index()].extend_from(world, seal, node));
+    let liars = world.nodes().filter(|&node| world.is_liar(node)).collect();
+    Truth::new(&world.cluster, logs, &world.history.wire, liars)
 }
 
 impl Run {
@@ -159,7 +168,21 @@ impl Run {
         self.world.history.stalls.push("`status` keeps asking for a recovery".to_owned());
     }
 
-    /// The ground truth is what is sealed at the end, so it cannot judge answers from a history that was lost.
+    /// A rollback may take away the history that the answers are about, so before one they are judged at once.
+    fn ask_in_turmoil(&mut self, plan: &Plan) {
+        let earlier = self.asked.len();
+        self.ask_anew(QUESTIONS_IN_TURMOIL, false);
+        let has_rollback = plan.timeline.iter().any(|(_, it)| matches!(it, Action::RestoreQuorum));
+        let (world, Some(seal)) = (&self.world, self.seal().filter(|_| has_rollback)) else {
+            return;
+        };
+        let logs = world.nodes().map(|_| SealedLog::default()).collect();
+        let truth = truth(world, &seal, logs);
+        let answers = Answers::new(&truth, &world.history.damaged, &self.asked[earlier..]);
+        self.broken_at_the_time.extend(answers.violations());
+    }
+
+    /// What is sealed at the end cannot judge answers from a history that was lost.
     fn set_lost_history_aside(&mut self) {
         let Some(seal) = self.seal().filter(|_| !self.world.history.survivors.is_empty()) else {
             return;
@@ -168,11 +191,6 @@ impl Run {
         if self.world.nodes().any(|node| lost_spans(node, doubts, &seal).next().is_some()) {
             self.before_rollback = std::mem::take(&mut self.asked);
             self.logs.fill_with(SealedLog::default);
-            // The id of a lost event is used again, so that is no longer the same question.
-            let is_by_id = |it: &Question| matches!(it.subject, Subject::Event { .. });
-            self.before_rollback.retain(|asked| !is_by_id(&asked.question));
-            let by_id = self.questions.iter_mut().filter(|question| is_by_id(question));
-            by_id.for_each(|question| question.subject = Subject::Members);
         }
     }
 
@@ -368,10 +386,7 @@ impl Run {
         if kind.is_some_and(Kind::shows_in_replay) {
             self.await_witnesses();
         }
-        let world = &self.world;
-        world.nodes().for_each(|node| self.logs[node.index()].extend_from(world, &seal, node));
-        let liars = world.nodes().filter(|&node| world.is_liar(node)).collect();
-        let truth = Truth::new(&world.cluster, self.logs, &world.history.wire, liars);
+        let truth = truth(&self.world, &seal, self.logs);
         if tracing::enabled!(tracing::Level::DEBUG) {
             truth.trace();
             for Row { head, holders, .. } in seal.rows() {
@@ -384,6 +399,8 @@ impl Run {
         }
         let case = Case::new(&self.world, &seal, &truth, &self.asked, healed);
         report.violations = case.violations(&self.before_rollback);
+        self.broken_at_the_time.retain(|it| !report.violations.contains(it));
+        report.violations.append(&mut self.broken_at_the_time);
         report.tally = case.tally();
         let digests: Vec<_> = self.asked.iter().map(|asked| &asked.verdict.answer.digest).collect();
         report.trace = Hash::of_value("run", &(seal.seal().header.hash(), self.world.now, digests));

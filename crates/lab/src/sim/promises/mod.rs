@@ -8,6 +8,7 @@ mod no_false_green;
 mod no_silent_gaps;
 mod past_holds_still;
 mod recorded_stays;
+mod rollbacks;
 
 use inquest_check::{Certified, Fault, FaultKind, LostSpan, lost_spans};
 use inquest_roster::{NodeId, Time};
@@ -24,10 +25,11 @@ use crate::lies::Told;
 type Checker = fn(&Case) -> Vec<String>;
 
 /// Those that judge the fleet, and not one answer.
-const CHECKERS: [(&str, Checker); 5] = [
+const CHECKERS: [(&str, Checker); 6] = [
     ("recorded stays", recorded_stays::check),
     ("lies have names", lies_have_names::check),
     ("the past holds still", past_holds_still::check),
+    ("no silent gaps", no_silent_gaps::needless_doubts),
     ("progress", |case| case.world.history.stalls.clone()),
     ("correct nodes obey the rules", correct_nodes_obey),
 ];
@@ -76,8 +78,8 @@ impl<'a> Case<'a> {
     pub fn violations(&self, before_rollback: &[Asked]) -> Vec<Violation> {
         let mut found = self.answers.violations();
         found.extend(self.answers.each("no silent gaps", |_, it| no_silent_gaps::check(self, it)));
-        found.extend(self.answers.each("the past holds still", |_, it| {
-            past_holds_still::across_a_rollback(before_rollback, it)
+        found.extend(self.answers.each("the past holds still", |answers, it| {
+            past_holds_still::across_a_rollback(answers, before_rollback, it)
         }));
         for (promise, check) in CHECKERS {
             found.extend(check(self).into_iter().map(|it| Violation::of_the_fleet(promise, it)));

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use inquest_check::answer::{Burst, Kind, Status, Vertex};
-use inquest_check::{Answer, Subject};
+use inquest_check::{Answer, Question, Scope, Subject};
 use inquest_log::Entry;
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Pattern, Program, Tuple};
@@ -19,7 +19,7 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     let vouched = falsehoods.iter().filter(|falsehood| falsehood.is_vouched);
     let mut broken: Vec<_> = vouched.map(|it| Finding::new(&it.subject, &it.what)).collect();
     let looks_back = !matches!(asked.question.subject, Subject::Effects { .. });
-    let connected = if looks_back { connected(answers.truth, answer) } else { BTreeSet::new() };
+    let connected = if looks_back { connected(answers.truth, &asked.question, answer) } else { BTreeSet::new() };
     for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
         let what = if !is_authentic(answers, vertex) {
             "is not in the sealed log"
@@ -62,7 +62,7 @@ fn matches_its_send(truth: &Truth, answer: &Answer, vertex: &Vertex) -> bool {
 /// The changes that the answer explains, and all that verified ones among them lead to. Behind a
 /// verified reset, it also follows what the sender could not deliver, and behind any verified vertex
 /// a change of what the rules read for it, at once or from afar.
-fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
+fn connected<'a>(truth: &Truth, question: &Question, answer: &'a Answer) -> BTreeSet<&'a str> {
     let bursts = bursts(answer).flat_map(|burst| [&burst.first, &burst.last]);
     let mut reached: BTreeSet<_> = answer.root.iter().chain(bursts).map(String::as_str).collect();
     loop {
@@ -76,17 +76,12 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
                     vertex.kind == Kind::Reset && it.behind.as_ref() == Some(&vertex.id)
                         || it.behind.as_ref() == Some(&vertex.id)
                             && (bears_on(truth, answer, it, vertex)
-                                || bears_from_afar(truth, answer, it, vertex))
+                                || bears_from_afar(truth, question.scope, answer, it, vertex))
                         || trigger.as_ref() == Some(&it.id)
                             && (answer.bursts.is_none() || it.behind.as_ref() == Some(&vertex.id))
+                        || matches!(question.subject, Subject::WhyLate { .. })
+                            && is_of_a_retry(truth, answer, it, vertex) == Some(true)
                 };
-                // A choice also leads to the listed retries of its node, and each of those to its lapses.
-                let is_own = |id: &&String| id.split('@').next() == Some(&vertex.node);
-                for retry in answer.retries.iter().filter(|_| vertex.kind == Kind::Choice) {
-                    let lapses = retry.earlier.iter().filter(|_| retry.vertex == vertex.id);
-                    let ids = lapses.flat_map(|it| &it.lapse).chain([&retry.vertex]);
-                    reached.extend(ids.filter(is_own).map(String::as_str));
-                }
                 let behind = answer.vertices.iter().filter(is_behind).map(|it| &it.id);
                 reached.extend(vertex.causes.iter().chain(behind).map(String::as_str));
             }
@@ -95,6 +90,38 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
             return reached;
         }
     }
+}
+
+/// Whether the log of a choice has `other` as a key of the same table that was chosen again, or as
+/// what ended an earlier choice of its own key.
+fn is_of_a_retry(truth: &Truth, answer: &Answer, other: &Vertex, choice: &Vertex) -> Option<bool> {
+    if choice.kind != Kind::Choice || other.node != choice.node {
+        return None;
+    }
+    let ((node, chosen), (_, at)) = (record_of(truth, &choice.id)?, record_of(truth, &other.id)?);
+    let choice_at = |position| {
+        let event = truth.event(node, position)?;
+        (event.present && matches!(event.cause, Cause::Choice { .. })).then_some(&event.tuple)
+    };
+    let was_chosen_before =
+        |tuple: &Tuple| (0..at).filter_map(choice_at).any(|it| it.key() == tuple.key());
+    let tuple = choice_at(chosen)?;
+    Some(
+        choice_at(at).is_some_and(|it| it.table() == tuple.table() && was_chosen_before(it))
+            || at < chosen && bears_on(truth, answer, other, choice) && was_chosen_before(tuple),
+    )
+}
+
+/// Whether the window's two ends differ in the key of a change, which gives the value of its end.
+fn is_the_windows_difference(truth: &Truth, scope: Scope, node: NodeId, change: &Event) -> bool {
+    let value_at = |time| {
+        let records = truth.logs[node.index()].records.iter().filter(|it| it.time <= time);
+        let mut events = records.filter_map(|it| it.entry.event());
+        let last = events.rfind(|it| it.tuple.key() == change.tuple.key());
+        last.filter(|it| it.present).map(|it| &it.tuple)
+    };
+    let given = change.present.then_some(&change.tuple);
+    scope.from < scope.to && value_at(scope.to) == given && value_at(scope.from.minus_ms(1)) != given
 }
 
 pub(super) fn bursts(answer: &Answer) -> impl Iterator<Item = &Burst> {
@@ -143,7 +170,7 @@ fn bears_on(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> 
 
 /// An unused fallback, or a send that was not taken, leaves no records on the way to the end of a
 /// burst. So nothing shows whether that way passes a false step, and the burst's trail must have none.
-fn bears_from_afar(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> bool {
+fn bears_from_afar(truth: &Truth, scope: Scope, answer: &Answer, cause: &Vertex, effect: &Vertex) -> bool {
     let trigger =
         |it: &&Vertex| answer.vertices.iter().find(|v| it.trigger.as_ref() == Some(&v.id));
     let mut trail = std::iter::successors(Some(effect), trigger).take(answer.vertices.len());
@@ -159,9 +186,9 @@ fn bears_from_afar(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vert
     else {
         return false;
     };
-    let asked = &answer.question;
-    let is_in_window = asked.from != asked.to && record.time.to_string() <= asked.to;
-    if record.time > end.time.plus_ms(QUIET_MS) && !is_in_window {
+    // Only a window's difference is held against all of its changes.
+    let is_weighed = record.time <= scope.to && is_the_windows_difference(truth, scope, node, last);
+    if record.time > end.time.plus_ms(QUIET_MS) && !is_weighed {
         return false;
     }
     let Some(event) = record.entry.event() else {

@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use inquest_check::Answer;
+use inquest_check::{Answer, Subject};
 use inquest_check::answer::{Accusation, Status, Vertex};
 use inquest_roster::NodeId;
 
 use super::answers::{Answers, Judged, outline};
 use super::falsehoods::{record_of, window_end};
+use super::no_false_green::is_authentic;
 use super::{Case, Finding};
 use crate::sim::asking::Asked;
 
@@ -26,11 +27,18 @@ pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged
 }
 
 /// A rollback may turn a complete answer into a partial one, and never into another complete one.
+/// The id of a lost record is used again, so a question by that id is no longer the same.
 pub(super) fn across_a_rollback(
+    answers: &Answers,
     before: &[Asked],
     Judged { asked, answer, .. }: &Judged,
 ) -> Vec<Finding> {
     let earlier = before.iter().filter(|it| it.number == asked.number).map(|it| &it.verdict.answer);
+    let is_by_id = matches!(asked.question.subject, Subject::Event { .. });
+    let earlier = earlier.filter(|earlier| {
+        let root = earlier.vertices.iter().find(|it| earlier.root.as_ref() == Some(&it.id));
+        !is_by_id || root.is_none_or(|root| is_authentic(answers, root))
+    });
     let other = earlier.filter(|it| it.complete && answer.complete && it.digest != answer.digest);
     let other = other.inspect(|it| tracing::debug!("the first answer: {}", outline(it)));
     other.map(|_| Finding::new("it", "has another digest than before a rollback")).collect()
@@ -140,4 +148,4 @@ pub(super) fn check(case: &Case) -> Vec<String> {
 }
 
 /// How far ahead of the true time a seal may be dated.
-const CLOCK_ERROR_MS: u64 = 1_000;
+pub(super) const CLOCK_ERROR_MS: u64 = 1_000;

@@ -2,12 +2,11 @@
 //! but the loss of its disk.
 
 use inquest_check::Certified;
-use inquest_log::{Batch, Entry, Record, UnchangedReader};
+use inquest_log::{Batch, Record};
 use inquest_net::Change;
 use inquest_roster::{NodeId, Time};
-use inquest_rules::Cause;
 
-use super::Case;
+use super::{Case, rollbacks};
 
 pub(super) fn check(case: &Case) -> Vec<String> {
     let (world, mut broken) = (case.world, Vec::new());
@@ -20,18 +19,17 @@ pub(super) fn check(case: &Case) -> Vec<String> {
             broken.push(format!("r-{} confirmed a write of {time} that is not sealed", node.0));
         }
         let is_kept = |change| {
-            was_logged(case, *node, *time, change) || was_rolled_back(case, *node, *time, change)
+            was_logged(case, *node, *time, change) || rollbacks::excuses(case, *node, *time, change)
         };
         if is_sealed_in(case.seal) && !changes.iter().all(is_kept) {
             broken.push(format!("r-{} lost a write that it confirmed at {time}", node.0));
         }
     }
     for node in world.correct_nodes() {
-        // Unless a seal was lost, whatever is restored was never confirmed.
-        if world.history.survivors.is_empty()
-            && case.truth.logs[node.index()].records.iter().any(is_restored)
-        {
-            broken.push(format!("r-{} restored a write that it had not confirmed", node.0));
+        for record in &case.truth.logs[node.index()].records {
+            if let Some(flaw) = rollbacks::flaw_of_restored(case, node, record) {
+                broken.push(format!("r-{}@{} restores a write {flaw}", node.0, record.position));
+            }
         }
     }
     for Batch { commitment, messages } in &world.history.batches {
@@ -61,36 +59,7 @@ fn was_logged(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
         || versions(case, node, change).any(|record| record.time == time && gives(record, change))
 }
 
-/// Whether its time is a gap after a rollback. If a sound copy had it and it is the last word on an input,
-/// it must also be back. A choice returns only once the rules allow it.
-fn was_rolled_back(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
-    let Some(survivor) = case.world.history.survivors.get(node.index()) else { return false };
-    let mut events = survivor.records.iter().filter_map(|it| Some((it.time, it.entry.event()?)));
-    let last_word = events.rfind(|(_, event)| event.tuple.key() == change.tuple.key());
-    let confirmed = case.world.history.confirmed.iter().filter(|(writer, ..)| *writer == node);
-    let mut writes = confirmed.flat_map(|(.., all)| all);
-    // Several writes of a key can share a millisecond.
-    let last_write = writes.rfind(|it| it.tuple.key() == change.tuple.key());
-    let is_owed = last_write.is_some_and(|last| std::ptr::eq(last, change))
-        && last_word.is_some_and(|(at, event)| at == time && event.cause == Cause::Input)
-        && !is_overwritten_unchanged(case, node, time, change);
-    let last = versions(case, node, change).next_back();
-    case.lost_spans(node).any(|span| span.from < time && time <= span.until)
-        && (!is_owed || last.map_or(!change.present, |it| it.time > time || gives(it, change)))
-}
-
-/// Whether the log has a write of the key that was given later, and changed nothing.
-fn is_overwritten_unchanged(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
-    let mut reader = UnchangedReader::default();
-    case.truth.logs[node.index()].records.iter().any(|record| {
-        reader.read(&record.entry).is_some_and(|(write, _)| {
-            write.tuple.key() == change.tuple.key()
-                && write.first_given.unwrap_or(record.time) > time
-        })
-    })
-}
-
-fn versions<'a>(
+pub(super) fn versions<'a>(
     case: &'a Case,
     node: NodeId,
     change: &'a Change,
@@ -100,12 +69,8 @@ fn versions<'a>(
     })
 }
 
-fn gives(record: &Record, change: &Change) -> bool {
+pub(super) fn gives(record: &Record, change: &Change) -> bool {
     record.entry.event().is_some_and(|event| {
         event.present == change.present && (!event.present || event.tuple == change.tuple)
     })
-}
-
-fn is_restored(record: &Record) -> bool {
-    matches!(&record.entry, Entry::Event { note: Some(note), .. } if note.why.contains("first given at"))
 }

@@ -17,7 +17,7 @@ use std::rc::Rc;
 use inquest_check::Cluster;
 use inquest_log::{Commitment, Entry, Message, Record};
 use inquest_roster::{NodeId, Position, Signed, Time};
-use inquest_rules::{Cause, Event, Kind, TableId};
+use inquest_rules::{Cause, Event, Kind, TableId, Tuple};
 use itertools::iproduct;
 
 pub(super) use self::flaws::{Comparison, support};
@@ -191,6 +191,18 @@ impl<'a> Truth<'a> {
             !acks.any(|ack| {
                 ack.body.received.is_some_and(|it| (it.session..it.until).contains(&send))
             })
+        })
+    }
+
+    /// Whether the rules have allowed a choice throughout the last so many ms of a node's log.
+    pub fn has_allowed_for(&'a self, node: NodeId, choice: &Tuple, ms: u64) -> bool {
+        let Some(last) = self.logs[node.index()].blocks.last() else { return false };
+        let (run, rules) = (self.comparison(node).run, self.rules(last.roster_version));
+        let first = run.moments.partition_point(|it| it.time <= last.closed.minus_ms(ms));
+        (first.saturating_sub(1)..run.moments.len()).all(|moment| {
+            let fact = |key: &Vec<u8>| Some((key.clone(), rules.fact(run.value(key, moment)?, 0)?));
+            let state = run.changes.keys().filter_map(fact).collect();
+            !rules.permissions(node, choice, &state).is_empty()
         })
     }
 

@@ -2,7 +2,7 @@
 
 use inquest_check::answer::{Burst, Change, Vertex};
 use inquest_check::{ChangeKind, Subject};
-use inquest_roster::Position;
+use inquest_roster::{NodeId, Position, Roster};
 use inquest_rules::Tuple;
 use itertools::Itertools;
 
@@ -44,15 +44,22 @@ impl Part<'_> {
         (!is_so).then_some("is not what the node should have held")
     }
 
-    /// Whether the window ends after another node took up a roster that excludes this one, and before its return.
+    /// Whether the window ends after most other nodes took up a roster that excludes this one, and before its return.
     fn may_be_out(&self) -> bool {
         let (truth, node, to) =
             (self.comparison.truth, self.comparison.node, self.question.scope.to);
-        let own = truth.logs[node.index()].blocks.iter().rfind(|block| block.closed < to);
-        let begun = truth.logs.iter().flat_map(|log| &log.blocks).filter(|block| block.opened < to);
-        let newest = begun.map(|block| block.roster_version).max().unwrap_or(0);
-        (own.map_or(0, |block| block.roster_version)..=newest)
-            .any(|version| truth.cluster.rosters().excludes(node, version))
+        let (rosters, blocks) = (truth.cluster.rosters(), |it: NodeId| &truth.logs[it.index()].blocks);
+        let is_taken_up = |roster: &Roster| {
+            let vote = |other| {
+                let block = blocks(other).iter().rfind(|block| block.opened < to)?;
+                let is_under_it = block.roster_version >= roster.version;
+                (is_under_it || to <= block.closed).then_some(if is_under_it { 1 } else { -1 })
+            };
+            roster.active().filter_map(vote).sum::<i32>() > 0
+        };
+        let own = blocks(node).iter().rfind(|block| block.closed < to);
+        let mut later = rosters.versions().skip(own.map_or(0, |it| it.roster_version as usize));
+        later.any(|roster| !roster.is_active(node) && is_taken_up(roster))
     }
 
     pub(super) fn changes(&self) -> Option<&'static str> {

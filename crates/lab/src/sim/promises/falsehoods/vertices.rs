@@ -127,15 +127,8 @@ impl Part<'_> {
                     || self.comparison.owed(it, moment).as_ref() == Some(it)
             })
         };
-        // In a large fleet, the absences on a path are those of the window's end.
-        let (program, asked) = (cluster.latest_program(), self.question.subject.about().1);
-        let is_on_a_path = cluster.roster().nodes.len() > 16
-            && self.answer.root.as_ref() != Some(&vertex.id)
-            && asked
-                .is_some_and(|it| program.is_recursive(it.table()) && program.is_noted(it.table()));
         let is_so = match says_held {
             true => widest.any(is_held),
-            false if is_on_a_path => !ends.all(must_hold),
             false if narrowest.is_empty() => !widest.all(must_hold),
             false => !narrowest.any(must_hold),
         };
