@@ -167,7 +167,7 @@ class Product:
     def check_kept_files(self) -> None:
         for text, digest in self.kept:
             call = Call(RECHECK, {}, self.machine, time.time(), 0, 0, {"digest": digest})
-            call.checked, call.end = [self._check(text, self.folder / "roster.json")], time.time()
+            call.checked, call.end = self._check_today(text), time.time()
             self.recorder.call(call)
 
     @contextlib.contextmanager
@@ -192,7 +192,7 @@ class Product:
 
     def _check_saved(self, text: bytes, digest: str | None) -> list[Json]:
         latest = self.folder / "roster.json"
-        checked = [self._check(text, latest)]
+        checked = self._check_today(text)
         if random.random() < SAMPLED:
             checked.append(self._check(text, self.recorder.folder / FIRST_ROSTER))
             self.kept.insert(random.randint(0, len(self.kept)), (text, digest))
@@ -200,6 +200,13 @@ class Product:
             if vertices := (saved := json.loads(text)).get("vertices"):
                 random.choice(vertices)["tuple"] = "originate(10.254.0.0/32)"
                 checked.append(self._check(json.dumps(saved).encode(), latest, edited=True))
+        return checked
+
+    def _check_today(self, text: bytes) -> list[Json]:
+        """A file that a later roster doubts must still pass with one that does not."""
+        checked = [self._check(text, self.folder / "roster.json")]
+        if "doubted" in checked[0]:
+            checked.append(self._check(text, self.recorder.folder / FIRST_ROSTER))
         return checked
 
     def _check(self, text: bytes, roster: Path, *, edited: bool = False) -> Json:
@@ -212,7 +219,12 @@ class Product:
         said = _parse(output)
         former = bool(said.get("former_key") or said.get("former_notaries"))
         found = {"digest": said.get("digest"), "former": former, "edited": edited}
-        found["doubted"] = bool(said.get("doubted"))
+        if said.get("doubted"):
+            saved = json.loads(text)
+            found["doubted"] = {
+                "gaps": [gap for gap in said["missing"] if gap not in saved["missing"]],
+                "to": saved["question"]["to"],
+            }
         return {"file": name, "code": code, "error": error, **found}
 
     def _window(self, args: Json) -> dict[str, str]:

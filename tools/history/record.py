@@ -105,6 +105,7 @@ class Call:
     relayed: bool = False
     #: What `check` said of each file that the call saved: `file`, `code`, `error` and `digest`,
     #: whether it names `former` keys or notaries, and whether the file was `edited` first.
+    #: If it is `doubted`, that has the new `gaps` and the end of the window, `to`.
     checked: list[Json] = field(default_factory=list)
 
     @property

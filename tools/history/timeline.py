@@ -117,18 +117,6 @@ class Timeline:
         statuses = self.statuses[max(0, first - 1) : last + 1]
         return {witness for one in statuses for witness in _row(one, node).get("witnesses", [])}
 
-    def liars_without_a_copy(self) -> set[str]:
-        """The liars whose correct witnesses all went back to a backup at once."""
-        liars = {*self.setup.liars}
-        return {
-            liar
-            for fault in self.history.faults
-            for liar in liars
-            if fault.kind == "old-copy"
-            and (witnesses := self.witnesses(liar, fault.start, fault.start))
-            and witnesses - liars <= {*fault.targets}
-        }
-
     def sealed_until(self, node: str, instant: float) -> float:
         """The furthest that `status` had shown a node sealed before an instant."""
         before = (status for status in self.statuses if status.end < instant)
@@ -204,19 +192,34 @@ class Timeline:
 
     @cached_property
     def doubts(self) -> list[Json]:
-        """Those of `recover` that its manual allows: a restored log's, where its node was down."""
-        stops = [fault for fault in self.outages if fault.kind not in KEEP_THE_PROCESS]
-        return [
-            doubt
-            for fault in self.history.faults
-            for doubt in fault.doubts
-            if doubt["node"] in fault.targets
-            and any(
-                seconds(doubt["from"]) <= stop.end and stop.start <= seconds(doubt["until"])
-                for stop in stops
-                if doubt["node"] in self.nodes_of(stop.targets)
-            )
+        """Those of `recover` that the faults bear out."""
+        return [d for fault in self.history.faults for d in fault.doubts if self._is_due(d, fault)]
+
+    def _is_due(self, doubt: Json, restore: Fault) -> bool:
+        """A restored log is in doubt from where it was seen sealed before a stop, until it is back.
+
+        So is a liar's whose correct witnesses were all restored, and from any earlier time.
+        """
+        node, start, end = doubt["node"], seconds(doubt["from"]), seconds(doubt["until"])
+        keepers = {node, *self.witnesses(node, restore.start, restore.start)}
+        has_no_copy = len(keepers) > 1 and keepers <= {*restore.targets, *self.setup.liars}
+        spans = [
+            (self.sealed_until(node, stop.start), backs[node])
+            for stop, backs in self.recoveries
+            if node in backs and (has_no_copy or node in restore.targets)
+            if stop.kind not in KEEP_THE_PROCESS and start <= stop.end and stop.start <= end
         ]
+        if has_no_copy and start <= restore.end:
+            spans.append((-inf, restore.end + SEALING_S))
+        return any(a <= start for a, _ in spans) and any(end <= b for _, b in spans)
+
+    def is_in_doubt(self, gap: Json, start: float, end: float) -> bool:
+        """Whether a gap is permanent, and tells of a doubt that overlaps a span."""
+        spans = [doubt for doubt in self.doubts if doubt["node"] == gap["node"]]
+        if "it has lost a part of its log" not in gap["reason"]:
+            spans = [it for it in spans if f"from {it['from']} to {it['until']}" in gap["reason"]]
+        overlaps = any(seconds(it["from"]) <= end and start <= seconds(it["until"]) for it in spans)
+        return overlaps and not gap.get("retry")
 
     def may_lack(self, node: str, start: float, end: float) -> bool:
         """Whether a fault may have taken records of that span from the end of a node's log."""

@@ -1,5 +1,8 @@
 """No false green, and no silent gaps."""
 
+from itertools import pairwise
+from math import inf
+
 from ..record import (
     QUESTIONS,
     READ_BACK,
@@ -73,14 +76,20 @@ def due_code(answer: Call) -> int:
 
 
 def verified_steps_follow(history: History) -> Findings:
-    """A verified route adds up from its causes, and a verified receive is what was sent."""
+    """A verified route adds up from its causes, and a verified receive is what was sent.
+
+    Causes that are folded are taken from any other answer that shows them.
+    """
+    shown = {v.id: v for answer in history.answers() for v in answer.vertices}
     for answer in history.answers():
         by_id = {vertex.id: vertex for vertex in answer.vertices}
         for vertex in answer.vertices if answer.verb == "why" else []:
             causes = [by_id[cause] for cause in vertex.causes if cause in by_id]
             if vertex.status == "verified" and causes:
-                is_passing = vertex.folded_causes and vertex.id != answer.reply["root"]
-                held = (_fell_back if is_passing else _follows)(vertex, causes)
+                if vertex.folded_causes and vertex.id != answer.reply["root"]:
+                    held = _fell_back(vertex, causes) and _adds_up(vertex, shown, history)
+                else:
+                    held = _follows(vertex, causes)
                 yield None if held else f"[{answer}] verified {vertex} from {causes}"
 
 
@@ -179,12 +188,26 @@ def _is_undelivered(send: Vertex, reset: Vertex) -> bool:
 
 
 def _fell_back(vertex: Vertex, causes: list[Vertex]) -> bool:
-    """Only its trigger is shown. `a_false_route_names_a_liar` adds up its true cost."""
+    """Only its trigger is shown."""
     route = Route.parse(vertex.tuple)
     if vertex.kind != "replace" or not route or [cause.id for cause in causes] != [vertex.trigger]:
         return False
     is_related = causes[0].node == vertex.node and topic(causes[0].tuple) in (None, route.prefix)
     return is_related and route.path[:2] in ((vertex.node, route.hop), (route.hop,))
+
+
+def _adds_up(vertex: Vertex, shown: dict[str, Vertex], history: History) -> bool:
+    """Whether a route follows from its folded causes, or else from the true links of its path.
+
+    A liar's links are what it says. `a_false_route_names_a_liar` judges a path through one.
+    """
+    ids, route = [*vertex.causes, *(vertex.folded_causes or [])], Route.parse(vertex.tuple)
+    if all(one in shown for one in ids):
+        return _follows(vertex, [shown[one] for one in ids])
+    costs = history.setup.costs
+    if not (route and costs and all(map(history.is_correct, route.path))):
+        return True
+    return route.cost == sum(costs.get(a, {}).get(b, inf) for a, b in pairwise(route.path))
 
 
 def _follows(vertex: Vertex, causes: list[Vertex]) -> bool:

@@ -8,7 +8,7 @@ from math import inf
 from ..record import History, rfc3339, seconds
 from ..timeline import CHANGE_THE_KEY, LOSE_A_TAIL, Timeline
 from ..tuples import Advert, Link, Route
-from . import Findings
+from . import HORIZON_S, Findings
 from .answers import RECORDS
 from .repeats import SPREAD_S
 
@@ -177,8 +177,8 @@ def saved_files_check(history: History) -> Findings:
     """Each saved file passes `check` with any roster version, and gives the digest that was shown.
 
     An edited one fails. Once keys have left the roster, `check` may say that a file rests on them.
-    It may say that a recovery has put a file in doubt once `recover` has named such a span, or a
-    liar's log has lost every sound copy.
+    It may say that a recovery has put a file in doubt, if it gives a new gap for such a span that
+    begins by the end of the file's window.
     """
     timeline = Timeline(history)
     for call in history.calls:
@@ -186,7 +186,9 @@ def saved_files_check(history: History) -> Findings:
             is_old = file.get("former") and timeline.struck({*CHANGE_THE_KEY, "gone"}, call.end)
             held = file["code"] in ((0, 3) if is_old else (0,))
             held = held and file.get("digest") == call.reply.get("digest")
-            if file.get("doubted") and (timeline.doubts or timeline.liars_without_a_copy()):
-                held = file["code"] == 3
+            if doubted := file.get("doubted"):
+                end = seconds(doubted["to"]) + HORIZON_S
+                is_due = any(timeline.is_in_doubt(gap, -inf, end) for gap in doubted["gaps"])
+                held = file["code"] == 3 and is_due
             held = file["code"] == 1 if file.get("edited") else held
             yield None if held else f"[{call}] saved {file}"

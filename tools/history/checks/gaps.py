@@ -97,22 +97,17 @@ def _is_a_flooders_delay(gap: Json, call: Call, timeline: Timeline) -> bool:
 
 def _is_in_doubt(gap: Json, call: Call, timeline: Timeline) -> bool:
     """It is permanent and tells of a loss, in a span that `recover` named and the answer needs."""
-    spans = [doubt for doubt in timeline.doubts if doubt["node"] == gap["node"]]
-    if "it has lost a part of its log" not in gap["reason"]:
-        spans = [it for it in spans if f"from {it['from']} to {it['until']}" in gap["reason"]]
     # A lost input of any age may be why a tuple is absent.
     start = -inf if call.verb == "why-not" else _earliest_step(call, timeline.history)
     # The reruns of `effects` begin with the quiet time before its input.
     start -= QUIET_S if call.verb == "effects" else 0
-    end = seconds(call.args["to"]) + HORIZON_S
-    is_needed = any(seconds(it["from"]) <= end and start <= seconds(it["until"]) for it in spans)
-    return is_needed and not gap.get("retry")
+    return timeline.is_in_doubt(gap, start, seconds(call.args["to"]) + HORIZON_S)
 
 
 def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     """Five kinds of gap may stay.
 
-    One is at a liar that hides its log, has lost it, or has one that an audit cannot follow.
+    One is at a liar that hides its log, or has one that an audit cannot follow.
     One is at a node that had gone for good by the window's end, and is permanent once that is
     retired. The others are permanent.
     They name a node that was in quarantine at the window's end, one that has lost
@@ -122,9 +117,6 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     """
     liars, end = timeline.setup.liars, seconds(call.args["to"])
     if HIDING & {*liars.get(gap["node"], [])}:
-        return True
-    is_lost = "it lacked writes" in gap["reason"] and not gap.get("retry")
-    if is_lost and gap["node"] in timeline.liars_without_a_copy():
         return True
     if call.verb == "audit" and gap["node"] in liars and "departs from the replay" in gap["reason"]:
         return True

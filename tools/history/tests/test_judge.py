@@ -253,6 +253,15 @@ class JudgeTest(unittest.TestCase):
         self.edit("why", 0, kind="replace", trigger=trigger, causes=[trigger], folded_causes=[link])
         self.caught_by("verified_steps_follow")
 
+    def test_a_passing_route_adds_up_whether_or_not_its_folded_causes_are_shown(self) -> None:
+        route, trigger, link, *_ = vertices = self.calls["why"].vertices
+        vertices.append(route._replace(id="r-1@9", kind="replace", causes=[trigger.id]))
+        for folded in (link.id, "r-1@8"):
+            self.edit("why", -1, tuple=LEARNED, folded_causes=[folded])
+            self.assertNotIn("verified_steps_follow", self.broken())
+            self.edit("why", -1, tuple=LEARNED.replace(" 5,", " 4,"))
+            self.caught_by("verified_steps_follow")
+
     def test_a_receive_that_differs_from_its_send(self) -> None:
         self.edit("why", 3, tuple=self.calls["why"].vertices[3].tuple.replace(" 0,", " 1,"))
         self.caught_by("verified_steps_follow")
@@ -648,11 +657,13 @@ class JudgeTest(unittest.TestCase):
             self.caught_by("the_past_stays_answerable")
 
     def test_a_liar_may_lack_writes_only_if_all_of_its_witnesses_were_restored(self) -> None:
-        gap = self.calls["partial"].reply["missing"][0]
-        gap |= {"reason": "it lacked writes from then to now", "retry": False}
+        doubt, gap = self.doubt_a_span()
         self.history.setup.liars = {gap["node"]: ["false-send"]}
         witnesses = self.calls["status"].reply["nodes"][3]["witnesses"]
-        self.history.faults = [Fault("old-copy", 100, 120, targets=witnesses)]
+        self.history.faults = [Fault("old-copy", 100, 120, targets=witnesses, doubts=[doubt])]
+        for wrong in ({"from": rfc3339(90), "until": rfc3339(120)}, {"until": rfc3339(130)}):
+            with mock.patch.dict(doubt, wrong):
+                self.caught_by("gaps_fill_after_healing")
         self.assertNotIn("gaps_fill_after_healing", self.broken())
         self.history.faults[0].targets = witnesses[1:]
         self.caught_by("gaps_fill_after_healing")
@@ -687,11 +698,28 @@ class JudgeTest(unittest.TestCase):
         self.doubt_a_span()[0].update({"from": rfc3339(99), "until": rfc3339(101)})
         self.caught_by("gaps_fill_after_healing")
 
-    def test_a_file_is_in_doubt_only_if_a_span_is(self) -> None:
-        self.calls["partial"].checked = [{"code": 3, "doubted": True}]
+    def test_a_doubt_that_outlasts_its_nodes_return(self) -> None:
+        self.doubt_a_span()[0]["until"] = rfc3339(60)
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_doubt_of_what_was_sealed_before_the_restore(self) -> None:
+        doubt, _ = self.doubt_a_span()
+        self.history.faults[-1].start, self.history.faults[-1].end = 45, 47
+        doubt |= {"from": rfc3339(30), "until": rfc3339(46)}
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        doubt["from"] = rfc3339(20)
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_file_is_in_doubt_only_for_a_doubt_of_its_node_and_time(self) -> None:
+        gap = {**GAP, "reason": "it has lost a part of its log of that time", "retry": False}
+        doubted: Json = {"gaps": [gap], "to": rfc3339(20)}
+        self.calls["partial"].checked = [{"code": 3, "doubted": doubted}]
         self.caught_by("saved_files_check")
         self.doubt_a_span()
         self.assertNotIn("saved_files_check", self.broken())
+        for wrong in ({"gaps": [GAP]}, {"gaps": [gap | {"node": "r-2"}]}, {"to": rfc3339(5)}):
+            with mock.patch.dict(doubted, wrong):
+                self.caught_by("saved_files_check")
 
     def test_a_lone_witness_is_no_excuse_for_a_gap(self) -> None:
         self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
