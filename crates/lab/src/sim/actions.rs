@@ -12,6 +12,7 @@ use inquest_store::{MemoryDisk, Shelf};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::history::Rollback;
 use super::network::Weather;
 use super::plan::{Action, Stop};
 use super::setup::root_key;
@@ -63,7 +64,10 @@ impl World {
             Action::Quarantine(node) => self.quarantine(node),
             Action::Rotate(node) => self.rotate(node),
             Action::RestoreQuorum => self.restore_quorum(),
-            Action::Recover => self.recover_from_restores(),
+            Action::Recover => {
+                self.note_who_is_away();
+                self.recover_from_restores()
+            }
             Action::Upgrade => {
                 let name = format!("known_{}", self.cluster.roster().version + 1);
                 self.add_rules(&format!(
@@ -138,11 +142,24 @@ impl World {
             }
             log
         };
-        self.history.roll_back(self.nodes().map(survivor).collect());
+        self.history.roll_back(self.nodes().map(survivor).collect(), &self.hosts);
         for node in quorum {
             self.stop(node, Stop::Restore);
             self.host(node).cluster = self.cluster.clone();
             self.start(node);
+        }
+    }
+
+    fn note_who_is_away(&mut self) {
+        let Some(Rollback { unheard, steady, .. }) = &mut self.history.rollback else { return };
+        for host in &self.hosts {
+            let is_asked =
+                self.cluster.roster().is_active(host.me) && host.paused_until <= self.now;
+            let process = host.process.as_ref().filter(|_| is_asked);
+            unheard.extend(process.is_none().then_some(host.me));
+            if steady.get(&host.me) != process.map(|it| &it.status.incarnation) {
+                steady.remove(&host.me);
+            }
         }
     }
 

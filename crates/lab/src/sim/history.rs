@@ -6,8 +6,9 @@ use inquest_check::{Certified, Evidence};
 use inquest_log::Batch;
 use inquest_net::Change;
 use inquest_proto::{LinkMessage, Message};
-use inquest_roster::{NodeId, Time, encode};
+use inquest_roster::{Incarnation, NodeId, Time, encode};
 
+use super::host::Host;
 use super::truth::{SealedLog, Wire};
 
 #[derive(Default)]
@@ -45,6 +46,10 @@ pub(super) struct Rollback {
     last_seal: Option<Certified>,
     /// When the latest era since then had its first seal.
     pub ended: Time,
+    /// The nodes that were down, paused or excluded during a recovery.
+    pub unheard: BTreeSet<NodeId>,
+    /// The processes that had the last seal, and ran on through every recovery.
+    pub steady: BTreeMap<NodeId, Incarnation>,
 }
 
 impl Rollback {
@@ -83,9 +88,15 @@ impl History {
         }
     }
 
-    pub fn roll_back(&mut self, survivors: Vec<SealedLog>) {
+    pub fn roll_back(&mut self, survivors: Vec<SealedLog>, hosts: &[Host]) {
         let last_seal = self.latest_seal().cloned();
-        self.rollback = Some(Rollback { last_seal, ended: Time(u64::MAX) });
+        let if_current = |host: &Host| {
+            let process = host.process.as_ref()?;
+            let is_current = process.seal.as_ref()?.height() == last_seal.as_ref()?.height();
+            is_current.then_some((host.me, process.status.incarnation))
+        };
+        let (steady, unheard) = (hosts.iter().filter_map(if_current).collect(), BTreeSet::new());
+        self.rollback = Some(Rollback { last_seal, ended: Time(u64::MAX), unheard, steady });
         (self.is_rolled_back, self.survivors) = (true, survivors);
     }
 

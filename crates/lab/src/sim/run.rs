@@ -88,7 +88,17 @@ fn play(seed: u64, only: Option<Kind>, ask: impl FnOnce(&mut Run)) -> Report {
     let (rng, began) = (seeded(seed, "questions", 0), world.now);
     let logs = world.nodes().map(|_| SealedLog::default()).collect();
     let (questions, asked, before_rollback, broken_at_the_time) = Default::default();
-    let mut run = Run { world, rng, began, suspects, questions, asked, before_rollback, broken_at_the_time, logs };
+    let mut run = Run {
+        world,
+        rng,
+        began,
+        suspects,
+        questions,
+        asked,
+        before_rollback,
+        broken_at_the_time,
+        logs,
+    };
 
     tracing::debug!(
         "liars: {:?}",
@@ -163,7 +173,7 @@ impl Run {
             if self.world.history.restored.is_empty() && !self.world.needs_recovery() {
                 return;
             }
-            self.world.recover_from_restores();
+            self.world.act(Action::Recover);
         }
         self.world.history.stalls.push("`status` keeps asking for a recovery".to_owned());
     }

@@ -19,7 +19,11 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     let vouched = falsehoods.iter().filter(|falsehood| falsehood.is_vouched);
     let mut broken: Vec<_> = vouched.map(|it| Finding::new(&it.subject, &it.what)).collect();
     let looks_back = !matches!(asked.question.subject, Subject::Effects { .. });
-    let connected = if looks_back { connected(answers.truth, &asked.question, answer) } else { BTreeSet::new() };
+    let connected = if looks_back {
+        connected(answers.truth, &asked.question, answer)
+    } else {
+        BTreeSet::new()
+    };
     for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
         let what = if !is_authentic(answers, vertex) {
             "is not in the sealed log"
@@ -121,7 +125,9 @@ fn is_the_windows_difference(truth: &Truth, scope: Scope, node: NodeId, change: 
         last.filter(|it| it.present).map(|it| &it.tuple)
     };
     let given = change.present.then_some(&change.tuple);
-    scope.from < scope.to && value_at(scope.to) == given && value_at(scope.from.minus_ms(1)) != given
+    scope.from < scope.to
+        && value_at(scope.to) == given
+        && value_at(scope.from.minus_ms(1)) != given
 }
 
 pub(super) fn bursts(answer: &Answer) -> impl Iterator<Item = &Burst> {
@@ -170,7 +176,13 @@ fn bears_on(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> 
 
 /// An unused fallback, or a send that was not taken, leaves no records on the way to the end of a
 /// burst. So nothing shows whether that way passes a false step, and the burst's trail must have none.
-fn bears_from_afar(truth: &Truth, scope: Scope, answer: &Answer, cause: &Vertex, effect: &Vertex) -> bool {
+fn bears_from_afar(
+    truth: &Truth,
+    scope: Scope,
+    answer: &Answer,
+    cause: &Vertex,
+    effect: &Vertex,
+) -> bool {
     let trigger =
         |it: &&Vertex| answer.vertices.iter().find(|v| it.trigger.as_ref() == Some(&v.id));
     let mut trail = std::iter::successors(Some(effect), trigger).take(answer.vertices.len());

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use inquest_check::{Answer, Subject};
 use inquest_check::answer::{Accusation, Status, Vertex};
+use inquest_check::{Answer, Subject};
 use inquest_roster::NodeId;
 
 use super::answers::{Answers, Judged, outline};

@@ -48,7 +48,8 @@ impl Part<'_> {
     fn may_be_out(&self) -> bool {
         let (truth, node, to) =
             (self.comparison.truth, self.comparison.node, self.question.scope.to);
-        let (rosters, blocks) = (truth.cluster.rosters(), |it: NodeId| &truth.logs[it.index()].blocks);
+        let (rosters, blocks) =
+            (truth.cluster.rosters(), |it: NodeId| &truth.logs[it.index()].blocks);
         let is_taken_up = |roster: &Roster| {
             let vote = |other| {
                 let block = blocks(other).iter().rfind(|block| block.opened < to)?;
