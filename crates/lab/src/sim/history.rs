@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use inquest_check::{Certified, Evidence};
 use inquest_log::Batch;
 use inquest_net::Change;
-use inquest_proto::{LinkMessage, Message};
+use inquest_proto::{LinkMessage, Message, Phase};
 use inquest_roster::{Incarnation, NodeId, Time, encode};
 
 use super::host::Host;
@@ -48,7 +48,7 @@ pub(super) struct Rollback {
     pub ended: Time,
     /// The nodes that were down, paused or excluded during a recovery.
     pub unheard: BTreeSet<NodeId>,
-    /// The processes that had the last seal, and ran on through every recovery.
+    /// The processes that recorded and had the last seal, and ran on through every recovery.
     pub steady: BTreeMap<NodeId, Incarnation>,
 }
 
@@ -93,7 +93,8 @@ impl History {
         let if_current = |host: &Host| {
             let process = host.process.as_ref()?;
             let is_current = process.seal.as_ref()?.height() == last_seal.as_ref()?.height();
-            is_current.then_some((host.me, process.status.incarnation))
+            (is_current && process.status.phase == Phase::Recording)
+                .then_some((host.me, process.status.incarnation))
         };
         let (steady, unheard) = (hosts.iter().filter_map(if_current).collect(), BTreeSet::new());
         self.rollback = Some(Rollback { last_seal, ended: Time(u64::MAX), unheard, steady });

@@ -71,6 +71,22 @@ pub(super) fn run_asking_about_windows(seed: u64) -> Report {
     play(seed, None, |run| run.ask_about_windows(&mut seeded(seed, "windows", 0)))
 }
 
+/// Asks why a route is missing, over windows in which it changed.
+#[cfg(test)]
+pub(super) fn run_asking_why_not(seed: u64, count: usize) -> Report {
+    play(seed, None, |run| {
+        let (seal, rng) = (run.seal().expect("there is a seal"), &mut seeded(seed, "windows", 0));
+        for _ in 0..count {
+            let window = asking::window(&run.world, &seal, run.began, rng);
+            let kinds = window.iter().flat_map(asking::every_kind);
+            for question in kinds.filter(|it| matches!(it.subject, Subject::WhyNot { .. })) {
+                run.questions.push(question);
+                run.ask(&seal, run.questions.len() - 1, &[], true);
+            }
+        }
+    })
+}
+
 /// `ask` puts the last questions, once the faults are over.
 fn play(seed: u64, only: Option<Kind>, ask: impl FnOnce(&mut Run)) -> Report {
     // A run about one kind of lie keeps to simple faults, under which the lie is told more often.

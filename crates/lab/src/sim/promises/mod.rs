@@ -9,6 +9,8 @@ mod no_silent_gaps;
 mod past_holds_still;
 mod recorded_stays;
 mod rollbacks;
+#[cfg(test)]
+mod tests;
 
 use inquest_check::{Certified, Fault, FaultKind, LostSpan, lost_spans};
 use inquest_roster::{NodeId, Time};
