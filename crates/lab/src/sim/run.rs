@@ -71,7 +71,7 @@ pub(super) fn run_asking_about_windows(seed: u64) -> Report {
     play(seed, None, |run| run.ask_about_windows(&mut seeded(seed, "windows", 0)))
 }
 
-/// Asks why a route is missing, over windows in which it changed.
+/// Asks why a route is missing, over short windows in which it changed somewhere.
 #[cfg(test)]
 pub(super) fn run_asking_why_not(seed: u64, count: usize) -> Report {
     play(seed, None, |run| {
@@ -80,7 +80,9 @@ pub(super) fn run_asking_why_not(seed: u64, count: usize) -> Report {
             let window = asking::window(&run.world, &seal, run.began, rng);
             let kinds = window.iter().flat_map(asking::every_kind);
             for question in kinds.filter(|it| matches!(it.subject, Subject::WhyNot { .. })) {
-                run.questions.push(question);
+                let scope = question.scope;
+                let scope = inquest_check::Scope { from: scope.to.minus_ms(100), ..scope };
+                run.questions.push(Question { scope, ..question });
                 run.ask(&seal, run.questions.len() - 1, &[], true);
             }
         }
@@ -154,6 +156,17 @@ fn awaits_full_witness(world: &World, plan: &Plan, owner: NodeId) -> bool {
         && usual.any(|witness| !world.is_liar(witness) && was_full(witness))
 }
 
+/// Whether over a third of a seal's notaries have new keys since.
+fn has_former_notaries(world: &World, seal: &Certified) -> bool {
+    let (rosters, version) = (world.cluster.rosters(), seal.seal().header.roster_version);
+    let then = rosters.up_to(version).expect("the world has every version");
+    let has_new_key = |node: &&NodeId| {
+        then.latest().nodes[node.index()].key != rosters.latest().nodes[node.index()].key
+    };
+    let notaries = then.duties().notaries();
+    3 * notaries.iter().filter(has_new_key).count() > notaries.len()
+}
+
 /// `logs` are those that have been read so far.
 fn truth<'a>(world: &'a World, seal: &Certified, mut logs: Vec<SealedLog>) -> Truth<'a> {
     world.nodes().for_each(|node| logs[node.index()].extend_from(world, seal, node));
@@ -205,7 +218,12 @@ impl Run {
         let logs = world.nodes().map(|_| SealedLog::default()).collect();
         let truth = truth(world, &seal, logs);
         let answers = Answers::new(&truth, &world.history.damaged, &self.asked[earlier..]);
-        self.broken_at_the_time.extend(answers.violations());
+        let mut broken = answers.violations();
+        // Offline, such a seal must be refused, since thieves of the old keys could have made it.
+        if has_former_notaries(world, &seal) {
+            broken.retain(|it| it.kind != "gives another answer offline");
+        }
+        self.broken_at_the_time.append(&mut broken);
     }
 
     /// What is sealed at the end cannot judge answers from a history that was lost.
