@@ -4,7 +4,9 @@ An independent review of 25 places. Its verdicts are model-labelled. *Read* mean
 
 ## The simulator
 
-[The patch](review-of-weakened-judges.patch) puts bugs in, one for each value of `BUG`.
+[The patch](review-of-weakened-judges.patch) puts bugs in, one for each value of `BUG`. A draft of these judges caught `window`, `early`, `overwrite` and `doubtall`,
+the last by the check that is now an expected failure. It did not catch `anytime`, and the demand added for that was not tried on it. `choice`, `retry` and `vote`
+each went unnoticed in about 50 seeds, which may never have met them. So those four demands are unproven.
 
 | place | verdict | now |
 |---|---|---|
