@@ -116,6 +116,21 @@ fn a_heartbeat_is_no_cause_of_an_earlier_change() {
 }
 
 #[test]
+fn a_tick_at_which_a_lease_would_have_ended_without_its_heartbeats_is_no_cause() {
+    let mut stage = leases();
+    beat(&mut stage, &[1, 2], 0..3);
+    let start = stage.now;
+    beat(&mut stage, &[1, 2], 3..8);
+    beat(&mut stage, &[2], 8..20);
+    for from in [None, Some(start)] {
+        let subject = Subject::Burst { node: id(0), pattern: stage.pattern("leader()") };
+        let answer = ask_from(&stage, subject, from);
+        let ticks = causes(&answer).into_iter().map(|it| it.2).filter(|it| it.starts_with("clock"));
+        assert_eq!(ticks.collect_vec(), ["clock(11)"]);
+    }
+}
+
+#[test]
 fn the_cause_in_a_window_is_the_first_of_many_values_that_would_do() {
     let mut stage = pools(&["pool(p, 1)", "taken(p, 1, 1)", "7"]);
     let start = stage.now;
