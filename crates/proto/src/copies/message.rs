@@ -71,6 +71,10 @@ pub enum CopyMessage {
     ColdSpans(NodeId, Vec<Head>),
     /// "I will soon fetch the span of this node's log that ends here."
     Rebuild(NodeId, Head),
+    /// "You lack this block. Have you nothing of use before it either?" Answered only if so. Release 0.4.0
+    /// drops it, and its empty `Fetched` speaks of the one block alone.
+    AskBelow(Fetch),
+    NothingBelow(Fetch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ pub(crate) use message::is_oversize;
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
+pub(crate) use wholeness::Hole;
 pub use wholeness::Wholeness;
-pub(crate) use wholeness::{Hole, is_accepted};
 pub(crate) use witness::LastRow;
 pub use witness::{Keeping, WHOLE_MS, Witness, WitnessOutput};

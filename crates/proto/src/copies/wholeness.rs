@@ -7,8 +7,8 @@
 
 use std::ops::Range;
 
-use inquest_check::Row;
 use inquest_check::seal::{LossKind, SealedLoss};
+use inquest_check::{Certified, Row};
 use inquest_log::{Head, Log, Unread};
 use inquest_roster::{NodeId, Rosters, Time, Timing};
 use inquest_store::LogStore;
@@ -24,8 +24,27 @@ pub enum Wholeness {
 /// Blocks that nobody has.
 pub(crate) struct Hole {
     blocks: Range<u64>,
+    /// When the block before them closed. Zero if that is not stored.
+    from: Time,
     /// When the last of them closed.
     pub until: Time,
+    retained: Retained,
+}
+
+/// The part of a log that a question may need.
+#[derive(Clone, Copy)]
+struct Retained {
+    since: Time,
+    oldest_needed: u64,
+    /// Where the log itself says that the loss of all before was accepted.
+    began: Option<Time>,
+}
+
+impl Retained {
+    /// Whether it has the block before `end`, which `closed` at that time.
+    fn has(&self, end: u64, closed: Time) -> bool {
+        (closed >= self.since || end > self.oldest_needed) && Some(closed) > self.began
+    }
 }
 
 impl Wholeness {
@@ -40,12 +59,33 @@ impl Wholeness {
         if !is_complete(store, head) {
             return Self::Partial;
         }
-        let mut ends = retained_holes(store, head, rosters, now).into_iter().map(|it| it.until);
-        ends.find(|&until| !is_accepted(until, accepted)).map_or(Self::Whole, Self::HoleUntil)
+        let holes = retained_holes(store, head, rosters, now);
+        holes.iter().find_map(|it| it.owed_until(accepted)).map_or(Self::Whole, Self::HoleUntil)
     }
 }
 
 impl Hole {
+    /// When the last of its blocks closed that is owed in spite of the `accepted` losses.
+    pub fn owed_until(&self, accepted: &[SealedLoss]) -> Option<Time> {
+        let (mut until, mut end) = (self.until, self.blocks.end);
+        loop {
+            let starts = accepted.iter().filter_map(|loss| match loss.kind {
+                LossKind::Blocks => (loss.from..=loss.until)
+                    .contains(&until)
+                    .then_some((loss.from, loss.blocks.0.min(end))),
+                // Releases up to 0.3.0 saved the loss of blocks with no kind and no numbers.
+                LossKind::Writes => (loss.until == until).then_some((loss.from, end)),
+            });
+            match starts.min().filter(|&start| start < (until, end)) {
+                Some(start) => (until, end) = start,
+                None => return Some(until),
+            }
+            if end <= self.blocks.start || until <= self.from || !self.retained.has(end, until) {
+                return None;
+            }
+        }
+    }
+
     /// What the log up to `head` loses with it. A block holds part of the way to those before it, so
     /// the loss takes in the stored blocks that can no longer be reached.
     pub fn loss(&self, store: &LogStore, head: &Head) -> SealedLoss {
@@ -83,13 +123,31 @@ pub(super) fn retained_holes(
     rosters: &Rosters,
     now: Time,
 ) -> Vec<Hole> {
-    let dated = |blocks: Range<u64>| {
-        let until = store.label(blocks.end).map_or(head.closed, |next| next.previous.closed);
-        Hole { blocks, until }
-    };
-    let mut holes: Vec<_> = store.given_up().into_iter().map(dated).collect();
-    if holes.is_empty() {
-        return holes;
+    retained_among(store.given_up(), store, head, rosters, now)
+}
+
+/// Whether the copy would not be whole without the blocks of `gap`.
+pub(super) fn is_owed(
+    gap: Range<u64>,
+    store: &LogStore,
+    rosters: &Rosters,
+    seal: &Certified,
+) -> bool {
+    let Some(tail) = store.head() else { return true };
+    let accepted = seal.row(store.owner()).map_or(&[][..], |row| &row.lost);
+    let holes = retained_among(vec![gap], store, &tail.body, rosters, seal.time());
+    holes.iter().any(|hole| hole.owed_until(accepted).is_some())
+}
+
+fn retained_among(
+    gaps: Vec<Range<u64>>,
+    store: &LogStore,
+    head: &Head,
+    rosters: &Rosters,
+    now: Time,
+) -> Vec<Hole> {
+    if gaps.is_empty() {
+        return Vec::new();
     }
     let (pages, since) = (store.in_passing(), kept_since(store.owner(), rosters, now));
     let log = Log::new(head, &pages);
@@ -98,20 +156,15 @@ pub(super) fn retained_holes(
         Err(Unread::Missing(page) | Unread::Wrong(page)) => page.id.block,
         Err(_) => 0,
     };
-    // The log itself says where the loss of all before was accepted.
     let began = log.loss_before(head.closed).ok().flatten();
-    holes.retain(|hole| {
-        (hole.until >= since || hole.blocks.end > oldest_needed) && Some(hole.until) > began
-    });
-    holes
-}
-
-/// Whether one of the `losses` has the block that `closed` at that time.
-pub(crate) fn is_accepted(closed: Time, losses: &[SealedLoss]) -> bool {
-    losses.iter().any(|loss| {
-        loss.until == closed
-            || loss.kind == LossKind::Blocks && loss.from < closed && closed < loss.until
-    })
+    let retained = Retained { since, oldest_needed, began };
+    let dated = |blocks: Range<u64>| {
+        let before = blocks.start.checked_sub(1).and_then(|last| store.label(last));
+        let from = before.map_or(Time(0), |label| label.head.body.closed);
+        let until = store.label(blocks.end).map_or(head.closed, |next| next.previous.closed);
+        Hole { blocks, from, until, retained }
+    };
+    gaps.into_iter().map(dated).filter(|hole| retained.has(hole.blocks.end, hole.until)).collect()
 }
 
 /// The first of the blocks to which the only way leads through the page that is `unread`.

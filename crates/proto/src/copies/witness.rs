@@ -187,6 +187,12 @@ impl Witness {
                     replica.fetched(from, fetch, blocks, context);
                 });
             }
+            CopyMessage::AskBelow(fetch) => self.deny_below(now, from, fetch),
+            CopyMessage::NothingBelow(fetch) => {
+                return self.with_replica(fetch.owner, now, out, |replica, _| {
+                    replica.denied_below(now, from, &fetch);
+                });
+            }
             // A keeper asks whether this node is still there.
             CopyMessage::Adopt(owner) if owner == self.me => {
                 Some(CopyMessage::Adopted(owner, None))
@@ -430,6 +436,17 @@ impl Witness {
         self.reader(from, now).spend(bytes);
         self.in_flight.push((from, fetch, now.plus_ms((bytes / SLOW_LINK_BYTES_PER_MS) as u64)));
         Some(CopyMessage::Fetched(fetch, blocks))
+    }
+
+    fn deny_below(&mut self, now: Time, from: NodeId, fetch: Fetch) -> Option<CopyMessage> {
+        self.reader(from, now).has_credit(now).then_some(())?;
+        self.reader(from, now).spend(0);
+        // As in `answer`, nothing is shown in place of the sealed head.
+        let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(fetch.owner));
+        let is_sealed = row.is_some_and(|row| row.head.body == fetch.head);
+        let store = self.shelf.pages(fetch.owner).filter(|_| !is_sealed);
+        let shown = store.and_then(|store| crossing::show(&store, &fetch));
+        shown.is_none().then_some(CopyMessage::NothingBelow(fetch))
     }
 
     fn reader(&mut self, node: NodeId, now: Time) -> &mut Budget {

@@ -242,7 +242,7 @@ impl Life {
 
     fn owed_holes(&self) -> Vec<Hole> {
         let holes = self.keeper.replicator.holes().into_iter();
-        holes.filter(|hole| !self.losses.has_block(hole.until)).collect()
+        holes.filter(|hole| !self.losses.cover(hole)).collect()
     }
 
     pub fn describe(&self, status: &mut Status) {

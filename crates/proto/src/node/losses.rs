@@ -8,10 +8,10 @@ use std::io;
 
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_check::{Evidence, LostSpan, Row};
-use inquest_roster::{Signer, Time, decode, encode};
+use inquest_roster::{Signer, decode, encode};
 use inquest_store::Folder;
 
-use crate::copies::is_accepted;
+use crate::copies::Hole;
 
 const FILE: &str = "losses";
 /// Where releases up to 0.3.0 saved theirs, with no kind.
@@ -55,9 +55,9 @@ impl Losses {
         self.sealed.clone_from(&row.lost);
     }
 
-    /// Whether the loss of the block that `closed` at that time is admitted.
-    pub fn has_block(&self, closed: Time) -> bool {
-        is_accepted(closed, &self.saved) || is_accepted(closed, &self.sealed)
+    /// Whether the loss of all that is owed of the `hole` is admitted.
+    pub fn cover(&self, hole: &Hole) -> bool {
+        hole.owed_until(&[&self.saved[..], &self.sealed].concat()).is_none()
     }
 
     /// Gives each once, with its evidence.

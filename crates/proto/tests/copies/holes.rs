@@ -1,7 +1,8 @@
 //! A hole costs only the hole.
 
+use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::Log;
-use inquest_proto::copies::CopyMessage;
+use inquest_proto::copies::{CopyMessage, Wholeness};
 use inquest_store::MemoryDisk;
 
 use crate::Fleet;
@@ -62,22 +63,71 @@ fn every_disk_can_be_replaced_in_turn_beside_blocks_that_are_damaged_everywhere(
     }
 }
 
-#[test]
-fn copies_that_stopped_at_a_hole_under_an_earlier_release_get_the_rest() {
-    let mut fleet = with_some_history();
-    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
-    fleet.meddler = Box::new(|from, to, mut message| {
-        if let CopyMessage::Fetched(fetch, blocks) = &mut message
-            && blocks.first().is_some_and(|it| it.head().root != fetch.head.root)
-        {
-            blocks.clear();
+/// The nodes from `first` on answer as release 0.4.0 does.
+fn answer_as_before(fleet: &mut Fleet, first: u16) {
+    fleet.meddler = Box::new(move |from, to, mut message| {
+        match &mut message {
+            CopyMessage::AskBelow(_) if to.0 >= first => return None,
+            CopyMessage::Fetched(fetch, blocks)
+                if from.0 >= first
+                    && blocks.first().is_some_and(|it| it.head().root != fetch.head.root) =>
+            {
+                blocks.clear()
+            }
+            _ => {}
         }
         Some((from, to, message))
     });
-    (0..3).for_each(|keeper| replace_disk(&mut fleet, keeper));
-    assert_eq!(unreadable(&fleet, 1), Vec::from_iter(0..=44));
-    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
-    fleet.run_until(30_000, |fleet| (0..4).all(|keeper| unreadable(fleet, keeper) == [44]));
+}
+
+#[test]
+fn copies_that_stop_at_a_hole_beside_an_earlier_release_are_not_ready_until_they_get_the_rest() {
+    let mut fleet = with_some_history();
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
+    for keeper in 0..3 {
+        answer_as_before(&mut fleet, keeper + 1);
+        fleet.restart_on(keeper, MemoryDisk::new(keeper.into()));
+        fleet.run(60_000);
+        assert_eq!(unreadable(&fleet, keeper), Vec::from_iter(0..=44));
+        assert!(!is_ready(&fleet, keeper));
+    }
+    answer_as_before(&mut fleet, 4);
+    fleet.run_until(30_000, |fleet| {
+        (0..4).all(|keeper| is_ready(fleet, keeper) && unreadable(fleet, keeper) == [44])
+    });
+}
+
+#[test]
+fn a_keeper_that_lacks_only_the_denied_block_is_ready_beside_an_earlier_release() {
+    let mut fleet = with_some_history();
+    answer_as_before(&mut fleet, 0);
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
+    fleet.run(2_000);
+    fleet.run_until(30_000, |fleet| (0..4).all(|keeper| is_ready(fleet, keeper)));
+}
+
+#[test]
+fn an_accepted_loss_excuses_only_its_own_blocks() {
+    let mut fleet = with_some_history();
+    let store = fleet.store(1, 0).unwrap();
+    let ends = Vec::from_iter((0..46).map(|it| store.label(it).unwrap().previous));
+    let loss = |&(first, end): &(usize, usize)| SealedLoss {
+        kind: LossKind::Blocks,
+        from: ends[first].closed,
+        until: ends[end].closed,
+        blocks: (ends[first].blocks, ends[end].blocks),
+    };
+    (0..4).for_each(|keeper| (40..45).for_each(|number| damage(&mut fleet, keeper, number)));
+    fleet.run_until(OUTAGE_MS, |_| store.is_complete());
+    let beside = |accepted: &[(usize, usize)]| {
+        let accepted = Vec::from_iter(accepted.iter().map(loss));
+        Wholeness::of(&store, &fleet.sealed(0), fleet.cluster.rosters(), fleet.now, &accepted)
+    };
+    assert_eq!(beside(&[(44, 45)]), Wholeness::HoleUntil(ends[44].closed));
+    assert_eq!(beside(&[(40, 42), (43, 45)]), Wholeness::HoleUntil(ends[43].closed));
+    assert_eq!(beside(&[(40, 44)]), Wholeness::HoleUntil(ends[45].closed));
+    assert_eq!(beside(&[(40, 44), (44, 45)]), Wholeness::Whole);
+    assert_eq!(beside(&[(44, 45), (32, 45)]), Wholeness::Whole);
 }
 
 #[test]

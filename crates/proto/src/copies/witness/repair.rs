@@ -12,6 +12,7 @@ use inquest_store::LogStore;
 use super::Context;
 use super::sources::Sources;
 use super::stripes::Stripes;
+use crate::copies::wholeness::is_owed;
 use crate::copies::{CopyMessage, Fetch};
 
 const FETCH_TIMEOUT_MS: u64 = 1_500;
@@ -48,7 +49,9 @@ pub(super) struct Repair {
     /// The gaps of this pass that nobody can fill.
     denied_gaps: Vec<Range<u64>>,
     /// Who has said that it has nothing of the gap that is being asked for.
-    denials: Vec<(NodeId, Head)>,
+    denials: Vec<Denial>,
+    /// Whether they have been [asked to confirm](CopyMessage::AskBelow) that.
+    has_asked_below: bool,
     /// The next question for a source that may have blocks further down in that gap.
     follow_up: Option<Asked>,
     /// Whether the source that is asked has answered the last ping.
@@ -68,6 +71,12 @@ pub(super) struct Asked {
     at: Time,
     /// Whether [`Stripes`] chose the source. If it fails, all sources are still to be tried.
     is_striped: bool,
+}
+
+struct Denial {
+    asked: Asked,
+    /// Whether it is known to speak of all of the gap, and not just of its last block.
+    is_full: bool,
 }
 
 impl Repair {
@@ -113,10 +122,22 @@ impl Repair {
         self.is_source_up |= self.asked.is_some_and(|asked| asked.source == node);
     }
 
-    /// The source has nothing of the gap that it was `asked` about.
-    pub fn denied(&mut self, asked: Asked) {
-        self.denials.retain(|&(node, _)| node != asked.source);
-        self.denials.push((asked.source, asked.gap));
+    /// The source has given nothing of the gap that it was `asked` about.
+    pub fn denied(&mut self, asked: Asked, is_full: bool) {
+        self.denials.retain(|it| it.asked.source != asked.source);
+        // Only a source that shows earlier blocks gets a follow-up.
+        self.denials.push(Denial { asked, is_full: is_full || asked.fetch.head != asked.gap });
+    }
+
+    /// The source has nothing before the block that it has denied either.
+    pub fn denied_below(&mut self, now: Time, from: NodeId, fetch: &Fetch) {
+        let is_it = |it: &&mut Denial| (it.asked.source, it.asked.fetch) == (from, *fetch);
+        let Some(denial) = self.denials.iter_mut().find(is_it) else { return };
+        denial.is_full = true;
+        if self.has_asked_below && self.asked.is_none() && self.denials.iter().all(|it| it.is_full)
+        {
+            self.due = Some(now);
+        }
     }
 
     /// The source lacks what it was `asked` for, and is next to be asked for `head`.
@@ -189,9 +210,21 @@ impl Repair {
         }
         let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
         if self.failures >= 2 * sources.asked.len() {
-            let denials = self.denials.drain(..).filter(|&(_, denied)| denied == head);
-            let deniers: Vec<_> = denials.map(|(node, _)| node).collect();
-            if sources.are_exhausted(&deniers, head.blocks, store, context) {
+            let are_exhausted = |must_be_full: bool| {
+                let denials = self.denials.iter().filter(|it| it.asked.gap == head);
+                let valid = denials.filter(|it| it.is_full || !must_be_full);
+                let deniers: Vec<_> = valid.map(|it| it.asked.source).collect();
+                sources.are_exhausted(&deniers, head.blocks, store, context)
+            };
+            let is_end_denied = are_exhausted(false);
+            let is_denied = is_end_denied
+                && are_exhausted(
+                    target.is_none() && needs_full_denials(store, stored, &head, context),
+                );
+            if is_end_denied && !is_denied && !self.has_asked_below {
+                return self.ask_below(context);
+            }
+            if is_denied {
                 self.denied_gaps.push(stored..head.blocks);
                 self.lost_target = target.or(self.lost_target);
             }
@@ -223,8 +256,19 @@ impl Repair {
         if asked.is_striped {
             return self.ping(asked.source, context);
         }
-        let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
-        self.due = Some(context.now.plus_ms(timeout_ms << self.failures.min(2)));
+        self.due = Some(context.now.plus_ms(self.timeout_ms() << self.failures.min(2)));
+    }
+
+    fn ask_below(&mut self, context: &mut Context) {
+        for Denial { asked, .. } in self.denials.iter().filter(|it| !it.is_full) {
+            context.send(asked.source, CopyMessage::AskBelow(asked.fetch));
+        }
+        self.has_asked_below = true;
+        self.due = Some(context.now.plus_ms(self.timeout_ms()));
+    }
+
+    fn timeout_ms(&self) -> u64 {
+        (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS)
     }
 
     fn ping(&mut self, source: NodeId, context: &mut Context) {
@@ -258,7 +302,8 @@ impl Repair {
     fn pass_over(&mut self, store: &LogStore, start: u64, is_target: bool, context: &mut Context) {
         // A newer seal may name other holders.
         context.recent_seal(NEXT_PASS_MS);
-        (self.failures, self.turn) = (0, 0);
+        (self.failures, self.turn, self.has_asked_below) = (0, 0, false);
+        self.denials.clear();
         self.below = start.checked_sub(1).filter(|_| !is_target);
         if self.below.is_none() {
             self.end_pass(store, context.now, !is_target);
@@ -278,6 +323,12 @@ impl Repair {
         let (overdue, lost_target) = (std::mem::take(&mut self.overdue), self.lost_target);
         *self = Self { next_pass, overdue, lost_target, ..Self::default() };
     }
+}
+
+/// Whether more is at stake in the gap from block `start` up to `end` than its last block.
+fn needs_full_denials(store: &LogStore, start: u64, end: &Head, context: &Context) -> bool {
+    let (gap, rosters) = (start.max(store.floor())..end.blocks, context.cluster.rosters());
+    gap.start + 1 < gap.end && context.last_seal().is_none_or(|it| is_owed(gap, store, rosters, it))
 }
 
 /// Whether the stored block before `number` is proven not to be under the tail.
