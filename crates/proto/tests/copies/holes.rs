@@ -194,3 +194,34 @@ fn keepers_count_what_the_log_of_a_retired_owner_lacks() {
         assert_eq!(missing(&fleet), 3);
     }
 }
+
+/// Release 0.4.0 takes only an empty reply for a denial.
+#[test]
+#[should_panic(expected = "it still waits for a denial")]
+fn known_issue_a_keeper_on_an_earlier_release_is_not_ready_beside_a_hole() {
+    let mut fleet = with_some_history();
+    fleet.meddler = Box::new(|from, to, message| {
+        let is_shown = matches!(&message, CopyMessage::Fetched(fetch, blocks)
+            if blocks.first().is_some_and(|it| it.head().root != fetch.head.root));
+        (to.0 != 1 || !is_shown).then_some((from, to, message))
+    });
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
+    fleet.restart_on(1, MemoryDisk::new(1));
+    fleet.run(60_000);
+    assert!(is_ready(&fleet, 2));
+    assert!(is_ready(&fleet, 1), "it still waits for a denial");
+}
+
+#[test]
+#[should_panic(expected = "a sound page is not copied")]
+fn known_issue_a_refill_drops_the_sound_pages_of_a_block_that_is_damaged_everywhere() {
+    let mut fleet = with_some_history();
+    let block = fleet.store(1, 0).unwrap().block(44).unwrap();
+    let has_sound_pages = |fleet: &Fleet| {
+        block.pages[1..].iter().all(|page| fleet.store(1, 0).unwrap().packed(page.id).is_some())
+    };
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
+    assert!(has_sound_pages(&fleet));
+    replace_disk(&mut fleet, 1);
+    assert!(has_sound_pages(&fleet), "a sound page is not copied");
+}
