@@ -242,7 +242,7 @@ impl Life {
 
     fn owed_holes(&self) -> Vec<Hole> {
         let holes = self.keeper.replicator.holes().into_iter();
-        holes.filter(|hole| !self.losses.cover(hole)).collect()
+        holes.filter(|hole| self.losses.owed_until(hole).is_some()).collect()
     }
 
     pub fn describe(&self, status: &mut Status) {

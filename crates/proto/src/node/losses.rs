@@ -8,7 +8,7 @@ use std::io;
 
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_check::{Evidence, LostSpan, Row};
-use inquest_roster::{Signer, decode, encode};
+use inquest_roster::{Signer, Time, decode, encode};
 use inquest_store::Folder;
 
 use crate::copies::Hole;
@@ -55,9 +55,9 @@ impl Losses {
         self.sealed.clone_from(&row.lost);
     }
 
-    /// Whether the loss of all that is owed of the `hole` is admitted.
-    pub fn cover(&self, hole: &Hole) -> bool {
-        hole.owed_until(&[&self.saved[..], &self.sealed].concat()).is_none()
+    /// See [`Hole::owed_until`].
+    pub fn owed_until(&self, hole: &Hole) -> Option<Time> {
+        hole.owed_until(&[&self.saved[..], &self.sealed].concat())
     }
 
     /// Gives each once, with its evidence.
