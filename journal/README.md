@@ -160,23 +160,38 @@ A patch beside an entry has the code that it discusses.
 - [What we assume of libraries and of the file system](library-assumptions.md)
 - [`everyday`, side by side with release 1](runs/side-by-side-everyday.md)
 - [`incident` on real machines](runs/incident.md)
+- [The tests and judges that 0.4.0 had weakened](runs/review-of-weakened-judges.md)
 
 ## Bug stories
 
+- [`+0100 EST` was read as `+0100`](abbreviation-beside-an-offset.md)
+- [`/ready` gave 200 without three kinds of copy](ready-without-three-kinds-of-copy.md)
+- [`/ready` ignored a change of witnesses](ready-without-a-new-duty.md)
+- [A `#` in a rack's name made two racks one](a-hash-in-a-rack-name.md)
 - [A backdated acknowledgement passed as a loss that was long over](a-backdated-acknowledgement-posed-as-a-loss.md)
 - [A backdated receive was listed as a gap at its correct sender](a-backdated-receive-was-its-senders-gap.md)
 - [A backup after the lost seal's horizon left no gap](backup-behind-a-stalled-horizon.md)
+- [A bad row stopped a feed for good](a-bad-row-stopped-a-feed.md)
 - [A batch of a lost session excused a liar that ignored a later one](a-lost-session-excused-its-namesake.md)
 - [A belief kept over a reset, at a position that its sender used again](a-belief-kept-over-a-reset-at-a-reused-position.md)
 - [A block that no witness takes](blocks-too-large-to-copy.md)
+- [A busy gateway blamed the question](a-busy-gateway-blamed-the-question.md)
+- [A cause after its effect](a-cause-after-its-effect.md)
 - [A change of rules altered answers about the past](new-rules-rewrote-the-past.md)
 - [A change that cancels out, beside a choice or a reset](changes-that-cancel-beside-a-choice.md)
+- [A clock without seals lost 17 s a day](a-clock-without-seals-lost-time.md)
 - [A closed connection's backlog undid a later, confirmed write](closed-connection-undid-a-write.md)
 - [A complete `why` gained vertices once a cut-off neighbour was sealed again](cut-off-neighbour-changed-an-answer.md)
 - [A confirmed write was not what had been typed](written-elsewhere-than-typed.md)
+- [A corrected clock misdated or stopped a feed](a-corrected-clock-misdated-a-feed.md)
+- [A cut AS path had no mark](cut-paths-had-no-mark.md)
+- [A cut of 4 s reset links](a-short-cut-reset-links.md)
+- [A dead worker that waits for a retired one](a-dead-worker-waits-for-a-retired-one.md)
 - [A default window got a kept time refused](default-window-past-the-retention.md)
 - [A dishonest gateway can hide a loss after a restore](gateway-can-hide-a-loss.md)
 - [A drop that a loss took was denied](lost-drop-was-denied.md)
+- [A dropped message that its sender had lost](an-absence-beside-a-lost-send.md)
+- [A failed Dask input was not named](a-failed-dask-input-was-not-named.md)
 - [A failed read taken for a torn block](failed-reads.md)
 - [A fallback lost its conditions](a-fallback-lost-its-conditions.md)
 - [A false date let an altered send pass as verified](a-false-date-moved-the-lookback.md)
@@ -189,6 +204,8 @@ A patch beside an entry has the code that it discusses.
 - [A flood cut links between correct nodes](pressure-on-the-wrong-peer.md)
 - [A founder that had sealed alone lost its writes without a word](lone-founder-lost-its-writes.md)
 - [A founder that was paused did not listen](paused-while-listening.md)
+- [A frozen gateway hung a command](a-frozen-gateway-hung-a-command.md)
+- [A full spool never emptied](a-full-spool-never-emptied.md)
 - [A gap at a node that does not exist](a-gap-at-a-node-that-does-not-exist.md)
 - [A gap was permanent after three quarters of the time](permanent-after-three-quarters.md)
 - [A gateway chose the question, the commands and the time](gateway-chose-the-changes.md)
@@ -210,38 +227,60 @@ A patch beside an entry has the code that it discusses.
 - [A lie from a long absence of the witness](lie-from-a-long-absence.md)
 - [A lie from before a witness lost its disk](lie-before-an-empty-disk.md)
 - [A lie in an old block that was damaged](lie-in-an-old-damaged-block.md)
+- [A lie inside a folded hunt](a-lie-inside-a-fold.md)
 - [A lie that was told while the witness was away](lie-while-the-witness-was-away.md)
+- [A list's name hid its change](a-lists-name-hid-its-change.md)
 - [A log erased for a seal without its row](erased-for-a-seal-without-a-row.md)
+- [A log that turned up after its loss was accepted stayed lost](a-lost-log-turns-up.md)
 - [A lone founder that was rotated or retired](lone-founder-rotated-or-retired.md)
 - [A long hold time stopped a healthy node's log](long-hold-stopped-logging.md)
 - [A long reason was cut in silence](reasons-cut-in-silence.md)
+- [A long-lived stale route was denied](stale-best-paths-were-denied.md)
+- [A longer retention left short copies](longer-retention-left-short-copies.md)
 - [A loss before a log's first record left no gap](loss-before-the-first-record.md)
 - [A lost acknowledgement left a gap for as long as its sender was away](a-lost-acknowledgement-left-a-gap.md)
+- [A lost head made a gap of a node's whole past](a-lost-head-took-the-whole-past.md)
 - [A lost selection among routes had causes that did not matter, and lacked some that did](lost-selection-among-routes.md)
 - [A lost selection was blamed on whatever last touched the winner](lost-selection-bystander.md)
 - [A message that had arrived was shown in flight](message-called-in-flight.md)
+- [A message that was acknowledged before an absence](acknowledged-before-an-absence.md)
 - [A message was "on its way" after its withdrawal had arrived](lost-withdrawal-called-in-flight.md)
 - [A neighbour was excluded during a planned stop](neighbour-excluded-in-an-absence.md)
+- [A new address hid its session](a-new-address-hid-its-session.md)
+- [A new Dask worker, or the queue, hid a death](a-new-dask-worker-hid-a-death.md)
+- [A new feed vouched for the tables of the one before](a-new-feed-vouched-for-old-tables.md)
 - [A new key erased an admitted loss](new-key-erased-a-loss.md)
+- [A new key hid an accepted loss from `status`](a-new-key-hid-an-accepted-loss.md)
 - [A new node was not ready for a minute](ready-after-a-retirement.md)
 - [A new rule for the asked table stopped the rerun](upgrades-in-a-rerun.md)
 - [A new table's name was read as a job](new-table-read-as-a-job.md)
 - [A node looped on rules that did not fit, and looked ready](unfit-rules-looped.md)
+- [A node on a hung disk was ready](ready-on-a-hung-disk.md)
 - [A node that came back late after a restore admitted a false loss](late-return-admitted-a-false-loss.md)
+- [A node that died before its greeting ended a feed or a watch](a-node-that-died-before-its-greeting.md)
+- [A node that saw no seal ran ahead of the cluster's time](an-absent-node-ran-ahead.md)
 - [A node that was away hid the withdrawal behind it](send-that-was-due-to-go.md)
+- [A node that was killed as it came up waited for a silent witness](killed-while-starting.md)
 - [A node that was rotated while it was down](rotated-while-down.md)
 - [A node with a new key put its gap at a healthy peer](new-key-put-a-gap-at-a-peer.md)
-- [A partial `why-not` verified what only a trial beside a gap had found](a-trial-beside-a-gap-was-verified.md)
+- [A node with a rotated key could not start on an empty disk](a-rotated-key-on-an-empty-disk.md)
+- [A node's restart in a refresh kept a withdrawn route](a-restart-in-a-refresh-kept-a-route.md)
 - [A partial answer verified what the complete one lacks](a-lead-verified-a-trigger.md)
+- [A partial `why-not` verified what only a trial beside a gap had found](a-trial-beside-a-gap-was-verified.md)
 - [A passing read error got a sound node named for lost data](read-error-named-a-sound-node.md)
 - [A past `find` lost a node once the fleet had grown](growth-rewrote-find.md)
 - [A pause of the whole fleet could reset a link](heartbeat-voided-the-renewals.md)
 - [A pause stopped the rerun of `why`](old-value-behind-a-pause.md)
 - [A paused node disconnected its watchers](pause-disconnected-watchers.md)
 - [A paused node that kept a better offer from arriving](an-offer-that-never-came.md)
+- [A paused tap vouched for a route that had gone](a-paused-tap-kept-its-lease.md)
+- [A paused witness slowed a refill from compacted copies](a-paused-witness-slowed-a-refill.md)
 - [A permanent gap for too many disputes, while a log was only out of reach](too-many-disputes.md)
+- [A planned restart of the node dropped a feed's batches](a-planned-restart-dropped-batches.md)
 - [A quarantined node's row needed a keeper's proof](quarantined-row-without-a-keepers-proof.md)
 - [A quarantined node's row never returned](quarantined-row-never-returned.md)
+- [A question about an address weighed too few prefixes](an-address-is-every-prefix-that-covers-it.md)
+- [A question about an instant in the middle of a tick took quadratic time](a-question-in-the-middle-of-a-tick.md)
 - [A question could run for hours](question-that-never-ended.md)
 - [A question on busy cores gave no reply](starved-command-never-ended.md)
 - [A question went on after its time was up](verdict-without-a-bound.md)
@@ -254,6 +293,10 @@ A patch beside an entry has the code that it discusses.
 - [A readmission without a true end gave wrong complete answers](readmission-without-an-end.md)
 - [A readmitted node dropped confirmed writes that a witness had](readmission-dropped-confirmed-writes.md)
 - [A readmitted node that never ran again lost its sealed row](readmitted-node-that-never-ran.md)
+- [A refill stopped at the first hole](refills-stopped-at-a-hole.md)
+- [A removed Dask plugin kept its lease](a-removed-dask-plugin-kept-its-lease.md)
+- [A renewal is no change](a-renewal-is-no-change.md)
+- [A renewal that only mended a false rule](a-renewal-under-a-false-rule.md)
 - [A repeated retraction was named as the change](a-repeated-retraction-as-the-change.md)
 - [A replaced key extended its node's row](replaced-key-extends-row.md)
 - [A replaced key got a correct node called a liar](evidence-under-a-replaced-key.md)
@@ -263,22 +306,28 @@ A patch beside an entry has the code that it discusses.
 - [A rerun that never ended, and one that was skipped in silence](a-rerun-that-never-ended.md)
 - [A rerun took an unread log for a fact](reruns-beside-an-unread-log.md)
 - [A reset that does not fit](reset-too-large.md)
+- [A restart deleted the log of a node that was long down](restart-expired-a-standing-log.md)
 - [A restart taken for a loss](restart-taken-for-a-loss.md)
+- [A restarted tap invented a session](a-restarted-tap-invented-a-session.md)
 - [A restore lost the rows of dead and retired nodes](rows-of-nodes-that-are-gone.md)
 - [A retired keeper held up an accepted loss](retired-keeper-drew-out-a-loss.md)
 - [A retired node's own disk could not restore its row](retired-node-kept-its-own-row.md)
 - [A retired or moved founder sealed alone for good](retired-founder-sealed-alone.md)
 - [A retired rack took a log with it](retired-rack.md)
+- [A retry on one worker](a-retry-on-one-worker.md)
 - [A revocation succeeded, and reached no node](revocation-behind-a-retirement.md)
 - [A revoked key read from a node that had been down](reads-before-the-revocation-came.md)
 - [A revoked key wrote at a node that had missed the revocation](revoked-key-wrote.md)
 - [A roster change was dated into a node's absence](roster-change-dated-into-an-absence.md)
 - [A roster version missed for good](missed-roster-version.md)
 - [A rotation during an upgrade silently dropped a write that 0.2.0 confirmed](rotation-during-an-upgrade.md)
+- [A router's secret was logged](a-secret-in-a-description.md)
 - [A run of bad leaders](bad-leaders.md)
 - [A sealed time was refused with no notary in reach](no-notary-in-reach.md)
 - [A sealed write was reported as not made](confirmed-before-logged.md)
 - [A second lie under a new key](second-lie-under-a-new-key.md)
+- [A segment that the machine dropped was heard](heard-and-never-taken.md)
+- [A send that a directory hid](a-send-that-a-directory-hid.md)
 - [A send that failed its condition had no further cause](stale-send-failed-a-condition.md)
 - [A send that had arrived was shown as not taken](a-taken-send-called-untaken.md)
 - [A send that was never sent was verified](sends-that-were-never-sent.md)
@@ -287,11 +336,14 @@ A patch beside an entry has the code that it discusses.
 - [A shortened row left no gap](shortened-row-left-no-gap.md)
 - [A slow link called a loss](slow-link-called-a-loss.md)
 - [A slow link hid an admitted loss](slow-notaries-hid-a-loss.md)
+- [A slow table was taken for empty](a-slow-table-was-taken-for-empty.md)
 - [A slow watcher could never finish a large state](slow-watchers-never-finished.md)
 - [A sound disk that waited for an operator](sound-disk-waited.md)
+- [A spare came late after a break in sealing](a-spare-came-late-after-a-break.md)
 - [A spare that was never told got its abandoned branch sealed](spare-was-never-told.md)
 - [A spare waited for a witness that was running](spare-waited-for-a-running-witness.md)
 - [A spare's abandoned branch took a gone node's row](disowned-branch-was-sealed.md)
+- [A spare's snapshot was passed over](a-spares-snapshot-was-passed-over.md)
 - [A starved fleet adopted every log](a-starved-fleet-adopted-every-log.md)
 - [A step cited a condition that had gone and come back](old-conditions.md)
 - [A suggestion for a huge name took minutes](suggestions-for-huge-names.md)
@@ -300,6 +352,8 @@ A patch beside an entry has the code that it discusses.
 - [A task was called running although its parent's worker was silent](task-behind-a-silent-parent.md)
 - [A test's node found its port taken](a-port-held-by-another-test.md)
 - [A thief of a witness's old key kept its heads out](thief-filled-a-witness-places.md)
+- [A trace that ran past the horizon](a-trace-past-the-horizon.md)
+- [A waiting survivor showed no rollback](a-waiting-survivor-showed-no-rollback.md)
 - [A watch that names a table many times](watch-repeats-a-table.md)
 - [A why that skipped passing offers did not say so](searches-that-stop-early.md)
 - [A why-not about a route that had rested on a lie](old-route-rested-on-a-lie.md)
@@ -311,38 +365,69 @@ A patch beside an entry has the code that it discusses.
 - [A withdrawal that was sealed late](late-withdrawals.md)
 - [A worker denied a whole link](a-denied-link.md)
 - [A worker's tuple with no node was answered about the coordinator](worker-asked-of-the-coordinator.md)
+- [`accept-loss` for one damaged block gave up all before it](one-bad-block-accepted-all-history.md)
+- [Accepting the loss of a log's end gave up its whole past](a-lost-end-cost-the-whole-past.md)
+- [ADD-PATH beside EVPN gave invented prefixes](add-path-beside-evpn.md)
 - [After a quarantine, `why` stayed partial for good](quarantine-left-a-gap.md)
 - [After a readmission a gateway stopped naming liars](gateway-forgot-liars-after-readmission.md)
 - [After fast clocks, an answer's own dates were read as typed times](dates-read-twice.md)
 - [After retention is raised](retention-raised.md)
 - [An abandoned branch won because it was longer](longer-branch-won.md)
 - [An absence was verified at a time whose writes were lost](absence-verified-in-a-lost-span.md)
+- [An accepted loss said `retry`](an-accepted-loss-said-retry.md)
 - [An address in a value column, or a second address, meant a host route](address-in-a-value.md)
 - [An allowance of nothing stopped a correct source](allowance-of-nothing.md)
 - [An attestation passed what signatures convict](attestations-passed-lies.md)
 - [An exclusion was a cause by rules that no longer held](exclusion-before-a-rule-change.md)
 - [An index had one state for a lookup, and another for a replay](two-states-in-one-index.md)
+- [An interrupted `recover` stopped the sealing later](an-interrupted-recover-stopped-sealing.md)
 - [An old seal made a partial copy count as whole](ready-by-an-old-seal.md)
+- [An old socket ended a new session](an-old-socket-ended-a-new-session.md)
 - [An older roster file let a revoked operator back in](older-roster-file.md)
 - [An outage made a partial copy count as whole](ready-after-an-outage.md)
 - [An unreadable block at an old rollback made every answer partial](old-rollback-made-later-gaps.md)
+- [Answers that depended on their cells](answers-that-depended-on-cells.md)
 - [Any change of rules stopped the rerun](any-upgrade-stopped-the-rerun.md)
 - [Applications that had left kept their places](places-on-the-socket.md)
+- [`audit` was clean over the time that a rollback lost](audit-missed-a-skipped-span.md)
+- [`audit`, `changes` and `check` never gave up on busy cores](starved-check-never-ended.md)
+- [BIRD's configuration was missed or misdated](birds-configuration-was-misdated.md)
+- [Both branches of a log stay readable](two-branches-stay-readable.md)
 - [Bounds that were stated and not kept](bounds-that-were-not-kept.md)
 - [Busy holders were said not to serve a log](busy-holders-given-up.md)
+- [Bystanders under an `every` that waits for a choice](trials-make-awaited-choices.md)
 - [Calls that outlived their caller](calls-outlive-their-caller.md)
+- [Caps that say so](caps-that-say-so.md)
 - [Causes inside a burst](causes-inside-a-burst.md)
+- [`changes` about an instant said that a node miscounted](changes-doubted-an-instant.md)
+- [`changes` had a gap once a log's witnesses had all retired](changes-without-witnesses.md)
+- [`changes` left out a retired node in a young cluster](window-older-than-the-cluster.md)
+- [`changes` missed a new table](changes-of-a-new-table.md)
+- [`changes` missed the busiest prefix](changes-missed-the-busiest.md)
+- [`changes` offered to retry a log that was lost for good](changes-retried-a-lost-log.md)
+- [`changes` ranked keys below one that it had missed](changes-ranked-past-a-missing-key.md)
+- [`changes` was complete over a lost span](changes-hid-a-loss.md)
+- [`check` exited 0 for false files](check-passed-false-files.md)
 - [Choices dropped by an accepted loss](choices-after-a-loss.md)
 - [Choices given up on a timer](choices-given-up-on-a-timer.md)
 - [Clocks that a liar kept apart stalled the seals for a minute](clocks-apart-stalled-the-seals.md)
 - [Clocks that were behind hid a rollback](clocks-behind-hid-a-rollback.md)
 - [Corrected clocks](corrected-clocks.md)
+- [Dask's data moved unseen](dask-data-moved-unseen.md)
 - [Data folders that everyone could read](readable-data-folders.md)
+- [Discarded attributes were believed](discarded-attributes-were-believed.md)
+- [Doubt is the default](doubt-is-the-default.md)
+- [Dropped packets left no gap](dropped-packets-left-no-gap.md)
 - [Each restart of the notaries made an old rollback new](restarts-renewed-a-rollback.md)
+- [`effects` and `why-late` of an old change found nothing, and did not say why](nothing-before-the-lookback.md)
+- [`effects` passed a liar](effects-passed-a-liar.md)
 - [Effects under later rules](effects-under-later-rules.md)
+- [Every verb traces what it rests on](every-verb-traces-what-it-rests-on.md)
 - [Expired blocks of a stopped node counted as a hole](expired-blocks-counted-as-a-hole.md)
 - [Exports left out an answer's limits](exports-left-out-limits.md)
 - [False dates showed an arrived message as in flight](false-dates-hid-an-arrival.md)
+- [False notes behind a link](false-notes-behind-a-link.md)
+- [Fast clocks dated the era](fast-clocks-dated-the-era.md)
 - [Fast clocks deleted history](clocks-expire-nothing.md)
 - [Fast notaries in a fleet that knows better](fast-notaries.md)
 - [Former notaries](former-notaries.md)
@@ -350,12 +435,19 @@ A patch beside an entry has the code that it discusses.
 - [Four faults in the trials of a lost selection](lost-selection-beside-a-liar.md)
 - [Full spares kept an owner from one with room](full-spares-took-turns.md)
 - [Gaps that were called permanent and then filled](false-permanent-gaps.md)
+- [`get` listed an invalid input, and named nobody](invalid-input-was-listed.md)
+- [Heartbeats under a key that had just been replaced](heartbeats-under-a-replaced-key.md)
+- [`history` of a retired node listed nothing](history-past-a-logs-end.md)
 - [Incidents were planted one seal at a time](incidents-planted-one-seal-at-a-time.md)
+- [IPv6 best paths were denied](a-family-that-the-tap-was-not-offered.md)
+- [IPv6 next hops of IPv4 routes were misread](ipv6-next-hops-were-misread.md)
 - [Junk displaced a long roster offer](junk-displaced-a-long-offer.md)
 - [Junk kept a long roster offer out](junk-kept-a-long-offer-out.md)
 - [Junk offers kept the roster from a founder](junk-kept-the-roster-out.md)
 - [Junk pages from many liars added up](junk-pages-added-up.md)
 - [Kept heads made gaps in a whole log](kept-heads-made-false-gaps.md)
+- [`lab` and `demo` panicked on a closed pipe](lab-panicked-on-a-closed-pipe.md)
+- [Large path identifiers were read as prefixes](large-path-identifiers-were-misread.md)
 - [Last night's job "was not found"](cleared-job-was-not-found.md)
 - [Later rosters opened and closed gaps in the past](members-of-the-wrong-time.md)
 - [Leaders kept failing over a retired node's head](disputed-heads.md)
@@ -368,21 +460,31 @@ A patch beside an entry has the code that it discusses.
 - [New rules reworded old faults](faults-in-later-words.md)
 - [News that was kept back for over ten minutes hid its lead](old-news-hid-its-lead.md)
 - [No LOST line for a retired node](retired-and-cut-short.md)
+- [No metric counted the copies of a retired log](retired-logs-had-no-metric.md)
 - [Nodes that stopped in turn proved no rollback](nodes-that-stopped-in-turn-proved-no-rollback.md)
 - [Notaries disagreed on a last row](notaries-disagreed-on-a-last-row.md)
 - [Notaries on empty disks could not learn of a rollback](empty-disks-forgot-a-rollback.md)
 - [Notaries on old or empty disks](notaries-on-old-disks.md)
 - [Notaries restored from a backup older than retention](backup-older-than-retention.md)
 - [Notaries that were rebuilt with new keys dropped confirmed writes](rebuilt-notaries-dropped-writes.md)
+- [Observed tables gave false outcomes, and no cause under a `not`](not-and-comparisons-in-observed-tables.md)
+- [Of two peers with one address, one vanished](two-peers-with-one-address.md)
 - [Old blocks were given up in silence](old-blocks-were-given-up-in-silence.md)
 - [Old gaps starved while messages were lost](old-gaps-starved.md)
+- [One damaged block took the rest of its compacted span](a-cold-block-took-its-span.md)
 - [One input took 5 GiB, and one write minutes](budget-for-each-write.md)
 - [One liar, reset or late message stopped the whole rerun](reruns-past-a-liar.md)
+- [One meaning of "whole"](one-meaning-of-whole.md)
 - [One notary's empty list hid an admitted loss](one-list-hid-a-loss.md)
 - [One page that nobody served ended all fetching from its log](one-page-ended-a-log.md)
+- [One receive read in two ways](one-receive-two-readings.md)
+- [One slow disk beside dead notaries put the horizon behind](a-slow-disk-beside-a-dead-notary.md)
 - [Only a lost route linked a lead to a job](lead-through-a-lost-route.md)
 - [Only the node itself admits what a rollback lost](only-the-node-admitted-a-rollback.md)
+- [Open bugs, leads and untraced failures](open-bugs.md)
 - [Open: a false loss after a restore from a backup of the last seconds](open-false-loss-after-a-fresh-backup.md)
+- [Open: a halted node's drops bear the time of the halt](open-a-halted-nodes-dates.md)
+- [Open: a node that is cut off serves a revoked key](open-a-missed-revocation.md)
 - [Open: a true saved answer is not confirmed once its notaries are replaced](open-former-notaries.md)
 - [Open: blocks under a former key, with no proof that they were sealed](open-blocks-under-a-former-key.md)
 - [Overlapping restarts reset a link](overlapping-restarts.md)
@@ -392,9 +494,16 @@ A patch beside an entry has the code that it discusses.
 - [Parts of a lost log, and copies with retired witnesses](parts-of-a-lost-log.md)
 - [Parts under a replaced key were dropped at the first gap](parts-under-a-replaced-key.md)
 - [Prevotes that are shown late](late-prevotes.md)
+- [`push` sent a version that could be taken for another](push-sent-a-confusable-version.md)
+- [`put` said more than it knew](what-put-says.md)
 - [Real times after fast clocks](real-times-after-fast-clocks.md)
 - [Renewals hid the change](renewals-hid-the-change.md)
+- [`replace` dropped its own rows](replace-dropped-its-own-rows.md)
+- [Resets in a circle](resets-in-a-circle.md)
 - [Restored notaries voted at old heights although a node had shown a later seal](a-seat-on-the-way.md)
+- [Restores that look alike](restores-that-look-alike.md)
+- [`retire` did not name a log that had moved](retire-missed-a-moved-log.md)
+- [`roster add` warned of a quarantine](add-warned-of-a-quarantine.md)
 - [Roster changes that stopped the sealing](roster-changes-stop-sealing.md)
 - [Rules that give too much](runaway-rules.md)
 - [Saved renewals kept a withdrawn last route](renewals-kept-a-withdrawn-route.md)
@@ -402,30 +511,35 @@ A patch beside an entry has the code that it discusses.
 - [Sealing stopped once every notary was rebuilt with a new key](rebuilt-notaries-stopped-sealing.md)
 - [Searches went through a lost span as if it were quiet](searches-passed-a-lost-span.md)
 - [Seeds that the simulator's judge got wrong](two-seeds-that-the-judge-got-wrong.md)
+- [Seventh copies that nothing needed](needless-seventh-copies.md)
 - [Six of seven notaries sealed nothing](two-histories-stopped-sealing.md)
 - [Slewing through a pause](slewing-through-a-pause.md)
 - [Slow askers, and times in suggested commands](slow-askers-and-suggested-times.md)
 - [Slow clients hung a gateway](slow-clients.md)
+- [Slow transfers got small questions refused](slow-transfers-refused-small-questions.md)
+- [`status` showed an earlier horizon after a restore](status-went-back.md)
 - [Taking out the last 0.2.0 node could stop the sealing](last-old-node-stopped-the-sealing.md)
 - [Tests that failed by chance, or could not fail](tests-that-raced.md)
+- [The access log missed requests](the-access-log-missed-requests.md)
 - [The API ignored parameters, and unwritten output exited 0](ignored-parameters-and-lost-output.md)
-- [The Python client dropped the batch after an interrupted one](batch-after-an-interrupted-send.md)
+- [The backup's seal was replaced before `recover` saw it](the-backups-seal-was-replaced.md)
 - [The case `code_gone_misses_late_task` failed on saturated cores](gone-case-raced-the-hold-time.md)
 - [The check of a made-up proof had no bound](check-without-a-bound.md)
 - [The demo's flip was printed as an appearance](demo-showed-no-flip.md)
 - [The exclusion of the last origin, behind an older withdrawal](exclusion-behind-an-older-withdrawal.md)
 - [The history checker could fail by chance](history-checker-races.md)
-- [What fresh simulator seeds found before 0.4.0](what-fresh-seeds-found.md)
-- [Tracing the last seeds of 0.4.0](tracing-the-last-seeds.md)
-- [What hundreds of short history runs found](history-runs-in-bulk.md)
-- [Seventh copies that nothing needed](needless-seventh-copies.md)
+- [The longest messages blinded the tap](the-longest-messages-blinded-the-tap.md)
 - [The new command got no complete answer from nodes of 0.2.0](new-command-distrusted-old-nodes.md)
 - [The page called a fleet healthy that lacked copies](page-hid-missing-copies.md)
+- [The page left out what the command showed](the-page-shows-the-commands-lines.md)
 - [The page said something else than the command](page-agrees-with-command.md)
+- [The past was judged by the latest rules](the-past-by-its-own-rules.md)
+- [The Python client dropped the batch after an interrupted one](batch-after-an-interrupted-send.md)
 - [The roster outgrew a message](roster-outgrows-a-message.md)
 - [The row of a node that was rotated while it was down did not return](rotated-row-did-not-return.md)
 - [The screen of `why` left out a send that was not taken](screen-left-out-an-untaken-send.md)
 - [The search for a paused worker spoiled two kinds of answer](standstill-of-an-idle-node.md)
+- [The signature equation against published vectors](signatures-against-published-vectors.md)
 - [The trials of a lost selection ran out before they came to the filter](trials-ran-out-before-the-filter.md)
 - [Three full witnesses stopped a healthy owner](full-witnesses.md)
 - [Three holes in asking the fleet for the time](fast-notaries-broken.md)
@@ -433,9 +547,12 @@ A patch beside an entry has the code that it discusses.
 - [Three witnesses on one host](witnesses-on-one-host.md)
 - [Time and blame at the wrong node](time-at-the-wrong-node.md)
 - [Too long a line blocked its sender](long-line-blocked-its-sender.md)
+- [Tracing the last seeds of 0.4.0](tracing-the-last-seeds.md)
 - [Two changes in one tick](changes-in-one-tick.md)
 - [Two clusters with one identity](one-identity-twice.md)
 - [Two commands could fork the roster during an upgrade](forks-during-an-upgrade.md)
+- [Two Dask keys shared a name](two-dask-keys-shared-a-name.md)
+- [Two kinds of `why-not` took time in the square of their size](two-quadratic-why-nots.md)
 - [Two lines on the socket got no reply](lines-without-a-reply.md)
 - [Two made-up receives in a row named nobody](made-up-receives-named-nobody.md)
 - [Two processes with one key](two-processes-one-key.md)
@@ -444,37 +561,24 @@ A patch beside an entry has the code that it discusses.
 - [Unconfirmed writes that came back](unconfirmed-writes-came-back.md)
 - [Watchers that read nothing filled a node's memory](watchers-held-their-own-copies.md)
 - [What a retired node withdrew was "never originated"](retired-origin-never-originated.md)
+- [What a step cites is not thereby needed](cited-is-not-needed.md)
+- [What fresh simulator seeds found before 0.4.0](what-fresh-seeds-found.md)
+- [What hundreds of short history runs found](history-runs-in-bulk.md)
+- [When a hold begins](when-a-hold-begins.md)
 - [Who is charged for a late signature](late-signatures.md)
-- [Witnesses under overload](witnesses-under-overload.md)
-- [Writes dated ten seconds early](writes-dated-early.md)
-- [Writes from before a rotation were not restored](restored-across-a-rotation.md)
-- [`+0100 EST` was read as `+0100`](abbreviation-beside-an-offset.md)
-- [`/ready` gave 200 without three kinds of copy](ready-without-three-kinds-of-copy.md)
-- [`audit` was clean over the time that a rollback lost](audit-missed-a-skipped-span.md)
-- [`audit`, `changes` and `check` never gave up on busy cores](starved-check-never-ended.md)
-- [`changes` about an instant said that a node miscounted](changes-doubted-an-instant.md)
-- [`changes` had a gap once a log's witnesses had all retired](changes-without-witnesses.md)
-- [`changes` left out a retired node in a young cluster](window-older-than-the-cluster.md)
-- [`changes` missed the busiest prefix](changes-missed-the-busiest.md)
-- [`changes` offered to retry a log that was lost for good](changes-retried-a-lost-log.md)
-- [`changes` ranked keys below one that it had missed](changes-ranked-past-a-missing-key.md)
-- [`changes` was complete over a lost span](changes-hid-a-loss.md)
-- [`check` exited 0 for false files](check-passed-false-files.md)
-- [`effects` and `why-late` of an old change found nothing, and did not say why](nothing-before-the-lookback.md)
-- [`effects` passed a liar](effects-passed-a-liar.md)
-- [`get` listed an invalid input, and named nobody](invalid-input-was-listed.md)
-- [`history` of a retired node listed nothing](history-past-a-logs-end.md)
-- [`lab` and `demo` panicked on a closed pipe](lab-panicked-on-a-closed-pipe.md)
-- [`push` sent a version that could be taken for another](push-sent-a-confusable-version.md)
-- [`put` said more than it knew](what-put-says.md)
-- [`retire` did not name a log that had moved](retire-missed-a-moved-log.md)
-- [`roster add` warned of a quarantine](add-warned-of-a-quarantine.md)
-- [`status` showed an earlier horizon after a restore](status-went-back.md)
 - [`why --event` ignores a window](event-ignored-its-window.md)
+- [`why` about an expired record had a gap at a correct node](leads-behind-an-expired-record.md)
+- [`why` about an observed key skipped the middle, and did not mark its guesses](observed-windows-and-guesses.md)
+- [`why` missed a longer prefix that took an address from its next hop](address-taken-from-a-hop.md)
 - [`why-late` gave the total of the listed waits](total-of-the-listed-waits.md)
+- [`why-late` guessed behind a gap](why-late-guessed-behind-a-gap.md)
 - [`why-not --gone` ignored values, the window and `not`, and stopped at 64 causes](gone-by-key-alone.md)
 - [`why-not --gone` said that a prefix never went, although it did](gone-named-a-prefix-that-went.md)
 - [`why-not` gave a gap where a rule would cite too many causes](too-wide-rule-unexplained.md)
 - [`why-not` left out the exclusion of a node that only passed a route on](exclusion-on-the-way.md)
-- [`why` about an expired record had a gap at a correct node](leads-behind-an-expired-record.md)
-- [`why` missed a longer prefix that took an address from its next hop](address-taken-from-a-hop.md)
+- [`why-not` skipped trials in a fleet of over 16](the-same-trials-in-any-fleet.md)
+- [Witnesses under overload](witnesses-under-overload.md)
+- [Writes below many holes did not come back](writes-below-many-holes.md)
+- [Writes dated ten seconds early](writes-dated-early.md)
+- [Writes from before a rotation were not restored](restored-across-a-rotation.md)
+- [Writes were confirmed with every copy in one rack](all-copies-in-one-rack.md)
