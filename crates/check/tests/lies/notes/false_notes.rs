@@ -237,14 +237,16 @@ fn a_leader_that_leaves_notes_out_changes_no_past_digest() {
 
 #[test]
 fn notes_that_are_sealed_late_change_no_past_answer() {
-    for mut stage in [two_filters(Some(2)).0, old_withdrawal()] {
+    for (mut stage, has_liar) in [(two_filters(Some(2)).0, true), (old_withdrawal(), false)] {
         let question =
             stage.question(Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) });
         let sealed = stage.nodes[2].notes;
         let behind = sealed.map(|it| SealedNotes { until: Time(1), ..it });
         let answers = [None, behind, sealed].map(|notes| {
             stage.nodes[2].notes = notes;
-            lasting_facts(stage.walk(question.clone()).1.answer)
+            let answer = stage.walk(question.clone()).1.answer;
+            assert!(has_liar || answer.is_clean());
+            lasting_facts(answer)
         });
         assert!(answers.iter().all(|it| *it == answers[0]), "the past has changed");
     }

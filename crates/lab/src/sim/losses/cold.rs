@@ -106,6 +106,7 @@ fn refill_beside(
     let is_whole = |own: LogStore| own.head().is_some() && own.whole_from() == 0;
     trial.wait(|world| copy(world, owner, owner).is_some_and(is_whole));
     let took_ms = trial.world.now.ms_since(began);
+    assert!(took_ms <= 25_000, "{took_ms} ms");
     trial.recover();
     trial.assert_nothing_is_lost();
     let is_cold = |&(from, head): &_| copy(&trial.world, from, owner).unwrap().is_cold(&head);

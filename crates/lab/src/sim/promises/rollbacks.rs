@@ -61,9 +61,12 @@ fn confirmed_writes<'a>(
 fn is_back(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
     let last = versions(case, node, change).next_back();
     let mut reader = UnchangedReader::default();
+    let table = case.truth.cluster.latest_program().table(change.tuple.table());
+    let is_choice = table.is_some_and(|it| it.kind == inquest_rules::Kind::Choice);
     let settles = |write: Unchanged, logged: Time| {
         let given = write.first_given.unwrap_or(logged);
-        let waits = write.owed.is_some() && given == time && write.tuple == change.tuple;
+        let waits =
+            is_choice && write.owed.is_some() && given == time && write.tuple == change.tuple;
         write.tuple.key() == change.tuple.key() && given > time
             || waits && !case.truth.has_allowed_for(node, &change.tuple, CHOICE_LIMIT_MS)
     };

@@ -98,7 +98,10 @@ impl Hearing<'_> {
         let (past, new) = (self.past, self.value_at(span.end));
         let is_shown = |key: &Key| {
             let mut own = past.changes[span.clone()].iter().filter(|it| it.key == *key);
-            own.any(|change| self.answer.vertices.iter().any(|it| it.id == change.id))
+            own.any(|change| {
+                self.answer.vertices.iter().any(|it| it.id == change.id)
+                    && self.value(&past.with(span.end, [&change.done()])) == new
+            })
         };
         let is_needed =
             |key: &Key| self.value(&past.with(span.end, [&past.as_at(span.start, key)])) != new;
