@@ -6,7 +6,7 @@
 
 **Fix.** It is turned round: a statement is shown only while it has keywords of routing policy, names of policies, numbers and addresses. Quoted texts and comments never are. The digest is keyed by a random number that stays on the router.
 
-A grammar for each daemon was weighed and not built: it would need the daemon's name as a setting, and would hide every statement of a later version. Hiding single unknown words lost too, since a password may be a number or a keyword. The test therefore demands the same output for six secrets in each of 62 places.
+A grammar for each daemon was weighed and not built: it would need the daemon's name as a setting, and would hide every statement of a later version. Hiding single unknown words lost too, since a password may be a number or a keyword. The test therefore demands the same output for six secrets in each of 64 places. A second independent test added the last two: a number after `define noc_token`, and a comment behind a backslash. A number under any other name is still shown, since policy is made of those.
 
 **Tests.** `what_is_shown_does_not_depend_on_a_secret_even_one_that_looks_harmless`, `only_the_router_can_work_out_its_digest_and_it_can_after_a_restart` in `crates/tap/src/daemon_config/`.
 

@@ -4,6 +4,6 @@
 
 **Cause.** The script went by one file's time of modification, and an empty output stood for the saved configuration.
 
-**Fix.** It prints the time of the load as a name, follows `include`, and goes by the time of each file's last change. The tap keeps two outputs by name, and is blind if it knows neither.
+**Fix.** It prints the time of the load as a name and follows `include`. The tap keeps two outputs by name, and is blind if it knows neither. A first version went by each file's ctime, and started processes for each file: a second independent test blinded it with `chmod`, and made it late with 400 files.
 
 **Tests.** `a_name_alone_stands_for_what_was_loaded_then`, and `a_local_pref_and_a_shut_session_are_first_causes` in `crates/inquest/tests/routers.rs`.

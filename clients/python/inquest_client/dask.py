@@ -57,8 +57,8 @@ class Recorder(SchedulerPlugin):
         """The nanny of each."""
         self._deaths: dict[str | None, str] = {}
         """For each nanny, the key of the worker that it has yet to replace."""
-        self._arrivals: dict[str, str] = {}
-        """For each worker that replaced another, the key of that one."""
+        self._arrivals: dict[str, tuple[str, int]] = {}
+        """For each worker that replaced another, the key of that one, and the changes so far."""
         self._freed: dict[str, str] = {}
         """For each worker, the key of the task that last left it."""
         self._names: set[str] = set()
@@ -89,7 +89,7 @@ class Recorder(SchedulerPlugin):
     def add_worker(self, scheduler: Scheduler, worker: str) -> None:
         nanny = self._workers[worker] = scheduler.workers[worker].nanny
         if nanny and nanny in self._deaths:
-            self._arrivals[task_name(worker)] = self._deaths.pop(nanny)
+            self._arrivals[task_name(worker)] = (self._deaths.pop(nanny), self._changes)
         self._feed.observe([put(fact("worker", *self._worker_row(worker)))])
 
     def remove_worker(
@@ -125,7 +125,8 @@ class Recorder(SchedulerPlugin):
                 max((it.key for it in inputs), key=lambda it: self._order.get(it, 0))
             )
         elif finish == "processing":
-            worker = self._arrivals.get(row[2], fact("worker", row[2]))
+            death, arrival = self._arrivals.get(row[2], ("", -1))
+            worker = death if self._order.get(key, 0) <= arrival else fact("worker", row[2])
             cites.append(self._freed.get(row[2], worker) if start == "queued" else worker)
         self._give(key, row, cites, task_name((finish == "erred" and task.exception_text) or ""))
 

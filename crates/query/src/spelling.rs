@@ -32,8 +32,8 @@ pub(crate) async fn check(
     let (cluster, mut notes) = (source.cluster(), Vec::new());
     let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(notes) };
     match timeout(PATIENCE, search.run(question, answer, &mut notes)).await {
-        Ok(searched) if search.failure.lock().is_none() => searched?,
-        _ => notes.push(UNFINISHED.to_owned()),
+        Ok(searched) => searched?,
+        Err(_) => notes.push(UNFINISHED.to_owned()),
     }
     Ok(notes)
 }

@@ -307,7 +307,8 @@ fn shorten(Attributes { path, communities, .. }: &mut Attributes) -> bool {
     lengths != (path.len(), communities.len())
 }
 
-/// Read without identifiers, a list that has them is full of very short prefixes.
+/// Read without identifiers, a list that has them is full of very short prefixes. One default
+/// route is usual.
 fn destinations(
     mut rest: &[u8],
     family: Family,
@@ -316,7 +317,10 @@ fn destinations(
     let Some(has_ids) = has_ids else {
         let readings =
             [false, true].into_iter().filter_map(|it| destinations(rest, family, Some(it)));
-        return readings.min_by_key(|list| list.iter().filter(|it| it.0.prefix_len() < 8).count());
+        return readings.min_by_key(|list| {
+            let has_default = list.iter().any(|it| it.0.prefix_len() == 0);
+            list.iter().filter(|it| it.0.prefix_len() < 8).count() - usize::from(has_default)
+        });
     };
     let mut list = Vec::new();
     while !rest.is_empty() {

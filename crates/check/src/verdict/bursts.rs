@@ -43,6 +43,13 @@ impl<'w> Graph<'w> {
         Some(())
     }
 
+    pub fn ends_of_other_prefixes(&self) -> Vec<usize> {
+        let Some(bursts) = self.trails.bursts else { return Vec::new() };
+        let is_beside = |burst| bursts.beside.iter().any(|it| std::ptr::eq(it, burst));
+        let ends = bursts.explained().zip(&self.trails.burst_ends);
+        ends.filter(|it| is_beside(it.0)).flat_map(|it| it.1).copied().collect()
+    }
+
     /// Checks a burst, and adds the changes from which its trails start.
     pub fn add_ends(&mut self, node: NodeId, burst @ Burst { span, .. }: &Burst) -> Vec<usize> {
         let ends = burst.ends().into_iter().map_while(|end| self.record(node, end, None));

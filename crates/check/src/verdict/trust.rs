@@ -19,6 +19,11 @@ impl Graph<'_> {
         let behind_resets = self.edges_behind_resets();
         let mut connected = vec![false; self.vertices.len()];
         let mut queue: Vec<_> = self.root.iter().chain(&self.starts).copied().collect();
+        // Other prefixes bear on an address only if its own did go.
+        if self.root.is_some_and(|root| !self.is_verified(root)) {
+            let others = self.ends_of_other_prefixes();
+            queue.retain(|at| !others.contains(at));
+        }
         while let Some(at) = queue.pop() {
             if !std::mem::replace(&mut connected[at], true) && self.is_verified(at) {
                 let added = self.trails.passed.get(&at).filter(|_| !self.gaps.is_empty());

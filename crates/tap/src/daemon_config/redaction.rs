@@ -18,7 +18,8 @@ static KEYWORDS: LazyLock<BTreeSet<&str>> =
     LazyLock::new(|| include_str!("keywords.txt").split_whitespace().collect());
 /// In a hidden part, the first word of each list is shown, to say what kind of thing is hidden.
 const TEXT_LABELS: [&str; 5] = ["description", "hostname", "include", "message", "remark"];
-const SECRET_LABELS: [&str; 5] = ["auth", "authentication", "key", "md5", "password"];
+const SECRET_LABELS: [&str; 8] =
+    ["auth", "authentication", "key", "md5", "password", "pin", "secret", "token"];
 /// The word after one of these is a name. `*` is any keyword.
 const NAMING: [[&str; 2]; 24] = [
     ["*", "access-list"],
@@ -126,7 +127,9 @@ impl<'a> Redactor<'a> {
         });
         // GoBGP lists a set as its name and its first prefix.
         let next = line(after).split_whitespace().next().unwrap_or_default();
-        let is_name = is_named || is_first && next.contains('/') && is_address(next);
+        // A constant may be a number that policy never uses.
+        let is_secret = self.before[1] == "define" && word.split(['-', '_']).any(is_secret_label);
+        let is_name = is_named && !is_secret || is_first && next.contains('/') && is_address(next);
         is_name
             && !is_secret_label(word)
             && !TEXT_LABELS.contains(&word)
@@ -185,6 +188,7 @@ impl<'a> Redactor<'a> {
             // Not every daemon has escapes, so where such a text ends is not known.
             Some('"') => until("\"", "\"", line(rest))
                 .filter(|&end| !rest[..end].contains('\\'))
+                .or(line(rest).find("/*"))
                 .unwrap_or(line(rest).len()),
             Some('#') => line(rest).len(),
             other => other.map_or(0, char::len_utf8),

@@ -145,3 +145,11 @@ fn a_refresh_whose_start_the_node_missed_ends_no_blindness() {
     wire.send(true, &[marker(1, 2), marker(2, 1), marker(2, 2)].concat());
     assert!(!has(&wire.take(), "-blind"));
 }
+
+#[test]
+fn a_default_route_is_no_path_identifier() {
+    let mut wire = Wire::new(true);
+    wire.take();
+    wire.send(true, &update("", "00100a06180a0701"));
+    assert_eq!(wire.take(), ["0.0.0.0/0", "10.6.0.0/16", "10.7.1.0/24"].map(|it| heard(it, 0)));
+}

@@ -146,6 +146,7 @@ impl<'w> Graph<'w> {
             found => return found.is_none().then(Vec::new),
         }
         let at = self.deeper(root, Id::Absent(node, Box::new(prefix.clone())));
+        self.check_once(at, prefix, self.question.scope.from);
         (self.root, self.why_not.ways) = (Some(at), take(ways));
         self.expand_from(first);
         let reasons = self.conclude_prefix(at, ways);

@@ -67,10 +67,13 @@ impl<'w> Inquiry<'_, 'w> {
     }
 
     /// The causes of each step from the value before some changes to the one after, the latest first.
-    /// One that was undone is left out, unless all were.
+    /// One that a later one overwrote is left out. So is one that was undone, unless all were.
     fn causes_of_difference(&mut self, changes: &[Sighting<'w>]) -> Vec<usize> {
         let steps = lasting(changes).into_iter().rev();
         let causes = steps.filter_map(|it| self.explain_beside(it)).unique().collect_vec();
+        let key =
+            |&at: &usize| self.observation(at).map(|it| (it.node, it.it.tuple.key())).ok_or(at);
+        let causes = causes.into_iter().unique_by(key).collect_vec();
         let end = changes.last().map_or(self.scope.to, |it| it.it.seen());
         causes.into_iter().min_set_by_key(|&at| self.was_undone(at, end) == Some(true))
     }

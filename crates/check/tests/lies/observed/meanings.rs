@@ -191,3 +191,19 @@ fn an_edit_and_one_of_several_like_flaps_are_marked_as_guesses() {
     lab.see(3, &format!("-route({PREFIX}, {})", values(2, &[])));
     assert_eq!(guesses(&lab.why()), ["r-3 config"]);
 }
+
+#[test]
+fn an_overwritten_version_in_the_middle_of_a_burst_is_no_cause() {
+    let mut lab = Lab::under("feed bgp. observed stored(-> version: int) from bgp.");
+    lab.see(0, "stored(0)");
+    lab.wait(70);
+    let from = lab.stage.now;
+    for version in 1..=5 {
+        lab.see(0, &format!("stored({version})"));
+        lab.wait(1);
+    }
+    let (to, pattern) = (lab.stage.now, lab.stage.pattern("stored"));
+    lab.wait(7);
+    let answer = lab.ask_about(Subject::Burst { node: id(0), pattern }, from, to);
+    assert_causes(&answer, &["r-0 stored"; 2]);
+}

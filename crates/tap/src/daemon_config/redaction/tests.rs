@@ -1,7 +1,7 @@
 use super::{HIDDEN, redact};
 
 /// Where a daemon takes a secret or free text, at `@`.
-const PLACES: [&str; 62] = [
+const PLACES: [&str; 64] = [
     // FRR.
     "password @",
     "password 8 @",
@@ -58,6 +58,8 @@ const PLACES: [&str; 62] = [
     "protocol bgp a { /* the login; is\n@;\n*/ }",
     "log \"a\" all; /*\nfilter @\n*/",
     "include \"/etc/@/*.conf\";",
+    "define noc_token = @;",
+    "filter a { print \"\\\"; /* the PIN\nis; @ */ }",
     // GoBGP.
     "auth-password = \"@\"",
     "auth-password = '@'",
