@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use inquest_check::{Cluster, Evidence, Kept, LostSpan};
+use inquest_check::{Cluster, Evidence, Kept, KeptHeads, LostSpan};
+use inquest_log::Head;
 use inquest_net::{Request, Response};
 use inquest_roster::{Doubt, Format, Hash, NodeId, Time};
 use inquest_seal::recovery::{Link, inherited_doubts};
@@ -35,8 +36,10 @@ pub async fn doubts(survey: &Survey, inventories: &Inventories) -> Result<Vec<Do
     for full in spans.values_mut().filter(|it| it.len() >= LostSpan::MOST_KEPT) {
         *full = [LostSpan { from: Time(0), until: now }].into();
     }
-    for kept in unsealed(survey, pieces.iter().filter_map(Evidence::kept).collect()).await {
-        spans.entry(kept.heads.body.owner).or_default().insert(kept.span());
+    for kept in pieces.iter().filter_map(Evidence::kept) {
+        let (span, shared) = (kept.span(), last_sealed(survey, kept).await);
+        let from = shared.map_or(span.from, |head| head.closed);
+        spans.entry(kept.heads.body.owner).or_default().insert(LostSpan { from, ..span });
     }
     let mut doubts = BTreeSet::from_iter(inherited_doubts(&inventories.found));
     for (node, spans) in spans {
@@ -87,26 +90,24 @@ async fn listed(
     Ok((pieces.into_values().collect(), finished))
 }
 
-/// Those of which no keeper proves that the sealed log has their last head.
-async fn unsealed<'a>(survey: &Survey, mut kept: Vec<&'a Kept>) -> Vec<&'a Kept> {
-    let last = |kept: &Kept| kept.heads.body.heads.first().map(|head| head.body);
-    let link_to = |kept: &Kept| {
-        let owner = kept.heads.body.owner;
-        let head = survey.seal.as_ref()?.row(owner)?.head.body;
-        Some(Link { owner, head, from: last(kept)?.blocks })
-    };
-    kept.retain(|it| link_to(it).map(|link| link.head) != last(it));
-    let calls = survey.running.iter().filter_map(|(&keeper, running)| {
-        let links = kept.iter().filter_map(|it| link_to(it));
-        let links: Vec<_> = links.filter(|it| running.holdings.logs.contains(&it.owner)).collect();
-        (!links.is_empty()).then_some((keeper, Request::Links(links)))
-    });
+/// The latest of the kept heads that a keeper proves to be in the sealed log.
+async fn last_sealed(survey: &Survey, kept: &Kept) -> Option<Head> {
+    let KeptHeads { owner, ref heads } = kept.heads.body;
+    let sealed = survey.seal.as_ref()?.row(owner)?.head.body;
+    let heads: Vec<_> = heads.iter().map(|head| head.body).collect();
+    if heads.contains(&sealed) {
+        return Some(sealed);
+    }
+    let links: Vec<_> =
+        heads.iter().map(|head| Link { owner, head: sealed, from: head.blocks }).collect();
+    let keepers = survey.running.iter().filter(|(_, it)| it.holdings.logs.contains(&owner));
+    let calls = keepers.map(|(&keeper, _)| (keeper, Request::Links(links.clone())));
+    let mut proven = Vec::new();
     for reply in survey.call_patiently(calls).join_all().await {
-        let (_, Request::Links(links), Ok(Response::Links(proofs))) = reply else { continue };
-        for (link, proof) in links.into_iter().zip(proofs) {
-            let proves = |head| proof.as_ref().is_some_and(|it| it.proves(Some(&head), &link.head));
-            kept.retain(|it| link_to(it) != Some(link) || !last(it).is_some_and(proves));
+        let (.., Ok(Response::Links(proofs))) = reply else { continue };
+        for (head, proof) in heads.iter().zip(proofs) {
+            proven.extend(proof.filter(|it| it.proves(Some(head), &sealed)).map(|_| *head));
         }
     }
-    kept
+    proven.into_iter().max_by_key(|head| head.blocks)
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::{Evidence, LostSpan};
+use inquest_check::{Evidence, Kept, KeptHeads, LostSpan, Seal};
+use inquest_log::Head;
 use inquest_net::{Call, Former, Handler, Lane, Mesh, Refusal, Request, Response, read_key};
-use inquest_roster::{Format, Incarnation, NodeId, Roster, Rosters, Signer, decode};
+use inquest_roster::{Doubt, Format, Incarnation, NodeId, Roster, Rosters, Signer, decode};
 use tokio::runtime::Runtime;
 
 use crate::founding::lose_disk;
@@ -109,6 +110,37 @@ fn a_loss_that_was_admitted_in_the_second_format_stays_a_gap_in_the_third() {
     };
     assert_eq!(NAMES.map(|name| exit_of(name, &at.to_string())), [3, 3, 0, 0].map(Some));
     site.run(&["get", "r-1", "originate(_)"]);
+}
+
+/// A witness has kept three heads from before a rollback, and the sealed log has the second.
+#[test]
+fn kept_heads_become_a_doubt_only_from_the_last_one_that_is_sealed() {
+    let site = Site::running_in_the_second_format(4);
+    site.put("r-0", "originate(10.4.0.0/16)");
+    site.sealed_now();
+    let (owner, rosters) = (site.node("r-0"), site.dir.rosters().unwrap());
+    let signers = NAMES.map(|name| {
+        let key = read_key(&site.dir.key_path(name)).unwrap();
+        Signer::new(key, &rosters, site.node(name), Incarnation([7; 8]))
+    });
+    let Ok(Response::Seal(Some(seal))) = site.call("r-0", &Request::Seal { after: None }) else {
+        panic!("r-0 has a seal")
+    };
+    let sealed = seal.excerpt(owner).row.unwrap().head.clone();
+    let (from, until) = (sealed.body.closed, sealed.body.closed.plus_ms(10));
+    let head = |blocks, closed| signers[0].sign(Head { blocks, closed, ..Head::EMPTY });
+    let blocks = sealed.body.blocks;
+    let heads = vec![head(blocks + 1, until), sealed, head(blocks - 1, from.minus_ms(500))];
+    let witness = rosters.duties().witness_line(owner).next().unwrap();
+    let heads = signers[witness.index()].sign(KeptHeads { owner, heads });
+    let rollback = [until, until.plus_ms(5_000)].map(|time| {
+        Arc::new(Seal::signed_by(&signers, &rosters, seal.header.height, time, []).excerpt(owner))
+    });
+    let kept = Evidence::Kept(Box::new(Kept { rollback, heads }));
+    site.call("r-3", &Request::Accuse(Box::new(kept))).unwrap();
+    site.sealed_now();
+    upgrade(&site);
+    assert_eq!(site.dir.rosters().unwrap().doubts(), [Doubt { node: owner, from, until }]);
 }
 
 #[test]
