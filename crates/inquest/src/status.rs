@@ -167,8 +167,15 @@ fn summary(fleet: &Fleet) -> String {
         lapsed => format!("FEEDS   nothing from {}\n", names(lapsed)),
     };
     let recovery = fleet.needs_recovery.iter().map(|why| format!("RECOVER {}\n", printable(why)));
+    let pending = fleet.version_in_force.map(|version| {
+        format!(
+            "PENDING the lines above are by roster version {roster_version}, but the cluster still goes by \
+             version {version}.\n        If that lasts, run `inquest roster push`\n"
+        )
+    });
     lines.join("\n")
         + "\n"
+        + &pending.unwrap_or_default()
         + &recovery.collect::<String>()
         + &short
         + &feeds

@@ -46,6 +46,9 @@ pub struct Fleet {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table_height: Option<u64>,
     pub roster_version: u32,
+    /// The earlier version that the seals go by, while they have yet to take up that one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version_in_force: Option<u32>,
     /// The fleet's total of sealed events, on each node's own word.
     pub events: u64,
     /// The active nodes that the horizon has moved on without.
@@ -191,6 +194,7 @@ impl Asker {
             seal_height: latest.height,
             table_height: later.is_some().then(|| seal.height()),
             roster_version: roster.version,
+            version_in_force: Some(latest.next_roster_version).filter(|&it| it < roster.version),
             events: nodes.iter().fold(0, |sum, node| sum.saturating_add(node.events)),
             overdue: roster
                 .active()

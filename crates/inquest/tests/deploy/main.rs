@@ -10,6 +10,7 @@ mod handovers;
 mod late_disks;
 mod mistakes;
 mod no_notaries;
+mod pending;
 mod racks;
 mod recovery;
 mod remnants;
