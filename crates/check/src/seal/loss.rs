@@ -17,7 +17,8 @@ pub struct SealedLoss {
     /// The log is whole up to and with this time.
     pub from: Time,
     pub until: Time,
-    /// The first missing block, and the one after the last. Zeros for [`LossKind::Writes`].
+    /// The first missing block, and the one after the last. Zeros for [`LossKind::Writes`], unless the
+    /// whole log is lost.
     pub blocks: (u64, u64),
 }
 

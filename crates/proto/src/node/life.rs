@@ -9,7 +9,7 @@ use inquest_roster::{NodeId, Signed, Signer, Time, decode, encode};
 use inquest_rules::Tuple;
 use inquest_store::{Folder, Journal, LogStore};
 
-use super::losses::{Losses, lost_writes};
+use super::losses::{Losses, logged_losses, lost_log, lost_writes};
 use crate::copies::{Copied, CopyMessage, Hole, Outbox, Replicator, Resume, extension};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
 use crate::salvage::{Salvage, carry_past_oversize};
@@ -85,12 +85,16 @@ impl Life {
             }
             Some(operator) => Past::Cut { log: &log, journal: records, operator },
         };
-        let (mut recorder, unlogged) =
+        let (mut recorder, accepted) =
             Recorder::restore(identity, past, now).map_err(io::Error::other)?;
         let saved = data.load(RENEWALS_FILE)?.and_then(|bytes| decode(&bytes).ok());
         recorder.recall_renewals(now, saved.unwrap_or_default());
         let mut losses = Losses::load(data)?;
-        unlogged.into_iter().try_for_each(|span| losses.add(lost_writes(span)))?;
+        let accepted = accepted.map(|span| match resume.has_lost_everything() {
+            true => lost_log(resume.head.blocks, span.until),
+            false => lost_writes(span),
+        });
+        logged_losses(&log).chain(accepted).try_for_each(|loss| losses.add(loss))?;
         carry_past_oversize(&store, &resume.head, &mut recorder);
         Ok(Self {
             recorder,

@@ -8,6 +8,7 @@ use std::io;
 
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_check::{Evidence, LostSpan, Row};
+use inquest_log::Log;
 use inquest_roster::{Signer, Time, decode, encode};
 use inquest_store::Folder;
 
@@ -29,6 +30,24 @@ pub(super) struct Losses {
 /// The time in which the node lacked writes that it had taken.
 pub(super) fn lost_writes(LostSpan { from, until }: LostSpan) -> SealedLoss {
     SealedLoss { kind: LossKind::Writes, from, until, blocks: (0, 0) }
+}
+
+/// All time so far, and the `blocks` that the log had.
+pub(super) fn lost_log(blocks: u64, until: Time) -> SealedLoss {
+    SealedLoss { kind: LossKind::Writes, from: Time(0), until, blocks: (0, blocks) }
+}
+
+/// The losses that a log admits, the latest first, as far as it can be read. Releases up to 0.4.0 left
+/// them out of the seal, which is all that an asker sees of a node whose notes stand in for its log.
+pub(super) fn logged_losses(log: &Log) -> impl Iterator<Item = SealedLoss> {
+    let mut end = log.head().end;
+    std::iter::from_fn(move || {
+        end = Some(log.block_at(end.checked_sub(1)?).ok()?.origin).filter(|&it| it > 0)?;
+        let block = log.block_at(end).ok()?;
+        let is_total = log.loss_before(block.closed).ok()? == Some(block.opened);
+        let span = LostSpan { from: block.opened, until: log.record(end).ok()?.time };
+        Some(if is_total { lost_log(block.number, span.until) } else { lost_writes(span) })
+    })
 }
 
 impl Losses {

@@ -51,25 +51,25 @@ const BATCH_RECORDS: usize = 1 << 15;
 impl Recorder {
     /// Resumes or resets every link. The caller then [closes](Recorder::close) the incarnation's first block.
     ///
-    /// Also gives the span of a loss that the caller must admit, since the log does not. A choice outlives
-    /// its causes, but cannot be logged again without them. So a node that has one keeps its state.
-    /// And if the loss is a log's first record, readers cannot tell it from the log's start.
+    /// Also gives the span of a loss, which the caller must admit in the seal. As a rule the log admits
+    /// it too. But a choice outlives its causes, and cannot be logged again without them, so a node that
+    /// has one keeps its state.
     pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<(Self, Option<LostSpan>)> {
         let intact = match &past {
             Past::Cut { log, journal, .. } => Some((*log, journal.clone())),
             _ => None,
         };
-        let cut_at = match &past {
+        let span = |from, head: &Head| LostSpan { from, until: now.clock.max(head.closed) };
+        let lost = match &past {
             Past::Kept { .. } => None,
-            Past::Cut { log, .. } => Some(*log.head()),
-            Past::Lost { head, .. } => Some(*head),
+            Past::Cut { log, .. } => Some(span(log.head().closed, log.head())),
+            Past::Lost { head, .. } => Some(span(Time(0), head)),
         };
-        let since = |head: &Head| LostSpan { from: head.closed, until: now.clock.max(head.closed) };
         let (recorder, refused) = Self::rebuild(identity.clone(), past, now)?;
         if let Some((log, journal)) = intact.filter(|_| !refused.is_empty()) {
             let (kept, _) = Self::rebuild(identity.clone(), Past::Kept { log, journal }, now)?;
             if !kept.is_halted() {
-                return Ok((kept, Some(since(log.head()))));
+                return Ok((kept, lost));
             }
         }
         for choice in refused {
@@ -79,7 +79,7 @@ impl Recorder {
                  writes its key"
             );
         }
-        Ok((recorder, cut_at.as_ref().filter(|head| head.end == 0).map(since)))
+        Ok((recorder, lost))
     }
 
     /// Also gives what could not be given again after a loss.

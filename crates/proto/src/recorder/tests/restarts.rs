@@ -166,15 +166,14 @@ fn a_witness_proves_a_hidden_record_whose_block_was_packed_after_a_restart() {
 }
 
 #[test]
-fn a_loss_before_the_first_record_is_admitted_outside_the_log() {
-    let mut wire = Wire::line(1, 0);
-    wire.run(2_000);
-    let head = wire.ends[0].recorder.head();
-    assert!(head.end == 0 && head.blocks > 0);
-    let span = inquest_check::LostSpan { from: head.closed, until: wire.now };
-    assert_eq!(wire.unlogged_losses(0), [Some(span); 2]);
-
-    let mut linked = Wire::line(2, 0);
-    linked.run(2_000);
-    assert_eq!(linked.unlogged_losses(0), [None; 2]);
+fn a_loss_is_admitted_in_the_seal_whether_or_not_the_log_has_records() {
+    for nodes in [1, 2] {
+        let mut wire = Wire::line(nodes, 0);
+        wire.run(2_000);
+        let head = wire.ends[0].recorder.head();
+        assert!((head.end == 0) == (nodes == 1) && head.blocks > 0);
+        let spans = [head.closed, inquest_roster::Time(0)]
+            .map(|from| Some(inquest_check::LostSpan { from, until: wire.now }));
+        assert_eq!(wire.losses_to_admit(0), spans);
+    }
 }
