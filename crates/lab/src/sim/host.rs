@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::{Certified, Cluster};
+use inquest_proto::copies::Keeping;
 use inquest_proto::{
     Boot, Conduct, Config, Honest, Machine, NEVER, Node, Now, Role, Status, Tuning,
 };
@@ -51,6 +52,9 @@ pub(super) struct Process {
     pub node: Node,
     pub status: Status,
     pub sealing: Arc<Sealing>,
+    /// The logs that it has yet to copy, once it knows.
+    pub refilling: Option<Vec<NodeId>>,
+    pub keeping: Keeping,
     /// The last whole seal that it has had.
     pub seal: Option<Certified>,
     /// The steady clock's error, which is the wall clock's when the process started.
@@ -124,6 +128,8 @@ impl Host {
             node,
             status,
             sealing: Arc::default(),
+            refilling: None,
+            keeping: Keeping::default(),
             seal: None,
             steady_skew_ms,
             timers: [NEVER; Role::ALL.len()],

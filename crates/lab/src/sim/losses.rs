@@ -153,7 +153,7 @@ fn an_urgent_write_is_confirmed_without_waiting_for_the_next_seal() {
 }
 
 /// `VARIABLE=100..200` runs other seeds than the `usual` few.
-fn seeds(variable: &str, usual: Range<u64>) -> Range<u64> {
+pub(super) fn seeds(variable: &str, usual: Range<u64>) -> Range<u64> {
     let Ok(seeds) = std::env::var(variable) else { return usual };
     let (first, end) = seeds.split_once("..").unwrap();
     first.parse().unwrap()..end.parse().unwrap()

@@ -24,6 +24,8 @@ mod run;
 mod search;
 #[cfg(test)]
 mod seeds;
+#[cfg(test)]
+mod sequences;
 mod setup;
 mod specimen;
 mod summary;

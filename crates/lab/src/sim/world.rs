@@ -262,8 +262,13 @@ impl World {
             Output::Sealing(sealing) => {
                 host.process.iter_mut().for_each(|process| process.sealing = sealing.clone())
             }
-            Output::Notes(_) | Output::Replays(_) | Output::Refilling(_) | Output::Seen(_) => {}
-            Output::Keeping(_) => {}
+            Output::Notes(_) | Output::Replays(_) | Output::Seen(_) => {}
+            Output::Refilling(logs) => {
+                host.process.iter_mut().for_each(|process| process.refilling = Some(logs.clone()))
+            }
+            Output::Keeping(keeping) => {
+                host.process.iter_mut().for_each(|process| process.keeping = keeping)
+            }
             Output::Interrupted => {
                 let greeting = host.application.greeting();
                 self.tell(node, greeting);

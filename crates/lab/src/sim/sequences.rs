@@ -1,0 +1,162 @@
+//! Sequences of faults and of an operator's commands: the short ones all, and long ones by seed.
+//!
+//! Every node confirms writes after each step, so one run tries a step on an owner, on a witness and on
+//! a bystander. In the end the operator follows the manual, and each write is asked for.
+
+mod judge;
+mod operator;
+mod roster;
+mod steps;
+mod tests;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::panic::catch_unwind;
+
+use clap::ValueEnum;
+use inquest_roster::{NodeId, Time};
+use inquest_store::MemoryDisk;
+use itertools::Itertools;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use self::steps::{Kind, Step};
+use self::writes::Write;
+use super::Violation;
+use super::plan::Plan;
+use super::world::World;
+use crate::cluster::node_id;
+use crate::seeded;
+use crate::topology::Topology;
+
+const NODES: usize = 10;
+
+/// Written as `SEED STEP:NODE...`.
+#[derive(Clone)]
+struct Sequence {
+    seed: u64,
+    steps: Vec<Step>,
+}
+
+/// A fleet, and what was done to it.
+struct Site {
+    world: World,
+    writes: Vec<Write>,
+    backups: BTreeMap<NodeId, MemoryDisk>,
+    /// Whether the operator has restored a quorum of notaries, and has yet to run `recover`.
+    owes_recovery: bool,
+    /// The nodes that a step has given an old, empty or damaged disk.
+    harmed: BTreeSet<NodeId>,
+    /// Earlier times have been out of the retention.
+    expired_until: Time,
+}
+
+impl Sequence {
+    /// How many there are of a length, with all steps aimed at one node.
+    fn count(length: u32) -> u64 {
+        (Kind::value_variants().len() as u64).pow(length)
+    }
+
+    /// One of those. Its number is its seed too.
+    fn numbered(length: u32, seed: u64) -> Self {
+        let node = node_id(seeded(seed, "steps", 0).random_range(0..NODES));
+        let digits = (0..length).rev().map(|place| seed / Self::count(place) % Self::count(1));
+        let step = |digit| Step { kind: Kind::value_variants()[digit as usize], node };
+        Self { seed, steps: digits.map(step).collect() }
+    }
+
+    /// Its steps aim at neighbours, which keep each other's logs.
+    fn drawn(seed: u64) -> Self {
+        let mut rng = seeded(seed, "steps", 0);
+        let (first, length) = (rng.random_range(0..NODES), rng.random_range(4..=10));
+        let step = |_| Step {
+            kind: *Kind::value_variants().choose(&mut rng).unwrap(),
+            node: node_id((first + [0, 0, 0, 1, 2, 3].choose(&mut rng).unwrap()) % NODES),
+        };
+        Self { seed, steps: (0..length).map(step).collect() }
+    }
+
+    fn parse(text: &str) -> Self {
+        let mut words = text.split_whitespace();
+        let seed = words.next().unwrap().parse().unwrap();
+        Self { seed, steps: words.map(Step::parse).collect() }
+    }
+
+    fn run(&self) -> Result<(), Violation> {
+        let run = || {
+            let mut site = Site::new(self.seed, NODES);
+            for &step in &self.steps {
+                tracing::info!("{step} at {}", site.world.now);
+                site.take(step);
+                site.write_everywhere();
+            }
+            site.follow_the_manual();
+            site.judge().map_err(|violation| site.diagnose(violation))
+        };
+        catch_unwind(run).unwrap_or_else(|_| Err(Violation::of_the_fleet("nothing panics", "")))
+    }
+
+    /// Leaves out every step that is not needed to break the same promise.
+    fn shrunk(mut self, mut violation: Violation) -> (Self, Violation) {
+        for at in (0..self.steps.len()).rev() {
+            let mut shorter = self.clone();
+            shorter.steps.remove(at);
+            if let Some(same) = shorter.run().err().filter(|it| it.promise == violation.promise) {
+                (self, violation) = (shorter, same);
+            }
+        }
+        (self, violation)
+    }
+}
+
+impl fmt::Display for Sequence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.seed, self.steps.iter().format(" "))
+    }
+}
+
+impl Site {
+    /// It has a backup, and writes from before and after that.
+    fn new(seed: u64, nodes: usize) -> Self {
+        let names = (0..nodes).map(|index| format!("r-{index}")).collect();
+        let topology = Topology { names, links: Vec::new() };
+        let plan = Plan { topology, skews: Vec::new(), timeline: Vec::new() };
+        let mut site = Self {
+            world: super::setup::world(seed, &plan),
+            writes: Vec::new(),
+            backups: BTreeMap::new(),
+            owes_recovery: false,
+            harmed: BTreeSet::new(),
+            expired_until: Time(0),
+        };
+        site.world.heal();
+        assert!(site.await_readiness(), "a new fleet gets ready");
+        site.write_everywhere();
+        site.back_up();
+        site.write_everywhere();
+        site
+    }
+
+    fn run(&mut self, ms: u64) {
+        self.world.run_until(self.world.now.plus_ms(ms));
+        self.note_confirmations();
+    }
+
+    /// Whether it was `done` within the limit.
+    fn wait(&mut self, limit_ms: u64, done: impl Fn(&Self) -> bool) -> bool {
+        let end = self.world.now.plus_ms(limit_ms);
+        while !done(self) && self.world.now < end {
+            self.run(100);
+        }
+        done(self)
+    }
+
+    fn active(&self) -> Vec<NodeId> {
+        self.world.cluster.roster().active().collect()
+    }
+
+    fn running(&self) -> Vec<NodeId> {
+        self.world.nodes().filter(|&node| self.process(node).is_some()).collect()
+    }
+}

@@ -1,0 +1,109 @@
+//! Asks for every confirmed write, through the production walk.
+
+use inquest_check::{Answer, FaultKind, Question, Scope, Subject, lost_spans};
+use inquest_roster::Time;
+use inquest_rules::Pattern;
+
+use super::Site;
+use super::writes::Write;
+use crate::sim::Violation;
+use crate::sim::asking::{ask_through, reply};
+
+const NOBODY_IS_ACCUSED: &str = "no correct node is accused";
+const SETTLES: &str = "the manual leads to a ready fleet";
+const NO_SILENT_LOSS: &str = "no loss is silent";
+const LOSS_IS_LISTED: &str = "status lists each loss";
+const GAP_IS_PERMANENT: &str = "a gap that cannot fill says so";
+const WRITE_STAYS: &str = "a write with a copy is answered";
+const DEFAULTS_SUFFICE: &str = "no write needs --trust-tail";
+
+impl Site {
+    pub(super) fn judge(&self) -> Result<(), Violation> {
+        let (history, cluster) = (&self.world.history, &self.world.cluster);
+        for fault in history.published.iter().filter_map(|(.., it)| it.verify(cluster).ok()) {
+            let is_fair = fault.kind == FaultKind::LostData && self.harmed.contains(&fault.node);
+            demand(is_fair, NOBODY_IS_ACCUSED, || format!("{fault:?}"))?;
+        }
+        let complaints = [self.complaints(), history.stalls.clone()].concat();
+        demand(complaints.is_empty(), SETTLES, || complaints.join("; "))?;
+        let horizon = self.seal().map_or(Time(0), |seal| seal.horizon());
+        demand(self.world.now.ms_since(horizon) <= 10_000, SETTLES, || "STALE".into())?;
+        (0..self.writes.len()).try_for_each(|index| self.judge_write(index))
+    }
+
+    /// Tells apart the writes that an operator could get back with `--trust-tail`.
+    pub(super) fn diagnose(&mut self, violation: Violation) -> Violation {
+        if violation.promise != WRITE_STAYS || !self.trust_tails() {
+            return violation;
+        }
+        self.follow_the_manual();
+        self.judge().err().unwrap_or(Violation { promise: DEFAULTS_SUFFICE, ..violation })
+    }
+
+    fn judge_write(&self, index: usize) -> Result<(), Violation> {
+        let write @ Write { node, text, change, .. } = &self.writes[index];
+        let Some(confirmed) = &write.confirmed else { return Ok(()) };
+        let (seal, rosters, time) =
+            (self.seal().unwrap(), self.world.cluster.rosters(), confirmed.time);
+        let is_active = rosters.latest().is_active(*node);
+        let last = seal.row(*node).filter(|_| !is_active).map(|row| row.head.body.closed.max(time));
+        let get = |at| self.ask(Subject::Get { node: *node, pattern: self.pattern(text) }, at, at);
+        let [then, now] = [time, last.unwrap_or(seal.horizon())].map(get);
+        let shows = |answer: &Answer| match change.present {
+            true => !answer.tuples.is_empty(),
+            false => answer.tuples.is_empty(),
+        };
+        let detail = || {
+            format!(
+                "{node:?} confirmed {text} = {} at {time} in block {}, which {:?} have; then {:?} {:?}; now {:?} {:?}",
+                change.present,
+                confirmed.block.body.blocks - 1,
+                self.holders()[index],
+                then.tuples,
+                then.missing,
+                now.tuples,
+                now.missing,
+            )
+        };
+        let mut faults = then.faults.iter().chain(&now.faults);
+        demand(faults.all(|it| it.kind != FaultKind::Lied), NOBODY_IS_ACCUSED, detail)?;
+
+        let is_retained = time >= self.expired_until;
+        if is_retained && !shows(&then) {
+            demand(!then.complete, NO_SILENT_LOSS, detail)?;
+            let mut listed = lost_spans(*node, rosters.doubts(), seal);
+            demand(listed.any(|span| time <= span.until), LOSS_IS_LISTED, detail)?;
+        }
+        let is_last = self.writes[index + 1..].iter().all(|later| later.text != *text);
+        if !write.is_destroyed && is_last && (is_active || is_retained) {
+            // A node that is gone cannot give a write again, so it is enough that its time shows it.
+            demand(shows(&now) || !is_active && shows(&then), WRITE_STAYS, detail)?;
+        }
+        let asked = [(is_retained, &then), (is_retained || is_active, &now)];
+        let mut gaps = asked.iter().filter(|it| it.0).flat_map(|it| &it.1.missing);
+        demand(gaps.all(|gap| !gap.retry), GAP_IS_PERMANENT, detail)
+    }
+
+    pub(super) fn pattern(&self, text: &str) -> Pattern {
+        let cluster = &self.world.cluster;
+        cluster.latest_program().parse_pattern(text, cluster.roster()).unwrap()
+    }
+
+    pub(super) fn ask(&self, subject: Subject, from: Time, to: Time) -> Answer {
+        let (world, cluster) = (&self.world, &self.world.cluster);
+        let scope = Scope { from, to, lookback_ms: cluster.roster().timing.lookback_ms };
+        let (question, seal) = (Question { subject, scope }, self.seal().unwrap());
+        let asked = ask_through(cluster, seal, 1, &question, true, &[], |source, request| {
+            reply(world, source, request)
+        });
+        asked.expect("the time is sealed").verdict.answer
+    }
+}
+
+fn demand(
+    holds: bool,
+    promise: &'static str,
+    detail: impl Fn() -> String,
+) -> Result<(), Violation> {
+    if holds { Ok(()) } else { Err(Violation::of_the_fleet(promise, detail())) }
+}

@@ -1,0 +1,162 @@
+//! An operator who knows what `status`, `/ready` and the manual say, and which disks were changed.
+
+use inquest_check::Certified;
+use inquest_proto::{Author, FormerKeys, Input};
+use inquest_roster::NodeId;
+use inquest_seal::recovery::{Orders, plan};
+
+use super::Site;
+use crate::sim::host::Process;
+use crate::sim::plan::Stop;
+
+/// How long the operator waits for `/ready`, before looking for something else to do.
+const PATIENCE_MS: u64 = 60_000;
+/// How long the fleet must ask for nothing, before the operator leaves.
+const CALM_MS: u64 = 15_000;
+const MAX_VISITS: usize = 8;
+
+impl Site {
+    /// Starts every node that has a disk, and does what `status` asks until it asks nothing.
+    pub(super) fn follow_the_manual(&mut self) {
+        let roster = self.world.cluster.roster();
+        let listed = self.world.nodes().filter(|&it| roster.is_active(it) || roster.is_retired(it));
+        self.start(&Vec::from_iter(listed));
+        self.run(CALM_MS);
+        for _ in 0..MAX_VISITS {
+            if self.complaints().is_empty() {
+                return;
+            }
+            self.await_readiness();
+            self.accept_losses();
+            self.restart_the_damaged();
+            self.recover(None);
+            self.run(CALM_MS);
+        }
+    }
+
+    /// All that `status` and `/ready` say is amiss.
+    pub(super) fn complaints(&self) -> Vec<String> {
+        let is_amiss = |&node: &NodeId| {
+            !self.is_ready(node)
+                || self.reports_a_loss(node)
+                || self.seal().is_none_or(|seal| seal.is_overdue(node))
+        };
+        let complaint = |node: NodeId| {
+            let reasons = self.process(node).map(|it| (&it.status.waiting_for, &it.refilling));
+            format!("{node:?} waits for {reasons:?}")
+        };
+        let recover = self.is_recovery_due().then(|| "RECOVER".to_owned());
+        recover
+            .into_iter()
+            .chain(self.active().into_iter().filter(is_amiss).map(complaint))
+            .collect()
+    }
+
+    /// Whether every active node that runs gets ready. Nobody waits while a recovery is due.
+    pub(super) fn await_readiness(&mut self) -> bool {
+        let are_ready = |site: &Self| {
+            site.active().iter().all(|&it| site.process(it).is_none() || site.is_ready(it))
+        };
+        self.wait(PATIENCE_MS, |site| site.is_recovery_due() || are_ready(site));
+        are_ready(self)
+    }
+
+    /// With the default flags, if the manual or `status` calls for it.
+    pub(super) fn recover(&mut self, forgotten: Option<NodeId>) {
+        if !self.is_recovery_due() {
+            return;
+        }
+        let mut restored = self.world.history.restored.clone();
+        restored.retain(|&node| Some(node) != forgotten);
+        if let Ok(plan) = self.world.recover(&Orders { restored, ..Orders::default() }) {
+            tracing::info!("recovered at {}, with {:?}", self.world.now, plan.doubts);
+            self.owes_recovery = false;
+            self.await_the_roster();
+        }
+    }
+
+    /// `status` says to accept no loss while a recovery is due.
+    pub(super) fn accept_losses(&mut self) {
+        for node in self.active() {
+            if self.reports_a_loss(node) && !self.is_recovery_due() {
+                tracing::info!("accepting the loss of {node:?} at {}", self.world.now);
+                let operator = Author { who: "operator".into(), why: "no copy is left".into() };
+                self.world.tell(node, Input::AcceptLoss(operator, FormerKeys::MayBeStolen));
+            }
+        }
+    }
+
+    /// Runs `recover --trust-tail` for the nodes under `TAIL` in its plan. Whether there are any.
+    pub(super) fn trust_tails(&mut self) -> bool {
+        let Ok(wary) = plan(&self.world.survey(|_, _| {}), &Orders::default()) else {
+            return false;
+        };
+        let listed = wary.logs.iter().filter(|log| !log.untrusted.is_empty());
+        let orders =
+            Orders { trusted_tails: listed.map(|log| log.node).collect(), ..Orders::default() };
+        !orders.trusted_tails.is_empty() && self.world.recover(&orders).is_ok()
+    }
+
+    /// The manual's advice for a node that confirms nothing, since a recent block has no sound copy.
+    fn restart_the_damaged(&mut self) {
+        let mut nodes = self.active();
+        nodes.retain(|&node| {
+            let reason = self.process(node).and_then(|it| it.status.waiting_for.as_ref());
+            reason.is_some_and(|it| it.contains("is damaged"))
+        });
+        self.stop(&nodes, Stop::Terminate);
+        self.start(&nodes);
+    }
+
+    /// Begins only if every node is ready, and stops at one that does not get ready again.
+    pub(super) fn replace_disks(&mut self, first: NodeId) {
+        self.recover(None);
+        if !self.await_readiness() {
+            return;
+        }
+        let mut nodes = self.active();
+        nodes.retain(|&node| self.process(node).is_some());
+        nodes.sort_by_key(|&node| node < first);
+        for node in nodes {
+            if self.is_recovery_due() {
+                return;
+            }
+            self.stop(&[node], Stop::Wipe);
+            self.start(&[node]);
+            if !self.wait(PATIENCE_MS, |site| site.is_ready(node)) {
+                return;
+            }
+        }
+    }
+
+    /// The latest that a running notary would give an asker.
+    pub(super) fn seal(&self) -> Option<&Certified> {
+        let rosters = self.world.cluster.rosters();
+        let notaries = rosters.duties().notaries().iter();
+        let seals = notaries.filter_map(|&node| self.process(node)?.seal.as_ref());
+        seals.max_by_key(|it| it.seal().header.rank(rosters))
+    }
+
+    pub(super) fn process(&self, node: NodeId) -> Option<&Process> {
+        self.world.hosts.get(node.index())?.process.as_ref()
+    }
+
+    fn is_recovery_due(&self) -> bool {
+        self.owes_recovery || self.world.needs_recovery()
+    }
+
+    fn reports_a_loss(&self, node: NodeId) -> bool {
+        self.process(node).is_some_and(|it| it.status.awaits_lost_data)
+    }
+
+    /// Whether `/ready` gives 200.
+    fn is_ready(&self, node: NodeId) -> bool {
+        let version = self.world.hosts[node.index()].cluster.roster().version;
+        self.world.is_recording(node)
+            && self.process(node).is_some_and(|it| {
+                it.sealing.halt.is_none()
+                    && it.keeping.roster_version >= version
+                    && it.refilling.as_ref().is_some_and(Vec::is_empty)
+            })
+    }
+}

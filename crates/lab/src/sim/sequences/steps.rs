@@ -1,0 +1,192 @@
+//! What can happen to a fleet's machines and disks.
+
+use std::fmt;
+
+use clap::ValueEnum;
+use inquest_proto::copies::WHOLE_MS;
+use inquest_roster::NodeId;
+use inquest_store::MemoryDisk;
+use itertools::Itertools;
+use rand::seq::IteratorRandom;
+
+use super::Site;
+use crate::sim::plan::{Action, Stop};
+
+/// Long enough for witnesses to adopt the log of an owner that is gone.
+const GONE_MS: u64 = 30_000;
+/// A shorter page may occur elsewhere on a disk by chance.
+const UNIQUE_BYTES: usize = 32;
+
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    pub kind: Kind,
+    pub node: NodeId,
+}
+
+/// "It" is the step's node.
+#[derive(Clone, Copy, ValueEnum)]
+pub(super) enum Kind {
+    /// Of every disk.
+    Backup,
+    /// It alone goes back to the backup.
+    RestoreOne,
+    /// The notaries do.
+    RestoreNotaries,
+    /// All do but its last witness, which is a spare if it has one.
+    RestoreMost,
+    /// The same, and that witness stays down.
+    RestoreBesideLateDisk,
+    RestoreAll,
+    /// Every running node loses power.
+    Restart,
+    /// It starts on an empty disk.
+    Wipe,
+    /// So do its witnesses, at the same time.
+    WipeKeepers,
+    /// One of its blocks with a write is damaged in every copy.
+    Damage,
+    /// It dies, and stays down.
+    Kill,
+    /// Its first witness does, so that a spare steps in.
+    Spare,
+    /// Every active node that is down starts.
+    Start,
+    /// The fleet is off for two days, and then compacts its copies.
+    Compact,
+    /// The retention is lowered until all writes so far are too old, and raised again.
+    Expire,
+    Add,
+    Retire,
+    Rotate,
+    /// It is quarantined, and readmitted on an empty disk.
+    Rebuild,
+    /// Racks are dealt out, and so are all witnesses.
+    Racks,
+    Recover,
+    /// The operator leaves it out of `--restored`.
+    RecoverForgetting,
+    /// The operator accepts every loss that is reported, without starting the nodes that are down.
+    AcceptLoss,
+    /// Every disk in turn, as soon as `/ready` allows.
+    ReplaceDisks,
+}
+
+impl Step {
+    pub fn parse(text: &str) -> Self {
+        let (kind, node) = text.split_once(':').unwrap();
+        Self { kind: Kind::from_str(kind, false).unwrap(), node: NodeId(node.parse().unwrap()) }
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.kind.to_possible_value().unwrap().get_name(), self.node.0)
+    }
+}
+
+impl Site {
+    pub(super) fn take(&mut self, Step { kind, node }: Step) {
+        let keepers = self.keepers(node);
+        let last = *keepers.last().unwrap();
+        let most = self.active().into_iter().filter(|&it| it != last).collect_vec();
+        match kind {
+            Kind::Backup => self.back_up(),
+            Kind::RestoreOne => self.lose_disks(&[node], Stop::Restore),
+            Kind::RestoreNotaries => {
+                let notaries = self.world.cluster.rosters().duties().notaries().to_vec();
+                self.lose_disks(&notaries, Stop::Restore);
+            }
+            Kind::RestoreMost => self.lose_disks(&most, Stop::Restore),
+            Kind::RestoreBesideLateDisk => {
+                self.stop(&[last], Stop::PowerLoss);
+                self.lose_disks(&most, Stop::Restore);
+            }
+            Kind::RestoreAll => self.lose_disks(&self.active(), Stop::Restore),
+            Kind::Restart => self.switch_off_for(1_000),
+            Kind::Wipe => self.lose_disks(&[node], Stop::Wipe),
+            Kind::WipeKeepers => self.lose_disks(&keepers, Stop::Wipe),
+            Kind::Damage => self.suffer(|site| site.damage_a_block(node)),
+            Kind::Kill => {
+                self.stop(&[node], Stop::Kill);
+                self.run(GONE_MS);
+            }
+            Kind::Spare => self.stop(&[*keepers.get(1).unwrap_or(&node)], Stop::Kill),
+            Kind::Start => self.start(&self.active()),
+            Kind::Compact => self.switch_off_for(2 * WHOLE_MS),
+            Kind::Expire => self.expire(),
+            Kind::Add => self.add(),
+            Kind::Retire => self.retire(node),
+            Kind::Rotate => self.rotate(node),
+            Kind::Rebuild => self.rebuild(node),
+            Kind::Racks => self.deal_racks(),
+            Kind::Recover => self.recover(None),
+            Kind::RecoverForgetting => self.recover(Some(node)),
+            Kind::AcceptLoss => {
+                self.await_readiness();
+                self.accept_losses();
+            }
+            Kind::ReplaceDisks => self.replace_disks(node),
+        }
+        self.wait(8_000, |site| site.running().iter().all(|&it| site.world.is_recording(it)));
+    }
+
+    pub(super) fn back_up(&mut self) {
+        self.backups = self.world.hosts.iter().map(|host| (host.me, host.disk.backup())).collect();
+    }
+
+    pub(super) fn stop(&mut self, nodes: &[NodeId], stop: Stop) {
+        for &node in nodes {
+            if stop == Stop::Restore {
+                self.world.host(node).backup = self.backups.get(&node).map(MemoryDisk::backup);
+            }
+            self.harmed.extend(matches!(stop, Stop::Restore | Stop::Wipe).then_some(node));
+            self.world.act(Action::Stop(node, stop));
+        }
+    }
+
+    pub(super) fn start(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|&node| self.world.start(node));
+    }
+
+    /// The node, and then the witnesses that its row names.
+    fn keepers(&self, node: NodeId) -> Vec<NodeId> {
+        let row = self.seal().and_then(|seal| seal.row(node));
+        [node].into_iter().chain(row.into_iter().flat_map(|row| row.holders.clone())).collect()
+    }
+
+    fn lose_disks(&mut self, nodes: &[NodeId], stop: Stop) {
+        let nodes = self.active().into_iter().filter(|it| nodes.contains(it)).collect_vec();
+        self.suffer(|site| site.stop(&nodes, stop));
+        let duties = self.world.cluster.rosters().duties();
+        self.owes_recovery |=
+            nodes.iter().filter(|&&it| duties.is_notary(it)).count() >= duties.quorum();
+        self.run(1_000);
+        self.start(&nodes);
+    }
+
+    fn switch_off_for(&mut self, ms: u64) {
+        let running = self.running();
+        self.stop(&running, Stop::PowerLoss);
+        self.run(ms);
+        self.start(&running);
+    }
+
+    fn damage_a_block(&mut self, owner: NodeId) {
+        let own = self.writes.iter().filter(|write| write.node == owner);
+        let heads = own.filter_map(|write| Some(write.confirmed.as_ref()?.block.clone()));
+        let Some(head) = heads.choose(&mut self.world.rng) else { return };
+        tracing::info!("block {} of {owner:?} is damaged", head.body.blocks - 1);
+        for host in &self.world.hosts {
+            let Some(copy) = self.shelf(host.me).pages(owner) else { continue };
+            let Some(block) = copy.block_of(&head.body) else { continue };
+            // A cold block stores only some of its pages, or none.
+            let mut pages = block.pages.iter().filter(|page| page.bytes.len() >= UNIQUE_BYTES);
+            _ = pages.any(|page| host.disk.flip_in(&page.bytes))
+                || host.disk.flip_in(head.signature.as_bytes());
+            // As a question would, this read tells a running node of the damage.
+            let running = host.process.iter().filter_map(|it| it.node.shelf.pages(owner));
+            running.for_each(|copy| _ = copy.check(block.number()));
+            self.harmed.insert(host.me);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use inquest_check::Subject;
+use inquest_roster::NodeId;
+
+use super::{Kind, Sequence, Site, Step};
+use crate::sim::on_every_core;
+
+#[test]
+fn no_single_step_breaks_a_promise() {
+    assert_all_hold((0..Sequence::count(1)).map(|seed| Sequence::numbered(1, seed)));
+}
+
+#[test]
+fn no_long_sequence_breaks_a_promise() {
+    assert_all_hold((0..10).map(Sequence::drawn));
+}
+
+#[test]
+fn status_lists_an_accepted_loss_after_a_rotation() {
+    assert_holds("1 wipe-keepers:0 accept-loss:0 rotate:0");
+}
+
+/// Keepers still have a part of the lost log.
+#[test]
+fn the_gap_of_a_lost_log_is_permanent() {
+    assert_holds("229 damage:3 compact:3");
+}
+
+#[test]
+#[should_panic(expected = "no loss is silent")]
+fn known_issue_a_forgotten_node_is_doubted_after_a_quick_restore() {
+    assert_holds("141 restore-all:8 recover-forgetting:8");
+}
+
+#[test]
+#[should_panic(expected = "no write needs --trust-tail")]
+fn known_issue_a_rotation_between_a_restore_and_its_recovery_loses_no_write() {
+    assert_holds("89 restore-most:8 rotate:8");
+}
+
+#[test]
+#[should_panic(expected = "status lists each loss")]
+fn known_issue_the_lost_log_of_a_retired_node_is_a_permanent_gap() {
+    assert_holds("208 wipe-keepers:5 retire:5");
+}
+
+/// Over 16 nodes, `why-not` goes by the notes of a node that it has no reason to visit.
+#[test]
+fn an_accepted_loss_is_a_gap_where_notes_stand_in_for_its_log() {
+    let (mut site, owner) = (Site::new(1, 18), NodeId(0));
+    let from = site.world.now;
+    site.write(owner, "originate(10.9.0.0/16)".into(), true);
+    site.write_everywhere();
+    site.take(Step { kind: Kind::WipeKeepers, node: owner });
+    site.follow_the_manual();
+
+    let subject = Subject::WhyNot { node: NodeId(5), pattern: site.pattern("route(10.9.0.0/16)") };
+    let to = site.seal().unwrap().horizon();
+    for from in [from, to] {
+        let answer = site.ask(subject.clone(), from, to);
+        assert!(answer.missing.iter().any(|gap| gap.node == "r-0" && !gap.retry), "{answer:?}");
+    }
+}
+
+/// `INQUEST_LENGTH` steps in every order. `INQUEST_SEEDS` picks a part of them.
+#[test]
+#[ignore = "takes hours"]
+fn exhaustive_sweep() {
+    let length = std::env::var("INQUEST_LENGTH").map_or(2, |it| it.parse().unwrap());
+    assert_all_hold(seeds(0..Sequence::count(length)).map(|it| Sequence::numbered(length, it)));
+}
+
+#[test]
+#[ignore = "takes hours"]
+fn seeded_sweep() {
+    assert_all_hold(seeds(0..5_000).map(Sequence::drawn));
+}
+
+#[test]
+#[ignore = "needs INQUEST_STEPS"]
+fn traced_sweep() {
+    if let Ok(level) = std::env::var("INQUEST_LOG") {
+        let level: tracing::Level = level.parse().unwrap();
+        tracing_subscriber::fmt().without_time().with_max_level(level).init();
+    }
+    assert_holds(&std::env::var("INQUEST_STEPS").unwrap());
+}
+
+#[track_caller]
+fn assert_holds(sequence: &str) {
+    assert_eq!(Sequence::parse(sequence).run(), Ok(()));
+}
+
+fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    crate::sim::losses::seeds("INQUEST_SEEDS", usual)
+}
+
+/// Prints each sequence that breaks a promise, without its needless steps.
+fn assert_all_hold(sequences: impl Iterator<Item = Sequence>) {
+    let (sequences, broken) = (Vec::from_iter(sequences), AtomicUsize::new(0));
+    on_every_core(sequences.len() as u64, |index| {
+        let sequence = &sequences[index as usize];
+        if let Err(violation) = sequence.run() {
+            let (shortest, violation) = sequence.clone().shrunk(violation);
+            println!("{shortest} | {} | {}", violation.promise, violation.detail);
+            broken.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    assert_eq!(broken.into_inner(), 0, "of {} sequences, these broke a promise", sequences.len());
+}

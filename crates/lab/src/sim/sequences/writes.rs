@@ -1,0 +1,100 @@
+//! The clients' writes, and which of them the faults have left a copy.
+
+use inquest_log::{Head, Log};
+use inquest_net::Change;
+use inquest_roster::{NodeId, Signed, Time};
+use inquest_store::Shelf;
+use itertools::Itertools;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::Site;
+
+const CONFIRMATION_MS: u64 = 6_000;
+
+/// Each key is put once, and dropped at most once.
+pub(super) struct Write {
+    pub node: NodeId,
+    pub text: String,
+    pub change: Change,
+    pub confirmed: Option<Confirmation>,
+    /// Whether a fault has destroyed its last sound copy. Copies that nodes delete do not count, and
+    /// neither do disks that are replaced by the manual.
+    pub is_destroyed: bool,
+}
+
+pub(super) struct Confirmation {
+    pub time: Time,
+    pub block: Signed<Head>,
+}
+
+impl Site {
+    /// Every node that records gets a new key, and now and then the drop of an old one.
+    pub(super) fn write_everywhere(&mut self) {
+        let first = self.writes.len();
+        for node in
+            self.active().into_iter().filter(|&it| self.world.is_recording(it)).collect_vec()
+        {
+            let own = self.writes.iter().filter(|it| it.node == node).map(|it| it.text.clone());
+            let standing = own.sorted().dedup_with_count().filter(|(count, _)| *count == 1);
+            let old = standing.choose(&mut self.world.rng);
+            if let Some((_, text)) = old.filter(|_| self.world.rng.random_ratio(1, 4)) {
+                self.write(node, text, false);
+            }
+            self.write(node, format!("evict(kept, t{})", self.writes.len()), true);
+        }
+        self.wait(CONFIRMATION_MS, |site| {
+            site.writes[first..].iter().all(|write| write.confirmed.is_some())
+        });
+    }
+
+    pub(super) fn write(&mut self, node: NodeId, text: String, present: bool) {
+        let (program, roster) = (self.world.cluster.latest_program(), self.world.cluster.roster());
+        let change = Change { tuple: program.parse_key(&text, roster).unwrap(), present };
+        self.world.host(node).application.write(vec![change.clone()], false);
+        self.world.wake_application(node);
+        self.writes.push(Write { node, text, change, confirmed: None, is_destroyed: false });
+    }
+
+    pub(super) fn note_confirmations(&mut self) {
+        for (node, time, changes) in std::mem::take(&mut self.world.history.confirmed) {
+            let store = self.process(node).unwrap().node.shelf.pages(node).unwrap();
+            let head = store.head().unwrap().body;
+            let log = Log::new(&head, &store);
+            let last = log.position_after(time).unwrap() - 1;
+            let block = store.label(log.block_at(last).unwrap().number).unwrap().head;
+            let write = self.writes.iter_mut().find(|it| it.change == changes[0]).unwrap();
+            write.confirmed = Some(Confirmation { time, block });
+        }
+    }
+
+    /// Notes which writes the fault takes the last copy of, and which it brings back from a backup.
+    pub(super) fn suffer(&mut self, fault: impl FnOnce(&mut Self)) {
+        let before = self.holders();
+        fault(self);
+        let after = self.holders();
+        for (write, (before, after)) in self.writes.iter_mut().zip(before.iter().zip(after)) {
+            write.is_destroyed = after.is_empty() && (write.is_destroyed || !before.is_empty());
+        }
+    }
+
+    /// For each write, the disks that have a sound copy of its block.
+    pub(super) fn holders(&self) -> Vec<Vec<NodeId>> {
+        let shelves = self.world.nodes().map(|node| self.shelf(node)).collect_vec();
+        let holders = |write: &Write| {
+            let has = |keeper: &NodeId| {
+                let copy = shelves[keeper.index()].pages(write.node).zip(write.confirmed.as_ref());
+                copy.is_some_and(|(copy, it)| copy.block_of(&it.block.body).is_some())
+            };
+            self.world.nodes().filter(has).collect()
+        };
+        self.writes.iter().map(holders).collect()
+    }
+
+    /// On a copy of the node's disk, so that reading it tells the node nothing.
+    pub(super) fn shelf(&self, node: NodeId) -> Shelf {
+        let shelf = Shelf::open(&self.world.hosts[node.index()].disk.backup().folder()).unwrap();
+        shelf.set_cluster(self.world.cluster.clone());
+        shelf
+    }
+}
