@@ -11,6 +11,7 @@ cost a read of every log, and would have left the next such reader to forget it.
 A node that was retired under 0.4.0 cannot, and its loss is a gap only where its log is read.
 
 The loss of a whole log names its blocks too. The [test of sequences](sequences-of-steps.md) found that a question about such a time had a second gap that said `retry`, if keepers still had some of the blocks.
+Naming the blocks did not cure that, since the page that the asker lacks can be a later one. So any unserved page is now a permanent gap, if the window lies within such a loss.
 
 **Tests.** In `sim/sequences/tests.rs`: `an_accepted_loss_is_a_gap_where_notes_stand_in_for_its_log`, `status_lists_an_accepted_loss_after_a_rotation` and `the_gap_of_a_lost_log_is_permanent`.
 

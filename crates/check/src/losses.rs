@@ -38,6 +38,12 @@ pub(crate) fn loss_of_page(row: &Row, page: PageRef) -> Option<LostSpan> {
     row.lost.iter().find(took).filter(|_| page != PageRef::NONE).map(span_of)
 }
 
+/// The admitted loss of a whole log, if it goes on to the end of the window. No page can fill that.
+pub(crate) fn loss_of_window(row: &Row, scope: &Scope) -> Option<LostSpan> {
+    let is_total = |loss: &&SealedLoss| loss.kind == LossKind::Writes && loss.blocks.1 > 0;
+    row.lost.iter().filter(is_total).find(|loss| scope.to <= loss.until).map(span_of)
+}
+
 /// No position can be found among lost blocks. So a lookback that begins there begins after them, in that log.
 pub(crate) fn readable_scope(row: &Row, scope: Scope) -> Scope {
     let has_cutoff = |loss: &&SealedLoss| {

@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use super::gaps::GapReason;
 use super::graph::{Body, Graph, Trust};
-use crate::losses::{loss_of_page, raises_of_retention};
+use crate::losses::{loss_of_page, loss_of_window, raises_of_retention};
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
 use crate::{FaultKind, KnownLie, LogQuery, LostSpan, Scope, Subject, Task, Verifier, lost_spans};
 
@@ -174,7 +174,7 @@ impl<'w> Graph<'w> {
     /// Why nobody will ever serve a page, if that is known.
     pub fn fate_of_page(&mut self, node: NodeId, page: PageRef) -> Option<GapReason> {
         let (row, rosters) = (self.seal.row(node)?, self.cluster.rosters());
-        if let Some(span) = loss_of_page(row, page) {
+        if let Some(span) = loss_of_page(row, page).or(loss_of_window(row, &self.question.scope)) {
             return Some(GapReason::LostPages(span));
         }
         // Every lookup starts in the last block, so whoever lacks that has served nothing.
