@@ -24,7 +24,7 @@ It first ran after [the owed blocks](../crates/proto/src/copies/wholeness.rs) ha
 | `wipe-keepers` | `status` lists no loss after `accept-loss` | [fixed](an-accepted-loss-was-only-in-the-log.md) |
 | `damage compact` | The gap of a lost log says `retry` | fixed there too |
 | `restore-all damage` | A silent loss | not traced. It went with the change that made doubt the default in `recover`, at which time the operator also began to restart damaged nodes. |
-| `restore-all recover-forgetting` | A silent loss at a node that is left out of `--restored` | found before that change, and after it too if the backup is a second old |
+| `restore-all recover-forgetting` | A silent loss at a node that is left out of `--restored` | found before that change, and after it too if the backup is a second old. Fixed since, in `recover`. |
 | `restore-most rotate`, or `retire` or `rebuild` | A write with a sound copy needs `--trust-tail` | found, and known before |
 | `wipe-keepers retire`, `damage retire` | A retired node's lost log says `retry` for good, and is not under `LOST` | new |
 

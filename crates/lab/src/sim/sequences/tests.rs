@@ -28,8 +28,7 @@ fn the_gap_of_a_lost_log_is_permanent() {
 }
 
 #[test]
-#[should_panic(expected = "no loss is silent")]
-fn known_issue_a_forgotten_node_is_doubted_after_a_quick_restore() {
+fn a_forgotten_node_is_doubted_after_a_quick_restore() {
     assert_holds("141 restore-all:8 recover-forgetting:8");
 }
 
