@@ -16,3 +16,6 @@ Naming the blocks did not cure that, since the page that the asker lacks can be 
 **Tests.** In `sim/sequences/tests.rs`: `an_accepted_loss_is_a_gap_where_notes_stand_in_for_its_log`, `status_lists_an_accepted_loss_after_a_rotation` and `the_gap_of_a_lost_log_is_permanent`.
 
 **Cost.** `accept-loss` takes one more seal. An answer that reads the log can list the span twice, once from the log and once from the row.
+
+On a real cluster, `status` then listed one loss twice: from the row, and from the log, whose block had closed a second later.
+It now joins the two. `status_lists_the_loss_of_a_whole_log_under_a_new_key_too` checks that.

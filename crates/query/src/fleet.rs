@@ -295,7 +295,6 @@ fn lost(
 ) -> Vec<Lost> {
     let (roster, rosters) = (cluster.roster(), cluster.rosters());
     let mut spans = if cluster.seals_losses() { Vec::new() } else { listed.to_vec() };
-    spans.extend(logged);
     for (node, _) in roster.members() {
         let from = seal.row(node).map_or(Time(0), |row| row.head.body.closed);
         let skipped =
@@ -303,6 +302,14 @@ fn lost(
         let cut = skipped.map(|it| LostSpan { from, until: it.lost.header.horizon });
         let all = lost_spans(node, rosters.doubts(), seal).chain(cut.filter(|it| from < it.until));
         spans.extend(all.map(|span| (node, span)));
+    }
+    // As a rule the seal has a logged loss too, but ends it before its block has closed.
+    for (node, span) in logged {
+        let own = spans.iter_mut().filter(|(owner, _)| *owner == node).map(|(_, it)| it);
+        match own.filter(|it| (it.from..it.until).contains(&span.from)).max_by_key(|it| it.until) {
+            Some(same) => same.until = same.until.max(span.until),
+            None => spans.push((node, span)),
+        }
     }
     let oldest = seal.time().minus_ms(roster.timing.retention_ms);
     let shown = |(node, LostSpan { from, until })| Lost {

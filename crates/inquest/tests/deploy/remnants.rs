@@ -82,6 +82,9 @@ fn status_lists_the_loss_of_a_whole_log_under_a_new_key_too() {
     site.start("r-0");
     site.await_ready("r-0");
     eventually("the loss", || lists_a_lost_span(&site));
+    let output = site.command(&["status", "--json"]).output().unwrap();
+    let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(status["lost"][1], Value::Null, "one loss is listed once");
 }
 
 /// Of the log of r-0. A witness may come back with an older one.
