@@ -90,7 +90,13 @@ impl Board {
         let upgrade = || has_old_rules.then(|| "it has yet to take up the new rules".into());
         let stall =
             || self.is_stalled().then(|| "it has logged nothing for 10 s; check its disk".into());
-        self.obstacle().or_else(|| self.halt()).or_else(upgrade).or_else(stall).or_else(|| {
+        let unconfirmed = || {
+            let status = self.status.borrow();
+            let awaited = status.waiting_for.as_ref().filter(|_| status.needs_operator)?;
+            Some(format!("it records, but needs {awaited}"))
+        };
+        let trouble = self.obstacle().or_else(|| self.halt()).or_else(upgrade).or_else(stall);
+        trouble.or_else(unconfirmed).or_else(|| {
             let is_judged = self.keeping.lock().roster_version >= cluster.roster().version;
             match self.refilling.lock().as_deref().filter(|_| is_judged) {
                 None => Some("it is checking its copies".into()),
@@ -163,6 +169,11 @@ mod tests {
         board.status.send_modify(|status| status.phase = Phase::Recording);
         *board.refilling.lock() = Some(Vec::new());
         assert_eq!(board.unreadiness(), None);
+        board.status.send_modify(|status| status.waiting_for = Some("an operator".into()));
+        for needs_operator in [true, false] {
+            board.status.send_modify(|status| status.needs_operator = needs_operator);
+            assert_eq!(board.unreadiness().is_some(), needs_operator);
+        }
         board.cluster.send_replace(Arc::new(Cluster::new(changed).unwrap()));
         assert!(board.unreadiness().is_some_and(|why| why.contains("new rules")));
         board.status.send_modify(|status| status.roster_version = 1);

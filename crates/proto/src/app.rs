@@ -84,6 +84,9 @@ pub struct Status {
     ///
     /// [`Input::AcceptLoss`]: crate::Input::AcceptLoss
     pub awaits_lost_data: bool,
+    /// It records, but a damaged or oversize block keeps witnesses from taking its log.
+    #[serde(skip)]
+    pub needs_operator: bool,
     /// Neither its disk nor a keeper has the log that the seal names.
     pub lacks_sealed_log: bool,
     pub incarnation: Incarnation,

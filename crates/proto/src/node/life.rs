@@ -268,7 +268,9 @@ impl Life {
             let awaited = if needs_seal { "a seal" } else { "its witnesses" };
             status.waiting_for = Some(awaited.into());
         }
-        if let Some(obstacle) = self.keeper.replicator.obstacle() {
+        let obstacle = self.keeper.replicator.obstacle();
+        status.needs_operator = obstacle.is_some();
+        if let Some(obstacle) = obstacle {
             status.waiting_for = Some(format!("an operator: {obstacle}"));
         }
     }

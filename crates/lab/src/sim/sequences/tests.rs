@@ -44,6 +44,20 @@ fn known_issue_the_lost_log_of_a_retired_node_is_a_permanent_gap() {
     assert_holds("208 wipe-keepers:5 retire:5");
 }
 
+#[test]
+#[should_panic(expected = "the time before the damaged block is lost too")]
+fn known_issue_damage_to_the_last_sealed_block_costs_only_that_block() {
+    let Sequence { seed, steps } = Sequence::parse("229 damage:3 compact:3");
+    let mut site = Site::new(seed, super::NODES);
+    for step in steps {
+        site.take(step);
+        site.write_everywhere();
+    }
+    site.follow_the_manual();
+    let lost = site.seal().unwrap().row(NodeId(3)).unwrap().lost[0];
+    assert!(lost.from.0 > 0, "the time before the damaged block is lost too");
+}
+
 /// Over 16 nodes, `why-not` goes by the notes of a node that it has no reason to visit.
 #[test]
 fn an_accepted_loss_is_a_gap_where_notes_stand_in_for_its_log() {
