@@ -16,7 +16,7 @@ use super::{POLL, Proposal, Recover, Survey};
 /// Longer than a node takes to search for its log, or to go on from the era.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// When the last block closed that is kept. None if this is not what the node waits for.
+/// When the last block closed that is kept. None if the node waits for something else, or for more.
 pub async fn accept_lost_end(
     dir: &Dir,
     client: &Client,
@@ -59,8 +59,13 @@ pub async fn accept_lost_end(
         kept.closed
     );
     Recover { agreed: Some(report), ..recover }.run(dir, true).await?;
+    let records = eventually(async || is_recording(client, node).await == Some(true)).await;
+    // The past is safe now, but the node waits for silent witnesses until it is told not to.
+    if !records && !lacks_sealed_log(client, node).await {
+        return Ok(None);
+    }
     ensure!(
-        eventually(async || is_recording(client, node).await == Some(true)).await,
+        records,
         "the loss is sealed, but {name} does not record yet; `inquest status` shows what it waits for"
     );
     Ok(Some(kept.closed))
