@@ -161,6 +161,8 @@ A patch beside an entry has the code that it discusses.
 - [`everyday`, side by side with release 1](runs/side-by-side-everyday.md)
 - [`incident` on real machines](runs/incident.md)
 - [The tests and judges that 0.4.0 had weakened](runs/review-of-weakened-judges.md)
+- [What the fixes of 0.5.0 cost](runs/costs-of-0.5.0.md)
+- [Review of the tests that changed for 0.5.0](runs/review-of-changed-tests-0.5.0.md)
 
 ## Bug stories
 
@@ -188,6 +190,7 @@ A patch beside an entry has the code that it discusses.
 - [A cut of 4 s reset links](a-short-cut-reset-links.md)
 - [A dead worker that waits for a retired one](a-dead-worker-waits-for-a-retired-one.md)
 - [A default window got a kept time refused](default-window-past-the-retention.md)
+- [A denial from 0.4.0 gave up a whole gap](old-denial-gave-up-a-whole-gap.md)
 - [A dishonest gateway can hide a loss after a restore](gateway-can-hide-a-loss.md)
 - [A drop that a loss took was denied](lost-drop-was-denied.md)
 - [A dropped message that its sender had lost](an-absence-beside-a-lost-send.md)
@@ -212,6 +215,7 @@ A patch beside an entry has the code that it discusses.
 - [A gateway's limits gave no refusal](gateway-limits-without-a-word.md)
 - [A gateway's saved answers failed `check` after a rotation](gateway-kept-old-words-for-a-lie.md)
 - [A held-back step still hid its lead](misdated-step-hid-its-lead.md)
+- [A hole that grew after `accept-loss` counted as accepted](grown-hole-counted-as-accepted.md)
 - [A job that could never finish was "just running"](stuck-job-called-running.md)
 - [A killed node lingered on busy cores](killed-node-lingered.md)
 - [A last row stopped the seals](last-row-stopped-the-seals.md)
@@ -237,6 +241,7 @@ A patch beside an entry has the code that it discusses.
 - [A long reason was cut in silence](reasons-cut-in-silence.md)
 - [A long-lived stale route was denied](stale-best-paths-were-denied.md)
 - [A longer retention left short copies](longer-retention-left-short-copies.md)
+- [A lookback that began in lost blocks kept sound pages from being served](lookback-in-lost-blocks-starves-other-tasks.md)
 - [A loss before a log's first record left no gap](loss-before-the-first-record.md)
 - [A lost acknowledgement left a gap for as long as its sender was away](a-lost-acknowledgement-left-a-gap.md)
 - [A lost head made a gap of a node's whole past](a-lost-head-took-the-whole-past.md)
@@ -379,6 +384,7 @@ A patch beside an entry has the code that it discusses.
 - [An allowance of nothing stopped a correct source](allowance-of-nothing.md)
 - [An attestation passed what signatures convict](attestations-passed-lies.md)
 - [An exclusion was a cause by rules that no longer held](exclusion-before-a-rule-change.md)
+- [An idle tick as a cause](an-idle-tick-as-a-cause.md)
 - [An index had one state for a lookup, and another for a replay](two-states-in-one-index.md)
 - [An interrupted `recover` stopped the sealing later](an-interrupted-recover-stopped-sealing.md)
 - [An old seal made a partial copy count as whole](ready-by-an-old-seal.md)
@@ -487,7 +493,9 @@ A patch beside an entry has the code that it discusses.
 - [Open: a node that is cut off serves a revoked key](open-a-missed-revocation.md)
 - [Open: a true saved answer is not confirmed once its notaries are replaced](open-former-notaries.md)
 - [Open: blocks under a former key, with no proof that they were sealed](open-blocks-under-a-former-key.md)
+- [Other prefixes were verified beside a liar](other-prefixes-beside-a-liar.md)
 - [Overlapping restarts reset a link](overlapping-restarts.md)
+- [Overwritten versions were causes](overwritten-versions-were-causes.md)
 - [Owed sends, late acknowledgements, and doubts after an upgrade](owed-sends-and-late-acknowledgements.md)
 - [Panics on a closed pipe, and in a task](panics.md)
 - [Partial copies counted as copies](partial-copies-counted.md)

@@ -9,6 +9,11 @@
 |---|---|
 | `sim` 9300001051, 6600000218; 8250001134 with `--lie random` | A large answer misses a liar that a small one names. |
 | `sim` 9630000526, 7037337908; perhaps 6600000156, 6600000224, 6600000290, 6600000304, 6600000308 | `recover` doubts a node that kept its disk. |
+| `sim` 9410010016, 9410000337 | `effects` leaves out an effect; a verified step hangs only from a false one. Untraced. Both hold under 0.4.0, whose runs and judges differ. |
+| `sim` 9410000122 with `--lie random` | A liar's needless renewal in a change of rules is verified, as in 0.4.0. |
+| `sim` 9410010418 with `--lie random` | The answer depends on which steps share a cell, as in 0.4.0. |
+| `sim` 9410000100; 9410010042 with `--lie random` | After a rollback, an event past the log's end has a gap that says `retry`. |
+| `rr` 10000500470, 10000500712 | `why` omits a needed change, or what ended an attempt. |
 | `sim` 5100000022 | An answer under a seal of former notaries is refused offline. Not tried on real processes. |
 | `sim` 6600000152, 6600000272 | Did not end in 60 s on busy cores. |
 | `rr` 612060004; `rr16` 612220061 | `why-not` omits one of several cures. |
