@@ -17,6 +17,8 @@ A message is sent again when its causes change, so all of this holds for receive
 
 What a liar has tainted still goes by records: a tuple that has been renewed on true grounds does not rest on the false step.
 
+An independent test under load found `changes` 25 times slower than in 0.4.0, with gaps at healthy nodes. Records were read key by key, also in a recount by name, so a page was decoded once for each key in it. Now the keys of a table are read in batches of about a million records, each in the log's order, until the top is settled (`keys_are_read_together_and_only_until_the_top_is_settled`). In one run of a debug build on 4 nodes there were no gaps, but 430,000 changes still took 5 s, where a release build of 0.4.0 takes 0.3 s.
+
 A node of 0.4.0 counts renewals. Its count is then that of the sealed records, so the asker corrects it and doubts nobody.
 
 **Tests.** `renewals.rs` in the checker's tests, and `a_node_that_counts_renewals_is_corrected_and_not_doubted`. The judge of random rules now draws leases, and holds `live` to the log in both directions. Before the fix, that found 15 wrong answers in 3,004 questions.

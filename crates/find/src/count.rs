@@ -130,13 +130,13 @@ fn count_keys(
     let mut all =
         in_parts(positions.clone(), |part, most| log.count_changes(&prefixes, part, most))?;
     all.retain(|key, _| keys.patterns.iter().any(|pattern| pattern.matches_key(key)));
-    for pattern in &keys.patterns {
+    for (table, patterns) in keys.patterns.iter().into_group_map_by(|it| it.table()) {
         if cluster
             .latest_program()
-            .table(pattern.table())
+            .table(table)
             .is_some_and(|it| matches!(it.kind, Kind::Derived | Kind::Message))
         {
-            renewals::discount(log, pattern, &positions, &mut all)?;
+            renewals::discount(log, &patterns, &positions, &mut all)?;
         }
     }
     for reset in if keys.resets { resets(log, positions)? } else { Vec::new() } {
