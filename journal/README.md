@@ -267,6 +267,7 @@ A patch beside an entry has the code that it discusses.
 - [A node that was away hid the withdrawal behind it](send-that-was-due-to-go.md)
 - [A node that was killed as it came up waited for a silent witness](killed-while-starting.md)
 - [A node that was rotated while it was down](rotated-while-down.md)
+- [A node was ready while it confirmed nothing](ready-while-nothing-was-confirmed.md)
 - [A node with a new key put its gap at a healthy peer](new-key-put-a-gap-at-a-peer.md)
 - [A node with a rotated key could not start on an empty disk](a-rotated-key-on-an-empty-disk.md)
 - [A node's restart in a refresh kept a withdrawn route](a-restart-in-a-refresh-kept-a-route.md)
@@ -371,6 +372,7 @@ A patch beside an entry has the code that it discusses.
 - [A worker denied a whole link](a-denied-link.md)
 - [A worker's tuple with no node was answered about the coordinator](worker-asked-of-the-coordinator.md)
 - [`accept-loss` for one damaged block gave up all before it](one-bad-block-accepted-all-history.md)
+- [`accept-loss` left a node waiting for its silent witnesses](accept-loss-beside-silent-witnesses.md)
 - [Accepting the loss of a log's end gave up its whole past](a-lost-end-cost-the-whole-past.md)
 - [ADD-PATH beside EVPN gave invented prefixes](add-path-beside-evpn.md)
 - [After a quarantine, `why` stayed partial for good](quarantine-left-a-gap.md)
@@ -380,6 +382,7 @@ A patch beside an entry has the code that it discusses.
 - [An abandoned branch won because it was longer](longer-branch-won.md)
 - [An absence was verified at a time whose writes were lost](absence-verified-in-a-lost-span.md)
 - [An accepted loss said `retry`](an-accepted-loss-said-retry.md)
+- [An accepted loss was only in the log](an-accepted-loss-was-only-in-the-log.md)
 - [An address in a value column, or a second address, meant a host route](address-in-a-value.md)
 - [An allowance of nothing stopped a correct source](allowance-of-nothing.md)
 - [An attestation passed what signatures convict](attestations-passed-lies.md)
@@ -392,6 +395,7 @@ A patch beside an entry has the code that it discusses.
 - [An older roster file let a revoked operator back in](older-roster-file.md)
 - [An outage made a partial copy count as whole](ready-after-an-outage.md)
 - [An unreadable block at an old rollback made every answer partial](old-rollback-made-later-gaps.md)
+- [An upgrade doubted a node's whole past](an-upgrade-doubted-a-whole-past.md)
 - [Answers that depended on their cells](answers-that-depended-on-cells.md)
 - [Any change of rules stopped the rerun](any-upgrade-stopped-the-rerun.md)
 - [Applications that had left kept their places](places-on-the-socket.md)
@@ -519,12 +523,14 @@ A patch beside an entry has the code that it discusses.
 - [Sealing stopped once every notary was rebuilt with a new key](rebuilt-notaries-stopped-sealing.md)
 - [Searches went through a lost span as if it were quiet](searches-passed-a-lost-span.md)
 - [Seeds that the simulator's judge got wrong](two-seeds-that-the-judge-got-wrong.md)
+- [Sequences of steps](sequences-of-steps.md)
 - [Seventh copies that nothing needed](needless-seventh-copies.md)
 - [Six of seven notaries sealed nothing](two-histories-stopped-sealing.md)
 - [Slewing through a pause](slewing-through-a-pause.md)
 - [Slow askers, and times in suggested commands](slow-askers-and-suggested-times.md)
 - [Slow clients hung a gateway](slow-clients.md)
 - [Slow transfers got small questions refused](slow-transfers-refused-small-questions.md)
+- [`status` showed a roster that no node had](status-showed-an-unsent-roster.md)
 - [`status` showed an earlier horizon after a restore](status-went-back.md)
 - [Taking out the last 0.2.0 node could stop the sealing](last-old-node-stopped-the-sealing.md)
 - [Tests that failed by chance, or could not fail](tests-that-raced.md)

@@ -251,3 +251,10 @@ fn known_issue_a_large_answer_meets_every_lie_that_a_small_one_does() {
     let runs = [run(8_250_001_134, Some(Kind::Random)), run(9_300_001_051, None)];
     assert_eq!(runs.map(|it| it.violations), [[], []]);
 }
+
+#[test]
+#[should_panic(expected = "no false green")]
+fn known_issue_beside_a_liar_no_effect_is_left_out_and_no_loose_step_verified() {
+    assert_eq!(run(9_410_010_016, None).violations, []);
+    assert_eq!(run(9_410_000_337, None).violations, []);
+}
