@@ -104,9 +104,9 @@ impl Scope {
         Self { from: self.to, to: self.to, lookback_ms: self.to.ms_since(self.cutoff()) }
     }
 
-    /// Unlike that of its last instant, a check of this is not followed upstream.
-    pub(crate) fn last_ms(&self) -> Self {
-        Self { from: self.to.minus_ms(1), ..*self }
+    /// An instant with the millisecond before it. Unlike that of an instant, its check is not followed upstream.
+    pub(crate) fn as_span(&self) -> Self {
+        Self { from: self.from.min(self.to.minus_ms(1)), ..*self }
     }
 
     pub fn cutoff(&self) -> Time {

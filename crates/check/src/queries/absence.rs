@@ -41,8 +41,8 @@ use crate::{Scope, View};
 
 #[derive(Debug, Default)]
 pub(crate) struct Absence {
-    /// Every matching record that stood at some time in the window, oldest first.
-    pub held: Vec<Record>,
+    /// Whether a match stood at some time in the window.
+    pub was_held: bool,
     /// Those that still stood at its end.
     pub standing: Vec<Record>,
     pub ever_absent: bool,
@@ -111,24 +111,16 @@ impl Absence {
         pattern: &Pattern,
         stood: Option<Time>,
     ) -> Read<Self> {
-        let sweep = |held| Sweep::new(view, scope, pattern, held, stood);
         let swept = &if stood.is_some() { scope.end() } else { *scope };
-        let in_blocks =
-            match stood.map_or_else(|| quiet_blocks(view, scope, pattern), |_| Ok(None))? {
-                Some(blocks) => {
-                    sweep(Vec::new()).if_quiet(blocks.clone())?.map(|absence| (absence, blocks.end))
-                }
-                None => None,
-            };
-        let (mut absence, end) = match in_blocks {
-            Some(found) => found,
-            None => {
-                let window = view.position_after(swept.from)?..view.position_after(scope.to)?;
-                (sweep(held_during(view, swept, pattern)?).across(window.clone())?, window.end)
-            }
-        };
-        if !absence.held.is_empty() {
+        let (mut absence, end) = Sweep::new(view, swept, pattern).with_ways(stood).run()?;
+        if absence.was_held {
             absence.standing = held_before(view, pattern, end)?;
+        }
+        if swept.from > scope.from {
+            let whole = Sweep::new(view, scope, pattern).run().map(Some);
+            if let Some((whole, _)) = view.cluster.since_checker(5, whole)? {
+                absence.widen_to(whole);
+            }
         }
         if stood.is_some() && !absence.ways.is_empty() && floods_at(view, scope, pattern)? {
             absence.narrow(view.node(), view.program_at_time(scope.to)?);
@@ -152,8 +144,6 @@ impl Absence {
                 History::new(view, scope, end).match_at(pattern, stood)?.map(|it| it.position);
         }
         if pattern.is_outgoing() {
-            absence.is_unacknowledged =
-                absence.held.is_empty() && is_unacknowledged(view, swept, pattern)?;
             absence.find_grounds(view, scope, end)?;
         } else if pattern.is_message() {
             absence.senders = senders(view, scope, pattern)?;
@@ -165,6 +155,13 @@ impl Absence {
             absence.find_rival(view, scope, pattern, end)?;
         }
         Ok(absence)
+    }
+
+    /// What is missing at the window's end says where to go on. Its vertex speaks for the `whole` window.
+    fn widen_to(&mut self, whole: Self) {
+        (self.was_held, self.outranked_by) = (whole.was_held, whole.outranked_by);
+        self.is_unacknowledged |= whole.is_unacknowledged;
+        self.needs_replay |= whole.needs_replay || whole.missing != self.missing;
     }
 
     fn find_grounds(&mut self, view: &View, scope: &Scope, end: Position) -> Read<()> {

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use foldhash::HashSet;
-use inquest_log::{Read, Record, Unread};
+use inquest_log::{Read, Unread};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Facts, Kind, Obstacle, Pattern, Program, Tuple, Way};
 
 use super::ways::Ways;
-use super::{Absence, is_given};
+use super::{Absence, held_during, is_given, is_unacknowledged, quiet_blocks};
 use crate::queries::changes::{MAX_VERSIONS, is_quiet, versions};
 use crate::view::tuples_matching;
 use crate::{Scope, View};
@@ -28,6 +28,7 @@ pub(super) struct Sweep<'a> {
     scope: &'a Scope,
     pattern: &'a Pattern,
     kind: Kind,
+    seeks_ways: bool,
     stood: Option<Time>,
     found: Absence,
     /// What was missing at the latest instant.
@@ -47,38 +48,52 @@ pub(super) struct Instant<'a> {
 }
 
 impl<'a> Sweep<'a> {
-    pub fn new(
-        view: &'a View<'a>,
-        scope: &'a Scope,
-        pattern: &'a Pattern,
-        held: Vec<Record>,
-        stood: Option<Time>,
-    ) -> Self {
+    pub fn new(view: &'a View<'a>, scope: &'a Scope, pattern: &'a Pattern) -> Self {
         let table = view.cluster.latest_program().table(pattern.table());
-        let is_given = is_given(view, pattern);
-        let needs_replay = !held.is_empty() && !is_given;
-        Self {
-            view,
-            scope,
-            pattern,
-            stood,
-            kind: table.map_or(Kind::Input, |table| table.kind),
-            found: Absence {
-                is_given,
-                needs_replay,
-                outranked_by: held.is_empty().then(BTreeSet::new),
-                held,
-                ..Absence::default()
-            },
-            lately_missing: HashSet::default(),
-        }
+        let kind = table.map_or(Kind::Input, |table| table.kind);
+        let (found, lately_missing) = Default::default();
+        Self { view, scope, pattern, kind, seeks_ways: false, stood: None, found, lately_missing }
+    }
+
+    /// It also finds how a match could come about at the window's end.
+    pub fn with_ways(self, stood: Option<Time>) -> Self {
+        Self { seeks_ways: true, stood, ..self }
+    }
+
+    /// Also returns a position with the state of the window's end.
+    pub fn run(mut self) -> Read<(Absence, Position)> {
+        let Self { view, scope, pattern, .. } = self;
+        let end = match self.stood.map_or_else(|| quiet_blocks(view, scope, pattern), |_| Ok(None))? {
+            Some(blocks) if self.is_quiet_in(blocks.clone())? => blocks.end,
+            _ => {
+                let window = view.position_after(scope.from)?..view.position_after(scope.to)?;
+                self.begin(!held_during(view, scope, pattern)?.is_empty());
+                self.across(window.clone())?;
+                window.end
+            }
+        };
+        self.found.is_unacknowledged =
+            !self.found.was_held && is_unacknowledged(view, scope, pattern)?;
+        Ok((self.found, end))
+    }
+
+    fn begin(&mut self, was_held: bool) {
+        let is_given = is_given(self.view, self.pattern);
+        self.found = Absence {
+            is_given,
+            was_held,
+            needs_replay: was_held && !is_given,
+            outranked_by: (!was_held).then(BTreeSet::new),
+            ..Absence::default()
+        };
+        self.lately_missing.clear();
     }
 
     /// Visits each instant of a window.
-    pub fn across(mut self, window: Range<Position>) -> Read<Absence> {
-        if self.found.held.is_empty() && !self.has_rules() {
+    fn across(&mut self, window: Range<Position>) -> Read<()> {
+        if !self.found.was_held && !self.has_rules() {
             self.found.ever_absent = true;
-            return Ok(self.found);
+            return Ok(());
         }
         let (mut at, mut cost) = (window.start, 0);
         let (mut watched, mut changes) = (HashSet::default(), BTreeSet::new());
@@ -86,15 +101,16 @@ impl<'a> Sweep<'a> {
         let rules = |before| Instant::new(self.view, self.scope, before).map(|it| it.program);
         let has_new_rules =
             self.has_rules() && !std::ptr::eq(rules(window.start)?, rules(window.end)?);
-        self.found.needs_replay |= has_new_rules;
+        if has_new_rules {
+            (self.found.needs_replay, self.found.outranked_by) = (true, None);
+        }
         loop {
             let mut instant = Instant::new(self.view, self.scope, at)?;
             let is_absent = instant.matching(self.pattern)?.is_empty();
             let ways = if is_absent { self.visit(&mut instant)? } else { Vec::new() };
             if at == window.end {
                 self.forget_what_came(window.end, is_absent)?;
-                self.complete(&mut instant, ways)?;
-                return Ok(self.found);
+                return self.complete(&mut instant, ways);
             }
             cost += instant.cost;
             for pattern in instant.read {
@@ -109,26 +125,29 @@ impl<'a> Sweep<'a> {
                 Some(&change) if cost <= MAX_COST => self.view.step_end(change)?.min(window.end),
                 _ => window.end,
             };
-            self.found.needs_replay |= cost > MAX_COST;
+            if cost > MAX_COST {
+                (self.found.needs_replay, self.found.outranked_by) = (true, None);
+            }
         }
     }
 
-    /// Visits only the end of `blocks`, in which no key matched. None if something that the rules
+    /// Visits only the end of `blocks`, in which no key matched. False if something that the rules
     /// read changed in them.
-    pub fn if_quiet(mut self, blocks: Range<Position>) -> Read<Option<Absence>> {
+    fn is_quiet_in(&mut self, blocks: Range<Position>) -> Read<bool> {
+        self.begin(false);
         let mut instant = Instant::new(self.view, self.scope, blocks.end)?;
         let ways = self.visit(&mut instant)?;
         self.complete(&mut instant, ways)?;
         for pattern in BTreeSet::from_iter(&instant.read) {
             if pattern != self.pattern && !is_quiet(self.view, pattern, blocks.clone())? {
-                return Ok(None);
+                return Ok(false);
             }
         }
-        Ok(Some(self.found))
+        Ok(true)
     }
 
     fn complete(&mut self, end: &mut Instant<'a>, ways: Vec<Way>) -> Read<()> {
-        if !ways.is_empty() {
+        if self.seeks_ways && !ways.is_empty() {
             let mut search = Ways::new(self.view, self.scope, self.pattern, end);
             search.stood = self.stood;
             self.found.ways = search.complete(ways)?;

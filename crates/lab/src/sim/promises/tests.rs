@@ -8,8 +8,7 @@ use crate::sim::world::World;
 
 /// The seeds have 40 nodes.
 #[test]
-#[should_panic(expected = "is shown as absent, but the rules say otherwise")]
-fn known_issue_an_absence_on_a_path_through_a_large_fleet_holds_for_the_whole_window() {
+fn an_absence_on_a_path_through_a_large_fleet_holds_for_the_whole_window() {
     for seed in [9_100_000_010, 6_600_000_014] {
         assert_eq!(run_asking_why_not(seed, 120).violations, []);
     }
