@@ -12,6 +12,7 @@ mod reading;
 mod render;
 mod stays;
 mod trails;
+mod updates;
 mod vacancies;
 
 use foldhash::HashMap;

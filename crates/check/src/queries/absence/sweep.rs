@@ -63,15 +63,16 @@ impl<'a> Sweep<'a> {
     /// Also returns a position with the state of the window's end.
     pub fn run(mut self) -> Read<(Absence, Position)> {
         let Self { view, scope, pattern, .. } = self;
-        let end = match self.stood.map_or_else(|| quiet_blocks(view, scope, pattern), |_| Ok(None))? {
-            Some(blocks) if self.is_quiet_in(blocks.clone())? => blocks.end,
-            _ => {
-                let window = view.position_after(scope.from)?..view.position_after(scope.to)?;
-                self.begin(!held_during(view, scope, pattern)?.is_empty());
-                self.across(window.clone())?;
-                window.end
-            }
-        };
+        let end =
+            match self.stood.map_or_else(|| quiet_blocks(view, scope, pattern), |_| Ok(None))? {
+                Some(blocks) if self.is_quiet_in(blocks.clone())? => blocks.end,
+                _ => {
+                    let window = view.position_after(scope.from)?..view.position_after(scope.to)?;
+                    self.begin(!held_during(view, scope, pattern)?.is_empty());
+                    self.across(window.clone())?;
+                    window.end
+                }
+            };
         self.found.is_unacknowledged =
             !self.found.was_held && is_unacknowledged(view, scope, pattern)?;
         Ok((self.found, end))

@@ -261,7 +261,7 @@ impl<'w> Inquiry<'_, 'w> {
         rules.filter(move |it| it.claim == Claim::RestsOn && it.table() == table)
     }
 
-    fn search(
+    pub fn search(
         &mut self,
         node: NodeId,
         span: (Time, Time),

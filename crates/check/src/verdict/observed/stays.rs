@@ -25,7 +25,7 @@ impl<'w> Inquiry<'_, 'w> {
         self.check_absence(root);
         let is_seen = self.graph.gaps.is_empty();
         held.iter().for_each(|&it| _ = self.vertex(it, Some(root)));
-        let stale = self.follow_holders(root + 1);
+        let stale = self.stale_holders(root, pattern);
         let mut outcome = match held.is_empty() {
             _ if !is_seen => Outcome::Unknown,
             true => Outcome::NeverHeld,
@@ -70,6 +70,30 @@ impl<'w> Inquiry<'_, 'w> {
 
     fn has_match(&mut self, node: NodeId, prefixes: &[Pattern], at: Time) -> bool {
         self.last_in_force(node, prefixes, (at, at)).is_some()
+    }
+
+    /// As [`Self::follow_holders`]. One that only missed an update is held up by the grounds of its new value.
+    fn stale_holders(&mut self, root: usize, asked: &Pattern) -> Vec<(usize, Sighting<'w>)> {
+        let (mut stale, mut updated, mut first) = (Vec::new(), Vec::new(), root + 1);
+        while first < self.graph.vertices.len() {
+            stale.extend(self.follow_holders(first));
+            first = self.graph.vertices.len();
+            updated = self.missed_updates(root, asked, &stale.iter().map(|it| it.0).collect_vec());
+            for (at, grounds) in &updated {
+                grounds.iter().for_each(|it| self.new_ground(*at, it.start));
+            }
+        }
+        let is_updated = |it: &mut (usize, _)| updated.iter().any(|update| update.0 == it.0);
+        self.found.outlived.extend(stale.extract_if(.., is_updated));
+        self.found.causes.retain(|&at| updated.iter().all(|update| update.0 != at));
+        stale
+    }
+
+    /// Copies may lean on one another in a circle, so only a ground with no vertex yet gets an edge.
+    fn new_ground(&mut self, at: usize, ground: Sighting<'w>) {
+        if !self.graph.has(&Id::Record(ground.node, ground.it.position)) {
+            self.vertex(ground, Some(at));
+        }
     }
 
     /// Gives the vertices from `at` on the grounds that stood at the window's end. Returns those that

@@ -124,6 +124,36 @@ fn a_tuple_that_has_outlived_its_grounds_is_why_it_stays() {
     }
 }
 
+/// `r-1` copies from `r-0`, and `r-2` from `r-1` up to version 5.
+#[test]
+fn a_missed_update_keeps_a_key_only_if_the_new_value_would_end_it() {
+    let mut lab = Lab::under(
+        "feed bgp. observed origin(-> node: node, newest: int) from bgp.
+        observed stored(key: text -> version: int) from bgp.
+        explain fetch: stored(Key, Version) :- origin(Node, Newest), stored(Key, Version) at Node,
+            Version <= Newest.
+        explain write: stored(_, _) :- not origin(_, _).",
+    );
+    lab.see(1, "origin(r-0, 100)");
+    lab.see(2, "origin(r-1, 5)");
+    (0..3).for_each(|node| lab.see(node, "stored(a, 1)"));
+    let (kept, stale) =
+        ((Outcome::NeverRetracted, "r-0 stored"), (Outcome::SentNotReceived, "r-1 stored"));
+    for (change, expected) in [
+        ("stored(a, 2)", [kept, kept, stale]),
+        ("stored(a, 9)", [kept, stale, stale]),
+        ("-stored(a, 9)", [stale; 3]),
+    ] {
+        lab.wait(10);
+        lab.see(0, change);
+        lab.wait(10);
+        let questions = [(1, "stored(a)"), (2, "stored(a)"), (2, "stored(a, 1)")];
+        for ((node, asked), (outcome, cause)) in questions.into_iter().zip(expected) {
+            assert_outcome(&lab.keeps(node, asked), outcome, &[cause]);
+        }
+    }
+}
+
 #[test]
 fn a_value_that_another_replaced_has_gone() {
     let mut lab = Lab::serving();
