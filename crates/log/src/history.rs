@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::page::{Body, Kind, WRONG_KIND, content_of, hash_of};
 use crate::pages::{fetch, require};
 use crate::wire::Input;
-use crate::{Head, PageId, PageRef, Pages, Read, Unread};
+use crate::{Head, Packed, Page, PageId, PageRef, PageSet, Pages, Read, Unread};
 
 /// How many total losses a descent follows back.
 const MAX_LOSSES: usize = 256;
@@ -196,6 +196,22 @@ pub(crate) fn peaks_of(head: &Head, pages: &dyn Pages) -> Read<Peaks> {
     };
     require(peaks.last().ends_with(&Summary::of(head)), "a head disagrees with its root")?;
     Ok(peaks)
+}
+
+/// The root and the forks of the block that ends in `head`, worked out from the root of the `previous` head
+/// and the hash of the header. The block's first three pages may each give that. Empty if `known` lacks them.
+pub fn history_pages(previous: &Head, head: &Head, known: &PageSet) -> Vec<Packed> {
+    let pages = known.packed().into_iter().filter_map(|it| Page::unpack(&it).ok());
+    let references = pages.flat_map(|page| page.refs().into_iter().chain([page.reference()]));
+    let mut headers = references.filter(|it| it.id == PageId::new(previous.blocks, 1));
+    let with_header = |header: PageRef| {
+        let (mut peaks, mut pages) = (peaks_of(previous, known).ok()?, Vec::new());
+        let leaf = Summary { hash: header.hash, ..Summary::of(head) };
+        peaks.push(0, leaf, |id, fork| pages.push(Packed::new(id, fork)))?;
+        pages.push(Packed::new(peaks.root_id(), &content_of(Kind::Root, &peaks)));
+        (peaks.summary() == Summary::of(head)).then_some(pages)
+    };
+    headers.find_map(with_header).unwrap_or_default()
 }
 
 /// Goes back over losses to the root under which the goal is first `reached`.

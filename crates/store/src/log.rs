@@ -7,14 +7,16 @@
 //! | found on opening | taken as |
 //! |---|---|
 //! | the last frames fail their checksums | a torn tail: dropped, and sent again by whoever has it |
-//! | the same, but the [`length`] file says that they had been synced | damage: dropped, and [admitted](LogStore::has_lost_from) |
+//! | the same, but the [`length`] file says that they had been synced | damage: dropped but for its [`loose`] pages, and [admitted](LogStore::has_lost_from) |
 //! | an earlier frame fails, when it is read | damage: reported, and a gap from then on |
 //! | the disk gives an error | nothing: the store does not open, and no block is dropped |
 
 mod aside;
+mod branches;
 mod compact;
 mod holes;
 mod length;
+mod loose;
 mod parity;
 mod read;
 mod rebuild;
@@ -25,12 +27,12 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use inquest_log::{Head, Packed};
-use inquest_roster::{NodeId, Signed};
+use inquest_log::Head;
+use inquest_roster::{Hash, NodeId, Signed};
 use parking_lot::{Mutex, RwLock};
 
 use crate::segment::Segment;
-use crate::shelf::Caches;
+use crate::shelf::{Caches, StoreId};
 use crate::{Folder, Label, SEGMENT_BLOCKS};
 
 /// Clones share one store. Any number of threads may read while one writes.
@@ -38,7 +40,7 @@ use crate::{Folder, Label, SEGMENT_BLOCKS};
 pub struct LogStore(Arc<Shared>);
 
 struct Shared {
-    owner: NodeId,
+    id: StoreId,
     folder: Folder,
     caches: Arc<Caches>,
     /// Held across a write and its sync, which `state` never is.
@@ -63,7 +65,10 @@ struct State {
     /// The holes that nobody can fill, the newest first.
     given_up: Vec<Range<u64>>,
     setbacks: u64,
-    bridges: Vec<Packed>,
+    /// A head beyond the tail that nobody can give.
+    lost_end: Option<Head>,
+    loose: loose::Loose,
+    branches: branches::Branches,
     /// The oldest block of the last run that filled a gap.
     last_filled: Option<u64>,
     aside: aside::Aside,
@@ -81,7 +86,7 @@ const LAST_ROW_FILE: &str = "last-row";
 
 impl LogStore {
     /// Reads the list of files and the last block, whatever the length of the log.
-    pub(crate) fn open(owner: NodeId, folder: Folder, caches: Arc<Caches>) -> io::Result<Self> {
+    pub(crate) fn open(id: StoreId, folder: Folder, caches: Arc<Caches>) -> io::Result<Self> {
         let names = folder.list()?;
         let segments = names.iter().filter_map(|name| name.strip_suffix(".blocks")?.parse().ok());
         let segments = segments.filter(|&index| index < u64::MAX / SEGMENT_BLOCKS).collect();
@@ -97,19 +102,19 @@ impl LogStore {
             claimed,
             is_renaming,
             aside: aside::load(&folder)?,
-            bridges: holes::load_bridges(&folder)?,
+            loose: loose::load(&folder, &names)?,
+            branches: branches::load(id.0, &folder, &names, &caches)?,
             ..State::default()
         };
         let (writing, opening, state) = (Mutex::new(()), RwLock::new(()), Mutex::new(state));
         let length = length::Length::open(&folder)?;
-        let store =
-            Self(Arc::new(Shared { owner, folder, caches, writing, opening, length, state }));
+        let store = Self(Arc::new(Shared { id, folder, caches, writing, opening, length, state }));
         store.find_tail()?;
         Ok(store)
     }
 
     pub fn owner(&self) -> NodeId {
-        self.0.owner
+        self.0.id.0
     }
 
     /// The label of the last block, which is durable.
@@ -201,8 +206,12 @@ impl LogStore {
         }
         let _opening = self.0.opening.read();
         let open = || self.0.folder.existing(&segment_name(index));
-        self.0.caches.segment(self.owner(), index, open)
+        self.0.caches.segment(self.0.id, index, open)
     }
+}
+
+fn short_hash(hash: &Hash) -> u64 {
+    u64::from_le_bytes(hash.0.as_chunks().0[0])
 }
 
 fn segment_name(index: u64) -> String {

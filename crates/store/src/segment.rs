@@ -20,7 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_log::{MAX_PAGE_BYTES, Packed, PageId};
+use inquest_log::{MAX_PAGE_BYTES, Packed, Page, PageId};
 
 use self::Miss::Absent;
 use crate::cold::Stored;
@@ -35,6 +35,7 @@ const TABLE_BYTES: u64 = SEGMENT_BLOCKS * SLOT_BYTES;
 const FRAME_HEADER_BYTES: u64 = 8;
 const COMPACTED: u64 = u32::MAX as u64;
 const MAX_OFFSET: u64 = 1 << 62;
+const MAX_SALVAGED_PAGES: u64 = 1 << 18;
 
 #[derive(Clone)]
 pub(crate) struct Segment(pub Arc<dyn DiskFile>);
@@ -106,6 +107,25 @@ impl Segment {
 
     pub fn page_at(&self, frame: u64, id: PageId) -> Found<Packed> {
         Ok(Packed { id, bytes: self.part(frame, u64::from(id.index) + 1)?.into() })
+    }
+
+    /// Whatever a damaged frame has in place of each page, unchecked.
+    pub fn pages(&self, number: u64) -> Found<Vec<Packed>> {
+        let frame = self.frame(number)?;
+        // Either of the two may be what is damaged.
+        let (parts, label_start) = self.pair(frame, 4)?;
+        let counts = [parts.saturating_sub(1), (label_start / 4).saturating_sub(4)];
+        let count = counts.into_iter().filter(|&it| it <= MAX_SALVAGED_PAGES).max().unwrap_or(0);
+        let (mut pages, mut bytes) = (Vec::new(), 0);
+        for index in 0..count as u32 {
+            let page = for_certain(self.page_at(frame, PageId::new(number, index)))?;
+            bytes += page.as_ref().map_or(0, |it| it.bytes.len());
+            if bytes > MAX_BLOCK_BYTES {
+                break;
+            }
+            pages.extend(page.filter(|it| Page::unpack(it).is_ok()));
+        }
+        Ok(pages)
     }
 
     pub fn block(&self, number: u64) -> Found<Stored> {

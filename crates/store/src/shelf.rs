@@ -48,7 +48,7 @@ impl Shelf {
         Ok(match self.logs.write().entry(owner) {
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => {
-                entry.insert(LogStore::open(owner, folder, self.caches.clone())?).clone()
+                entry.insert(LogStore::open((owner, None), folder, self.caches.clone())?).clone()
             }
         })
     }
@@ -89,9 +89,12 @@ impl Shelf {
     }
 }
 
+/// The owner of a log, and which of its left branches this is, if any.
+pub(crate) type StoreId = (NodeId, Option<u64>);
+
 /// Bounds open files and decoded pages. The hasher is fixed, so that simulations repeat.
 pub(crate) struct Caches {
-    segments: Cache<(NodeId, u64), Segment, UnitWeighter, FixedState>,
+    segments: Cache<(StoreId, u64), Segment, UnitWeighter, FixedState>,
     pages: Cache<(NodeId, PageId), Arc<Page>, PageWeight, FixedState>,
     pub workshop: Workshop,
 }
@@ -138,17 +141,17 @@ impl Caches {
 
     pub fn segment(
         &self,
-        owner: NodeId,
+        store: StoreId,
         index: u64,
         open: impl FnOnce() -> io::Result<Option<Arc<dyn DiskFile>>>,
     ) -> io::Result<Option<Segment>> {
-        if let Some(segment) = self.segments.get(&(owner, index)) {
+        if let Some(segment) = self.segments.get(&(store, index)) {
             return Ok(Some(segment));
         }
-        Ok(open()?.map(Segment).inspect(|file| self.segments.insert((owner, index), file.clone())))
+        Ok(open()?.map(Segment).inspect(|file| self.segments.insert((store, index), file.clone())))
     }
 
-    pub fn close(&self, owner: NodeId, index: u64) {
-        self.segments.remove(&(owner, index));
+    pub fn close(&self, store: StoreId, index: u64) {
+        self.segments.remove(&(store, index));
     }
 }

@@ -10,6 +10,7 @@ mod clocks;
 mod cold;
 mod doubts;
 mod histories;
+mod left_branches;
 mod mixes;
 mod notaries;
 mod operator;

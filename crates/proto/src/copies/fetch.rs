@@ -9,7 +9,7 @@ use inquest_store::{LogStore, SignedBlock};
 use super::{Fetch, leads_to};
 
 /// A reply ends with the block that takes it past this size.
-const REPLY_BYTES: usize = 1 << 20;
+pub(super) const REPLY_BYTES: usize = 1 << 20;
 const MAX_REPLY_BLOCKS: usize = 256;
 
 impl Fetch {

@@ -1,6 +1,6 @@
 //! What owners and witnesses say to each other.
 
-use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId};
+use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId, PageRef};
 use inquest_roster::{Never, NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
@@ -41,8 +41,8 @@ pub enum CopyMessage {
     Challenge(PageId),
     Sample(Option<Packed>),
     Fetch(Fetch),
-    /// Newest first. A sender that lacks the block shows the last one that it has before it, with no pages
-    /// but those that link it to a later head. Empty if it has nothing of use.
+    /// Newest first. Empty if the sender lacks the block. But it shows a starting owner the last one that it
+    /// has before that, with no pages but those that link it to a later head.
     Fetched(Fetch, Vec<SignedBlock>),
     /// "This node is gone, and you are in line to keep its log." Sent to that node itself, it asks
     /// whether it is still there.
@@ -71,10 +71,13 @@ pub enum CopyMessage {
     ColdSpans(NodeId, Vec<Head>),
     /// "I will soon fetch the span of this node's log that ends here."
     Rebuild(NodeId, Head),
-    /// "You lack this block. Have you nothing of use before it either?" Answered only if so. Release 0.4.0
-    /// drops it, and its empty `Fetched` speaks of the one block alone.
-    AskBelow(Fetch),
-    NothingBelow(Fetch),
+    /// "I lack that block. This is the last that I have before it, if any is of use." An empty `Fetched` follows
+    /// for release 0.4.0, which drops these three. From that release, it speaks of the one block alone.
+    Lacking(Fetch, Option<Box<SignedBlock>>),
+    /// "Give me these pages of the blocks that you lack."
+    FetchPages(Fetch, Vec<PageRef>),
+    /// The first of those that were asked for, and what the sender has of it and of the next few.
+    Pages(Fetch, Option<PageRef>, Vec<Option<Packed>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,7 +133,7 @@ impl CopyMessage {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
             Self::Claimed(..) | Self::Stray(_) => true,
-            Self::Fetched(fetch, _) => fetch.recovering,
+            Self::Fetched(fetch, _) | Self::Pages(fetch, ..) => fetch.recovering,
             _ => false,
         }
     }
@@ -145,6 +148,8 @@ impl CopyMessage {
             Self::Offer(_)
                 | Self::Release
                 | Self::Fetched(..)
+                | Self::Lacking(..)
+                | Self::Pages(..)
                 | Self::ColdSpans(..)
                 | Self::Sample(_)
                 | Self::Handover(_)

@@ -1,7 +1,7 @@
 //! Which blocks of a log are owed, and whether a copy has them.
 //!
 //! A block is *owed* if the sealed head proves it, a question within the retention may need it, and no
-//! accepted loss covers it. Keepers fetch every unexpired block that the head proves, and give up a hole
+//! accepted loss covers it. So is one of a branch that the roster lists. Keepers fetch every unexpired block that the head proves, and give up a hole
 //! only if nobody can fill it. Such a copy is *complete*, which is what `/ready` waits for. It is *whole*
 //! if none of its holes is owed, which is what `COPIES`, the metrics and `accept-loss` go by.
 
@@ -10,7 +10,7 @@ use std::ops::Range;
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_check::{Certified, Row};
 use inquest_log::{Head, Log, Unread};
-use inquest_roster::{NodeId, Rosters, Time, Timing};
+use inquest_roster::{LeftBranch, NodeId, Rosters, Signed, Time, Timing, decode};
 use inquest_store::LogStore;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +56,7 @@ impl Wholeness {
         now: Time,
         accepted: &[SealedLoss],
     ) -> Self {
-        if !is_complete(store, head) {
+        if !store.has(head) || !is_complete(store, head, rosters, now) {
             return Self::Partial;
         }
         let holes = retained_holes(store, head, rosters, now);
@@ -105,9 +105,25 @@ impl Hole {
 }
 
 /// Whether the store has all that is to be had of the log up to `head`.
-pub(super) fn is_complete(store: &LogStore, head: &Head) -> bool {
-    while store.survey() {}
-    store.has(head) && store.is_complete()
+pub(super) fn is_complete(store: &LogStore, head: &Head, rosters: &Rosters, now: Time) -> bool {
+    store.is_complete_up_to(head) && has_left_branches(store, rosters, now)
+}
+
+/// The same for the branches that recoveries have left. Their time is in doubt, which covers any hole.
+pub(super) fn has_left_branches(store: &LogStore, rosters: &Rosters, now: Time) -> bool {
+    let mut owed = left_branches(store.owner(), rosters, now);
+    owed.all(|(head, _)| store.branch(&head).is_some_and(|it| it.is_complete_up_to(&head)))
+}
+
+/// Those that a question may still read, each with its head.
+pub(super) fn left_branches(
+    owner: NodeId,
+    rosters: &Rosters,
+    now: Time,
+) -> impl Iterator<Item = (Head, &LeftBranch)> {
+    let listed = rosters.left_branches(owner);
+    let listed = listed.filter_map(|it| Some((decode::<Signed<Head>>(&it.head).ok()?.body, it)));
+    listed.filter(move |(head, _)| head.closed >= kept_since(owner, rosters, now))
 }
 
 /// Whether any of the row's log is owed. An active node needs its last state, however old that is.

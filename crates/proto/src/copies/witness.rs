@@ -10,6 +10,8 @@ mod disposal;
 mod former_duties;
 mod intake;
 mod last_row;
+mod left_branch;
+mod loose_pages;
 mod orphan;
 mod rebuilds;
 mod refill;
@@ -27,10 +29,10 @@ use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster, Evidence};
-use inquest_log::Head;
+use inquest_log::{Head, PageRef};
 use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 use inquest_seal::expiry_ms;
-use inquest_store::{LogStore, Shelf};
+use inquest_store::{LogStore, Shelf, SignedBlock};
 
 use super::{CopyMessage, Fetch, Grown};
 use crate::Tuning;
@@ -47,6 +49,8 @@ use unreadable::Unreadable;
 const UPKEEP_MS: u64 = 1_000;
 /// A seal this old is replaced even if nothing calls for it, so that expiry goes on.
 const IDLE_SEAL_MS: u64 = 600_000;
+/// How old a seal may be by which a node is refused a block.
+const STRANGER_SEAL_MS: u64 = 15_000;
 /// The least time between two whole seals, which every node of a fleet that starts or lags would like.
 const SEAL_RETRY_MS: u64 = 1_000;
 const SEAL_MS_PER_ROW: u64 = 5;
@@ -187,10 +191,19 @@ impl Witness {
                     replica.fetched(from, fetch, blocks, context);
                 });
             }
-            CopyMessage::AskBelow(fetch) => self.deny_below(now, from, fetch),
-            CopyMessage::NothingBelow(fetch) => {
-                return self.with_replica(fetch.owner, now, out, |replica, _| {
-                    replica.denied_below(now, from, &fetch);
+            CopyMessage::Lacking(fetch, shown) => {
+                return self.with_replica(fetch.owner, now, out, |replica, context| {
+                    for (repair, store) in replica.repairs() {
+                        repair.lacking(store, (from, &fetch), shown.clone(), context);
+                    }
+                });
+            }
+            CopyMessage::FetchPages(fetch, wanted) => self.give_pages(now, from, fetch, &wanted),
+            CopyMessage::Pages(fetch, first, pages) => {
+                return self.with_replica(fetch.owner, now, out, |replica, context| {
+                    for (repair, store) in replica.repairs() {
+                        repair.pages(store, (from, &fetch), (first, &pages), context);
+                    }
                 });
             }
             // A keeper asks whether this node is still there.
@@ -357,11 +370,24 @@ impl Witness {
         may_wait: bool,
         out: &mut Vec<WitnessOutput>,
     ) {
-        let Some(reply) = self.answer(now, from, fetch, may_wait) else { return };
-        let goes_on = matches!(&reply, CopyMessage::Fetched(_, blocks)
-            if !fetch.recovering && blocks.last().is_some_and(|it| it.number() > fetch.down_to));
-        out.push(WitnessOutput::Send(from, reply));
-        let store = self.shelf.pages(fetch.owner).filter(|_| goes_on);
+        let store = self.shelf.pages(fetch.owner);
+        let may_show = store.iter().all(|store| self.may_show(store, from));
+        // A later seal may make the asker a keeper.
+        if !may_show && self.seal.iter().all(|(_, at)| now.ms_since(*at) >= STRANGER_SEAL_MS) {
+            self.request_seal(now, out);
+        }
+        let Some(blocks) = self.answer(now, from, fetch, may_wait) else { return };
+        if blocks.is_empty() && !fetch.recovering {
+            let shown = store.as_ref().and_then(|store| crossing::show(store, &fetch));
+            if shown.is_some() && !may_show {
+                return;
+            }
+            out.push(WitnessOutput::Send(from, CopyMessage::Lacking(fetch, shown.map(Box::new))));
+        }
+        let goes_on =
+            !fetch.recovering && blocks.last().is_some_and(|it| it.number() > fetch.down_to);
+        out.push(WitnessOutput::Send(from, CopyMessage::Fetched(fetch, blocks)));
+        let store = store.filter(|_| goes_on);
         let ends = store.map_or(Vec::new(), |store| rebuilds::next_spans(&fetch, &store));
         if ends.len() > 1 {
             out.push(WitnessOutput::Send(from, CopyMessage::ColdSpans(fetch.owner, ends)));
@@ -380,10 +406,14 @@ impl Witness {
     fn may_show(&self, store: &LogStore, to: NodeId) -> bool {
         let owner = store.owner();
         let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(owner));
-        to == owner
+        [owner, self.me].contains(&to)
             || self.cluster.rosters().duties().witness_line(owner).take(COPIES).any(|it| it == to)
             || row.is_some_and(|row| row.holders.contains(&to))
             || store.keepers().contains(&to)
+            || self
+                .seal
+                .iter()
+                .any(|(seal, _)| refill::keepers(self.me, owner, seal, &self.cluster).contains(&to))
     }
 
     /// None while the reader has had its fill or may not see the block, or the disk gives errors, so
@@ -394,17 +424,15 @@ impl Witness {
         from: NodeId,
         fetch: Fetch,
         may_wait: bool,
-    ) -> Option<CopyMessage> {
+    ) -> Option<Vec<SignedBlock>> {
         let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(fetch.owner));
         let sealed = row.map(|row| row.head.body);
         let store = self.shelf.pages(fetch.owner);
         if let Some(store) = store.as_ref().filter(|store| !self.may_show(store, from)) {
             self.reader(from, now).has_credit(now).then_some(())?;
             self.reader(from, now).spend(0);
-            let lacks = !store.has(&fetch.head)
-                && self.unreadable.may_deny(&fetch, store, now)
-                && (Some(fetch.head) == sealed || crossing::show(store, &fetch).is_none());
-            return lacks.then_some(CopyMessage::Fetched(fetch, Vec::new()));
+            let lacks = !store.keeps(&fetch.head) && self.unreadable.may_deny(&fetch, store, now);
+            return lacks.then(Vec::new);
         }
         self.in_flight.retain(|&(.., arrival)| now < arrival);
         let is_repeat = self.in_flight.iter().any(|&(to, it, _)| (to, it) == (from, fetch));
@@ -429,24 +457,28 @@ impl Witness {
                     .and_then(|store| fetch.next_best(&store, self.cluster.rosters(), sealed))
                     .unwrap_or_default(),
             );
-        } else if blocks.is_empty() && !fetch.recovering && Some(fetch.head) != sealed {
-            blocks.extend(store.and_then(|store| crossing::show(&store, &fetch)));
         }
         let bytes = blocks.iter().map(|block| block.packed_bytes()).sum();
         self.reader(from, now).spend(bytes);
         self.in_flight.push((from, fetch, now.plus_ms((bytes / SLOW_LINK_BYTES_PER_MS) as u64)));
-        Some(CopyMessage::Fetched(fetch, blocks))
+        Some(blocks)
     }
 
-    fn deny_below(&mut self, now: Time, from: NodeId, fetch: Fetch) -> Option<CopyMessage> {
+    /// As [`Self::answer`], it is silent if it has what it may not show.
+    fn give_pages(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        fetch: Fetch,
+        wanted: &[PageRef],
+    ) -> Option<CopyMessage> {
         self.reader(from, now).has_credit(now).then_some(())?;
-        self.reader(from, now).spend(0);
-        // As in `answer`, nothing is shown in place of the sealed head.
-        let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(fetch.owner));
-        let is_sealed = row.is_some_and(|row| row.head.body == fetch.head);
-        let store = self.shelf.pages(fetch.owner).filter(|_| !is_sealed);
-        let shown = store.and_then(|store| crossing::show(&store, &fetch));
-        shown.is_none().then_some(CopyMessage::NothingBelow(fetch))
+        let store = self.shelf.pages(fetch.owner);
+        let pages = loose_pages::answer(store.as_ref(), wanted);
+        let bytes = pages.iter().flatten().map(|page| page.bytes.len()).sum();
+        self.reader(from, now).spend(bytes);
+        let may_show = bytes == 0 || store.is_some_and(|store| self.may_show(&store, from));
+        may_show.then(|| CopyMessage::Pages(fetch, wanted.first().copied(), pages))
     }
 
     fn reader(&mut self, node: NodeId, now: Time) -> &mut Budget {
@@ -560,6 +592,10 @@ impl<'a> Context<'a> {
 
     fn last_seal(&self) -> Option<&'a Certified> {
         self.seal.map(|(seal, _)| seal)
+    }
+
+    fn seal_time(&self) -> Time {
+        self.last_seal().map_or(Time(0), Certified::time)
     }
 
     /// The seal, if it came within the last `age_ms`. Otherwise asks for another.

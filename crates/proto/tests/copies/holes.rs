@@ -1,7 +1,7 @@
 //! A hole costs only the hole.
 
 use inquest_check::seal::{LossKind, SealedLoss};
-use inquest_log::Log;
+use inquest_log::{Log, Page, Pages};
 use inquest_proto::copies::{CopyMessage, Wholeness};
 use inquest_store::MemoryDisk;
 
@@ -65,18 +65,9 @@ fn every_disk_can_be_replaced_in_turn_beside_blocks_that_are_damaged_everywhere(
 
 /// The nodes from `first` on answer as release 0.4.0 does.
 fn answer_as_before(fleet: &mut Fleet, first: u16) {
-    fleet.meddler = Box::new(move |from, to, mut message| {
-        match &mut message {
-            CopyMessage::AskBelow(_) if to.0 >= first => return None,
-            CopyMessage::Fetched(fetch, blocks)
-                if from.0 >= first
-                    && blocks.first().is_some_and(|it| it.head().root != fetch.head.root) =>
-            {
-                blocks.clear()
-            }
-            _ => {}
-        }
-        Some((from, to, message))
+    fleet.meddler = Box::new(move |from, to, message| {
+        let is_new = matches!(message, CopyMessage::Lacking(..));
+        (!is_new || from.0.max(to.0) < first).then_some((from, to, message))
     });
 }
 
@@ -197,13 +188,16 @@ fn keepers_count_what_the_log_of_a_retired_owner_lacks() {
 
 /// Release 0.4.0 takes only an empty reply for a denial.
 #[test]
-#[should_panic(expected = "it still waits for a denial")]
-fn known_issue_a_keeper_on_an_earlier_release_is_not_ready_beside_a_hole() {
+fn a_keeper_on_an_earlier_release_gets_ready_beside_a_hole() {
     let mut fleet = with_some_history();
-    fleet.meddler = Box::new(|from, to, message| {
-        let is_shown = matches!(&message, CopyMessage::Fetched(fetch, blocks)
-            if blocks.first().is_some_and(|it| it.head().root != fetch.head.root));
-        (to.0 != 1 || !is_shown).then_some((from, to, message))
+    fleet.meddler = Box::new(|from, to, message| match message {
+        CopyMessage::Lacking(..) if to.0 == 1 => None,
+        CopyMessage::Fetched(fetch, blocks)
+            if to.0 == 1 && blocks.is_empty() && !fetch.recovering =>
+        {
+            Some((from, to, CopyMessage::Lacking(fetch, None)))
+        }
+        other => Some((from, to, other)),
     });
     (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
     fleet.restart_on(1, MemoryDisk::new(1));
@@ -213,15 +207,46 @@ fn known_issue_a_keeper_on_an_earlier_release_is_not_ready_beside_a_hole() {
 }
 
 #[test]
-#[should_panic(expected = "a sound page is not copied")]
-fn known_issue_a_refill_drops_the_sound_pages_of_a_block_that_is_damaged_everywhere() {
+fn a_refill_copies_every_sound_page_of_a_block_that_is_damaged_everywhere() {
+    for (number, index) in [(44, 0), (63, 4), (44, usize::MAX)] {
+        let mut fleet = with_some_history();
+        let mut pages = fleet.store(1, 0).unwrap().block(number).unwrap().pages;
+        let damaged = pages[index.min(pages.len() - 1)].clone();
+        // A page of the history tree can be worked out.
+        pages.retain(|page| index < usize::MAX || *page != damaged);
+        for keeper in 0..4 {
+            assert!(fleet.nodes[usize::from(keeper)].disk.flip_in(&damaged.bytes));
+            assert!(fleet.store(keeper, 0).unwrap().block(number).is_none());
+        }
+        fleet.run(2_000);
+        for keeper in 0..4 {
+            replace_disk(&mut fleet, keeper);
+            fleet.start(keeper);
+            for page in &pages {
+                let reference = Page::unpack(page).unwrap().reference();
+                let copied = fleet.store(keeper, 0).unwrap().page(&reference);
+                assert!(copied.is_ok(), "{} is not copied", page.id);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_log_of_a_retired_owner_outlasts_damage_to_its_last_block_in_every_copy() {
     let mut fleet = with_some_history();
-    let block = fleet.store(1, 0).unwrap().block(44).unwrap();
-    let has_sound_pages = |fleet: &Fleet| {
-        block.pages[1..].iter().all(|page| fleet.store(1, 0).unwrap().packed(page.id).is_some())
-    };
-    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
-    assert!(has_sound_pages(&fleet));
-    replace_disk(&mut fleet, 1);
-    assert!(has_sound_pages(&fleet), "a sound page is not copied");
+    fleet.nodes[0].block_ms = 60_000;
+    fleet.run(3_000);
+    fleet.kill(0);
+    fleet.retire_everywhere(0);
+    fleet.run(40_000);
+    let last = fleet.sealed(0).blocks - 1;
+    for keeper in 1..4 {
+        assert_eq!(fleet.tail(keeper, 0), fleet.sealed(0));
+        damage(&mut fleet, keeper, last);
+        fleet.start(keeper);
+    }
+    for keeper in 1..4 {
+        replace_disk(&mut fleet, keeper);
+        assert_eq!(unreadable(&fleet, keeper), [last], "at node {keeper}");
+    }
 }

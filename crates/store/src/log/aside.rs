@@ -56,15 +56,21 @@ impl LogStore {
         self.retain_aside(|number| !settled.contains(&number))
     }
 
-    /// The block that ends in `head`, be it stored or aside.
+    /// The block that ends in `head`, be it stored, aside or in a [branch](LogStore::branch).
     pub fn block_of(&self, head: &Head) -> Option<SignedBlock> {
         self.whole(self.stored_of(head)?, &|| true)
+    }
+
+    /// Whether it has that block's label, in any of those places.
+    pub fn keeps(&self, head: &Head) -> bool {
+        self.label_of(head).is_some() || self.branches().any(|branch| branch.has(head))
     }
 
     pub(super) fn stored_of(&self, head: &Head) -> Option<Stored> {
         let number = head.blocks.checked_sub(1)?;
         let mut rivals = self.stored(number).into_iter().chain(self.stored_aside(number));
-        rivals.find(|stored| stored.0.head().root == head.root)
+        let own = rivals.find(|stored| stored.0.head().root == head.root);
+        own.or_else(|| self.branches().find_map(|branch| branch.stored_of(head)))
     }
 
     pub(super) fn label_of(&self, head: &Head) -> Option<Label> {

@@ -226,7 +226,7 @@ impl Compaction {
         }
         shared.state.lock().is_renaming = true;
         let _opening = shared.opening.write();
-        shared.caches.close(shared.owner, self.index);
+        shared.caches.close(shared.id, self.index);
         shared.folder.rename(DRAFT_FILE, &segment_name(self.index))?;
         shared.state.lock().compacted.insert(self.index, self.until);
         Ok(())

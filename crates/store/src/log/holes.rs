@@ -1,25 +1,13 @@
 //! The blocks that a copy lacks between its floor and its tail.
-//!
-//! The way from a head to a block leads through later blocks, so a hole can hide sound blocks below
-//! it. A *bridge* is a page of that way whose own block is missing. The file `bridges` keeps them.
 
-use std::io::{self, ErrorKind};
 use std::ops::Range;
 
-use inquest_log::{Packed, PageId};
+use inquest_log::Head;
 
 use super::{LogStore, State};
-use crate::Folder;
 
-const BRIDGES_FILE: &str = "bridges";
-const MAX_BRIDGES: usize = 4096;
 /// How many unreadable blocks one search passes, since a peer chooses where it starts.
 const MAX_BLOCKS_PASSED: usize = 64;
-
-pub(super) fn load_bridges(folder: &Folder) -> io::Result<Vec<Packed>> {
-    let saved = folder.load(BRIDGES_FILE)?;
-    Ok(saved.and_then(|bytes| inquest_roster::decode(&bytes).ok()).unwrap_or_default())
-}
 
 impl LogStore {
     /// The runs of unexpired blocks that are missing or known to be damaged, the newest first. It reads
@@ -55,9 +43,15 @@ impl LogStore {
         self.0.state.lock().setbacks
     }
 
-    /// Durably keeps `pages`, which the caller has checked. They are served by hash like any others.
-    pub fn keep_bridges(&self, pages: Vec<Packed>) -> io::Result<()> {
-        self.change_bridges(|bridges| bridges.extend(pages))
+    /// Notes that nobody can give the blocks from the tail up to `head`. Kept in memory only.
+    pub fn give_up_end(&self, head: Head) {
+        self.0.state.lock().lost_end = Some(head);
+    }
+
+    /// Whether the store has all that is to be had of the log up to `head`.
+    pub fn is_complete_up_to(&self, head: &Head) -> bool {
+        while self.survey() {}
+        (self.has(head) || self.0.state.lock().lost_end == Some(*head)) && self.is_complete()
     }
 
     /// The last block before `number` that can be read or rebuilt, as far as a short search tells.
@@ -77,27 +71,6 @@ impl LogStore {
     pub fn is_stranded(&self, number: u64) -> bool {
         let first = self.stored(number).and_then(|stored| Some(stored.recipe()?.0));
         first.is_some_and(|first| self.run_start(number) > first.saturating_sub(1))
-    }
-
-    pub(super) fn bridges(&self, id: PageId) -> Vec<Packed> {
-        self.0.state.lock().bridges.iter().filter(|page| page.id == id).cloned().collect()
-    }
-
-    pub(super) fn change_bridges(&self, change: impl FnOnce(&mut Vec<Packed>)) -> io::Result<()> {
-        let _writing = self.0.writing.lock();
-        let mut bridges = self.0.state.lock().bridges.clone();
-        let before = bridges.len();
-        change(&mut bridges);
-        match bridges.len() {
-            count if count == before => {}
-            0 => self.0.folder.remove(BRIDGES_FILE)?,
-            1..=MAX_BRIDGES => {
-                self.0.folder.save(BRIDGES_FILE, &inquest_roster::encode(&bridges))?
-            }
-            _ => return Err(io::Error::new(ErrorKind::QuotaExceeded, "a log has too many holes")),
-        }
-        self.0.state.lock().bridges = bridges;
-        Ok(())
     }
 }
 

@@ -90,11 +90,7 @@ impl LogStore {
             piece => top.piece(piece).map(Arc::new).filter(is_it).inspect(&keep),
         };
         let from_disk = || {
-            let own = self
-                .packed(stored)
-                .and_then(|it| self.filled_in(it, || self.stored(id.block), is_wanted));
-            let rivals = own.into_iter().chain(self.pages_aside(stored, is_wanted));
-            let rivals = rivals.chain(std::iter::once(stored).flat_map(|id| self.bridges(id)));
+            let rivals = self.rivals(stored, is_wanted);
             let mut tops = rivals.filter_map(|packed| Page::unpack(&packed).ok().map(Arc::new));
             tops.find_map(|top| within(&top).inspect(|_| keep(&top)))
         };
@@ -103,6 +99,23 @@ impl LogStore {
             true => Unread::Wrong(*reference),
             false => Unread::Missing(*reference),
         })
+    }
+
+    /// A page or bundle as it is stored, checked against its hash. It rebuilds no cold block.
+    pub fn stored_page(&self, reference: &PageRef) -> Option<Packed> {
+        let is_it = |it: &Packed| Page::unpack(it).is_ok_and(|it| it.hash() == reference.hash);
+        self.rivals(reference.id, &|| false).find(is_it)
+    }
+
+    /// All that is kept under an id, unchecked.
+    fn rivals(&self, id: PageId, is_wanted: &dyn Fn() -> bool) -> impl Iterator<Item = Packed> {
+        let own =
+            self.packed(id).and_then(|it| self.filled_in(it, || self.stored(id.block), is_wanted));
+        let left = self.branches().flat_map(move |branch| {
+            Vec::from_iter(branch.packed(id).into_iter().chain(branch.loose_pages(id)))
+        });
+        let others = self.pages_aside(id, is_wanted).chain(self.loose_pages(id)).chain(left);
+        own.into_iter().chain(others)
     }
 
     /// A page as it lies on the disk, unchecked. Most pages of a cold block are empty.

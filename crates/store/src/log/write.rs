@@ -93,6 +93,7 @@ impl LogStore {
             };
             run.iter().filter(differs).try_for_each(|block| self.forget(block.number()))?;
             self.write(first.number(), |segment| segment.write_inner(run))?;
+            self.retain_loose(|n| !(last.number()..=first.number()).contains(&n))?;
             let mut state = self.0.state.lock();
             state.damaged.retain(|n| !(last.number()..=first.number()).contains(n));
             state.last_filled = Some(last.number());
@@ -107,7 +108,7 @@ impl LogStore {
     /// After a lower number than the last, the blocks in between are to be kept again.
     pub fn expire(&self, number: u64) -> io::Result<()> {
         self.retain_aside(|aside| aside >= number)?;
-        self.change_bridges(|bridges| bridges.retain(|page| page.id.block >= number))?;
+        self.retain_loose(|loose| loose >= number)?;
         let _writing = self.0.writing.lock();
         if number < self.floor() {
             self.0.state.lock().floor = number;
@@ -121,6 +122,7 @@ impl LogStore {
             let first_kept = if all { u64::MAX } else { number - number % SEGMENT_BLOCKS };
             state.floor = if all { 0 } else { number };
             state.given_up.retain(|_| !all);
+            state.lost_end.take_if(|_| all);
             state.setbacks += u64::from(all);
             state.whole_from = if all { 0 } else { state.whole_from.max(first_kept) };
             state.damaged.retain(|&damaged| damaged >= first_kept);
@@ -141,8 +143,10 @@ impl LogStore {
             match self.try_read(number, |segment| segment.block(number))? {
                 // It may have outlived only the process.
                 Some(block) => break segment.0.sync().map(|()| Some(block.0.label))?,
-                None => self.write(number, |segment| segment.clear(number..number + 1))?,
+                None if number >= self.0.length.blocks() => {}
+                None => self.keep_pages_of(number)?,
             }
+            self.write(number, |segment| segment.clear(number..number + 1))?;
             end = number;
         };
         let mut state = self.0.state.lock();
@@ -191,7 +195,7 @@ impl LogStore {
     }
 
     /// Unlike [`LogStore::label`], safe to call while writing.
-    fn stored_label(&self, number: u64) -> Option<Label> {
+    pub(super) fn stored_label(&self, number: u64) -> Option<Label> {
         self.read(number, |segment| segment.label(number))
     }
 
@@ -206,7 +210,7 @@ impl LogStore {
             Some(segment) => segment,
             None => {
                 let segment = Segment(self.0.folder.file(&segment_name(index))?);
-                self.0.caches.close(self.owner(), index);
+                self.0.caches.close(self.0.id, index);
                 self.0.state.lock().segments.insert(index);
                 segment
             }
@@ -218,7 +222,7 @@ impl LogStore {
         self.0.state.lock().compacted.remove(&index);
         self.0.folder.remove(&segment_name(index))?;
         self.0.state.lock().segments.remove(&index);
-        self.0.caches.close(self.owner(), index);
+        self.0.caches.close(self.0.id, index);
         let parity = parity::file_name(index);
         self.0.folder.existing(&parity)?.map_or(Ok(()), |_| self.0.folder.remove(&parity))
     }

@@ -1,8 +1,8 @@
 //! Gets a refill past a hole.
 //!
 //! A source that lacks a block shows the last one that it has below it. The asker fetches that one only
-//! if its own tail proves it, so no other history gets in. If the way there leads through a damaged
-//! block, the source gives the sound pages of that way, and the asker keeps them as bridges.
+//! if its own head proves it, so no other history gets in. If the way there leads through a damaged
+//! block, it has first fetched the [sound pages](super::loose_pages) of that.
 
 use std::sync::Arc;
 
@@ -14,34 +14,30 @@ use crate::copies::wholeness::first_hidden;
 
 /// What to show in place of the block that `fetch` asks for, if anything may be of use.
 pub(super) fn show(store: &LogStore, fetch: &Fetch) -> Option<SignedBlock> {
-    let label = store.label(store.last_sound_before(fetch.head.blocks)?)?;
-    let way = Touched::new(store.in_passing());
-    let _as_far_as_it_leads = Log::new(&store.head()?.body, &way).begins_with(&label.head.body);
-    let mut pages = way.packed();
-    pages.retain(|page| (label.head.body.blocks..fetch.head.blocks).contains(&page.id.block));
-    let is_of_use = label.number() >= fetch.down_to || !pages.is_empty();
-    // The end of the way is in the block itself.
-    let end = Touched::new(store.in_passing());
-    Log::new(&label.head.body, &end).begins_with(&label.head.body).ok()?;
-    pages.extend(end.packed());
-    is_of_use.then_some(SignedBlock { label, pages })
+    let leads_there =
+        |it: &LogStore| it.label(fetch.head.blocks).is_some_and(|next| next.previous == fetch.head);
+    let branch = store.branch(&fetch.head).or_else(|| store.branches().find(leads_there));
+    branch.iter().chain([store]).find_map(|store| {
+        let last = store.last_sound_before(fetch.head.blocks).filter(|&it| it >= fetch.down_to);
+        let label = store.label(last?)?;
+        // The end of the way is in the block itself.
+        let end = Touched::new(store.in_passing());
+        Log::new(&label.head.body, &end).begins_with(&label.head.body).ok()?;
+        Some(SignedBlock { label, pages: end.packed() })
+    })
 }
 
 /// What to ask next of the source that has answered `fetch` with the block `shown`. None if it has
 /// nothing more to give. A head without a root asks only to be shown the last block before it.
-pub(super) fn follow(store: &LogStore, fetch: &Fetch, shown: &SignedBlock) -> Option<Head> {
+pub(super) fn follow(
+    store: &LogStore,
+    top: &Head,
+    fetch: &Fetch,
+    shown: &SignedBlock,
+) -> Option<Head> {
     let head = *Some(shown.head()).filter(|it| (1..=fetch.head.blocks).contains(&it.blocks))?;
-    let way = Touched::new(Both(store, shown.page_set()));
-    let is_proven = Log::new(&store.head()?.body, &way).begins_with(&head);
-    let is_new = |page: &&Arc<Page>| {
-        page.id().block >= head.blocks && store.uncached().page(&page.reference()).is_err()
-    };
-    let bridges = way.pages().iter().filter(is_new).map(|page| page.packed().clone()).collect();
-    if let Err(error) = store.keep_bridges(bridges) {
-        tracing::error!("{error}");
-    }
-    let blocks = match is_proven {
-        Ok(true) => return lacks(store, &head).then_some(head),
+    let blocks = match Log::new(top, &Both(store, shown.page_set())).begins_with(&head) {
+        Ok(true) => return (head != fetch.head && lacks(store, &head)).then_some(head),
         // The source has another branch. Each half that is fetched raises `down_to` for the next search.
         Ok(false) => fetch.down_to.midpoint(head.blocks),
         Err(unread) => first_hidden(unread),

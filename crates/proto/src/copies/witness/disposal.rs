@@ -13,6 +13,7 @@ use inquest_store::{LogStore, SignedBlock};
 
 use super::Context;
 use super::ageing::aged_until;
+use crate::copies::wholeness::left_branches;
 use crate::copies::{CopyMessage, Span};
 
 /// A spare keeps its copy at least this long, since a witness that has failed often fails again.
@@ -94,16 +95,23 @@ impl Span {
             store.whole_from() <= from
                 || store.is_complete() && store.given_up().iter().all(is_apart)
         };
-        self.head.blocks <= store.floor() || store.has(&self.head) && reaches_back()
+        self.head.blocks <= store.floor()
+            || store.has(&self.head) && reaches_back()
+            || store.branches().any(|branch| branch.floor() <= self.from && self.is_in(&branch))
     }
 }
 
 /// What others must have, for nothing to be lost with this copy: each run of its blocks, and those that
-/// are aside. None while the disk cannot tell.
+/// are aside or in a branch. None while the disk cannot tell.
 fn spans_of(store: &LogStore, mut head: Head) -> Option<Vec<Span>> {
     let span = |from, head| Span { owner: store.owner(), from, head };
     let aside = store.ends_aside().into_iter().take(MAX_SPANS);
     let mut spans: Vec<_> = aside.map(|end| span(0, end.body)).collect();
+    for branch in store.branches() {
+        let Some(tail) = branch.head() else { continue };
+        let runs = spans_of(&branch, tail.body)?.into_iter();
+        spans.extend(runs.map(|run| span(run.from.max(branch.floor()), run.head)));
+    }
     for hole in store.holes().into_iter().take(MAX_SPANS - 1) {
         spans.push(span(hole.end, head));
         if hole.start <= store.floor() {
@@ -126,6 +134,13 @@ pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, context
     let aged = |log| aged_until(log, age_ms, timing.block_ms);
     let Some(aged) = context.own.as_ref().and_then(aged).max(aged(store)) else { return };
     let cutoff = seal.time().minus_ms(age_ms).min(aged);
+    let is_old = |it: &LogStore| {
+        let mut owed = left_branches(store.owner(), context.cluster.rosters(), seal.time());
+        it.head().is_some_and(|tail| tail.body.closed < cutoff && owed.all(|it| it.0 != tail.body))
+    };
+    if let Err(error) = store.branches().filter(is_old).try_for_each(|it| it.expire(u64::MAX)) {
+        tracing::error!("{error}");
+    }
     let has_ended = context.cluster.roster().is_retired(store.owner()) && sealed < cutoff;
     let needed = match released && has_ended && head.closed < cutoff {
         true => Ok(head.blocks),

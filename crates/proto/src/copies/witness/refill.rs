@@ -111,7 +111,8 @@ impl Refill {
             let is_whole = || match replica {
                 Some(replica) if owner == me => is_fresh && replica.is_whole(),
                 Some(replica) if replica.is_on_duty() => replica.is_whole_with(sealed),
-                _ => sealed.is_none_or(|head| replica.is_some_and(|it| it.has_all_up_to(head))),
+                _ => sealed
+                    .is_none_or(|head| replica.is_some_and(|it| it.has_all_up_to(head, context))),
             };
             if is_lacking && is_whole() {
                 is_lacking = false;
@@ -158,6 +159,9 @@ impl Whole {
         if !replica.is_on_duty() {
             return true;
         }
+        if !replica.has_branches() {
+            return false;
+        }
         if replica.is_whole() {
             *self = Self::of(replica, now);
             return true;
@@ -169,7 +173,12 @@ impl Whole {
 
 /// An owner that is gone does not go back to its line. Its log stays with those who hold it, and
 /// passes on only in place of one that is silent.
-fn keepers(me: NodeId, owner: NodeId, seal: &Certified, cluster: &Cluster) -> Vec<NodeId> {
+pub(super) fn keepers(
+    me: NodeId,
+    owner: NodeId,
+    seal: &Certified,
+    cluster: &Cluster,
+) -> Vec<NodeId> {
     let Some(row) = seal.row(owner).filter(|_| is_gone(owner, seal, cluster)) else {
         return cluster.rosters().duties().witness_line(owner).take(COPIES).collect();
     };

@@ -1,17 +1,20 @@
 //! Finds what a store lacks or has damaged, and asks for it, from the newest block down.
 //!
 //! A gap is passed over once its sources have failed. It is given up only if each has said that it has no
-//! block of it that the tail proves.
+//! block or page of it that the tail proves.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use inquest_log::{Head, Log};
-use inquest_roster::{NodeId, Time};
-use inquest_store::LogStore;
+use inquest_log::{Head, Log, Packed, PageRef};
+use inquest_roster::{Hash, NodeId, Time};
+use inquest_store::{LogStore, SignedBlock};
 
-use super::Context;
+use super::loose_pages::PageSearch;
+use super::scrubber::Scrubber;
 use super::sources::Sources;
 use super::stripes::Stripes;
+use super::{Context, crossing};
 use crate::copies::wholeness::is_owed;
 use crate::copies::{CopyMessage, Fetch};
 
@@ -30,6 +33,16 @@ const SPAN_BYTES: usize = 64 << 10;
 const RETRY_MS: u64 = 100;
 /// How soon to try again the gaps that nobody could fill.
 const NEXT_PASS_MS: u64 = 15_000;
+const MAX_KEPT_SEARCHES: usize = 256;
+
+/// A head that a copy should reach, and has not.
+#[derive(Clone, Copy)]
+pub(super) enum Target {
+    /// Only its owner's word is behind it.
+    Offered(Head),
+    /// The seal or the roster says that the log ends there. If nobody has that block, the rest is owed still.
+    Last(Head),
+}
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -50,14 +63,16 @@ pub(super) struct Repair {
     denied_gaps: Vec<Range<u64>>,
     /// Who has said that it has nothing of the gap that is being asked for.
     denials: Vec<Denial>,
-    /// Whether they have been [asked to confirm](CopyMessage::AskBelow) that.
-    has_asked_below: bool,
+    /// The source that is being asked for pages, and the block that it has shown below them.
+    search: Option<(Asked, PageSearch, Option<Box<SignedBlock>>)>,
+    /// How far earlier ones have come on this disk, by the root of the gap and their first block.
+    searches: BTreeMap<(Hash, u64), PageSearch>,
     /// The next question for a source that may have blocks further down in that gap.
     follow_up: Option<Asked>,
     /// Whether the source that is asked has answered the last ping.
     is_source_up: bool,
-    /// The last target that nobody had.
-    lost_target: Option<Head>,
+    /// The target that this pass has gone on without.
+    passed_target: Option<Head>,
     next_pass: Time,
     pub stripes: Stripes,
 }
@@ -68,6 +83,8 @@ pub(super) struct Asked {
     fetch: Fetch,
     /// Where the gap ends.
     gap: Head,
+    /// The head that proves the gap, unless that is only offered.
+    top: Option<Head>,
     at: Time,
     /// Whether [`Stripes`] chose the source. If it fails, all sources are still to be tried.
     is_striped: bool,
@@ -84,30 +101,47 @@ impl Repair {
         self.due
     }
 
-    /// Whether every node that may have had `target` has said that it does not.
-    pub fn has_given_up(&self, target: &Head) -> bool {
-        self.lost_target == Some(*target)
-    }
-
     /// Starts again from the tail, without waiting.
     pub fn hurry(&mut self, now: Time) {
         (self.below, self.denied_gaps, self.cycle_began) = (None, Vec::new(), None);
         if self.asked.is_some_and(|asked| asked.is_striped) {
             self.put_aside();
         }
-        if self.asked.is_none() && (self.failures == 0 || self.due.is_none()) {
+        if self.asked.is_none()
+            && self.search.is_none()
+            && (self.failures == 0 || self.due.is_none())
+        {
             self.due = Some(now);
         }
     }
 
-    pub fn look_around(&mut self, now: Time) {
-        if now >= self.next_pass {
-            self.due.get_or_insert(now);
+    /// Looks for damage and for gaps. Call it about once a second.
+    pub fn inspect(&mut self, store: &LogStore, scrubber: &mut Scrubber, context: &Context) {
+        // What still cannot be read is fetched again like any damage.
+        let _ = store.reread();
+        scrubber.step(context.now, store);
+        for block in store.take_damage() {
+            let log = context.cluster.roster().name(store.owner());
+            tracing::warn!(%log, block, "a stored block is damaged; fetching it again");
+            // A copy that is off duty gets no other repair.
+            if !store.mend(block)
+                && let Err(error) = store.rebuild_history(block)
+            {
+                tracing::error!("{error}");
+            }
+            self.hurry(context.now);
+        }
+        if context.now >= self.next_pass {
+            self.due.get_or_insert(context.now);
         }
     }
 
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due.is_some_and(|due| now >= due)
+    }
+
     pub fn pause(&mut self) {
-        (self.due, self.asked) = (None, None);
+        (self.due, self.asked, self.search) = (None, None, None);
     }
 
     /// The question, if it was asked of `from` and is still unanswered. One reply answers a
@@ -124,24 +158,84 @@ impl Repair {
 
     /// The source has given nothing of the gap that it was `asked` about.
     pub fn denied(&mut self, asked: Asked, is_full: bool) {
-        self.denials.retain(|it| it.asked.source != asked.source);
-        // Only a source that shows earlier blocks gets a follow-up.
-        self.denials.push(Denial { asked, is_full: is_full || asked.fetch.head != asked.gap });
+        let earlier = self.denials.extract_if(.., |it| it.asked.source == asked.source).last();
+        let is_full = is_full || earlier.is_some_and(|it| it.is_full && it.asked.gap == asked.gap);
+        self.denials.push(Denial { asked, is_full });
     }
 
-    /// The source has nothing before the block that it has denied either.
-    pub fn denied_below(&mut self, now: Time, from: NodeId, fetch: &Fetch) {
-        let is_it = |it: &&mut Denial| (it.asked.source, it.asked.fetch) == (from, *fetch);
-        let Some(denial) = self.denials.iter_mut().find(is_it) else { return };
-        denial.is_full = true;
-        if self.has_asked_below && self.asked.is_none() && self.denials.iter().all(|it| it.is_full)
-        {
-            self.due = Some(now);
+    /// A source lacks the block of `fetch`, and has `shown` the last that it has before that.
+    pub fn lacking(
+        &mut self,
+        store: &LogStore,
+        (from, fetch): (NodeId, &Fetch),
+        shown: Option<Box<SignedBlock>>,
+        context: &mut Context,
+    ) {
+        let Some(asked) = self.take_question(from, fetch) else { return };
+        let last = fetch.head.blocks.saturating_sub(1);
+        let first = shown.as_ref().map_or(fetch.down_to, |it| it.head().blocks).min(last);
+        if self.searches.len() >= MAX_KEPT_SEARCHES {
+            self.searches.clear();
+        }
+        let heads = asked.top.into_iter().flat_map(|top| [top, asked.gap]);
+        let mut search = PageSearch::under(heads, first..asked.gap.blocks);
+        if asked.top.is_some() {
+            let known = self.searches.entry((asked.gap.root, first)).or_insert(search);
+            known.descend(store);
+            search = known.clone();
+        }
+        self.search_on(store, (asked, search, shown), context);
+    }
+
+    /// Takes a reply to [`CopyMessage::FetchPages`].
+    pub fn pages(
+        &mut self,
+        store: &LogStore,
+        (from, fetch): (NodeId, &Fetch),
+        (first, pages): (Option<PageRef>, &[Option<Packed>]),
+        context: &mut Context,
+    ) {
+        let is_it = |(asked, search, _): &mut (Asked, PageSearch, _)| {
+            (asked.source, asked.fetch, search.wanted().first().copied()) == (from, *fetch, first)
+        };
+        let Some((asked, mut search, shown)) = self.search.take_if(is_it) else { return };
+        context.backfill.spend(pages.iter().flatten().map(|page| page.bytes.len()).sum());
+        match search.take(pages.to_vec(), store) {
+            Ok(()) => self.search_on(store, (asked, search, shown), context),
+            Err(error) => {
+                tracing::error!("{error}");
+                self.failed(context.now, asked);
+            }
+        }
+    }
+
+    /// Asks for more pages, and then for the block that was shown. After that the source has nothing more.
+    fn search_on(
+        &mut self,
+        store: &LogStore,
+        (asked, search, shown): (Asked, PageSearch, Option<Box<SignedBlock>>),
+        context: &mut Context,
+    ) {
+        if !search.wanted().is_empty() {
+            self.put_aside();
+            let question = CopyMessage::FetchPages(asked.fetch, search.wanted().to_vec());
+            context.send(asked.source, question);
+            self.search = Some((asked, search, shown));
+            return self.await_reply(context.now);
+        }
+        let follow =
+            |(top, shown): (Head, Box<_>)| crossing::follow(store, &top, &asked.fetch, &shown);
+        match asked.top.zip(shown).and_then(follow) {
+            Some(head) => self.follow_up(context.now, asked, head),
+            None => {
+                self.denied(asked, true);
+                self.answered(context.now, asked, false, false);
+            }
         }
     }
 
     /// The source lacks what it was `asked` for, and is next to be asked for `head`.
-    pub fn follow_up(&mut self, now: Time, asked: Asked, head: Head) {
+    fn follow_up(&mut self, now: Time, asked: Asked, head: Head) {
         self.put_aside();
         self.follow_up = Some(Asked { fetch: Fetch { head, ..asked.fetch }, ..asked });
         self.due = Some(now);
@@ -153,9 +247,9 @@ impl Repair {
             self.put_aside();
             (self.failures, self.latency_ms) = (0, now.ms_since(asked.at));
             self.stripes.answered(asked.source, self.latency_ms);
-            self.lost_target = None;
+            self.search = None;
             (self.due, self.cycle_began) = (Some(now), Some(asked.at).filter(|_| !urgent));
-        } else if self.asked.is_none() {
+        } else if self.asked.is_none() && self.search.is_none() {
             self.failed(now, asked);
         }
     }
@@ -179,7 +273,7 @@ impl Repair {
     pub fn step(
         &mut self,
         store: &LogStore,
-        target: Option<Head>,
+        target: Option<Target>,
         (sources, is_waiting): (&Sources, bool),
         context: &mut Context,
     ) {
@@ -190,11 +284,21 @@ impl Repair {
                 false => self.failed(context.now, asked),
             };
         }
+        if let Some((asked, ..)) = self.search.take() {
+            return self.failed(context.now, asked);
+        }
         if let Some(began) = self.cycle_began.take() {
             let rest_ms = context.now.ms_since(began).clamp(1, MAX_REST_MS);
             return self.due = Some(context.now.plus_ms(rest_ms));
         }
         self.due = Some(context.now);
+        let (top, target) = match target {
+            Some(Target::Offered(head)) => (None, Some(head)),
+            Some(Target::Last(head)) => {
+                (Some(head), Some(head).filter(|&it| self.passed_target != Some(it)))
+            }
+            None => (store.head().map(|tail| tail.body), None),
+        };
         let head = match target {
             Some(target) => target,
             None => match self.next_gap(store, context.now) {
@@ -210,25 +314,24 @@ impl Repair {
         }
         let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
         if self.failures >= 2 * sources.asked.len() {
-            let are_exhausted = |must_be_full: bool| {
-                let denials = self.denials.iter().filter(|it| it.asked.gap == head);
-                let valid = denials.filter(|it| it.is_full || !must_be_full);
-                let deniers: Vec<_> = valid.map(|it| it.asked.source).collect();
-                sources.are_exhausted(&deniers, head.blocks, store, context)
-            };
-            let is_end_denied = are_exhausted(false);
-            let is_denied = is_end_denied
-                && are_exhausted(
-                    target.is_none() && needs_full_denials(store, stored, &head, context),
-                );
-            if is_end_denied && !is_denied && !self.has_asked_below {
-                return self.ask_below(context);
-            }
-            if is_denied {
+            let must_be_full =
+                target.is_none() && needs_full_denials(store, stored, &head, context);
+            let denials = self.denials.iter().filter(|it| it.asked.gap == head);
+            let valid = denials.filter(|it| it.is_full || !must_be_full);
+            let deniers: Vec<_> = valid.map(|it| it.asked.source).collect();
+            if top.is_some() && sources.are_exhausted(&deniers, head.blocks, store, context) {
                 self.denied_gaps.push(stored..head.blocks);
-                self.lost_target = target.or(self.lost_target);
+                target.into_iter().for_each(|target| store.give_up_end(target));
             }
-            return self.pass_over(store, stored, target.is_some(), context);
+            // A newer seal may name other holders.
+            context.recent_seal(NEXT_PASS_MS);
+            (self.failures, self.turn, self.denials) = (0, 0, Vec::new());
+            return match (target, top) {
+                (Some(_), None) => self.end_pass(store, context.now, false),
+                (Some(_), Some(_)) => (self.passed_target, self.below) = (target, None),
+                (None, _) if stored == 0 => self.end_pass(store, context.now, true),
+                (None, _) => self.below = Some(stored - 1),
+            };
         }
         let is_astray = self.failures > 0 && ends_other_branch(store, stored);
         let mut down_to = if is_astray { store.floor() } else { stored.max(store.floor()) };
@@ -247,7 +350,7 @@ impl Repair {
         let keeper = can_wait.then(|| self.stripes.keeper_of(&head)).flatten();
         let source = keeper.unwrap_or(sources.asked[turn % sources.asked.len()]);
         let (at, is_striped) = (context.now, keeper.is_some());
-        self.ask(Asked { source, fetch, gap: head, at, is_striped }, context);
+        self.ask(Asked { source, fetch, gap: head, top, at, is_striped }, context);
     }
 
     fn ask(&mut self, asked: Asked, context: &mut Context) {
@@ -256,19 +359,12 @@ impl Repair {
         if asked.is_striped {
             return self.ping(asked.source, context);
         }
-        self.due = Some(context.now.plus_ms(self.timeout_ms() << self.failures.min(2)));
+        self.await_reply(context.now);
     }
 
-    fn ask_below(&mut self, context: &mut Context) {
-        for Denial { asked, .. } in self.denials.iter().filter(|it| !it.is_full) {
-            context.send(asked.source, CopyMessage::AskBelow(asked.fetch));
-        }
-        self.has_asked_below = true;
-        self.due = Some(context.now.plus_ms(self.timeout_ms()));
-    }
-
-    fn timeout_ms(&self) -> u64 {
-        (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS)
+    fn await_reply(&mut self, now: Time) {
+        let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
+        self.due = Some(now.plus_ms(timeout_ms << self.failures.min(2)));
     }
 
     fn ping(&mut self, source: NodeId, context: &mut Context) {
@@ -298,18 +394,6 @@ impl Repair {
         wanted
     }
 
-    /// Goes on below the gap that begins at `start`.
-    fn pass_over(&mut self, store: &LogStore, start: u64, is_target: bool, context: &mut Context) {
-        // A newer seal may name other holders.
-        context.recent_seal(NEXT_PASS_MS);
-        (self.failures, self.turn, self.has_asked_below) = (0, 0, false);
-        self.denials.clear();
-        self.below = start.checked_sub(1).filter(|_| !is_target);
-        if self.below.is_none() {
-            self.end_pass(store, context.now, !is_target);
-        }
-    }
-
     fn end_pass(&mut self, store: &LogStore, now: Time, left_gaps: bool) {
         let is_denied = |hole: &Range<u64>| {
             self.denied_gaps.iter().any(|gap| gap.start <= hole.start && hole.end <= gap.end)
@@ -318,10 +402,13 @@ impl Repair {
         if let Some(holes) = holes.filter(|holes| holes.iter().all(is_denied)) {
             store.give_up(holes);
         }
-        let rests = left_gaps && store.is_complete() || self.lost_target.is_some();
+        let rests = match &self.passed_target {
+            Some(target) => store.is_complete_up_to(target),
+            None => left_gaps && store.is_complete(),
+        };
         let next_pass = now.plus_ms(if rests { NEXT_PASS_MS } else { 0 });
-        let (overdue, lost_target) = (std::mem::take(&mut self.overdue), self.lost_target);
-        *self = Self { next_pass, overdue, lost_target, ..Self::default() };
+        let Self { overdue, searches, .. } = std::mem::take(self);
+        *self = Self { next_pass, overdue, searches, ..Self::default() };
     }
 }
 

@@ -60,6 +60,15 @@ impl Sources {
         Self { asked, all }
     }
 
+    /// With these `keepers` first. This node may be one, and then it asks itself.
+    pub fn after(self, keepers: &[NodeId]) -> Self {
+        let [asked, all] = [self.asked, self.all].map(|mut others| {
+            others.retain(|node| !keepers.contains(node));
+            [keepers, &others].concat()
+        });
+        Self { asked, all }
+    }
+
     /// Whether the gap before block `end`, which the `deniers` lack, is to be had nowhere. A silent node may have it, until
     /// the roster takes that node out. For blocks that are past their time, being gone is enough.
     pub fn are_exhausted(

@@ -39,6 +39,7 @@ impl Strays {
             heads.extend(store.head().into_iter().chain(below_tail));
         }
         heads.extend(self.aside.1.iter().take(MAX_SHOWN).cloned());
+        heads.extend(store.branches().filter_map(|branch| branch.head()).take(MAX_SHOWN));
         // Under a former key, the owner takes no other head.
         let rosters = context.cluster.rosters();
         let version = rosters.latest().version;

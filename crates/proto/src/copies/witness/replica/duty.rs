@@ -100,8 +100,7 @@ impl Replica {
     /// A keeper deletes its copy on this word, so that takes a node which means to go on keeping `span`.
     pub fn asked_to_vouch(&mut self, asker: NodeId, span: Span, context: &mut Context) {
         let keeps = match span.is_whole() {
-            true if self.target == Some(span.head) => self.is_whole(),
-            true => self.has_all_up_to(&span.head),
+            true => self.has_all_up_to(&span.head, context),
             false => self.is_on_duty() && span.is_in(&self.store),
         };
         if keeps {
@@ -133,7 +132,10 @@ impl Replica {
         };
         if surplus.is_some_and(|surplus| surplus.vouched(keeper, span)) {
             let owner = context.cluster.roster().name(span.owner);
-            match self.store.expire(u64::MAX) {
+            let mut stores = self.store.branches().chain([self.store.clone()]);
+            let deleted = stores.try_for_each(|it| it.expire(u64::MAX));
+            drop(stores);
+            match deleted {
                 Ok(()) => tracing::info!("deleted a spare copy of {owner}'s log"),
                 Err(error) => tracing::error!("{error}"),
             }

@@ -1,0 +1,61 @@
+//! A copy of a branch that a recovery has left. Whoever keeps a log keeps these too, and repairs them alike.
+
+use inquest_log::{Head, Log};
+use inquest_roster::{LeftBranch, NodeId, Time};
+use inquest_store::{LogStore, SignedBlock};
+
+use super::repair::{Repair, Target};
+use super::scrubber::Scrubber;
+use super::sources::Sources;
+use super::{Context, intake};
+use crate::copies::Fetch;
+
+pub(super) struct BranchCopy {
+    pub head: Head,
+    pub store: LogStore,
+    pub repair: Repair,
+    from: Time,
+    /// Those that the roster lists.
+    keepers: Vec<NodeId>,
+    scrubber: Scrubber,
+}
+
+impl BranchCopy {
+    pub fn open(log: &LogStore, head: Head, listed: &LeftBranch) -> std::io::Result<Self> {
+        let store = log.open_branch(&head)?;
+        let (repair, scrubber) = (Repair::default(), Scrubber::load(&store));
+        let (from, keepers) = (listed.from, listed.keepers.clone());
+        let copy = Self { head, store, repair, from, keepers, scrubber };
+        copy.find_start();
+        Ok(copy)
+    }
+
+    pub fn upkeep(&mut self, context: &Context) {
+        self.repair.inspect(&self.store, &mut self.scrubber, context);
+    }
+
+    pub fn work(&mut self, sources: Sources, context: &mut Context) {
+        let target = (!self.store.has(&self.head)).then_some(Target::Last(self.head));
+        self.repair.step(&self.store, target, (&sources.after(&self.keepers), false), context);
+    }
+
+    /// Stores what is genuine of `blocks`. Whether there was any.
+    pub fn take(&self, fetch: Fetch, blocks: Vec<SignedBlock>, context: &mut Context) -> bool {
+        let outcome = match self.store.head().is_none_or(|it| it.body.blocks < fetch.head.blocks) {
+            true => intake::append(&self.store, fetch, blocks, false, context).map(drop),
+            false => intake::fill(&self.store, fetch, blocks, context),
+        };
+        self.find_start();
+        outcome.is_ok()
+    }
+
+    /// The copy goes back to the snapshot before the fork, which may expire sooner in the sealed log.
+    fn find_start(&self) {
+        if let Ok(first) = Log::new(&self.head, &self.store.in_passing()).oldest_needed(self.from)
+            && first > self.store.floor()
+            && let Err(error) = self.store.expire(first)
+        {
+            tracing::error!("{error}");
+        }
+    }
+}
