@@ -172,6 +172,11 @@ impl Log<'_> {
         Ok(fits && peaks.head(earlier.events) == *earlier)
     }
 
+    /// The longest head of fewer `blocks` that follows from the way to the block `number` alone.
+    pub fn head_beside(&self, number: u64, blocks: u64) -> Read<Option<Head>> {
+        Ok(seek(self.head(), self.pages, 0, |end, _| end > number)?.0.head_before(blocks))
+    }
+
     /// Proves this head to a notary whose row has `base` blocks, or is one of the latest heads.
     /// No extension reaches back over a total loss.
     pub fn extension(&self, base: u64) -> Read<Extension> {

@@ -158,6 +158,13 @@ impl Peaks {
         Some(())
     }
 
+    /// The head that ends with the last peak before that many `blocks`, without its count of events.
+    pub fn head_before(&self, blocks: u64) -> Option<Head> {
+        let mut earlier = Self { peaks: Vec::new(), ..*self };
+        self.subtrees().filter(|it| it.blocks < blocks).for_each(|it| earlier.keep(&it));
+        (!earlier.peaks.is_empty()).then(|| earlier.head(0))
+    }
+
     pub fn refs(&self) -> Vec<PageRef> {
         let lost = self.lost.and_then(|lost| lost_head(lost).root_page());
         lost.into_iter().chain(self.subtrees().map(|peak| peak.reference())).collect()

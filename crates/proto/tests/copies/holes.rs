@@ -72,19 +72,31 @@ fn answer_as_before(fleet: &mut Fleet, first: u16) {
 }
 
 #[test]
+fn keepers_on_an_earlier_release_give_the_blocks_below_a_hole() {
+    let mut fleet = with_some_history();
+    answer_as_before(&mut fleet, 0);
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
+    for keeper in 0..4 {
+        replace_disk(&mut fleet, keeper);
+        assert_eq!(unreadable(&fleet, keeper), [44]);
+    }
+}
+
+/// Only the pages of block 63 lead to those before it, and that release gives none.
+#[test]
 fn copies_that_stop_at_a_hole_beside_an_earlier_release_are_not_ready_until_they_get_the_rest() {
     let mut fleet = with_some_history();
-    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 44));
+    (0..4).for_each(|keeper| damage(&mut fleet, keeper, 63));
     for keeper in 0..3 {
         answer_as_before(&mut fleet, keeper + 1);
         fleet.restart_on(keeper, MemoryDisk::new(keeper.into()));
         fleet.run(60_000);
-        assert_eq!(unreadable(&fleet, keeper), Vec::from_iter(0..=44));
+        assert_eq!(unreadable(&fleet, keeper), Vec::from_iter(0..=63));
         assert!(!is_ready(&fleet, keeper));
     }
     answer_as_before(&mut fleet, 4);
     fleet.run_until(30_000, |fleet| {
-        (0..4).all(|keeper| is_ready(fleet, keeper) && unreadable(fleet, keeper) == [44])
+        (0..4).all(|keeper| is_ready(fleet, keeper) && unreadable(fleet, keeper) == [63])
     });
 }
 

@@ -3,7 +3,7 @@
 //! A gap is passed over once its sources have failed. It is given up only if each has said that it has no
 //! block or page of it that the tail proves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use inquest_log::{Head, Log, Packed, PageRef};
@@ -71,6 +71,8 @@ pub(super) struct Repair {
     follow_up: Option<Asked>,
     /// Whether the source that is asked has answered the last ping.
     is_source_up: bool,
+    /// Sources that are off the roster, and have been silent in this pass. Each would cost two timeouts a gap.
+    gone: BTreeSet<NodeId>,
     /// The target that this pass has gone on without.
     passed_target: Option<Head>,
     next_pass: Time,
@@ -88,6 +90,8 @@ pub(super) struct Asked {
     at: Time,
     /// Whether [`Stripes`] chose the source. If it fails, all sources are still to be tried.
     is_striped: bool,
+    /// Whether every source has failed to give the block, so that its parts are worth asking for.
+    is_thorough: bool,
 }
 
 struct Denial {
@@ -148,6 +152,7 @@ impl Repair {
     /// repeated question too, since the first may never have arrived.
     pub fn take_question(&mut self, from: NodeId, fetch: &Fetch) -> Option<Asked> {
         let is_it = |asked: &Asked| (asked.source, asked.fetch) == (from, *fetch);
+        self.gone.remove(&from);
         let overdue = self.overdue.iter().position(is_it).map(|index| self.overdue.remove(index));
         overdue.or(self.asked.take_if(|asked| is_it(asked)))
     }
@@ -156,11 +161,24 @@ impl Repair {
         self.is_source_up |= self.asked.is_some_and(|asked| asked.source == node);
     }
 
+    /// The source lacks the block, and has shown no other. Release 0.4.0 never does, so it is asked for each
+    /// earlier head that the later blocks tell.
+    pub fn lacks_block(&mut self, now: Time, store: &LogStore, asked: Asked) {
+        let (pages, Asked { gap, fetch, .. }) = (store.in_passing(), asked);
+        let below = |top| Log::new(&top, &pages).head_beside(gap.blocks, fetch.head.blocks).ok()?;
+        match asked.top.and_then(below).filter(|head| head.blocks > fetch.down_to) {
+            Some(head) if asked.is_thorough => self.follow_up(now, asked, head),
+            Some(_) => self.answered(now, asked, false, false),
+            None => self.denied(now, asked, false),
+        }
+    }
+
     /// The source has given nothing of the gap that it was `asked` about.
-    pub fn denied(&mut self, asked: Asked, is_full: bool) {
+    fn denied(&mut self, now: Time, asked: Asked, is_full: bool) {
         let earlier = self.denials.extract_if(.., |it| it.asked.source == asked.source).last();
         let is_full = is_full || earlier.is_some_and(|it| it.is_full && it.asked.gap == asked.gap);
         self.denials.push(Denial { asked, is_full });
+        self.answered(now, asked, false, false);
     }
 
     /// A source lacks the block of `fetch`, and has `shown` the last that it has before that.
@@ -216,7 +234,11 @@ impl Repair {
         (asked, search, shown): (Asked, PageSearch, Option<Box<SignedBlock>>),
         context: &mut Context,
     ) {
-        if !search.wanted().is_empty() {
+        let lacks_pages = !search.wanted().is_empty();
+        if lacks_pages && !asked.is_thorough {
+            return self.answered(context.now, asked, false, false);
+        }
+        if lacks_pages {
             self.put_aside();
             let question = CopyMessage::FetchPages(asked.fetch, search.wanted().to_vec());
             context.send(asked.source, question);
@@ -227,10 +249,7 @@ impl Repair {
             |(top, shown): (Head, Box<_>)| crossing::follow(store, &top, &asked.fetch, &shown);
         match asked.top.zip(shown).and_then(follow) {
             Some(head) => self.follow_up(context.now, asked, head),
-            None => {
-                self.denied(asked, true);
-                self.answered(context.now, asked, false, false);
-            }
+            None => self.denied(context.now, asked, true),
         }
     }
 
@@ -279,6 +298,8 @@ impl Repair {
     ) {
         if let Some(asked) = self.asked {
             let is_early = asked.is_striped && context.now.ms_since(asked.at) < STRIPE_TIMEOUT_MS;
+            self.gone
+                .extend(Some(asked.source).filter(|&it| !context.cluster.roster().is_active(it)));
             return match is_early && self.is_source_up {
                 true => self.ping(asked.source, context),
                 false => self.failed(context.now, asked),
@@ -350,7 +371,12 @@ impl Repair {
         let keeper = can_wait.then(|| self.stripes.keeper_of(&head)).flatten();
         let source = keeper.unwrap_or(sources.asked[turn % sources.asked.len()]);
         let (at, is_striped) = (context.now, keeper.is_some());
-        self.ask(Asked { source, fetch, gap: head, top, at, is_striped }, context);
+        let is_thorough = self.failures >= sources.asked.len();
+        let asked = Asked { source, fetch, gap: head, top, at, is_striped, is_thorough };
+        match self.gone.contains(&source) {
+            true => self.failed(context.now, asked),
+            false => self.ask(asked, context),
+        }
     }
 
     fn ask(&mut self, asked: Asked, context: &mut Context) {
