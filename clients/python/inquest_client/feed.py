@@ -70,11 +70,12 @@ class Feed:
         self._sequences = itertools.count(self._first)
         self._logged = 0
         self._lease = Lease()
+        self._last_since: int | None = None
         self._tables: set[str] | None = None
         """Those of this feed, once the node has said which."""
         self._replaced: set[str] = set()
         """By the application, since the last loss."""
-        self._has_begun = self._is_closed = False
+        self._has_begun = self._is_closed = self._is_listening = False
         self.error: str | None = None
         """Why a batch was last lost or refused."""
         for work in [self._run, self._keep_renewing] if renews else [self._run]:
@@ -194,6 +195,7 @@ class Feed:
         listener = threading.Thread(target=self._listen, args=(connection,), daemon=True)
         try:
             self._resume(connection.feeds.get(self._name))
+            self._is_listening = True
             listener.start()
             # Its confirmation stands for those of the batches that an earlier connection gave.
             connection.send({"id": self._logged, "changes": []})
@@ -251,9 +253,26 @@ class Feed:
             since = self._lease.since(batch.sequence, self._began if was_empty else batch.seen)
         line: dict[str, Any] = {"id": batch.sequence, "seen": batch.seen + step, "why": batch.why}
         line |= {"changes": wire(batch.edits), "cites": batch.cites}
-        if since is not None:
-            line["lease"] = {"feed": self._name, "since": since + step, "sequence": batch.sequence}
+        since = None if since is None else since + step
+        # A node that does not list its feeds takes no lease without a `since`.
+        if since is not None or connection.feeds:
+            line["lease"] = {"feed": self._name, "since": since, "sequence": batch.sequence}
+        if since != self._last_since:
+            self._wait_for_earlier(batch)
+        self._last_since = since
         connection.send(_checked(line))
+
+    def _wait_for_earlier(self, batch: _Batch) -> None:
+        """A refusal stops only the batches of its run. One of the next run would hide it."""
+
+        def is_logged() -> bool:
+            earlier = (it for it in reversed(self._unconfirmed) if it is not batch)
+            return all(it.sequence <= self._logged for it in itertools.islice(earlier, 1))
+
+        with self._changed:
+            self._changed.wait_for(lambda: is_logged() or not self._is_listening)
+            if not self._is_listening:
+                raise InquestError("the connection to the node has ended")
 
     def _send_whole(self, table: str, rows: list[list[Column]], seen: int) -> None:
         def give(edits: list[Edit]) -> None:
@@ -289,6 +308,14 @@ class Feed:
             connection.close()
 
     def _listen(self, connection: Connection) -> None:
+        try:
+            self._take_replies(connection)
+        finally:
+            with self._changed:
+                self._is_listening = False
+                self._changed.notify_all()
+
+    def _take_replies(self, connection: Connection) -> None:
         for reply in connection.lines():
             with self._changed:
                 if reason := _refusal(reply):

@@ -3,13 +3,15 @@
 import importlib.util
 import os
 import signal
+import subprocess
+import sys
 import time
 import unittest
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from test_feed import OneNode, now
-from test_node import PATIENCE
+from test_node import HOST, PATIENCE, free_ports
 
 if not importlib.util.find_spec("distributed"):
     raise unittest.SkipTest("needs dask[distributed]")
@@ -69,6 +71,54 @@ class Dask(OneNode):
             self.start_node()
             assert_same()
             self.assertIsNone(self.whole("task", without))
+
+    def test_complete_answers_are_true_while_the_scheduler_is_paused_and_killed(self) -> None:
+        samples: list[tuple[str, list[str], bool]] = []
+        futures: list[object] = []
+
+        def sample(client: Client, is_healthy: bool) -> None:
+            futures.append(client.submit(work, 0, key=f"t{len(samples)}"))
+            wait(futures, PATIENCE)
+            true = sorted(f"task({key}, memory, {at[0]})" for key, at in client.who_has().items())
+            samples.append((now(), true, is_healthy))
+
+        for _ in range(2):
+            port = str(free_ports(1)[0])
+            place = ["--host", HOST, "--no-dashboard", "--dashboard-address", f"{HOST}:0"]
+            scheduler = self.start_dask("scheduler", *place, "--port", port)
+            worker = self.start_dask("worker", f"{HOST}:{port}", *place, "--no-nanny")
+            client = Client(f"{HOST}:{port}", timeout=PATIENCE)
+            client.register_plugin(Recorder(self.socket))
+            sample(client, True)
+            scheduler.send_signal(signal.SIGSTOP)
+            samples.append((now(), samples[-1][1], False))
+            self.wait_until(lambda: b"FEEDS" in self.output("status"))
+            scheduler.send_signal(signal.SIGCONT)
+            self.process.send_signal(signal.SIGSTOP)
+            sample(client, True)
+            self.process.send_signal(signal.SIGCONT)
+            self.whole("task", now())
+            self.kill_node()
+            sample(client, False)
+            scheduler.kill()
+            worker.kill()
+            scheduler.wait()
+            client.close()
+            futures.clear()
+            self.start_node()
+            samples.append((now(), [], False))
+        with self.recorded(1):
+            samples.append((now(), [], True))
+            for at, true, is_healthy in samples:
+                self.assertIn(self.whole("task", at), [true] if is_healthy else [true, None])
+
+    def start_dask(self, part: str, *arguments: str) -> subprocess.Popen[bytes]:
+        command = [sys.executable, "-m", f"distributed.cli.dask_{part}", *arguments]
+        found_here = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+        process = subprocess.Popen(command, stderr=subprocess.DEVNULL, env=found_here)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
 
     def test_a_queued_task_waits_for_the_one_before_it_and_that_for_a_replaced_worker(self) -> None:
         with self.recorded(1) as client:

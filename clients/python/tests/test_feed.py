@@ -10,7 +10,7 @@ import threading
 import time
 import unittest
 import unittest.mock
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -61,12 +61,14 @@ class OneNode(unittest.TestCase):
         self.process.kill()
         self.process.wait()
 
+    def output(self, *arguments: str) -> bytes:
+        return subprocess.run([*self.inquest, *arguments], capture_output=True, check=False).stdout
+
     def ask(self, *question: str) -> Any:
         """Waits for an answer that asking again would not add to."""
         deadline = time.monotonic() + PATIENCE
         while True:
-            command = [*self.inquest, *question, "--json"]
-            answer = json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
+            answer = json.loads(self.output(*question, "--json"))
             if "missing" in answer and not any(gap["retry"] for gap in answer["missing"]):
                 return answer
             self.assertLess(time.monotonic(), deadline, answer)
@@ -101,6 +103,36 @@ class Feeds(OneNode):
             self.start_node()
             history = self.ask("history", "s", "task(a)", "--from", began, "--to", ended)
         self.assertEqual((history["complete"], history["change_count"]), (True, 400))
+
+    def test_a_feed_that_has_lost_a_batch_still_gives_each_later_one_once(self) -> None:
+        def unconfirmed(connection: Connection, lines: Any = Connection.lines) -> Iterator[Any]:
+            return (reply for reply in lines(connection) if reply["type"] != "confirmed")
+
+        with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
+            feed.replace("task", [])
+            began = now()
+            with unittest.mock.patch.object(Connection, "lines", unconfirmed):
+                feed.observe([put("worker(no tuple")])
+                self.wait_until(lambda: feed.error)
+                for number in range(20):
+                    feed.observe([put(fact("task", "a", f"state {number}", "none"))])
+                self.wait_until(lambda: feed._state("task") == [["a", "state 19", "none"]])
+                self.kill_node()
+            self.start_node()
+            feed.replace("worker", [])
+            history = self.ask("history", "s", "task(a)", "--from", began, "--to", now())
+        self.assertEqual((history["complete"], history["change_count"]), (False, 20))
+
+    def test_a_refusal_is_not_hidden_by_a_new_run_behind_it_in_the_backlog(self) -> None:
+        self.kill_node()
+        with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
+            feed.observe([put("worker(lost, w)"), put("worker(no tuple")])
+            with feed._changed:
+                feed._seen -= 2 * STALL_MS
+                feed.observe([put("task(a, later, none)")])
+            self.start_node()
+            self.wait_until(lambda: feed._state("task"))
+            self.assertTrue(feed.error)
 
     def test_a_whole_table_replaces_the_nodes_and_any_text_is_quoted(self) -> None:
         odd = 'a "b", c\\ (_)'

@@ -26,6 +26,7 @@ const NOTIFICATION: u8 = 3;
 pub const ROUTE_REFRESH: u8 = 5;
 
 const MULTIPROTOCOL: u8 = 1;
+const EXTENDED_NEXT_HOP: u8 = 5;
 const GRACEFUL_RESTART: u8 = 64;
 const LONG_ASN: u8 = 65;
 const ADD_PATH: u8 = 69;
@@ -66,6 +67,8 @@ pub struct Open {
     pub has_long_asns: bool,
     /// Whether it ends its first table with an End-of-RIB marker.
     pub marks_end: bool,
+    /// Whether its IPv4 routes may have IPv6 next hops (RFC 8950).
+    pub mixes_families: bool,
     pub families: BTreeSet<Family>,
     pub sends_ids: BTreeSet<Family>,
     pub takes_ids: BTreeSet<Family>,
@@ -132,7 +135,10 @@ fn open(mut rest: &[u8]) -> Option<Open> {
         while let Some([code]) = take(&mut capabilities).filter(|_| kind == CAPABILITIES) {
             is_multiprotocol |= code == MULTIPROTOCOL;
             open.marks_end |= code == GRACEFUL_RESTART;
-            for &entry in sized(&mut capabilities, false)?.as_chunks().0 {
+            let value = sized(&mut capabilities, false)?;
+            open.mixes_families |=
+                code == EXTENDED_NEXT_HOP && value.as_chunks().0.contains(&[0, 1, 0, 1, 0, 2]);
+            for &entry in value.as_chunks().0 {
                 let [high, low, third, last] = entry;
                 let family = |safi| Family::of(u16::from_be_bytes([high, low]), safi);
                 match code {

@@ -161,7 +161,8 @@ impl Listener<'_> {
 
     /// The packets come first, since they say better why a socket has gone.
     fn read_sockets(&mut self, after_packets: bool) -> io::Result<Time> {
-        let (read_at, addresses) = (Time::now(), sockets::addresses()?);
+        let (read_at, mut addresses) = (Time::now(), sockets::addresses()?);
+        addresses.insert(self.config.source);
         self.established = sockets::established(self.config.port, &self.established)?;
         if after_packets {
             self.read_packets(Time::now())?;

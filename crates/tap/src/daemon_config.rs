@@ -2,6 +2,7 @@
 
 mod redaction;
 mod snapshot;
+mod withholding;
 
 use std::io::{self, Read};
 use std::process::{Command, Stdio};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use inquest_roster::Time;
 
 use self::snapshot::Snapshot;
+use self::withholding::withholding;
 use crate::Config;
 use crate::observer::Input;
 use crate::sighting::Sighting;
@@ -40,7 +42,11 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
     let (mut last, mut last_read) = (Snapshot::read(&path), None::<Instant>);
     loop {
         let started = Instant::now();
-        let is_new = show(Command::new(program).args(arguments)).and_then(|it| outputs.take(it));
+        let late = (last_read.unwrap_or(started) + LATE, || {
+            give(Sighting::ConfigUnread(Some(format!("`{program}` is slow"))));
+        });
+        let is_new =
+            show(Command::new(program).args(arguments), late).and_then(|it| outputs.take(it));
         let trouble = is_new.as_ref().err().map(|error| format!("`{program}`: {error}"));
         let is_due = is_new.is_ok_and(|is_new| is_new || last_read.is_none());
         if let Some(text) = outputs.text().filter(|_| is_due) {
@@ -48,6 +54,7 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
             let difference = last.map(|last| last.difference(&new)).unwrap_or_default();
             let is_found = last_read.is_none_or(|it| it.elapsed() > LATE);
             give(Sighting::Config { digest: new.digest(), difference, is_found });
+            give(withholding(text));
             if let Err(error) = new.write(&path) {
                 tracing::warn!("cannot write {}: {error}", path.display());
             }
@@ -90,7 +97,8 @@ fn without_name(output: &[u8]) -> &[u8] {
     }
 }
 
-fn show(command: &mut Command) -> io::Result<Vec<u8>> {
+/// Calls `report` if the command still runs at `late`.
+fn show(command: &mut Command, (late, report): (Instant, impl FnOnce())) -> io::Result<Vec<u8>> {
     let mut child =
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
     let (stdout, (done, output), deadline) =
@@ -100,8 +108,10 @@ fn show(command: &mut Command) -> io::Result<Vec<u8>> {
         let read = stdout.map(|stdout| stdout.take(MAX_BYTES + 1).read_to_end(&mut bytes));
         done.send(read.transpose().map(|_| bytes))
     });
-    let bytes =
-        output.recv_timeout(LONGEST).unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+    let wait =
+        |until: Instant| output.recv_timeout(until.saturating_duration_since(Instant::now()));
+    let bytes = wait(late).inspect_err(|_| report()).or_else(|_| wait(deadline));
+    let bytes = bytes.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
     while child.try_wait()?.is_none() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(2));
     }
@@ -122,8 +132,18 @@ mod tests {
 
     #[test]
     fn a_command_that_fails_gives_no_configuration() {
-        assert!(show(Command::new("sh").args(["-c", "echo half; exit 1"])).is_err());
-        assert_eq!(show(Command::new("echo").arg("whole")).unwrap(), b"whole\n");
+        let never = || (Instant::now() + LONGEST, || panic!("it is not late"));
+        assert!(show(Command::new("sh").args(["-c", "echo half; exit 1"]), never()).is_err());
+        assert_eq!(show(Command::new("echo").arg("whole"), never()).unwrap(), b"whole\n");
+    }
+
+    #[test]
+    fn a_slow_command_is_reported_while_it_runs() {
+        let folder = tempfile::tempdir().unwrap();
+        let late = (Instant::now(), || std::fs::write(folder.path().join("late"), "yes").unwrap());
+        let mut command = Command::new("sh");
+        command.args(["-c", "until test -s late; do sleep 0.01; done; cat late"]);
+        assert_eq!(show(command.current_dir(&folder), late).unwrap(), b"yes");
     }
 
     #[test]

@@ -149,7 +149,7 @@ impl Feeder<'_> {
                 ready => ready,
             };
             let Some((start, Record { since, seen, sightings })) = record else { continue };
-            let mut groups = mirror.apply(sightings);
+            let mut groups = mirror.apply(seen, sightings);
             if std::mem::take(&mut mirror.needs_new_run) {
                 self.spool.abandon_run();
             }

@@ -13,6 +13,7 @@
 
 mod bgp;
 mod capture;
+mod clock;
 mod config;
 mod daemon_config;
 mod feeder;
@@ -32,11 +33,12 @@ mod tests;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use inquest_roster::Time;
 
+use self::clock::Reading;
 pub use self::config::Config;
 pub use self::observer::{Counters, Input, Observer};
 use self::receipts::Receipts;
@@ -55,6 +57,10 @@ pub fn run(config: &Config) -> Result<()> {
     let spool = Arc::new(
         spool.with_context(|| format!("cannot use the spool {}", config.spool.display()))?,
     );
+    if Reading::now()?.follows_a_step(&config.spool) {
+        tracing::warn!("emptying the spool, since the machine's clock has been set");
+        spool.empty()?;
+    }
     let (socket, peers, fed) = (config.socket.clone(), config.peers.clone(), spool.clone());
     thread::Builder::new()
         .name("feeder".into())
@@ -83,13 +89,11 @@ fn observe(config: &Config, inputs: Receiver<(Time, Input)>, spool: &Spool) -> s
     let (mut writer, mut run) = (spool.begin_run()?, Run::new(config.port));
     let (mut receipts, mut reported, mut report_at) =
         (Receipts::default(), Counters::default(), Time(0));
-    let began = (Time::now(), Instant::now());
+    let began = Reading::now()?;
+    began.write(&config.spool)?;
     for (time, input) in inputs {
-        if has_stepped(began, (Time::now(), Instant::now())) {
-            // The node would read the times in it by the new clock.
-            let end = spool.abandon_run();
-            spool.begin_run()?;
-            spool.release(end);
+        if began.is_outdated() {
+            spool.empty()?;
             return Err(std::io::Error::other("the machine's clock has been set"));
         }
         if matches!(input, Input::Failed) {
@@ -105,9 +109,4 @@ fn observe(config: &Config, inputs: Receiver<(Time, Input)>, spool: &Spool) -> s
         }
     }
     Ok(())
-}
-
-fn has_stepped(before: (Time, Instant), now: (Time, Instant)) -> bool {
-    let expected = before.0.plus_ms((now.1 - before.1).as_millis() as u64);
-    expected.0.abs_diff(now.0.0) > run::STALL_MS
 }

@@ -1,23 +1,32 @@
 //! What the node holds, so that a sighting becomes just the changes that it makes.
 
+mod untold;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
+use inquest_roster::Time;
 use inquest_rules::Community;
 use itertools::Itertools;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::sighting::{Attributes, Destination, Family, Rib, Sighting};
+use self::untold::Untold;
+use crate::sighting::{Attributes, Destination, Family, Need, Rib, Sighting};
 
 pub const TABLES: [&str; 8] =
     ["route", "heard", "sent", "session", "neighbor", "config", "blind", "unadvertised"];
 const NO_ADVERTISE: Community = Community::Standard(0xffff_ff02);
 const MAX_TEXT_BYTES: usize = 255;
 const UNSURE: &str = "a packet was dropped, and nothing has been acknowledged since";
+const NO_FAMILY: &str = "enable that family on the tap's session";
+const NO_NEXT_HOPS: &str = "enable extended next hops on the tap's session";
+const UNTOLD: &str = "the daemon sends its peers a prefix that it keeps from the tap";
+/// Aggregates whose parts are suppressed.
+const AGGREGATES: Rib = Rib::Unadvertised(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
 const CUT: &str = "cut short: the AS path or the communities were too long to keep whole";
 
 /// Changes that go to the node together.
@@ -46,6 +55,8 @@ pub struct Mirror {
     facts: BTreeMap<String, String>,
     /// The peers whose sessions are up.
     up: BTreeSet<IpAddr>,
+    untold: Untold,
+    now: Time,
     hasher: RandomState,
     out: Vec<Changes>,
     /// Whether the sighting at hand is inside a [`Sighting::Found`], and inside a [`Sighting::Cut`].
@@ -105,15 +116,32 @@ impl Mirror {
         };
         let (destination, hash) = ((text(0)?.parse().ok()?, id), self.hasher.hash_one(attributes));
         self.ribs.entry(rib).or_default().routes.insert(destination, (hash, false));
+        self.compare_with_best(rib, destination);
         Some(())
+    }
+
+    fn compare_with_best(&mut self, rib: Rib, destination: Destination) {
+        let has_best = |it: &Table| it.routes.contains_key(&(destination.0, 0));
+        match rib {
+            Rib::Best => self.untold.tell(destination.0),
+            Rib::Sent(_) if !self.ribs.get(&Rib::Best).is_some_and(has_best) => {
+                self.untold.add(rib, destination, self.now)
+            }
+            _ => {}
+        }
     }
 
     fn is_blind(&self, rib: Rib) -> bool {
         self.facts.contains_key(&tuple("blind", &[rib.table(), &rib.peer()]))
     }
 
-    pub fn apply(&mut self, sightings: Vec<Sighting>) -> Vec<Changes> {
+    pub fn apply(&mut self, now: Time, sightings: Vec<Sighting>) -> Vec<Changes> {
+        self.now = now;
+        let was_blind = self.is_blind(Rib::Best);
         sightings.into_iter().for_each(|sighting| self.apply_one(sighting));
+        if let Some(keeps_back) = self.untold.review(now, was_blind) {
+            self.set_unseen("selected", "this router", keeps_back.then_some(UNTOLD));
+        }
         std::mem::take(&mut self.out)
     }
 
@@ -202,16 +230,29 @@ impl Mirror {
                 self.set("config", &[], Some(&[&digest]), is_found, &difference)
             }
             Sighting::ConfigUnread(reason) => {
-                let reason = reason.as_deref().map(|reason| [reason]);
-                self.set(
-                    "blind",
-                    &["config", "this router"],
-                    reason.as_ref().map(|it| &it[..]),
-                    false,
-                    "",
-                );
+                self.set_unseen("config", "this router", reason.as_deref())
+            }
+            Sighting::Lacks(need, is_lacking) => {
+                let (part, reason) = match need {
+                    Need::Family(Family::V4) => ("IPv4", NO_FAMILY),
+                    Need::Family(Family::V6) => ("IPv6", NO_FAMILY),
+                    Need::MixedFamilies => ("IPv4 via IPv6", NO_NEXT_HOPS),
+                };
+                self.set_unseen("route", part, is_lacking.then_some(reason));
+            }
+            Sighting::Withholds { aggregates, setting } => {
+                let mut gone = self.destinations(AGGREGATES);
+                gone.retain(|it| !aggregates.contains(it));
+                self.withdraw(AGGREGATES, gone, true);
+                self.announce(AGGREGATES, &aggregates, &Attributes::default(), true);
+                self.set_unseen("selected", "this daemon", setting.as_deref());
             }
         }
+    }
+
+    fn destinations(&self, rib: Rib) -> Vec<Destination> {
+        let all = self.ribs.get(&rib).into_iter().flat_map(|table| table.routes.keys());
+        all.copied().sorted().collect()
     }
 
     /// If the tap is blind to a session, gives as found those of these routes that it did not know.
@@ -232,8 +273,7 @@ impl Mirror {
 
     fn clear(&mut self, peer: IpAddr, is_found: bool) {
         for rib in [Rib::Heard(peer), Rib::Sent(peer)] {
-            let all = self.ribs.get(&rib).into_iter().flat_map(|table| table.routes.keys());
-            self.withdraw(rib, all.copied().sorted().collect(), is_found);
+            self.withdraw(rib, self.destinations(rib), is_found);
             self.ribs.remove(&rib);
             self.set_blind(rib, None);
         }
@@ -251,6 +291,7 @@ impl Mirror {
         let (path, communities) = (path.iter().format(","), communities.iter().format(","));
         let values = format!("{next_hop},[{path}],{local_pref},{med},[{communities}]");
         for &destination in destinations {
+            self.compare_with_best(rib, destination);
             let table = self.ribs.entry(rib).or_default();
             let is_found =
                 is_found || table.refreshing.iter().any(|family| family.has(&destination.0));
@@ -272,6 +313,7 @@ impl Mirror {
             self.withdraw(Rib::Unadvertised(peer), destinations.clone(), is_found);
         }
         for destination in destinations {
+            self.untold.remove(rib, destination);
             if self.ribs.entry(rib).or_default().routes.remove(&destination).is_some() {
                 self.push(Change::Drop(rib.key(destination) + ")"), is_found, "");
             }
@@ -279,14 +321,11 @@ impl Mirror {
     }
 
     fn set_blind(&mut self, rib: Rib, reason: Option<&str>) {
-        let reason = reason.map(|reason| [reason]);
-        self.set(
-            "blind",
-            &[rib.table(), &rib.peer()],
-            reason.as_ref().map(|it| &it[..]),
-            false,
-            "",
-        );
+        self.set_unseen(rib.table(), &rib.peer(), reason);
+    }
+
+    fn set_unseen(&mut self, table: &str, part: &str, reason: Option<&str>) {
+        self.set("blind", &[table, part], reason.as_ref().map(std::slice::from_ref), false, "");
     }
 
     fn set(

@@ -44,6 +44,10 @@ impl Monitor {
         let router = SocketAddr::new(config.router, config.port);
         let socket = Socket::new(Domain::for_address(router), Type::STREAM, None)?;
         capture::enlarge(&socket)?;
+        if router.is_ipv6() {
+            // FRR takes no address of an interface for a neighbor, so the source has only a local route.
+            socket.set_freebind_v6(true)?;
+        }
         socket.bind(&SocketAddr::new(config.source, 0).into())?;
         socket.connect_timeout(&router.into(), CONNECT_WAIT)?;
         socket.set_nonblocking(true)?;

@@ -21,7 +21,7 @@ const MAX_STRAYS: usize = 1_024;
 /// The local end of a connection, and then the peer's.
 pub type Ends = (SocketAddr, SocketAddr);
 
-/// The established TCP connections on the BGP port, and whether the peer has sent any data on each.
+/// The established TCP connections on the BGP port, and whether each has got past its OPENs.
 pub type Established = BTreeMap<Ends, bool>;
 
 pub enum Input {
@@ -142,13 +142,13 @@ impl Observer {
         }
         self.connections.retain(|ends, it| it.is_kept(read_at, established.contains_key(ends)));
         established.retain(|ends, _| !self.connections.contains_key(ends));
-        established.into_iter().for_each(|(ends, has_spoken)| self.join(now, ends, has_spoken));
+        established.into_iter().for_each(|(ends, is_open)| self.join(now, ends, is_open));
     }
 
     /// Takes up a connection that the kernel lists, and whose start the tap has not followed.
-    fn join(&mut self, now: Time, ends: Ends, has_spoken: bool) {
+    fn join(&mut self, now: Time, ends: Ends, is_open: bool) {
         let peer = ends.1.ip();
-        if !has_spoken {
+        if !is_open {
             self.connections.insert(ends, Connection::new(peer));
         } else if self.sessions.contains_key(&peer) {
             self.set_blind(peer, Some("that address has two connections"));
@@ -214,7 +214,7 @@ impl Observer {
                 });
                 self.open(now, ends, is_found);
             }
-            Happening::Carries(family) => self.best.expect(family, &mut self.sightings),
+            Happening::Needs(need) => self.best.expect(need, &mut self.sightings),
             Happening::Seen(sighting) => {
                 self.sightings.extend((current == Some(ends)).then_some(sighting))
             }

@@ -52,6 +52,14 @@ pub enum Sighting {
     Cut(Vec<Sighting>),
     /// Whether the tap and the receiver may have different bytes. An acknowledgement will tell.
     Unsure(Rib, bool),
+    /// Whether the tap's session lacks that.
+    Lacks(Need, bool),
+    /// By its configuration, the daemon keeps the parts of these aggregates from the tap. With such a
+    /// setting, it may keep back any path.
+    Withholds {
+        aggregates: Vec<Destination>,
+        setting: Option<String>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,6 +75,14 @@ pub enum Rib {
 pub enum Family {
     V4,
     V6,
+}
+
+/// What the tap's session must have, to carry some best paths as they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    Family(Family),
+    /// IPv6 next hops for IPv4 routes. Without them the daemon gives its own address.
+    MixedFamilies,
 }
 
 /// A prefix, and its ADD-PATH identifier or 0.

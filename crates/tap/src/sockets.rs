@@ -72,7 +72,7 @@ fn list(family: i32) -> io::Result<Vec<(Ends, bool)>> {
                 _ => all.extend(
                     end(body, 4, 8)
                         .zip(end(body, 6, 24))
-                        .map(|it| (it, bytes_received(body) != Some(0))),
+                        .map(|it| (it, is_past_opens(body) != Some(false))),
                 ),
             }
         }
@@ -89,15 +89,25 @@ fn end(message: &[u8], port: usize, address: usize) -> Option<SocketAddr> {
     Some(SocketAddr::new(address, u16::from_be_bytes(*message.get(port..)?.first_chunk()?)))
 }
 
-/// From the `tcp_info` among the attributes after an `inet_diag_msg`.
-fn bytes_received(message: &[u8]) -> Option<u64> {
+/// Whether the daemon has both read and written, and more than an OPEN each way has passed. The
+/// kernel accepts a connection, and takes the peer's OPEN, for a daemon that is frozen too.
+fn is_past_opens(message: &[u8]) -> Option<bool> {
+    let number = |bytes: &[u8], at| Some(u32::from_ne_bytes(*bytes.get(at..)?.first_chunk()?));
+    let (unread, info) = (number(message, 56)?, tcp_info(message)?);
+    let received = u64::from_ne_bytes(*info.get(128..)?.first_chunk()?);
+    let (segments_in, segments_out) = (number(info, 152)?, number(info, 156)?);
+    Some(received > unread.into() && segments_out > 0 && segments_in.max(segments_out) > 1)
+}
+
+/// Among the attributes after an `inet_diag_msg`.
+fn tcp_info(message: &[u8]) -> Option<&[u8]> {
     let mut rest = message.get(72..)?;
     loop {
         let &[a, b, c, d] = rest.first_chunk()?;
         let length = usize::from(u16::from_ne_bytes([a, b])).next_multiple_of(4).max(4);
         let attribute = rest.split_off(..length)?;
         if u16::from_ne_bytes([c, d]) == INET_DIAG_INFO {
-            return Some(u64::from_ne_bytes(*attribute.get(4 + 128..)?.first_chunk()?));
+            return attribute.get(4..);
         }
     }
 }
@@ -114,12 +124,21 @@ mod tests {
         let server = listener.local_addr().unwrap();
         let (client, (mut accepted, from)) =
             (TcpStream::connect(server).unwrap(), listener.accept().unwrap());
-        let both = Established::from([((server, from), true), ((from, server), false)]);
+        let both =
+            |is_open| Established::from([((server, from), is_open), ((from, server), is_open)]);
+        let listed = || established(server.port(), &both(true)).unwrap();
         io::Write::write_all(&mut &client, &[0]).unwrap();
+        accepted.peek(&mut [0]).unwrap();
+        assert_eq!(listed(), both(false), "a frozen daemon has an OPEN waiting");
         accepted.read_exact(&mut [0]).unwrap();
-        assert_eq!(established(server.port(), &both).unwrap(), both);
+        for (mut from, mut to, is_open) in [(&accepted, &client, false), (&client, &accepted, true)]
+        {
+            io::Write::write_all(&mut from, &[0]).unwrap();
+            to.read_exact(&mut [0]).unwrap();
+            assert_eq!(listed(), both(is_open));
+        }
         drop(client);
         assert_eq!(accepted.read(&mut [0]).unwrap(), 0);
-        assert_eq!(established(server.port(), &both).unwrap(), Established::new());
+        assert_eq!(listed(), Established::new());
     }
 }

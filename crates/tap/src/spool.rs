@@ -125,6 +125,14 @@ impl Spool {
         state.end()
     }
 
+    /// Ends the run, and deletes every record.
+    pub fn empty(&self) -> io::Result<()> {
+        let end = self.abandon_run();
+        self.begin_run()?;
+        self.release(end);
+        Ok(())
+    }
+
     fn create(&self, state: &mut State, offset: u64) -> io::Result<(u64, File)> {
         let file = File::create(self.path(offset))?;
         state.segments.insert(offset, 0);

@@ -147,7 +147,7 @@ impl Wire {
 
     /// What was found has `?` before it, and a drop `-`.
     fn show(&mut self, sightings: Vec<Sighting>) {
-        for group in self.mirror.apply(sightings) {
+        for group in self.mirror.apply(self.now, sightings) {
             let found = if group.found { "?" } else { "" };
             self.changes.extend(group.changes.iter().map(|change| {
                 match change {
@@ -452,7 +452,8 @@ fn no_damage_to_a_packet_makes_a_panic_or_a_tuple_that_the_node_would_refuse() {
         wire.take();
         let best = wire.observer.take(wire.now, Input::Best(packet[40..].to_vec()));
         let seen = wire.observer.take(wire.now, Input::Received(packet));
-        for change in wire.mirror.apply([best, seen].concat()).into_iter().flat_map(|it| it.changes)
+        for change in
+            wire.mirror.apply(wire.now, [best, seen].concat()).into_iter().flat_map(|it| it.changes)
         {
             let (Change::Put(text) | Change::Drop(text)) = &change;
             program.parse_exact(text, &roster, matches!(change, Change::Drop(_))).unwrap();

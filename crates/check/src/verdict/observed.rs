@@ -153,8 +153,9 @@ impl<'w> Inquiry<'_, 'w> {
     /// What matched at the end of the window. Whatever the feed may have missed is a gap.
     fn held(&mut self, node: NodeId, pattern: &Pattern, under: Option<usize>) -> Vec<Sighting<'w>> {
         let to = self.scope.to;
-        let Some(pattern) = self.prefixes(node, pattern).pop() else { return Vec::new() };
-        self.doubt(node, &pattern, to, under);
+        let mut prefixes = self.prefixes(node, pattern);
+        prefixes.iter().for_each(|it| self.doubt(node, it, to, under));
+        let Some(pattern) = prefixes.pop() else { return Vec::new() };
         let spells = self.covered(node, &pattern.keys_only(), to, to, under);
         let held = spells.into_iter().filter(|spell| spell.end.is_none()).map(|spell| spell.start);
         let held = held.filter(|held| pattern.matches(&held.it.tuple));

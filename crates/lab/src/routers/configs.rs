@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::path::Path;
 
+use anyhow::{Context, Result};
 use serde_json::json;
 
 use super::OUTSIDE;
@@ -55,6 +56,10 @@ struct Session {
     version: u8,
     dials: bool,
     has_md5: bool,
+}
+
+pub fn daemon(router: &str) -> Result<Daemon> {
+    Ok(ROUTERS.iter().find(|it| it.name == router).context("no such router")?.daemon)
 }
 
 pub fn address(router: &str, peer: &str) -> String {

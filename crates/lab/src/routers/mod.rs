@@ -11,6 +11,7 @@
 mod configs;
 mod namespace;
 mod speaker;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
@@ -22,6 +23,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_check::Answer;
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 use self::configs::{Daemon, LINKS, ROUTERS, Router};
@@ -96,7 +98,7 @@ impl Routers {
                 Ok(fs::read_dir(lab.path(&format!("{name}-spool"))).is_ok_and(|it| it.count() > 1))
             })?;
         }
-        ROUTERS.iter().try_for_each(|router| lab.start_daemon(router))?;
+        ROUTERS.iter().try_for_each(|router| lab.install(router))?;
         lab.wait_for("the sessions", || {
             let sessions = lab.answer(&["find", "session(_, up)"])?;
             let (up, blind) = (sessions.tuples.len(), lab.answer(&["find", "blind"])?);
@@ -193,18 +195,6 @@ impl Routers {
         self.birdc(OUTSIDE, &["configure"]).map(drop)
     }
 
-    /// The AS path of each IPv4 prefix that an FRR has selected, on its own word.
-    pub fn table(&self, router: &str) -> Result<BTreeMap<String, String>> {
-        let shown: serde_json::Value =
-            serde_json::from_str(&self.vtysh(router, &["show bgp ipv4 unicast json"])?)?;
-        let routes =
-            shown["routes"].as_object().into_iter().flatten().filter_map(|(prefix, paths)| {
-                let best = paths.as_array()?.iter().find(|path| path["bestpath"] == true)?;
-                Some((prefix.clone(), best["path"].as_str()?.to_owned()))
-            });
-        Ok(routes.collect())
-    }
-
     /// The IPv4 address of `router` on its link to `peer`.
     pub fn address(router: &str, peer: &str) -> String {
         configs::address(router, peer)
@@ -241,6 +231,10 @@ impl Routers {
     /// Kills a process, such as `r4-tap` or `r4-node`.
     pub fn kill(&mut self, label: &str) {
         self.processes.remove(label);
+    }
+
+    pub fn signal(&self, label: &str, signal: Signal) -> Result<()> {
+        self.processes.get(label).context("no such process")?.signal(signal)
     }
 
     /// The resident and the peak memory of a router's node, tap and daemon.
@@ -316,14 +310,19 @@ impl Routers {
         .map(drop)
     }
 
-    fn start_daemon(&mut self, router: &Router) -> Result<()> {
-        let (name, home) = (router.name, self.path(router.name));
+    fn install(&mut self, router: &Router) -> Result<()> {
+        let home = self.path(router.name);
         fs::create_dir(&home)?;
         fs::write(home.join("config"), router.config())?;
+        fs::write(home.join("more.conf"), "")?;
+        self.start_daemon(router.name)
+    }
+
+    pub fn start_daemon(&mut self, name: &str) -> Result<()> {
+        let home = self.path(name);
         let at = |file: &str| home.join(file).display().to_string();
-        let (program, arguments) = match router.daemon {
+        let (program, arguments) = match configs::daemon(name)? {
             Daemon::Bird => {
-                fs::write(home.join("more.conf"), "")?;
                 ("bird".to_owned(), format!("-f\n-c\n{}\n-s\n{}", at("config"), at("control")))
             }
             Daemon::GoBgp => (
@@ -334,6 +333,8 @@ impl Routers {
                 ),
             ),
             Daemon::Frr => {
+                self.kill(&format!("{name}-zebra"));
+                let _absent_at_first = fs::remove_file(home.join("zebra.vty"));
                 self.run(name, "chown", &["-R", "frr:frr", name])?;
                 let shared = |program| {
                     format!(

@@ -63,6 +63,10 @@ impl Process {
         Ok(Self(command.spawn()?))
     }
 
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process_group(Pid::from_child(&self.0), signal)?)
+    }
+
     /// A field of the status of the program, which is the child of `nsenter`.
     pub fn kilobytes(&self, field: &str) -> Option<u64> {
         let children =
@@ -78,7 +82,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _already_gone = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
+        let _already_gone = self.signal(Signal::KILL);
         let _already_gone = self.0.wait();
     }
 }

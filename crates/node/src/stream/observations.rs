@@ -21,24 +21,25 @@ pub(super) struct Cited {
     key: String,
 }
 
-/// The feed has given all that it saw from `since` until the batch's `seen`.
+/// The feed has given all that it saw from `since` until the batch's `seen`. Without `since` it
+/// vouches for no further time, and only `sequence` moves on.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Lease {
     feed: String,
-    since: u64,
+    since: Option<u64>,
     /// For the feed's own use, such as its place in a spool.
     #[serde(default)]
     sequence: u64,
 }
 
 /// A feed's name, and its `since` as it was given.
-pub(super) type Run = (String, u64);
+pub(super) type Run = (String, Option<u64>);
 
 /// For each feed of one connection: its `since`, and its last write, or 0 if that was never queued.
 #[derive(Default)]
 pub(super) struct Runs {
-    last: HashMap<String, (u64, u64)>,
+    last: HashMap<String, (Option<u64>, u64)>,
     /// Whether a line has been turned down, which may have been of any feed.
     has_skipped: bool,
 }
@@ -116,10 +117,11 @@ impl Sight {
         let Some(Lease { feed, since, sequence }) = self.lease else { return Ok(None) };
         let table = program.table_named(&feed).filter(|it| it.observed == Some(Observed::Lease));
         let table = table.ok_or_else(|| format!("the rules have no feed `{feed}`"))?;
-        let values = [in_cluster(Time(since)).0, in_cluster(seen).0, sequence].map(Value::Int);
+        let [from, to] = since.map_or([0; 2], |it| [Time(it), seen].map(|it| in_cluster(it).0));
+        let values = [from, to, sequence].map(Value::Int);
         let tuple = program.tuple(table.id, &values).map_err(|invalid| invalid.to_string())?;
         changes.insert(0, Change { tuple, present: true });
-        board.leases.lock().insert(table.id, seen);
+        board.leases.lock().extend(since.map(|_| (table.id, seen)));
         Ok(Some((feed, since)))
     }
 }

@@ -83,11 +83,11 @@ impl Recorder {
         }
     }
 
-    fn log_write(&mut self, now: Moment, Write { id, tuples, author, urgent, follows }: Write) {
+    fn log_write(&mut self, now: Moment, Write { id, mut tuples, author, urgent, follows }: Write) {
         let note = author.map(note_of);
         let (mut refused, start) = (Vec::new(), self.scribe.engine.stored_bytes());
         self.writes.spent = Some(Spent::default());
-        let lease = self.lease_of(&tuples);
+        let lease = self.lease_of(&mut tuples);
         let mut unleased = lease.as_ref().and_then(|lease| self.why_not_renew(lease, follows));
         for (index, (tuple, present)) in tuples.iter().enumerate() {
             if let Some(reason) = &unleased {

@@ -8,7 +8,7 @@ use super::Counters;
 use super::connection::sightings;
 use crate::bgp::{Encoding, Message, decode};
 use crate::monitor;
-use crate::sighting::{Family, Rib, Sighting};
+use crate::sighting::{Family, Need, Rib, Sighting};
 use crate::stream::Framer;
 
 /// A daemon that marks no end of its first table has sent it all this long after an UPDATE.
@@ -23,10 +23,10 @@ pub struct Best {
     encoding: Option<Encoding>,
     /// Set until the first table is whole.
     loading: Option<Loading>,
-    /// Those of the tap's session, once the daemon has said which.
-    offered: Option<BTreeSet<Family>>,
-    /// Those of which the daemon's other sessions have had routes.
-    expected: BTreeSet<Family>,
+    /// What the tap's session meets, once the daemon has said that.
+    offered: Option<BTreeSet<Need>>,
+    /// What the routes of the daemon's other sessions have called for.
+    expected: BTreeSet<Need>,
 }
 
 struct Loading {
@@ -51,7 +51,9 @@ impl Best {
             match decode(kind, body, self.encoding.as_ref()) {
                 Some(Message::Open(open)) => {
                     self.encoding = Some(Encoding::between(&open, &monitor::capabilities()));
-                    self.offered = Some(open.families.clone());
+                    let families = open.families.iter().copied().map(Need::Family);
+                    let mixed = open.mixes_families.then_some(Need::MixedFamilies);
+                    self.offer(families.chain(mixed).collect(), out);
                     self.loading = Some(Loading {
                         families: open.families,
                         marks_end: open.marks_end,
@@ -97,20 +99,22 @@ impl Best {
         };
         if self.loading.take_if(is_whole).is_some() {
             out.extend(Family::ALL.map(|family| Sighting::EndOfTable(Rib::Best, family)));
-            out.push(Sighting::Blind(Rib::Best, self.lack()));
+            out.push(Sighting::Blind(Rib::Best, None));
         }
     }
 
-    pub fn expect(&mut self, family: Family, out: &mut Vec<Sighting>) {
-        if self.expected.insert(family) && self.lack().is_some() {
-            out.push(Sighting::Blind(Rib::Best, self.lack()));
+    pub fn expect(&mut self, need: Need, out: &mut Vec<Sighting>) {
+        if self.expected.insert(need) && self.offered.as_ref().is_some_and(|it| !it.contains(&need))
+        {
+            out.push(Sighting::Lacks(need, true));
         }
     }
 
-    fn lack(&self) -> Option<String> {
-        let family = self.expected.difference(self.offered.as_ref()?).next()?;
-        let version = if *family == Family::V4 { 4 } else { 6 };
-        Some(format!("the daemon has IPv{version} routes; enable that family on the tap's session"))
+    /// A need that an earlier run has seen stands until it is met.
+    fn offer(&mut self, offered: BTreeSet<Need>, out: &mut Vec<Sighting>) {
+        let all = self.expected.union(&offered);
+        out.extend(all.map(|&need| Sighting::Lacks(need, !offered.contains(&need))));
+        self.offered = Some(offered);
     }
 
     pub fn lose(&mut self, reason: String, out: &mut Vec<Sighting>) {

@@ -8,7 +8,7 @@ use inquest_roster::Time;
 
 use super::Counters;
 use crate::bgp::{Encoding, Message, Open, Update, decode};
-use crate::sighting::{Family, Rib, Sighting};
+use crate::sighting::{Family, Need, Rib, Sighting};
 use crate::stream::Stream;
 
 /// A connection that the kernel does not list is forgotten after this long without a packet.
@@ -34,8 +34,8 @@ pub enum Happening {
         side: Side,
         reason: String,
     },
-    /// It has a route of this family.
-    Carries(Family),
+    /// It has a route that only such a session can pass on to the tap.
+    Needs(Need),
     Seen(Sighting),
 }
 
@@ -211,7 +211,12 @@ impl Connection {
                 let prefixes = || update.announced.iter().filter_map(|(list, _)| list.first());
                 let families =
                     Family::ALL.into_iter().filter(|it| prefixes().any(|first| it.has(&first.0)));
-                out.extend(families.clone().map(Happening::Carries));
+                out.extend(families.clone().map(Need::Family).map(Happening::Needs));
+                let is_mixed = update.announced.iter().any(|(list, attributes)| {
+                    attributes.next_hop.is_ipv6() && list.iter().any(|it| Family::V4.has(&it.0))
+                });
+                let needs_next_hops = is_mixed && side == Side::Peer;
+                out.extend(needs_next_hops.then_some(Happening::Needs(Need::MixedFamilies)));
                 direction
                     .unrefreshed
                     .extend(families.filter(|it| !direction.refreshed.contains(it)));

@@ -98,13 +98,26 @@ fn best_paths_are_blind_while_a_table_is_slow_to_begin_or_a_family_is_not_offere
     assert!((0..20).all(|_| !has(&list(&mut wire, &[40_000], true), "-blind")));
     assert!((0..20).any(|_| has(&list(&mut wire, &[40_000], true), "-blind")));
     wire.send(true, &captured(FRR_V6));
-    assert!(has(&wire.take(), r#"blind("route","this router","the daemon has IPv6"#));
+    assert!(has(&wire.take(), r#"blind("route","IPv6""#));
+}
+
+#[test]
+fn ipv4_best_paths_are_blind_until_the_taps_session_takes_their_ipv6_next_hops() {
+    let mut wire = Wire::established(&captured(GOBGP_OPEN));
+    wire.give(Input::Best(captured(FRR_OPEN)));
+    wire.send(true, &captured(&FRR_V6.replace("001a000201", "001a000101")));
+    assert!(has(&wire.take(), r#"blind("route","IPv4 via IPv6""#));
+    for (open, is_met) in [(FRR_OPEN, false), (GOBGP_OPEN, true)] {
+        wire.observer = Observer::new(179);
+        wire.sockets(true);
+        wire.give(Input::Best(captured(open)));
+        assert_eq!(has(&wire.take(), r#"-blind("route","IPv4 via IPv6")"#), is_met);
+    }
 }
 
 /// The daemon selects a path and sends it on, but not to the tap, as GoBGP does with its own AS in it.
 #[test]
-#[should_panic(expected = "neither a route nor a gap")]
-fn known_issue_a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
+fn a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
     let mut wire = Wire::established(&captured(BIRD_OPEN));
     wire.give(Input::Best(
         [FRR_OPEN, KEEPALIVE, ENDS_OF_RIB[0], ENDS_OF_RIB[1]].map(captured).concat(),
@@ -114,6 +127,11 @@ fn known_issue_a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
     let changes = Vec::from_iter((0..60).flat_map(|_| list(&mut wire, &[40_000], true)));
     let is_marked = has(&changes, "blind(") || has(&changes, "?unadvertised(");
     assert!(is_marked, "neither a route nor a gap");
+
+    // A withdrawal may reach the peers long after the tap.
+    wire.give(Input::Best([update("", "100a01"), update("100a01", "")].concat()));
+    let changes = Vec::from_iter((0..60).flat_map(|_| list(&mut wire, &[40_000], true)));
+    assert!(has(&changes, "-blind(") && !has(&changes, "blind("), "{changes:?}");
 }
 
 #[test]

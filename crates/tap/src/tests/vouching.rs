@@ -139,11 +139,3 @@ fn a_reset_that_leaves_the_socket_standing_ends_no_session() {
     tap.give(on_the_wire(tap.wire.packet(true, tap.wire.next[1], &[], "R")));
     assert_eq!(tap.idle(), [""; 0]);
 }
-
-#[test]
-fn a_step_of_the_clock_is_told_from_a_pause() {
-    let began = std::time::Instant::now();
-    let later = began + std::time::Duration::from_secs(60);
-    let has_stepped = |wall| crate::has_stepped((Time(100_000), began), (Time(wall), later));
-    assert_eq!([140_000, 160_000, 180_000].map(has_stepped), [true, false, true]);
-}

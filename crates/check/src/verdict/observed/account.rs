@@ -200,10 +200,10 @@ impl<'w> Inquiry<'_, 'w> {
             None if rests_on_absence => (at.minus_ms(PATIENCE_MS), at.plus_ms(AFTER_MS)),
             None => (at, at),
         };
-        for Lookup { node, keys, seen, only_changes } in lookups {
+        for Lookup { node, keys, seen } in lookups {
             self.note_unseen(*node, keys, seen, span, Some(under));
-            // What passes for an origin may rest on something that was not seen.
-            let matters = rests_on_absence || account.basis == Basis::Origin && !only_changes;
+            // What passes for an origin may rest on, or follow, something that was not seen.
+            let matters = rests_on_absence || account.basis == Basis::Origin;
             if matters && (*node != change.node || keys.table() != change.it.tuple.table()) {
                 self.doubt(*node, keys, at, Some(under));
             }

@@ -19,17 +19,32 @@ pub(super) struct Lease {
     since: u64,
     until: u64,
     sequence: u64,
+    /// False if only the sequence moves on.
+    vouches: bool,
 }
 
 impl Recorder {
-    /// The lease at the head of a write.
-    pub(super) fn lease_of(&self, tuples: &[(Tuple, bool)]) -> Option<Lease> {
-        self.lease(&tuples.first().filter(|(_, present)| *present)?.0)
+    /// The lease at the head of a write. One that has no times gets those of the last.
+    pub(super) fn lease_of(&mut self, tuples: &mut [(Tuple, bool)]) -> Option<Lease> {
+        let (tuple, _) = tuples.first_mut().filter(|(_, present)| *present)?;
+        let mut lease = self.lease(tuple)?;
+        if !lease.vouches
+            && let Some(last) = self.last_lease(lease.feed)
+        {
+            (lease.since, lease.until) = (last.since.min(last.until), last.until);
+            let values = [lease.since, lease.until, lease.sequence].map(Value::Int);
+            *tuple = self.scribe.engine.program().tuple(lease.feed, &values).ok()?;
+        }
+        Some(lease)
+    }
+
+    fn last_lease(&mut self, feed: TableId) -> Option<Lease> {
+        let (_, tuple) = standing(&mut self.scribe.engine, feed).pop()?;
+        self.lease(&tuple)
     }
 
     pub(super) fn why_not_renew(&mut self, lease: &Lease, follows: Option<u64>) -> Option<String> {
-        let last = standing(&mut self.scribe.engine, lease.feed).pop();
-        let last = last.and_then(|(_, tuple)| self.lease(&tuple));
+        let last = self.last_lease(lease.feed).filter(|_| lease.vouches);
         let has_ended = last.is_some_and(|last| last.since > last.until.max(lease.since));
         let skips = follows.is_some_and(|id| self.writes.runs.get(&lease.feed) != Some(&id));
         (has_ended || skips).then(|| ENDED.to_owned())
@@ -55,7 +70,7 @@ impl Recorder {
         program.validate(tuple, true).ok()?;
         match program.values(tuple)[..] {
             [Some(Value::Int(since)), Some(Value::Int(until)), Some(Value::Int(sequence))] => {
-                Some(Lease { feed, since, until, sequence })
+                Some(Lease { feed, since, until, sequence, vouches: until > 0 })
             }
             _ => None,
         }

@@ -3,6 +3,8 @@
 
 #![cfg(all(feature = "lab", target_os = "linux"))]
 
+mod faults;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::thread::sleep;
@@ -42,8 +44,11 @@ fn settle(lab: &Routers, prefix: &str, through: Option<&str>) {
 
 /// Asks about the present, and again about the same time while that may fill a gap.
 fn ask(lab: &Routers, question: &[&str]) -> Answer {
-    let now = Time::now().to_string();
-    let answer = || lab.answer(&[question, &["--to", &now, "--from", &now]].concat());
+    ask_at(lab, question, &Time::now().to_string())
+}
+
+fn ask_at(lab: &Routers, question: &[&str], at: &str) -> Answer {
+    let answer = || lab.answer(&[question, &["--to", at, "--from", at]].concat());
     lab.wait_for("a whole answer", || Ok(answer()?.missing.iter().all(|gap| !gap.retry))).unwrap();
     answer().unwrap()
 }
@@ -60,15 +65,20 @@ fn assert_first_cause(answer: &Answer, node: &str, words: &str) {
     assert!(answer.is_clean() && answer.unexplained.is_empty(), "{answer:#?}");
 }
 
-/// What `get` says of r4's or r6's best paths, beside what the daemon says.
+/// What `get` says of a router's best paths, beside what the daemon says.
 fn tables(lab: &Routers, router: &str) -> [BTreeMap<String, String>; 2] {
     let answer = lab.answer(&["get", router, "route"]).unwrap();
+    [paths(&answer), lab.table(router).unwrap()]
+}
+
+/// The AS path of each IPv4 prefix, if the answer is complete.
+fn paths(answer: &Answer) -> BTreeMap<String, String> {
     let routes = answer.tuples.iter().filter(|_| answer.complete).map(|tuple| {
         let (prefix, rest) = tuple.strip_prefix("route(").unwrap().split_once(',').unwrap();
         let path = rest.split_once('[').unwrap().1.split_once(']').unwrap().0;
         (prefix.to_owned(), path.replace(',', ""))
     });
-    [routes.filter(|(prefix, _)| !prefix.contains(':')).collect(), lab.table(router).unwrap()]
+    routes.filter(|(prefix, _)| !prefix.contains(':')).collect()
 }
 
 #[test]

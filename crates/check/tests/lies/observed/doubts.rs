@@ -1,0 +1,48 @@
+//! What the tap cannot see is a gap, and nothing else is.
+
+use super::*;
+
+/// Whether `get` at `r-3` is complete, for each of these routes.
+fn completes<const N: usize>(lab: &mut Lab, routes: [&str; N]) -> [bool; N] {
+    routes.map(|it| {
+        let pattern = lab.stage.pattern(&format!("route({it})"));
+        lab.ask(Subject::Get { node: id(3), pattern }).complete
+    })
+}
+
+#[test]
+fn a_route_is_not_its_own_cause_while_the_configuration_cannot_be_read() {
+    let mut lab = Lab::new();
+    lab.see(0, "blind(config, here, slow)");
+    lab.spread(0, &[], true);
+    let answer = lab.why();
+    assert!(answer.root_causes.is_empty() && !answer.complete, "{answer:#?}");
+}
+
+#[test]
+fn a_family_that_the_taps_session_lacks_leaves_the_other_whole() {
+    let mut lab = Lab::converged();
+    lab.see(3, r#"blind(route, "IPv6", lacking)"#);
+    assert_eq!(completes(&mut lab, [PREFIX, "2001:db8::/32", "_"]), [true, false, false]);
+}
+
+#[test]
+fn an_aggregate_puts_the_prefixes_and_addresses_within_it_in_doubt() {
+    let mut lab = Lab::converged();
+    lab.see(3, &format!("route(172.16.0.0/12, {})", values(3, &[])));
+    lab.see(3, &format!("unadvertised(172.16.0.0/12, 0.0.0.0, 0, {})", values(3, &[])));
+    let routes = [PREFIX, "172.16.0.0/12", "172.17.0.0/16", "172.17.0.1", "_"];
+    assert_eq!(completes(&mut lab, routes), [true, true, false, false, false]);
+}
+
+#[test]
+fn a_daemon_that_keeps_paths_back_puts_in_doubt_what_is_heard_and_has_no_route() {
+    let mut lab = Lab::converged();
+    let routes = [PREFIX, "172.16.0.0/16", "172.17.0.0/16", "_"];
+    lab.see(3, "blind(selected, here, setting)");
+    assert_eq!(completes(&mut lab, routes), [true; 4]);
+    lab.see(3, &format!("heard(172.17.0.0/16, r-2, 0, {})", values(2, &[7])));
+    assert_eq!(completes(&mut lab, routes), [true, true, false, false]);
+    lab.see(3, "-blind(selected, here, setting)");
+    assert_eq!(completes(&mut lab, routes), [true; 4]);
+}

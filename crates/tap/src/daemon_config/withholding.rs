@@ -1,0 +1,72 @@
+//! The settings under which a daemon keeps best paths from an iBGP client, and so from the tap.
+
+use std::collections::BTreeSet;
+
+use crate::sighting::Sighting;
+
+/// FRR's, BIRD's and GoBGP's words for each, in lower case.
+const SETTINGS: [(&str, &[&str]); 3] = [
+    ("NO_ADVERTISE", &["no-advertise", "65282", "0xff02"]),
+    ("no client-to-client reflection", &["no bgp client-to-client reflection"]),
+    ("allow-own-as", &["allow_own_as"]),
+];
+
+pub fn withholding(text: &[u8]) -> Sighting {
+    let text = String::from_utf8_lossy(text).to_lowercase();
+    let lines = || text.lines().map(|line| line.split('#').next().unwrap_or_default());
+    let words = |line| Vec::from_iter(str::split_whitespace(line));
+    let mut applied = BTreeSet::new();
+    for words in lines().map(words) {
+        if !matches!(words[..], ["route-map", ..] | [.., "out"]) {
+            let uses = words.windows(2).filter(|it| matches!(it[0], "route-map" | "call"));
+            applied.extend(uses.map(|it| it[1]));
+        }
+    }
+    let (mut aggregates, mut setting, mut is_for_export) = (Vec::new(), None, false);
+    for line in lines() {
+        match words(line)[..] {
+            ["route-map", name, ..] => is_for_export = !applied.contains(name),
+            ["exit"] | ["router", ..] => is_for_export = false,
+            ["aggregate-address", prefix, ref rest @ ..] => {
+                if rest.iter().any(|&it| matches!(it, "summary-only" | "suppress-map")) {
+                    aggregates.extend(prefix.parse().ok().map(|prefix| (prefix, 0)));
+                }
+            }
+            ["bgp", "community-list", ..] => {}
+            _ if is_for_export => {}
+            _ => {
+                let found = SETTINGS.iter().find(|it| it.1.iter().any(|word| line.contains(word)));
+                setting = setting.or(found.map(|it| format!("its configuration has {}", it.0)));
+            }
+        }
+    }
+    Sighting::Withholds { aggregates, setting }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_can_keep_a_path_from_the_tap_counts() {
+        let map = "route-map M permit 10\n set community no-advertise additive\nexit\n";
+        let cases = [
+            (format!(" neighbor 192.0.2.2 route-map M in\n{map}"), 0, true),
+            (format!(" redistribute static route-map M\n{map}"), 0, true),
+            (format!(" neighbor 192.0.2.2 route-map M out\n{map}"), 0, false),
+            (format!("{map}router bgp 1\n no bgp client-to-client reflection\r\n"), 0, true),
+            ("bgp community-list standard L seq 5 permit no-advertise".into(), 0, false),
+            ("if net != 10.0.0.0/8 then bgp_community.add((65535, 65282));".into(), 0, true),
+            ("# bgp_community.add((65535, 65282));".into(), 0, false),
+            ("\"allow_own_as\":1".into(), 0, true),
+            ("  aggregate-address 10.0.0.0/8 as-set summary-only".into(), 1, false),
+            ("  aggregate-address 10.0.0.0/8".into(), 0, false),
+        ];
+        for (text, count, has_setting) in cases {
+            let Sighting::Withholds { aggregates, setting } = withholding(text.as_bytes()) else {
+                unreachable!()
+            };
+            assert_eq!((aggregates.len(), setting.is_some()), (count, has_setting), "{text}");
+        }
+    }
+}
