@@ -32,7 +32,8 @@ export async function readForm(signal) {
     // `why` also says what is wrong with an id.
     if (!change) return { verb: "why", event: tuple };
     const { time, ...key } = change;
-    const when = verb === "history" || verb === "changes" ? { from, to } : { at: time };
+    const at = verb === "effects" ? await latestFor(event, change, to, signal) : time;
+    const when = verb === "history" || verb === "changes" ? { from, to } : { at };
     return given({ ...kind, ...key, ...when, ...(verb === "find" && { node: "" }) });
   }
   const about = (await splitOffNode(tuple, to, signal)) ?? { node, tuple };
@@ -65,6 +66,26 @@ async function changeOf(event, signal) {
   const columns = root.tuple.slice(declared.name.length + 1, -1).match(COLUMN) ?? [];
   const tuple = `${declared.name}(${columns.slice(0, declared.key_columns).join(", ")})`;
   return { node: root.node, tuple, time: `${root.time} cluster` };
+}
+
+/**
+ * The latest time, up to `to`, at which an event is still the last change of its key.
+ * @param {string} event
+ * @param {{node: string, tuple: string, time: string}} change
+ * @param {string | undefined} to
+ * @param {AbortSignal} signal
+ * @returns {Promise<string | undefined>}
+ */
+async function latestFor(event, change, to, signal) {
+  const { time, ...key } = change;
+  const { answer } = await ask(given({ verb: "history", ...key, from: time, to }), signal);
+  const position = (/** @type {string} */ id) => Number(id.split("@").at(-1));
+  const next = answer.changes.find(({ id }) => position(id) > position(event));
+  if (!next) return to;
+  if (time.startsWith(next.time)) return time;
+  const before = `${new Date(Date.parse(next.time) - 1).toISOString()} cluster`;
+  // A history lists only its latest changes.
+  return next === answer.changes[0] ? latestFor(event, change, before, signal) : before;
 }
 
 /**

@@ -50,6 +50,12 @@ test("an event's id works with other questions, and one past the log's end is no
   await ask({ verb: "effects", tuple: changes[0].id });
   assert.match(await text("#problem, #verdict"), /Effects of this change at r-1/);
   await open(url, { verb: "status" });
+  await ask({ verb: "effects", tuple: changes.at(-1).id });
+  assert.match(await text("#problem, #verdict"), /2 still lost, 1 still live/);
+  await open(url, { verb: "status" });
+  await ask({ verb: "effects", tuple: changes[1].id });
+  assert.match(await text("main"), /link\(r-0, 50\).*r-3/s);
+  await open(url, { verb: "status" });
   await ask({ verb: "history", tuple: changes[1].id });
   assert.equal(await text("#problem, #verdict h1"), "3 changes at r-1");
   await open(url, { verb: "why", event: "r-1@92190000" });

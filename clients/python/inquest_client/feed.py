@@ -14,6 +14,7 @@ from .clock import Clock
 from .connection import Connection
 from .lease import Lease
 from .messages import Column, Edit, InquestError, fact, put, wire
+from .spelling import differences
 
 RENEW_EVERY = 0.25
 STALL_MS = 2_000
@@ -69,10 +70,12 @@ class Feed:
         self._first = self._began << 20
         self._sequences = itertools.count(self._first)
         self._logged = 0
+        self._confirmed: _Batch | None = None
         self._lease = Lease()
         self._last_since: int | None = None
         self._tables: set[str] | None = None
         """Those of this feed, once the node has said which."""
+        self._given: set[str] = set()
         self._replaced: set[str] = set()
         """By the application, since the last loss."""
         self._has_begun = self._is_closed = self._is_listening = False
@@ -140,6 +143,7 @@ class Feed:
             before, self._seen = self._seen, self._clock.now()
             has_stalled = self._renews and self._has_begun and self._seen - before > STALL_MS
             batch = _Batch(next(self._sequences), self._seen, has_stalled, **content)
+            self._given |= batch.tables()
             self._replaced.update(batch.whole[:1] if batch.whole else ())
             self._unsent.append(batch)
             self._has_begun = True
@@ -148,8 +152,8 @@ class Feed:
     def _oldest(self) -> float:
         return next((it.sequence for it in self._unconfirmed or self._unsent), float("inf"))
 
-    def _lose(self, batches: list[_Batch], reason: str) -> None:
-        tables = {table for batch in batches for table in batch.tables()}
+    def _lose(self, batches: list[_Batch], reason: str, others: Iterable[str] = ()) -> None:
+        tables = {table for batch in batches for table in batch.tables()}.union(others)
         tables = tables if self._tables is None else tables & self._tables
         log.warning(
             "feed %s has a gap until %s is replaced: %s", self._name, sorted(tables), reason
@@ -209,6 +213,8 @@ class Feed:
                     self._send(connection, batch)
                 except _RefusedError as error:
                     return self._refuse(batch.sequence, str(error))
+                except TypeError as error:
+                    return self._refuse(batch.sequence, f"a value has the wrong type: {error}")
         finally:
             connection.close()
             if listener.is_alive():
@@ -230,6 +236,9 @@ class Feed:
             while is_ours and self._unsent and self._unsent[0].sequence <= logged:
                 self._logged = self._unsent[0].sequence
                 self._unconfirmed.append(self._unsent.popleft())
+            if self._confirmed and logged < self._confirmed.sequence:
+                self._lose([self._confirmed], "the node has lost confirmed batches", self._given)
+                self._confirmed = None
             if since > until and self._unconfirmed and self._logged == logged:
                 partial = self._unconfirmed.pop()
                 self._lose([partial], partial.refusal or "the node rejected a change")
@@ -280,12 +289,10 @@ class Feed:
                 changes = wire(edits[start : start + CHANGES_PER_LINE])
                 self._ask({"id": 0, "changes": changes, "seen": seen, "found": True}, "logged")
 
-        tuples = {fact(table, *row) for row in rows}
-        give([put(text) for text in sorted(tuples)])
-        held = {fact(table, *row) for row in self._state(table)}
-        give([Edit(text, False) for text in sorted(held - tuples)])
-        # Those that the node spells in another way have just gone too.
-        give([put(text) for text in sorted(tuples - held)])
+        give([put(text) for text in sorted({fact(table, *row) for row in rows})])
+        gone, again = differences(rows, self._state(table))
+        give([Edit(table + text, False) for text in gone])
+        give([put(table + text) for text in again])
 
     def _state(self, table: str) -> list[list[Any]]:
         self._ask({"id": 0, "changes": []}, "logged")
@@ -327,7 +334,7 @@ class Feed:
                     and self._unconfirmed
                     and self._oldest() <= reply["id"]
                 ):
-                    self._unconfirmed.popleft()
+                    self._confirmed = self._unconfirmed.popleft()
                 self._changed.notify_all()
 
 

@@ -134,6 +134,16 @@ class Dask(OneNode):
                 cause = self.first_cause(self.ask("why-late", "s", str(part.key), "--at", at))
                 self.assertTrue(cause["kind"] == "retract" and worker in cause["tuple"], cause)
 
+    @unittest.expectedFailure
+    def test_known_issue_why_not_shows_the_input_for_which_a_task_waits(self) -> None:
+        with self.recorded(1) as client:
+            gate = Event("gate")
+            _report = client.submit(work, 0, client.submit(gate.wait, key="slow"), key="report")
+            self.wait_until(lambda: len(self.whole("task", now()) or []) == 2)
+            answer = self.ask("why-not", "s", "task(report, memory, _)")
+            gate.set()
+        self.assertIn("slow", str(answer["vertices"]))
+
     def test_a_failed_input_is_the_cause_and_keys_that_look_alike_stay_apart(self) -> None:
         with self.recorded(1) as client:
             wait(load := client.submit(work, -1, key=("load", 0)), PATIENCE)

@@ -3,6 +3,7 @@
 import json
 import os
 import select
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -19,6 +20,7 @@ from test_node import HOST, INQUEST, PATIENCE, free_ports
 from inquest_client import Feed, InquestError, Node, drop, fact, put
 from inquest_client.connection import Connection
 from inquest_client.feed import STALL_MS
+from inquest_client.spelling import differences
 
 RULES = Path(__file__).parents[3] / "programs/dask.rules"
 
@@ -134,6 +136,37 @@ class Feeds(OneNode):
             self.wait_until(lambda: feed._state("task"))
             self.assertTrue(feed.error)
 
+    def test_a_feed_does_not_vouch_for_a_node_that_was_restored_behind_it(self) -> None:
+        data, backup = (self.socket.parents[1] / name for name in ("nodes", "backup"))
+        with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
+            for name, source, copy in (("old", data, backup), ("new", backup, data)):
+                feed.replace("worker", [["w", name]])
+                self.wait_until(lambda: not any(it.whole for it in feed._unsent.copy()))
+                self.wait_until(lambda: not any(it.whole for it in feed._unconfirmed.copy()))
+                self.kill_node()
+                shutil.rmtree(copy, ignore_errors=True)
+                shutil.copytree(source, copy)
+                self.start_node()
+            self.wait_until(lambda: not feed.is_whole)
+            stale = now()
+            feed.replace("worker", [["w", "new"]])
+            tables = [self.whole("worker", at) for at in (stale, now())]
+        self.assertEqual(tables, [None, ["worker(w, new)"]])
+
+    def test_a_row_that_the_node_spells_otherwise_does_not_change_in_a_replace(self) -> None:
+        with Feed(self.socket, "dask") as feed:
+            feed.replace("worker", [])
+            began = now()
+            for _ in range(2):
+                feed.replace("worker", [[7, 7]])
+            history = self.ask("history", "s", 'worker("7")', "--from", began, "--to", now())
+        self.assertEqual(history["change_count"], 1)
+        given: list[Any] = ["A", "2001:DB8::/32", ["1:2", "1:1"]]
+        held: list[Any] = ["A", "2001:db8::/32", ["1:1", "1:2"]]
+        self.assertEqual(differences([given], [held]), ([], []))
+        gone, again = differences([given], [held, ["a", *held[1:]]])
+        self.assertEqual((len(gone), len(again)), (2, 1))
+
     def test_a_whole_table_replaces_the_nodes_and_any_text_is_quoted(self) -> None:
         odd = 'a "b", c\\ (_)'
         with Feed(self.socket, "dask") as feed:
@@ -167,7 +200,8 @@ class Feeds(OneNode):
             self.assertEqual([self.whole("worker", at) for at in times], [None, None, []])
 
     def test_a_feed_reports_a_bad_row_and_goes_on(self) -> None:
-        for bad in ("a" * 300, "\ud800"):
+        bad: Any
+        for bad in ("a" * 300, "\ud800", None, 1.5):
             with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
                 feed.replace("worker", [[bad, "w"]])
                 feed.replace("task", [])

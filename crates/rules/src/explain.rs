@@ -151,6 +151,11 @@ impl Explanation {
         self.claim == Claim::RestsOn && self.body.atoms.is_empty()
     }
 
+    /// Whether a `not` can keep a tuple waiting once it has its grounds.
+    pub fn can_hold_up(&self) -> bool {
+        self.claim == Claim::RestsOn && !self.is_origin() && self.negated().next().is_some()
+    }
+
     /// Whether it reads a table at another node or, if not `remotely`, at its own.
     pub fn reads(&self, table: TableId, remotely: bool) -> bool {
         let mut atoms = self.body.atoms.iter().zip(&self.places);

@@ -49,6 +49,8 @@ pub(super) struct Found<'w> {
     causes: Vec<usize>,
     /// What may be a cause in place of a trigger, or with it.
     possible: Vec<usize>,
+    /// Changes, each with its ground that was held up.
+    holds: Vec<(usize, usize)>,
     /// The vertices whose triggers are guesses.
     guesses: Vec<usize>,
     /// The tuples that stay without grounds, each with the change that ended those.
@@ -92,6 +94,7 @@ impl<'w> Graph<'w> {
             Some(event) => inquiry.explain_root(event),
             None => inquiry.start(&question.subject),
         }
+        inquiry.follow_holds();
         for at in std::mem::take(&mut inquiry.found.possible) {
             inquiry.found.bases.entry(at).or_insert((Basis::Possible, None));
             inquiry.found.causes.push(at);

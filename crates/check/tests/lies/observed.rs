@@ -1,6 +1,7 @@
 //! Routers in a row, as taps report them: `r-0` - `r-1` - `r-2` - `r-3`. A peer's address is its name.
 
 mod doubts;
+mod holds;
 mod meanings;
 
 use inquest_check::answer::{Basis, Outcome, Status};

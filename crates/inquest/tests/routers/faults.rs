@@ -50,6 +50,10 @@ impl Trial {
             let (at, table) = (Time::now().to_string(), self.lab.table(router).unwrap());
             self.samples.push(Sample { router, at, table, is_healthy, after: after.into() });
         }
+        // The next fault must not end a lease before it covers that time.
+        for it in self.samples.iter().rev().take(DAEMONS.len()).filter(|_| is_healthy) {
+            ask_at(&self.lab, &["get", it.router, "route"], &it.at);
+        }
     }
 
     /// The daemons cannot be asked. Frozen ones have what they last had, and dead ones nothing.

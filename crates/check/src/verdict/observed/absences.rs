@@ -310,7 +310,7 @@ impl<'w> Inquiry<'_, 'w> {
     }
 
     /// The same record, with the tuple that it replaced.
-    fn whole(&mut self, start: Sighting<'w>) -> Sighting<'w> {
+    pub fn whole(&mut self, start: Sighting<'w>) -> Sighting<'w> {
         let key = self.program.pattern_of_key(start.it.tuple.key());
         let (last, _) =
             self.quietly(|this| key.map(|key| this.last(start.node, &key, start.it.seen(), None)));

@@ -26,6 +26,8 @@ pub(super) struct Account<'w> {
     pub rule: Option<&'w str>,
     pub grounds: Vec<Sighting<'w>>,
     pub trigger: Option<Sighting<'w>>,
+    /// The last ground to come, if it had to wait for the trigger to end a match of a `not`.
+    pub held: Option<Sighting<'w>>,
     /// Whether another change might have been the trigger.
     pub has_rivals: bool,
     /// Other changes of the trigger's key that fit the same rule. Only time speaks for the trigger.
@@ -79,6 +81,7 @@ impl Account<'_> {
             rule: None,
             grounds: Vec::new(),
             trigger: None,
+            held: None,
             has_rivals: false,
             fellows: Vec::new(),
             is_guess: false,
@@ -294,6 +297,7 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
             rule = rule.filter(|it| !it.is_origin()).or(best.map(|it| it.rule)).or(rule);
             rule = rule.or(old.first().map(|way| way.rule));
         }
+        let held = way.as_ref().zip(trigger).and_then(|(way, trigger)| self.held(way, trigger));
         let is_remote = |it: &Sighting| it.node != self.change.node;
         let is_matched =
             grounds.iter().any(is_remote) || !it.present && trigger.as_ref().is_some_and(is_remote);
@@ -309,10 +313,27 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
             rule: rule.map(|rule| &*rule.name),
             grounds,
             trigger,
+            held,
             has_rivals,
             fellows,
             is_guess,
         }
+    }
+
+    /// A ground from before the key's previous change has had its effect, and the tuple only comes back.
+    fn held(&mut self, way: &Way<'w>, trigger: Sighting) -> Option<Sighting<'w>> {
+        way.vacancies.iter().filter_map(|it| it.start).find(|it| it.is(&trigger))?;
+        let last = way.rows.iter().map(|row| row.start).max_by_key(Sighting::order);
+        let last = last.filter(|it| !it.it.stamp.is_found && it.it.seen() < trigger.it.seen())?;
+        let Sighting { node, it } = self.change;
+        let key = self.inquiry.program.pattern_of_key(it.tuple.key())?;
+        let unsearched = self.inquiry.found.unsearched;
+        let (previous, gaps) = self
+            .inquiry
+            .quietly(|this| this.last_before(node, &key, (it.seen(), it.position), None));
+        self.inquiry.found.unsearched = unsearched;
+        self.inquiry.graph.gaps.extend(gaps.into_iter().filter(Gap::retry));
+        previous.iter().all(|it| it.it.seen() < last.it.seen()).then_some(last)
     }
 
     /// A `changed` atom whose key no rule explains may fit several changes, as it does the edits

@@ -38,7 +38,7 @@ impl<'w> Inquiry<'_, 'w> {
                 if account.fellows.iter().any(|fellow| fellow.is(&cause)) {
                     (account.trigger, account.basis) = (Some(cause), Basis::Possible);
                 }
-                if account.trigger.is_some_and(|trigger| trigger.is(&cause)) {
+                if account.trigger.iter().chain(&account.held).any(|it| it.is(&cause)) {
                     let vertex = self.vertex(effect, Some(at));
                     self.graph.vertices[vertex].trigger = Some(at);
                     self.found.guesses.extend(account.is_guess.then_some(vertex));
@@ -59,7 +59,8 @@ impl<'w> Inquiry<'_, 'w> {
         let (seen, to, table) = (cause.it.seen(), self.scope.to, cause.it.tuple.table());
         let mut places: Vec<(NodeId, Pattern, _)> = Vec::new();
         for rule in self.program.explanations().iter().filter(|rule| rule.claim != Claim::Doubt) {
-            let span = (seen.minus_ms(AFTER_MS), seen.plus_ms(rule.within_ms).min(to));
+            let end = if rule.can_hold_up() { to } else { seen.plus_ms(rule.within_ms).min(to) };
+            let span = (seen.minus_ms(AFTER_MS), end);
             let nodes = fleet.iter().filter(|&&node| rule.reads(table, node != cause.node));
             let sides = cause.it.before.iter().chain(cause.it.present.then_some(&cause.it.tuple));
             for (&node, side) in nodes.cartesian_product(sides) {

@@ -1,0 +1,40 @@
+//! A value that waits at a copy until a pin goes.
+
+use inquest_check::answer::WaitKind;
+
+use super::*;
+
+const RULES: &str = "feed bgp.
+    observed origin(-> node: node) from bgp.
+    observed stored(key: text -> version: int) from bgp.
+    observed pinned(key: text) from bgp.
+    explain copy: stored(Key, Version) :- origin(Node), stored(Key, Version) at Node, not pinned(Key).
+    explain write: stored(_, _) :- not origin(_).";
+
+#[test]
+fn a_write_that_was_held_up_is_a_cause_with_its_wait_and_its_effect_but_only_once() {
+    for seconds in [8, 90] {
+        let mut lab = Lab::under(RULES);
+        ["origin(r-0)", "pinned(b)"].into_iter().for_each(|it| lab.see(1, it));
+        lab.wait(7);
+        let (from, pattern) = (lab.stage.now, lab.stage.pattern("stored(b)"));
+        let release = |lab: &mut Lab| {
+            lab.wait(seconds);
+            ["-pinned(b)", "stored(b, 1)"].into_iter().for_each(|it| lab.see(1, it));
+            let to = lab.stage.now;
+            (lab.ask(Subject::WhyLate { node: id(1), pattern: pattern.clone() }), to)
+        };
+        lab.see(0, "stored(b, 1)");
+        let (late, to) = release(&mut lab);
+        let longest = &late.waits.as_ref().unwrap()[0];
+        assert_eq!((longest.kind, (longest.ms + 500) / 1_000), (WaitKind::Held, seconds));
+        let why = lab.ask_about(Subject::Burst { node: id(1), pattern: pattern.clone() }, from, to);
+        assert_causes(&why, &["r-1 pinned", "r-0 stored"]);
+        let effects = Subject::Effects { node: id(0), pattern: Some(pattern.clone()) };
+        let effects = lab.ask_about(effects, from, to);
+        assert!(effects.is_clean() && effects.vertices.len() == 2, "{effects:#?}");
+
+        ["pinned(b)", "-stored(b, 1)"].into_iter().for_each(|it| lab.see(1, it));
+        assert_causes(&release(&mut lab).0, &["r-1 pinned"]);
+    }
+}
