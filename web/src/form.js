@@ -32,7 +32,7 @@ export async function readForm(signal) {
     // `why` also says what is wrong with an id.
     if (!change) return { verb: "why", event: tuple };
     const { time, ...key } = change;
-    const at = verb === "effects" ? await latestFor(event, change, to, signal) : time;
+    const at = verb === "effects" ? await latestFor(tuple, change, to, signal) : time;
     const when = verb === "history" || verb === "changes" ? { from, to } : { at };
     return given({ ...kind, ...key, ...when, ...(verb === "find" && { node: "" }) });
   }
