@@ -335,7 +335,7 @@ impl Answer {
     }
 
     /// Covers the question and what was found, but not how far it is trusted.
-    pub(crate) fn digest(&self) -> Hash {
+    pub fn digest(&self) -> Hash {
         let digested = self.digested.unwrap_or(self.vertices.len());
         let run = |run: &[Vertex]| {
             let facts = run.iter().map(|v| {

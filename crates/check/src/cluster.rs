@@ -8,6 +8,7 @@ use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
 use crate::Memo;
+use crate::verdict::Drawing;
 
 /// The most pages of notes that an asker keeps. Once they are read, they take about four times as much.
 const NOTES_BYTES: usize = 256 << 20;
@@ -28,6 +29,7 @@ pub struct Cluster {
 #[derive(Debug)]
 struct OlderProof {
     checker: u32,
+    drawing: Drawing,
     has_lacked_pages: AtomicBool,
 }
 
@@ -78,9 +80,15 @@ impl Cluster {
     }
 
     /// For the check of one file that an earlier checker saved. It shares no findings with other questions.
-    pub(crate) fn for_proof_of(self, checker: u32) -> Self {
-        let older_proof = Some(Arc::new(OlderProof { checker, has_lacked_pages: false.into() }));
+    pub(crate) fn for_proof_of(self, checker: u32, saved: &crate::Answer) -> Self {
+        let (drawing, has_lacked_pages) = (Drawing::of(&saved.vertices, &self), false.into());
+        let older_proof = Some(Arc::new(OlderProof { checker, drawing, has_lacked_pages }));
         Self { older_proof, memo: Memo::default(), ..self }
+    }
+
+    /// What that file shows.
+    pub(crate) fn drawing(&self) -> Option<&Drawing> {
+        Some(&self.older_proof.as_ref()?.drawing)
     }
 
     /// Whether the proof under check is to be drawn as it was before that checker.

@@ -68,6 +68,7 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
     let mut report = json!({
         "valid": checked.is_confirmed(),
         "reworded": checked.matches == Match::Reworded,
+        "redrawn": checked.matches == Match::Redrawn,
         "roster": trusted.rosters().fingerprint().to_string(),
         "roster_version": checked.rosters.latest().version,
         "faults": faults(checked),
@@ -94,8 +95,8 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
     let against =
         format!("against the roster with fingerprint {}", trusted.rosters().fingerprint());
     let mut text = match checked.matches {
-        Match::Exact if checked.is_confirmed() => format!("VALID   {against}\n"),
-        Match::Exact => format!("UNSURE  {against}\n"),
+        Match::Exact | Match::Redrawn if checked.is_confirmed() => format!("VALID   {against}\n"),
+        Match::Exact | Match::Redrawn => format!("UNSURE  {against}\n"),
         Match::Reworded if checked.is_confirmed() => format!(
             "VALID   {against}\nWORDS   the file words some things differently; these are from its proof\n"
         ),
@@ -128,7 +129,7 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
             );
         }
         if *lacks_newer_checks {
-            text += "CHECKS  an earlier release saved it, and checks added since were made only as far as its pages go\n        ask again for a proof that has them all\n";
+            text += "CHECKS  an earlier release saved it, so newer checks, and the search for further causes or effects,\n        went only as far as its pages go; ask again for a proof that has them all\n";
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }

@@ -5,7 +5,7 @@ use std::mem::take;
 
 use rayon::prelude::*;
 
-use super::Rejected;
+use super::{Rejected, redrawn};
 use crate::Answer;
 use crate::answer::Accusation;
 
@@ -13,6 +13,9 @@ use crate::answer::Accusation;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Match {
     Exact,
+    /// An older [`CHECKER`](super::CHECKER) saved it. This one comes to the same conclusions, and has proven
+    /// each of its vertices, but would show other ones or put them in another order.
+    Redrawn,
     /// In every fact, but not in every sentence.
     Reworded,
     /// An older [`CHECKER`](super::CHECKER) saved it, and this one finds other facts, in this part.
@@ -41,6 +44,10 @@ pub(super) fn answers(
         rayon::spawn(move || drop(saved));
         return Ok(Match::Exact);
     };
+    if is_intact && is_older && redrawn::is_proven_by(&saved, proven) {
+        *proven = Answer { limits: take(&mut proven.limits), ..saved };
+        return Ok(Match::Redrawn);
+    }
     match difference(&mut facts(saved), &mut facts(proven.clone())) {
         None if is_intact => Ok(Match::Reworded),
         None => Err(Rejected::Differs(in_words)),

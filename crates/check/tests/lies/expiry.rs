@@ -186,3 +186,20 @@ fn assert_expiry_is_permanent(raise: fn(&mut Stage)) {
     let gaps = stage.walk(question).1.answer.missing;
     assert!(gaps.iter().any(|gap| gap.retry), "silence is taken for expiry");
 }
+
+#[test]
+#[should_panic(expected = "the answer has become partial")]
+fn known_issue_a_dispute_about_an_expired_message_has_the_answer_that_it_had() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    let withdrawal = stage.tell(0, 1);
+    stage.admit(1, &withdrawal);
+    stage.wait(80);
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    stage.wait(10);
+    stage.lookback_ms = 500;
+    assert!(stage.why(1, ROUTE).complete);
+    expire(&mut stage, kept_from);
+    assert!(stage.why(1, ROUTE).complete, "the answer has become partial");
+}

@@ -47,7 +47,7 @@ impl<'w> Graph<'w> {
     }
 
     /// What some keys depend on under any of the cluster's rules, with what allows each choice there.
-    pub(super) fn slice(&self, keys: &Pattern) -> Slice<'w> {
+    pub(in crate::verdict) fn slice(&self, keys: &Pattern) -> Slice<'w> {
         let versions = self.cluster.rosters().versions();
         let programs = versions.filter_map(|it| Some(&**self.cluster.program(it.version)?));
         let programs = programs.unique_by(|&it| std::ptr::from_ref(it)).collect_vec();

@@ -43,6 +43,29 @@ impl<'w> Graph<'w> {
         asked: &'w Pattern,
         outset: &'w Outset,
     ) -> Option<Address<'w>> {
+        let mut places = None;
+        let mut ask = |graph: &mut Self| places = graph.given_prefixes(node, asked, outset);
+        match outset.is_uncovered {
+            true => ask(self),
+            false => _ = self.since_checker(5, ask),
+        }
+        let places = places?;
+        let is_known = |(place, prefix): &(usize, Pattern)| {
+            places.contains(place)
+                || outset.last_match.as_ref() == Some(prefix)
+                || !outset.is_unmatched && *prefix == outset.pattern
+        };
+        let prefixes = asked.covering().into_iter().enumerate().filter(is_known).map(|it| it.1);
+        self.wanted.is_empty().then(|| Address { asked, outset, prefixes: prefixes.collect() })
+    }
+
+    /// The places in [`Pattern::covering`] of the prefixes that some node had an input for.
+    fn given_prefixes(
+        &mut self,
+        node: NodeId,
+        asked: &Pattern,
+        outset: &Outset,
+    ) -> Option<Vec<usize>> {
         let (mut places, mut fleet) = (Vec::new(), &outset.fleet[..]);
         if let Some(roster) = self.large_fleet(node, asked) {
             let inputs = covering_inputs(self.cluster.program(roster.version)?, asked);
@@ -64,13 +87,7 @@ impl<'w> Graph<'w> {
                 self.unsearched = self.unsearched.max(*cut);
             }
         }
-        let is_known = |(place, prefix): &(usize, Pattern)| {
-            places.contains(place)
-                || outset.last_match.as_ref() == Some(prefix)
-                || !outset.is_unmatched && *prefix == outset.pattern
-        };
-        let prefixes = asked.covering().into_iter().enumerate().filter(is_known).map(|it| it.1);
-        self.wanted.is_empty().then(|| Address { asked, outset, prefixes: prefixes.collect() })
+        Some(places)
     }
 
     /// Finds the causes for every prefix. That of the `root` has been expanded.

@@ -228,7 +228,9 @@ impl<'w> Inquiry<'_, 'w> {
         removals: &[Sighting<'w>],
     ) -> Vec<Obstacle> {
         let removal = removals.iter().copied().max_by_key(Sighting::order);
-        let earlier = removal.filter(|_| !failed.is_empty()).map(|it| (it, self.history(at, it)));
+        let earlier = removal
+            .filter(|_| !failed.is_empty())
+            .and_then(|it| Some((it, self.unless_older(|this| this.history(at, it))?)));
         let came = earlier.and_then(|(removal, all)| {
             all.into_iter().rfind(|it| it.it.position < removal.it.position)
         });
@@ -305,7 +307,7 @@ impl<'w> Inquiry<'_, 'w> {
         match last {
             _ if last.it.present && pattern.matches(&last.it.tuple) => None,
             _ if ends_one(&last) => Some(last),
-            _ => self.history(under, last).into_iter().rfind(ends_one),
+            _ => self.unless_older(|it| it.history(under, last))?.into_iter().rfind(ends_one),
         }
     }
 

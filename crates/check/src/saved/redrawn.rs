@@ -1,0 +1,74 @@
+//! An older checker's answer beside today's. Their conclusions must be the same, and all else that the file
+//! says must be proven. It need not have the same vertices, or the same order.
+
+use foldhash::{HashMap, HashSet};
+
+use crate::Answer;
+use crate::answer::Vertex;
+use crate::verdict::PART_OF_THE_WINDOW;
+
+/// `proven` has those of the file's vertices and edges that its proof bears out.
+pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
+    let [old, new] = [saved, proven]
+        .map(|it| HashMap::from_iter(it.vertices.iter().map(|vertex| (&vertex.id, vertex))));
+    let is_forward = proven.question.verb == "effects";
+    let effects = proven.vertices.iter().filter(|it| is_forward && !it.is_renewal());
+    let linked =
+        saved.vertices.iter().flat_map(|it| it.causes.iter().chain(&it.trigger).chain(&it.behind));
+    let mut needed =
+        effects.map(|it| &it.id).chain(linked).chain(&proven.root).chain(&proven.root_causes);
+    let is_proven =
+        |it: &Vertex| new.get(&it.id).is_some_and(|new| says_no_more(it, new, is_forward));
+    conclusions(saved, &old) == conclusions(proven, &new)
+        && saved.searched_from >= proven.searched_from
+        && saved.checked_from >= proven.checked_from
+        && saved.digested <= Some(saved.vertices.len())
+        && saved.digest == saved.digest().to_string()
+        && needed.all(|id| old.contains_key(id))
+        && saved.vertices.iter().all(is_proven)
+}
+
+/// All but the graph, and the lines that say how far a search went.
+fn conclusions(answer: &Answer, vertices: &HashMap<&String, &Vertex>) -> Answer {
+    let (digest, digested, limits, searched_from, checked_from) = Default::default();
+    let mut rest = Answer {
+        vertices: Vec::new(),
+        digest,
+        digested,
+        limits,
+        searched_from,
+        checked_from,
+        ..answer.clone()
+    };
+    let bursts = rest.bursts.iter_mut().flatten().chain(&mut rest.net_change);
+    let lists = [&mut rest.root_causes, &mut rest.lost, &mut rest.unexplained].into_iter();
+    let lists = lists.chain(&mut rest.leads).chain(&mut rest.tainted);
+    lists.chain(bursts.map(|it| &mut it.causes)).for_each(|ids| ids.sort());
+    // Of two messages that came together, either may stand for their wait.
+    for wait in rest.waits.iter_mut().flatten() {
+        let vertex = vertices.get(&wait.vertex).map(|it| (&it.node, &it.time, it.kind));
+        wait.vertex = format!("{vertex:?}");
+    }
+    rest.missing
+        .sort_by(|a, b| (&a.node, &a.under, &a.reason).cmp(&(&b.node, &b.under, &b.reason)));
+    rest
+}
+
+fn says_no_more(old: &Vertex, new: &Vertex, is_forward: bool) -> bool {
+    let notes = |it: &'_ Vertex| {
+        Vec::from_iter(it.note.iter().flat_map(|it| it.split("; ")).map(str::to_owned))
+    };
+    let (old_notes, new_notes) = (notes(old), notes(new));
+    let (causes, note, behind) = (old.causes.clone(), old.note.clone(), old.behind.clone());
+    let mut rest = Vertex { causes, note, behind, ..new.clone() };
+    if is_forward && old.trigger.as_ref().is_some_and(|it| old.causes.contains(it)) {
+        rest.trigger.clone_from(&old.trigger);
+    }
+    if let Some((new, old)) = rest.observed.as_mut().zip(old.observed.as_ref()) {
+        new.guessed &= old.guessed;
+    }
+    *old == rest
+        && HashSet::from_iter(&old.causes).is_subset(&HashSet::from_iter(&new.causes))
+        && old_notes.iter().all(|it| new_notes.contains(it))
+        && new_notes.iter().all(|it| it != PART_OF_THE_WINDOW || old_notes.contains(it))
+}

@@ -1,0 +1,100 @@
+//! Answers that an earlier checker saved, and files that only claim to be such.
+
+use inquest_check::answer::Kind;
+use inquest_check::{Answer, CHECKER, Cluster, Match, Proof, Subject, check_file, save_answer};
+use inquest_roster::Rosters;
+use itertools::Itertools;
+use serde::Deserialize;
+
+use crate::bursts::ORIGIN;
+use crate::files::resaved;
+use crate::stage::{ROUTE, Stage, id, operator};
+
+/// Release 0.4.0 saved these, for these tests' stories, for random rules and on real processes.
+const SAVED: &[u8] = include_bytes!("older/0.4.0.jsonl.zst");
+
+/// Those that were labelled true, and whose conclusions a later fix has shown to be wrong.
+const WRONG_AFTER_ALL: &[&str] = &[];
+
+#[derive(Deserialize)]
+struct Saved {
+    name: String,
+    /// Whether checker 5 came to the same conclusions from the whole logs.
+    is_true: bool,
+    roster: String,
+    file: String,
+}
+
+/// If a true one lacks pages for a new check, put that check under `since_checker`.
+#[test]
+fn the_true_answers_of_an_earlier_release_are_confirmed_and_no_others() {
+    let lines = String::from_utf8(zstd::decode_all(SAVED).unwrap()).unwrap();
+    let mut mistakes = lines.lines().filter_map(|line| {
+        let Saved { name, is_true, roster, file } = serde_json::from_str(line).unwrap();
+        let cluster = Cluster::new(Rosters::from_json(&roster).unwrap()).unwrap();
+        let checked = check_file(file.as_bytes(), &cluster).unwrap();
+        let is_true = is_true && !WRONG_AFTER_ALL.contains(&&*name);
+        (checked.is_confirmed() != is_true).then(|| format!("{name}: {:?}", checked.matches))
+    });
+    assert_eq!(mistakes.join(", "), "");
+}
+
+#[test]
+fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    let other = stage.put(0, "originate(11.0.0.0/8)");
+    stage.retract(0, ORIGIN);
+    stage.wait(2);
+    let stranger = stage.why_event(0, other).vertices.remove(0);
+    let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) };
+    let (walk, verdict) = stage.walk(stage.question(subject));
+    let after = |edit: &dyn Fn(&mut Answer)| {
+        let mut answer = verdict.answer.clone();
+        answer.vertices[1..].reverse();
+        edit(&mut answer);
+        answer.digest = answer.digest().to_string();
+        as_older(&stage, &answer, &walk.proof())
+    };
+    assert_eq!(after(&|_| {}), Match::Redrawn);
+
+    let place = |it: &Answer, kind| it.vertices.iter().position(|it| it.kind == kind).unwrap();
+    let cite_stranger = |it: &mut Answer, kind| {
+        let at = place(it, kind);
+        it.vertices[at].causes.push(stranger.id.clone());
+        it.vertices.push(stranger.clone());
+    };
+    let forgeries: [&dyn Fn(&mut Answer); 9] = [
+        &|it| it.vertices.push(stranger.clone()),
+        &|it| cite_stranger(it, Kind::Absent),
+        &|it| cite_stranger(it, Kind::Disappear),
+        &|it| it.vertices.retain(|it| it.kind != Kind::Retract),
+        &|it| it.vertices[1].tuple = "link(r-4, 9)".to_owned(),
+        &|it| it.vertices[1].note = Some("r-4 did it".to_owned()),
+        &|it| it.root_causes.push(it.vertices[1].id.clone()),
+        &|it| it.root_causes.clear(),
+        &|it| it.outcome = None,
+    ];
+    for (number, forgery) in forgeries.into_iter().enumerate() {
+        assert!(matches!(after(forgery), Match::Revised(_)), "forgery {number}");
+    }
+}
+
+#[test]
+fn an_older_label_hides_no_gap_of_the_walk() {
+    let stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    let subject = Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) };
+    let walk = stage.walk(stage.question(subject)).0;
+    for withheld in 0..3 {
+        let proof = walk.edited_proof(|node, it| it.pages.retain(|_| node != id(withheld)));
+        let partial = proof.check(&stage.cluster.as_ref().clone().with_room_for_notes(0));
+        let answer = Answer { complete: true, missing: Vec::new(), ..partial.unwrap().answer };
+        assert!(matches!(as_older(&stage, &answer, &proof), Match::Revised(_)), "r-{withheld}");
+    }
+}
+
+fn as_older(stage: &Stage, answer: &Answer, proof: &Proof) -> Match {
+    let label = |number| format!(r#""checker":{number}"#);
+    let text = save_answer(answer, proof, stage.cluster.rosters(), &operator());
+    let text = resaved(&text, &label(CHECKER), &label(CHECKER - 1));
+    check_file(text.as_bytes(), &stage.cluster).unwrap().matches
+}

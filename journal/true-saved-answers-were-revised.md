@@ -1,0 +1,35 @@
+# True answers that 0.4.0 saved were `REVISED`
+
+**Found by** an independent test of the fixes to causes. A job with a retry, observed tables, an address and a link's cost each gave a true file that no longer passed.
+
+**Cause.** `check` repeats the search and demanded the same JSON. So any change to a search broke old files in two ways: it drew the graph otherwise, or it read a page that the proof lacks.
+Each new read had to be marked by hand, and six were not.
+
+To count them, 0.4.0 saved about 5,500 answers: for the checker's own tests, for random rules in small and large fleets, and on real processes. Today's checker also answered each from the whole logs.
+About 100 files failed although their conclusions were the same. Half of those lacked pages, above all why-nots about an address.
+
+| option | why not |
+|---|---|
+| Keep the checker of 0.4.0 beside the new one | It alone can tell a page that was never read from a withheld one. But that is 42,000 more lines for each release, and it passes every wrong answer, so all of the rest would still be needed. |
+| Keep each old path behind a switch | The same, scattered, and every fix would have to keep its bug. |
+| Mark each new read | Trials choose what to read as they go. A change to one moves its reads where no mark is. |
+| Check only the file's vertices | It would pass any true record as the root cause. |
+| **Compare conclusions, prove the rest, and let searches end with the pages** | Chosen. |
+
+**Fix.** `saved/redrawn.rs` demands the same conclusions. `verdict/older.rs` adds the file's other vertices to the graph, where they pass the same checks as any, and takes an edge only if a record cites it or the rules read it.
+While a search runs, a lookup that only guides it may lack its page, and so may one under a vertex that the file does not show. That needs no mark. A new *check* of a vertex still needs `since_checker`.
+
+**What cannot be had.** "Every true file passes" and "no wrong file passes" conflict where the mistake is on a page that 0.4.0 never read. A why-not about an address that omits a filter at another node has a proof of the same shape as a true one.
+Both pass, with the `CHECKS` line. That was so for liars and holds before, and now also holds for causes that only a trial finds, and for an operator who gives a file an older label and withholds a trial's page.
+Of the 5,500, about 30 pass in that way although the whole logs give other conclusions. Those that are wrong on their own pages stay `REVISED`: the tester's `effects` of the retried job is one, since it shows standing tuples as ended.
+Four true files still fail, because their pages do not take the search of today far enough.
+
+**Test.** `lies/older.rs` has about 190 of those files, and forgeries under an older label. They include the tester's, which failed before the fix.
+
+**Cost.** None for live questions or new files.
+
+## Looked at beside it
+
+- Former notaries: [no offline check can do better](open-former-notaries.md). Simulator seed 5100000022 holds, and a real asker drops such a seal before it asks (`seals.rs`).
+- A dispute about a message whose signature has expired turns a complete answer into a partial one. Never to use a signature from before the lookback would keep the answer the same, and lose the liar from the start.
+  A snapshot could carry the batch of each standing belief, but not that of a withdrawal which its node has ignored. It stays a known issue, now with a test.
