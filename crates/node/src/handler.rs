@@ -121,7 +121,7 @@ impl RequestHandler {
             }
             Request::Accuse(evidence) => done(gossip::keep(&self.gossip, evidence)),
             Request::Blocks { owner, from, until } => self.blocks(*owner, *from, *until),
-            Request::Count(request) => self.count(request),
+            Request::Count(request) => self.count(request, responder),
             Request::Amendments { known } => {
                 Response::Amendments(self.gossip.rosters.known().page_after(*known))
             }
@@ -232,12 +232,12 @@ impl RequestHandler {
         Response::Read(Box::new(reply))
     }
 
-    fn count(&self, request: &inquest_find::CountRequest) -> Response {
-        match self
-            .shelf
-            .pages(request.head.signer)
-            .map(|log| inquest_find::count(&self.cluster(), &log.uncached(), request))
-        {
+    fn count(&self, request: &inquest_find::CountRequest, responder: &Responder) -> Response {
+        let is_wanted = || !responder.is_abandoned();
+        let count = |log: LogStore| {
+            inquest_find::count(&self.cluster(), &log.in_passing_while(is_wanted), request)
+        };
+        match self.shelf.pages(request.head.signer).map(count) {
             Some(Ok(counts)) => Response::Counts(Box::new(counts)),
             Some(Err(Unread::TooLarge)) => invalid("too much to count; narrow the window".into()),
             _ => invalid("this node has no sound copy of that part of the log".into()),

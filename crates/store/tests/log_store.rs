@@ -287,3 +287,13 @@ fn a_page_that_could_not_be_read_is_missing_and_not_wrong() {
     disk.fail_reads(0..0);
     assert!(read().is_ok());
 }
+
+#[test]
+fn a_long_read_ends_once_it_is_not_wanted() {
+    let (disk, blocks) = (MemoryDisk::new(0), blocks(2, 20, 99));
+    let (store, head) = (filled(&disk.folder(), &blocks), &blocks[1].label.head.body);
+    for is_wanted in [true, false] {
+        let read = Log::new(head, &store.in_passing_while(|| is_wanted)).record(0);
+        assert_eq!(read.is_ok(), is_wanted);
+    }
+}

@@ -70,6 +70,9 @@ struct Search<'a> {
 }
 
 impl Changes {
+    /// How many changes `history` lists.
+    pub const IN_HISTORY: u16 = 1000;
+
     /// `scope` is as much of the window as the log has sealed. Nothing later is known, so none of them
     /// is explained.
     pub(super) fn sealed(view: &View, scope: &Scope, pattern: &Pattern, limit: u16) -> Read<Self> {
@@ -79,7 +82,7 @@ impl Changes {
         Ok(Self { lead: None, ..Self::read(view, scope, pattern, None, limit)? })
     }
 
-    /// With a `limit` of 0 the latest change is only listed, not explained.
+    /// With the `limit` of `history` the latest change is only listed, so its causes are not fetched.
     pub(super) fn read(
         view: &View,
         scope: &Scope,
@@ -121,7 +124,7 @@ impl Changes {
         {
             found.offence = first_that_holds(view, [Claim::Misreplaced { position }])?;
         }
-        Ok(found)
+        Ok(Self { lead: found.lead.filter(|_| limit != Self::IN_HISTORY), ..found })
     }
 }
 

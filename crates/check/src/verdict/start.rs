@@ -12,7 +12,7 @@ use crate::{ChangeKind, LogQuery, Scope, Subject, Task};
 
 /// How many of a window's changes `why` lists, and how many `history` does.
 pub(super) const CHANGES_BESIDE: u16 = 10;
-pub(super) const CHANGES_IN_HISTORY: u16 = 1000;
+pub(super) const CHANGES_IN_HISTORY: u16 = Changes::IN_HISTORY;
 
 impl<'w> Graph<'w> {
     /// Finds the vertices that the question starts from.

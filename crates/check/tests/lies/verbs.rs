@@ -117,3 +117,52 @@ fn a_receive_reads_the_same_as_the_root_and_as_a_cause() {
         assert!(stage.why(2, ROUTE).vertices.contains(&root), "{root:#?}");
     }
 }
+
+const TOKEN: &str = "
+    input partner(peer: node). input first(). choice pass(-> round: int).
+    message token(peer: node -> round: int). derived holds(-> round: int).
+    allow start: pass(1) :- first(). allow next: pass(_) :- holds(_).
+    rule hand: token(Peer, Round) :- partner(Peer), pass(Round).
+    rule take: holds(Round) :- partner(Peer), token(Peer, Round).";
+
+/// The answers about the last pass of a token, which `r-1` may have made up.
+fn after_passes(passes: usize, is_false: bool) -> [Answer; 2] {
+    let mut stage = Stage::of(4, TOKEN, &[]);
+    let partner = stage.put(1, "partner(r-0)");
+    stage.put(0, "partner(r-1)");
+    if is_false {
+        stage.open(1, 0);
+        stage.log(1, Entry::Flush);
+        stage.forge(1, stage.derived(1, "hand", "token(to r-0, 1)", partner, &[partner]));
+    } else {
+        stage.put(1, "first()");
+        stage.put(1, "pass(1)");
+    }
+    let mut from = stage.now;
+    for round in 2..=passes {
+        stage.wait(1);
+        from = stage.now;
+        stage.put(round % 2, &format!("pass({round})"));
+    }
+    stage.wait(1);
+    let history = Subject::History { node: id(1), pattern: stage.pattern("holds()") };
+    [history, effects(&stage, 0, "pass()")].map(|subject| since(&stage, subject, from))
+}
+
+#[test]
+fn the_end_of_a_chain_of_choices_costs_the_same_however_long_that_is() {
+    for (short, long) in after_passes(100, false).into_iter().zip(after_passes(300, false)) {
+        assert!(long.is_clean() && long.limits.len() == 1, "{long:#?}");
+        assert!(long.stats.round_trips <= short.stats.round_trips + 10, "{:?}", long.stats);
+    }
+}
+
+#[test]
+fn a_liar_is_named_behind_many_choices() {
+    for is_false in [false, true] {
+        for answer in after_passes(60, is_false) {
+            assert_named(&answer, is_false);
+            assert!(answer.limits.is_empty(), "{answer:#?}");
+        }
+    }
+}

@@ -113,6 +113,34 @@ fn an_instant_has_as_many_changes_as_were_logged_in_it() {
     assert_eq!(count(reply["time"].as_str().unwrap()), 2);
 }
 
+/// By the kernel's count of the bytes that the node reads.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_count_of_derived_keys_does_not_read_a_page_again_for_each_record() {
+    const FLAPS: u64 = 10_000;
+    let (cluster, _) = routed();
+    let mut app = UnixStream::connect(Dir::new(cluster.dir()).socket_path("r-1")).unwrap();
+    let flaps =
+        (0..FLAPS / 20).flat_map(|_| [json!({ "put": FLAPPING }), json!({ "drop": FLAPPING })]);
+    let batch = json!({ "id": 1, "changes": Vec::from_iter(flaps) });
+    (0..20).for_each(|_| writeln!(app, "{batch}").unwrap());
+    writeln!(app, "{}", json!({ "id": 2, "changes": [{ "put": "disk_failed()" }] })).unwrap();
+    let to = cluster.await_tuples("r-1", "disk_failed", &["disk_failed()"]);
+    let bytes_read = || -> u64 {
+        let io =
+            std::fs::read_to_string(format!("/proc/{}/io", cluster.pid("r-1").as_raw_nonzero()));
+        io.unwrap().split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    // Other work of the node may add to one measurement.
+    let costs = [(); 3].map(|()| {
+        let before = bytes_read();
+        let asked = ["changes", "route(10.7.0.0/16)", "--node", "r-1", "--to", &to];
+        assert_eq!(cluster.ask(&asked).ok().json()["change_count"], 2 * FLAPS);
+        (bytes_read() - before) / (2 * FLAPS)
+    });
+    assert!(costs.iter().any(|&each| each < 1), "{costs:?} bytes for each record");
+}
+
 #[test]
 fn a_gateway_chooses_neither_the_question_nor_the_commands_nor_the_time() {
     let (cluster, at) = routed();

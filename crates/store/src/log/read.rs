@@ -28,11 +28,14 @@ impl Pages for LogStore {
 }
 
 /// Keeps what it has lately read to itself.
-struct InPassing<'a>(&'a LogStore, Mutex<BTreeMap<PageId, Arc<Page>>>);
+struct InPassing<'a, W>(&'a LogStore, Mutex<BTreeMap<PageId, Arc<Page>>>, W);
 
-impl Pages for InPassing<'_> {
+impl<W: Fn() -> bool + Sync> Pages for InPassing<'_, W> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let Self(store, kept) = self;
+        let Self(store, kept, is_wanted) = self;
+        if !is_wanted() {
+            return Err(Unread::Missing(*reference));
+        }
         let keep = |page: &Arc<Page>| {
             let mut kept = kept.lock();
             if kept.len() >= MAX_PAGES_IN_PASSING {
@@ -40,7 +43,7 @@ impl Pages for InPassing<'_> {
             }
             kept.insert(page.id(), page.clone());
         };
-        store.find(reference, |id| kept.lock().get(&id).cloned(), keep, &|| true)
+        store.find(reference, |id| kept.lock().get(&id).cloned(), keep, is_wanted)
     }
 }
 
@@ -65,14 +68,19 @@ impl LogStore {
         )
     }
 
-    /// For one pass over much of the log, which would push everything else out of the cache.
+    /// Reads each page from the disk, every time.
     pub fn uncached(&self) -> impl Pages {
         Uncached(self)
     }
 
     /// For reads that will not be repeated. Routine work would otherwise fill the cache.
     pub fn in_passing(&self) -> impl Pages {
-        InPassing(self, Mutex::default())
+        self.in_passing_while(|| true)
+    }
+
+    /// The same for a long read, which fails once it no longer `is_wanted`.
+    pub fn in_passing_while(&self, is_wanted: impl Fn() -> bool + Sync) -> impl Pages {
+        InPassing(self, Mutex::default(), is_wanted)
     }
 
     /// Takes a page from those that are `kept`, or from a bundle among them, or else from the disk.

@@ -23,11 +23,13 @@ pub(crate) struct Grounds {
     pub receives: Vec<(Position, NodeId, TrailQuery)>,
     /// The beliefs and derived keys from before the lookback, each with the time at which it was cited.
     pub standing: Vec<(Pattern, Time)>,
+    /// The choices at which it stopped. Each can be allowed by one before it, through all of history.
+    pub choices: Vec<Position>,
 }
 
 impl Grounds {
-    pub(super) fn read(view: &View, position: Position) -> Read<Self> {
-        let (mut grounds, mut due) = (Self::default(), BTreeMap::from([(position, None)]));
+    pub(super) fn read(view: &View, start: Position) -> Read<Self> {
+        let (mut grounds, mut due) = (Self::default(), BTreeMap::from([(start, None)]));
         while let Some((position, cited_at)) = due.pop_last() {
             let record = view.cause(position)?;
             let Some(event) = record.entry.event() else { continue };
@@ -35,6 +37,8 @@ impl Grounds {
                 let keys = view.cluster.latest_program().pattern_of_key(event.tuple.key());
                 let keys = keys.filter(|_| event.cause != Cause::Input);
                 grounds.standing.extend(keys.map(|keys| (keys, cited_at.unwrap_or(record.time))));
+            } else if position != start && matches!(event.cause, Cause::Choice { .. }) {
+                grounds.choices.push(position);
             } else if is_baseless(view, position, event)? {
                 grounds.baseless.push(position);
             } else if let Some(message) = message_in(&record) {

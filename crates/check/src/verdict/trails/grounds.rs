@@ -7,10 +7,16 @@ use foldhash::HashSet;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Pattern};
 
+use crate::cap::{Cap, Limits};
 use crate::queries::{Finding, TrailFinding};
 use crate::verdict::gaps::Gap;
 use crate::verdict::graph::{Body, Graph, Id, Vertex};
 use crate::{LogQuery, Task, TrailQuery};
+
+const CHOICES: Cap = Cap::new(
+    64,
+    "conditions were traced back through {} choices in a row; earlier choices are their nodes' own word",
+);
 
 type Place = (NodeId, Position);
 
@@ -22,6 +28,14 @@ struct Unshown {
     under: Option<usize>,
 }
 
+#[derive(Default)]
+struct Trace {
+    /// The receives and choices that it has met.
+    seen: HashSet<Place>,
+    /// Those of the choices that it has yet to look behind.
+    choices: Vec<Unshown>,
+}
+
 impl Unshown {
     fn at(node: NodeId, position: Position, under: Option<usize>) -> Self {
         Self { place: (node, position), cited_at: Time(0), under }
@@ -31,10 +45,10 @@ impl Unshown {
 impl Graph<'_> {
     /// Call it once all other vertices are there.
     pub fn trace_unshown(&mut self) {
-        let (count, mut seen) = (self.vertices.len(), HashSet::default());
+        let (count, mut trace) = (self.vertices.len(), Trace::default());
         let leads = self.trails.before_leads;
         for start in Vec::from_iter((0..leads).filter_map(|at| self.folded(at))) {
-            for flaw in self.flaws_under(&start, &mut seen) {
+            for flaw in self.flaws_under(&start, &mut trace) {
                 self.examine_flaw(flaw, start.under);
             }
         }
@@ -46,13 +60,29 @@ impl Graph<'_> {
         starts.extend((0..count).filter_map(|at| self.unfollowed(at)).flatten());
         starts.extend(self.listed_changes().chain(self.superseded_beliefs()));
         let mut started = HashSet::default();
-        for start in starts.iter().filter(|it| started.insert(it.place)) {
-            let mut flaws = Vec::new();
-            self.since_checker(5, |graph| flaws = graph.flaws_under(start, &mut seen));
-            for flaw in flaws {
-                if !self.has_lied(flaw.0) {
-                    self.examine_flaw(flaw, start.under);
-                }
+        starts.retain(|it| started.insert(it.place));
+        for passed in 1.. {
+            starts.iter().for_each(|start| self.trace_from(start, &mut trace));
+            starts = std::mem::take(&mut trace.choices);
+            // A vertex has been traced, or its causes are shown.
+            starts.retain(|&Unshown { place, .. }| {
+                !self.has(&Id::Record(place.0, place.1)) && started.insert(place)
+            });
+            // An older answer made no such trace, and its `CHECKS` line says so.
+            let mut limits = Limits::new();
+            if starts.is_empty() || CHOICES.is_exceeded_by(passed, self.cluster, &mut limits) {
+                limits.retain(|_| !self.cluster.may_lack_pages(5));
+                return self.trails.limits.append(&mut limits);
+            }
+        }
+    }
+
+    fn trace_from(&mut self, start: &Unshown, trace: &mut Trace) {
+        let mut flaws = Vec::new();
+        self.since_checker(5, |graph| flaws = graph.flaws_under(start, trace));
+        for flaw in flaws {
+            if !self.has_lied(flaw.0) {
+                self.examine_flaw(flaw, start.under);
             }
         }
     }
@@ -177,7 +207,7 @@ impl Graph<'_> {
     }
 
     /// The records that do not follow from what they cite, and the receives whose send was not found.
-    fn flaws_under(&mut self, start: &Unshown, seen: &mut HashSet<Place>) -> Vec<Place> {
+    fn flaws_under(&mut self, start: &Unshown, trace: &mut Trace) -> Vec<Place> {
         let Unshown { place: (node, position), cited_at, under } = *start;
         let (mut flaws, mut due) = (Vec::new(), Vec::new());
         if let Some(TrailFinding::Grounds(Some(grounds))) =
@@ -187,6 +217,8 @@ impl Graph<'_> {
         }
         while let Some((node, grounds, cited_at)) = due.pop() {
             flaws.extend(grounds.baseless.iter().map(|&position| (node, position)));
+            let choices = grounds.choices.iter().filter(|&&it| trace.seen.insert((node, it)));
+            trace.choices.extend(choices.map(|&it| Unshown::at(node, it, under)));
             for (keys, time) in &grounds.standing {
                 let time = self.question.scope.cutoff().max(*time).max(cited_at);
                 let trust = self.verify_upstream(node, keys, time, under);
@@ -194,7 +226,8 @@ impl Graph<'_> {
             }
             for (receive, sender, query) in &grounds.receives {
                 let vertex = self.index_of(&Id::Record(node, *receive));
-                if !seen.insert((node, *receive)) || vertex.is_some_and(|it| self.shows_send_of(it))
+                if !trace.seen.insert((node, *receive))
+                    || vertex.is_some_and(|it| self.shows_send_of(it))
                 {
                     continue;
                 }
