@@ -89,6 +89,40 @@ impl Program {
         Some(if columns == 0 { whole.keys_only() } else { part })
     }
 
+    /// Whether the rules may give a tuple of this `rule` without the key of `read`: by another rule, by
+    /// another match, or with a smaller group.
+    pub fn may_do_without(
+        &self,
+        me: NodeId,
+        (rule, tuple): (RuleId, &Tuple),
+        read: &Tuple,
+    ) -> bool {
+        let (Some(whole), env) = (self.pattern_of(tuple), &mut Env::default()) else { return true };
+        self.writers_of(tuple.space()).any(|Rule { id, head, body, .. }| {
+            env.start(me, &body.constants);
+            let Some(bound) = head.assume(whole.given(), body.known, env) else { return false };
+            if *id != rule {
+                let is_from_me = |atom: &Atom| {
+                    let given = atom.given(bound) & atom.key_mask();
+                    atom.pattern(self.table_at(atom.space), given, env).peer() == Some(me)
+                };
+                return !body.atoms.iter().filter(|it| it.is_message).any(is_from_me);
+            }
+            let groups = body.filters.iter().filter_map(|filter| match &filter.check {
+                Check::Count { rows, .. } | Check::Every { rows, .. } => Some(&rows.atom),
+                _ => None,
+            });
+            let open = body.atoms.iter().filter(|it| it.key_mask() & !it.given(bound) != 0);
+            open.chain(groups).any(|atom| atom.space == read.space())
+        })
+    }
+
+    /// Whether a tuple like `read` can keep a rule for some keys from holding.
+    pub fn may_hinder(&self, keys: &Pattern, read: &Tuple) -> bool {
+        let mut atoms = self.writers_of(keys.space()).flat_map(|rule| rule.body.reads());
+        atoms.any(|(role, atom)| atom.space == read.space() && !matches!(role, Role::Plain(_)))
+    }
+
     /// Whether a tuple came although another stood, and not because of it: all that its rule does with
     /// the other is to demand a partner for it, in an `every`.
     pub fn only_demands(&self, member: &Event, position: Position, derived: &Event) -> bool {

@@ -79,18 +79,26 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// The reset or new session at which a window's net change began, if that link was up at both of
-    /// the window's ends. `trails` are those of the last change and the first.
+    /// The reset at which a burst began, if that link was back by its end. For a window's net change, also a
+    /// new session, if the link was up at both of the window's ends.
+    /// `trails` are those of the last change and the first.
     pub fn passing_reset(&mut self, change: &Transition, trails: &[Trail]) -> Option<usize> {
         let [last, first] = trails else { return None };
         let is_idle = |at: &usize| {
             first.last() == Some(at) && !last.contains(at) && self.first_doubt(first).is_none()
         };
-        let reset = self.direct_cause(first).filter(|at| change.spans_window && is_idle(at))?;
+        let reset = self.direct_cause(first).filter(is_idle)?;
         let (node, scope) = (self.vertices[reset].id.node(), self.question.scope);
         let (receiver, sender, other_end) = match self.step_at(reset)?.record.entry {
-            Entry::Reset { peer, .. } => (node, peer, scope.to),
-            Entry::Open { peer } => (peer, node, scope.from.minus_ms(1).max(scope.cutoff())),
+            Entry::Reset { peer, .. } if change.spans_window => (node, peer, scope.to),
+            Entry::Reset { peer, .. }
+                if change.before != change.after && !self.cluster.may_lack_pages(5) =>
+            {
+                (node, peer, change.to)
+            }
+            Entry::Open { peer } if change.spans_window => {
+                (peer, node, scope.from.minus_ms(1).max(scope.cutoff()))
+            }
             _ => return None,
         };
         let found = self.trail_query(receiver, TrailQuery::Sessions(other_end), Some(reset))?;

@@ -3,6 +3,7 @@
 //! Most follow from the logs alone. Where another change had a part, trials decide. Those go by all
 //! that could be read, so beside a gap that may fill they verify nothing.
 
+mod anyway;
 mod grounds;
 mod spans;
 
@@ -11,17 +12,18 @@ use std::mem::{replace, take};
 use foldhash::{HashMap, HashSet};
 use inquest_log::Record;
 use inquest_roster::{Format, NodeId, Position};
-use inquest_rules::Cause;
+use inquest_rules::{Cause, Pattern};
 use itertools::Itertools;
 
 use self::grounds::{Grounds, Need};
 use super::graph::{Graph, Id, Trust};
-use crate::queries::{Finding, QUIET_MS, RACE_MS, SETTLED_MS, Step, is_appearance};
+use crate::queries::{Finding, QUIET_MS, SETTLED_MS, Step, is_appearance};
 use crate::view::message_in;
 use crate::{LogQuery, Scope, Task};
 
 const BESIDE_A_GAP: &str =
     "a log that could not be read may show that it does not depend on the change";
+const ONLY_THEN_ALLOWED: &str = "the rules would not have allowed this otherwise";
 const DEPENDS_ON_BOTH: &str = "another change set this off, but it depends on both";
 
 type Place = (NodeId, Position);
@@ -36,8 +38,8 @@ pub(super) struct Onward<'w> {
     well_founded: Vec<(usize, &'w Record)>,
     /// Those that cite a value which may only have been another without the root.
     doubtful: Vec<(usize, &'w Record)>,
-    /// Those that cite only a renewal of the vertex.
-    indirect: Vec<(usize, &'w Record)>,
+    /// Those that cite only a renewal of the vertex, and the choices that it may have unblocked.
+    indirect: Vec<(usize, NodeId, &'w Record)>,
     /// And those that came long after a dependent which they cite. It may have ceased to depend by then.
     /// Late removals that may have come anyway are tried with them.
     late: Vec<(usize, &'w Record)>,
@@ -47,6 +49,8 @@ pub(super) struct Onward<'w> {
     first_tried: Option<usize>,
     /// The vertices whose tuples have been given other causes since.
     pub superseded: HashSet<usize>,
+    /// Whether some records are listed because their trial could not be run.
+    pub has_untried: bool,
     /// The edges and links that rest on trials.
     tried: HashSet<(usize, usize)>,
     /// Some of the vertices to which a chain of triggers leads from the root.
@@ -68,8 +72,7 @@ impl<'w> Graph<'w> {
             // What a liar has tainted does not go through these.
             let has_root = self.question.subject.about().1.is_some();
             for &effect in effects.indirect.iter().filter(|_| has_root) {
-                let record = self.unchecked(node, effect);
-                self.trails.onward.indirect.extend(record.map(|record| (at, record)));
+                self.try_indirect(at, (node, effect));
             }
             for &removal in effects.forestalled.iter().filter(|_| has_root) {
                 let known = self.vertices.len();
@@ -77,8 +80,12 @@ impl<'w> Graph<'w> {
                     self.put_behind(at, added, "another change had just done this");
                 }
             }
+            let is_shared = !effects.records.is_empty() && self.skips_a_value(at) == Some(true);
             for &effect in &effects.records {
-                if effects.removals.binary_search(&effect).is_err() {
+                if is_shared {
+                    let record = self.unchecked(node, effect);
+                    self.trails.onward.late.extend(record.map(|record| (at, record)));
+                } else if effects.removals.binary_search(&effect).is_err() {
                     self.add_if_needed(at, effect);
                 } else if self.may_be_inevitable(at) {
                     self.trails.onward.removals.push((at, effect));
@@ -148,6 +155,12 @@ impl<'w> Graph<'w> {
         (is_given && record.time > self.question.scope.cutoff()).then_some((node, record))
     }
 
+    /// Has a trial decide whether a record that does not cite a vertex depends on it.
+    pub fn try_indirect(&mut self, at: usize, (node, position): Place) {
+        let record = self.unchecked(node, position);
+        self.trails.onward.indirect.extend(record.map(|record| (at, node, record)));
+    }
+
     /// Notes removals that would have come without the root too.
     pub fn rule_out(&mut self, removals: Vec<Place>) {
         self.trails.onward.inevitable.extend(removals);
@@ -162,7 +175,8 @@ impl<'w> Graph<'w> {
                 let place = (self.vertices[at].id.node(), removal);
                 if self.may_be_inevitable(at)
                     && (self.trails.onward.inevitable.contains(&place)
-                        || self.ends_what_a_rival_gave(at, place) == Some(true))
+                        || self.ends_what_a_rival_gave(at, place) == Some(true)
+                        || self.ends_with_the_old_value(at, place) == Some(true))
                 {
                     // A chain of triggers from the root may yet be found.
                     self.trails.onward.removals.push((at, removal));
@@ -177,33 +191,31 @@ impl<'w> Graph<'w> {
             needing.extend(self.that_needed_the_root(doubtful, false));
             needing.extend(self.that_still_depended(late));
             for (at, record) in needing {
-                self.add_tried(at, record.position);
+                match self.was_tried_on_own_inputs(at, record) {
+                    Some(true) => _ = self.add_effect(at, record.position),
+                    _ => self.add_tried(at, record.position),
+                }
             }
             self.expand_from(known);
             let mut indirect = take(&mut self.trails.onward.indirect);
-            indirect.retain(|&(at, it)| {
-                !self.has(&Id::Record(self.vertices[at].id.node(), it.position))
-            });
-            for (at, record) in self.that_needed_the_root(indirect, true) {
-                self.add_dependent(at, (self.vertices[at].id.node(), record.position));
+            indirect.retain(|&(_, node, it)| !self.has(&Id::Record(node, it.position)));
+            for (at, node, record) in self.needing_the_root(indirect, true) {
+                self.add_dependent(at, (node, record.position));
             }
-            if self.trails.onward.tried.len() == edges {
+            if (self.vertices.len(), self.trails.onward.tried.len()) == (known, edges) {
                 break;
             }
         }
     }
 
-    /// Whether a removal follows from one that another change made first, and ends a tuple that only came
-    /// in the race with that.
-    fn ends_what_a_rival_gave(&mut self, at: usize, removal: Place) -> Option<bool> {
-        let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
-        let first = self.place_of(chain.take(self.vertices.len()).last()?)?;
-        self.trails.onward.inevitable.get(&first)?;
-        let Cause::Rule { replaces, .. } = self.ground(removal).ok()?.entry.event()?.cause else {
-            return None;
-        };
-        let (old, (_, root)) = (self.ground((removal.0, replaces?)).ok()?, self.undoable_root()?);
-        Some(is_appearance(old.entry.event()?) && old.time >= root.time.minus_ms(RACE_MS))
+    /// Whether the trial of a record at the vertex's node read nothing that another log could put in doubt.
+    fn was_tried_on_own_inputs(&mut self, at: usize, record: &Record) -> Option<bool> {
+        let node = self.vertices[at].id.node();
+        let program =
+            self.cluster.program(self.unchecked_step(node, record.position)?.roster_version)?;
+        let sources =
+            program.sources(node, &program.pattern_of_key(record.entry.event()?.tuple.key())?);
+        Some(!self.trails.onward.has_untried && !sources.iter().any(Pattern::is_message))
     }
 
     /// Adds a record that depends on the root by way of the vertex `above`, although it does not cite
@@ -221,7 +233,8 @@ impl<'w> Graph<'w> {
         }
         let first = first.unwrap_or(added);
         if first >= known {
-            self.put_behind(above, first, DEPENDS_ON_BOTH);
+            let note = if self.is_choice(first) { ONLY_THEN_ALLOWED } else { DEPENDS_ON_BOTH };
+            self.put_behind(above, first, note);
         }
         self.trails.onward.tried.insert(if first >= known {
             (above, first)
@@ -313,7 +326,7 @@ impl<'w> Graph<'w> {
     }
 
     /// The record of an effect that the root did not set off, if it may not need what it cites of the vertex:
-    /// that took the place of another value, is one of a group, or is itself there by a trial.
+    /// that took the place of another value, is itself there by a trial, or is not the only way to it.
     fn in_doubt(&mut self, at: usize, effect: Position, is_unknown: bool) -> Option<&'w Record> {
         let (node, cited) = self.undoable_root().and(self.place_of(at))?;
         let (cause, step) = (self.step_at(at)?, self.unchecked_step(node, effect)?);
@@ -326,20 +339,37 @@ impl<'w> Graph<'w> {
         let program = self.cluster.program(step.roster_version)?;
         let source = self.vertices[at].trigger.filter(|_| message_in(&cause.record).is_some());
         let source = source.and_then(|send| self.step_at(send)).unwrap_or(cause);
-        let is_in_doubt = if step.is_in_loop(self.cluster) {
-            // Trials take the whole fleet here. A rule that only passes a value on needs it.
-            let part = program.part_read(&program.pattern_of(&event.tuple)?, read)?;
-            source.before.as_ref() == Some(&source.record.entry.event()?.tuple)
-                || source.is_flip
-                    && (part == part.keys_only() || program.needs_trials(event.tuple.table()))
-        } else {
-            (is_unknown
-                || source.is_flip
-                || source.before.is_some()
-                || program.gathers(&event.tuple, read)
-                || self.trails.onward.first_tried.is_some_and(|first| first <= at))
-                && program.needs_trials(event.tuple.table())
+        let (Cause::Rule { rule, .. } | Cause::Choice { rule, .. }) = event.cause else {
+            return None;
         };
+        let is_spare = |read| program.may_do_without(node, (rule, &event.tuple), read);
+        let part = program.part_read(&program.pattern_of(&event.tuple)?, read);
+        let reads_key_alone = part.as_ref().is_some_and(|it| *it == it.keys_only());
+        let has_trials = program.needs_trials(event.tuple.table());
+        // Without the root, a derived key may have had another value in place of none.
+        let any_value_may_do = self.root != Some(at) && part != program.pattern_of(read);
+        // Under a loop, trials take the whole fleet. A rule that only passes a value on needs it.
+        let (may_be_tried, had_another_value) = match step.is_in_loop(self.cluster) {
+            true if source.before.as_ref() == Some(&source.record.entry.event()?.tuple) => {
+                (true, true)
+            }
+            true => (has_trials || reads_key_alone, source.is_flip),
+            false => (
+                has_trials,
+                is_unknown
+                    || source.is_flip
+                    || source.before.is_some()
+                    || program.gathers(&event.tuple, read)
+                    || self.trails.onward.first_tried.is_some_and(|first| first <= at),
+            ),
+        };
+        let root = &self.undoable_root()?.1.entry.event()?.tuple;
+        let has_other_ways = || {
+            may_be_tried && (any_value_may_do || is_spare(read))
+                || is_unknown && (is_spare(read) || program.is_ranged_over(rule, root))
+        };
+        let is_in_doubt = may_be_tried && had_another_value
+            || has_other_ways() && !self.cluster.may_lack_pages(5);
         is_in_doubt.then_some(&step.record)
     }
 

@@ -160,3 +160,48 @@ fn a_liar_that_ends_a_long_chain_is_named() {
     let answer = stage.ask(Subject::Effects { node: id(0), pattern: None });
     assert_eq!(answer.named(), ["r-1 inconsistent"]);
 }
+
+#[test]
+fn the_end_of_a_block_has_the_choices_that_it_allowed() {
+    let rules = "
+        input want(j: text). input paused(). choice run(j: text). choice note(j: text). derived busy(j: text).
+        allow a: run(J) :- want(J), not paused(), N = count run(_), N < 1.
+        allow b: note(J) :- want(J), not paused(). allow c: note(J) :- want(J).
+        rule d: busy(J) :- run(J).";
+    let mut stage = Stage::of(2, rules, &[]);
+    ["want(a)", "want(b)", "paused()"].into_iter().for_each(|it| _ = stage.put(0, it));
+    for (block, job) in [("paused()", "a"), ("run(a)", "b")] {
+        stage.wait(7);
+        stage.retract(0, block);
+        stage.wait(7);
+        ["run", "note"].into_iter().for_each(|it| _ = stage.put(0, &format!("{it}({job})")));
+        stage.wait(1);
+        let answer = effects(&stage, 0, block);
+        assert!(answer.is_clean() && answer.limits.is_empty(), "{answer:#?}");
+        let listed = Vec::from_iter(
+            answer.vertices.iter().filter(|it| it.live == Some(true)).map(|it| &it.tuple),
+        );
+        assert_eq!(listed, [&format!("run({job})"), &format!("busy({job})")]);
+    }
+}
+
+/// Choices lead to choices here, so the table has no trials. The larger sum is too long to test by itself.
+#[test]
+fn a_member_that_adds_nothing_is_no_cause_of_a_sum_of_any_size() {
+    let rules = "
+        input part(n: int -> size: int). choice begin(). choice end(). derived total(-> size: int).
+        allow a: begin(). allow b: end() :- begin().
+        rule c: total(All) :- end(), All = sum Size of part(_, Size).";
+    for parts in [3, 140] {
+        let mut stage = Stage::of(2, rules, &[]);
+        (0..parts).for_each(|part| _ = stage.put(0, &format!("part({part}, {part})")));
+        stage.wait(7);
+        ["begin()", "end()"].into_iter().for_each(|it| _ = stage.put(0, it));
+        stage.wait(1);
+        for (input, vertices) in [("part(0)", 1), ("part(1)", 2)] {
+            let answer = effects(&stage, 0, input);
+            assert!(answer.is_clean() && answer.limits.is_empty(), "{answer:#?}");
+            assert_eq!(answer.vertices.len(), vertices, "{input} of {parts}");
+        }
+    }
+}

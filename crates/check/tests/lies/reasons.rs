@@ -235,7 +235,10 @@ fn an_address_that_lost_its_prefix_and_changed_again_has_the_loss_in_an_earlier_
     question.scope = Scope { from, ..question.scope };
     let answer = stage.walk(question).1.answer;
     assert!(answer.is_clean());
-    assert_eq!(causes(&answer), [format!("r-2 Input {ORIGIN}")]);
+    assert_eq!(
+        causes(&answer),
+        [&format!("r-2 Input {ORIGIN}"), "r-0 Retract originate(10.4.0.0/16)"]
+    );
     let loss = &answer.bursts.as_ref().unwrap()[1];
     let is_withdrawal = |it: &&Vertex| it.kind == Kind::Retract && loss.causes.contains(&it.id);
     assert_eq!(answer.vertices.iter().find(is_withdrawal).unwrap().tuple, "originate(10.4.0.0/16)");

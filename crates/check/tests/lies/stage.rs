@@ -37,6 +37,8 @@ pub struct Stage {
     pub lookback_ms: u64,
     /// Changes each reply on its way to the asker, or drops it.
     pub meddle: Box<Meddling>,
+    /// The links that deliver nothing, each with its sender first.
+    pub cuts: Vec<(usize, usize)>,
 }
 
 pub struct Node {
@@ -161,6 +163,7 @@ impl Stage {
             cluster: Arc::new(cluster),
             now: START,
             meddle: Box::new(|_, _, reply| Some(reply)),
+            cuts: Vec::new(),
         };
         for &(one, other, cost) in links {
             stage.put(one, &format!("link(r-{other}, {cost})"));
@@ -377,7 +380,7 @@ impl Stage {
     }
 
     pub fn deliver(&mut self, from: usize, to: usize) {
-        if self.is_awake(from) && self.is_awake(to) {
+        if self.can_deliver(from, to) {
             let batch = self.batch(from, to);
             self.accept(to, &batch);
         }
@@ -399,8 +402,7 @@ impl Stage {
     pub fn settle(&mut self) {
         let is_queued = |stage: &Self, from: usize, to: usize| {
             stage.nodes[from].outgoing[to].as_ref().is_some_and(|(_, queue)| !queue.is_empty())
-                && stage.is_awake(from)
-                && stage.is_awake(to)
+                && stage.can_deliver(from, to)
         };
         loop {
             self.end_ticks();
@@ -542,6 +544,10 @@ impl Stage {
                 self.flush(node);
             }
         }
+    }
+
+    fn can_deliver(&self, from: usize, to: usize) -> bool {
+        self.is_awake(from) && self.is_awake(to) && !self.cuts.contains(&(from, to))
     }
 
     fn is_awake(&self, node: usize) -> bool {

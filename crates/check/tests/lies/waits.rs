@@ -170,3 +170,26 @@ fn the_offer_of_a_fallback_was_not_held_up() {
     let answer = stage.walk(question).1.answer;
     assert!(long_waits(&answer).is_empty() && answer.limits.is_empty(), "{answer:#?}");
 }
+
+#[test]
+fn what_only_new_rules_give_was_held_up_until_they_came() {
+    let rules = |most| {
+        format!(
+            "input temp(-> t: int). input to(peer: node). derived alarm(). message call(peer: node).
+             derived woken(). rule c: woken() :- call(_).
+             rule a: alarm() :- temp(T), T > {most}. rule b: call(P) :- to(P), temp(T), T > {most}."
+        )
+    };
+    let mut stage = Stage::of(2, &rules(90), &[]);
+    stage.put(0, "to(r-1)");
+    stage.put(0, "temp(70)");
+    stage.wait(8);
+    stage.amend(|roster| roster.program = rules(65));
+    (0..2).for_each(|node| stage.upgrade(node));
+    stage.wait(1);
+    for answer in [late(&stage, 0, "alarm()"), late(&stage, 1, "woken()")] {
+        assert!(answer.is_clean(), "{answer:#?}");
+        assert_eq!(long_waits(&answer), [("r-0", WaitKind::Held, 8)]);
+        assert!(crate::bursts::causes(&answer).iter().any(|it| it.2.starts_with("rules(")));
+    }
+}

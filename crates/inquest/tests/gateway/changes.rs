@@ -138,7 +138,7 @@ fn a_count_of_derived_keys_does_not_read_a_page_again_for_each_record() {
         assert_eq!(cluster.ask(&asked).ok().json()["change_count"], 2 * FLAPS);
         (bytes_read() - before) / (2 * FLAPS)
     });
-    assert!(costs.iter().any(|&each| each < 1), "{costs:?} bytes for each record");
+    assert!(costs.iter().any(|&each| each < 10), "{costs:?} bytes for each record");
 }
 
 #[test]

@@ -11,9 +11,10 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::case::{Case, Question, Step, Verb};
+use crate::events::{self, CUT, UPGRADED, is_event};
 use crate::facts::{Edit, Key, Pattern};
 use crate::past::{Past, QUIET_MS};
-use crate::syntax::{Row, Value};
+use crate::syntax::{Kind, Literal, Program, Row, Value};
 
 /// An episode is shorter than a burst's quiet time, so that it has at most one burst of each key.
 const MAX_EPISODE_MS: u64 = QUIET_MS - 1_000;
@@ -22,18 +23,56 @@ const CALM: Step = Step::Wait(QUIET_MS + 2_000);
 pub const MAX_QUESTIONS: usize = 16;
 /// From this seed on, every other case has leases that are renewed, or derived quotas.
 pub const FIRST_WITH_SERVICES: u64 = 10_000_000_000;
+/// From this seed on, most cases also have an [`Extra`].
+pub const FIRST_WITH_EVENTS: u64 = 30_000_000_000;
+const ADDRESS: &str = "route(10.1.2.3)";
+/// More than a proof that `effects` tests by itself has records.
+const LARGE_GROUP: u64 = 140;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Extra {
+    Resets,
+    NewRules,
+    Addresses,
+    LargeGroup,
+}
+
+impl Extra {
+    fn of(seed: u64) -> Option<Self> {
+        match seed.checked_sub(FIRST_WITH_EVENTS)? / 2 % 32 {
+            0 => Some(Self::LargeGroup),
+            turn => [None, Some(Self::Resets), Some(Self::NewRules), Some(Self::Addresses)]
+                [turn as usize % 4],
+        }
+    }
+}
 
 pub fn case(seed: u64) -> Case {
     let mut random = StdRng::seed_from_u64(seed);
     let has_services = seed >= FIRST_WITH_SERVICES && seed.is_multiple_of(2);
-    let rules = match random.random_range(0..20) {
+    let extra = Extra::of(seed);
+    let mut rules = match random.random_range(0..20) {
+        _ if extra == Some(Extra::Addresses) => "program routing".to_owned(),
         0 => "program routing".to_owned(),
         1 => "program election".to_owned(),
         _ => rules::draw(&mut random, has_services),
     };
-    let case = Case::parse(&format!("\n{rules}\nnodes {}", random.random_range(2..=4_usize)));
+    rules.extend((extra == Some(Extra::Resets)).then(|| format!("\ninput {CUT}(peer: node).")));
+    let mut case = Case::parse(&format!("\n{rules}\nnodes {}", random.random_range(2..=4_usize)));
+    match extra {
+        Some(Extra::NewRules) => case.program = with_a_change(&case.program, &mut random),
+        Some(Extra::Addresses) => case.questions = about_an_address(case.nodes, &mut random),
+        _ => {}
+    }
     let mut author = Author { past: Past::new(&case), case, random };
     author.set_up();
+    if extra == Some(Extra::LargeGroup) {
+        let parts = author.inputs().into_iter().filter(|it| it.table.starts_with("part"));
+        parts
+            .choose(&mut author.random)
+            .into_iter()
+            .for_each(|it| author.add_parts(&it, LARGE_GROUP));
+    }
     let (start, episodes) = (author.past.end(), author.random.random_range(1..=3));
     let first_in_window = author.random.random_range(0..episodes);
     for episode in 0..episodes {
@@ -42,7 +81,36 @@ pub fn case(seed: u64) -> Case {
         author.episode(start);
     }
     author.ask(start);
+    // The judge of absences knows no resets or changes of rules.
+    if matches!(extra, Some(Extra::Resets | Extra::NewRules)) {
+        author.case.questions.retain(|it| !matches!(it.verb, Verb::WhyNot | Verb::Gone));
+    }
+    author.case.questions.truncate(MAX_QUESTIONS);
     author.case
+}
+
+/// One rule gains or loses a condition, if any can. The tests of a loop give it one stable state.
+fn with_a_change(program: &Program, random: &mut StdRng) -> Program {
+    let rules = program.rules.iter().enumerate().filter(|(_, rule)| rule.body.len() > 1);
+    let places = rules.flat_map(|(at, rule)| {
+        let is_looped = program.rests_on_itself(&rule.head.table);
+        let may_go = move |it: &(Literal, String)| !is_looped || !matches!(it.0, Literal::Test(..));
+        rule.body.iter().positions(may_go).map(move |literal| (at, literal))
+    });
+    let (mut places, gains) = (places.collect_vec(), random.random());
+    places.shuffle(random);
+    let mut changed = places.into_iter().map(|it| events::with_a_change(program, it, gains));
+    changed.find(events::is_valid).unwrap_or_else(|| program.clone())
+}
+
+fn about_an_address(nodes: usize, random: &mut StdRng) -> Vec<Question> {
+    let verbs =
+        [Verb::Why, Verb::Why, Verb::Why, Verb::Why, Verb::WhyLate, Verb::Get, Verb::History];
+    let ask = |verb| {
+        let pattern = Pattern::parse(&format!("r-{}", random.random_range(0..nodes)), ADDRESS)?;
+        Some(Question { verb, pattern, has_window: random.random() || verb >= Verb::Get })
+    };
+    verbs.into_iter().filter_map(ask).unique().collect()
 }
 
 struct Author {
@@ -80,9 +148,10 @@ impl Author {
 
     fn episode(&mut self, start: usize) {
         let mut left_ms = MAX_EPISODE_MS;
+        self.reset().into_iter().for_each(|edit| self.write(edit));
         for _ in 0..self.random.random_range(1..=5) {
             let choice = self.choice().filter(|_| self.random.random_bool(0.4));
-            let edit = choice.unwrap_or_else(|| self.input(start));
+            let edit = self.event().or(choice).unwrap_or_else(|| self.input(start));
             self.write(edit.clone());
             if let (key, Some(_)) = edit
                 && key.table.starts_with("part")
@@ -105,6 +174,26 @@ impl Author {
                 left_ms -= 2 * PULSE_MS;
             }
         }
+    }
+
+    /// Mostly, the reset of a link on which a message stands.
+    fn reset(&mut self) -> Option<Edit> {
+        let table =
+            self.case.program.find(CUT).filter(|_| self.random.random_bool(0.7))?.name.clone();
+        let is_message = |key: &Key| self.case.program.table(&key.table).kind == Kind::Message;
+        let heard = self.results(&[]).into_keys().filter(is_message).choose(&mut self.random)?;
+        let columns = Row::from(&heard.columns[..1]);
+        Some((Key { node: heard.node, table, columns: columns.clone() }, Some(columns)))
+    }
+
+    /// Now and then, a link comes back or the rules change.
+    fn event(&mut self) -> Option<Edit> {
+        let cut =
+            self.past.now().keys().find(|key| &*key.table == CUT).map(|it| (it.clone(), None));
+        let key = Key { node: 0, table: UPGRADED.into(), columns: Row::from([]) };
+        let is_due =
+            self.case.program.find(UPGRADED).is_some() && !self.past.now().contains_key(&key);
+        cut.or(is_due.then(|| (key, Some(Row::from([]))))).filter(|_| self.random.random_bool(0.25))
     }
 
     /// Half of the time, nearly all heartbeats go on by one, and then all clocks.
@@ -132,7 +221,7 @@ impl Author {
         let (inputs, before) = (self.inputs(), self.results(&[]));
         loop {
             let again = self.past.changes[start..].choose(&mut self.random);
-            let again = again.filter(|change| !self.past.is_choice(&change.key));
+            let again = again.filter(|change| self.is_input(&change.key));
             let edit = match (again, self.random.random_range(0..10)) {
                 (Some(change), 0) => change.undone(),
                 (again, kind) => {
@@ -166,7 +255,12 @@ impl Author {
 
     /// Many more parts of an item at once.
     fn flood(&mut self, key: &Key) {
-        for part in 3..self.random.random_range(6..13) {
+        let count = self.random.random_range(6..13);
+        self.add_parts(key, count);
+    }
+
+    fn add_parts(&mut self, key: &Key, count: u64) {
+        for part in 3..count {
             let columns = Row::from([key.columns[0].clone(), Value::Int(part)]);
             self.write((Key { columns: columns.clone(), ..key.clone() }, Some(columns)));
         }
@@ -174,13 +268,21 @@ impl Author {
 
     fn ask(&mut self, start: usize) {
         let past = &self.past;
+        let is_steady = |it: &Question| {
+            (start..=past.end()).map(|at| past.at(at).select(&it.pattern)).all_equal()
+        };
+        self.case.questions.retain(|it| !is_steady(it));
         let states = (start..=past.end()).map(|it| past.model.results(&past.at(it))).collect_vec();
         let (now, stood) =
             (&states[states.len() - 1], states.iter().flatten().unique().collect_vec());
         let has_changed = |key: &&Key| !states.iter().map(|state| state.get(key)).all_equal();
         let changed =
             stood.iter().map(|it| it.0).filter(has_changed).map(Key::pattern).collect_vec();
-        let written = past.keys(&(start..past.end())).map(Key::pattern).collect_vec();
+        let written = past
+            .keys(&(start..past.end()))
+            .filter(|it| !is_event(&it.table))
+            .map(Key::pattern)
+            .collect_vec();
         let upheavals = (0..4).map(|_| past.universe.upheaval(&mut self.random)).collect_vec();
         let possible = upheavals.iter().map(|edits| self.results(edits)).collect_vec();
 
@@ -211,8 +313,12 @@ impl Author {
 
     /// No node is its own peer.
     fn inputs(&self) -> Vec<Key> {
-        let keys = self.past.universe.0.keys().filter(|key| !self.past.is_choice(key));
+        let keys = self.past.universe.0.keys().filter(|key| self.is_input(key));
         keys.filter(|key| !key.columns.contains(&Value::Node(key.node))).cloned().collect()
+    }
+
+    fn is_input(&self, key: &Key) -> bool {
+        !self.past.is_choice(key) && !is_event(&key.table)
     }
 
     fn results(&self, edits: &[Edit]) -> BTreeMap<Key, Row> {
@@ -221,7 +327,14 @@ impl Author {
 
     fn write(&mut self, edit: Edit) {
         if self.past.as_at(self.past.end(), &edit.0) != edit {
-            self.past.add(String::new(), Time(0), &edit);
+            let is_at = |&node: &usize| node == edit.0.node || &*edit.0.table == UPGRADED;
+            for node in (0..self.case.nodes).filter(is_at) {
+                self.past.add(
+                    String::new(),
+                    Time(0),
+                    &(Key { node, ..edit.0.clone() }, edit.1.clone()),
+                );
+            }
             self.case.story.push(Step::Write(edit));
         }
     }

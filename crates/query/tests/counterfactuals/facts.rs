@@ -51,7 +51,21 @@ impl Pattern {
     }
 
     pub fn matches(&self, row: &[Value]) -> bool {
-        self.columns.iter().zip(row).all(|(wanted, it)| wanted.as_ref().is_none_or(|w| w == it))
+        self.columns
+            .iter()
+            .zip(row)
+            .all(|(wanted, it)| wanted.as_ref().is_none_or(|w| w == it || it.covering(w).is_some()))
+    }
+
+    /// The address in its first column.
+    pub fn address(&self) -> Option<&Value> {
+        self.columns.first()?.as_ref().filter(|it| it.address().is_some())
+    }
+
+    /// Of its matches, an address means the one with the longest prefix.
+    pub fn longest(&self, matches: Vec<Row>) -> Vec<Row> {
+        let Some(address) = self.address() else { return matches };
+        matches.into_iter().max_set_by_key(|row| row[0].covering(address))
     }
 
     pub fn covers(&self, key: &Key) -> bool {

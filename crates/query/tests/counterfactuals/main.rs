@@ -5,6 +5,7 @@ mod caps;
 mod case;
 mod cures;
 mod draw;
+mod events;
 mod facts;
 mod model;
 mod past;
@@ -86,19 +87,10 @@ fn a_drop_that_repeats_one_just_before_has_its_removal() {
 }
 
 #[test]
-fn known_issue_effects_lists_a_choice_that_a_second_rule_allows_too() {
-    let sweep = Sweep::run(10_000_401_061, 1, &[Verb::Effects], 0);
-    assert!(sweep.counts().contains("allowed anyway"), "it is mended");
-}
-
-/// In each, changes race in a loop, and the answer goes by a value that stood for a few milliseconds.
-#[test]
-fn known_issue_some_races_in_a_loop_are_answered_otherwise_than_judged() {
-    for (seed, verb) in
-        [(97_000_260, Verb::Effects), (612_180_112, Verb::Effects), (612_230_082, Verb::WhyLate)]
-    {
-        assert!(!Sweep::run(seed, 1, &[verb], 0).finds.is_empty(), "seed {seed} is mended");
-    }
+fn resets_new_rules_addresses_and_large_groups_alter_no_cause_wait_or_effect() {
+    let verbs = [Verb::Why, Verb::WhyLate, Verb::Effects, Verb::Get, Verb::History];
+    let sweep = Sweep::run(draw::FIRST_WITH_EVENTS, 800, &verbs, 0);
+    assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
 }
 
 #[test]
@@ -124,7 +116,7 @@ fn known_issue_some_cases_have_a_bystander() {
 #[ignore = "takes minutes, and draws fresh seeds"]
 fn sweep() {
     let number = |name| env::var(name).ok().map(|it| it.parse::<usize>().expect(name));
-    let fresh = draw::FIRST_WITH_SERVICES + u64::from(rand::random::<u32>());
+    let fresh = draw::FIRST_WITH_EVENTS + u64::from(rand::random::<u32>());
     let seed = number("INQUEST_SEED").map_or(fresh, |seed| seed as u64);
     let verbs = env::var("INQUEST_VERBS").unwrap_or_default();
     let verbs = verbs.split_terminator(',').map(Verb::parse).collect_vec();

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use itertools::Itertools;
 
+use crate::events::CUT;
 use crate::facts::{Given, Key, Pattern};
 use crate::syntax::{Atom, Kind, Literal, Name, Program, Row, Table, Term, Value};
 
@@ -185,7 +186,7 @@ impl Fleet {
 
     pub fn select(&self, pattern: &Pattern) -> Vec<Row> {
         let rows = self.rows(pattern.node, &pattern.table).iter();
-        rows.filter(|row| pattern.matches(row)).cloned().collect()
+        pattern.longest(rows.filter(|row| pattern.matches(row)).cloned().collect())
     }
 }
 
@@ -199,6 +200,11 @@ impl Node {
             for row in rows {
                 if let Value::Node(receiver) = row[0]
                     && receiver != self.me
+                    && !known[receiver]
+                        .get(CUT)
+                        .into_iter()
+                        .flatten()
+                        .any(|it| it[0] == Value::Node(self.me))
                 {
                     let row = [Value::Node(self.me)].iter().chain(&row[1..]).cloned().collect();
                     known[receiver].entry(table.clone()).or_default().push(row);

@@ -3,14 +3,16 @@
 use std::collections::HashMap;
 
 use inquest_check::{Answer, Cluster, Scope, Subject};
+use inquest_find::{CountRequest, Counted};
 use inquest_roster::Time;
 use itertools::Itertools;
 
 use crate::case::{Case, Question, Step, Verb};
+use crate::events::{CUT, UPGRADED, rules_of};
 use crate::facts::{Edit, Key, Pattern};
 use crate::past::Past;
 use crate::stage::{Conduct, Stage, id};
-use crate::syntax::Row;
+use crate::syntax::{Row, Value};
 
 const TICK_MS: u64 = 10;
 const BLOCK_MS: u64 = 1_000;
@@ -34,7 +36,7 @@ impl Played {
 
     /// Fails with the place of such a choice.
     fn play(case: &Case) -> Result<Self, usize> {
-        let stage = Stage::of(case.nodes + case.idle, &case.program.to_string(), &[]);
+        let stage = Stage::of(case.nodes + case.idle, &rules_of(&case.program, false), &[]);
         let (past, steps, starts) = (Past::new(case), Vec::new(), Vec::new());
         let mut played = Self { past, from: stage.now, stage, case: case.clone(), steps, starts };
         for (index, step) in case.story.iter().chain([&Step::Wait(2 * BLOCK_MS)]).enumerate() {
@@ -109,9 +111,33 @@ impl Played {
         self.records_of(pattern).into_iter().map(|(_, time, row)| (time, row)).collect()
     }
 
+    /// What its node tells `changes` of a question's key.
+    pub fn count(&self, question: &Question) -> u64 {
+        let (Scope { from, to, .. }, node) = (self.scope(question), question.pattern.node);
+        let patterns = vec![self.stage.pattern(&question.pattern.to_string())];
+        let keys = Counted { patterns, resets: false };
+        let request = CountRequest { head: self.stage.head(node), keys, from, to };
+        let counts =
+            inquest_find::count(&self.stage.cluster, &self.stage.nodes[node].pages, &request);
+        counts.expect("the node has its log").changes
+    }
+
+    /// What stood before the step of the record with this id.
+    pub fn value_before(&self, pattern: &Pattern, id: &str) -> Option<Row> {
+        let earlier = &self.stage.nodes[pattern.node].records[..=position_in(id)];
+        let step = earlier.iter().rposition(|it| it.entry.opens_step())?;
+        self.records_of(pattern).into_iter().rfind(|it| it.0 < step)?.2
+    }
+
+    /// The ids of the records that [`Self::logged`] has from a time on.
+    pub fn ids_since(&self, pattern: &Pattern, from: Time) -> Vec<String> {
+        let records = self.records_of(pattern).into_iter().filter(|it| it.1 >= from);
+        records.map(|it| format!("r-{}@{}", pattern.node, it.0)).collect()
+    }
+
     /// Whether a key has had one value from the record with this id on.
     pub fn has_stood_since(&self, key: &Key, id: &str) -> bool {
-        let first: usize = id.rsplit_once('@').and_then(|it| it.1.parse().ok()).expect("an id");
+        let first = position_in(id);
         let since = self.records_of(&key.pattern()).into_iter().filter(|it| it.0 >= first);
         since.map(|it| it.2).all_equal_value().is_ok_and(|it| it.is_some())
     }
@@ -127,15 +153,22 @@ impl Played {
     fn records_of(&self, pattern: &Pattern) -> Vec<(usize, Time, Option<Row>)> {
         let (cluster, node) = (&self.stage.cluster, format!("r-{}", pattern.node));
         let keys = self.past.model.program.table(&pattern.table).keys;
+        let mut standing = HashMap::<Row, Option<Row>>::new();
         let values = self.stage.nodes[pattern.node].records.iter().enumerate().filter_map(
             |(index, record)| {
                 let event = record.entry.event().filter(|event| !event.tuple.is_outgoing())?;
                 let text = cluster.latest_program().show(&event.tuple, cluster.roster());
                 let row =
                     Pattern::parse(&node, &text).filter(|it| it.table == pattern.table)?.row();
-                pattern
-                    .matches(&row[..keys])
-                    .then(|| (index, record.time, event.present.then_some(row)))
+                pattern.matches(&row[..keys]).then_some(())?;
+                let mut value = event.present.then(|| row.clone());
+                if let Some(address) = pattern.address() {
+                    standing.insert(row[..keys].into(), value);
+                    value = pattern.longest(standing.values().flatten().cloned().collect()).pop();
+                    let length = |row: &Row| row[0].covering(address);
+                    (value.as_ref().and_then(length) <= length(&row)).then_some(())?;
+                }
+                Some((index, record.time, value))
             },
         );
         values.collect()
@@ -177,6 +210,10 @@ impl Played {
         let before = self.past.now().get(key).cloned();
         if before == *row {
             return Some(());
+        } else if let (CUT, &[Value::Node(peer)]) = (&*key.table, &key.columns[..]) {
+            return self.cut_or_mend(peer, edit);
+        } else if &*key.table == UPGRADED {
+            return row.is_some().then(|| self.change_rules(edit));
         }
         if self.past.is_choice(key) {
             self.settle();
@@ -187,6 +224,45 @@ impl Played {
         let position = write(&mut self.stage, key.node, &tuple);
         self.past.add(format!("r-{}@{position}", key.node), self.stage.now, edit);
         Some(())
+    }
+
+    /// A reset comes after a hold time of silence. None if there is no session to end.
+    fn cut_or_mend(&mut self, peer: usize, edit @ (key, row): &Edit) -> Option<()> {
+        let (node, link) = (key.node, (peer, key.node));
+        let actor = if row.is_some() { node } else { peer };
+        if row.is_some() {
+            self.settle();
+            self.stage.nodes[node].incoming[peer]?;
+            self.stage.deliver(peer, node);
+            self.stage.cuts.push(link);
+            let (heard, hold_ms) = (self.stage.now, self.stage.cluster.roster().timing.hold_ms);
+            self.pass(hold_ms - BLOCK_MS);
+            self.stage.now = heard.plus_ms(hold_ms);
+        }
+        let position = self.stage.nodes[actor].records.len();
+        if row.is_some() {
+            self.stage.reset(node, peer);
+        } else {
+            self.stage.cuts.retain(|&it| it != link);
+            self.stage.reopen(peer, node);
+        }
+        self.past.add(format!("r-{actor}@{position}"), self.stage.now, edit);
+        self.stage.now = self.stage.now.plus_ms(1);
+        Some(())
+    }
+
+    fn change_rules(&mut self, (key, row): &Edit) {
+        self.settle();
+        self.stage.close(1);
+        let rules = rules_of(&self.case.program, true);
+        self.stage.amend(|roster| roster.program = rules);
+        for node in 0..self.stage.nodes.len() {
+            let id = format!("r-{node}@{}", self.stage.nodes[node].records.len());
+            self.stage.upgrade(node);
+            if node < self.case.nodes {
+                self.past.add(id, self.stage.now, &(Key { node, ..key.clone() }, row.clone()));
+            }
+        }
     }
 
     fn tick(&mut self, node: usize) {
@@ -211,4 +287,8 @@ impl Played {
             self.stage.close(ms % BLOCK_MS);
         }
     }
+}
+
+fn position_in(id: &str) -> usize {
+    id.rsplit_once('@').and_then(|it| it.1.parse().ok()).expect("an id")
 }

@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 
+use crate::events::is_event;
 use crate::facts::{Given, Key, Pattern};
 use crate::syntax::{Atom, Kind, Program, Term};
 
@@ -29,7 +30,11 @@ impl Reach {
     }
 
     pub fn has(&self, key: &Key) -> bool {
-        self.0.iter().any(|pattern| pattern.table == key.table && pattern.matches(&key.columns))
+        is_event(&key.table)
+            || self
+                .0
+                .iter()
+                .any(|pattern| pattern.table == key.table && pattern.matches(&key.columns))
     }
 
     pub fn part_of(&self, given: &Given) -> Given {

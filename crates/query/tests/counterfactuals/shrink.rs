@@ -1,6 +1,7 @@
 //! Makes a case as small as it can be while it still shows a mistake.
 
-use crate::case::{Case, Step};
+use crate::case::{Case, Step, Verb};
+use crate::events;
 use crate::syntax::{Literal, Value};
 
 pub fn shrink(mut case: Case, shows: impl Fn(&Case) -> bool) -> Case {
@@ -29,7 +30,7 @@ pub fn shrink(mut case: Case, shows: impl Fn(&Case) -> bool) -> Case {
             case = if shows(&smaller) { smaller } else { case };
         }
         let mut smaller = case.clone();
-        smaller.questions[0].has_window = false;
+        smaller.questions[0].has_window &= case.questions[0].verb == Verb::History;
         case = if shows(&smaller) { smaller } else { case };
         thin_part(&mut case, |case| &mut case.program.tables, shows);
         let smaller = Case { nodes: case.nodes - 1, ..case.clone() };
@@ -87,5 +88,5 @@ fn is_well_formed(case: &Case) -> bool {
     }
     nodes.iter().all(|&node| node < case.nodes)
         && tuples.iter().all(|it| it.node < case.nodes && case.program.find(&it.table).is_some())
-        && inquest_rules::Program::parse(&case.program.to_string()).is_ok()
+        && events::is_valid(&case.program)
 }

@@ -11,6 +11,7 @@ use itertools::Itertools;
 
 use crate::case::{Case, Question, Step, Verb};
 use crate::draw;
+use crate::events::CUT;
 use crate::past::QUIET_MS;
 use crate::play::Played;
 use crate::shrink::shrink;
@@ -129,6 +130,7 @@ fn keeps_episodes_apart(case: &Case) -> bool {
         match *step {
             Step::Wait(ms) if ms > QUIET_MS => episode_ms = None,
             Step::Wait(ms) | Step::Pause(_, ms) => episode_ms = episode_ms.map(|it| it + ms),
+            Step::Write((ref key, Some(_))) if &*key.table == CUT => episode_ms = Some(0),
             Step::Write(_) => return *episode_ms.get_or_insert(0) < QUIET_MS,
             Step::From => return episode_ms.is_none(),
             Step::Tick(_) => {}

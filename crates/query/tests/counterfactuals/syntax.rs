@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::net::Ipv4Addr;
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -257,6 +258,18 @@ impl Value {
         }
         let plain = text.parse().ok().map(Self::Int).or(node_number(text).map(Self::Node));
         plain.unwrap_or_else(|| Self::Text(text.trim_matches('"').into()))
+    }
+
+    pub fn address(&self) -> Option<Ipv4Addr> {
+        if let Self::Text(text) = self { text.parse().ok() } else { None }
+    }
+
+    /// Its length, if it is a prefix that has this address.
+    pub fn covering(&self, address: &Self) -> Option<u32> {
+        let (Self::Text(text), address) = (self, address.address()?) else { return None };
+        let (first, bits) = text.split_once('/')?;
+        let apart = first.parse::<Ipv4Addr>().ok()?.to_bits() ^ address.to_bits();
+        bits.parse().ok().filter(|&bits| bits <= apart.leading_zeros())
     }
 
     pub fn length(&self) -> Option<usize> {

@@ -94,6 +94,9 @@ fn values(case: &Case, seen: &[Pattern], table: &Table, column: usize) -> Vec<Va
         "int" if is_index => &["0", "1", "2"],
         "int" => &["0", "1", "2", "3", "4", "20"],
         "text" => &["a", "b"],
+        "prefix" if case.questions.iter().any(|it| it.pattern.address().is_some()) => {
+            &["10.0.0.0/8", "10.1.0.0/16", "10.1.2.0/24"]
+        }
         "prefix" => &["10.1.0.0/16"],
         _ => &[],
     };
@@ -102,6 +105,7 @@ fn values(case: &Case, seen: &[Pattern], table: &Table, column: usize) -> Vec<Va
         let is_alike = |at: &usize| sort(case.program.table(other), *at) == sort(table, column);
         values.extend((0..columns.len()).filter(is_alike).filter_map(|at| columns[at].clone()));
     }
+    values.retain(|it| it.address().is_none());
     // A story may have the highest of those numbers, which a user could still outbid.
     let is_seen = |it: &Value| seen.iter().any(|seen| seen.columns.contains(&Some(it.clone())));
     if let Some(&Value::Int(highest)) = values.last().filter(|it| !is_index && is_seen(it)) {

@@ -13,7 +13,7 @@ use inquest_rules::{Cause, Event, Kind, Pattern, Program, Slice, Tuple};
 use itertools::Itertools;
 
 use super::what_if::{Swap, WhatIf, tuple_in};
-use super::{QUIET_MS, record_of};
+use super::{QUIET_MS, Upgrades, record_of};
 use crate::View;
 use crate::cap::{Cap, Limits};
 use crate::queries::changes::{SNAPSHOTS_FOR_WHY, belongs, under_prefix};
@@ -46,6 +46,8 @@ struct Search<'a> {
     view: &'a View<'a>,
     program: &'a Program,
     limits: Limits,
+    /// A choice counts as allowed while it is only in its own way.
+    spares_itself: bool,
 }
 
 impl Occasion {
@@ -100,7 +102,8 @@ pub(super) fn bans_since(
 
 impl<'a> Search<'a> {
     fn at(view: &'a View<'a>, position: Position) -> Read<Self> {
-        Ok(Self { view, program: view.program_at(position)?, limits: Limits::new() })
+        let program = view.program_at(position)?;
+        Ok(Self { view, program, limits: Limits::new(), spares_itself: false })
     }
 
     fn note_cut(&mut self, is_cut: bool) {
@@ -173,16 +176,18 @@ impl<'a> Search<'a> {
         {
             return self.lost_result(&old, end);
         }
-        match self.turns(tuple, old.position + 1..end, 1)?.pop() {
-            None => self.lost_result(&old, end),
-            lapse => Ok(lapse),
-        }
+        let mut lapse = self.turns(tuple, old.position + 1..end, 1)?.pop();
+        self.spares_itself = true;
+        let apart = self.turns(tuple, old.position + 1..end, 1);
+        self.spares_itself = false;
+        lapse = self.view.cluster.since_checker(5, apart)?.pop().or(lapse);
+        if lapse.is_some() { Ok(lapse) } else { self.lost_result(&old, end) }
     }
 
     /// Whether the rules would allow a choice before a position if it did not stand itself. A full pool allows no
     /// more tasks, but that gives those that fill it no cause to end.
     fn is_only_in_its_own_way(&self, choice: &Tuple, before: Position) -> Read<bool> {
-        let (view, program) = (self.view, self.program);
+        let (view, program) = (self.view, self.rules_before(before)?);
         let Some(pattern) = program.pattern_of(choice) else { return Ok(false) };
         let gone = |key: &[u8]| Swap { key: key.into(), actual: None, other: None };
         let (mut swaps, mut due) = (vec![gone(choice.key())], VecDeque::from([choice.key_only()]));
@@ -231,8 +236,9 @@ impl<'a> Search<'a> {
                     cause_of(last.position)?
                 && trigger.max(result) < last.position
                 && (cites_choice(result)? || fell_back(last)?)
-                // What the application removes by another choice is no news to it.
-                && !matches!(cause_of(trigger)?, Some(Cause::Choice { .. }))
+                // Earlier checkers left out what the application had removed by another choice.
+                && !(matches!(cause_of(trigger)?, Some(Cause::Choice { .. }))
+                    && view.cluster.may_lack_pages(5))
             {
                 return Ok(Some(removal));
             }
@@ -255,13 +261,15 @@ impl<'a> Search<'a> {
             read.extend(self.allows(choice, start)?.1);
         }
         let (mut read, mut turns) = (BTreeSet::from_iter(read), Vec::new());
+        let upgrades = self.view.cluster.since_checker(5, self.upgrades(start..end))?;
         // In an earlier state the rules may read further keys, whose changes can be turns too.
         for _ in 0..MAX_PASSES {
             let (known, (changes, is_cut)) = (read.len(), self.changes(read.clone(), start..end)?);
             let mut is_allowed = ends_allowed;
             turns.clear();
-            for change in changes {
-                let record = self.view.log.record(change.position)?;
+            let changes = changes.iter().map(|it| it.position).chain(upgrades.iter().copied());
+            for change in changes.sorted().rev() {
+                let record = self.view.log.record(change)?;
                 if record.step < start {
                     continue;
                 }
@@ -283,10 +291,34 @@ impl<'a> Search<'a> {
     }
 
     /// Whether the rules allow a choice before a position, and what they read to tell.
-    fn allows(&self, choice: &Tuple, before: Position) -> Read<(bool, Vec<Pattern>)> {
-        let Some(choice) = self.program.pattern_of(choice) else { return Ok((true, Vec::new())) };
-        let mut state = WhatIf::new(self.view, self.program, choice, before);
-        Ok((state.is_allowed([])?, state.patterns()))
+    fn allows(&self, tuple: &Tuple, before: Position) -> Read<(bool, Vec<Pattern>)> {
+        let Some(choice) = self.program.pattern_of(tuple) else { return Ok((true, Vec::new())) };
+        let mut state = WhatIf::new(self.view, self.rules_before(before)?, choice, before);
+        let is_allowed = state.is_allowed([])?
+            || self.spares_itself && self.is_only_in_its_own_way(tuple, before)?;
+        Ok((is_allowed, state.patterns()))
+    }
+
+    /// The records with which the rules changed.
+    fn upgrades(&self, span: Range<Position>) -> Read<Vec<Position>> {
+        let last = self.view.log.block_at(span.end)?.roster_version;
+        Ok(Upgrades::among(self.view, span, last)?
+            .later
+            .iter()
+            .filter_map(|it| it.position)
+            .collect())
+    }
+
+    /// The rules that gave the state before a position.
+    fn rules_before(&self, position: Position) -> Read<&'a Program> {
+        if self.view.cluster.only_program().is_some() {
+            return Ok(self.program);
+        }
+        let rules = self.view.log.record(position).and_then(|record| {
+            let is_upgrade = matches!(record.entry, Entry::Upgrade { .. });
+            self.view.program_at(position.saturating_sub(is_upgrade.into())).map(Some)
+        });
+        Ok(self.view.cluster.since_checker(5, rules)?.unwrap_or(self.program))
     }
 
     /// The latest changes to some keys, latest first, and whether there may be more.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::choice::{Ban, bans_since};
 use super::fold::is_better;
 use super::what_if::{Swap, WhatIf, held_in, tuple_in};
-use super::{RACE_MS, real_trigger};
+use super::{RACE_MS, is_resent_by, real_trigger};
 use crate::View;
 use crate::cap::{Cap, Limits};
 use crate::queries::changes::SNAPSHOTS_FOR_WHY;
@@ -126,7 +126,7 @@ fn can_be_held_up(view: &View, record: &Record, event: &Event) -> Read<bool> {
         return Ok(view.standing(event.tuple.key(), position)?.is_none());
     };
     let trigger = real_trigger(view, record)?.unwrap_or(trigger).min(position);
-    if view.cause(trigger)?.entry.event().is_none() {
+    if is_resent_by(&view.cause(trigger)?) {
         return Ok(false);
     }
     let Some(old) = replaces else { return Ok(true) };

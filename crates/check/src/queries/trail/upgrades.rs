@@ -26,8 +26,12 @@ pub(crate) struct Upgrade {
 
 impl Upgrades {
     pub(super) fn read(view: &View, period: Period) -> Read<Self> {
-        let Range { start, mut end } = period.positions(view)?;
-        let (mut first, mut later) = (view.version_at(period.until)?, Vec::new());
+        Self::among(view, period.positions(view)?, view.version_at(period.until)?)
+    }
+
+    /// `last` is the roster version at the end of those positions.
+    pub(super) fn among(view: &View, positions: Range<Position>, last: u32) -> Read<Self> {
+        let (Range { start, mut end }, mut first, mut later) = (positions, last, Vec::new());
         let program = |version| view.cluster.program(version).map(std::sync::Arc::as_ptr);
         // A later change of rules must not make an answer about the past read more.
         if (0..first).all(|version| program(version) == program(first)) {

@@ -210,6 +210,31 @@ pub(in crate::queries) fn would_survive(
     Ok(winner.is_some_and(|it| it.tuple == *tuple))
 }
 
+/// Whether the rules would have given a tuple before a position, had the step that ended it with a later
+/// record come first.
+pub(in crate::queries) fn would_survive_step(
+    view: &View,
+    tuple: &Tuple,
+    before: Position,
+    end: &Record,
+) -> Read<bool> {
+    let program = view.program_at(before)?;
+    let Some(keys) = program.pattern_of_key(tuple.key()) else { return Ok(false) };
+    let [mut earlier, mut old, mut new] =
+        [before, end.step, end.position].map(|at| WhatIf::new(view, program, keys.clone(), at));
+    old.winner([]).and(new.winner([]))?;
+    Ok(earlier.winner(&old.changes_to(&mut new)?)?.is_some_and(|it| it.tuple == *tuple))
+}
+
+/// Whether the rules would have allowed a choice, had an `old` record still stood.
+pub(in crate::queries) fn would_allow(view: &View, choice: &Record, old: &Record) -> Read<bool> {
+    let program = view.program_at(choice.position)?;
+    let made = tuple_in(choice).and_then(|it| program.pattern_of(it));
+    let Some((made, tuple)) = made.zip(tuple_in(old)) else { return Ok(true) };
+    let swap = Swap { key: tuple.key().into(), actual: None, other: held_in(old) };
+    WhatIf::new(view, program, made, choice.position).is_allowed([&swap])
+}
+
 pub(super) fn held(view: &View, key: &[u8], before: Position) -> Read<Held> {
     Ok(view.standing(key, before)?.as_ref().and_then(held_in))
 }

@@ -12,10 +12,10 @@ use itertools::Itertools;
 use super::past::{Keys, Past, Unfit};
 use super::search::Place;
 use super::trials::End;
-use crate::queries::{Period, QUIET_MS, SETTLED_MS};
+use crate::queries::{Course, Period, QUIET_MS, RACE_MS, SETTLED_MS};
 use crate::verdict::graph::{Graph, Id};
 
-/// A value that did not last.
+/// A value that did not last, or outlasted the state in which it came.
 struct Passing {
     place: Place,
     key: Tuple,
@@ -33,6 +33,8 @@ struct Found {
     passing: Vec<Passing>,
     /// The removals among those keys that would have come anyway.
     inevitable: Vec<Place>,
+    /// The later choices whose rules read a key that it moved, each with the nearest dependent.
+    choices: Vec<(Place, Place)>,
 }
 
 /// Follows the difference that one input makes. Only the keys that it reaches are read, and
@@ -44,6 +46,8 @@ struct Spread<'a, 'w> {
     input: (NodeId, &'a Record),
     /// At a passing moment: the values that are in question, and all keys that those rest on.
     focus: Option<(&'a [&'a Passing], Slice<'w>)>,
+    /// Whether its period is the whole quiet time.
+    is_whole: bool,
     /// It came to keys that the trial lacked, so that has to run again.
     has_grown: bool,
 }
@@ -86,15 +90,22 @@ impl Graph<'_> {
         let effects = effects.unique().collect();
         let tables = names.tables().iter().filter_map(|it| names.pattern(it.id, &[]).ok());
         let mut past = Past::new(self, root, program, tables.collect(), Period { since, until });
-        let found = Spread { graph: self, past: &mut past, names, input, focus, has_grown: false }
-            .run(effects);
+        let (is_whole, has_grown) = (passing.is_empty(), false);
+        let found =
+            Spread { graph: self, past: &mut past, names, input, focus, is_whole, has_grown }
+                .run(effects);
         let found = past.finish(self, found);
-        let Found { dependents, passing, inevitable } =
+        let Found { dependents, passing, inevitable, choices } =
             found.map_err(|_| self.could_not_rerun()).ok()??;
         self.rule_out(inevitable);
         self.add_waiting();
+        let vertex =
+            |graph: &Self, (node, at)| graph.index_of(&Id::Record(node, at)).unwrap_or(root);
         for (place, above) in dependents {
-            self.add_dependent(self.index_of(&Id::Record(above.0, above.1)).unwrap_or(root), place);
+            self.add_dependent(vertex(self, above), place);
+        }
+        for (place, above) in choices {
+            self.try_indirect(vertex(self, above), place);
         }
         self.add_waiting();
         Some(passing)
@@ -149,6 +160,9 @@ impl Spread<'_, '_> {
                     key: Tuple::new(key, &[]),
                     stood: turn.time..=next.time.minus_ms(1),
                 }));
+                if is_same && self.is_whole {
+                    found.passing.extend(self.outlasting(keys.0, key, course));
+                }
             }
             let under = changed.range((keys.0, keys.1.prefix().to_vec())..);
             let under = under
@@ -167,6 +181,11 @@ impl Spread<'_, '_> {
                 });
                 let last = last.map(|turn| (keys.0, turn.position));
                 found.dependents.extend(last.map(|last| (last, above)));
+                // The choices that a record has unblocked are found from that record.
+                if last.is_none() {
+                    let choices = self.choices_hindered_by(keys.0, key).into_iter().flatten();
+                    found.choices.extend(choices.map(|it| (it, above)));
+                }
                 let readers = self.readers(keys.0, key)?;
                 queue.extend(
                     readers.into_iter().map(|it| (it, last.unwrap_or(above), is_past_focus)),
@@ -174,6 +193,46 @@ impl Spread<'_, '_> {
             }
         }
         Ok(found)
+    }
+
+    /// A key's last value, for as long as all that its rules read stayed the same. It may have needed the
+    /// input then, although it does not in the end.
+    fn outlasting(&mut self, node: NodeId, key: &[u8], course: &Course) -> Option<Passing> {
+        let (began, keys) = (self.input.1.time, self.names.pattern_of_key(key)?);
+        let turn = course.turns.last().filter(|it| {
+            it.time >= began
+                && it.sent_at.is_none()
+                && !self.graph.has(&Id::Record(node, it.position))
+                && !self.graph.cluster.may_lack_pages(5)
+        })?;
+        let of = |program: &Program| program.sources_and_choices(node, &keys);
+        let sources = self.past.under_any_rules(self.graph, node, of).ok()?.into_iter();
+        let sources = sources.filter_map(|it| self.past.courses(self.graph, &(node, it)).ok());
+        let later = sources.flat_map(|it| it.values()).flat_map(|it| &it.turns);
+        let next = later.map(|it| it.time).filter(|&it| it > turn.time).min()?;
+        (next.ms_since(turn.time) >= SETTLED_MS || turn.time.ms_since(began) < RACE_MS).then(|| {
+            Passing {
+                place: (node, turn.position),
+                key: Tuple::new(key, &[]),
+                stood: turn.time..=next.minus_ms(1),
+            }
+        })
+    }
+
+    /// The choices since the input that a value of this key could have forbidden.
+    fn choices_hindered_by(&mut self, node: NodeId, key: &Tuple) -> Option<Vec<Place>> {
+        let event = Event { tuple: key.key_only(), present: false, cause: Cause::Input };
+        let hindered = |program: &Program| {
+            let mut all = program.affected(node, &event);
+            all.retain(|keys| is_choice(program, keys) && program.may_hinder(keys, key));
+            all
+        };
+        let mut all = self.past.under_any_rules(self.graph, node, hindered).ok()?;
+        all.retain(|_| !self.graph.cluster.may_lack_pages(5));
+        let all = all.into_iter().filter_map(|it| self.past.courses(self.graph, &(node, it)).ok());
+        let turns = all.flat_map(|it| it.values()).flat_map(|it| &it.turns);
+        let made = turns.filter(|it| it.tuple.is_some() && it.time >= self.input.1.time);
+        Some(made.map(|it| (node, it.position)).collect())
     }
 
     /// The keys that would have other values without the input, and whether that only undid a change.
@@ -218,14 +277,16 @@ impl Spread<'_, '_> {
                 Err(Unfit::Unread) => Vec::new().into_iter(),
                 affected => affected?.into_iter(),
             };
-            let is_choice = |keys: &Pattern| {
-                self.names.table(keys.table()).is_some_and(|it| it.kind == Kind::Choice)
-            };
-            return Ok(affected.filter(|it| !is_choice(it)).map(|keys| (node, keys)).collect());
+            let derived = affected.filter(|it| !is_choice(self.names, it));
+            return Ok(derived.map(|keys| (node, keys)).collect());
         } else if key.peer() == node || self.past.has_ended(self.graph, key.peer()) {
             return Ok(Vec::new());
         }
         let keys = self.names.pattern_of_key(key.mirrored(node).key());
         Ok(Vec::from_iter(keys.map(|keys| (key.peer(), keys))))
     }
+}
+
+fn is_choice(program: &Program, keys: &Pattern) -> bool {
+    program.table(keys.table()).is_some_and(|it| it.kind == Kind::Choice)
 }

@@ -1,5 +1,7 @@
 //! For `effects`: whether a tuple or a choice that cites the input's effects ever needed them.
 
+use std::ops::Range;
+
 use foldhash::{HashMap, HashSet};
 use inquest_log::Record;
 use inquest_roster::NodeId;
@@ -20,6 +22,9 @@ const LATER: Cap =
 /// A tuple at a node, and whether it stands or its key has no value.
 type Held<'w> = (NodeId, &'w Tuple, bool);
 
+/// A record of some node, after the vertex that leads to it.
+type Later<'w> = (usize, NodeId, &'w Record);
+
 /// What did not need the root.
 #[derive(Default)]
 struct Unmoved<'w> {
@@ -33,6 +38,8 @@ struct Comparison<'w> {
     trials: Trials<'w>,
     /// The input, the choices that are its effects, and both.
     sources: Vec<Set>,
+    /// After how many changes each tuple came.
+    came: HashMap<Held<'w>, usize>,
 }
 
 impl<'w> Graph<'w> {
@@ -41,13 +48,23 @@ impl<'w> Graph<'w> {
     /// that only passed cannot be tried, and stays unless it `has_other_grounds`.
     pub fn that_needed_the_root(
         &mut self,
-        mut records: Vec<(usize, &'w Record)>,
+        records: Vec<(usize, &'w Record)>,
         has_other_grounds: bool,
     ) -> Vec<(usize, &'w Record)> {
-        let unmoved =
-            self.since_checker(5, |graph| graph.unmoved(&records)).flatten().unwrap_or_default();
-        records.retain(|&(at, record)| {
-            let node = self.vertices[at].id.node();
+        let needing = self.needing_the_root(self.with_nodes(records), has_other_grounds);
+        needing.into_iter().map(|(at, _, record)| (at, record)).collect()
+    }
+
+    /// The same for records of any node.
+    pub fn needing_the_root(
+        &mut self,
+        mut records: Vec<Later<'w>>,
+        has_other_grounds: bool,
+    ) -> Vec<Later<'w>> {
+        let unmoved = self.since_checker(5, |graph| graph.unmoved(&records)).flatten();
+        self.trails.onward.has_untried |= unmoved.is_none() && !records.is_empty();
+        let unmoved = unmoved.unwrap_or_default();
+        records.retain(|&(_, node, record)| {
             let has_settled = held(node, record).and_then(|it| unmoved.tuples.get(&it));
             !unmoved.choices.contains(&(node, record.position))
                 && has_settled.is_none_or(|&has_settled| !has_settled && !has_other_grounds)
@@ -62,7 +79,7 @@ impl<'w> Graph<'w> {
         mut records: Vec<(usize, &'w Record)>,
     ) -> Vec<(usize, &'w Record)> {
         let cited = records.iter().filter_map(|&(at, _)| Some((at, &self.step_at(at)?.record)));
-        let both = cited.chain(records.iter().copied()).collect_vec();
+        let both = self.with_nodes(cited.chain(records.iter().copied()));
         let unmoved = self.unmoved(&both).unwrap_or_default();
         records.retain(|&(at, record)| {
             let node = self.vertices[at].id.node();
@@ -75,11 +92,15 @@ impl<'w> Graph<'w> {
         records
     }
 
-    fn unmoved(&mut self, records: &[(usize, &'w Record)]) -> Option<Unmoved<'w>> {
+    fn with_nodes(&self, records: impl IntoIterator<Item = (usize, &'w Record)>) -> Vec<Later<'w>> {
+        records.into_iter().map(|(at, it)| (at, self.vertices[at].id.node(), it)).collect()
+    }
+
+    fn unmoved(&mut self, records: &[Later<'w>]) -> Option<Unmoved<'w>> {
         let (root, (node, input)) =
             (self.root?, self.undoable_root().filter(|_| !records.is_empty())?);
         let program = self.program_at(node, input.time, Some(root))?;
-        let records = records.iter().map(|&(at, it)| (self.vertices[at].id.node(), it));
+        let records = records.iter().map(|&(_, node, it)| (node, it));
         let records = records.unique_by(|(node, it)| (*node, it.position)).collect_vec();
         let mut keys = Vec::new();
         for &(node, record) in &records {
@@ -126,9 +147,11 @@ impl<'w> Graph<'w> {
         let Some(own) = both.minimum() else { return Ok(Unmoved::default()) };
         let (dated, all) = (changes.partition_point(|it| it.place().is_some()), changes.len());
         let moment = |record: &Record| changes.partition_point(|it| it.time <= record.time);
-        let moments = records.iter().map(|it| moment(it.1)).sorted().dedup().collect_vec();
+        let moments = records.iter().map(|it| moment(it.1)).sorted().rev().dedup().collect_vec();
+        let came = records.iter().filter_map(|&(node, it)| Some((held(node, it)?, moment(it))));
+        let came = came.into_grouping_map().min().into_iter().collect();
         let sources = [root, choices, both].into_iter().filter(|it| !it.is_clear()).unique();
-        let mut comparison = Comparison { trials, sources: sources.collect() };
+        let mut comparison = Comparison { trials, sources: sources.collect(), came };
 
         let mut unmoved = Unmoved::default();
         for &(node, record) in records {
@@ -148,8 +171,7 @@ impl<'w> Graph<'w> {
             }
             // Messages that no change accounts for come last, and may have come at any time.
             for end in [dated, all].into_iter().dedup() {
-                let later = comparison.trials.set_of(first..end);
-                comparison.drop_moved(&later, &mut unmoved.tuples)?;
+                comparison.drop_moved(first..end, &mut unmoved.tuples)?;
             }
         }
         self.spend(asked, comparison.trials.spent() as usize);
@@ -179,18 +201,22 @@ impl<'w> Comparison<'w> {
         Ok(true)
     }
 
-    /// Drops the tuples that stand before some `later` changes, and would not without a source.
+    /// Drops the tuples that stand before some `later` changes, and would not without a source. One that
+    /// has settled is not tried in earlier states: changes of one millisecond may have had another order.
     fn drop_moved(
         &mut self,
-        later: &Set,
+        later: Range<usize>,
         tuples: &mut HashMap<Held<'w>, bool>,
     ) -> Result<(), Unfit> {
         let stands = |model: &Model, &(node, it, present): &Held| {
             model.get(node, it.key()) == present.then_some(it)
         };
         self.trials.spend(tuples.len())?;
+        let due =
+            tuples.iter().filter(|&(it, has_settled)| !has_settled || self.came[it] <= later.start);
+        let later = &self.trials.set_of(later.clone());
         let standing = self.trials.without(later, |model, _| {
-            tuples.keys().copied().filter(|it| stands(model, it)).collect_vec()
+            due.map(|it| *it.0).filter(|it| stands(model, it)).collect_vec()
         })?;
         tuples.extend(standing.iter().map(|&it| (it, true)));
         for source in self.sources.iter().filter(|_| !standing.is_empty()) {

@@ -67,9 +67,11 @@ impl Graph<'_> {
         let since = time.minus_ms(RACE_MS).max(self.question.scope.cutoff());
         let period =
             Period { since, until: step.record.time.plus_ms(QUIET_MS).min(self.question.scope.to) };
-        let (position, mut has_raced) = (self.place_of(cause)?.1, false);
         // Within one node, a trigger is the change that gave the tuple.
         let has_crossed = trail.iter().any(|&at| self.vertices[at].id.node() != node);
+        // A loop can keep a value going after a change anywhere has ended it.
+        let (position, mut has_raced) =
+            (self.place_of(cause)?.1, has_crossed && step.is_in_loop(self.cluster));
         for keys in Slice::new(&[program], &[asked]).given().into_iter().filter(|_| has_crossed) {
             let query = TrailQuery::Courses(Box::new((keys, period)));
             if let Some(TrailFinding::Courses(courses)) = self.trail_query(node, query, Some(cause))

@@ -21,7 +21,7 @@ const MAX_WORK: u64 = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Grounds<'w> {
-    /// The records whose proofs have the root, and are small enough to try.
+    /// The records whose proofs have the root.
     judged: HashMap<Place, Need<'w>>,
     /// The parts of those proofs that are no vertices.
     records: HashMap<Place, &'w Record>,
@@ -47,22 +47,24 @@ impl<'w> Graph<'w> {
         if let Some(&need) = self.trails.onward.grounds.judged.get(&place) {
             return need;
         }
-        let Some(record) = self.resting_on_root(at, effect) else { return Need::Possible };
-        let need = match self.other_grounds(place.0, record) {
+        let Some((record, below)) = self.resting_on_root(at, effect) else { return Need::Possible };
+        let is_large = matches!(below, Need::Unknown);
+        let need = match if is_large { Err(below) } else { self.other_grounds(place.0, record) } {
             Ok(grounds) => match self.follows_from(&grounds, place.0, record) {
                 Some(true) => Need::Unlikely(record),
                 Some(false) => Need::Possible,
                 None if self.wanted.is_empty() => Need::Unknown,
                 None => Need::Possible,
             },
-            Err(Need::Unread) => Need::Unread,
+            Err(need @ (Need::Unread | Need::Unknown)) => need,
             Err(need) => return need,
         };
         *self.trails.onward.grounds.judged.entry(place).or_insert(need)
     }
 
-    /// The record of an effect, if a chain of supports leads from it through the vertex to the root.
-    fn resting_on_root(&mut self, at: usize, effect: Position) -> Option<&'w Record> {
+    /// The record of an effect, if a chain of supports leads from it through the vertex to the root. Also
+    /// whether the vertex needs that.
+    fn resting_on_root(&mut self, at: usize, effect: Position) -> Option<(&'w Record, Need<'w>)> {
         let (node, cause) = (self.vertices[at].id.node(), &self.step_at(at)?.record);
         let event = cause.entry.event()?;
         let source = match event.cause {
@@ -70,12 +72,11 @@ impl<'w> Graph<'w> {
             _ => (node, cause.position),
         };
         let is_root = self.root == Some(at) && self.undoable_root().is_some();
-        if !is_root && !self.trails.onward.grounds.judged.contains_key(&source) {
-            return None;
-        }
+        let judged = self.trails.onward.grounds.judged.get(&source).copied();
+        let need = judged.or(is_root.then_some(Need::Possible))?;
         let record = self.unchecked(node, effect)?;
         let Cause::Rule { support, .. } = &record.entry.event()?.cause else { return None };
-        support.contains(&cause.position).then_some(record)
+        support.contains(&cause.position).then_some((record, need))
     }
 
     /// The inputs and choices of a record's proof, but for the root. What met the root in one rule is

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use super::{Hearing, Ruling, forbid, require};
-use crate::facts::Edit;
+use crate::facts::{Edit, Pattern};
 use crate::model::Fleet;
 use crate::past::Change;
 use crate::reach::readers;
@@ -16,12 +16,9 @@ impl Hearing<'_> {
         let choices = self.named().filter(|&it| past.is_choice(&past.changes[it].key));
         for choice in choices.filter(|&it| self.is_decisive(it)) {
             let old = past.changes[choice].undone();
-            // One that fills a quota is only in its own way.
-            let is_free = |moment| past.allows(&past.with(moment, [&(old.0.clone(), None)]), &old);
-            if !past.allows(&past.at(choice), &old) && !is_free(choice) {
+            if !past.allows(&past.at(choice), &old) && !self.is_free(&old, choice) {
                 let is_named = self.named().any(|it| {
-                    self.bears_on_allowing(it, choice, &old)
-                        || it < choice && is_free(it) && !is_free(it + 1)
+                    self.bears_on_allowing(it, choice, &old) || self.ended_grounds(it, choice)
                 });
                 require(is_named, "omits what ended a choice's grounds", past.show(choice))?;
             } else if self.is_retry(choice) {
@@ -35,6 +32,17 @@ impl Hearing<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether a choice would be allowed if it did not stand. One that fills a quota is only in its own way.
+    fn is_free(&self, choice: &Edit, moment: usize) -> bool {
+        self.past.allows(&self.past.with(moment, [&(choice.0.clone(), None)]), choice)
+    }
+
+    /// Whether a change ended that for the choice which a later one replaces.
+    fn ended_grounds(&self, change: usize, choice: usize) -> bool {
+        let old = self.past.changes[choice].undone();
+        change < choice && self.is_free(&old, change) && !self.is_free(&old, change + 1)
     }
 
     fn is_decisive(&self, change: usize) -> bool {
@@ -94,9 +102,16 @@ impl Hearing<'_> {
             ([made.undone(), made.done()].map(|it| past.allows(fleet, &it)), results)
         };
         let reach = past.reach(readers.iter().cloned().chain([key.pattern()]));
-        let made_room = before.is_none()
-            && past.changes[..choice].iter().rposition(|it| it.key == *key) == Some(change);
-        made_room
+        let is_the_one_before =
+            past.changes[..choice].iter().rposition(|it| it.key == *key) == Some(change);
+        // Only the log has a result that came and went before the fleet had settled.
+        let undid_its_result = |reader: &Pattern| {
+            let mut logged = self.played.logged(reader);
+            logged.retain(|it| past.last_by(it.0) == Some(change));
+            matches!(logged[..], [(_, Some(_)), .., (_, None)])
+        };
+        is_the_one_before && (before.is_none() || readers.iter().any(undid_its_result))
+            || self.ended_grounds(change, choice)
             || change < choice
                 && past.can_alter(change, &(past.episode(change).start..choice), &reach, grounds)
     }

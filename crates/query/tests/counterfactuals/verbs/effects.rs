@@ -37,6 +37,10 @@ impl Hearing<'_> {
         let is_listed =
             |&it: &usize| self.answer.vertices.iter().any(|v| v.id == past.changes[it].id);
         let choices = (at..past.end()).filter(|&it| past.is_choice(&past.changes[it].key));
+        let needs_it = |&it: &usize| it != at && !self.was_allowed_anyway(it, &[at]);
+        let unlisted =
+            choices.clone().find(|it| !is_listed(it) && needs_it(it) && self.is_near(at, *it));
+        forbid("omits a choice that it allowed", unlisted.map(|it| past.show(it)))?;
         let sources = choices.filter(is_listed).chain([at]).collect_vec();
         for (key, vertex) in &listed {
             let has_ended = !is_removal(vertex) && now.get(key) != Some(&row(&vertex.tuple));
@@ -110,6 +114,13 @@ impl Hearing<'_> {
             && came.start > at
             && stands(&past.at(came.end))
             && (at + 1..=past.end()).all(|it| !self.needs(it, sources, stands))
+    }
+
+    /// Whether a choice was made in the episode of a change, or had been allowed ever since that.
+    fn is_near(&self, at: usize, choice: usize) -> bool {
+        let (past, made) = (self.past, self.past.changes[choice].done());
+        (past.episode(at).end..=choice)
+            .all(|it| self.needs(it, &[at], |fleet| past.allows(fleet, &made)))
     }
 
     fn was_allowed_anyway(&self, choice: usize, sources: &[usize]) -> bool {

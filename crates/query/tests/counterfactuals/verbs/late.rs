@@ -6,6 +6,7 @@ use inquest_roster::Time;
 use itertools::Itertools;
 
 use super::{Hearing, Ruling, forbid, require, screen, time};
+use crate::events::CUT;
 use crate::facts::Key;
 use crate::model::Fleet;
 use crate::syntax::{Row, node_number};
@@ -51,7 +52,15 @@ impl Hearing<'_> {
     fn could_end(&self, wait: &Wait) -> Ruling {
         let (past, node, from) = (self.past, node_number(&wait.node), time(&wait.from));
         let (to, detail) = (from.plus_ms(wait.ms), format!("{} ms at {}", wait.ms, wait.node));
-        let passing = [WaitKind::InFlight, WaitKind::Unsent, WaitKind::Queued, WaitKind::Reset];
+        if wait.kind == WaitKind::Reset {
+            let is_mended = past.changes.iter().any(|it| {
+                (&*it.key.table, &it.after) == (CUT, &None)
+                    && it.id.starts_with(&format!("{}@", wait.node))
+                    && (from..=to).contains(&it.time)
+            });
+            return require(is_mended, "blames a link that was up", detail);
+        }
+        let passing = [WaitKind::InFlight, WaitKind::Unsent, WaitKind::Queued];
         if passing.contains(&wait.kind) {
             let woke = |at: Time| at.0.abs_diff(to.0) <= SLACK_MS;
             let was_paused = past.pauses.iter().any(|&(it, at)| Some(it) == node && woke(at));

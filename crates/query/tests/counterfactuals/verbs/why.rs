@@ -3,6 +3,7 @@
 use itertools::Itertools;
 
 use super::{Hearing, Ruling, forbid, require, row, time};
+use crate::events::CUT;
 use crate::facts::{Edit, Key, show};
 use crate::past::Span;
 
@@ -17,7 +18,11 @@ impl Hearing<'_> {
         let episode = past.episode(last);
         let later = turn.as_ref().filter(|turn| turn.start >= episode.end);
         forbid("misses the last burst", later.map(|turn| past.show(turn.start)))?;
-        let right = [episode.start, episode.end].map(|moment| self.value_at(moment));
+        let mut right = [episode.start, episode.end].map(|moment| self.value_at(moment));
+        // A burst is of one prefix, and another's may have come before it in the same episode.
+        if self.question.pattern.address().is_some() {
+            right[0] = self.played.value_before(&self.question.pattern, &burst.first);
+        }
         let said = [&burst.before, &burst.after].map(|tuple| tuple.as_deref().map(row));
         require(said == right, "has a wrong value", format!("they are {right:?}"))?;
         // A window with no change has only renewals to show.
@@ -53,7 +58,18 @@ impl Hearing<'_> {
                 let is_repair = past.as_at(span.end, &change.key) == change.done()
                     && self.value(&past.with(span.end, [&change.undone()]))
                         != self.value_at(span.end);
-                is_net || is_repair || !self.differs_across(span) || self.has_choice(span)
+                // A reset cancels out only if it was mended within the burst.
+                let was_down =
+                    &*change.key.table == CUT && past.given[last + 1].contains_key(&change.key);
+                // One prefix of an address can flap beside the lasting change of another.
+                let is_flap =
+                    burst.before == burst.after && self.question.pattern.address().is_some();
+                is_net
+                    || is_repair
+                    || was_down
+                    || is_flap && *span == episode
+                    || !self.differs_across(span)
+                    || self.has_choice(span)
             })
         })
     }

@@ -1,5 +1,5 @@
 //! An address falls back on a prefix only if that stands and all longer ones have gone. What happened
-//! to those while a longer one hid them is no change of the address, and yet a cause of its next.
+//! to those is a cause of the address's value, even if a longer one hid it or a later burst is of another.
 
 use inquest_log::Read;
 use inquest_rules::Pattern;
@@ -15,16 +15,19 @@ impl Bursts {
         self.net_change.as_deref().or(self.latest.first())
     }
 
-    /// The net change of each other prefix down to the one in force, if the main burst's prefix went.
+    /// The net change of each other prefix down to the one in force.
     pub(super) fn of_other_prefixes(
         &self,
         view: &View,
         scope: &Scope,
         pattern: &Pattern,
     ) -> Read<Vec<Burst>> {
-        let has_fallen_back =
-            |it: &&Burst| is_in_key(pattern) && it.is_gone && it.before != it.after;
-        let Some(main) = self.main().filter(has_fallen_back) else { return Ok(Vec::new()) };
+        let Some(main) = self.main().filter(|_| is_in_key(pattern)) else { return Ok(Vec::new()) };
+        // Earlier checkers looked only if the main burst's prefix had gone.
+        let has_fallen_back = main.is_gone && main.before != main.after;
+        if !has_fallen_back && view.cluster.may_lack_pages(5) {
+            return Ok(Vec::new());
+        }
         let spans_window = main.transition.as_ref().is_some_and(|it| it.spans_window);
         let (from, to) = match spans_window {
             true => (scope.from, scope.to),
