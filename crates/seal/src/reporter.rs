@@ -30,6 +30,8 @@ pub struct Reporter {
     informants: Vec<NodeId>,
     /// This node's row in the latest seal of this era.
     latest: Option<Arc<Excerpt>>,
+    /// The notary that gave it, until the witnessed rows of that seal have come too.
+    rows_due_from: Option<NodeId>,
     /// The time of the latest seal that an earlier run saw.
     floor: Time,
     /// When to give up on the notaries that were asked for the next excerpt.
@@ -93,6 +95,7 @@ impl Reporter {
             heard: BTreeSet::new(),
             informants: Vec::new(),
             latest: None,
+            rows_due_from: None,
             floor: Time(0),
             ask_by: Time(0),
             repeats: 0,
@@ -240,6 +243,10 @@ impl Reporter {
         match message {
             Message::Row(excerpt) if self.informants.contains(&from) => {
                 self.excerpt(now, from, excerpt, out)
+            }
+            Message::WitnessedRows(rows) if self.rows_due_from == Some(from) => {
+                self.rows_due_from = None;
+                out.push(ReporterOutput::Send(self.signer.node, Message::KeepRows(rows)));
             }
             Message::Seal(seal) if self.rosters.duties().is_notary(from) => self.seal(seal, out),
             Message::Floor(time) if from == self.signer.node => self.floor = time,
@@ -413,7 +420,7 @@ impl Reporter {
         }
         out.push(ReporterOutput::Send(self.signer.node, Message::Seen(Some(excerpt.clone()))));
         let pace_ms = time.ms_since(self.time()) / height.abs_diff(self.height()).max(1);
-        (self.latest, self.repeats) = (Some(excerpt.clone()), 0);
+        (self.latest, self.rows_due_from, self.repeats) = (Some(excerpt.clone()), Some(from), 0);
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),
             row: excerpt.row.clone(),

@@ -12,7 +12,7 @@ use inquest_roster::{Rosters, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Changes, Ledger, Tip, hash_changes};
-use crate::{Conflict, Milestone, Quorum, Rollback};
+use crate::{Conflict, Milestone, Quorum, Rollback, WitnessedRow};
 
 /// What a notary has saved: the last [`Save::Base`], and each [`Save::Append`] since.
 #[derive(Clone, Debug, Default)]
@@ -50,6 +50,10 @@ pub(crate) enum Entry {
     Earlier(Arc<Seal>),
     /// The first seal after a pause.
     Resumed(Arc<Excerpt>),
+    /// The row of a log that this node witnesses.
+    Witnessed(Arc<Excerpt>),
+    /// More of those, in the seal of the last [`Self::Seen`].
+    WitnessedRows(Vec<WitnessedRow>),
 }
 
 pub(crate) struct Loaded {
@@ -110,6 +114,7 @@ impl Loaded {
             Entry::Milestone(_) | Entry::Earlier(_) | Entry::Resumed(_) => {
                 self.remembered.push(entry)
             }
+            Entry::Witnessed(_) | Entry::WitnessedRows(_) => self.remembered.push(entry),
             Entry::LastRow(_) => {}
             _ if !follows_tip => {}
             Entry::Skipped(to) => self.skipped = Some(to),

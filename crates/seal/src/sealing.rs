@@ -35,13 +35,16 @@ pub struct Sealing {
     /// The tables that its notary has started with. Only [some rows](Self::earlier_rows) are ever sent.
     #[serde(skip)]
     pub earlier: Vec<Arc<Seal>>,
+    /// Likewise, the last rows that it has seen of the logs that it witnesses.
+    #[serde(skip)]
+    pub witnessed: Vec<Arc<Excerpt>>,
 }
 
 impl Sealing {
     /// How many nodes' earlier rows one request is served.
     pub const MAX_ASKED: usize = 32;
 
-    /// The rows of these nodes in the earlier tables, each head once.
+    /// The rows of these nodes in the earlier tables, each head once, and those that it has as their witness.
     pub fn earlier_rows(&self, nodes: &[NodeId]) -> Vec<Excerpt> {
         let (mut rows, mut heads) = (Vec::new(), BTreeSet::new());
         for seal in self.earlier.iter().rev() {
@@ -50,6 +53,8 @@ impl Sealing {
             let news = listed.filter(|row| heads.insert((row.head.signer, row.head.body.root)));
             rows.extend(news.map(|row| seal.excerpt_from(&tree, row.head.signer)));
         }
+        let witnessed = self.witnessed.iter().filter(|it| nodes.contains(&it.node));
+        rows.extend(witnessed.map(|it| Excerpt::clone(it)));
         rows
     }
 }

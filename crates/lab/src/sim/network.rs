@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use inquest_proto::Message;
 use inquest_roster::NodeId;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -25,11 +26,12 @@ pub(super) struct Network {
     /// Pairs `(from, to)` between which nothing passes.
     cuts: BTreeSet<(NodeId, NodeId)>,
     rng: ChaCha8Rng,
+    last: Vec<u64>,
 }
 
 impl Network {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        Self { weather: Weather::FAIR, cuts: BTreeSet::new(), rng }
+        Self { weather: Weather::FAIR, cuts: BTreeSet::new(), rng, last: Vec::new() }
     }
 
     /// Loses all that `side` sends to `others`, and unless `one_way` their replies too.
@@ -44,8 +46,15 @@ impl Network {
         self.cuts.clear();
     }
 
-    /// The delay of each copy of a message that arrives.
-    pub fn carry(&mut self, from: NodeId, to: NodeId) -> Vec<u64> {
+    /// The delay of each copy of a message that arrives. A witness's rows go in one packet with its own.
+    pub fn carry(&mut self, from: NodeId, to: NodeId, message: &Message) -> Vec<u64> {
+        if !matches!(message, Message::Seal(inquest_seal::Message::WitnessedRows(_))) {
+            self.last = self.draw(from, to);
+        }
+        self.last.clone()
+    }
+
+    fn draw(&mut self, from: NodeId, to: NodeId) -> Vec<u64> {
         let Weather { delay_ms, jitter_ms, loss, duplication } = self.weather;
         if from == to {
             return vec![0];

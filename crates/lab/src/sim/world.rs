@@ -305,7 +305,7 @@ impl World {
         }
         for delay_ms in self
             .network
-            .carry(from, to)
+            .carry(from, to, &message)
             .into_iter()
             .filter(|_| to.index() < self.hosts.len())
             .collect::<Vec<_>>()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_roster::{NodeId, Signed};
 
 use super::Notary;
-use crate::{Admission, Message, Milestone, Report};
+use crate::{Admission, Message, Milestone, Report, WitnessedRow};
 
 const MAX_REPORTS_PER_MESSAGE: usize = 64;
 
@@ -70,6 +70,10 @@ impl Notary {
         if is_sound && self.is_seated() && self.tip.header().height > after {
             self.row_asks.remove(&from);
             self.send(from, Message::Row(self.tip.excerpt(node)));
+            // A notary has the whole table.
+            if !self.height.committee.seats(from) {
+                self.send(from, Message::WitnessedRows(WitnessedRow::all_in(&self.tip, from)));
+            }
         } else {
             self.row_asks.insert(from, (node, after));
         }

@@ -153,7 +153,7 @@ impl Survey {
     }
 
     /// The logs for which [earlier rows](Sealing::earlier_rows) may vouch: no whole copy ends at the latest row,
-    /// and no witness has one under the present key.
+    /// and no witness has one under the present key. Or some copy ends under a former key, at no known row.
     pub fn unreached(&self) -> Vec<NodeId> {
         let version = self.rosters.latest().version;
         let is_unreached = |log: &&KnownLog| {
@@ -164,7 +164,12 @@ impl Survey {
                 let has_row = sealed == Some(copy.tail.body.blocks);
                 copy.whole_from == 0 && (is_witnessed || has_row)
             };
+            let is_unproven = |copy: &KnownCopy| {
+                !is_listed(&copy.tail, version, &self.rosters)
+                    && log.rows.values().flatten().all(|row| row.head != copy.tail)
+            };
             !log.copies.is_empty() && !log.copies.iter().any(suffices)
+                || log.copies.iter().any(is_unproven)
         };
         self.logs.iter().filter(is_unreached).map(|log| log.node).collect()
     }
