@@ -50,11 +50,10 @@ impl World {
         }
     }
 
-    /// No key is stolen in a random run, so the operator knows every correct node's tail for its own.
+    /// With the default flags.
     pub fn recover_from_restores(&mut self) {
-        let (restored, trusted_tails) =
-            (self.history.restored.clone(), self.correct_nodes().collect());
-        let plan = self.recover(&Orders { restored, trusted_tails, ..Orders::default() });
+        let restored = self.history.restored.clone();
+        let plan = self.recover(&Orders { restored, ..Orders::default() });
         tracing::debug!("the doubts of a recovery: {:?}", plan.map(|plan| plan.doubts));
     }
 

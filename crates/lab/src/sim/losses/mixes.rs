@@ -118,7 +118,6 @@ fn suffer_a_mix(seed: u64, retires_keeper: bool) {
     trial.attend(if fate == Dies { 20_000 } else { 0 });
     // Notaries that are all empty wait for the last of them, until it is retired.
     if fate == RetiresLater || fate == Dies && trial.world.history.seals.is_empty() {
-        trial.trusted_tails.insert(owner);
         trial.retire_owner();
     }
     if retires_keeper {

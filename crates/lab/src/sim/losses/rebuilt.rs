@@ -137,7 +137,6 @@ fn rotate(trial: &mut Trial, nodes: &[NodeId]) {
         trial.rotate_key_offline();
     }
     trial.owner = owner;
-    trial.trusted_tails.extend(nodes);
     for notary in trial.notaries() {
         trial.world.host(notary).cluster = trial.world.cluster.clone();
     }

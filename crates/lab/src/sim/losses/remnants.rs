@@ -484,7 +484,6 @@ impl Trial {
         others.for_each(|node| self.world.start(node));
         self.take_out(keeper, true);
         if retires_owner {
-            self.trusted_tails.insert(owner);
             self.retire_owner();
         }
         self.attend(60_000);

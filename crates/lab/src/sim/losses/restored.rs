@@ -64,8 +64,6 @@ fn a_spare_gives_back_writes_under_a_key_that_was_rotated_after_the_restore() {
     trial.rotate_key();
     trial.restart_owner(Stop::Kill);
     trial.recover();
-    trial.assert_losses_are_gaps(false);
-    trial.trust_the_tail();
     trial.assert_nothing_is_lost();
 }
 

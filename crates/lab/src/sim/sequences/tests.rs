@@ -33,9 +33,12 @@ fn a_forgotten_node_is_doubted_after_a_quick_restore() {
 }
 
 #[test]
-#[should_panic(expected = "no write needs --trust-tail")]
-fn known_issue_a_rotation_between_a_restore_and_its_recovery_loses_no_write() {
+fn a_key_that_ends_between_a_restore_and_its_recovery_costs_no_write() {
     assert_holds("89 restore-most:8 rotate:8");
+    assert_holds("64 restore-notaries:2 retire:2");
+    assert_holds("66 restore-notaries:4 rebuild:4");
+    assert_holds("112 restore-beside-late-disk:0 retire:0");
+    assert_holds("21 expire:4 restore-notaries:7 rebuild:7 rotate:6 recover-forgetting:6 damage:7");
 }
 
 #[test]
