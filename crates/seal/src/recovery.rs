@@ -40,6 +40,8 @@ pub struct Orders {
     pub restarted: Option<Time>,
     /// By when sealing had ended. Without it, a quorum may have sealed on after the last seal that anybody saw.
     pub stopped: Option<Time>,
+    /// What the operator's own clock reads. The nodes' clocks may be behind the dates of the lost history.
+    pub clock: Option<Time>,
 }
 
 impl Orders {
@@ -68,6 +70,8 @@ pub struct Plan {
     pub unnamed: Vec<NodeId>,
     /// Whether logs are in doubt from an earlier time than [`Orders::backup`] might allow.
     pub may_begin_later: bool,
+    /// Where the doubts end, if that is after the era because the nodes' clocks are behind.
+    pub doubted_until: Option<Time>,
     /// By node.
     pub logs: Vec<LogPlan>,
 }
@@ -96,6 +100,20 @@ pub enum PlanError {
          after {0}. Correct those times, or leave them out"
     )]
     NoOutage(Time),
+    #[error(
+        "this machine's clock reads {clock} and the cluster's {cluster}, so nothing shows how late the lost \
+         writes are dated. Correct whichever clocks are wrong, or give the time at which sealing ended as --stopped"
+    )]
+    Undated { clock: Time, cluster: Time },
+    #[error(
+        "sealing went on after --stopped, at least until {0}. Correct that time, or leave it out"
+    )]
+    SealedLater(Time),
+    #[error(
+        "nothing waits for a recovery, and too few notaries are named for a seal to have been lost. If more \
+         nodes were restored, name them too"
+    )]
+    TooFewNames,
 }
 
 pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
@@ -105,8 +123,8 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         return Err(PlanError::NoQuorum { answered, quorum: duties.quorum() });
     }
     let history = History::of(survey, orders);
-    if let Some(outage) = history.excluded_outage {
-        return Err(PlanError::NoOutage(outage));
+    if let Some(refusal) = history.refusal.clone() {
+        return Err(refusal);
     }
     let (mut table, mut peaks) = (Table::default(), BTreeMap::new());
     let (mut doubts, mut notes, mut logs) = (Vec::new(), LogEnds::new(), Vec::new());
@@ -144,7 +162,8 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     };
     let ledger = Arc::new(Ledger::of_era(rosters.latest().version + 1, &era, table, peaks));
     let may_end_later = history.may_end_later && history.knows_end && !history.has_forked;
-    let unnamed = history.unnamed.keys().copied().filter(|it| survey.replies.contains_key(it));
+    let unnamed = survey.replies.keys().copied();
+    let unnamed = unnamed.filter(|&it| history.possible_restores(it).next().is_some());
     let unnamed = unnamed.filter(|it| !logs[it.index()].doubts.is_empty()).collect();
     let may_begin_later = orders.backup.is_none() && history.rollbacks.len() > 1;
     let last_seal = history.last_seal;
@@ -158,6 +177,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         may_end_later,
         unnamed,
         may_begin_later,
+        doubted_until: Some(history.until).filter(|&it| it > history.now),
         logs,
     })
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use inquest_check::seal::{Excerpt, Row};
-use inquest_roster::{Hash, NodeId};
+use inquest_roster::{COPIES, Hash, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Tip;
@@ -28,14 +28,20 @@ pub struct WitnessedRow {
 pub(crate) struct WitnessedRows(pub Vec<Arc<Excerpt>>);
 
 impl WitnessedRow {
-    /// Those that name `witness` as a holder.
+    /// Those whose heads `witness` holds. A later row would prove nothing about the copy of a replaced one.
     pub(crate) fn all_in(tip: &Tip, witness: NodeId) -> Vec<Self> {
-        let named = tip.seal().table.rows().filter(|row| row.holders.contains(&witness));
+        let named = tip
+            .seal()
+            .table
+            .rows()
+            .filter(|row| row.holders.iter().take(COPIES).any(|&it| it == witness));
         let mut rows: Vec<_> = named.collect();
         if rows.len() > MAX_ROWS {
             // Liars can name any node.
             let line = |row: &Row| tip.rosters.duties().witness_line(row.head.signer);
-            rows.sort_by_cached_key(|row| line(row).take(MAX_ROWS).take_while(|&it| it != witness).count());
+            rows.sort_by_cached_key(|row| {
+                line(row).take(MAX_ROWS).take_while(|&it| it != witness).count()
+            });
         }
         let proven = |row: &Row| Self { row: row.clone(), path: tip.tree.path(row.head.signer) };
         rows.into_iter().take(MAX_ROWS).map(proven).collect()

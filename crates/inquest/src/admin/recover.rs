@@ -115,7 +115,7 @@ impl Recover {
             "name the nodes that are on old or empty disks: `inquest recover --restored NAME...`. If \
              there are none, give `--restored` alone"
         );
-        let orders = self.orders(roster)?;
+        let orders = self.orders(roster, inventories.asked)?;
         inventories.link(&survey).await;
         let orders = covering_both_clocks(orders, &inventories, dir).await?;
         let mut plan = recovery::plan(&inventories.found, &orders)?;
@@ -136,7 +136,7 @@ impl Recover {
         Ok(Proposal { survey, plan, report })
     }
 
-    fn orders(&self, roster: &Roster) -> Result<Orders> {
+    fn orders(&self, roster: &Roster, asked: Time) -> Result<Orders> {
         let find = |names: &[String]| -> Result<BTreeSet<NodeId>, _> {
             names.iter().map(|name| roster.find(name)).collect()
         };
@@ -146,6 +146,8 @@ impl Recover {
             backup: self.backup.as_ref().map(|it| it.first),
             restarted: self.restarted.as_ref().map(|it| it.last),
             stopped: self.stopped.as_ref().map(|it| it.last),
+            // A time that is still to come shows that this clock is behind too.
+            clock: Some(asked).max(self.stopped.as_ref().map(|it| it.first)),
         };
         ensure!(
             orders.backup <= orders.restarted.or(Some(Time(u64::MAX))),

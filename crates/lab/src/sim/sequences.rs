@@ -46,7 +46,7 @@ struct Site {
     backups: BTreeMap<NodeId, MemoryDisk>,
     /// Whether the operator has restored a quorum of notaries, and has yet to run `recover`.
     owes_recovery: bool,
-    /// The nodes that a step has given an old, empty or damaged disk.
+    /// The nodes that a step has given an old, empty or damaged disk, or told to admit a loss.
     harmed: BTreeSet<NodeId>,
     /// Earlier times have been out of the retention.
     expired_until: Time,
@@ -92,7 +92,7 @@ impl Sequence {
                 site.write_everywhere();
             }
             site.follow_the_manual();
-            site.judge().map_err(|violation| site.diagnose(violation))
+            site.judge()
         };
         catch_unwind(run).unwrap_or_else(|_| Err(Violation::of_the_fleet("nothing panics", "")))
     }

@@ -70,10 +70,7 @@ impl Notary {
         if is_sound && self.is_seated() && self.tip.header().height > after {
             self.row_asks.remove(&from);
             self.send(from, Message::Row(self.tip.excerpt(node)));
-            // A notary has the whole table.
-            if !self.height.committee.seats(from) {
-                self.send(from, Message::WitnessedRows(WitnessedRow::all_in(&self.tip, from)));
-            }
+            self.send(from, Message::WitnessedRows(WitnessedRow::all_in(&self.tip, from)));
         } else {
             self.row_asks.insert(from, (node, after));
         }

@@ -14,12 +14,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use inquest_check::LostSpan;
 use inquest_check::seal::Row;
 use inquest_log::{Extension, Head};
 use inquest_roster::{COPIES, NodeId, Signed, Time};
 
 use super::Orders;
 use super::history::History;
+use super::outages::{breaks_in, joined};
 use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
 use crate::ledger::{advanced, is_listed, reheld};
 use crate::{Holding, expiry_ms};
@@ -66,6 +68,14 @@ impl<'a> Branch<'a> {
     pub fn copies(&self) -> impl Iterator<Item = &'a KnownCopy> + Clone + use<'a> {
         let head = self.head();
         self.log.copies.iter().filter(move |copy| copy.has(&head) == Some(true))
+    }
+
+    /// In order. A branch that every keeper has set aside may have one anywhere after its fork.
+    pub fn breaks(&self) -> Vec<LostSpan> {
+        let is_aside = !self.copies().any(|it| self.log.is_main(it));
+        let forks = self.log.copies.iter().filter(|_| is_aside).filter_map(|it| self.fork_with(it));
+        let unlisted = forks.min().map(|from| LostSpan { from, until: self.head().closed });
+        joined(breaks_in(self.log, self.copies()).into_iter().chain(unlisted))
     }
 
     pub fn keepers(&self) -> Vec<NodeId> {

@@ -50,13 +50,14 @@ pub fn inherited_doubts(survey: &Survey) -> Vec<Doubt> {
 impl History<'_> {
     /// All doubts about this log, and those of them that the roster lacks.
     pub fn doubts(&self, branch: &Branch) -> (Vec<Doubt>, Vec<Doubt>) {
-        let tail = LostSpan { from: branch.head().closed, until: self.now };
+        let tail = LostSpan { from: branch.head().closed, until: self.until };
         let mut spans = Vec::from_iter((!self.is_last(branch)).then_some(tail));
         spans.extend(self.restores(branch));
+        spans.extend(self.before_exclusion(branch));
         spans.extend(self.missed_by_last_era(branch));
         spans.extend(branch.log.copies.iter().filter_map(|copy| self.other_branch(branch, copy)));
         spans.extend(self.unheld_branches(branch));
-        spans.iter_mut().for_each(|span| span.until = span.until.min(self.now));
+        spans.iter_mut().for_each(|span| span.until = span.until.min(self.until));
         let (earlier, mut new) = (self.carried(branch), as_doubts(branch.log.node, spans));
         new.retain(|it| !earlier.iter().any(|old| old.from <= it.from && it.until <= old.until));
         (as_doubts(branch.log.node, earlier.iter().chain(&new).map(span_of).collect()), new)
@@ -105,8 +106,9 @@ impl History<'_> {
                 knows_end && !self.may_lack_a_seal && Some(seal.header.time) >= self.last_seal;
             self.survey.is_true(seal) && (is_final || is_latest && !may_be_cut)
         });
-        let owner_agrees =
-            self.current.contains(&node) && branch.seen_by_owner().is_none_or(|it| has(&it.body));
+        let owner_agrees = self.current.contains(&node)
+            && self.possible_restores(node).all(|it| it.until <= head.closed)
+            && branch.seen_by_owner().is_none_or(|it| has(&it.body));
         let sound = branch.log.copies.iter().filter(|copy| {
             copy.keeper != node && self.has_survived(copy.keeper) && copy.tail.body == head
         });
@@ -129,6 +131,26 @@ impl History<'_> {
         !is_lost && (!branch.untrusted().is_empty() || !is_noted)
     }
 
+    /// A log that ends before a restore may have gone on in the first history, and been excluded only in
+    /// the second. The roster then notes the backup's head.
+    fn before_exclusion(&self, branch: &Branch) -> Option<LostSpan> {
+        let (survey, node, end) = (self.survey, branch.log.node, branch.head().closed);
+        let excluding = survey.seals.values().filter(|it| {
+            survey.is_true(it)
+                && survey.rosters.is_excluded_since(node, it.header.next_roster_version)
+        });
+        let excluded_by = excluding.clone().map(|it| it.header.time).min()?;
+        let is_in_first =
+            excluding.clone().any(|it| self.lost.iter().any(|lost| lost.header == it.header));
+        let outage = self.rollbacks.iter().filter(|it| it.from > Time(0)).find(|it| {
+            let backup = it.from.minus_ms(self.grace_ms)..=it.from.plus_ms(self.grace_ms);
+            let is_in_second = !is_in_first && it.until <= excluded_by.plus_ms(self.grace_ms);
+            (end..excluded_by).contains(backup.end()) && (is_in_second || backup.contains(&end))
+        });
+        let from = end.max(outage?.from.minus_ms(self.grace_ms));
+        Some(LostSpan { from, until: self.until })
+    }
+
     fn has_survived(&self, node: NodeId) -> bool {
         !self.orders.restored.contains(&node) && !self.unnamed.contains_key(&node)
     }
@@ -145,7 +167,9 @@ impl History<'_> {
         let mut breaks = self.unproven_breaks(branch);
         breaks.retain(|it| {
             let may_be_alone = it.from > Time(0) || self.rollbacks.is_empty();
-            follows_outage(it) || is_founding(it) || self.has_forked && may_be_alone
+            follows_outage(it)
+                || is_founding(it)
+                || (self.has_forked || self.is_unsealed(it)) && may_be_alone
         });
         let known_end = self.lost.iter().filter(|it| self.survey.is_true(it));
         let known_end = known_end.map(|it| it.header.time.plus_ms(self.grace_ms)).max();
@@ -153,14 +177,15 @@ impl History<'_> {
         let end = branch.head().closed.plus_ms(2 * self.grace_ms);
         let has_gone_on = foundings.iter().all(|it| end >= it.until.min(self.horizon));
         let last = breaks.last().filter(|_| outages.is_empty() && has_gone_on);
-        let dates = first.or(last).and_then(|&LostSpan { from, .. }| {
-            // Or else no log of a young cluster could be whole.
-            let is_start = first.is_none() && from == Time(0);
-            let end = self.orders.stopped.unwrap_or(self.now);
-            Some(LostSpan { from, until: known_end.max((!is_start).then_some(end))? })
-        });
+        let until = self.orders.stopped.unwrap_or(self.until).max(known_end.unwrap_or_default());
+        let dates = first.or(last).map(|it| LostSpan { from: it.from, until });
         breaks.extend(dates);
         breaks
+    }
+
+    /// A restored node can begin an incarnation on the word of an old seal, and a witness can have that block.
+    fn is_unsealed(&self, restart: &LostSpan) -> bool {
+        Some(restart.until) > self.last_seal
     }
 
     /// Those that neither the operator's times nor a surviving disk show to be of the first history.
@@ -170,13 +195,14 @@ impl History<'_> {
             branch.fork_with(copy).filter(|&fork| self.is_of_lost_history(copy, fork))
         });
         let is_first_history = !self.has_forked && head.closed >= self.horizon;
-        let whole_until = forks.min().max(is_first_history.then_some(head.closed));
+        let whole_until = forks.min();
         let lost = self.lost.iter().map(|it| it.header.time);
         let stopped = self.orders.stopped.map(|it| lost.fold(it, Time::max).plus_ms(self.grace_ms));
-        let mut breaks = breaks_in(branch.log, branch.copies());
+        let mut breaks = branch.breaks();
         breaks.retain(|it| {
-            let mut alike = self.unnamed.get(&node).into_iter().flatten();
+            let mut alike = self.possible_restores(node);
             (self.orders.restored.contains(&node) || alike.any(|one| overlap(it, one)))
+                && (!is_first_history || self.is_unsealed(it))
                 && whole_until.is_none_or(|time| it.from >= time)
                 && self.orders.allow_restore(it)
                 && stopped.is_none_or(|time| it.from <= time)
@@ -266,18 +292,27 @@ impl History<'_> {
         let ends: Vec<_> = ends
             .filter(|it| has_stood_still && branch.has(it).unwrap_or(branch.has_expired(it)))
             .collect();
+        let breaks = branch.breaks();
+        // What the late disk has may itself have gone on from a backup.
         let shrunk = |doubt: &Doubt| match ends.iter().any(|end| end.closed == doubt.from) {
-            true => Doubt { from: branch.head().closed, ..*doubt },
-            false => *doubt,
+            true => {
+                let (starts, restarts): (Vec<&LostSpan>, _) = breaks
+                    .iter()
+                    .filter(|it| it.from >= doubt.from)
+                    .partition(|it| it.from == Time(0));
+                let from = restarts.iter().map(|it| it.from).fold(branch.head().closed, Time::min);
+                let starts = starts.iter().map(|it| Doubt { until: it.until, ..*doubt });
+                starts.chain([Doubt { from, ..*doubt }]).collect()
+            }
+            false => vec![*doubt],
         };
         let oldest = self.now.minus_ms(expiry_ms(&rosters.latest().timing));
         let own = rosters.doubts().iter().filter(|it| it.node == branch.log.node);
         let forks = branch.log.copies.iter().filter_map(|copy| branch.fork_with(copy));
         let is_start_shared = self.late.is_some() && forks.min() > Some(Time(0));
-        let breaks = breaks_in(branch.log, branch.copies());
         let start = breaks.first().filter(|it| is_start_shared && it.from == Time(0));
         let own = own.filter(|it| start != Some(&span_of(it)));
-        own.map(shrunk).filter(|it| it.from < it.until && it.until >= oldest).collect()
+        own.flat_map(shrunk).filter(|it| it.from < it.until && it.until >= oldest).collect()
     }
 }
 

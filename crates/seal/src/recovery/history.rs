@@ -6,29 +6,36 @@ use inquest_check::LostSpan;
 use inquest_check::seal::Header;
 use inquest_roster::{NodeId, Time};
 
-use super::Orders;
 use super::outages::{OPEN, Outages};
 use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
+use super::{Orders, PlanError};
 use crate::conflict::headers_conflict;
 use crate::intervals::Intervals;
 
 /// A node that keeps up may be this many seals behind.
 const LAG_SEALS: u64 = 2;
+/// No doubt reaches further into the cluster's future on the word of one clock.
+const MAX_CLOCK_LEAD_MS: u64 = 86_400_000;
 
 pub(super) struct History<'a> {
     pub survey: &'a Survey,
     pub orders: &'a Orders,
     pub grace_ms: u64,
     pub now: Time,
+    /// The latest date that a lost write can bear.
+    pub until: Time,
     pub height: u64,
     pub horizon: Time,
     pub last_seal: Option<Time>,
     /// The nodes that are not named as restored, with the breaks in which they may have been.
     pub unnamed: BTreeMap<NodeId, Vec<LostSpan>>,
+    /// Those whose disks are newer than the restored ones, and may still be backups. They vouch for what
+    /// they have, but not for its being the end.
+    pub maybe_later: BTreeMap<NodeId, Vec<LostSpan>>,
     /// The outages after which a second history may have been sealed.
     pub rollbacks: Vec<LostSpan>,
-    /// See [`Outages::excluded`].
-    pub excluded_outage: Option<Time>,
+    /// What is wrong with the orders.
+    pub refusal: Option<PlanError>,
     /// The nodes whose disks have survived, and saw the last seals.
     pub current: BTreeSet<NodeId>,
     /// Whether those have seen no more than a backup has, and so may have been away ever since.
@@ -76,7 +83,14 @@ impl<'a> History<'a> {
             });
         let mut lost: Vec<_> = lost.collect();
         let outages = Outages::of(survey, orders, now);
-        let unnamed = unnamed(survey, orders, &outages, has_parted, &lost);
+        let may_have_lost = has_parted || may_have_lost_seals(survey, orders, &outages);
+        let [unnamed, maybe_later] = match may_have_lost {
+            true => [
+                unnamed(survey, orders, &outages, has_parted, &lost),
+                maybe_later(survey, orders, &outages, &lost),
+            ],
+            false => Default::default(),
+        };
 
         let end = last_seal.max(orders.stopped).max(last_noted(survey));
         let recent = end.unwrap_or_default().minus_ms(grace_ms);
@@ -88,7 +102,8 @@ impl<'a> History<'a> {
         let version = rosters.latest().version;
         let mut terms = (rosters.era_of(version)..=version).filter_map(|it| rosters.duties_at(it));
         let may_have_sealed_unseen = terms.any(|duties| {
-            let absent = duties.notaries().iter().filter(|it| !current.contains(it)).count();
+            let is_absent = |it: &&NodeId| !current.contains(it) || maybe_later.contains_key(it);
+            let absent = duties.notaries().iter().filter(is_absent).count();
             absent + duties.max_liars() >= duties.quorum()
         });
         let restored = survey.replies.iter().filter(|(node, _)| orders.restored.contains(node));
@@ -104,9 +119,11 @@ impl<'a> History<'a> {
 
         // Sealing also goes on if a table has turned up, and the other nodes then follow it. That shows
         // it to have been the last table only if no quorum could have sealed without them.
-        let are_behind = restored.clone().all(|(_, it)| {
-            !it.has_advanced && Some(it.started_with.plus_ms(outages.margin_ms)) < last_seal
-        });
+        // And after two restores, the last seal may itself be of a second history.
+        let are_behind = (!current.is_empty() || orders.restored.is_empty())
+            && restored.clone().all(|(_, it)| {
+                !it.has_advanced && Some(it.started_with.plus_ms(outages.margin_ms)) < last_seal
+            });
         let has_forked = has_parted
             || !are_behind && (!knows_end || unreached.is_some() || may_have_sealed_unseen);
         lost.extend(unreached.filter(|_| has_forked));
@@ -127,19 +144,43 @@ impl<'a> History<'a> {
             let mut unheard = era.iter().flat_map(|era| &era.unheard);
             seal.header.is_superseded(rosters) && unheard.any(|node| seal.shown_by.contains(node))
         });
+        // Nodes that have run all along have kept the time of the lost history.
+        let steady = current.iter().filter(|it| !maybe_later.contains_key(it));
+        let is_dated =
+            orders.restored.is_empty() || survey.backed(steady.map(|&node| (node, ()))).is_some();
+        let clock = orders.clock.filter(|_| !is_dated);
+        let until = clock.map(|clock| clock.min(orders.stopped.unwrap_or(OPEN)));
+        let likely =
+            last_seal.unwrap_or_default().minus_ms(grace_ms)..=now.plus_ms(MAX_CLOCK_LEAD_MS);
+        let undated = clock.filter(|it| orders.stopped.is_none() && !likely.contains(it));
+        let sealed_later = orders.stopped.map(|it| it.plus_ms(grace_ms)).and_then(|stopped| {
+            let of_first = last_seal.filter(|&it| !has_forked && are_behind && stopped < it);
+            outages.sealed_after(stopped).max(of_first).filter(|_| !orders.restored.is_empty())
+        });
+        let records = |&node: &NodeId| outages.breaks(node).iter().all(|it| it.until != OPEN);
+        let is_idle = !(may_have_lost || orders.restored.is_empty())
+            && orders.trusted_tails.is_empty()
+            && orders.restored.iter().all(records)
+            && survey.replies.values().all(|it| !it.asks_for_recovery);
+        let refusal = (outages.excluded.map(PlanError::NoOutage))
+            .or(sealed_later.map(PlanError::SealedLater))
+            .or(undated.map(|clock| PlanError::Undated { clock, cluster: now }))
+            .or(is_idle.then_some(PlanError::TooFewNames));
         Self {
             survey,
             orders,
             grace_ms,
             now,
+            until: until.filter(|it| it.ms_since(now) > outages.margin_ms).unwrap_or(now),
             height: latest(survey, |it| it.height).max(era.map(|it| it.height)).unwrap_or(0),
             horizon: latest(survey, |it| it.horizon)
                 .max(era.map(|it| it.horizon))
                 .unwrap_or_default(),
             last_seal,
             unnamed,
+            maybe_later,
             rollbacks,
-            excluded_outage: outages.excluded,
+            refusal,
             current,
             ends_at_backup,
             knows_end,
@@ -154,6 +195,42 @@ impl<'a> History<'a> {
             lost,
         }
     }
+
+    /// The breaks in which a node that is not named may have been restored.
+    pub fn possible_restores(&self, node: NodeId) -> impl Iterator<Item = &LostSpan> {
+        [&self.unnamed, &self.maybe_later].into_iter().filter_map(move |it| it.get(&node)).flatten()
+    }
+}
+
+fn may_have_lost_seals(survey: &Survey, orders: &Orders, outages: &Outages) -> bool {
+    let duties = survey.rosters.duties();
+    let is_sound = |it: &&NodeId| !orders.restored.contains(it) && survey.replies.contains_key(it);
+    let unsound = duties.notaries().len() - duties.notaries().iter().filter(is_sound).count();
+    let has_resumed = outages.spans.iter().any(|it| it.from > Time(0) && it.until != OPEN);
+    // That is reason enough to name it, with no restore of the notaries.
+    let lacks_its_log = |it| survey.replies.get(it).is_some_and(|it| it.lacks_sealed_log);
+    unsound + duties.max_liars() >= duties.quorum()
+        || outages.has_a_named_restore(orders) && !orders.restored.iter().any(lacks_its_log)
+        || has_resumed && unsound + duties.quorum() > duties.notaries().len()
+}
+
+fn maybe_later(
+    survey: &Survey,
+    orders: &Orders,
+    outages: &Outages,
+    lost: &[&KnownSeal],
+) -> BTreeMap<NodeId, Vec<LostSpan>> {
+    let nodes = survey.logs.iter().map(|log| log.node).filter(|it| !orders.restored.contains(it));
+    let breaks = nodes.map(|node| {
+        let mut breaks = outages.like_later_restores(node, survey);
+        // With clocks behind, the second history seems to have begun before such a backup.
+        let own = lost.iter().filter(|seal| seal.shown_by.contains(&node));
+        breaks.extend(own.flat_map(|seal| outages.breaks_around(node, seal.header.time)));
+        breaks
+            .retain(|it| orders.stopped.is_none_or(|end| it.from.plus_ms(outages.margin_ms) < end));
+        (node, breaks)
+    });
+    breaks.filter(|(_, breaks)| !breaks.is_empty()).collect()
 }
 
 /// A name can be forgotten. So once seals may be lost, a node counts as a survivor only if its disk shows that.
@@ -164,13 +241,6 @@ fn unnamed(
     has_parted: bool,
     lost: &[&KnownSeal],
 ) -> BTreeMap<NodeId, Vec<LostSpan>> {
-    let duties = survey.rosters.duties();
-    let is_sound = |it: &&NodeId| !orders.restored.contains(it) && survey.replies.contains_key(it);
-    let unsound = duties.notaries().len() - duties.notaries().iter().filter(is_sound).count();
-    let has_resumed = outages.spans.iter().any(|it| it.from > Time(0) && it.until != OPEN);
-    let may_have_lost = has_parted
-        || unsound + duties.max_liars() >= duties.quorum()
-        || has_resumed && unsound + duties.quorum() > duties.notaries().len();
     let reached = orders.restored.iter().filter_map(|&it| survey.seen_by(it)).map(|it| it.time);
     let reached = reached.max().unwrap_or_default().plus_ms(outages.margin_ms);
     let is_newer = |node: &NodeId| {
@@ -180,7 +250,7 @@ fn unnamed(
         lost.iter().any(|seal| it.from < seal.header.horizon && seal.header.time < it.until)
     };
     let nodes = survey.logs.iter().map(|log| log.node);
-    let nodes = nodes.filter(|it| may_have_lost && !orders.restored.contains(it) && !is_newer(it));
+    let nodes = nodes.filter(|it| !orders.restored.contains(it) && !is_newer(it));
     let breaks = nodes.map(|node| {
         let mut breaks = outages.like_restores(node);
         breaks.extend(outages.breaks(node).iter().filter(misses_a_seal));

@@ -17,6 +17,8 @@ use crate::intervals::Intervals;
 pub(super) const OPEN: Time = Time(u64::MAX);
 /// How long nodes that have been started may take to found a cluster.
 const START_MS: u64 = 60_000;
+/// How far a seal may be dated after a block that is closed later.
+const MAX_LEAD_MS: u64 = 500;
 
 pub(super) struct Outages {
     /// The earliest comes first. One that is from time zero ends with a founding of the cluster.
@@ -90,6 +92,54 @@ impl Outages {
         self.spans.iter().rev().map_while(alike).flatten().collect()
     }
 
+    /// The breaks in which a node may have gone on from a later backup than the restored ones. A disk that
+    /// was down when they came back looks the same, whether the fleet stopped with it or sealed on.
+    pub fn like_later_restores(&self, node: NodeId, survey: &Survey) -> Vec<LostSpan> {
+        let mut found = Vec::new();
+        for outage in self.spans.iter().rev().filter(|it| it.from > Time(0) || it.until == OPEN) {
+            let (backup, resumed) = self.of_restored_nodes(outage);
+            let resumed = resumed.min(self.now);
+            found.extend(self.breaks_around(node, resumed));
+            // It ran through an outage that was a restore for sure, so no earlier one need have been.
+            let missed = backup.plus_ms(self.margin_ms)..resumed.minus_ms(self.margin_ms);
+            let seals = survey.seals.values().filter(|it| survey.is_true(it));
+            let fetched = self.restored.iter().flat_map(|&it| self.breaks(it)).map(|it| it.from);
+            let mut times = seals.map(|it| it.header.time).chain(fetched);
+            if found.is_empty() && times.any(|it| missed.contains(&it)) {
+                break;
+            }
+        }
+        found
+    }
+
+    /// Whether some named node has started only when the notaries did, and so was restored with them.
+    pub fn has_a_named_restore(&self, orders: &Orders) -> bool {
+        self.restored.iter().any(|&node| {
+            let mut breaks = self.breaks(node).iter().filter(|it| orders.allow_restore(it));
+            breaks.next_back().is_some_and(|last| {
+                self.spans
+                    .iter()
+                    .any(|it| overlap(last, it) && (last.from > Time(0) || last.until != OPEN))
+            })
+        })
+    }
+
+    /// When the last outage began, if the notaries were sealing at `stopped` and after it.
+    pub fn sealed_after(&self, stopped: Time) -> Option<Time> {
+        let has_it = |it: &LostSpan| {
+            it.from > Time(0) && (it.from..it.until.plus_ms(START_MS)).contains(&stopped)
+        };
+        let last = self.spans.last()?.from;
+        (stopped < last && !self.spans.iter().any(has_it)).then_some(last)
+    }
+
+    pub fn breaks_around(&self, node: NodeId, time: Time) -> impl Iterator<Item = LostSpan> {
+        self.breaks(node).iter().copied().filter(move |it| {
+            (Time(1)..=time.plus_ms(self.margin_ms)).contains(&it.from)
+                && time <= it.until.plus_ms(self.margin_ms)
+        })
+    }
+
     /// How far their disks reached in an outage at most, and when the first of them was back.
     fn of_restored_nodes(&self, outage: &LostSpan) -> (Time, Time) {
         let own = |&node| {
@@ -111,10 +161,15 @@ fn breaks_of(log: &KnownLog, survey: &Survey, recent: Time) -> Vec<LostSpan> {
         return vec![LostSpan { from: Time(0), until: OPEN }];
     };
     let end = last.tail.body.closed;
-    let is_running = end >= recent && reply.is_some_and(|it| it.has_advanced);
-    let copies = log.copies.iter().filter(|it| it.parts_from(last).is_none());
+    let breaks = breaks_in(log, log.copies.iter().filter(|it| it.parts_from(last).is_none()));
+    // A node that has just fetched its log from its witnesses has yet to begin an incarnation.
+    let has_begun = |started_with: Time| {
+        breaks.last().is_none_or(|it| started_with <= it.until.plus_ms(MAX_LEAD_MS))
+    };
+    let is_running =
+        end >= recent && reply.is_some_and(|it| it.has_advanced && has_begun(it.started_with));
     let tail = (!is_running).then_some(LostSpan { from: end, until: OPEN });
-    joined(breaks_in(log, copies).into_iter().chain(tail))
+    joined(breaks.into_iter().chain(tail))
 }
 
 /// The start of a branch, unless that has expired, and its restarts. Those are on the owner's word if it has

@@ -77,6 +77,9 @@ pub(super) struct Reply {
     pub clock: Time,
     pub has_advanced: bool,
     pub went_back: bool,
+    /// Whether it is halted, or has a conflict or a late seal.
+    pub asks_for_recovery: bool,
+    pub lacks_sealed_log: bool,
     /// The time of the last seal that was on its disk when it started.
     pub started_with: Time,
     /// The latest seal that it has seen.
@@ -128,7 +131,8 @@ impl Survey {
 
     pub fn add(&mut self, node: NodeId, Inventory { clock, sealing, copies }: Inventory) {
         let Sealing { halt, ledger, seen, shown, conflict, late, rollbacks, .. } = sealing;
-        let Sealing { started_with, has_advanced, .. } = sealing;
+        let Sealing { started_with, has_advanced, lacks_sealed_log, .. } = sealing;
+        let asks_for_recovery = halt.is_some() || conflict.is_some() || late.is_some();
         if let Some(ledger) = ledger {
             self.add_ledger(node, ledger);
         }
@@ -137,7 +141,18 @@ impl Survey {
         let first = started_with.and_then(|it| self.add_excerpt(node, &it));
         let first = first.or(seen.filter(|_| !has_advanced));
         let started_with = first.map_or(Time(0), |it| self.seals[&it].header.time);
-        self.replies.insert(node, Reply { clock, has_advanced, went_back, started_with, seen });
+        self.replies.insert(
+            node,
+            Reply {
+                clock,
+                has_advanced,
+                went_back,
+                asks_for_recovery,
+                lacks_sealed_log,
+                started_with,
+                seen,
+            },
+        );
         for excerpt in shown.iter().chain(&late) {
             self.add_excerpt(node, excerpt);
         }
@@ -334,6 +349,14 @@ impl KnownLog {
     /// The branch that the owner's disk ends in.
     pub fn own_copy(&self) -> Option<&KnownCopy> {
         self.copies.iter().find(|copy| copy.keeper == self.node)
+    }
+
+    /// Whether its keeper's disk ends in this copy. Only then are its restarts all listed.
+    pub fn is_main(&self, copy: &KnownCopy) -> bool {
+        self.copies
+            .iter()
+            .find(|it| it.keeper == copy.keeper)
+            .is_some_and(|it| it.tail == copy.tail)
     }
 
     /// Some more than once.

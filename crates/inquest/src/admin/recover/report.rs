@@ -42,6 +42,8 @@ pub struct Report {
     /// The nodes that `--restored` lacks, and whose disks do not show that they have survived.
     unnamed: Vec<String>,
     era: String,
+    /// Where the doubts end, if the nodes' clocks are behind.
+    doubted_until: Option<String>,
     /// How many logs get no new doubt.
     whole: usize,
     /// Those that the roster does not have yet.
@@ -85,6 +87,7 @@ impl Report {
             may_begin_later: plan.may_begin_later,
             unnamed: plan.unnamed.iter().map(|&node| roster.name(node)).collect(),
             era: plan.era.time.to_string(),
+            doubted_until: plan.doubted_until.map(|time| time.to_string()),
             whole: plan.logs.len().saturating_sub(doubted.len()),
             doubts: new.into_iter().map(named).collect(),
             branches: plan.branches.iter().map(|it| roster.name(it.node)).collect(),
@@ -121,6 +124,16 @@ impl fmt::Display for Report {
             None => writeln!(f, "SEALED  nothing that these nodes can show")?,
         }
         writeln!(f, "ERA     from {}", self.era)?;
+        if let Some(time) = self.doubted_until.as_ref().filter(|_| !self.doubts.is_empty()) {
+            writeln!(
+                f,
+                "BEHIND  the nodes' clocks are behind, so lost writes may be dated up to {time}."
+            )?;
+            writeln!(
+                f,
+                "        Answers are partial until the cluster's time is past that. Correct the clocks."
+            )?;
+        }
         writeln!(f, "WHOLE   {} logs get no new gap", self.whole)?;
         for NamedDoubt { node, from, until } in self.doubts.iter().take(LISTED) {
             writeln!(f, "DOUBT   {node} may lack writes from {from} to {until}")?;
@@ -133,7 +146,7 @@ impl fmt::Display for Report {
             let names = self.unnamed.join(", ");
             writeln!(
                 f,
-                "UNNAMED {names}: not in `--restored`, but no newer than the restored disks"
+                "UNNAMED {names}: not in `--restored`, but nothing shows that those disks are no backups"
             )?;
         }
         if !self.branches.is_empty() {

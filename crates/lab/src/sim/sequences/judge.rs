@@ -5,7 +5,7 @@ use inquest_roster::Time;
 use inquest_rules::Pattern;
 
 use super::Site;
-use super::writes::Write;
+use super::writes::{Confirmation, Write};
 use crate::sim::Violation;
 use crate::sim::asking::{ask_through, reply};
 
@@ -18,7 +18,27 @@ const WRITE_STAYS: &str = "a write with a copy is answered";
 const DEFAULTS_SUFFICE: &str = "no write needs --trust-tail";
 
 impl Site {
-    pub(super) fn judge(&self) -> Result<(), Violation> {
+    /// Once a write's witnesses have all lost their disks, the seal of it may be gone too. Only then may the
+    /// operator have to vouch for a former key.
+    pub(super) fn judge(&mut self) -> Result<(), Violation> {
+        let violation = match self.judge_owed(|_| true) {
+            Err(violation) if violation.promise == WRITE_STAYS => violation,
+            other => return other,
+        };
+        let witnessed = self.judge_owed(|it| !it.witnesses.is_empty());
+        if !self.trust_tails() {
+            return Err(violation);
+        }
+        self.follow_the_manual();
+        self.judge_owed(|_| true)?;
+        witnessed.map_err(|it| match it.promise {
+            WRITE_STAYS => Violation { promise: DEFAULTS_SUFFICE, ..it },
+            _ => it,
+        })
+    }
+
+    /// `is_owed` picks among the writes under former keys.
+    fn judge_owed(&self, is_owed: fn(&Confirmation) -> bool) -> Result<(), Violation> {
         let (history, cluster) = (&self.world.history, &self.world.cluster);
         for fault in history.published.iter().filter_map(|(.., it)| it.verify(cluster).ok()) {
             let is_fair = fault.kind == FaultKind::LostData && self.harmed.contains(&fault.node);
@@ -28,19 +48,14 @@ impl Site {
         demand(complaints.is_empty(), SETTLES, || complaints.join("; "))?;
         let horizon = self.seal().map_or(Time(0), |seal| seal.horizon());
         demand(self.world.now.ms_since(horizon) <= 10_000, SETTLES, || "STALE".into())?;
-        (0..self.writes.len()).try_for_each(|index| self.judge_write(index))
+        (0..self.writes.len()).try_for_each(|index| self.judge_write(index, is_owed))
     }
 
-    /// Tells apart the writes that an operator could get back with `--trust-tail`.
-    pub(super) fn diagnose(&mut self, violation: Violation) -> Violation {
-        if violation.promise != WRITE_STAYS || !self.trust_tails() {
-            return violation;
-        }
-        self.follow_the_manual();
-        self.judge().err().unwrap_or(Violation { promise: DEFAULTS_SUFFICE, ..violation })
-    }
-
-    fn judge_write(&self, index: usize) -> Result<(), Violation> {
+    fn judge_write(
+        &self,
+        index: usize,
+        is_owed: fn(&Confirmation) -> bool,
+    ) -> Result<(), Violation> {
         let write @ Write { node, text, change, .. } = &self.writes[index];
         let Some(confirmed) = &write.confirmed else { return Ok(()) };
         let (seal, rosters, time) =
@@ -75,7 +90,13 @@ impl Site {
             demand(listed.any(|span| time <= span.until), LOSS_IS_LISTED, detail)?;
         }
         let is_last = self.writes[index + 1..].iter().all(|later| later.text != *text);
-        if !write.is_destroyed && is_last && (is_active || is_retained) {
+        let (signed_under, version) = (confirmed.block.roster_version, rosters.latest().version);
+        let has_its_key = is_active && !rosters.is_rotated(*node, signed_under, version);
+        if (has_its_key || is_owed(confirmed))
+            && !write.is_destroyed
+            && is_last
+            && (is_active || is_retained)
+        {
             // A node that is gone cannot give a write again, so it is enough that its time shows it.
             demand(shows(&now) || !is_active && shows(&then), WRITE_STAYS, detail)?;
         }

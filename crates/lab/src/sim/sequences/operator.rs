@@ -145,7 +145,7 @@ impl Site {
         self.owes_recovery || self.world.needs_recovery()
     }
 
-    fn reports_a_loss(&self, node: NodeId) -> bool {
+    pub(super) fn reports_a_loss(&self, node: NodeId) -> bool {
         self.process(node).is_some_and(|it| it.status.awaits_lost_data)
     }
 

@@ -123,6 +123,11 @@ impl Site {
             Kind::RecoverForgetting => self.recover(Some(node)),
             Kind::AcceptLoss => {
                 self.await_readiness();
+                // Beside a witness that is down, a node that has lost nothing cannot know that.
+                if self.active().iter().any(|&it| self.process(it).is_none()) {
+                    let waiting = self.active().into_iter().filter(|&it| self.reports_a_loss(it));
+                    self.harmed.extend(waiting.collect_vec());
+                }
                 self.accept_losses();
             }
             Kind::ReplaceDisks => self.replace_disks(node),
@@ -139,7 +144,11 @@ impl Site {
             if stop == Stop::Restore {
                 self.world.host(node).backup = self.backups.get(&node).map(MemoryDisk::backup);
             }
-            self.harmed.extend(matches!(stop, Stop::Restore | Stop::Wipe).then_some(node));
+            if matches!(stop, Stop::Restore | Stop::Wipe) {
+                self.harmed.insert(node);
+                let confirmed = self.writes.iter_mut().flat_map(|it| &mut it.confirmed);
+                confirmed.for_each(|it| it.witnesses.retain(|&witness| witness != node));
+            }
             self.world.act(Action::Stop(node, stop));
         }
     }
@@ -149,7 +158,7 @@ impl Site {
     }
 
     /// The node, and then the witnesses that its row names.
-    fn keepers(&self, node: NodeId) -> Vec<NodeId> {
+    pub(super) fn keepers(&self, node: NodeId) -> Vec<NodeId> {
         let row = self.seal().and_then(|seal| seal.row(node));
         [node].into_iter().chain(row.into_iter().flat_map(|row| row.holders.clone())).collect()
     }

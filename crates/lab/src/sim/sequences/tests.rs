@@ -100,7 +100,10 @@ fn traced_sweep() {
         let level: tracing::Level = level.parse().unwrap();
         tracing_subscriber::fmt().without_time().with_max_level(level).init();
     }
-    assert_holds(&std::env::var("INQUEST_STEPS").unwrap());
+    match std::env::var("INQUEST_STEPS").unwrap() {
+        several if several.contains('\n') => assert_all_hold(several.lines().map(Sequence::parse)),
+        one => assert_holds(&one),
+    }
 }
 
 #[track_caller]

@@ -2,7 +2,7 @@
 
 use inquest_log::{Head, Log};
 use inquest_net::Change;
-use inquest_roster::{NodeId, Signed, Time};
+use inquest_roster::{COPIES, NodeId, Signed, Time};
 use inquest_store::Shelf;
 use itertools::Itertools;
 use rand::Rng;
@@ -26,6 +26,8 @@ pub(super) struct Write {
 pub(super) struct Confirmation {
     pub time: Time,
     pub block: Signed<Head>,
+    /// Those that its row named then, and that have kept their disks since.
+    pub witnesses: Vec<NodeId>,
 }
 
 impl Site {
@@ -63,8 +65,9 @@ impl Site {
             let log = Log::new(&head, &store);
             let last = log.position_after(time).unwrap() - 1;
             let block = store.label(log.block_at(last).unwrap().number).unwrap().head;
+            let witnesses = self.keepers(node).into_iter().skip(1).take(COPIES).collect();
             let write = self.writes.iter_mut().find(|it| it.change == changes[0]).unwrap();
-            write.confirmed = Some(Confirmation { time, block });
+            write.confirmed = Some(Confirmation { time, block, witnesses });
         }
     }
 

@@ -22,7 +22,8 @@ pub(super) struct Strays {
     aside: (usize, Vec<Signed<Head>>),
     /// The roster version at the last look, and the heads here that the roster notes.
     noted: (u32, Vec<Signed<Head>>),
-    shown: Vec<Signed<Head>>,
+    /// With the era, since its doubts let the owner take what it has passed over.
+    shown: (u32, Vec<Signed<Head>>),
     pause_ms: u64,
     next_showing: Time,
 }
@@ -49,6 +50,7 @@ impl Strays {
             }
             heads.extend(self.noted.1.iter().rev().take(MAX_SHOWN).cloned());
         }
+        let heads = (rosters.era_of(version), heads);
         if heads != self.shown {
             (self.shown, self.pause_ms) = (heads, FIRST_PAUSE_MS);
         } else if context.now >= self.next_showing {
@@ -57,7 +59,7 @@ impl Strays {
             return;
         }
         self.next_showing = context.now.plus_ms(self.pause_ms);
-        for head in &self.shown {
+        for head in &self.shown.1 {
             context.send(store.owner(), CopyMessage::Stray(head.clone()));
         }
     }
