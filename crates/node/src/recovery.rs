@@ -26,7 +26,9 @@ impl RequestHandler {
         let (status, wall) = (self.board.status.borrow().clone(), Time::now());
         let time = Time(wall.0.saturating_add_signed(status.clock_offset_ms));
         let clock = survey::clock(status.phase, time, wall, cluster.rosters());
-        let inventory = survey::inventory(&self.shelf, cluster.rosters(), sealing, latest, clock);
+        let mut inventory =
+            survey::inventory(&self.shelf, cluster.rosters(), sealing, latest, clock);
+        survey::note_status(&mut inventory, self.board.me, &status);
         Response::Inventory(Box::new(inventory))
     }
 

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use inquest_check::{LostSpan, Seal};
 use inquest_log::{Extension, Head, Log};
-use inquest_roster::{Rosters, Signed, Time};
+use inquest_roster::{NodeId, Rosters, Signed, Time};
 use inquest_seal::Sealing;
 use inquest_seal::recovery::{Inventory, Link, LogCopy};
 use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
 
-use crate::Phase;
 use crate::copies::LastRow;
 use crate::copies::branches::{all_ends_below_gaps, ends_below_gaps, noted_heads, partition_point};
+use crate::{Phase, Status};
 
 const MAX_NOTED: usize = 4;
 /// How many roster versions a starting node is taken to move through.
@@ -72,6 +72,14 @@ pub fn inventory(
         copies.extend(parts.find(|it| it.whole_from == 0 || it.has_snapshot));
     }
     Inventory { clock, sealing, copies }
+}
+
+/// Adds what only the owner of the node's own log knows.
+pub fn note_status(inventory: &mut Inventory, me: NodeId, status: &Status) {
+    inventory.sealing.lacks_sealed_log = status.lacks_sealed_log;
+    if status.phase == Phase::CatchingUp {
+        inventory.note_start(me);
+    }
 }
 
 /// The proof of each link that the node can give.

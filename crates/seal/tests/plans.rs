@@ -44,7 +44,8 @@ fn a_log_is_whole_only_if_its_end_is_known() {
         ("one of two witnesses has more", |it| { it.keep(&[WITNESS], 130); it.nodes[WITNESS].as_mut().unwrap().sealing.seen = None; it.keep(&[2, 5], 128); it.orders.stopped = Some(at(128)) }, 128, &[]),
         ("a lone witness may hide later seals", |it| it.ended().keep(&[WITNESS], 130), 130, &[(130, 200)]),
         ("no keeper kept its disk", |it| it.ended().keep(&OTHERS, 130), 110, &[(110, 200)]),
-        ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
+        ("the owner has restarted, on its disk or a later backup", |it| it.keep(&[0], 130), 130, &[(130, 200)]),
+        ("and that reaches the end, says the operator", |it| it.ended().keep(&[0], 130), 130, &[]),
         ("the owner stopped early", |it| { it.ended().keep(&[0], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
         ("the witness stopped early", |it| { it.ended().keep(&[WITNESS], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
         ("no disk is newer than the backup", |it| { it.keep(&OTHERS, 110); it.orders.stopped = Some(at(110)) }, 110, &[START, (110, 200)]),
@@ -86,8 +87,9 @@ fn a_former_key_vouches_for_nothing() {
 fn a_second_history_stays_and_the_first_is_a_doubt() {
     check(&[
         ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[START, (110, 200)]),
-        ("the fleet was founded anew", |it| it.go_on(0, &[150..=190]), 190, &[(0, 150), (190, 200)]),
-        ("so it was, at a time that nobody knows", |it| { it.go_on(0, &[150..=190]); it.orders.stopped = Some(it.now) }, 190, &[(0, 150), (190, 200)]),
+        ("the fleet was founded anew", |it| it.go_on(0, &[150..=190]), 190, &[(0, 200)]),
+        ("and the operator knows when the first one stopped", |it| it.ended().go_on(0, &[150..=190]), 190, &[(0, 150), (190, 200)]),
+        ("so it was, at a time that nobody knows", |it| { it.go_on(0, &[150..=190]); it.orders.stopped = Some(it.now) }, 190, &[(0, 200)]),
         ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[START, (110, 200)]),
         ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.stopped = Some(at(130)) }, 190, &[START, (110, 150), (190, 200)]),
         ("the backup is from after the first", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.backup = Some(at(159)) }, 190, &[(160, 200)]),
@@ -131,6 +133,7 @@ fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
         ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep(&[7], 130) }, 120, &[START, (110, 133)]),
         ("the only keeper withholds it, and is stopped", |it| { it.keep(&[WITNESS, 5], 130); it.recover(); it.away(WITNESS); it.orders.restored.insert(OWNER); }, 110, &[(110, 300)]),
         ("a witness has, and the owner can fetch it", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 110, &[START, (110, 200)]),
+        ("what it has went on from the backup", |it| { it.recover(); it.away(0); it.first = it.first.grown(&it.founded, 110, &[150..=160]); it.keep(&[WITNESS], 160) }, 160, &[START, (110, 200)]),
         ("a witness has, and the owner is gone", |it| { it.recover(); it.away(0); it.keep(&[WITNESS], 130) }, 130, &[START, (130, 200)]),
     ]);
 }
@@ -165,6 +168,25 @@ fn an_era_needs_a_quorum_of_its_notaries() {
     let mut scene = Scene::new();
     (0..3).for_each(|node| scene.away(node));
     assert_eq!(scene.plan().unwrap_err(), PlanError::NoQuorum { answered: 4, quorum: 5 });
+}
+
+#[test]
+#[rustfmt::skip]
+fn doubts_go_by_the_operators_clock_if_that_is_later() {
+    check(&[
+        ("it is later", |it| it.orders.clock = Some(at(900)), 110, &[START, (110, 900)]),
+        ("it is earlier", |it| it.orders.clock = Some(at(150)), 110, &[START, (110, 200)]),
+        ("the end is known", |it| (it.orders.clock, it.orders.stopped) = (Some(at(9 * DAY)), Some(at(500))), 110, &[START, (110, 500)]),
+    ]);
+}
+
+#[test]
+fn a_clock_before_the_backup_or_days_after_the_fleets_dates_no_doubt() {
+    for clock in [at(50), at(9 * DAY)] {
+        let mut scene = Scene::new();
+        scene.orders.clock = Some(clock);
+        assert_eq!(scene.plan().unwrap_err(), PlanError::Undated { clock, cluster: at(200) });
+    }
 }
 
 #[test]

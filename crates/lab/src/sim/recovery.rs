@@ -2,8 +2,8 @@
 
 use inquest_proto::{Author, FormerKeys, Input, Message, survey};
 use inquest_roster::{NodeId, Standing, Time};
+use inquest_seal::look_restored;
 use inquest_seal::recovery::{Inventory, Orders, Plan, PlanError, Survey, plan};
-use inquest_seal::{Sealing, look_restored};
 
 use super::host::{Host, Process};
 use super::setup::root_key;
@@ -98,11 +98,11 @@ impl World {
             let (shelf, sealing) = (&process.node.shelf, (*process.sealing).clone());
             let latest = process.seal.as_ref().map(|it| &**it.seal());
             let status = &process.status;
-            let sealing = Sealing { lacks_sealed_log: status.lacks_sealed_log, ..sealing };
             let wall = Time(status.clock.0.saturating_sub_signed(status.clock_offset_ms));
             let clock = survey::clock(status.phase, status.time, wall, host.cluster.rosters());
             let mut inventory =
                 survey::inventory(shelf, host.cluster.rosters(), sealing, latest, clock);
+            survey::note_status(&mut inventory, host.me, status);
             told(host.me, &mut inventory);
             survey.add(host.me, inventory);
         }

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use super::SPARE_HEIGHTS;
 use super::branch::Branch;
 use super::history::History;
-use super::outages::{breaks_in, joined, overlap};
+use super::outages::{OPEN, breaks_in, joined, overlap};
 use super::survey::{KnownCopy, KnownSeal, Survey};
 use crate::expiry_ms;
 
@@ -177,8 +177,13 @@ impl History<'_> {
         let end = branch.head().closed.plus_ms(2 * self.grace_ms);
         let has_gone_on = foundings.iter().all(|it| end >= it.until.min(self.horizon));
         let last = breaks.last().filter(|_| outages.is_empty() && has_gone_on);
-        let until = self.orders.stopped.unwrap_or(self.until).max(known_end.unwrap_or_default());
-        let dates = first.or(last).map(|it| LostSpan { from: it.from, until });
+        let is_refounded = self.has_forked && foundings.iter().any(|it| it.until != OPEN);
+        let dates = first.or(last).and_then(|&LostSpan { from, .. }| {
+            // Until empty notaries have sealed again, all blocks are of the first history.
+            let is_start = first.is_none() && from == Time(0) && !is_refounded;
+            let end = self.orders.stopped.unwrap_or(self.until);
+            Some(LostSpan { from, until: known_end.max((!is_start).then_some(end))? })
+        });
         breaks.extend(dates);
         breaks
     }

@@ -17,8 +17,6 @@ use crate::intervals::Intervals;
 pub(super) const OPEN: Time = Time(u64::MAX);
 /// How long nodes that have been started may take to found a cluster.
 const START_MS: u64 = 60_000;
-/// How far a seal may be dated after a block that is closed later.
-const MAX_LEAD_MS: u64 = 500;
 
 pub(super) struct Outages {
     /// The earliest comes first. One that is from time zero ends with a founding of the cluster.
@@ -162,12 +160,7 @@ fn breaks_of(log: &KnownLog, survey: &Survey, recent: Time) -> Vec<LostSpan> {
     };
     let end = last.tail.body.closed;
     let breaks = breaks_in(log, log.copies.iter().filter(|it| it.parts_from(last).is_none()));
-    // A node that has just fetched its log from its witnesses has yet to begin an incarnation.
-    let has_begun = |started_with: Time| {
-        breaks.last().is_none_or(|it| started_with <= it.until.plus_ms(MAX_LEAD_MS))
-    };
-    let is_running =
-        end >= recent && reply.is_some_and(|it| it.has_advanced && has_begun(it.started_with));
+    let is_running = end >= recent && reply.is_some_and(|it| it.has_advanced && !it.is_starting);
     let tail = (!is_running).then_some(LostSpan { from: end, until: OPEN });
     joined(breaks.into_iter().chain(tail))
 }

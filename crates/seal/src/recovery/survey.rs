@@ -14,6 +14,7 @@ use inquest_log::{Extension, Head};
 use inquest_roster::{Hash, NodeId, NotedHead, Rosters, Signed, Time};
 use serde::{Deserialize, Serialize};
 
+use super::outages::OPEN;
 use crate::intervals::Intervals;
 use crate::ledger::{Ledger, Tip, is_listed};
 use crate::{Conflict, Halt, Rollback, Sealing};
@@ -76,6 +77,7 @@ pub struct Survey {
 pub(super) struct Reply {
     pub clock: Time,
     pub has_advanced: bool,
+    pub is_starting: bool,
     pub went_back: bool,
     /// Whether it is halted, or has a conflict or a late seal.
     pub asks_for_recovery: bool,
@@ -112,6 +114,16 @@ pub(super) struct KnownCopy {
     pub starts: BTreeMap<u64, Option<(Extension, Head)>>,
 }
 
+impl Inventory {
+    /// Says that `node` has yet to begin an incarnation, however recent the log is that it has fetched. That
+    /// is a restart with no end.
+    pub fn note_start(&mut self, node: NodeId) {
+        if let Some(own) = self.copies.iter_mut().find(|it| it.tail.signer == node) {
+            own.restarts.push(LostSpan { from: own.tail.body.closed, until: OPEN });
+        }
+    }
+}
+
 impl LogCopy {
     pub const MAX_RESTARTS: usize = 1_024;
 }
@@ -137,6 +149,7 @@ impl Survey {
             self.add_ledger(node, ledger);
         }
         let seen = seen.filter(|seen| seen.node == node).and_then(|it| self.add_excerpt(node, &it));
+        let is_starting = copies.iter().flat_map(|it| &it.restarts).any(|it| it.until == OPEN);
         let went_back = matches!(halt, Some(Halt::WentBack(_)));
         let first = started_with.and_then(|it| self.add_excerpt(node, &it));
         let first = first.or(seen.filter(|_| !has_advanced));
@@ -146,6 +159,7 @@ impl Survey {
             Reply {
                 clock,
                 has_advanced,
+                is_starting,
                 went_back,
                 asks_for_recovery,
                 lacks_sealed_log,
@@ -339,6 +353,7 @@ impl Survey {
                 log.noted.push(head);
             }
         }
+        restarts.retain(|it| it.until != OPEN);
         restarts.truncate(LogCopy::MAX_RESTARTS);
         let starts = BTreeMap::new();
         log.copies.push(KnownCopy { keeper, tail, whole_from, has_snapshot, restarts, starts });

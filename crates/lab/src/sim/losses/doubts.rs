@@ -23,10 +23,6 @@ fn a_restore_beside_late_survivors_is_a_gap_whatever_else_goes_wrong() {
 
 fn suffer_slips(stop: Stop, survivors: usize) {
     for (restarts, is_named, is_behind) in iproduct!(0..3, [true, false], [false, true]) {
-        // A fleet that is founded anew an hour early has no date in common with the lost one.
-        if is_behind && matches!(stop, Stop::Wipe) {
-            continue;
-        }
         println!("{restarts} restarts, named: {is_named}, clocks behind: {is_behind}");
         let mut trial = Trial::of_plain_node(7);
         let kept: Vec<_> = trial.strangers().into_iter().take(survivors).collect();
@@ -48,6 +44,84 @@ fn suffer_slips(stop: Stop, survivors: usize) {
         trial.recover_by(&orders);
         trial.assert_losses_are_gaps(false);
     }
+}
+
+#[test]
+fn a_node_that_is_not_named_has_a_gap_although_its_backup_is_the_latest() {
+    for (restarts, is_behind, says_stopped) in iproduct!(0..2, [false, true], [false, true]) {
+        println!("{restarts} restarts, clocks behind: {is_behind}, --stopped: {says_stopped}");
+        let mut trial = Trial::of_plain_node(7);
+        trial.declares_the_stop = says_stopped;
+        trial.back_up_all();
+        trial.run(10_000);
+        trial.world.act(Action::Backup(trial.owner));
+        trial.run(10_000);
+        trial.confirm_writes();
+        trial.note_the_stop();
+        trial.stop_all();
+        trial.world.act(Action::StepEveryClock(if is_behind { -3_600_000 } else { 0 }));
+        trial.seal_a_second_history(Stop::Restore, &[]);
+        for _ in 0..restarts {
+            trial.stop_all();
+            trial.start_all_but(&[]);
+            trial.run(5_000);
+        }
+        let mut orders = trial.orders();
+        orders.restored.remove(&trial.owner);
+        trial.recover_by(&orders);
+        trial.assert_losses_are_gaps(false);
+    }
+}
+
+#[test]
+fn writes_that_are_dated_after_the_era_are_a_gap_if_clocks_are_still_behind() {
+    let mut trial = Trial::of_plain_node(7);
+    trial.back_up_all();
+    trial.run(60_000);
+    trial.confirm_writes();
+    trial.stop_all();
+    trial.world.act(Action::StepEveryClock(-3_600_000));
+    trial.seal_a_second_history(Stop::Restore, &[]);
+    trial.recover_by(&trial.orders());
+    let (_, era) = trial.world.cluster.rosters().era().unwrap();
+    assert!(era.time < trial.world.history.confirmed[0].1);
+    trial.assert_losses_are_gaps(false);
+}
+
+#[test]
+fn one_name_is_enough_for_every_restored_node_to_get_its_gap() {
+    for stop in [Stop::Restore, Stop::Wipe] {
+        let mut trial = Trial::of_plain_node(7);
+        trial.back_up_all();
+        trial.run(5_000);
+        trial.confirm_writes();
+        trial.seal_a_second_history(stop, &[]);
+        trial.recover_by(&Orders { restored: [trial.strangers()[0]].into(), ..Orders::default() });
+        trial.assert_losses_are_gaps(false);
+    }
+}
+
+#[test]
+fn a_recovery_for_one_replaced_disk_is_refused() {
+    let mut trial = Trial::of_plain_node(7);
+    trial.stop_all();
+    trial.recover();
+    trial.restart_owner(Stop::Wipe);
+    trial.run(5_000);
+    assert_eq!(trial.world.recover(&trial.orders()).unwrap_err(), PlanError::TooFewNames);
+}
+
+#[test]
+fn nodes_that_ran_through_a_restore_get_no_gap_from_an_earlier_cold_start() {
+    let mut trial = Trial::of_plain_node(7);
+    trial.stop_all();
+    trial.recover();
+    trial.back_up_all();
+    trial.run(10_000);
+    trial.stop_notaries(Stop::Restore);
+    trial.recover();
+    assert!(trial.world.cluster.rosters().era().is_some());
+    assert!(trial.strangers().iter().all(|&node| trial.admitted_spans(node).is_empty()));
 }
 
 #[test]
@@ -102,6 +176,8 @@ fn times_that_rule_out_the_only_restore_are_refused() {
         let orders = Orders { backup: Some(time), restarted: Some(time), ..trial.orders() };
         assert!(matches!(trial.world.recover(&orders), Err(PlanError::NoOutage(_))));
     }
+    let orders = Orders { stopped: Some(now.minus_ms(3_600_000)), ..trial.orders() };
+    assert!(matches!(trial.world.recover(&orders), Err(PlanError::SealedLater(_))));
 }
 
 #[test]

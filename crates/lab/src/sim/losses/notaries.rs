@@ -112,10 +112,14 @@ fn a_quarantined_node_gets_its_noted_head_back_if_no_keeper_saved_that_row() {
     trial.assert_nothing_is_lost();
 }
 
-/// Only a key that may have been stolen says that the later blocks were sealed.
+/// Only a key that may have been stolen says that the later blocks were sealed, as under release 0.4.0.
 #[test]
 fn what_it_confirmed_after_the_head_that_the_roster_noted_is_a_gap() {
     let mut trial = Trial::of_plain_node(25);
+    trial.world.meddler = Box::new(|_, _, message| match message {
+        inquest_proto::Message::Seal(inquest_seal::Message::WitnessedRows(_)) => None,
+        other => Some(other),
+    });
     trial.back_up_all();
     trial.confirm_writes();
     let first = trial.sealed_until();

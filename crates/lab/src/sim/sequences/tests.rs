@@ -33,6 +33,30 @@ fn a_forgotten_node_is_doubted_after_a_quick_restore() {
 }
 
 #[test]
+fn a_second_restore_hides_no_loss_of_the_first() {
+    assert_holds("2355 restore-beside-late-disk:9 restore-notaries:9 restore-most:9");
+    assert_holds("287 restore-all:5 retire:6 restore-beside-late-disk:5 recover:6");
+    assert_holds("616 restore-all:0 restore-beside-late-disk:7 rebuild:8");
+    assert_holds("1232 restore-all:2 kill:2 wipe-keepers:3 recover-forgetting:3 retire:2");
+}
+
+#[test]
+fn a_node_that_is_retired_after_the_restore_is_in_doubt() {
+    assert_holds("178 kill:6 restore-most:4 retire:4");
+    assert_holds("843 restore-beside-late-disk:7 retire:7 restore-all:7");
+}
+
+#[test]
+fn a_late_keepers_writes_return_within_seconds_of_the_recovery() {
+    assert_holds("1036 restore-one:1 racks:1 restore-beside-late-disk:1");
+}
+
+#[test]
+fn a_replaced_witness_keeps_the_proof_of_its_copy() {
+    assert_holds("1256 racks:1 rebuild:9 restore-beside-late-disk:9");
+}
+
+#[test]
 fn a_key_that_ends_between_a_restore_and_its_recovery_costs_no_write() {
     assert_holds("89 restore-most:8 rotate:8");
     assert_holds("64 restore-notaries:2 retire:2");
