@@ -68,6 +68,8 @@ pub struct Plan {
     pub may_end_later: bool,
     /// The nodes that are not [named](Orders::restored), although their disks may be old too.
     pub unnamed: Vec<NodeId>,
+    /// Those whose disks are newer, and may be later backups for want of [`Orders::stopped`].
+    pub maybe_later: Vec<NodeId>,
     /// Whether logs are in doubt from an earlier time than [`Orders::backup`] might allow.
     pub may_begin_later: bool,
     /// Where the doubts end, if that is after the era because the nodes' clocks are behind.
@@ -162,9 +164,9 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     };
     let ledger = Arc::new(Ledger::of_era(rosters.latest().version + 1, &era, table, peaks));
     let may_end_later = history.may_end_later && history.knows_end && !history.has_forked;
-    let unnamed = survey.replies.keys().copied();
-    let unnamed = unnamed.filter(|&it| history.possible_restores(it).next().is_some());
-    let unnamed = unnamed.filter(|it| !logs[it.index()].doubts.is_empty()).collect();
+    let heard = survey.replies.keys().copied().filter(|it| !logs[it.index()].doubts.is_empty());
+    let suspects = heard.filter(|&it| history.possible_restores(it).next().is_some());
+    let (unnamed, maybe_later) = suspects.partition(|it| history.unnamed.contains_key(it));
     let may_begin_later = orders.backup.is_none() && history.rollbacks.len() > 1;
     let last_seal = history.last_seal;
     Ok(Plan {
@@ -176,6 +178,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         last_seal,
         may_end_later,
         unnamed,
+        maybe_later,
         may_begin_later,
         doubted_until: Some(history.until).filter(|&it| it > history.now),
         logs,

@@ -98,26 +98,36 @@ impl History<'_> {
         // The seals of a second history have the row of a node that is away as the backup had it.
         let may_be_cut = self.has_forked && head.closed < horizon;
         let knows_end = self.knows_end && !self.may_end_later;
-        let mut rows = branch.rows().filter(|(_, row)| row.is_none_or(|it| has(&it.body)));
-        let is_in_last_seal = rows.any(|(seal, _)| {
-            let is_final = rosters.is_excluded_since(node, seal.header.next_roster_version)
-                && !(self.has_forked && self.may_be_second(seal, branch));
-            let is_latest =
-                knows_end && !self.may_lack_a_seal && Some(seal.header.time) >= self.last_seal;
-            self.survey.is_true(seal) && (is_final || is_latest && !may_be_cut)
+        let rows = branch
+            .rows()
+            .filter(|(seal, row)| self.survey.is_true(seal) && row.is_none_or(|it| has(&it.body)));
+        let is_final = rows.clone().any(|(seal, _)| {
+            rosters.is_excluded_since(node, seal.header.next_roster_version)
+                && !(self.has_forked && self.may_be_second(seal, branch))
         });
+        let is_in_last_seal =
+            rows.clone().any(|(seal, _)| Some(seal.header.time) >= self.last_seal);
         let owner_agrees = self.current.contains(&node)
             && self.possible_restores(node).all(|it| it.until <= head.closed)
             && branch.seen_by_owner().is_none_or(|it| has(&it.body));
+        if self.is_intact || is_final || owner_agrees {
+            return true;
+        }
+        // All else rests on what other nodes saw last, and they may have seen only the second history.
+        let next_block = head.closed.plus_ms(rosters.latest().timing.block_ms);
+        if self.has_forked
+            && self.may_have_sealed_unseen
+            && self.orders.stopped.is_none_or(|it| next_block < it)
+        {
+            return false;
+        }
         let sound = branch.log.copies.iter().filter(|copy| {
             copy.keeper != node && self.has_survived(copy.keeper) && copy.tail.body == head
         });
         let sound: BTreeSet<_> = sound.map(|copy| copy.keeper).collect();
         let witnesses = branch.witnesses().into_iter();
         let witnesses = witnesses.filter(|it| sound.contains(it) && self.current.contains(it));
-        self.is_intact
-            || is_in_last_seal
-            || owner_agrees
+        knows_end && is_in_last_seal && !self.may_lack_a_seal && !may_be_cut
             || knows_end && !sound.is_empty() && head.closed >= horizon
             || !self.ends_at_backup
                 && !self.may_end_later
@@ -142,11 +152,12 @@ impl History<'_> {
         let excluded_by = excluding.clone().map(|it| it.header.time).min()?;
         let is_in_first =
             excluding.clone().any(|it| self.lost.iter().any(|lost| lost.header == it.header));
-        let outage = self.rollbacks.iter().filter(|it| it.from > Time(0)).find(|it| {
-            let backup = it.from.minus_ms(self.grace_ms)..=it.from.plus_ms(self.grace_ms);
-            let is_in_second = !is_in_first && it.until <= excluded_by.plus_ms(self.grace_ms);
-            (end..excluded_by).contains(backup.end()) && (is_in_second || backup.contains(&end))
-        });
+        let outage =
+            self.rollbacks.iter().filter(|it| self.has_forked && end < it.until).find(|it| {
+                let backup = it.from.minus_ms(self.grace_ms)..=it.from.plus_ms(self.grace_ms);
+                // After two restores, a lost seal can be of the second history.
+                it.from < excluded_by && (!is_in_first || backup.contains(&end))
+            });
         let from = end.max(outage?.from.minus_ms(self.grace_ms));
         Some(LostSpan { from, until: self.until })
     }
@@ -286,6 +297,14 @@ impl History<'_> {
         spans.collect()
     }
 
+    fn has_a_log_through(&self, span: &LostSpan) -> bool {
+        self.survey.logs.iter().flat_map(|log| &log.copies).any(|copy| {
+            span.until <= copy.tail.body.closed
+                && !copy.restarts.iter().any(|it| overlap(it, span))
+                && copy.head_at(1).is_none_or(|first| first.closed <= span.from)
+        })
+    }
+
     /// A doubt goes once it is past retention. It shrinks if its log has stood still since, and a late
     /// disk has more of it. One about the time before the log goes if that disk's branch has the same start.
     fn carried(&self, branch: &Branch) -> Vec<Doubt> {
@@ -305,7 +324,12 @@ impl History<'_> {
                     .iter()
                     .filter(|it| it.from >= doubt.from)
                     .partition(|it| it.from == Time(0));
-                let from = restarts.iter().map(|it| it.from).fold(branch.head().closed, Time::min);
+                let is_at_backup = |it: &LostSpan| {
+                    doubt.from == Time(0) || it.from.ms_since(doubt.from) <= self.grace_ms
+                };
+                let restores =
+                    restarts.iter().filter(|it| is_at_backup(it) || !self.has_a_log_through(it));
+                let from = restores.map(|it| it.from).fold(branch.head().closed, Time::min);
                 let starts = starts.iter().map(|it| Doubt { until: it.until, ..*doubt });
                 starts.chain([Doubt { from, ..*doubt }]).collect()
             }

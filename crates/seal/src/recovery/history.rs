@@ -47,6 +47,8 @@ pub(super) struct History<'a> {
     pub may_end_later: bool,
     /// Whether they may have missed even one seal. Keepers would have its blocks all the same.
     pub may_lack_a_seal: bool,
+    /// Whether a quorum could have sealed without them at all.
+    pub may_have_sealed_unseen: bool,
     /// Whether nobody was restored, and the last table is there.
     pub is_intact: bool,
     /// False only if the seals show that no second history was sealed.
@@ -186,6 +188,7 @@ impl<'a> History<'a> {
             knows_end,
             may_end_later: may_go_on_for(intervals.seal_ms * 3 / 2),
             may_lack_a_seal: may_go_on_for(1),
+            may_have_sealed_unseen,
             is_intact: orders.restored.is_empty()
                 && !has_forked
                 && last.is_some_and(|it| it.ledger.is_some()),

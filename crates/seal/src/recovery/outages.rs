@@ -98,12 +98,14 @@ impl Outages {
             let (backup, resumed) = self.of_restored_nodes(outage);
             let resumed = resumed.min(self.now);
             found.extend(self.breaks_around(node, resumed));
-            // It ran through an outage that was a restore for sure, so no earlier one need have been.
+            // If this outage was a restore for sure, no earlier one need have been. Blocks show that less well
+            // than a seal does, since nodes that are stopped in turn go on recording.
             let missed = backup.plus_ms(self.margin_ms)..resumed.minus_ms(self.margin_ms);
-            let seals = survey.seals.values().filter(|it| survey.is_true(it));
-            let fetched = self.restored.iter().flat_map(|&it| self.breaks(it)).map(|it| it.from);
-            let mut times = seals.map(|it| it.header.time).chain(fetched);
-            if found.is_empty() && times.any(|it| missed.contains(&it)) {
+            let mut seals = survey.seals.values().filter(|it| survey.is_true(it));
+            let mut fetched = self.restored.iter().flat_map(|&it| self.breaks(it));
+            if seals.any(|it| missed.contains(&it.header.time))
+                || found.is_empty() && fetched.any(|it| missed.contains(&it.from))
+            {
                 break;
             }
         }

@@ -41,6 +41,8 @@ pub struct Report {
     may_begin_later: bool,
     /// The nodes that `--restored` lacks, and whose disks do not show that they have survived.
     unnamed: Vec<String>,
+    /// Those that were down during the restore, and whose disks may be later backups.
+    restarted: Vec<String>,
     era: String,
     /// Where the doubts end, if the nodes' clocks are behind.
     doubted_until: Option<String>,
@@ -86,6 +88,7 @@ impl Report {
             may_end_later: plan.may_end_later,
             may_begin_later: plan.may_begin_later,
             unnamed: plan.unnamed.iter().map(|&node| roster.name(node)).collect(),
+            restarted: plan.maybe_later.iter().map(|&node| roster.name(node)).collect(),
             era: plan.era.time.to_string(),
             doubted_until: plan.doubted_until.map(|time| time.to_string()),
             whole: plan.logs.len().saturating_sub(doubted.len()),
@@ -146,8 +149,16 @@ impl fmt::Display for Report {
             let names = self.unnamed.join(", ");
             writeln!(
                 f,
-                "UNNAMED {names}: not in `--restored`, but nothing shows that those disks are no backups"
+                "UNNAMED {names}: not in `--restored`, but no newer than the restored disks"
             )?;
+        }
+        if !self.restarted.is_empty() {
+            let names = self.restarted.join(", ");
+            writeln!(
+                f,
+                "UNNAMED {names}: down during the restore, so those disks may be later backups"
+            )?;
+            writeln!(f, "        If you know when sealing ended, give that time as `--stopped`.")?;
         }
         if !self.branches.is_empty() {
             let names = Vec::from_iter(self.branches.iter().cloned()).join(", ");

@@ -20,10 +20,8 @@ fn known_issue_a_large_answer_names_a_bad_batch_that_a_small_one_does() {
     assert_eq!(crate::sim::run(6_600_000_218, None).violations, []);
 }
 
-/// Once this holds, its check belongs in `needless_doubts`, for every run.
 #[test]
-#[should_panic(expected = "a sound log is doubted")]
-fn known_issue_a_node_that_kept_its_disk_and_saw_the_last_seal_has_no_doubt() {
+fn a_node_that_kept_its_disk_and_saw_the_last_seal_has_no_doubt() {
     for seed in [9_630_000_526, 7_037_337_908, 6_600_000_224, 6_600_000_156, 6_600_000_002] {
         run_showing(seed, None, Cuts::FEW, |world| {
             for doubt in world.cluster.rosters().doubts() {
