@@ -313,18 +313,11 @@ impl<'a> Branch<'a> {
             && row.is_some_and(may_link)
     }
 
-    /// A row whose keepers are only away stays, unless its owner would have to wait for them.
+    /// A row whose keepers are only away stays. Not so beside a restored keeper: they may never return, and
+    /// that row proves none of its copy.
     fn better_in_a_table(&self) -> Option<End<'a>> {
-        let (node, roster, restored) =
-            (self.log.node, self.survey.rosters.latest(), &self.orders.restored);
-        let keepers = || self.witnesses().into_iter().chain([node]);
-        let is_away = |it| {
-            roster.is_active(it)
-                && !restored.contains(&it)
-                && !self.survey.replies.contains_key(&it)
-        };
-        let is_gone = restored.contains(&node) && roster.is_active(node)
-            || keepers().any(|it| restored.contains(&it)) && !keepers().any(is_away);
+        let (node, restored) = (self.log.node, &self.orders.restored);
+        let is_gone = self.witnesses().into_iter().chain([node]).any(|it| restored.contains(&it));
         let ends = self.rows().filter_map(|(seal, head)| {
             let head = head.filter(|head| self.sealed.contains(head))?;
             let end = End { head, peaks: seal.ledger.as_ref()?.peaks.get(&node)? };

@@ -324,14 +324,17 @@ impl History<'_> {
                     .iter()
                     .filter(|it| it.from >= doubt.from)
                     .partition(|it| it.from == Time(0));
+                let others = rosters.doubts().iter();
                 let is_at_backup = |it: &LostSpan| {
-                    doubt.from == Time(0) || it.from.ms_since(doubt.from) <= self.grace_ms
+                    others.clone().any(|one| one.from.0.abs_diff(it.from.0) <= self.grace_ms)
                 };
+                let may_be_refounded =
+                    others.clone().any(|it| it.from == Time(0) && it.until < doubt.until);
                 let restores =
                     restarts.iter().filter(|it| is_at_backup(it) || !self.has_a_log_through(it));
                 let from = restores.map(|it| it.from).fold(branch.head().closed, Time::min);
                 let starts = starts.iter().map(|it| Doubt { until: it.until, ..*doubt });
-                starts.chain([Doubt { from, ..*doubt }]).collect()
+                starts.filter(|_| may_be_refounded).chain([Doubt { from, ..*doubt }]).collect()
             }
             false => vec![*doubt],
         };

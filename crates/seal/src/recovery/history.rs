@@ -122,7 +122,8 @@ impl<'a> History<'a> {
         // Sealing also goes on if a table has turned up, and the other nodes then follow it. That shows
         // it to have been the last table only if no quorum could have sealed without them.
         // And after two restores, the last seal may itself be of a second history.
-        let are_behind = (!current.is_empty() || orders.restored.is_empty())
+        let saw_last = |it| survey.seen_by(it).map(|it| it.time.plus_ms(grace_ms)) >= last_seal;
+        let are_behind = (survivors.clone().any(saw_last) || orders.restored.is_empty())
             && restored.clone().all(|(_, it)| {
                 !it.has_advanced && Some(it.started_with.plus_ms(outages.margin_ms)) < last_seal
             });
@@ -155,10 +156,10 @@ impl<'a> History<'a> {
         let likely =
             last_seal.unwrap_or_default().minus_ms(grace_ms)..=now.plus_ms(MAX_CLOCK_LEAD_MS);
         let undated = clock.filter(|it| orders.stopped.is_none() && !likely.contains(it));
-        let sealed_later = orders.stopped.map(|it| it.plus_ms(grace_ms)).and_then(|stopped| {
-            let of_first = last_seal.filter(|&it| !has_forked && are_behind && stopped < it);
-            outages.sealed_after(stopped).max(of_first).filter(|_| !orders.restored.is_empty())
-        });
+        let stopped = orders.stopped.map(|it| it.plus_ms(grace_ms));
+        let stopped = stopped.filter(|&it| Some(it) < last_seal && !orders.restored.is_empty());
+        let of_first = last_seal.filter(|_| !has_forked && are_behind);
+        let sealed_later = stopped.and_then(|it| outages.sealed_after(it).max(of_first));
         let records = |&node: &NodeId| outages.breaks(node).iter().all(|it| it.until != OPEN);
         let is_idle = !(may_have_lost || orders.restored.is_empty())
             && orders.trusted_tails.is_empty()
