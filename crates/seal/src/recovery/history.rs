@@ -123,7 +123,9 @@ impl<'a> History<'a> {
         // it to have been the last table only if no quorum could have sealed without them.
         // And after two restores, the last seal may itself be of a second history.
         let saw_last = |it| survey.seen_by(it).map(|it| it.time.plus_ms(grace_ms)) >= last_seal;
-        let are_behind = (survivors.clone().any(saw_last) || orders.restored.is_empty())
+        let are_behind = (survivors.clone().any(saw_last)
+            || era.map(|it| it.time) >= last_seal
+            || orders.restored.is_empty())
             && restored.clone().all(|(_, it)| {
                 !it.has_advanced && Some(it.started_with.plus_ms(outages.margin_ms)) < last_seal
             });
