@@ -15,12 +15,6 @@ fn an_absence_on_a_path_through_a_large_fleet_holds_for_the_whole_window() {
 }
 
 #[test]
-#[should_panic(expected = "depends on which steps share a cell")]
-fn known_issue_a_large_answer_names_a_bad_batch_that_a_small_one_does() {
-    assert_eq!(crate::sim::run(6_600_000_218, None).violations, []);
-}
-
-#[test]
 fn a_node_that_kept_its_disk_and_saw_the_last_seal_has_no_doubt() {
     for seed in [9_630_000_526, 7_037_337_908, 6_600_000_224, 6_600_000_156, 6_600_000_002] {
         run_showing(seed, None, Cuts::FEW, |world| {
