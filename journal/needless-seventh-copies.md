@@ -27,3 +27,9 @@ Three witnesses that are full or silent while sealing goes on still mean seven c
 
 Of two seeds on which `damaged-backlog` made seven copies, one still does: 34553816. Its first spare came 2 s after the owner's new start.
 Why the witnesses had not acknowledged the new block by then is not traced.
+
+## Why six cannot always hold
+
+Cut three witnesses off from their owner and a quorum. The owner must go on confirming writes (P29), and a write needs three witnesses, so three more disks get a copy.
+The first three cannot tell the cut from the death of all others, in which case theirs are the only copies, so they must keep them (P2). With the owner's that is seven, in any design.
+Each further cut that takes a witness adds one. Full disks can be reached, but may delete nothing until three others hold all of the log, which again makes seven for that time.

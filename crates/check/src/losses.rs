@@ -18,16 +18,29 @@ pub fn lost_spans<'a>(
     doubted.map(|&Doubt { from, until, .. }| LostSpan { from, until }).chain(admitted.map(span_of))
 }
 
+/// One of them that covers a time.
+pub(crate) fn span_at(
+    node: NodeId,
+    time: Time,
+    rosters: &Rosters,
+    seal: &Certified,
+) -> Option<LostSpan> {
+    lost_spans(node, rosters.doubts(), seal).find(|it| it.from < time && time <= it.until)
+}
+
 /// The branch that a `get` reads in place of the sealed log: the shortest one that a recovery has left, and
-/// that covers its time. That time is in doubt, so the answer has a gap too.
-pub(crate) fn left_row(question: &Question, rosters: &Rosters) -> Option<Row> {
+/// that covers its time. That time is in doubt or lost, so the answer has a gap too.
+pub(crate) fn left_row(question: &Question, rosters: &Rosters, seal: &Certified) -> Option<Row> {
     let (&Subject::Get { node, .. }, time) = (&question.subject, question.scope.to) else {
         return None;
     };
-    rosters.doubt_about(node, time)?;
+    span_at(node, time, rosters, seal)?;
+    let (holders, lost) =
+        seal.row(node).map(|it| (&it.holders[..], &it.lost[..])).unwrap_or_default();
     let rows = rosters.left_branches(node).filter(|it| it.from < time).filter_map(|branch| {
         let head: Signed<Head> = decode(&branch.head).ok()?;
-        (time <= head.body.closed).then(|| Row::new(head, branch.keepers.clone()))
+        let keepers = [&branch.keepers, holders].concat();
+        (time <= head.body.closed).then(|| Row { lost: lost.to_vec(), ..Row::new(head, keepers) })
     });
     rows.min_by_key(|row| row.head.body.closed)
 }

@@ -212,6 +212,10 @@ impl Certified {
         Self { left_row: left_row.map(Arc::new), ..self }
     }
 
+    pub(crate) fn reads_left_branch(&self) -> bool {
+        self.left_row.is_some()
+    }
+
     /// In order of node.
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         self.seal.table.rows()

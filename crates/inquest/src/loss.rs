@@ -4,13 +4,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use inquest_check::Cluster;
-use inquest_net::{CallError, Dir, Request, Response};
+use inquest_net::{CallError, Dir, Refusal, Request, Response};
 use inquest_query::screen::printable;
 use inquest_query::{AskError, Asker, resolve_at_node};
 use inquest_roster::NodeId;
 use inquest_rules::find_node;
 
-use crate::admin::accept_lost_end;
+use crate::admin::{accept_for_gone_owner, accept_lost_end, goes_on};
 use crate::exit;
 
 /// Longer than a node takes to search for its data, and then to get the loss sealed.
@@ -35,31 +35,50 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let read = |cluster: &Cluster| Ok((find_node(cluster.roster(), &args.node)?, ()));
     let (node, ()) = resolve_at_node(&asker, &[&args.node], read).await?;
     let name = asker.cluster().roster().name(node);
-    let kept_until = match args.whole_log {
-        true => None,
+    let awaited = match asker.cluster().roster().is_active(node) {
+        true if args.whole_log => tell_node(&args, &asker, node, &name).await?,
+        true => accept_keeping_the_past(&args, dir, &asker, (node, &name)).await?,
         false => {
-            accept_lost_end(dir, asker.client(), (node, &name), args.trust_former_keys).await?
+            let whole = Refusal::Invalid("there is no loss to accept: its log is whole".into());
+            let refusal = AskError::Call { node: name.clone(), error: CallError::Refused(whole) };
+            let until = accept_for_gone_owner(dir, node, &name).await?.ok_or(refusal)?;
+            format!("blocks of its log up to {until}, which no keeper has")
         }
-    };
-    let awaited = match kept_until {
-        Some(time) => format!("the end of its log, after {time}"),
-        None => tell_node(args, &asker, node, &name).await?,
     };
     if json {
         exit::print_json(&serde_json::json!({ "node": name, "awaited": awaited }))?;
     } else {
         let awaited = printable(&awaited);
-        exit::print(&format!("{name} goes on, and logs a loss. It was waiting for {awaited}\n"));
+        exit::print(&match asker.cluster().roster().is_active(node) {
+            true => format!("{name} goes on, and logs a loss. It was waiting for {awaited}\n"),
+            false => format!("the seal now says that {name} has lost {awaited}\n"),
+        });
     }
     Ok(ExitCode::SUCCESS)
 }
 
+async fn accept_keeping_the_past(
+    args: &Args,
+    dir: &Dir,
+    asker: &Asker,
+    (node, name): (NodeId, &str),
+) -> anyhow::Result<String> {
+    let tell = async || tell_node(args, asker, node, name).await;
+    let kept = accept_lost_end(dir, asker.client(), (node, name), args.trust_former_keys).await?;
+    let Some(time) = kept else { return tell().await };
+    anyhow::ensure!(
+        goes_on(asker.client(), node, async || tell().await.is_ok()).await,
+        "the loss is sealed, but {name} does not record yet; `inquest status` shows what it waits for"
+    );
+    Ok(format!("the end of its log, after {time}"))
+}
+
 /// Gives what the node was waiting for.
-async fn tell_node(args: Args, asker: &Asker, node: NodeId, name: &str) -> anyhow::Result<String> {
+async fn tell_node(args: &Args, asker: &Asker, node: NodeId, name: &str) -> anyhow::Result<String> {
     // Off by default, since a thief could have made those inputs up: journal/parts-under-a-replaced-key.md.
     let request = match args.trust_former_keys {
-        true => Request::AcceptLossTrusting { why: args.why },
-        false => Request::AcceptLoss { why: args.why },
+        true => Request::AcceptLossTrusting { why: args.why.clone() },
+        false => Request::AcceptLoss { why: args.why.clone() },
     };
     let Ok(reply) = tokio::time::timeout(PATIENCE, asker.client().call(node, &request)).await
     else {

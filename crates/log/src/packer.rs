@@ -127,9 +127,18 @@ impl Packer {
 
     /// Extends a head of which no page is left. Push `Entry::Lost` first.
     pub fn after_loss(head: &Head) -> Self {
+        Self::without_state(head, Peaks::after_loss(head))
+    }
+
+    /// The same for one whose root page is left, so that its other blocks stay in the log.
+    pub fn after_hole(log: &Log) -> Read<Self> {
+        Ok(Self::without_state(log.head(), peaks_of(log.head(), log.pages)?))
+    }
+
+    fn without_state(head: &Head, peaks: Peaks) -> Self {
         let mut index = Index::new(put_body);
         (index.origin, index.epoch) = (head.end, head.end);
-        Self::at(head, Peaks::after_loss(head), index)
+        Self::at(head, peaks, index)
     }
 
     /// Sets the fewest records that make a snapshot due. Tests want few.

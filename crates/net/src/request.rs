@@ -118,6 +118,8 @@ pub enum Request {
     },
     /// These nodes' rows in the tables that a notary has started with. Gives [`Response::Rows`].
     EarlierRows(Vec<NodeId>),
+    /// Which blocks of a log that the node keeps are owed, and are to be had nowhere. Gives [`Response::Holes`].
+    Holes(NodeId),
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -166,6 +168,8 @@ pub enum Response {
     Links(Vec<Option<Extension>>),
     Notes(NotesReply),
     Rows(Vec<Excerpt>),
+    /// None while the node is still searching, or if it does not keep the log.
+    Holes(Option<Vec<inquest_check::seal::SealedLoss>>),
 }
 
 /// A node's own word on what is on its disk.

@@ -101,13 +101,10 @@ impl Faults {
         self.ids().into_iter().filter(FaultId::is_loss).collect()
     }
 
-    /// How many active nodes have a fault of this kind under the key that they have now.
-    pub fn nodes_with(&self, kind: FaultKind, cluster: &Cluster) -> usize {
+    /// The active nodes that have a fault of this kind under the key that they have now.
+    pub fn nodes_with(&self, kind: FaultKind, cluster: &Cluster) -> foldhash::HashSet<NodeId> {
         let nodes = self.current(kind, cluster).into_iter().map(|id| id.node);
-        nodes
-            .filter(|&node| cluster.roster().is_active(node))
-            .collect::<foldhash::HashSet<_>>()
-            .len()
+        nodes.filter(|&node| cluster.roster().is_active(node)).collect()
     }
 
     /// The faults of a kind that are under their nodes' present keys.

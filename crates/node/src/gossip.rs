@@ -50,6 +50,7 @@ pub(crate) struct Handles {
     pub inboxes: Arc<Inboxes>,
     pub faults: Arc<Faults>,
     pub rosters: Adopter,
+    pub shelf: inquest_store::Shelf,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +87,11 @@ pub(crate) fn gossip(node: &Handles) {
     })) {
         if next_review <= Instant::now() {
             next_review = Instant::now() + REVIEW_PERIOD;
+            if let Some(file) = node.shelf.logs().iter().find_map(|log| log.deleted_file()) {
+                let why =
+                    format!("{} was deleted while the node ran; start it again", file.display());
+                return node.rosters.stopper.stop(Err(why));
+            }
             gossiper.review_roster();
             node.rosters.board.notes.save_if_due();
             if node.faults.retry() {

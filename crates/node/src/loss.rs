@@ -3,8 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use inquest_check::seal::SealedLoss;
 use inquest_net::{Refusal, Response};
+use inquest_proto::copies::owed_losses;
 use inquest_proto::{Author, FormerKeys, Input, Phase, Status};
+use inquest_roster::NodeId;
+use inquest_store::Shelf;
 use tokio::time::timeout;
 
 use crate::board::Board;
@@ -14,6 +18,12 @@ use crate::inboxes::Inboxes;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// A node offers no further block until the seal has its loss, so the word is durable once one is sealed.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// See [`Request::Holes`](inquest_net::Request::Holes).
+pub(crate) fn holes(board: &Board, shelf: &Shelf, owner: NodeId) -> Option<Vec<SealedLoss>> {
+    let seal = board.seal.borrow().clone()?;
+    owed_losses(&shelf.pages(owner)?, seal.row(owner)?, board.cluster().rosters(), seal.time())
+}
 
 /// Refused unless the node has waited in vain, so that the word cannot be given in advance.
 pub(crate) async fn accept(

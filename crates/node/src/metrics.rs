@@ -121,9 +121,13 @@ fn cluster(gauges: &Gauges, page: &mut Page) {
         page.add("quorum_margin", "Notaries that can still fail before sealing stops", margin);
     }
     let nodes_with = |kind| gauges.faults.nodes_with(kind, &cluster);
-    page.add("liars", "Active nodes proven to have lied", nodes_with(FaultKind::Lied));
-    let lost = nodes_with(FaultKind::LostData);
-    page.add("nodes_with_lost_data", "Active nodes proven to have lost data", lost);
+    page.add("liars", "Active nodes proven to have lied", nodes_with(FaultKind::Lied).len());
+    let mut lost = nodes_with(FaultKind::LostData);
+    lost.extend(cluster.rosters().doubts().iter().map(|doubt| doubt.node));
+    if let Some(seal) = &*gauges.board.seal.borrow() {
+        lost.extend(seal.rows().filter(|row| !row.lost.is_empty()).map(|row| row.head.signer));
+    }
+    page.add("nodes_with_lost_data", "Nodes that have lost data, or may have", lost.len());
 }
 
 fn machine(gauges: &Gauges, page: &mut Page) {

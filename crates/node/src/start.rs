@@ -103,7 +103,14 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     let faults = Faults::open(folder.subfolder("evidence")?)?;
     let driving =
         driver::Handles { clock, mesh, inboxes, writes, subscribers: Arc::default(), board };
-    let gossiping = for_gossip(&driving, faults, folder, key.public(), progress, stopper.clone());
+    let gossiping = for_gossip(
+        &driving,
+        faults,
+        (folder, shelf.clone()),
+        key.public(),
+        progress,
+        stopper.clone(),
+    );
     // On a full disk it still serves its logs, and the gossip thread tries again.
     let _ = gossiping.rosters.settle();
     let app = for_application(&driving, &gossiping, shelf.clone(), &stopper);
@@ -139,7 +146,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
 fn for_gossip(
     driver::Handles { mesh, inboxes, board, .. }: &driver::Handles,
     faults: Faults,
-    folder: Folder,
+    (folder, shelf): (Folder, Shelf),
     key: PublicKey,
     progress: roster::Progress,
     stopper: Stopper,
@@ -154,7 +161,7 @@ fn for_gossip(
         stopper,
     };
     let (mesh, inboxes, faults) = (mesh.clone(), inboxes.clone(), Arc::new(faults));
-    Arc::new(gossip::Handles { me: board.me, mesh, inboxes, faults, rosters })
+    Arc::new(gossip::Handles { me: board.me, mesh, inboxes, faults, rosters, shelf })
 }
 
 fn for_application(

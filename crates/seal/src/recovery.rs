@@ -7,6 +7,7 @@
 mod branch;
 mod doubts;
 mod history;
+mod lost_parts;
 mod outages;
 mod survey;
 
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use inquest_check::LostSpan;
-use inquest_check::seal::Table;
+use inquest_check::seal::{SealedLoss, Table};
 use inquest_log::Head;
 use inquest_roster::{Doubt, Era, LeftBranch, LogEnds, NodeId, NotedHead, Signed, Time};
 
@@ -22,6 +23,7 @@ use crate::ledger::Ledger;
 use branch::Branch;
 pub use doubts::inherited_doubts;
 use history::History;
+pub use lost_parts::agreed_losses;
 pub use survey::{Inventory, Link, LogCopy, Survey};
 
 /// An era leaves out this many heights, for seals that are made until the notaries hear of it.
@@ -42,6 +44,8 @@ pub struct Orders {
     pub stopped: Option<Time>,
     /// What the operator's own clock reads. The nodes' clocks may be behind the dates of the lost history.
     pub clock: Option<Time>,
+    /// The losses that the operator accepts for nodes that are out, and so cannot admit them.
+    pub losses: BTreeMap<NodeId, Vec<SealedLoss>>,
 }
 
 impl Orders {
@@ -133,7 +137,9 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     let mut branches = Vec::new();
     for log in &survey.logs {
         let branch = Branch::choose(&history, log);
-        if let Some((row, end)) = branch.row() {
+        if let Some((mut row, end)) = branch.row() {
+            orders.losses.get(&log.node).into_iter().flatten().for_each(|&loss| row.admit(loss));
+            branches.extend(lost_parts::unproven_parts(&branch, &row, rosters));
             table.insert(row);
             peaks.insert(log.node, Arc::new(end));
         }

@@ -25,6 +25,7 @@ mod write;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use inquest_log::Head;
@@ -196,6 +197,22 @@ impl LogStore {
     /// Saves how far the search for damage has come.
     pub fn keep_scrubbed(&self, place: &[u8]) -> io::Result<()> {
         self.0.folder.save(SCRUBBED_FILE, place)
+    }
+
+    /// A file of blocks that somebody has deleted. While it is open, reads and writes would not show that.
+    pub fn deleted_file(&self) -> Option<PathBuf> {
+        let missing = || {
+            let segments = self.0.state.lock().segments.clone();
+            let names = match self.0.folder.list() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+                listed => listed.ok()?,
+            };
+            segments.into_iter().map(segment_name).find(|it| names.binary_search(it).is_err())
+        };
+        // The first look may have met an expiry.
+        let name = missing().and_then(|_| self.0.writing.try_lock().and_then(|_writing| missing()));
+        let own = name.map(|name| self.0.folder.path().join(name));
+        own.or_else(|| self.branches().find_map(|branch| branch.deleted_file()))
     }
 
     /// The file for a block, if there is one.

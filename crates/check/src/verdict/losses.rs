@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use super::gaps::GapReason;
 use super::graph::{Body, Graph, Trust};
-use crate::losses::{loss_of_page, loss_of_window, raises_of_retention};
+use crate::losses::{loss_of_page, loss_of_window, raises_of_retention, span_at};
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
 use crate::{FaultKind, KnownLie, LogQuery, LostSpan, Scope, Subject, Task, Verifier, lost_spans};
 
@@ -176,6 +176,13 @@ impl<'w> Graph<'w> {
         let (row, rosters) = (self.seal.row(node)?, self.cluster.rosters());
         if let Some(span) = loss_of_page(row, page).or(loss_of_window(row, &self.question.scope)) {
             return Some(GapReason::LostPages(span));
+        }
+        if self.seal.reads_left_branch()
+            && page != PageRef::NONE
+            && Some(page) != row.head.body.root_page()
+        {
+            return span_at(node, self.question.scope.to, rosters, &self.seal)
+                .map(GapReason::LostPages);
         }
         // Every lookup starts in the last block, so whoever lacks that has served nothing.
         if page == PageRef::NONE || page.id.block >= row.head.body.blocks.saturating_sub(1) {

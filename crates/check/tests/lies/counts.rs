@@ -1,5 +1,6 @@
 //! A node's side of `changes`.
 
+use inquest_check::{Row, Seal};
 use inquest_find::{CountRequest, Counted, count, keepers};
 use inquest_log::{Entry, Packer, PageSet};
 use inquest_roster::Standing;
@@ -53,7 +54,11 @@ fn a_log_whose_holders_have_all_retired_is_sought_at_those_who_took_it_over() {
     stage.amend(|roster| {
         holders.iter().for_each(|node| roster.nodes[node.index()].standing = Standing::Retired);
     });
-    let keepers = keepers(&stage.cluster, id(0), &holders);
+    let (rosters, row) = (stage.cluster.rosters(), Row::new(stage.head(0), holders.clone()));
+    let signers = stage.nodes.iter().map(|node| &node.signer);
+    let seal = Seal::signed_by(signers, rosters, 1, stage.now, [row.clone()]);
+    let seal = seal.certify(rosters).unwrap();
+    let keepers = keepers(&stage.cluster, &seal, &row);
     assert!(line(&stage).iter().all(|new| !holders.contains(new) && keepers.contains(new)));
 }
 

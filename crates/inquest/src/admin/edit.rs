@@ -167,6 +167,12 @@ impl Edit {
                     draft.roster.find(&name).is_err(),
                     "{name} is listed; names are not reused"
                 );
+                ensure!(
+                    rack.is_some()
+                        || draft.roster.active().any(|it| !draft.racks.contains_key(&it)),
+                    "give {name} a --rack, as all other nodes have. Without one it would count as a \
+                     rack of its own, and could become a witness of every log"
+                );
                 draft.add(Listed { name, address, key, rack })?;
             }
             Self::Apply { file, retire_others } => {

@@ -21,7 +21,8 @@ use inquest_roster::{NodeId, PublicKey, Roster, Rosters, SecretKey, Standing};
 use serde_json::{Value, json};
 use tracing_subscriber::fmt::MakeWriter;
 
-pub use self::recover::lost_end::accept_lost_end;
+pub use self::recover::gone_owner::accept_for_gone_owner;
+pub use self::recover::lost_end::{accept_lost_end, goes_on};
 use self::survey::Survey;
 pub use self::upgrade::{Presence, upgrade};
 

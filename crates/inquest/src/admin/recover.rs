@@ -1,15 +1,17 @@
 //! `inquest recover`: after a rollback of the notaries, signs the table that sealing goes on from.
 
+pub mod gone_owner;
 pub mod lost_end;
 mod report;
 mod tail;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use inquest_check::Certified;
+use inquest_check::seal::SealedLoss;
 use inquest_net::Dir;
 use inquest_query::{Asker, When};
 use inquest_roster::{Format, NodeId, Roster, Time};
@@ -28,7 +30,7 @@ const POLL: Duration = Duration::from_millis(500);
 /// Clocks that differ by less count as one.
 const MIN_OFFSET_MS: u64 = 2_000;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Recover {
     /// The nodes that are on old or empty disks since the last recovery, if any
     #[arg(long, value_name = "NAME", num_args = 0.., value_delimiter = ',')]
@@ -51,6 +53,9 @@ pub struct Recover {
     /// A plan that the operator has agreed to already.
     #[arg(skip)]
     agreed: Option<Report>,
+    /// See [`Orders::losses`].
+    #[arg(skip)]
+    losses: BTreeMap<NodeId, Vec<SealedLoss>>,
 }
 
 /// A plan, and what it was made from.
@@ -58,6 +63,14 @@ struct Proposal {
     survey: Survey,
     plan: Plan,
     report: Report,
+}
+
+impl Proposal {
+    /// Whether no other log gets a new gap.
+    fn doubts_only(&self, node: NodeId) -> bool {
+        let earlier = self.survey.rosters.doubts();
+        self.plan.doubts.iter().all(|doubt| doubt.node == node || earlier.contains(doubt))
+    }
 }
 
 impl Recover {
@@ -143,6 +156,7 @@ impl Recover {
         let orders = Orders {
             restored: find(self.restored.as_deref().unwrap_or_default())?,
             trusted_tails: find(&self.trust_tail)?,
+            losses: self.losses.clone(),
             backup: self.backup.as_ref().map(|it| it.first),
             restarted: self.restarted.as_ref().map(|it| it.last),
             stopped: self.stopped.as_ref().map(|it| it.last),

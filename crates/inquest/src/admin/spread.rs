@@ -119,7 +119,7 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     let may_write = |key| roster.operators.iter().any(|it| it.key == key && it.may_write);
     let mut operators = pending().flat_map(|it| &it.operators);
     let ends_writes = !missed.is_empty() && operators.any(|it| it.may_write && !may_write(it.key));
-    let is_upgrade = rosters.format() == Format::LATEST
+    let is_upgrade = rosters.format() >= Format::LATEST
         && !rosters.has_format(in_office.version, Format::LATEST);
     let must_seal = !leaving.is_empty() || ends_writes || is_upgrade;
     let (awaited, needs_outgoing) = (step.awaited(), step.needs_outgoing());

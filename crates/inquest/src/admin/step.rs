@@ -99,7 +99,7 @@ impl<'a> Step<'a> {
             return Err(Obstacle::Minority(seats - absent.len(), seats, down()));
         }
         let outdated = survey.on_old_release(new);
-        if self.format == Format::LATEST && !outdated.is_empty() {
+        if self.format >= Format::LATEST && !outdated.is_empty() {
             return Err(Obstacle::OldRelease(names(new, &outdated)));
         }
         if old.nodes == new.nodes && self.keeps_racks {

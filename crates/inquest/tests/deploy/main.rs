@@ -8,6 +8,7 @@ mod evidence;
 mod founding;
 mod handovers;
 mod late_disks;
+mod losses;
 mod mistakes;
 mod no_notaries;
 mod pending;

@@ -24,6 +24,7 @@ fn the_loss_of_a_whole_rack_loses_no_confirmed_write() {
     list(&site, 0);
     assert_eq!(site.run(&["roster", "apply", "nodes.txt"])["version"], 1);
     site.refuse(&["roster", "apply", "nodes.txt"], "that changes nothing");
+    site.refuse(&["roster", "add", "r-16", "127.0.0.1:1"], "give r-16 a --rack");
     assert_eq!(site.run(&["roster", "show"])["nodes"][15]["rack"], "3");
     names[12..].iter().for_each(|name| site.start(name));
     names.iter().for_each(|name| site.await_ready(name));

@@ -10,6 +10,7 @@ mod clocks;
 mod cold;
 mod doubts;
 mod histories;
+mod holes;
 mod left_branches;
 mod mixes;
 mod notaries;
@@ -166,8 +167,12 @@ impl Trial {
     }
 
     fn choosing(seed: u64, owner: impl Fn(&mut World) -> NodeId) -> Self {
+        Self::among(NODES, seed, owner)
+    }
+
+    fn among(nodes: usize, seed: u64, owner: impl Fn(&mut World) -> NodeId) -> Self {
         println!("seed {seed}");
-        let names = (0..NODES).map(|index| format!("r-{index}")).collect();
+        let names = (0..nodes).map(|index| format!("r-{index}")).collect();
         let topology = Topology { names, links: Vec::new() };
         let mut world =
             setup::world(seed, &Plan { topology, skews: Vec::new(), timeline: Vec::new() });
@@ -444,6 +449,12 @@ impl Trial {
                 self.admitted_spans(*node)
             );
         }
+        self.assert_nobody_lied();
+    }
+
+    #[track_caller]
+    fn assert_nobody_lied(&self) {
+        let history = &self.world.history;
         let faults =
             history.published.iter().filter_map(|(.., it)| it.verify(&self.world.cluster).ok());
         assert_eq!(faults.filter(|fault| fault.kind == FaultKind::Lied).count(), 0);

@@ -80,7 +80,8 @@ fn node_with_a_loss(listeners: &[TcpListener; 2]) -> Handles {
         stopper: Stopper::new(inboxes.clone(), Arc::new(Writes::new())),
     };
     let faults = Arc::new(Faults::open(folder).unwrap());
-    let node = Handles { me, mesh, inboxes, faults, rosters };
+    let shelf = inquest_store::Shelf::open(&rosters.folder).unwrap();
+    let node = Handles { me, mesh, inboxes, faults, rosters, shelf };
     keep(&node, &Evidence::LostSpan(signer.sign(LostSpan { from: Time(1), until: Time(2) })))
         .unwrap();
     node

@@ -22,6 +22,6 @@ pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, 
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
 pub(crate) use wholeness::Hole;
-pub use wholeness::Wholeness;
+pub use wholeness::{Wholeness, owed_losses};
 pub(crate) use witness::LastRow;
 pub use witness::{Keeping, WHOLE_MS, Witness, WitnessOutput};

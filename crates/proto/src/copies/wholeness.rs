@@ -56,7 +56,7 @@ impl Wholeness {
         now: Time,
         accepted: &[SealedLoss],
     ) -> Self {
-        if !store.has(head) || !is_complete(store, head, rosters, now) {
+        if !is_complete(store, head, rosters, now) {
             return Self::Partial;
         }
         let holes = retained_holes(store, head, rosters, now);
@@ -139,7 +139,26 @@ pub(super) fn retained_holes(
     rosters: &Rosters,
     now: Time,
 ) -> Vec<Hole> {
-    retained_among(store.given_up(), store, head, rosters, now)
+    let kept = store.head().map_or(0, |tail| tail.body.blocks);
+    let end = store.has_given_up_end(head).then(|| kept.min(head.blocks - 1)..head.blocks);
+    retained_among(end.into_iter().chain(store.given_up()).collect(), store, head, rosters, now)
+}
+
+/// What must be accepted for a copy of the row's log to be whole. None until all that is to be had is there.
+pub fn owed_losses(
+    store: &LogStore,
+    row: &Row,
+    rosters: &Rosters,
+    now: Time,
+) -> Option<Vec<SealedLoss>> {
+    let head = &row.head.body;
+    let holes = is_complete(store, head, rosters, now)
+        .then(|| retained_holes(store, head, rosters, now))?;
+    let mut merged = Row::new(row.head.clone(), Vec::new());
+    for hole in holes.iter().filter(|hole| hole.owed_until(&row.lost).is_some()) {
+        merged.admit(hole.loss(store, head));
+    }
+    Some(merged.lost)
 }
 
 /// Whether the copy would not be whole without the blocks of `gap`.

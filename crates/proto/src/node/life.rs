@@ -6,13 +6,12 @@ use std::mem::replace;
 use inquest_check::{Claim, Cluster, Evidence, Row};
 use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
 use inquest_roster::{NodeId, Signed, Signer, Time, decode, encode};
-use inquest_rules::Tuple;
 use inquest_store::{Folder, Journal, LogStore};
 
 use super::losses::{Losses, logged_losses, lost_log, lost_writes};
 use crate::copies::{Copied, CopyMessage, Hole, Outbox, Replicator, Resume, extension};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
-use crate::salvage::{Salvage, carry_past_oversize};
+use crate::salvage::{Remains, Salvage, carry_past_oversize};
 use crate::{Author, NEVER, Output, Phase, Status};
 
 /// One is in use. The other takes over when records outlast the block that was being packed.
@@ -29,6 +28,9 @@ pub(super) struct Life {
     pub salvage: Salvage,
     pub losses: Losses,
     store: LogStore,
+    /// Where the first hole begins whose loss was accepted at this start, until the keepers have shown which
+    /// other blocks those hide.
+    accepted_from: Option<Time>,
     /// How many blocks must be sealed before the node may record. Zero once they are.
     /// [`UNCLOSED`] before the incarnation's first block.
     unannounced: u64,
@@ -51,14 +53,14 @@ pub(super) struct Keeper {
 
 impl Life {
     /// Prepares the first block of a new incarnation, with the journal's records and the resets.
-    /// `operator` has accepted the loss, if there is one, and `remnants` are what is left after a total one.
+    /// `operator` has accepted the loss, if there is one, and the node goes on with the `remains` if that took its state.
     pub fn begin(
         identity: Identity,
         data: &Folder,
         store: LogStore,
         resume: &Resume,
         operator: Option<Author>,
-        remnants: Vec<Tuple>,
+        remains: Remains,
         now: Moment,
     ) -> io::Result<Self> {
         let [one, other] = JOURNAL_FILES.map(|name| {
@@ -78,11 +80,16 @@ impl Life {
 
         let log = Log::new(&resume.head, &store);
         assert!(!resume.lost || operator.is_some(), "only an operator can accept a loss");
+        let Remains { standing: remnants, mut holes } = remains;
+        let root = || store.stored_page(&resume.head.root_page()?);
+        let is_total = resume.has_lost_everything() && root().is_none();
+        holes.retain(|_| !is_total);
         let past = match operator {
             None => Past::Kept { log: &log, journal: records },
-            Some(operator) if resume.has_lost_everything() => {
-                Past::Lost { head: resume.head, remnants, operator }
+            Some(operator) if resume.has_lost_everything() && !is_total => {
+                Past::Holed { log: &log, remnants, operator }
             }
+            Some(operator) if is_total => Past::Lost { head: resume.head, remnants, operator },
             Some(operator) => Past::Cut { log: &log, journal: records, operator },
         };
         let (mut recorder, accepted) =
@@ -90,11 +97,12 @@ impl Life {
         let saved = data.load(RENEWALS_FILE)?.and_then(|bytes| decode(&bytes).ok());
         recorder.recall_renewals(now, saved.unwrap_or_default());
         let mut losses = Losses::load(data)?;
-        let accepted = accepted.map(|span| match resume.has_lost_everything() {
+        let accepted = accepted.map(|span| match is_total {
             true => lost_log(resume.head.blocks, span.until),
             false => lost_writes(span),
         });
-        logged_losses(&log).chain(accepted).try_for_each(|loss| losses.add(loss))?;
+        let accepted_from = holes.last().map(|hole| hole.from);
+        logged_losses(&log).chain(accepted).chain(holes).try_for_each(|loss| losses.add(loss))?;
         carry_past_oversize(&store, &resume.head, &mut recorder);
         Ok(Self {
             recorder,
@@ -102,6 +110,7 @@ impl Life {
             salvage,
             losses,
             store: store.clone(),
+            accepted_from,
             unannounced: UNCLOSED,
             reported: (0, 0),
             confirmed: 0,
@@ -147,8 +156,19 @@ impl Life {
 
     pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) -> io::Result<()> {
         self.keeper.now = now.steady;
-        if let Some(span) = self.salvage.tick(now, &mut self.recorder, &mut self.keeper.outbox) {
+        if let Some(span) = self.salvage.tick(
+            now,
+            &mut self.recorder,
+            self.losses.sealed(),
+            &mut self.keeper.outbox,
+        ) {
             self.losses.add(lost_writes(span))?;
+        }
+        if let Some(from) = self.accepted_from.take_if(|_| !self.store.given_up().is_empty()) {
+            let head = self.recorder.head();
+            for hole in self.keeper.replicator.holes().iter().filter(|hole| hole.until > from) {
+                self.losses.add(hole.loss(&self.store, &head))?;
+            }
         }
         if self.unannounced == 0 && self.recorder.next_deadline() <= now.steady {
             self.recorder.give_owed_choices(now, &self.store);
@@ -255,13 +275,19 @@ impl Life {
         status.copies = self.keeper.replicator.copies();
         let copied = self.keeper.replicator.copied();
         status.confirmed_blocks = copied.map_or(0, |copied| copied.head.body.blocks);
-        match self.owed_holes().first() {
-            Some(Hole { until, .. }) => {
+        match (self.owed_holes().first(), self.salvage.keeper_of_unlisted_part()) {
+            (Some(Hole { until, .. }), _) => {
                 let awaited = format!("blocks of its log up to {until}, which no keeper has");
                 status.waiting_for.get_or_insert(awaited);
                 status.awaits_lost_data |= self.unannounced == 0;
             }
-            None => status.holders = self.keeper.replicator.whole_copies(),
+            (None, Some(keeper)) => {
+                let awaited = format!(
+                    "`inquest recover`, to keep the part of its lost log that {keeper} has"
+                );
+                status.waiting_for.get_or_insert(awaited);
+            }
+            (None, None) => status.holders = self.keeper.replicator.whole_copies(),
         }
         if self.unannounced > 0 {
             let needs_seal = copied.is_some() || self.unannounced == UNCLOSED;

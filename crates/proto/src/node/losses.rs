@@ -74,6 +74,10 @@ impl Losses {
         self.sealed.clone_from(&row.lost);
     }
 
+    pub fn sealed(&self) -> &[SealedLoss] {
+        &self.sealed
+    }
+
     /// See [`Hole::owed_until`].
     pub fn owed_until(&self, hole: &Hole) -> Option<Time> {
         hole.owed_until(&[&self.saved[..], &self.sealed].concat())

@@ -11,7 +11,7 @@ use inquest_check::LostSpan;
 use inquest_check::seal::{Header, Row};
 use inquest_log::Head;
 use inquest_roster::{Format, NodeId, Time};
-use inquest_rules::{TableId, Tuple};
+use inquest_rules::TableId;
 use inquest_seal::{Reporter, ReporterOutput};
 use inquest_store::{Folder, LogStore};
 
@@ -21,7 +21,7 @@ use super::{Credentials, RETRY_MS};
 use crate::clock::Clock;
 use crate::copies::{Copied, CopyMessage, Loss, Outbox, Recovery, Resume, notes_proof};
 use crate::recorder::{Identity, Moment, Recorder};
-use crate::salvage::Gathering;
+use crate::salvage::{Gathering, Remains};
 use crate::{
     Author, Conduct, Input, Machine, Message, NEVER, Now, Outcome, Output, Phase, Refusal, Status,
     Tuning,
@@ -398,12 +398,12 @@ impl Owner {
     }
 
     /// Where the log goes on from, and what is left of its inputs if it is lost.
-    fn finish_recovery(&mut self, now: Now) -> io::Result<Option<(Resume, Vec<Tuple>)>> {
+    fn finish_recovery(&mut self, now: Now) -> io::Result<Option<(Resume, Remains)>> {
         let Some(resume) = self.stage.resume() else { return Ok(None) };
         let rosters = self.credentials.cluster.rosters();
         let remnants = match resume.has_lost_everything() {
-            true => self.gathering.advance(now.steady, rosters, &mut self.outbox)?,
-            false => Some(Vec::new()),
+            true => self.gathering.advance(now.steady, resume.head, rosters, &mut self.outbox)?,
+            false => Some(Remains::default()),
         };
         Ok(remnants.map(|remnants| (resume, remnants)))
     }

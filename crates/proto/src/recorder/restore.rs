@@ -24,7 +24,9 @@ pub(crate) enum Past<'a> {
     /// The same, but confirmed writes may have followed, and an operator has accepted their loss.
     /// The log admits it, and the inputs that are known are given again in the operator's name.
     Cut { log: &'a Log<'a>, journal: Vec<Record>, operator: Author },
-    /// The sealed head, of which no whole copy is left, and the inputs that could still be read.
+    /// The sealed log, which lacks a block since its last snapshot, and the inputs in the others.
+    Holed { log: &'a Log<'a>, remnants: Vec<Tuple>, operator: Author },
+    /// The sealed head, of which not even the root page is left, and the inputs that could still be read.
     Lost { head: Head, remnants: Vec<Tuple>, operator: Author },
 }
 
@@ -62,7 +64,9 @@ impl Recorder {
         let span = |from, head: &Head| LostSpan { from, until: now.clock.max(head.closed) };
         let lost = match &past {
             Past::Kept { .. } => None,
-            Past::Cut { log, .. } => Some(span(log.head().closed, log.head())),
+            Past::Cut { log, .. } | Past::Holed { log, .. } => {
+                Some(span(log.head().closed, log.head()))
+            }
             Past::Lost { head, .. } => Some(span(Time(0), head)),
         };
         let (recorder, refused) = Self::rebuild(identity.clone(), past, now)?;
@@ -93,6 +97,7 @@ impl Recorder {
         let mut state = State::empty(&identity, version)?;
         let packer = match &past {
             Past::Lost { head, .. } => Packer::after_loss(head),
+            Past::Holed { log, .. } => Packer::after_hole(log)?,
             Past::Kept { log, .. } if log.head().blocks == 0 => Packer::new(),
             Past::Kept { log, .. } | Past::Cut { log, .. } => {
                 let mut relay = Relay::new(state, identity.tuning.aside);
@@ -164,7 +169,9 @@ impl Recorder {
                 recorder.carry_owed(&journal);
                 refused
             }
-            Past::Lost { remnants, operator, .. } => recorder.admit_loss(now, remnants, operator),
+            Past::Holed { remnants, operator, .. } | Past::Lost { remnants, operator, .. } => {
+                recorder.admit_loss(now, remnants, operator)
+            }
         };
         assert!(recorder.scribe.time >= recorder.head().closed, "log time never goes back");
         recorder.running_since = recorder.scribe.time;

@@ -8,12 +8,11 @@ use std::io;
 
 use inquest_log::Head;
 use inquest_roster::{NodeId, Rosters, Signed, Time};
-use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
 use super::branch;
-use super::remnants::Remnants;
-use crate::NEVER;
+use super::remnants::{Remains, Remnants};
+use super::root_page::RootPage;
 use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
 
 /// A question is repeated after this long, and then after twice as long each time.
@@ -34,6 +33,7 @@ pub(crate) struct Gathering {
     former_tails: BTreeMap<NodeId, Head>,
     former_keys: FormerKeys,
     remnants: Option<Remnants>,
+    root: RootPage,
 }
 
 /// Whether blocks count for which only a key that the node no longer has can vouch.
@@ -75,8 +75,8 @@ impl Keeper {
 impl Gathering {
     /// `store` is the node's own log.
     pub fn new(store: LogStore) -> Self {
-        let (keepers, former_tails) = Default::default();
-        Self { store, keepers, former_tails, former_keys: FormerKeys::MayBeStolen, remnants: None }
+        let (keepers, former_tails, remnants, root) = Default::default();
+        Self { store, keepers, former_tails, former_keys: FormerKeys::MayBeStolen, remnants, root }
     }
 
     /// It has no effect once the gathering has begun.
@@ -92,7 +92,7 @@ impl Gathering {
     }
 
     pub fn next_deadline(&self) -> Time {
-        self.keepers.values().map(|keeper| keeper.next_ask).min().unwrap_or(NEVER)
+        self.keepers.values().map(|keeper| keeper.next_ask).min().unwrap_or(self.root.next_ask)
     }
 
     pub fn receive(
@@ -107,6 +107,7 @@ impl Gathering {
         let is_signed = |head: &Signed<Head>| head.signer == owner && head.verify(rosters).is_ok();
         if let (CopyMessage::Tail(tail), None) = (message, &self.remnants) {
             let former = tail.as_ref().filter(|it| !is_genuine(it) && is_signed(it));
+            self.root.keepers.extend(tail.iter().map(|_| from));
             self.former_tails.remove(&from);
             self.former_tails.extend(former.map(|tail| (from, tail.body)));
         }
@@ -122,6 +123,7 @@ impl Gathering {
             (CopyMessage::Fetched(fetch, blocks), Some(remnants))
                 if self.keepers.get(&from).is_some_and(|it| it.fetch(owner) == *fetch) =>
             {
+                self.root.offer(&sealed, blocks.iter().filter_map(|block| block.pages.first()));
                 // A keeper that lacks the block shows the last one that it has before it.
                 let top = self.keepers[&from].top;
                 let is_true = |block: &&SignedBlock| {
@@ -145,17 +147,21 @@ impl Gathering {
                     self.keepers.insert(from, keeper);
                 }
             }
+            (CopyMessage::Pages(.., pages), Some(_)) if self.root.keepers.remove(&from) => {
+                self.root.offer(&sealed, pages.iter().take(1).flatten());
+            }
             _ => {}
         }
     }
 
-    /// Asks for what is still to come. At the end, gives the inputs and choices that stand.
+    /// Asks for what is still to come. At the end, gives what is left of the log up to `sealed`.
     pub fn advance(
         &mut self,
         now: Time,
+        sealed: Head,
         rosters: &Rosters,
         out: &mut Outbox,
-    ) -> io::Result<Option<Vec<Tuple>>> {
+    ) -> io::Result<Option<Remains>> {
         let remnants = match &mut self.remnants {
             Some(remnants) => remnants,
             unread => {
@@ -177,6 +183,8 @@ impl Gathering {
             keeper.next_ask = now.plus_ms(FETCH_TIMEOUT_MS << keeper.timeouts.min(MAX_DOUBLINGS));
             keeper.timeouts = keeper.timeouts.saturating_add(1);
         }
-        Ok(self.remnants.take_if(|_| self.keepers.is_empty()).map(Remnants::standing))
+        let is_done =
+            self.keepers.is_empty() && self.root.advance(now, (&self.store, sealed), out)?;
+        Ok(self.remnants.take_if(|_| is_done).map(|it| it.remains(sealed)))
     }
 }

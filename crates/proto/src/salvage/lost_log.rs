@@ -1,13 +1,16 @@
-//! Looks for a keeper that still has a log whose loss an operator has accepted.
+//! Looks for a keeper that still has a log from which the node could not rebuild its state.
 //!
-//! Only a copy that reaches the last sealed head counts, since no lost block can have overwritten its writes.
+//! Only a copy that reaches the last sealed head gives writes back, since no lost block can have overwritten them.
+//! A shorter one is reported, so that an operator can have the roster list it.
 
 use std::collections::BTreeSet;
 
-use inquest_log::{Head, Log};
-use inquest_roster::{NodeId, Rosters, Time};
+use inquest_check::seal::{LossKind, SealedLoss};
+use inquest_log::{Head, Log, Read, Unread};
+use inquest_roster::{NodeId, Rosters, Signed, Time, decode};
 use inquest_store::LogStore;
 
+use super::branch::is_genuine;
 use crate::NEVER;
 use crate::copies::{CopyMessage, Fetch, Outbox};
 
@@ -21,6 +24,10 @@ pub(super) struct LostLog {
     pub end: Option<Head>,
     /// Other nodes that have shown some part of this node's log.
     pub keepers: BTreeSet<NodeId>,
+    /// One of them, if nothing proves its part and the roster does not list it.
+    pub unlisted: Option<NodeId>,
+    /// Whether nothing was left of it that links the rest to the present log.
+    is_total: bool,
     /// The length of the log at the first call.
     first_seen: Option<u64>,
     next_ask: Time,
@@ -33,6 +40,7 @@ impl LostLog {
         now: Time,
         head: &Head,
         (store, rosters): (&LogStore, &Rosters),
+        losses: &[SealedLoss],
         out: &mut Outbox,
     ) {
         // An incarnation closes its second block only once it records.
@@ -42,13 +50,13 @@ impl LostLog {
         self.next_ask = now.plus_ms(ASK_EVERY_MS);
         let pages = store.in_passing();
         let log = Log::new(head, &pages);
-        let lost_until = match log.loss_before(head.closed) {
-            Ok(Some(time)) => time,
+        let first = match first_after_loss(&log, losses) {
+            Ok(Some(number)) => number,
             Ok(None) => return self.stop(),
             Err(_) => return,
         };
-        let first = log.block_by_time(lost_until.plus_ms(1)).ok();
-        self.end = first.and_then(|it| store.label(it.number)).map(|label| label.previous);
+        self.end = store.label(first).map(|label| label.previous);
+        self.is_total = log.loss_before(head.closed) == Ok(self.end.map(|end| end.closed));
         let Some(head) = self.end else { return };
         let fetch = Fetch {
             owner: store.owner(),
@@ -60,7 +68,56 @@ impl LostLog {
         out.extend(self.keepers.iter().map(|&keeper| (keeper, CopyMessage::Fetch(fetch))));
     }
 
-    pub fn stop(&mut self) {
-        (self.end, self.next_ask) = (None, NEVER);
+    /// `keeper` has a block that ends in `head`.
+    pub fn shown(
+        &mut self,
+        keeper: NodeId,
+        head: &Signed<Head>,
+        store: &LogStore,
+        rosters: &Rosters,
+    ) {
+        let Some((end, tail)) = self.end.zip(store.head()) else { return };
+        self.keepers.insert(keeper);
+        let mut listed = rosters.left_branches(store.owner()).flat_map(|it| decode(&it.head));
+        let retained = tail.body.closed.minus_ms(rosters.latest().timing.retention_ms)..=end.closed;
+        if self.is_total
+            && head.body.blocks < end.blocks
+            && retained.contains(&head.body.closed)
+            && listed.all(|it: Signed<Head>| it.body.closed < head.body.closed)
+            && Log::new(&end, &store.in_passing()).begins_with(&head.body).is_err()
+            && is_genuine(rosters, store.owner(), head)
+            && self.unlisted.replace(keeper).is_none()
+        {
+            let name = rosters.latest().name(keeper);
+            tracing::warn!(
+                "{name} has a part of this node's lost log; to keep it, run `inquest recover --restored`"
+            );
+        }
     }
+
+    pub fn stop(&mut self) {
+        (self.end, self.unlisted, self.next_ask) = (None, None, NEVER);
+    }
+}
+
+/// The block with which the node last went on without a state that it could not rebuild.
+fn first_after_loss(log: &Log, losses: &[SealedLoss]) -> Read<Option<u64>> {
+    let head = log.head();
+    let origin = log.block(head.blocks - 1)?.origin;
+    let holes = losses.iter().filter(|it| it.kind == LossKind::Blocks).map(|it| it.blocks.1);
+    if origin > 0 && holes.clone().count() > 0 {
+        let first = log.block_at(origin)?.number;
+        let is_needed = |base: u64| holes.clone().any(|end| base < end && end <= first);
+        match log.snapshot_before(origin) {
+            Ok(it) if is_needed(it.block.as_ref().map_or(it.next_block, |it| it.number)) => {
+                return Ok(Some(first));
+            }
+            Err(Unread::Missing(page) | Unread::Wrong(page)) if is_needed(page.id.block) => {
+                return Ok(Some(first));
+            }
+            other => drop(other?),
+        }
+    }
+    let lost_until = log.loss_before(head.closed)?;
+    lost_until.map(|time| Ok(log.block_by_time(time.plus_ms(1))?.number)).transpose()
 }

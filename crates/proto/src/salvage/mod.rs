@@ -16,12 +16,14 @@ mod branch;
 mod gathering;
 mod lost_log;
 mod remnants;
+mod root_page;
 mod unchanged;
 mod verdict;
 
 use std::collections::BTreeMap;
 
 use inquest_check::LostSpan;
+use inquest_check::seal::SealedLoss;
 use inquest_log::Head;
 use inquest_roster::{Hash, NodeId, Position, Rosters, Signed, Signer, Time};
 use inquest_store::LogStore;
@@ -32,7 +34,7 @@ use branch::{Branch, was_quarantined};
 pub use gathering::FormerKeys;
 pub(crate) use gathering::Gathering;
 use lost_log::LostLog;
-pub(crate) use remnants::carry_past_oversize;
+pub(crate) use remnants::{Remains, carry_past_oversize};
 pub(crate) use unchanged::RELOG_MS;
 use unchanged::UnchangedWrites;
 use verdict::Since;
@@ -102,7 +104,12 @@ impl Salvage {
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
         doubts(&rosters, self.store.owner()).for_each(|span| self.allow(span));
-        self.rosters = rosters;
+        (self.rosters, self.lost_log.unlisted) = (rosters, None);
+    }
+
+    /// Who has the only kind of copy that nobody takes: a part of a lost log that the roster does not list.
+    pub fn keeper_of_unlisted_part(&self) -> Option<String> {
+        self.lost_log.unlisted.map(|keeper| self.rosters.latest().name(keeper))
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, signer: &Signer) {
@@ -112,8 +119,8 @@ impl Salvage {
             {
                 self.branches.insert(from, Branch::new(head.body, self.was_own(from, &head), now));
             }
-            CopyMessage::Stray(_) if self.lost_log.end.is_some() => {
-                self.lost_log.keepers.insert(from);
+            CopyMessage::Stray(head) => {
+                self.lost_log.shown(from, &head, &self.store, &self.rosters)
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 let given = blocks.first().map(|block| *block.head());
@@ -144,9 +151,10 @@ impl Salvage {
         &mut self,
         now: Moment,
         recorder: &mut Recorder,
+        losses: &[SealedLoss],
         out: &mut Outbox,
     ) -> Option<LostSpan> {
-        self.lost_log.ask(now.steady, &recorder.head(), (&self.store, &self.rosters), out);
+        self.lost_log.ask(now.steady, &recorder.head(), (&self.store, &self.rosters), losses, out);
         self.next_deadline().filter(|&due| due <= now.steady)?;
         self.next_poll = now.steady.plus_ms(POLL_MS);
         let owner = self.store.owner();

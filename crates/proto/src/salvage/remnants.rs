@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::iter::successors;
 
+use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::{Head, Log, Read, Unchanged};
 use inquest_roster::Time;
 use inquest_rules::Tuple;
@@ -22,6 +23,17 @@ pub(crate) struct Remnants {
     blocks: BTreeMap<(Time, u64), Vec<Stranded>>,
     /// The latest block that needs no earlier one.
     base: Option<(Time, u64)>,
+    /// The head before and after each block that was read, by its number.
+    read: BTreeMap<u64, [Head; 2]>,
+}
+
+/// What a node goes on with, when it cannot rebuild its state.
+#[derive(Default)]
+pub(crate) struct Remains {
+    /// The inputs and choices that stand, in the order in which they were given.
+    pub standing: Vec<Tuple>,
+    /// The blocks since the last snapshot that nobody gave.
+    pub holes: Vec<SealedLoss>,
 }
 
 impl Remnants {
@@ -46,6 +58,7 @@ impl Remnants {
         let Some(info) = block.outline_from(&pages).filter(|_| self.may_need(head)) else { return };
         let writes = info.has_snapshot.then(|| standing_in(block, store)).flatten();
         let writes = writes.or_else(|| writes_in(block)).unwrap_or_default();
+        self.read.insert(block.number(), [block.label.previous, *head]);
         let place = (head.closed, head.blocks);
         if info.is_self_contained() {
             (self.blocks, self.base) = (self.blocks.split_off(&place), Some(place));
@@ -53,12 +66,27 @@ impl Remnants {
         self.blocks.extend((!writes.is_empty()).then_some((place, writes)));
     }
 
-    /// The inputs and choices that stand by those blocks, in the order in which they were given.
-    pub fn standing(self) -> Vec<Tuple> {
+    /// Of the log up to `sealed`.
+    pub fn remains(self, sealed: Head) -> Remains {
+        let (mut holes, mut end) = (Vec::new(), sealed);
+        let base = self.base.map_or(0, |(_, blocks)| blocks);
+        let read = self.read.range(..sealed.blocks).rev().map(|(_, heads)| *heads);
+        for [previous, head] in read.chain([[Head::EMPTY; 2]]) {
+            if base.max(head.blocks) < end.blocks {
+                let (from, until, blocks) = (head.closed, end.closed, (head.blocks, end.blocks));
+                holes.push(SealedLoss {
+                    kind: LossKind::Blocks,
+                    from: from.min(until),
+                    until,
+                    blocks,
+                });
+            }
+            end = previous;
+        }
         let mut last_writes = LastWrites::default();
         self.blocks.into_values().rev().for_each(|writes| last_writes.add_earlier(writes));
         let standing = last_writes.in_order().into_iter().filter(|write| write.present);
-        standing.map(|write| write.tuple).collect()
+        Remains { standing: standing.map(|write| write.tuple).collect(), holes }
     }
 }
 

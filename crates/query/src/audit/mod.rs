@@ -44,7 +44,7 @@ impl Asker {
             let missing = vec!["no head of its log has been sealed".to_owned()];
             return Ok(Audit { missing, ..Audit::default() });
         };
-        row.holders = inquest_find::keepers(&self.cluster(), node, &row.holders).split_off(1);
+        row.holders = inquest_find::keepers(&self.cluster(), &seal, &row).split_off(1);
         let losses = self.losses_of(node, scope.until(seal.horizon()), &seal).await?;
         let (cluster, remote) = (self.cluster(), Remote::new(self.client().clone(), &row));
         let replay = tokio::task::spawn_blocking(move || replay(&cluster, &row, &remote, scope));

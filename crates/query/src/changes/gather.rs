@@ -42,7 +42,7 @@ pub(super) async fn gather(
         let Some(row) = seal.row(node) else { continue };
         let end = leavers.get(&node).copied().unwrap_or(row.head.body.closed);
         if end >= scope.from {
-            let (turns, mut keepers) = (turns.clone(), keepers(&cluster, node, &row.holders));
+            let (turns, mut keepers) = (turns.clone(), keepers(&cluster, seal, row));
             // Those that the roster excludes come last, so that they use up no turns.
             keepers.sort_by_key(|&keeper| !cluster.roster().is_active(keeper));
             calls.push(async move {

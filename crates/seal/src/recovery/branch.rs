@@ -225,8 +225,7 @@ impl<'a> Branch<'a> {
         let (rosters, node) = (&self.survey.rosters, self.log.node);
         let era = rosters.era_of(rosters.latest().version);
         let written = self.seen_by_owner().filter(|_| rosters.latest().is_active(node));
-        let offers = self.log.copies.iter().filter(|it| !self.would_strand_owner(it));
-        let offers = offers.filter_map(|copy| {
+        let offers = self.log.copies.iter().filter_map(|copy| {
             let tail = self.may_take_tail(copy).then_some(&copy.tail);
             let head = tail.or_else(|| self.sealed_in(copy).max_by_key(|it| it.body.blocks))?;
             let (peaks, _) = copy.starts.get(&head.body.blocks)?.as_ref()?;
@@ -236,7 +235,8 @@ impl<'a> Branch<'a> {
             // An earlier era may have sealed an abandoned branch, for want of the later one.
             let sealed = self.sealed.iter().copied().filter(|it| it.roster_version >= era);
             let sealed = sealed.filter(follows).map(|it| rank(&it.body)).max();
-            Some(((written.iter().all(follows), sealed, rank(&head.body)), End { head, peaks }))
+            let fits = (!self.would_strand_owner(copy), written.iter().all(follows));
+            Some(((fits, sealed, rank(&head.body)), End { head, peaks }))
         });
         let offers = offers.filter(|(_, end)| {
             end.peaks.ending_at(&end.head.body).is_some() && !self.is_late_and_lone(end.head)
@@ -245,7 +245,7 @@ impl<'a> Branch<'a> {
     }
 
     /// Whether a restored owner could not rebuild its state from this copy and the others. It would wait
-    /// for good, and then give up its whole past. From an earlier head it takes these writes back.
+    /// for an operator to accept the loss. From an earlier head it takes these writes back.
     fn would_strand_owner(&self, copy: &KnownCopy) -> bool {
         let (rosters, node) = (&self.survey.rosters, self.log.node);
         let mut part = copy;

@@ -48,10 +48,15 @@ impl LogStore {
         self.0.state.lock().lost_end = Some(head);
     }
 
+    pub fn has_given_up_end(&self, head: &Head) -> bool {
+        let lost_end = self.0.state.lock().lost_end;
+        lost_end == Some(*head) && !self.has(head)
+    }
+
     /// Whether the store has all that is to be had of the log up to `head`.
     pub fn is_complete_up_to(&self, head: &Head) -> bool {
         while self.survey() {}
-        (self.has(head) || self.0.state.lock().lost_end == Some(*head)) && self.is_complete()
+        (self.has(head) || self.has_given_up_end(head)) && self.is_complete()
     }
 
     /// The last block before `number` that can be read or rebuilt, as far as a short search tells.

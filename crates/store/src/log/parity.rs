@@ -46,6 +46,17 @@ impl LogStore {
         restored().is_some_and(|block| self.fill(&[block]).is_ok())
     }
 
+    /// Removes the parity of the file that has this block if it is damaged, so that it is made again.
+    pub fn check_parity(&self, number: u64) -> io::Result<()> {
+        let (index, folder) = (number / SEGMENT_BLOCKS, &self.0.folder);
+        let name = file_name(index);
+        if folder.existing(&name)?.is_some() && folder.load(&name)?.is_none() {
+            folder.remove(&name)?;
+            self.0.state.lock().compacted.remove(&index);
+        }
+        Ok(())
+    }
+
     /// Makes the parity of a compacted file, unless it has one.
     pub(super) fn protect(&self, index: u64) -> io::Result<()> {
         let (start, name) = (index * SEGMENT_BLOCKS, file_name(index));

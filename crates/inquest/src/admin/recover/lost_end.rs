@@ -15,6 +15,8 @@ use super::{POLL, Proposal, Recover, Survey};
 
 /// Longer than a node takes to search for its log, or to go on from the era.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Longer than it takes to go on, if it lacks nothing else.
+const UNAIDED: Duration = Duration::from_secs(8);
 
 /// When the last block closed that is kept. None if the node waits for something else, or for more.
 pub async fn accept_lost_end(
@@ -30,17 +32,16 @@ pub async fn accept_lost_end(
         restored: Some(vec![name.into()]),
         yes: true,
         trust_tail: trusts_former_keys.then(|| name.into()).into_iter().collect(),
-        backup: None,
-        restarted: None,
-        stopped: None,
-        agreed: None,
+        ..Recover::default()
     };
-    let Proposal { survey, plan, report } = match recover.propose(dir).await {
+    let proposal = match recover.propose(dir).await {
         Err(_) if !lacks_sealed_log(client, node).await => return Ok(None),
         other => {
             other.context("cannot tell how much of the log is left; --whole-log gives it all up")?
         }
     };
+    let doubts_no_other = proposal.doubts_only(node);
+    let Proposal { survey, plan, report } = proposal;
     let Some(row) = survey.seal.as_ref().and_then(|it| it.row(node)) else { return Ok(None) };
     let sealed = row.head.body.blocks;
     let kept = plan.logs.iter().find(|log| log.node == node).and_then(|log| log.head);
@@ -48,27 +49,38 @@ pub async fn accept_lost_end(
         return Ok(None);
     };
     if is_end_kept(&survey, row).await
-        || !eventually(async || lacks_sealed_log(client, node).await).await
+        || !eventually(PATIENCE, async || lacks_sealed_log(client, node).await).await
     {
         return Ok(None);
     }
     ensure!(
-        dir.root_key_path().exists() && plan.doubts.iter().all(|doubt| doubt.node == node),
+        dir.root_key_path().exists() && doubts_no_other,
         "the log of {name} is sound up to {}. To keep that, run `inquest recover --restored {name}` with \
          the root key, and name any other restored nodes too. To give it up, add --whole-log",
         kept.closed
     );
     Recover { agreed: Some(report), ..recover }.run(dir, true).await?;
-    let records = eventually(async || is_recording(client, node).await == Some(true)).await;
-    // The past is safe now, but the node waits for silent witnesses until it is told not to.
-    if !records && !lacks_sealed_log(client, node).await {
-        return Ok(None);
-    }
+    let version = survey.rosters.latest().version;
     ensure!(
-        records,
-        "the loss is sealed, but {name} does not record yet; `inquest status` shows what it waits for"
+        eventually(PATIENCE, async || sealed_version(client, node).await > Some(version)).await,
+        "the loss is sealed, but {name} has yet to see that; `inquest status` shows what it waits for"
     );
     Ok(Some(kept.closed))
+}
+
+/// Whether the node goes on from the era, at once or when `is_told` to. It may wait for silent witnesses
+/// too, or for a block in what is kept.
+pub async fn goes_on(client: &Client, node: NodeId, is_told: impl AsyncFn() -> bool) -> bool {
+    let records = async || is_recording(client, node).await == Some(true);
+    eventually(UNAIDED, records).await
+        || eventually(PATIENCE, async || is_told().await || records().await).await
+}
+
+async fn sealed_version(client: &Client, node: NodeId) -> Option<u32> {
+    match timeout(PATIENCE, client.call(node, &Request::Holdings)).await {
+        Ok(Ok(Response::Holdings(holdings))) => Some(holdings.sealed_version),
+        _ => None,
+    }
 }
 
 /// If so, the log has a hole, and the node keeps the writes after that without an era.
@@ -95,10 +107,10 @@ async fn lacks_sealed_log(client: &Client, node: NodeId) -> bool {
     matches!(reply, Ok(Ok(Response::Sealing(sealing))) if sealing.lacks_sealed_log)
 }
 
-async fn eventually(holds: impl AsyncFn() -> bool) -> bool {
+async fn eventually(limit: Duration, holds: impl AsyncFn() -> bool) -> bool {
     let began = Instant::now();
     while !holds().await {
-        if began.elapsed() > PATIENCE {
+        if began.elapsed() > limit {
             return false;
         }
         tokio::time::sleep(POLL).await;

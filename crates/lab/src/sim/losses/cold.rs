@@ -7,7 +7,7 @@ use inquest_log::Head;
 use inquest_proto::Message;
 use inquest_proto::copies::{CopyMessage, WHOLE_MS};
 use inquest_roster::{COPIES, NodeId};
-use inquest_store::LogStore;
+use inquest_store::{Disk, LogStore};
 
 use super::{Action, Stop, Trial};
 use crate::sim::world::World;
@@ -140,7 +140,54 @@ fn cold_copies_of_a_gone_owner_repair_each_other_and_fill_a_third() {
     trial.assert_nothing_is_lost();
 }
 
+#[test]
+fn damaged_parity_is_made_again() {
+    let (mut trial, old) = Trial::with_cold_copies(44);
+    trial.damage_the_parity();
+    trial.run(120_000);
+    trial.lose_the_disk_and_a_cold_block(&old);
+    assert_eq!(copy(&trial.world, trial.owner, trial.owner).unwrap().whole_from(), 0);
+}
+
+#[test]
+fn the_accepted_loss_of_a_cold_block_costs_only_its_span() {
+    let (mut trial, old) = Trial::with_cold_copies(44);
+    let (owner, first) = (trial.owner, trial.world.history.confirmed[1].1);
+    let last = trial.world.history.confirmed.last().unwrap().1;
+    trial.damage_the_parity();
+    trial.lose_the_disk_and_a_cold_block(&old);
+    trial.accept_loss();
+    for keeper in trial.witnesses() {
+        trial.world.act(Action::Stop(keeper, Stop::Wipe));
+        trial.recover();
+    }
+    let status = &trial.world.host(owner).process.as_ref().unwrap().status;
+    assert!(!status.awaits_lost_data && status.holders.len() >= COPIES, "{status:?}");
+    assert!(trial.has_gap(old.closed, &[]));
+    assert!([first, last].iter().all(|&time| trial.answers(time, &[])[0].complete));
+}
+
 impl Trial {
+    fn damage_the_parity(&mut self) {
+        let file = format!("logs/{}/00000000.parity", self.owner.0);
+        for keeper in self.witnesses() {
+            let disk = &self.world.host(keeper).disk;
+            let path = disk.backup().folder().path().join(&file);
+            disk.open(&path, false).unwrap().write(0, b"damage").unwrap();
+        }
+    }
+
+    fn lose_the_disk_and_a_cold_block(&mut self, cold: &Head) {
+        self.world.act(Action::Stop(self.owner, Stop::Wipe));
+        for keeper in self.witnesses() {
+            let copy = copy(&self.world, keeper, self.owner).unwrap();
+            let head = copy.label(cold.blocks - 1).unwrap().head;
+            assert!(self.world.host(keeper).disk.flip_in(head.signature.as_bytes()));
+            assert_eq!(copy.check(cold.blocks - 1), None);
+        }
+        self.recover();
+    }
+
     /// Also gives the head of a cold block.
     fn with_cold_copies(seed: u64) -> (Self, Head) {
         Self::with_cold_copies_of(seed, |trial| (0..40).for_each(|_| _ = trial.confirm_writes()))

@@ -1,9 +1,13 @@
 //! An operator who knows what `status`, `/ready` and the manual say, and which disks were changed.
 
+use std::collections::BTreeMap;
+
 use inquest_check::Certified;
+use inquest_check::seal::SealedLoss;
+use inquest_proto::copies::owed_losses;
 use inquest_proto::{Author, FormerKeys, Input};
 use inquest_roster::NodeId;
-use inquest_seal::recovery::{Orders, plan};
+use inquest_seal::recovery::{Orders, agreed_losses, plan};
 
 use super::Site;
 use crate::sim::host::Process;
@@ -48,6 +52,7 @@ impl Site {
         let recover = self.is_recovery_due().then(|| "RECOVER".to_owned());
         recover
             .into_iter()
+            .chain(self.short_logs().into_keys().map(|owner| format!("COPIES {owner:?}")))
             .chain(self.active().into_iter().filter(is_amiss).map(complaint))
             .collect()
     }
@@ -84,6 +89,35 @@ impl Site {
                 self.world.tell(node, Input::AcceptLoss(operator, FormerKeys::MayBeStolen));
             }
         }
+        let known = self.short_logs().into_iter().filter_map(|(owner, it)| Some((owner, it?)));
+        let orders = Orders { losses: known.collect(), ..Orders::default() };
+        if !orders.losses.is_empty() && !self.is_recovery_due() {
+            tracing::info!("accepting {:?} at {}", orders.losses, self.world.now);
+            let restored = self.world.history.restored.clone();
+            if self.world.recover(&orders).is_ok() {
+                self.world.history.restored = restored;
+                self.await_the_roster();
+            }
+        }
+    }
+
+    /// The nodes under `COPIES` that are off the roster, each with what `accept-loss` would give up.
+    fn short_logs(&self) -> BTreeMap<NodeId, Option<Vec<SealedLoss>>> {
+        let (Some(seal), rosters) = (self.seal(), self.world.cluster.rosters()) else {
+            return BTreeMap::new();
+        };
+        let gone = seal.rows().filter(|row| {
+            !rosters.latest().is_active(row.head.signer)
+                && row.head.body.closed >= self.expired_until
+        });
+        let losses = gone.map(|row| {
+            let reports = self.active().into_iter().filter_map(|keeper| {
+                let copy = self.process(keeper)?.node.shelf.pages(row.head.signer)?;
+                owed_losses(&copy, row, rosters, seal.time())
+            });
+            (row.head.signer, agreed_losses(reports.collect(), rosters))
+        });
+        losses.filter(|(_, losses)| *losses != Some(Vec::new())).collect()
     }
 
     /// Runs `recover --trust-tail` for the nodes under `TAIL` in its plan. Whether there are any.

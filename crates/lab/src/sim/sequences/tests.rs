@@ -66,14 +66,20 @@ fn a_key_that_ends_between_a_restore_and_its_recovery_costs_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "status lists each loss")]
-fn known_issue_the_lost_log_of_a_retired_node_is_a_permanent_gap() {
+fn the_lost_log_of_a_retired_node_is_a_permanent_gap() {
     assert_holds("208 wipe-keepers:5 retire:5");
+    assert_holds("455 damage:3 retire:3");
+    assert_holds("393 backup:3 retire:3 damage:3");
 }
 
 #[test]
-#[should_panic(expected = "the time before the damaged block is lost too")]
-fn known_issue_damage_to_the_last_sealed_block_costs_only_that_block() {
+fn a_damaged_block_of_a_left_branch_is_a_permanent_gap() {
+    assert_holds("220 damage:8 restore-beside-late-disk:8");
+    assert_holds("908 racks:5 restore-beside-late-disk:2 recover:3 damage:3");
+}
+
+#[test]
+fn damage_to_the_last_sealed_block_costs_only_that_block() {
     let Sequence { seed, steps } = Sequence::parse("229 damage:3 compact:3");
     let mut site = Site::new(seed, super::NODES);
     for step in steps {
@@ -81,8 +87,11 @@ fn known_issue_damage_to_the_last_sealed_block_costs_only_that_block() {
         site.write_everywhere();
     }
     site.follow_the_manual();
-    let lost = site.seal().unwrap().row(NodeId(3)).unwrap().lost[0];
-    assert!(lost.from.0 > 0, "the time before the damaged block is lost too");
+    let lost = &site.seal().unwrap().row(NodeId(3)).unwrap().lost;
+    assert!(
+        lost.iter().map(|it| it.from.0).min() > Some(0),
+        "the time before the damaged block is lost too"
+    );
 }
 
 /// Over 16 nodes, `why-not` goes by the notes of a node that it has no reason to visit.

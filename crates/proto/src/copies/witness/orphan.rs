@@ -83,7 +83,8 @@ impl Orphan {
         let row = seal.row(owner);
         let round_ms = if context.absences.is_fleet_late { LATE_ROUND_MS } else { ROUND_MS };
         let is_due = context.now.ms_since(self.last_round) >= round_ms;
-        let Some(row) = row.filter(|row| is_due && store.has(&row.head.body)) else { return };
+        let has_end = |head| store.has(head) || store.has_given_up_end(head);
+        let Some(row) = row.filter(|row| is_due && has_end(&row.head.body)) else { return };
         self.last_round = context.now;
         self.handed_over.clear();
         let is_silent = |node| self.unanswered.get(&node).is_some_and(|&it| it >= SILENT_ROUNDS);

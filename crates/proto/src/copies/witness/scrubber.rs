@@ -4,7 +4,7 @@
 //! long the log is and however often the node restarts.
 
 use inquest_roster::{Time, decode, encode};
-use inquest_store::LogStore;
+use inquest_store::{LogStore, SEGMENT_BLOCKS};
 
 /// Six days.
 const PASS_MS: u64 = 6 * 86_400_000;
@@ -65,6 +65,11 @@ impl Scrubber {
                 break;
             };
             bytes += store.check(number).unwrap_or(USUAL_BYTES);
+            if number.is_multiple_of(SEGMENT_BLOCKS)
+                && let Err(error) = store.check_parity(number)
+            {
+                tracing::error!("{error}");
+            }
             (blocks, self.owed) = (blocks + 1, self.owed.saturating_sub(PASS_MS));
         }
         if blocks > 0 && self.below.is_some() {
