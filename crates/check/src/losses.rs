@@ -1,7 +1,7 @@
 //! What a log is known to lack. The roster and the seal say so, and nobody can leave a part of them out.
 
 use inquest_log::{Head, PageRef};
-use inquest_roster::{Doubt, NodeId, Rosters, Signed, decode};
+use inquest_roster::{Doubt, NodeId, Rosters, Signed, Time, decode};
 use itertools::Itertools;
 
 use crate::seal::{LossKind, SealedLoss};

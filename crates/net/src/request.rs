@@ -118,8 +118,8 @@ pub enum Request {
     },
     /// These nodes' rows in the tables that a notary has started with. Gives [`Response::Rows`].
     EarlierRows(Vec<NodeId>),
-    /// Which blocks of a log that the node keeps are owed, and are to be had nowhere. Gives [`Response::Holes`].
-    Holes(NodeId),
+    /// Which blocks of this row's log are owed, and are to be had nowhere. Gives [`Response::Holes`].
+    Holes(Box<inquest_check::Row>),
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.

@@ -149,7 +149,7 @@ impl RequestHandler {
             Request::BlockOf { owner, head } => self.block_of(*owner, head),
             Request::Notes(wanted) => Response::Notes(board.notes.serve(wanted)),
             Request::EarlierRows(nodes) => self.earlier_rows(nodes),
-            Request::Holes(owner) => Response::Holes(loss::holes(board, &self.shelf, *owner)),
+            Request::Holes(row) => Response::Holes(loss::holes(board, &self.shelf, row)),
             Request::Links(links) => self.links(links),
             Request::EraTable(ledger) => {
                 self.with_sealing(|own| self.take_era_table(ledger, own.ledger.as_deref()))

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use inquest_check::Row;
 use inquest_check::seal::SealedLoss;
 use inquest_net::{Refusal, Response};
 use inquest_proto::copies::owed_losses;
 use inquest_proto::{Author, FormerKeys, Input, Phase, Status};
-use inquest_roster::NodeId;
 use inquest_store::Shelf;
 use tokio::time::timeout;
 
@@ -20,9 +20,9 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// See [`Request::Holes`](inquest_net::Request::Holes).
-pub(crate) fn holes(board: &Board, shelf: &Shelf, owner: NodeId) -> Option<Vec<SealedLoss>> {
-    let seal = board.seal.borrow().clone()?;
-    owed_losses(&shelf.pages(owner)?, seal.row(owner)?, board.cluster().rosters(), seal.time())
+pub(crate) fn holes(board: &Board, shelf: &Shelf, row: &Row) -> Option<Vec<SealedLoss>> {
+    let now = board.status.borrow().seal_time;
+    owed_losses(&shelf.pages(row.head.signer)?, row, board.cluster().rosters(), now)
 }
 
 /// Refused unless the node has waited in vain, so that the word cannot be given in advance.

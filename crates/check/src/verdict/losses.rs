@@ -181,7 +181,7 @@ impl<'w> Graph<'w> {
             && page != PageRef::NONE
             && Some(page) != row.head.body.root_page()
         {
-            return span_at(node, self.question.scope.to, rosters, &self.seal)
+            return span_at(node, self.question.scope.to, rosters, self.seal)
                 .map(GapReason::LostPages);
         }
         // Every lookup starts in the last block, so whoever lacks that has served nothing.

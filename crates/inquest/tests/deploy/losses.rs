@@ -36,9 +36,10 @@ fn the_lost_log_of_a_retired_node_is_accepted_for_it() {
     site.put(OWNER, WRITE);
     let (at, keepers) = (site.sealed_now().to_string(), keepers(&site));
     site.run(&["roster", "retire", OWNER]);
+    site.kill(OWNER);
     site.sealed_now();
     site.refuse(&ACCEPT, "there is no loss to accept");
-    for name in &keepers {
+    for name in &keepers[1..] {
         site.kill(name);
         fs::remove_dir_all(site.path(&format!("nodes/{name}/logs/1"))).unwrap();
     }

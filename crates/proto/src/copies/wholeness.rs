@@ -13,6 +13,8 @@ use inquest_log::{Head, Log, Unread};
 use inquest_roster::{LeftBranch, NodeId, Rosters, Signed, Time, Timing, decode};
 use inquest_store::LogStore;
 
+use super::branches::partition_point;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wholeness {
     Whole,
@@ -123,13 +125,14 @@ pub(super) fn left_branches(
 ) -> impl Iterator<Item = (Head, &LeftBranch)> {
     let listed = rosters.left_branches(owner);
     let listed = listed.filter_map(|it| Some((decode::<Signed<Head>>(&it.head).ok()?.body, it)));
-    listed.filter(move |(head, _)| head.closed >= kept_since(owner, rosters, now))
+    listed.filter(move |(head, _)| head.closed >= kept_since(owner, None, rosters, now))
 }
 
 /// Whether any of the row's log is owed. An active node needs its last state, however old that is.
 pub(super) fn is_retained(row: &Row, rosters: &Rosters, now: Time) -> bool {
     let owner = row.head.signer;
-    !rosters.latest().is_retired(owner) || row.head.body.closed >= kept_since(owner, rosters, now)
+    !rosters.latest().is_retired(owner)
+        || row.head.body.closed >= kept_since(owner, None, rosters, now)
 }
 
 /// The holes that are given up and are owed unless their loss is accepted, the newest first.
@@ -184,7 +187,7 @@ fn retained_among(
     if gaps.is_empty() {
         return Vec::new();
     }
-    let (pages, since) = (store.in_passing(), kept_since(store.owner(), rosters, now));
+    let (pages, since) = (store.in_passing(), kept_since(store.owner(), Some(store), rosters, now));
     let log = Log::new(head, &pages);
     let oldest_needed = match log.oldest_needed(since) {
         Ok(number) => number,
@@ -210,14 +213,24 @@ pub(super) fn first_hidden(unread: Unread) -> u64 {
     blocks.map_or(0, |blocks| page.id.block.saturating_sub(blocks - 1))
 }
 
+/// When the log took up a roster version, or else ended. One that was signed offline notes no time.
+fn moved_to(version: u32, copy: &LogStore) -> Option<Time> {
+    let last_before = |number| Some(copy.label(copy.last_before(number)?)?.head);
+    let first = partition_point(0..copy.head()?.body.blocks, |number| {
+        last_before(number + 1).is_none_or(|head| head.roster_version < version)
+    });
+    Some(last_before(first + 1)?.body.closed)
+}
+
 /// The earliest time that a question may read. A longer retention brings back nothing that had expired.
-fn kept_since(owner: NodeId, rosters: &Rosters, now: Time) -> Time {
+fn kept_since(owner: NodeId, copy: Option<&LogStore>, rosters: &Rosters, now: Time) -> Time {
     let reach_ms = |timing: Timing| timing.retention_ms.saturating_add(timing.lookback_ms);
     let changes = rosters.versions().zip(rosters.versions().skip(1));
     let raises = changes.filter(|(old, new)| reach_ms(old.timing) < reach_ms(new.timing));
     let expired = raises.filter_map(|(old, new)| {
         let ends = rosters.duties_at(old.version)?.keepers(owner);
-        let raised = ends.filter_map(|node| rosters.noted_end(node, new.version)).max()?;
+        let raised = ends.filter_map(|node| rosters.noted_end(node, new.version)).max();
+        let raised = raised.or_else(|| moved_to(new.version, copy?))?;
         Some(raised.minus_ms(reach_ms(old.timing)))
     });
     expired.fold(now.minus_ms(reach_ms(rosters.latest().timing)), Time::max)

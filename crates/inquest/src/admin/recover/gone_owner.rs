@@ -12,7 +12,10 @@ use super::{Recover, Survey};
 /// When the last block closed that is lost. None if the log is whole.
 pub async fn accept_for_gone_owner(dir: &Dir, node: NodeId, name: &str) -> Result<Option<Time>> {
     let survey = Survey::take(dir).await?;
-    let calls = survey.rosters.latest().active().map(|keeper| (keeper, Request::Holes(node)));
+    let seal = survey.seal.as_ref().context("no notary has a seal; see `inquest status`")?;
+    let Some(row) = seal.row(node) else { return Ok(None) };
+    let request = Request::Holes(Box::new(row.clone()));
+    let calls = survey.rosters.latest().active().map(|keeper| (keeper, request.clone()));
     let reports = survey.call_each(calls).await.into_iter().filter_map(|(.., reply)| match reply {
         Ok(Response::Holes(holes)) => holes,
         _ => None,

@@ -144,7 +144,8 @@ fn cold_copies_of_a_gone_owner_repair_each_other_and_fill_a_third() {
 fn damaged_parity_is_made_again() {
     let (mut trial, old) = Trial::with_cold_copies(44);
     trial.damage_the_parity();
-    trial.run(120_000);
+    // A pass of the scrubber, and the next review of what is to be compacted.
+    trial.run(720_000);
     trial.lose_the_disk_and_a_cold_block(&old);
     assert_eq!(copy(&trial.world, trial.owner, trial.owner).unwrap().whole_from(), 0);
 }
