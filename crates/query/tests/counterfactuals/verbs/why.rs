@@ -102,9 +102,12 @@ impl Hearing<'_> {
     fn names_a_stand_in(&self, span: &Span, early: &Span, undone: &[Edit]) -> Ruling {
         let (past, new) = (self.past, self.value_at(span.end));
         self.names_what_is_needed(span).or_else(|mistake| {
-            let late = self.named().filter(|&it| it >= early.end);
-            let late = late.map(|it| past.as_at(span.end, &past.changes[it].key)).collect_vec();
-            let suffice = self.value(&past.with(early.end, late.iter().chain(undone))) == new;
+            let named = self.named().filter(|it| span.contains(it)).sorted().map(|it| {
+                let end = if early.contains(&it) { early.end } else { span.end };
+                past.as_at(end, &past.changes[it].key)
+            });
+            let edits = named.chain(undone.iter().cloned()).collect_vec();
+            let suffice = self.value(&past.with(span.start, &edits)) == new;
             if suffice { self.shows_what_is_needed(span) } else { Err(mistake) }
         })
     }
