@@ -201,15 +201,16 @@ class Timeline:
         So is a liar's whose correct witnesses were all restored, and from any earlier time.
         """
         node, start, end = doubt["node"], seconds(doubt["from"]), seconds(doubt["until"])
-        keepers = {node, *self.witnesses(node, restore.start, restore.start)}
-        has_no_copy = len(keepers) > 1 and keepers <= {*restore.targets, *self.setup.liars}
+        witnesses = self.witnesses(node, restore.start, restore.start)
+        unsound = {*restore.targets, *self.setup.liars}
+        is_lone_liar = node in self.setup.liars and bool(witnesses) and witnesses <= unsound
         spans = [
             (self.sealed_until(node, stop.start), backs[node])
             for stop, backs in self.recoveries
-            if node in backs and (has_no_copy or node in restore.targets)
+            if node in backs and (is_lone_liar or node in restore.targets)
             if stop.kind not in KEEP_THE_PROCESS and start <= stop.end and stop.start <= end
         ]
-        if has_no_copy and start <= restore.end:
+        if is_lone_liar and start <= restore.end:
             spans.append((-inf, restore.end + SEALING_S))
         return any(a <= start for a, _ in spans) and any(end <= b for _, b in spans)
 

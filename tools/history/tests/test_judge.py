@@ -694,6 +694,12 @@ class JudgeTest(unittest.TestCase):
         self.doubt_a_span()[0]["until"] = rfc3339(18.5)
         self.caught_by("gaps_fill_after_healing")
 
+    def test_a_doubt_of_a_time_when_a_node_ran_that_was_restored_with_its_witnesses(self) -> None:
+        doubt, _ = self.doubt_a_span()
+        keepers = ["r-3", *self.calls["status"].reply["nodes"][3]["witnesses"]]
+        self.history.faults = [Fault("old-copy", 100, 120, targets=keepers, doubts=[doubt])]
+        self.caught_by("gaps_fill_after_healing")
+
     def test_a_doubt_that_the_answer_does_not_need(self) -> None:
         self.doubt_a_span()[0].update({"from": rfc3339(99), "until": rfc3339(101)})
         self.caught_by("gaps_fill_after_healing")
