@@ -142,6 +142,12 @@ impl Played {
         since.map(|it| it.2).all_equal_value().is_ok_and(|it| it.is_some())
     }
 
+    /// Whether the record with this id left a key's value as it was.
+    pub fn renews(&self, key: &Key, id: &str) -> bool {
+        let mut pairs = self.records_of(&key.pattern()).into_iter().tuple_windows();
+        pairs.any(|(before, it)| it.0 == position_in(id) && it.2 == before.2)
+    }
+
     /// The values that a key went through, each with how many ms after a step of the story it came.
     pub fn course(&self, key: &Key) -> Vec<(u64, Option<Row>)> {
         let mut records = self.records_of(&key.pattern());

@@ -56,9 +56,10 @@ impl Hearing<'_> {
                 "mistakes whether an effect is live",
                 show(key),
             )?;
-            // A message is only a step on the way to an effect.
-            let is_effect = is_renewal(vertex)
-                || vertex.kind == Kind::Receive
+            let reach = past.reach([key.pattern()]);
+            let is_linked = sources.iter().any(|&it| reach.has(&past.changes[it].key));
+            require(is_linked, "names what no rule links to the change", show(key))?;
+            let is_effect = self.played.renews(key, &vertex.id)
                 || moved.contains(key)
                 || sources.iter().any(|&it| self.can_move(it, key))
                 || without.course(key) != self.played.course(key)

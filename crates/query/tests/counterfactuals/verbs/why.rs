@@ -153,10 +153,13 @@ impl Hearing<'_> {
         away.retain(|&rest| self.value_at(rest) != usual);
         let (Some(&first), Some(&last)) = (away.first(), away.last()) else { return Ok(()) };
         let detail = format!("meanwhile it was {:?}", self.value_at(first));
-        // Asked about an instant, a key that came and went is simply gone.
-        let is_asked = self.question.has_window || usual.is_some();
+        // What was undone before an instant is no root cause. It must still be a vertex.
+        let is_undone = !self.question.has_window && usual.is_none();
+        let is_shown = |it: usize| {
+            self.answer.vertices.iter().any(|vertex| vertex.id == self.past.changes[it].id)
+        };
         require(
-            !is_asked || self.named().any(|it| it < last),
+            self.named().any(|it| it < last) || is_undone && (episode.start..last).any(is_shown),
             "omits what began a spell",
             &detail,
         )?;
