@@ -130,7 +130,7 @@ class Node:
         threading.Thread(target=self._read, name="inquest-node", daemon=True).start()
 
     # `urgent` confirms sooner: `lab bench record`, whose writes are urgent, had a median of about
-    # 500 ms (docs/figures.md). The gain over a plain batch was not measured;
+    # 50 ms (docs/figures.md). The gain over a plain batch was not measured;
     # journal/confirming-at-the-seal.md says why both wait for the seal. It is off because it closes
     # a block early, which takes more syncs and disk. Turn it on when someone waits for the write.
     def submit(
@@ -138,7 +138,8 @@ class Node:
     ) -> Ticket:
         """Sends up to 16,384 edits, to be logged in order. Blocks only if the node is overloaded.
 
-        `urgent` makes the node copy the batch to its witnesses at once, not within a second.
+        `urgent` has the batch confirmed sooner. The node copies it to its witnesses at once, and in
+        a fleet of up to 256 nodes brings the next seal forward.
         """
         changes, ticket = wire(edits), Ticket()
         with self._lock:

@@ -27,7 +27,7 @@ const QUIET: Duration = Duration::from_millis(300);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Explain a tuple's last burst of changes: why the old value ended, and why the new one holds
+    /// Explain how a tuple changed over the window, and in its last burst: why the old value ended, and why the new one holds
     Why {
         #[arg(required_unless_present = "event")]
         node: Option<String>,
