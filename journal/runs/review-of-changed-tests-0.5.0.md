@@ -49,5 +49,19 @@ The worst come first.
 
 ## What was restored
 
-Four of the weaker ones are strict again: `lasting_facts`, `shows_what_is_needed`, `is_back` and `refill_beside`. The other five, and the exemption in `sim/run.rs`, are open.
-`copies_that_stopped_at_a_hole_under_an_earlier_release_get_the_rest` was replaced after this review, and has had no second reader.
+All nine weaker ones are strict again. The exemption in `sim/run.rs` was not part of that work. A second reviewer, who wrote none of the code, restored the last five.
+
+| where | now |
+|---|---|
+| `names_a_stand_in` | The trial starts before the span, and has only the named changes. |
+| `_is_due` | Only a liar may be doubted for a time in which it ran. The new test of the judge fails on the old code. |
+| `query/src/copies.rs` | `an_admitted_loss_excuses_only_a_hole_of_its_node_and_time` |
+| The `PENDING` line | `a_send_that_was_not_taken_and_news_in_flight_have_their_lines` |
+| GoBGP | `complete_answers_are_true_beside_a_gobgp_that_marks_no_end_of_its_table` starts the daemon, and then the tap, with the settings of 0.4.0. |
+
+That reviewer also read two tests that were replaced later.
+
+| test | verdict |
+|---|---|
+| `copies_that_stopped_at_a_hole…` | Fair. It demands the same blocks in the same 30 s. The old one had a keeper ready without blocks that another disk still held, against the promise of `/ready`. The new one forbids that, and a test beside it forbids a needless 503. |
+| `a_loss_before_the_first_record_is_admitted_outside_the_log` | Fair. It demanded that a log with records keep its loss out of the seal, which was [the bug](../an-accepted-loss-was-only-in-the-log.md). The spans are still exact. One cost: the whole loss of a log with no records is now a gap from the beginning, and not from its head. |

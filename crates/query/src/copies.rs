@@ -82,10 +82,25 @@ impl Asker {
         match timeout(PATIENCE, self.client().call(keeper, &request)).await {
             Ok(Ok(Response::Done)) => true,
             // The keeper's seal may be older, and has no losses before the third roster format.
-            Ok(Ok(Response::HoleUntil(time))) => {
-                admitted.iter().any(|(node, lost)| *node == row.head.signer && lost.contains(&time))
-            }
+            Ok(Ok(Response::HoleUntil(time))) => is_admitted(admitted, row.head.signer, time),
             _ => false,
         }
+    }
+}
+
+fn is_admitted(admitted: &Admitted, owner: NodeId, closed: Time) -> bool {
+    admitted.iter().any(|(node, lost)| *node == owner && lost.contains(&closed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_admitted_loss_excuses_only_a_hole_of_its_node_and_time() {
+        let admitted = [(NodeId(1), Time(30)..=Time(40)), (NodeId(2), Time(50)..=Time(50))];
+        let holes = [(0, 30), (1, 29), (1, 30), (1, 40), (1, 41), (1, 50), (2, 30), (2, 50)];
+        let is_excused = |&(owner, closed): &_| is_admitted(&admitted, NodeId(owner), Time(closed));
+        assert_eq!(holes.into_iter().filter(is_excused).collect_vec(), [(1, 30), (1, 40), (2, 50)]);
     }
 }

@@ -190,10 +190,11 @@ fn a_quorum_of_empty_disks_does_not_vote_again_in_the_round_of_the_crash() {
     }
 }
 
-/// A limit: what is left is just what would be left if they had crashed before that round. The second
+/// What is left is just what would be left if they had crashed before that round. The second
 /// vote is under another incarnation, so it is no lie.
 #[test]
-fn a_quorum_of_empty_disks_votes_again_in_a_round_that_no_other_notary_saw() {
+#[should_panic(expected = "a notary repeated its vote")]
+fn known_issue_a_quorum_of_empty_disks_votes_once_in_a_round_that_no_other_notary_saw() {
     let mut fleet = Fleet::healthy(4, 1);
     let (leader, mut wiped) = (fleet.leader(), fleet.notaries());
     wiped.retain(|&notary| notary != leader);
@@ -209,8 +210,9 @@ fn a_quorum_of_empty_disks_votes_again_in_a_round_that_no_other_notary_saw() {
     }
     fleet.start_all();
     fleet.run(15_000);
-    assert!(fleet.promises.has_repeated_vote && fleet.is_healthy());
+    assert!(fleet.is_healthy());
     assert!(fleet.machines.iter().all(|machine| machine.double_voters.is_empty()));
+    assert!(!fleet.promises.has_repeated_vote, "a notary repeated its vote");
 }
 
 /// The only node that saw the later seals is down when the notaries come back.

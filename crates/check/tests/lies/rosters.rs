@@ -72,14 +72,16 @@ fn former_notaries_speak_neither_for_a_correct_node_nor_for_a_later_roster() {
 
 /// Thieves of the former keys could have made the same bytes, so no offline check can do better.
 #[test]
-fn once_its_notaries_have_new_keys_a_saved_answer_is_confirmed_only_by_the_roster_of_its_time() {
+#[should_panic(expected = "a true answer is not confirmed")]
+fn known_issue_a_saved_answer_is_confirmed_after_its_notaries_get_new_keys() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     let (proof, answer) = sealed_by_founders(&stage, stage.head(0));
     let file = save_answer(&answer, &proof, stage.cluster.rosters(), &operator());
     let of_its_time = stage.cluster.clone();
     replace_the_keys_of_notaries(&mut stage);
-    assert!(!check_file(file.as_bytes(), &stage.cluster).unwrap().is_confirmed());
     assert!(check_file(file.as_bytes(), &of_its_time).unwrap().is_confirmed());
+    let today = check_file(file.as_bytes(), &stage.cluster).unwrap();
+    assert!(today.is_confirmed(), "a true answer is not confirmed");
 }
 
 /// `r-0` lies and keeps its key. With the former keys of the others it seals a second log of its own.

@@ -140,21 +140,36 @@ fn a_dead_rack_is_retired_and_hands_over_its_logs_if_it_comes_back() {
 
 #[test]
 fn retiring_a_dead_keeper_names_a_log_that_had_moved_to_it() {
-    let mut site = Site::running_in_the_second_format(13);
+    assert_a_moved_log_is_named(Site::running(13), "r-8");
+}
+
+#[test]
+fn retiring_a_dead_keeper_names_a_moved_log_in_the_second_format() {
+    assert_a_moved_log_is_named(Site::running_in_the_second_format(13), "r-0");
+}
+
+/// A quorum of notaries must be left without the owner's keepers.
+fn assert_a_moved_log_is_named(mut site: Site, owner: &str) {
+    let witnesses = |site: &Site| {
+        let rosters = site.dir.rosters().unwrap();
+        let line = rosters.duties().witness_line(site.node(owner)).take(3);
+        Vec::from_iter(line.map(|it| rosters.latest().name(it).to_string()))
+    };
     write_history(&site);
-    for name in names(0..2) {
-        site.run(&["roster", "retire", &name]);
-        site.kill(&name);
+    for name in [owner, &witnesses(&site)[0]] {
+        site.run(&["roster", "retire", name]);
+        site.kill(name);
     }
-    let first = inquest_net::Request::Blocks { owner: site.node("r-0"), from: 0, until: 1 };
+    let keepers = witnesses(&site);
+    let first = inquest_net::Request::Blocks { owner: site.node(owner), from: 0, until: 1 };
     eventually(
         "a copy",
-        || matches!(site.call("r-4", &first), Ok(inquest_net::Response::Blocks(it)) if !it.is_empty()),
+        || matches!(site.call(&keepers[2], &first), Ok(inquest_net::Response::Blocks(it)) if !it.is_empty()),
     );
-    names(2..5).iter().for_each(|name| site.kill(name));
-    let output = site.command(&["roster", "retire", "r-4"]).output().unwrap();
+    keepers.iter().for_each(|name| site.kill(name));
+    let output = site.command(&["roster", "retire", &keepers[2]]).output().unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
-    assert!(said.contains("no running node has the log of: r-0"), "{output:?}");
+    assert!(said.contains(&format!("no running node has the log of: {owner}")), "{output:?}");
 }
 
 /// Without `r-13`, the three other dead nodes would be notaries.

@@ -37,7 +37,8 @@ fn a_seal_that_another_node_holds_is_used() {
 
 /// The other node is down while that time is sealed, so it cannot have the seal by chance.
 #[test]
-fn a_time_that_no_node_in_reach_has_a_seal_of_is_too_new() {
+#[should_panic(expected = "a sealed time is called too new")]
+fn known_issue_a_time_that_only_notaries_have_a_seal_of_is_answered() {
     let mut site = Site::running(8);
     site.kill(OTHER);
     let at = site.sealed_now();
@@ -45,5 +46,6 @@ fn a_time_that_no_node_in_reach_has_a_seal_of_is_too_new() {
     site.start(OTHER);
     eventually("the other node", || site.status(OTHER).is_some());
     let output = site.command(&["get", OTHER, WRITE, "--at", &at.to_string()]).output().unwrap();
-    assert_eq!(output.status.code(), Some(5), "{output:?}");
+    assert!(matches!(output.status.code(), Some(0 | 3 | 5)), "{output:?}");
+    assert_ne!(output.status.code(), Some(5), "a sealed time is called too new");
 }

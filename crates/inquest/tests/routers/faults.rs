@@ -131,6 +131,30 @@ fn complete_answers_are_true_while_daemons_are_paused_and_killed() {
     pause_and_kill("daemon");
 }
 
+/// The manual of release 0.4.0 set GoBGP up without graceful restart.
+#[test]
+fn complete_answers_are_true_beside_a_gobgp_that_marks_no_end_of_its_table() {
+    let Some(mut lab) = lab() else { return };
+    let file = lab.dir().join("r2/config");
+    let config = std::fs::read_to_string(&file).unwrap();
+    let without = config.replace(r#""enabled":true"#, r#""enabled":false"#);
+    assert_ne!(config, without);
+    std::fs::write(file, without).unwrap();
+    lab.kill("r2-daemon");
+    lab.start_daemon("r2").unwrap();
+    let mut trial = Trial { lab, samples: Vec::new(), changes: 0 };
+    let prefix = trial.change();
+    trial.sample(&prefix, true, "the daemon started");
+
+    trial.lab.kill("r2-tap");
+    let prefix = trial.change();
+    trial.sample(&prefix, false, "the tap was killed");
+    trial.lab.start_tap("r2").unwrap();
+    trial.sample(&prefix, false, "the tap started");
+    trial.sample(&prefix, true, "the tap has the table");
+    trial.judge();
+}
+
 #[test]
 fn a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
     let Some(lab) = lab() else { return };

@@ -448,7 +448,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_send_that_was_not_taken_has_its_line() {
+    fn a_send_that_was_not_taken_and_news_in_flight_have_their_lines() {
         use serde_json::{from_value, json};
 
         let time = "2027-01-05T03:19:44.209Z";
@@ -464,15 +464,24 @@ mod tests {
             "from": time, "to": time, "changes": 1, "first": "r-3@1", "last": "r-3@1",
             "cut": false, "causes": [],
         });
+        let news = json!({"from": "r-4", "to": "r-5", "since": time, "vertex": "r-4@7"});
         let answer = Answer {
+            in_flight: vec![from_value(news).unwrap()],
             root: Some("r-3@1".into()),
             bursts: Some(vec![from_value(burst).unwrap()]),
-            vertices: vec![vertex("r-3@1", "appear", None), vertex("r-0@2", "send", Some(note))],
+            vertices: vec![
+                vertex("r-3@1", "appear", None),
+                vertex("r-0@2", "send", Some(note)),
+                vertex("r-4@7", "in_flight", None),
+            ],
             ..Answer::default()
         };
         let text = Screen::new(&answer, TimeZone::UTC).verdict();
         let said = format!("r-0     sent offer(a) ({note})");
         assert!(text.lines().any(|it| it.starts_with("UNTAKEN") && it.ends_with(&said)), "{text}");
+        let pending = text.lines().find(|it| it.starts_with("PENDING")).expect(&text);
+        assert!(pending.contains("offer(a) is in flight from r-4 to r-5 since"), "{text}");
+        assert!(pending.ends_with("03:19:44.209"), "{text}");
     }
 
     #[test]
