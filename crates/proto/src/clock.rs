@@ -21,6 +21,8 @@ const DRIFT_PERIOD_MS: u64 = 5_000;
 /// And by one in this many while it is above both the seals and the wall clock, as when the
 /// cluster's time is ahead and slews back.
 const SLEW_PERIOD_MS: u64 = 5;
+/// For this long after its log was ahead of a seal, the floor sinks whatever the wall clock says.
+const AHEAD_MS: u64 = 60_000;
 /// Seals that slew back lose a millisecond in this many.
 const SEAL_SLEW_PERIOD_MS: u64 = 10;
 /// The pace of the seals is judged by so many of the last, which lie at least this far apart.
@@ -48,6 +50,8 @@ pub struct Clock {
     recent: VecDeque<(Time, Time)>,
     /// Whether those slew back. They are then taken to go on so until they meet the wall clock.
     is_slewing: bool,
+    /// Until then, on the steady clock, the wall clock is known to be ahead of the cluster's time.
+    ahead_until: Time,
     /// When the node last ran.
     awake: Time,
     waits_until: Option<Time>,
@@ -90,6 +94,14 @@ impl Clock {
         self.is_set |= is_prompt || now.wall <= self.upper_bound(now);
     }
 
+    /// A seal is dated after the blocks that it covers were closed, however late it arrives. So one
+    /// that is earlier than the end of this node's log shows that the node runs ahead.
+    pub(crate) fn observe_own_row(&mut self, now: Now, closed: Time, seal_time: Time) {
+        if closed.ms_since(seal_time) > DATE_LEAD_MS {
+            self.ahead_until = now.steady.plus_ms(AHEAD_MS);
+        }
+    }
+
     /// Each pair of seals has a vote, so a few that came late change nothing.
     fn judge_pace(&mut self, now: Now, seal_time: Time) {
         if self.recent.back().is_some_and(|&(_, last)| now.steady.ms_since(last) < PACE_STEP_MS) {
@@ -117,9 +129,10 @@ impl Clock {
             self.anchor = Some((seal_time, now.steady));
             return;
         };
-        if seal_time > floor || now.wall < floor {
+        let wall = if now.steady < self.ahead_until { now.wall.min(seal_time) } else { now.wall };
+        if seal_time > floor || wall < floor {
             let lowest = floor.minus_ms(now.steady.ms_since(heard) / SLEW_PERIOD_MS);
-            self.anchor = Some((seal_time.max(lowest).max(now.wall.min(floor)), now.steady));
+            self.anchor = Some((seal_time.max(lowest).max(wall.min(floor)), now.steady));
         }
     }
 

@@ -118,6 +118,10 @@ impl Clocks {
             is_ahead.then(|| self.tell_step_at.unwrap_or(now.steady.plus_ms(HOLD_MS)));
     }
 
+    pub fn is_slewing(&self, now: Now) -> bool {
+        now.wall.0.abs_diff(self.own(now).0) > MAX_OFFSET_MS
+    }
+
     pub fn is_wall_ahead(&self, now: Now) -> bool {
         now.wall.ms_since(self.own(now)) > MIN_STEP_MS
     }

@@ -1,4 +1,4 @@
-//! Wall clocks that step forward, and stay there.
+//! Wall clocks that step, and stay there.
 
 mod fleet;
 
@@ -47,6 +47,17 @@ fn short_steps_do_not_add_up_to_a_held_one() {
         fleet.run(5_000);
     }
     assert!(fleet.promises.latest().header.time < fleet.now().plus_ms(15_000));
+}
+
+#[test]
+fn a_large_committee_slews_as_fast_as_a_small_one() {
+    for nodes in [20, 150] {
+        let mut fleet = Fleet::healthy(nodes, 1);
+        fleet.set_clocks(-HOUR_MS);
+        fleet.run(60_000);
+        let lost_ms = fleet.now().ms_since(fleet.promises.latest().header.time);
+        assert!((5_500..8_000).contains(&lost_ms), "{lost_ms} ms on {nodes} nodes");
+    }
 }
 
 fn lead_ms(fleet: &Fleet) -> u64 {

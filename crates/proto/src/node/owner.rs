@@ -449,6 +449,9 @@ impl Owner {
                     out.extend([Output::Local(Input::Seal(seal.clone())), Output::Seal(seal)])
                 }
                 ReporterOutput::Sealed { header, row } => {
+                    if let Some(row) = &row {
+                        self.clock.observe_own_row(now, row.head.body.closed, header.time);
+                    }
                     self.clock.observe_seal(now, header.time);
                     if !self.clock.is_set() {
                         continue;

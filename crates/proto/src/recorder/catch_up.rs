@@ -73,14 +73,17 @@ impl CatchUp {
         now < self.unsteady_until
     }
 
-    /// How long the node has been away, if that is longer than it ever sleeps.
-    fn wake(&mut self, now: Time, timing: &Timing) -> Option<u64> {
+    /// How long the node has been away, if that is longer than it ever sleeps. A leap of the cluster's
+    /// time runs out the hold times just as an absence does.
+    fn wake(&mut self, Moment { steady: now, clock, .. }: Moment, timing: &Timing) -> Option<u64> {
         let gap_ms = now.ms_since(std::mem::replace(&mut self.awake, now));
-        let was_away = gap_ms > heartbeat_ms(timing).max(timing.block_ms).saturating_mul(3) / 2;
+        let leap_ms = clock.ms_since(std::mem::replace(&mut self.clock, clock));
+        let longest_sleep_ms = heartbeat_ms(timing).max(timing.block_ms).saturating_mul(3) / 2;
+        let was_away = gap_ms > longest_sleep_ms;
         if was_away {
             self.unsteady_until = now.plus_ms(timing.hold_ms.saturating_mul(UNSTEADY_HOLDS));
         }
-        self.patience_ms = match was_away && !self.is_waiting {
+        self.patience_ms = match gap_ms.max(leap_ms) > longest_sleep_ms && !self.is_waiting {
             true => max_patience_ms(timing),
             false => self.patience_ms.saturating_sub(gap_ms.min(max_patience_ms(timing) / 6)),
         };
@@ -96,8 +99,7 @@ impl Recorder {
     /// Comes first whenever the recorder runs.
     pub(super) fn wake(&mut self, now: Moment) {
         let timing = Timing { hold_ms: self.hold_ms(), ..self.timing() };
-        self.catch_up.clock = now.clock;
-        if let Some(away_ms) = self.catch_up.wake(now.steady, &timing) {
+        if let Some(away_ms) = self.catch_up.wake(now, &timing) {
             self.links.values_mut().for_each(|link| link.sender.excuse(now.steady, away_ms));
         }
         if !self.catch_up.is_waiting

@@ -19,6 +19,8 @@ pub(super) struct Greeting {
 const READ_CLOCKS_MS: u64 = 1_000;
 /// Every clock is read again within this many turns.
 const TURNS_FOR_ALL_CLOCKS: usize = 128;
+/// The same while the clocks slew. An old reading would hold this one back.
+const TURNS_WHILE_SLEWING: usize = 8;
 const DOUBT_MS: u64 = 5_000;
 
 impl Greeting {
@@ -44,7 +46,10 @@ impl Notary {
                 (unheard.collect(), self.height.intervals.repeat_ms())
             }
             None => {
-                let count = notaries.len().div_ceil(TURNS_FOR_ALL_CLOCKS);
+                let count = notaries.len().div_ceil(match self.clocks.is_slewing(self.now) {
+                    true => TURNS_WHILE_SLEWING,
+                    false => TURNS_FOR_ALL_CLOCKS,
+                });
                 self.greeting.turn = (self.greeting.turn + count) % notaries.len();
                 (
                     notaries.iter().cycle().skip(self.greeting.turn).take(count).collect(),

@@ -1,4 +1,4 @@
-//! The dates of a node that sees no seal while the cluster's time is off the wall clocks.
+//! The dates of a node while the cluster's time is off the wall clocks.
 
 use super::{Action, Trial};
 
@@ -30,6 +30,17 @@ fn a_node_that_is_cut_off_keeps_the_clusters_pace() {
         trial.run(15_000);
         trial.world.act(Action::Cut { side: vec![trial.owner], one_way: false });
         trial.run(AWAY_MS);
+        trial.assert_owner_keeps_time();
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_not_set_back_with_the_others_follows_the_seals() {
+    let mut trial = Trial::of_plain_node(63);
+    trial.world.act(Action::StepEveryClock(-HOUR_MS));
+    trial.world.act(Action::StepClock(trial.owner, HOUR_MS));
+    for _ in 0..30 {
+        trial.run(5_000);
         trial.assert_owner_keeps_time();
     }
 }

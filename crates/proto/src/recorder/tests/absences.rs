@@ -61,6 +61,25 @@ fn a_pause_of_the_whole_fleet_resets_nothing_and_sends_only_what_is_new() {
     }
 }
 
+#[test]
+fn a_leap_of_the_clusters_time_resets_nothing() {
+    for (seed, leap_ms) in (0..).zip([5_000, 8_000, 30_000, 3_600_000]) {
+        let mut wire = converged(4, seed);
+        wire.run(10_000);
+        for index in [2, 0, 3, 1] {
+            // No message may be on its way for an hour, so one that is forces a reset.
+            let count = if leap_ms < 60_000 { index as u32 } else { 0 };
+            wire.write(0, originations(10..10 + count), true);
+            wire.ends[index].clock_lead_ms = leap_ms;
+            wire.run(150);
+        }
+        wire.run(5_000);
+        assert_eq!(resets(&wire), [0; 4], "{leap_ms}");
+        assert_eq!(wire.holds(3, &route(12)), leap_ms < 60_000);
+        wire.audit();
+    }
+}
+
 /// The disks fill at another point of the block for each seed, with messages on their way.
 #[test]
 fn full_disks_are_waited_out_and_only_nodes_that_ran_on_reset_a_link() {
