@@ -10,7 +10,7 @@ One hub with false costs for over 32 links switched off the check of disputed li
 notes are checked. Past that budget, or without work left, the answer has a `LIMIT` line. Up to 16 hubs are set aside, and checked, before disputes are counted.
 Where notes and records differ, `Claim::Misnoted` is tried on that position.
 
-Left open: notes that make a way seem dearer and change no belief at the ends of the idle change, such as a peer's higher cost noted for a link; and `why-not`, which checks around filters only.
+Left open: notes that make a way seem dearer and change no belief at the ends of the idle change, such as a peer's higher cost noted for a link. `why-not` [followed later](false-notes-behind-a-cut-in-why-not.md).
 To read the whole region of each idle link would be most of the fleet. Two more have no fix by reading:
 
 - A noted reset that excuses a silent node's gap cannot be proven by its log, since a liar may also log one.

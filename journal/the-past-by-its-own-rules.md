@@ -7,8 +7,7 @@
 **Fix.** Lookups in one log use that log's rules at the record or time in question. What holds for a whole question uses `Graph::rules`: the asked node's at the end of the window.
 That includes observed tables, so a better rule now explains an earlier change only in a window that ends after the change of rules.
 
-Not changed, and with no failing case: the slice of a fleet's model still takes in later programs, a search for messages in transit still goes by the longest hold time
-of any version, and a question that names no node uses the latest `explain` rules.
+[The rest](later-rosters-changed-the-past.md) was fixed later.
 
 **Test.** `a_new_preference_changes_no_past_why_not_in_a_large_fleet` and `a_later_change_of_explanations_changes_no_past_answer`.
 

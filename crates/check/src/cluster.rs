@@ -173,15 +173,20 @@ impl Cluster {
         known.map(|roster| roster.timing.hold_ms).max().unwrap_or(u64::MAX)
     }
 
-    /// The longest that a correct node's send can take to be logged: its wait in the queue, the age
-    /// at which its batch is refused, and as much again for a wrong clock.
-    pub(crate) fn longest_transit_ms(&self) -> u64 {
-        self.longest_transit_under(u32::MAX)
+    /// The latest roster version that bears on a log under `version`. Earlier checkers went by all.
+    pub(crate) fn last_to_count(&self, version: u32) -> u32 {
+        if self.is_proof_before(5) { self.roster().version } else { version }
     }
 
-    /// The same, for a receiver that knew the rosters up to `version`.
+    /// The longest hold time that a node knew, if that is the same all through a log under `version`.
+    pub(crate) fn unraised_hold_ms(&self, version: u32) -> Option<u64> {
+        let [first, last] = [0, version].map(|it| self.longest_hold_ms(self.last_to_count(it)));
+        (first == last).then_some(last)
+    }
+
+    /// For a receiver that knew the rosters up to `version`.
     pub(crate) fn longest_transit_under(&self, version: u32) -> u64 {
-        self.longest_hold_ms(version).saturating_mul(inquest_log::MAX_LAG_HOLDS + 2)
+        longest_transit_ms(self.longest_hold_ms(version))
     }
 
     /// Whether the key of a statement had been replaced by `version`, so that a thief may hold it.
@@ -206,4 +211,10 @@ impl Cluster {
     pub fn latest_program(&self) -> &Arc<Program> {
         self.programs.last().expect("a chain is never empty")
     }
+}
+
+/// The longest that a correct node's send can take to be logged: its wait in the queue, the age at
+/// which its batch is refused, and as much again for a wrong clock.
+pub(crate) fn longest_transit_ms(hold_ms: u64) -> u64 {
+    hold_ms.saturating_mul(inquest_log::MAX_LAG_HOLDS + 2)
 }

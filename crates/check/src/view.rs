@@ -165,6 +165,18 @@ impl<'a> View<'a> {
         Ok(self.log.block_by_time(time)?.roster_version)
     }
 
+    /// The longest hold time that the node knew at `time`.
+    pub(crate) fn longest_hold_at(&self, time: Time) -> Read<u64> {
+        match self.cluster.unraised_hold_ms(self.head.roster_version) {
+            Some(hold_ms) => Ok(hold_ms),
+            None => Ok(self.cluster.longest_hold_ms(self.version_at(time)?)),
+        }
+    }
+
+    pub(crate) fn longest_transit_at(&self, time: Time) -> Read<u64> {
+        self.longest_hold_at(time).map(crate::cluster::longest_transit_ms)
+    }
+
     /// False if its first block covers `time`, and has no record by then. A log under the first
     /// roster is as old as the cluster.
     pub(crate) fn had_begun(&self, time: Time) -> Read<bool> {

@@ -23,7 +23,10 @@ impl Pinned {
     pub fn choose(&self, newest: &Certified, cluster: &Cluster, to: Time) -> Certified {
         let (pinned, version) = (&mut *self.0.lock(), cluster.roster().version);
         let age_ms = |seal: &Certified| newest.time().ms_since(seal.time());
-        pinned.retain(|(seal, then)| *then == version && age_ms(seal) <= MAX_AGE_MS);
+        // A later one than the newest has been lost.
+        pinned.retain(|(seal, then)| {
+            *then == version && seal.time() <= newest.time() && age_ms(seal) <= MAX_AGE_MS
+        });
         let serves =
             |seal: &Certified| seal.horizon().ms_since(to) >= MIN_MARGIN_MS.max(age_ms(seal));
         if let Some((seal, _)) = pinned.iter().find(|(seal, _)| serves(seal)) {

@@ -1,4 +1,5 @@
-//! Getting a recent seal. Any later seal gives the same past, so the newest is always the best.
+//! Getting a recent seal. Any later seal gives the same past, so the newest is the best, unless the
+//! notaries have lost it.
 //!
 //! The asker's roster may be old, and its notaries all liars by now. They cannot make up a correct
 //! node's head, so a seal in which most nodes have a recent one shows that the roster is current.
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::{Certified, Cluster, Seal};
 use inquest_net::{Client, Dir, Request, Response};
@@ -20,6 +22,7 @@ use crate::AskError;
 use crate::hedge::{Race, Turn};
 use crate::lane::{Size, in_lane};
 use crate::liveness::is_down;
+use crate::rollbacks::sealing_at;
 
 /// A seal that is older than this, and two seal intervals, may be a liar's pick.
 const FRESH_MS: u64 = 1_000;
@@ -159,6 +162,7 @@ impl Seals {
         let request = Request::Seal { after };
         let call = async |node| (node, client.call(node, &request).await);
         let (mut race, mut most) = (Race::new(), sources.len() * 2 / 3 + 1);
+        let (mut offers, liars) = (Vec::new(), sources.len().saturating_sub(1) / 3);
         loop {
             match race.turn(!sources.is_empty()).await {
                 Turn::Start => sources.pop().into_iter().for_each(|node| {
@@ -166,6 +170,7 @@ impl Seals {
                 }),
                 Turn::Reply((node, Ok(Response::Seal(seal)))) => {
                     if let Some(seal) = seal {
+                        offers.extend(after.is_none().then(|| (node, Seal::clone(&seal))));
                         self.adopt(client, node, *seal).await;
                     }
                     if self.is_fresh() {
@@ -177,7 +182,38 @@ impl Seals {
                     }
                 }
                 Turn::Reply(_) => {}
-                Turn::Over => return,
+                Turn::Over => break,
+            }
+        }
+        self.give_up_lost_seal(client, offers, liars).await;
+    }
+
+    /// Goes back to the best of the notaries' `offers`, if none is as late as the known seal, and more of them
+    /// have halted than may be `liars`. The logs may no longer reach its heads.
+    async fn give_up_lost_seal(
+        &self,
+        client: &Client,
+        mut offers: Vec<(NodeId, Seal)>,
+        liars: usize,
+    ) {
+        let cluster = self.cluster();
+        let rank = |seal: &Seal| seal.header.rank(cluster.rosters());
+        let known = self.known.lock().seal.as_ref().map(|it| rank(it.seal()));
+        if offers.iter().any(|(_, seal)| Some(rank(seal)) == known) {
+            return;
+        }
+        offers.retain(|(_, seal)| Some(rank(seal)) < known);
+        let sealing =
+            |it: &(NodeId, Seal)| tokio::time::timeout(CANVASS_WAIT, sealing_at(client, it.0));
+        let sealing = join_all(Vec::from_iter(offers.iter().map(sealing))).await;
+        if sealing.into_iter().filter_map(|it| it.ok()??.halt).count() <= liars {
+            return;
+        }
+        offers.sort_by_key(|(_, seal)| rank(seal));
+        while let Some((_, seal)) = offers.pop() {
+            if let Some(seal) = self.checked(seal).await {
+                self.known.lock().seal = Some(seal);
+                return;
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use inquest_roster::NodeId;
-use inquest_rules::{Program, TableId, Tuple, Value};
+use inquest_rules::{Program, Slice, TableId, Tuple, Value};
 use itertools::Itertools;
 
 use super::pairs::Pairs;
@@ -90,9 +90,10 @@ impl FleetNotes {
     pub(crate) fn filters<'a>(
         &'a self,
         names: &Program,
+        slice: &Slice,
     ) -> impl Iterator<Item = &'a Noted> + use<'a> {
         let tables =
-            names.tables().iter().map(|it| it.id).filter(|&it| names.is_negated(it)).collect_vec();
+            names.tables().iter().map(|it| it.id).filter(|&it| slice.negates(it)).collect_vec();
         let has_earlier = self.tables().iter().any(|it| tables.contains(it));
         let all =
             self.changes.iter().rev().chain(if has_earlier { &self.earlier[..] } else { &[] });

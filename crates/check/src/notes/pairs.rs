@@ -1,22 +1,22 @@
 //! Whether the two ends of each link have noted the same value for it.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inquest_roster::NodeId;
 use inquest_rules::Program;
 use itertools::Itertools;
 
 use super::{FleetNotes, Note, Noted};
 
-/// If more nodes differ from a peer, the fleet's links just have another value at each end.
-const MAX_DISPUTED: usize = 32;
-const MAX_HUBS: usize = 16;
+/// Links that so many liars can account for are checked in a fleet of any size.
+const MIN_LIARS: usize = 32;
+const NODES_PER_LIAR: usize = 20;
 
 /// Of the nodes whose notes are known.
 #[derive(Debug)]
 pub(crate) struct Pairs {
     /// Whether some two end with other values in their inputs that name each other.
     pub is_lopsided: bool,
-    /// Of the links that both have noted: any hubs that have many, and both ends of the rest, if those are few.
+    /// Of the links that both have noted: any hubs that have many, and both ends of the rest, if liars can account for all.
     pub disputed: Vec<NodeId>,
 }
 
@@ -36,23 +36,29 @@ impl Pairs {
                 && fleet.unknown.iter().all(|it| !ends.contains(&it.0))
         });
         let noted = links.iter().filter(|(_, notes)| notes.iter().all(Option::is_some));
-        let disputed = suspects(noted.map(|(&(_, ends), _)| ends).collect());
+        let nodes = fleet.earlier.last().map_or(0, |it| it.node.index() + 1);
+        let liars = nodes.div_ceil(NODES_PER_LIAR).max(MIN_LIARS);
+        let disputed = suspects(noted.map(|(&(_, ends), _)| ends).sorted().collect(), liars);
         Self { is_lopsided: !links.is_empty(), disputed }
     }
 }
 
-/// One lying hub differs from all its peers. So those that differ most are set aside until the rest are few.
-fn suspects(mut links: Vec<[NodeId; 2]>) -> Vec<NodeId> {
-    let mut hubs = Vec::new();
-    while hubs.len() <= MAX_HUBS {
-        let counts = links.iter().flatten().copied().counts();
-        if counts.len() <= MAX_DISPUTED {
-            return hubs.into_iter().chain(counts.into_keys().sorted()).collect();
+/// Each liar accounts for one of a set of links with no common end. With more, the fleet's links just have
+/// another value at each end. A hub that differs from more peers than can lie is checked without them.
+fn suspects(links: Vec<[NodeId; 2]>, liars: usize) -> Vec<NodeId> {
+    let mut apart = HashSet::default();
+    for ends in &links {
+        if ends.iter().all(|end| !apart.contains(end)) {
+            apart.extend(*ends);
         }
-        hubs.extend(counts.into_iter().max_by_key(|&(node, count)| (count, node)).map(|it| it.0));
-        links.retain(|ends| ends.iter().all(|end| hubs.last() != Some(end)));
     }
-    Vec::new()
+    if apart.len() > 2 * liars {
+        return Vec::new();
+    }
+    let counts = links.iter().flatten().copied().counts();
+    let is_hub = |node: &NodeId| counts[node] > liars;
+    let rest = links.into_iter().filter(|ends| !ends.iter().any(is_hub)).flatten();
+    counts.keys().copied().filter(is_hub).sorted().chain(rest.sorted().dedup()).collect()
 }
 
 fn value(note: &Note) -> Option<&[u8]> {
@@ -67,11 +73,20 @@ mod tests {
     fn a_hub_that_differs_from_all_its_peers_hides_no_other_dispute() {
         let spokes = (10..100).map(|peer| [NodeId(0), NodeId(peer)]);
         let links = spokes.chain([[NodeId(3), NodeId(4)]]).collect();
-        assert_eq!(suspects(links), [0, 3, 4].map(NodeId));
+        assert_eq!(suspects(links, MIN_LIARS), [0, 3, 4].map(NodeId));
     }
 
     #[test]
     fn nobody_is_suspected_if_every_link_has_two_costs() {
-        assert_eq!(suspects((0..500).map(|it| [NodeId(it), NodeId(it + 1)]).collect()), []);
+        assert_eq!(
+            suspects((0..500).map(|it| [NodeId(it), NodeId(it + 1)]).collect(), MIN_LIARS),
+            []
+        );
+    }
+
+    #[test]
+    fn all_the_liars_of_a_fleet_cannot_switch_the_check_off() {
+        let links = (0..120).map(|it| [NodeId(2 * it), NodeId(2 * it + 1)]).collect();
+        assert_eq!(suspects(links, 120), (0..240).map(NodeId).collect_vec());
     }
 }

@@ -363,7 +363,7 @@ fn senders(view: &View, scope: &Scope, belief: &Pattern) -> Read<Vec<(NodeId, Pa
 /// No message is on its way for longer than the longest transit, which may pass the lookback.
 fn is_unacknowledged(view: &View, scope: &Scope, send: &Pattern) -> Read<bool> {
     let Some(peer) = send.peer().filter(|_| send.is_outgoing()) else { return Ok(false) };
-    let since = scope.from.minus_ms(view.cluster.longest_transit_ms());
+    let since = scope.from.minus_ms(view.longest_transit_at(scope.to)?);
     let is_lost = view.log.loss_before(scope.to)?.is_some_and(|lost_until| since <= lost_until);
     let start = if is_lost { 0 } else { view.block_by_time(since)?.start };
     let (end, reach) = (view.block_by_time(scope.to)?.end, Reach { only_last: true, ..Reach::ALL });

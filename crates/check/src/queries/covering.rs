@@ -44,9 +44,9 @@ impl Covering {
                 break;
             }
         }
+        let from = earliest_send(view.longest_transit_at(scope.to)?, scope, *from);
         let ask = |keys| {
-            let window =
-                Box::new(Window { keys, from: earliest_send(view.cluster, scope, *from), to: *to });
+            let window = Box::new(Window { keys, from, to: *to });
             LogQuery::SentCovering { window, longest: prefixes.len() as u8 }
         };
         let questions = sends.into_iter().map(|(peer, keys)| (peer, ask(keys))).collect();

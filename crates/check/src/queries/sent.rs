@@ -96,7 +96,7 @@ impl Sent {
         // An acknowledgement may even be dated before the send.
         let is_ahead = !sent.is_unsealed && held.is_some_and(|(it, _)| it.until > sent.until);
         if let Some(peer) = pattern.peer().filter(|_| sent.behind || is_ahead) {
-            let hold_ms = view.cluster.longest_hold_ms(view.head.roster_version);
+            let hold_ms = view.longest_hold_at(time)?;
             sent.roster_version = version_by(view, time.minus_ms(hold_ms), time)?;
             sent.acks = latest_acks(view, peer, now()?).collect::<Read<_>>()?;
             if let Some(cursor) = unacked {

@@ -61,10 +61,15 @@ impl Graph<'_> {
         };
         let beyond = under.filter(|&at| !drawing.ids.contains(&self.id(&self.vertices[at].id)));
         let skips = (beyond.is_some() || task.query().is_some_and(only_guides))
-            && self.logs.get(&node).and_then(|log| log.unheard()) == Some(LACKS_PAGES)
-            && self.cluster.may_lack_pages(crate::CHECKER);
+            && self.is_left_out_of_proof(node);
         self.older.unchecked.extend(beyond.filter(|_| skips));
         skips
+    }
+
+    /// Whether a page of a log is missing only because an earlier checker did not read it.
+    pub fn is_left_out_of_proof(&self, node: NodeId) -> bool {
+        self.logs.get(&node).and_then(|log| log.unheard()) == Some(LACKS_PAGES)
+            && self.cluster.may_lack_pages(crate::CHECKER)
     }
 
     /// Whether a vertex is unverified only because of that. A search passes through it, but it links nothing.

@@ -49,7 +49,8 @@ pub(crate) fn asked_of_strangers(
 impl Graph<'_> {
     /// The nodes that it has not heard from, and that are not known to have been quiet.
     pub(super) fn unquiet_among(&mut self, strangers: &Strangers) -> Vec<NodeId> {
-        let window = strangers.window(self.cluster, &self.question.scope);
+        let window =
+            strangers.window(self.longest_transit_at(strangers.node), &self.question.scope);
         let question = Task::Query(LogQuery::Quiet(Box::new(window.clone())));
         self.has_asked_fleet = true;
         let known = self.findings.unquiet.read().get(&question).cloned();

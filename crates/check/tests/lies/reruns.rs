@@ -2,12 +2,13 @@
 
 use inquest_check::answer::Status;
 use inquest_check::{Answer, Subject};
-use inquest_log::Entry;
+use inquest_log::notes::Note;
+use inquest_log::{Entry, ResetReason};
 use inquest_roster::{Standing, Time};
 use inquest_rules::{Cause, Event, STANDARD};
 
 use crate::bursts::{LINE, ORIGIN, burst, quiet};
-use crate::stage::{ROUTE, Stage, id};
+use crate::stage::{ROUTE, Reading, Stage, id};
 
 const RULES: &str = "
     input on(k: text). input down(peer: node). input yes(k: text). input room(k: text -> n: int).
@@ -486,40 +487,60 @@ fn a_neighbour_with_nothing_to_say_is_a_gap_until_it_is_sealed() {
     }
 }
 
-/// `r-2` has all its routes from `r-1`, so only `r-3` has anything to drop when it falls silent.
 #[test]
 fn a_neighbour_that_answers_nothing_is_no_gap_once_another_has_given_it_up() {
-    let ask = |is_dead: bool, is_given_up: bool, answers: bool| {
-        let mut stage = Stage::new(&[(0, 1, 9), (1, 2, 1), (2, 3, 1)]);
-        stage.put(0, "originate(11.0.0.0/8)");
-        stage.wait(3);
-        stage.open(2, 1);
-        stage.deliver(2, 1);
-        stage.close(1_000);
-        stage.nodes[2].is_dead = is_dead;
-        for second in 0..20 {
-            if second == 5 && is_given_up {
-                stage.reset(3, 2);
-            }
-            let other = format!("originate(12.{second}.0.0/16)");
-            stage.put(0, if second == 19 { ORIGIN } else { &other });
-            let offer = stage.tell(0, 1);
-            stage.accept(1, &offer);
-            let offer = stage.tell(1, 2);
-            if answers {
-                stage.accept(2, &offer);
-                stage.deliver(2, 1);
-            }
-            stage.close(1_000);
-        }
-        burst(&stage, 1, ROUTE)
-    };
-    let [dead, cut_off] = [true, false].map(|is_dead| ask(is_dead, true, false));
+    let give_up = |stage: &mut Stage| stage.reset(3, 2);
+    let [dead, cut_off] = [true, false].map(|is_dead| beside_silence(is_dead, false, give_up));
     assert!(dead.is_clean() && cut_off.is_clean(), "{dead:#?} {cut_off:#?}");
     assert_eq!(dead.vertices, cut_off.vertices);
-    for partial in [ask(true, false, false), ask(true, true, true)] {
+    for partial in [beside_silence(true, false, |_| {}), beside_silence(true, true, give_up)] {
         assert!(partial.missing.iter().any(|gap| gap.node == "r-2"), "{partial:#?}");
     }
+}
+
+#[test]
+fn a_reset_that_is_only_noted_excuses_no_gap() {
+    let answer = beside_silence(true, false, |stage| {
+        stage.put(3, "originate(13.0.0.0/8)");
+        stage.retract(3, "originate(13.0.0.0/8)");
+        stage.nodes[3].misnotes = Some(|body| {
+            let lists = body.changes.iter_mut().chain(body.book.iter_mut().map(|it| &mut it.list));
+            for note in lists.flat_map(|list| &mut list.notes) {
+                if matches!(note.what, Note::Input { present: false, .. }) {
+                    note.what = Note::Reset { peer: id(2), reason: ResetReason::Silent };
+                }
+            }
+        });
+    });
+    assert!(answer.missing.iter().any(|gap| gap.node == "r-2"), "{answer:#?}");
+    assert_eq!(answer.named(), ["r-3 misnoted"]);
+}
+
+/// `r-2` has all its routes from `r-1`, so only `r-3` has anything to drop when it falls silent.
+fn beside_silence(is_dead: bool, answers: bool, meanwhile: fn(&mut Stage)) -> Answer {
+    let mut stage = Stage::new(&[(0, 1, 9), (1, 2, 1), (2, 3, 1)]);
+    stage.put(0, "originate(11.0.0.0/8)");
+    stage.wait(3);
+    stage.open(2, 1);
+    stage.deliver(2, 1);
+    stage.close(1_000);
+    stage.nodes[2].is_dead = is_dead;
+    for second in 0..20 {
+        if second == 5 {
+            meanwhile(&mut stage);
+        }
+        let other = format!("originate(12.{second}.0.0/16)");
+        stage.put(0, if second == 19 { ORIGIN } else { &other });
+        let offer = stage.tell(0, 1);
+        stage.accept(1, &offer);
+        let offer = stage.tell(1, 2);
+        if answers {
+            stage.accept(2, &offer);
+            stage.deliver(2, 1);
+        }
+        stage.close(1_000);
+    }
+    burst(&stage, 1, ROUTE)
 }
 
 /// A node that is cut off is not sealed until it is back, and till then looks like a dead one.

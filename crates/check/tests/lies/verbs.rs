@@ -118,6 +118,17 @@ fn a_receive_reads_the_same_as_the_root_and_as_a_cause() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it reads otherwise")]
+fn known_issue_an_input_reads_the_same_as_the_root_and_as_a_cause() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.put(1, "link(r-0, 5)");
+    stage.wait(1);
+    let root = stage.why(1, "link(r-0)").vertices.swap_remove(0);
+    let cause = stage.why(1, ROUTE).vertices.into_iter().find(|it| it.id == root.id).unwrap();
+    assert_eq!(cause.before, root.before, "it reads otherwise");
+}
+
 const TOKEN: &str = "
     input partner(peer: node). input first(). choice pass(-> round: int).
     message token(peer: node -> round: int). derived holds(-> round: int).

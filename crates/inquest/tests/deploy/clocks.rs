@@ -1,8 +1,7 @@
 //! Wrong wall clocks, on one machine and on all. These tests need `faketime`.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -319,13 +318,9 @@ fn assert_asked_line_repeats(site: &Site, question: &[&str]) {
 }
 
 fn through_a_gateway(site: &Site, question: &[&str]) -> Value {
-    let mut serve = site.command(&["serve", "--listen", "127.0.0.1:0", "--json"]);
-    let mut gateway = serve.stdout(Stdio::piped()).spawn().unwrap();
-    let line = BufReader::new(gateway.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
-    let url = serde_json::from_str::<Value>(&line).unwrap()["url"].as_str().unwrap().to_owned();
-    let output = site.command(question).args(["--json", "--gateway", &url]).output();
-    gateway.kill().and_then(|()| gateway.wait()).unwrap();
-    let output = output.unwrap();
+    let gateway = site.serve();
+    let output =
+        site.command(question).args(["--json", "--gateway", &gateway.url]).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     serde_json::from_slice(&output.stdout).unwrap()
 }

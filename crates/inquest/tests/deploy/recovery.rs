@@ -96,6 +96,29 @@ fn the_manuals_steps_keep_each_write_that_a_disk_has_and_make_the_rest_a_gap() {
     assert!(site.faults().iter().all(|fault| fault.kind != FaultKind::Lied));
 }
 
+#[test]
+fn a_gateway_that_ran_through_a_restore_answers_about_the_time_before_the_backup() {
+    let mut site = Site::running(NODES);
+    let (restored, gateway) = (quorum_and_keepers(&site), site.serve());
+    site.put("r-0", WRITE);
+    let at = site.sealed_now().to_string();
+    site.sealed_now();
+    restored.iter().for_each(|name| site.kill(name));
+    restored.iter().for_each(|name| back_up(&site, name));
+    start(&mut site, &restored);
+    site.put("r-0", "originate(10.5.0.0/16)");
+    site.run(&["get", "r-0", WRITE, "--gateway", &gateway.url]);
+
+    restore(&mut site, &restored);
+    eventually("status to say so", || site.printed(&["status"]).contains("`inquest recover"));
+    eventually("the gateway's answer", || {
+        let direct = site.run(&["get", "r-0", WRITE, "--at", &at]);
+        let ask = ["get", "r-0", WRITE, "--at", &at, "--json", "--gateway", &gateway.url];
+        let answer: Value = serde_json::from_str(&site.printed(&ask)).unwrap_or_default();
+        ["complete", "digest", "seal"].iter().all(|&field| answer[field] == direct[field])
+    });
+}
+
 /// The nodes that keep their disks are down from before the backup.
 #[test]
 fn a_write_that_no_disk_knows_of_is_a_gap() {

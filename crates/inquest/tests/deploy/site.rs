@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use inquest_check::{Cluster, Fault};
@@ -360,5 +360,28 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     while !holds() {
         assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
         std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// It runs until it is dropped.
+pub struct Gateway {
+    pub url: String,
+    process: Child,
+}
+
+impl Site {
+    pub fn serve(&self) -> Gateway {
+        let mut serve = self.command(&["serve", "--listen", "127.0.0.1:0", "--json"]);
+        let mut process = serve.stdout(Stdio::piped()).spawn().unwrap();
+        let line =
+            BufReader::new(process.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        let url = serde_json::from_str::<Value>(&line).unwrap()["url"].as_str().unwrap().to_owned();
+        Gateway { url, process }
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        let _gone = self.process.kill().and_then(|()| self.process.wait());
     }
 }

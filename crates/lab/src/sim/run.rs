@@ -156,17 +156,6 @@ fn awaits_full_witness(world: &World, plan: &Plan, owner: NodeId) -> bool {
         && usual.any(|witness| !world.is_liar(witness) && was_full(witness))
 }
 
-/// Whether over a third of a seal's notaries have new keys since.
-fn has_former_notaries(world: &World, seal: &Certified) -> bool {
-    let (rosters, version) = (world.cluster.rosters(), seal.seal().header.roster_version);
-    let then = rosters.up_to(version).expect("the world has every version");
-    let has_new_key = |node: &&NodeId| {
-        then.latest().nodes[node.index()].key != rosters.latest().nodes[node.index()].key
-    };
-    let notaries = then.duties().notaries();
-    3 * notaries.iter().filter(has_new_key).count() > notaries.len()
-}
-
 /// `logs` are those that have been read so far.
 fn truth<'a>(world: &'a World, seal: &Certified, mut logs: Vec<SealedLog>) -> Truth<'a> {
     world.nodes().for_each(|node| logs[node.index()].extend_from(world, seal, node));
@@ -219,8 +208,8 @@ impl Run {
         let truth = truth(world, &seal, logs);
         let answers = Answers::new(&truth, &world.history.damaged, &self.asked[earlier..]);
         let mut broken = answers.violations();
-        // Offline, such a seal must be refused, since thieves of the old keys could have made it.
-        if has_former_notaries(world, &seal) {
+        // Offline, such a seal is refused before any page is read, since thieves of the old keys could have made it.
+        if !seal.seal().has_correct_signer(world.cluster.rosters()) {
             broken.retain(|it| it.kind != "gives another answer offline");
         }
         self.broken_at_the_time.append(&mut broken);

@@ -7,11 +7,16 @@ use inquest_roster::{NodeId, Roster};
 use inquest_rules::{Model, Pattern, Program, Slice, Tuple};
 use itertools::{Either, Itertools};
 
+use crate::cap::Cap;
 use crate::notes::{FleetNotes, Note, Noted, NotesQuery, Unknown};
 use crate::queries::{Finding, LastChange, SMALL_FLEET, floods};
 use crate::verdict::graph::Graph;
 use crate::verdict::notes::{End, MAX_REGIONS, region};
 use crate::{LogQuery, Task};
+
+/// Each costs a log.
+const CUT_ENDS: Cap =
+    Cap::new(256, "notes were held against the logs at only {} ends of the links that are down");
 
 /// What the nodes have noted of the inputs of a slice.
 pub(super) struct Fleet<'w> {
@@ -46,14 +51,15 @@ impl<'w> Graph<'w> {
         self.noted(own).and(self.noted(shared)).map(drop)
     }
 
-    /// What some keys depend on under any of the cluster's rules, with what allows each choice there.
-    pub(in crate::verdict) fn slice(&self, keys: &Pattern) -> Slice<'w> {
-        let versions = self.cluster.rosters().versions();
-        let programs = versions.filter_map(|it| Some(&**self.cluster.program(it.version)?));
-        let programs = programs.unique_by(|&it| std::ptr::from_ref(it)).collect_vec();
+    /// What some keys depend on, with what allows each choice there.
+    pub(in crate::verdict) fn slice_of(
+        &self,
+        programs: &[&'w Program],
+        keys: &Pattern,
+    ) -> Slice<'w> {
         let mut asked = vec![keys.keys_only()];
         loop {
-            let slice = Slice::new(&programs, &asked);
+            let slice = Slice::new(programs, &asked);
             let mut choices = slice.given();
             choices.retain(|it| self.is_choice_table(it) && !asked.contains(it));
             if choices.is_empty() {
@@ -104,7 +110,7 @@ impl<'w> Graph<'w> {
         let (own, shared) = self.own_and_shared(&slice);
         let (own, shared) = (self.noted(own), self.noted(shared));
         let (mut notes, slice) = ([shared?, own?], Arc::new(slice));
-        self.check_suspects(&slice, &mut notes);
+        self.check_suspects(roster, &slice, &mut notes);
         let (mut model, [shared, own]) = (self.models().model_of(slice, &notes, End::First), notes);
         let fleet = Fleet { roster, own, shared };
         let usual = self.cluster.program(roster.version).map(|it| &**it);
@@ -151,20 +157,73 @@ impl<'w> Graph<'w> {
             if trial.select(asked, &keys).ne(actual.select(asked, &keys)) {
                 continue;
             }
-            for beliefs in slice.messages() {
-                let held =
-                    self.state(node, &beliefs, Some(root)).into_iter().flat_map(|it| &it.held);
-                let held = held.filter_map(|it| Some(&it.entry.event()?.tuple));
-                suspects.extend(self.named_off_the_model(&actual, node, held));
-            }
+            suspects.extend(self.named_in_other_beliefs(&actual, node));
             suspects.extend(region(&actual, &trial, &[(node, None)]).into_iter().map(|it| it.0));
         }
         Some(suspects)
     }
 
+    /// Both ends of each link that is down between two members with known notes, the latest first.
+    pub(super) fn cut_ends(&self, roster: &Roster, notes: [&FleetNotes; 2]) -> Vec<NodeId> {
+        let names = self.cluster.latest_program();
+        let ends = |noted: &Noted| match &noted.what {
+            Note::Input { tuple, present, .. }
+                if *present == self.rules.is_negated(tuple.table()) =>
+            {
+                Some([noted.node, names.nodes_named(tuple).next()?])
+            }
+            Note::Reset { peer, .. } => Some([noted.node, *peer]),
+            _ => None,
+        };
+        let unknown: HashSet<_> = notes.iter().flat_map(|it| &it.unknown).map(|it| it.0).collect();
+        let is_known = |node: &NodeId| {
+            roster.is_active(*node) && self.seal.row(*node).is_some() && !unknown.contains(node)
+        };
+        let cuts = notes[0].eventful().sorted_by_key(|it| it.time).rev().filter_map(ends);
+        cuts.filter(|it| it.iter().all(is_known)).flatten().unique().collect()
+    }
+
+    /// False notes behind a link that is down can make it seem idle. The beliefs at its ends show that.
+    fn behind_cuts(
+        &mut self,
+        roster: &Roster,
+        slice: &Arc<Slice<'w>>,
+        notes: &[Arc<FleetNotes>; 2],
+    ) -> Vec<NodeId> {
+        let ends = self.cut_ends(roster, [&notes[0], &notes[1]]);
+        if ends.is_empty() || self.cluster.may_lack_pages(5) {
+            return Vec::new();
+        }
+        let mut work = self.verifier.max_tried as u64;
+        // Trials on a model that does not settle rule nothing out.
+        let Ok(actual) =
+            self.models().settled_model_of(slice.clone(), notes, End::First, &mut work)
+        else {
+            return Vec::new();
+        };
+        let ends = CUT_ENDS.take(ends, self.cluster, &mut self.trails.limits);
+        ends.into_iter().flat_map(|node| self.named_in_other_beliefs(&actual, node)).collect()
+    }
+
+    fn named_in_other_beliefs(&mut self, model: &Model, node: NodeId) -> Vec<NodeId> {
+        let mut named = Vec::new();
+        for beliefs in model.slice().messages() {
+            let held = self.state(node, &beliefs, self.root).into_iter().flat_map(|it| &it.held);
+            let held = held.filter_map(|it| Some(&it.entry.event()?.tuple));
+            named.extend(self.named_off_the_model(model, node, held));
+        }
+        named
+    }
+
     /// Holds their notes against the logs, and those of peers that differ about a link. The shared come first.
-    fn check_suspects(&mut self, slice: &Arc<Slice<'w>>, notes: &mut [Arc<FleetNotes>; 2]) {
+    fn check_suspects(
+        &mut self,
+        roster: &Roster,
+        slice: &Arc<Slice<'w>>,
+        notes: &mut [Arc<FleetNotes>; 2],
+    ) {
         let mut suspects = self.around_filters(slice, notes).unwrap_or_default();
+        suspects.extend(self.behind_cuts(roster, slice, notes));
         suspects.extend(&notes[0].pairs(self.cluster.latest_program()).disputed);
         let (since, to) = (self.question.scope.cutoff(), self.question.scope.to);
         let (own, shared) = self.own_and_shared(slice);

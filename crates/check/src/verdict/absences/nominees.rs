@@ -85,8 +85,10 @@ impl<'w> Graph<'w> {
         let Some(roster) = self.large_fleet(node, &asked) else { return Some((Nominees::All, 0)) };
         let (slice, program) = (self.slice(&asked), &**self.cluster.program(roster.version)?);
         let (own, shared) = self.own_and_shared(&slice);
-        let mut notes = self.noted(own)?;
-        if !self.filters_in(&notes).is_empty() {
+        let (notes, links) = (self.noted(own), self.noted(shared.clone()));
+        let (mut notes, links) = (notes?, links?);
+        let has_cuts = !self.cut_ends(roster, [&links, &notes]).is_empty();
+        if !self.filters_in(&notes).is_empty() || has_cuts && !self.cluster.may_lack_pages(5) {
             notes = self.load_fleet(roster, self.slice(&asked))?.0.own;
         }
         let is_new = |it: &&Noted| !found.cures.contains(&(it.node, it.position));
@@ -200,8 +202,7 @@ impl<'w> Graph<'w> {
         lacking: &[Pattern],
     ) -> usize {
         let names = self.cluster.latest_program();
-        let is_open =
-            model.slice().messages().iter().any(|it| names.is_taken_from_anyone(it.table()));
+        let is_open = self.takes_from_anyone(model.slice());
         let severed = HashSet::from_iter(fleet.severed());
         let lacks =
             |&node: &NodeId| lacking.iter().any(|it| model.select(node, it).next().is_none());

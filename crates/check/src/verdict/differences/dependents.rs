@@ -72,12 +72,37 @@ impl Graph<'_> {
     /// Those whose keys would have other values at `until`: all, or those that bear on some `passing`
     /// values or follow from them. Gives the values that had come and gone.
     fn add_dependents_at(&mut self, until: Time, passing: &[&Passing]) -> Option<Vec<Passing>> {
+        let root = self.root?;
+        let may_focus = self.cluster.only_program().is_some() || !self.cluster.is_proof_before(5);
+        let Found { dependents, passing, inevitable, choices } =
+            self.find_dependents(until, passing, may_focus && !passing.is_empty())?;
+        self.rule_out(inevitable);
+        self.add_waiting();
+        let vertex =
+            |graph: &Self, (node, at)| graph.index_of(&Id::Record(node, at)).unwrap_or(root);
+        for (place, above) in dependents {
+            self.add_dependent(vertex(self, above), place);
+        }
+        for (place, above) in choices {
+            self.try_indirect(vertex(self, above), place);
+        }
+        self.add_waiting();
+        Some(passing)
+    }
+
+    /// What a key rests on under several programs is known only once each node's are, so it starts
+    /// again with no focus if it meets a second.
+    fn find_dependents(
+        &mut self,
+        until: Time,
+        passing: &[&Passing],
+        has_focus: bool,
+    ) -> Option<Found> {
         let (root, input) = (self.root?, self.undoable_root()?);
         let program = self.program_at(input.0, input.1.time, Some(root))?;
         let since = input.1.time.minus_ms(QUIET_MS).max(self.question.scope.cutoff());
         let names = &**self.cluster.latest_program();
-        // What a key rests on under several programs is known only once each node's are.
-        let focus = self.cluster.only_program().filter(|_| !passing.is_empty()).map(|program| {
+        let focus = has_focus.then(|| {
             let keys = passing.iter().filter_map(|it| names.pattern_of_key(it.key.key()));
             (passing, Slice::new(&[program], &keys.unique().collect_vec()))
         });
@@ -94,21 +119,10 @@ impl Graph<'_> {
         let found =
             Spread { graph: self, past: &mut past, names, input, focus, is_whole, has_grown }
                 .run(effects);
-        let found = past.finish(self, found);
-        let Found { dependents, passing, inevitable, choices } =
-            found.map_err(|_| self.could_not_rerun()).ok()??;
-        self.rule_out(inevitable);
-        self.add_waiting();
-        let vertex =
-            |graph: &Self, (node, at)| graph.index_of(&Id::Record(node, at)).unwrap_or(root);
-        for (place, above) in dependents {
-            self.add_dependent(vertex(self, above), place);
+        if has_focus && past.has_other_rules() {
+            return self.find_dependents(until, passing, false);
         }
-        for (place, above) in choices {
-            self.try_indirect(vertex(self, above), place);
-        }
-        self.add_waiting();
-        Some(passing)
+        past.finish(self, found).map_err(|_| self.could_not_rerun()).ok()?
     }
 }
 

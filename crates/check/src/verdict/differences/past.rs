@@ -307,6 +307,11 @@ impl<'w> Past<'w> {
         Ok(programs.into_iter().flat_map(of).sorted().dedup().collect())
     }
 
+    /// Whether some node that it has read was under other rules than the first.
+    pub fn has_other_rules(&self) -> bool {
+        self.programs.len() > 1
+    }
+
     /// Programs that have no loop can make one together.
     pub fn is_layered(&mut self, keys: &Pattern) -> bool {
         let is_layered = || !Program::is_recursive_among(&self.programs, keys.table());

@@ -7,21 +7,26 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use inquest_log::Unread;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Model, Pattern, Program, Tuple};
 use itertools::Itertools;
 
 use super::difference;
 use crate::LogQuery;
-use crate::notes::{FleetNotes, NotesQuery, mirror_image};
+use crate::cap::Cap;
+use crate::notes::{FleetNotes, NotesQuery, Unknown, mirror_image};
 use crate::verdict::graph::Graph;
 
 /// How much of a region is checked, from its edits outwards.
 const MAX_REGION: usize = 32;
 /// Around how many of the latest inputs that are for the asked key alone.
 pub(in crate::verdict) const MAX_REGIONS: usize = 8;
-/// The most logs that one check reads.
-const MAX_SUSPECTS: usize = 64;
+/// Each costs a log.
+const SUSPECTS: Cap = Cap::new(
+    256,
+    "only {} of the nodes whose notes could hide a cause were held against their logs",
+);
 
 /// Where a trial has other messages than the `actual` run: each node with the sender through which that
 /// reached it. The `edited` nodes come first.
@@ -82,7 +87,8 @@ impl Graph<'_> {
         nodes: &[NodeId],
     ) -> bool {
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
-        let mut nodes = nodes.iter().copied().unique().take(MAX_SUSPECTS).collect_vec();
+        let nodes = nodes.iter().copied().unique();
+        let mut nodes = SUSPECTS.take(nodes, self.cluster, &mut self.trails.limits);
         nodes.retain(|&node| {
             // What stands is found without a search, unless it is a reset.
             let resets = notes.eventful().filter(|it| it.node == node && it.values().count() == 0);
@@ -91,8 +97,10 @@ impl Graph<'_> {
             let query = LogQuery::Notes(Box::new(NotesQuery { since, ..query.clone() }));
             notes.unknown.iter().all(|it| it.0 != node)
                 && self.seal.row(node).is_some()
-                && self.notes_in_log(node, query).is_some_and(|found| {
-                    found.ok().is_none_or(|found| difference(node, found, notes, since).is_some())
+                && self.notes_in_log(node, query).is_some_and(|found| match found {
+                    Ok(found) => difference(node, found, notes, since).is_some(),
+                    Err(Unknown::Unread(Unread::Missing(_))) => !self.is_left_out_of_proof(node),
+                    Err(_) => true,
                 })
         });
         let before = notes.clone();

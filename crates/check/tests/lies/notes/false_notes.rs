@@ -71,6 +71,22 @@ fn a_false_cost_in_notes_hides_no_cut_from_why() {
 }
 
 #[test]
+#[should_panic(expected = "the cause is left out")]
+fn known_issue_a_noted_cost_that_matches_the_peers_hides_no_cut() {
+    let [truthful, lying] = [|_: &mut Body| {}, note_a_dear_link].map(|lie| {
+        let mut stage = misnoted(&DETOUR, 0, lie);
+        stage.put(5, "link(r-0, 99)");
+        stage.wait(70);
+        stage.put(6, ORIGIN);
+        let cut = format!("r-6@{}", stage.retract(6, "link(r-5, 1)"));
+        stage.wait(2);
+        (burst(&stage, 4, ROUTE), cut)
+    });
+    assert!(truthful.0.root_causes.contains(&truthful.1));
+    assert_names(&lying.0, &lying.1);
+}
+
+#[test]
 fn an_invented_filter_in_notes_hides_no_filter_from_why() {
     let mut stage = with_invented_filter(&DETOUR);
     take_detour(&mut stage);
@@ -86,6 +102,16 @@ fn an_invented_filter_in_notes_hides_no_cut_from_why() {
     let cut = format!("r-6@{}", stage.retract(6, "link(r-5, 1)"));
     stage.wait(2);
     assert_names(&burst(&stage, 4, ROUTE), &cut);
+}
+
+#[test]
+fn an_invented_filter_is_found_under_later_rules_that_have_none() {
+    let mut stage = with_invented_filter(&DETOUR);
+    stage.put(6, ORIGIN);
+    stage.retract(6, "link(r-5, 1)");
+    stage.wait(2);
+    let pattern = stage.pattern(ROUTE);
+    stage.assert_outlasts_later_rosters(Subject::Burst { node: id(4), pattern });
 }
 
 /// The peers of `r-5` are all nearer to the filter than the liar is.
@@ -116,6 +142,36 @@ fn a_false_cost_in_notes_hides_no_cut_from_why_not() {
 fn an_origin_that_notes_leave_out_hides_no_cut() {
     let (stage, cut) = cut_before_an_origin(leave_out_the_origin);
     assert_names(&burst(&stage, 4, ROUTE), &cut);
+}
+
+#[test]
+fn an_origin_that_notes_leave_out_hides_no_cut_from_why_not() {
+    let cuts: [fn(&mut Stage) -> Position; 2] =
+        [|it| it.retract(5, "link(r-6, 1)"), |it| it.retract(5, "link(r-4, 9)")];
+    for cut in cuts {
+        let [truthful, lying] = [|_: &mut Body| {}, leave_out_the_origin].map(|lie| {
+            let (mut stage, cut) = blocked_origin(lie, cut);
+            stage.wait(7);
+            let answer = stage.why_not(4, ROUTE);
+            assert_names(&answer, &cut);
+            answer
+        });
+        assert_eq!(lying.root_causes, truthful.root_causes);
+    }
+}
+
+/// `r-0` never had the route, and no notes have an origin.
+#[test]
+fn the_only_origin_hides_no_distant_cut_from_why_not_by_leaving_itself_out() {
+    let chain = (0..7).map(|node| (node, node + 1, 1)).collect_vec();
+    for (lie, at) in [|_: &mut Body| {}, leave_out_the_origin].into_iter().cartesian_product([4, 6])
+    {
+        let mut stage = misnoted(&chain, 7, lie);
+        let cut = format!("r-{at}@{}", stage.retract(at, &format!("link(r-{}, 1)", at + 1)));
+        stage.put(7, ORIGIN);
+        stage.wait(9);
+        assert_names(&stage.why_not(0, ROUTE), &cut);
+    }
 }
 
 #[test]

@@ -39,7 +39,7 @@ impl<'w> Graph<'w> {
         for (node, own) in by_node.into_iter().sorted_by_key(|it| it.0) {
             let found = self.why_not_query(node, WhyNotQuery::Standstill, Some(own[0].2));
             let Some(WhyNotFinding::Standstill(Some(standstill))) = found else { continue };
-            let since = standstill.since.minus_ms(self.cluster.longest_transit_ms());
+            let since = standstill.since.minus_ms(self.longest_transit_at(node));
             for send in self.sends_above(&own, ways) {
                 let (missed, stale) = self.missed_by(send, &own, ways, since).unwrap_or_default();
                 for (suspect, end) in missed.iter().zip(self.follow_paths(send, &missed)) {

@@ -1,7 +1,7 @@
 //! Whether a node could hear a peer, by its own log.
 
-use inquest_log::{Key, Record, ResetReason};
-use inquest_roster::{NodeId, Time};
+use inquest_log::{Entry, Key, Record, ResetReason};
+use inquest_roster::NodeId;
 use inquest_rules::Tuple;
 use itertools::Itertools;
 
@@ -9,7 +9,7 @@ use super::{Keys, Past, Unfit};
 use crate::notes::{Note, Noted, Unknown};
 use crate::queries::{Period, TrailFinding, is_exclusion};
 use crate::verdict::graph::Graph;
-use crate::{Task, TrailQuery};
+use crate::{LogQuery, Task, TrailQuery};
 
 /// How long after the end of its sealed log a node may have stopped.
 const UNSEALED_MS: u64 = 2_000;
@@ -192,20 +192,26 @@ impl<'w> Past<'w> {
     }
 
     /// The same for a peer that had offered the node nothing, so that no reset took anything. It must have
-    /// left the node's messages unanswered, and another node must have given it up for the same silence.
+    /// left the node's messages unanswered, and another node must have logged that it gave it up for the same silence.
     fn was_cut_off(
         &mut self,
         graph: &mut Graph<'w>,
         node: NodeId,
         peer: NodeId,
     ) -> Result<bool, Unfit> {
-        let (mut given_up, until) = (Vec::new(), self.period.until);
-        for it in self.notes.iter().take(1).flat_map(|it| it.eventful().chain(&it.changes)) {
+        let (mut given_up, until) = (Vec::<&Noted>::new(), self.period.until);
+        let notes = self.notes.first().cloned();
+        for it in notes.iter().flat_map(|it| it.eventful().chain(&it.changes)) {
             match it.what {
                 Note::Reset { peer: sender, reason: ResetReason::Silent } if sender == peer => {
-                    given_up.push(it.time);
+                    given_up.push(it);
                 }
-                Note::Opened { peer: sender } if sender == peer => return Ok(false),
+                Note::Opened { peer: sender } if sender == peer => {
+                    if graph.cluster.is_proof_before(5) {
+                        return Ok(false);
+                    }
+                    given_up.retain(|reset| reset.node != it.node);
+                }
                 _ => {}
             }
         }
@@ -220,10 +226,33 @@ impl<'w> Past<'w> {
         // A sender gives its session up after two hold times.
         let a_hold_before = graph.silent_from(node, send.time, None).ok_or(Unfit::Unread)?;
         let patience_ms = send.time.ms_since(a_hold_before).saturating_mul(2);
-        let is_alike = |time: &Time| time.0.abs_diff(send.time.0) <= patience_ms;
-        Ok(send.time < self.focus.since
-            && send.time.plus_ms(patience_ms) < until
-            && given_up.iter().any(is_alike))
+        if send.time >= self.focus.since || send.time.plus_ms(patience_ms) >= until {
+            return Ok(false);
+        }
+        given_up.retain(|it| it.time.0.abs_diff(send.time.0) <= patience_ms);
+        given_up.sort_by_key(|it| self.is_unknown(it.node));
+        for reset in given_up {
+            if graph.cluster.may_lack_pages(5) || self.is_logged(graph, reset, peer)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the log has a noted reset for silence. If not, its node is named.
+    fn is_logged(
+        &mut self,
+        graph: &mut Graph<'w>,
+        reset: &Noted,
+        peer: NodeId,
+    ) -> Result<bool, Unfit> {
+        let period = Period { since: reset.time.minus_ms(1), until: reset.time };
+        let query = TrailQuery::LastReset(Box::new((peer, period)));
+        let is_logged = matches!(self.finding(graph, reset.node, query)?,
+            TrailFinding::Record(Some(it)) if it.entry == Entry::Reset { peer, reason: ResetReason::Silent });
+        let proof = LogQuery::Misnoted(reset.position, [self.period.since, self.period.until]);
+        graph.misnoted.extend((!is_logged).then_some((reset.node, proof)));
+        Ok(is_logged)
     }
 
     /// Whether a node believed anything that matters from a peer in the period.

@@ -87,7 +87,7 @@ impl Trial<'_> {
             })?;
         }
         suspects.others.extend(pairs.iter().flat_map(|it| &it.disputed));
-        let filters = past.notes().iter().flat_map(|it| it.filters(self.names));
+        let filters = past.notes().iter().flat_map(|it| it.filters(self.names, actual.slice()));
         suspects
             .others
             .extend(filters.filter(|it| !is_cause((it.node, it.position))).map(|it| it.node));
