@@ -146,12 +146,15 @@ class Faults:
 
     def _targets(self, kind: str) -> list[str]:
         nodes, notaries = self.nodes, [one for one in self.setup.notaries if one in self.nodes]
-        return {
+        targets = {
             "cold-start": nodes,
             "lost-quorum": self.random.sample(notaries, len(notaries) // 2),
             "kill": self.random.sample(nodes, self.random.choice((1, 1, 3))),
             **{other: [] for other in ("rules", "settings", "access")},
         }.get(kind, [self.random.choice(nodes)])
+        if kind == "rotate" and targets[0] in self.setup.liars:  # A proven liar gets no new key.
+            return [next(one for one in nodes if one not in self.setup.liars)]
+        return targets
 
     def _make(self, kind: str, targets: list[str]) -> None:
         self.fault = Fault(kind, time.time(), targets=targets)

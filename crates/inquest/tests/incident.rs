@@ -104,6 +104,9 @@ fn a_liar_is_thrown_out_and_a_rebuilt_machine_starts_with_a_clean_name() {
     says(&faults, "r-2 told r-3 \"10.4.0.0/16 is offered to r-3 at cost 0\"");
     says(&faults, "inquest roster quarantine r-2");
 
+    let rotation = cluster.run(&["roster", "rotate", "r-2"]).exits(1);
+    assert!(rotation.stderr.contains("r-2 is a proven liar"), "{rotation}");
+
     cluster.run(&["roster", "quarantine", "r-2"]).ok();
     cluster.await_tuples("r-3", ROUTE, &[NEAR]);
     says(&cluster.run(&["status"]).ok(), "LIARS   r-2\nLOST    none\nBARRED  r-2\n");

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
 use inquest_check::seal::{Excerpt, LossKind};
-use inquest_check::{Certified, Cluster, Evidence, FaultKind, LostSpan, lost_spans};
+use inquest_check::{Certified, Cluster, Evidence, FaultKind, KnownLie, LostSpan, lost_spans};
 use inquest_net::{CallError, Refusal, Request, Response};
 use inquest_roster::{COPIES, NodeId, Standing, Time};
 use inquest_seal::{Rollback, Sealing};
@@ -234,6 +234,13 @@ impl Asker {
             };
         let overdue = roster.active().filter(|&node| seal.is_overdue(node)).take(MAX_WAITING);
         join_all(overdue.map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// The nodes that are proven to have lied under their present keys.
+    pub async fn proven_liars(&self) -> Vec<NodeId> {
+        let ((offered, _), cluster) = (self.offered_evidence().await, self.cluster());
+        let lies = offered.into_iter().filter_map(|it| KnownLie::check(it, &cluster));
+        lies.filter(|it| it.fault().kind == FaultKind::Lied).map(|it| it.fault().node).collect()
     }
 
     async fn offered_evidence(&self) -> (Vec<Evidence>, bool) {

@@ -366,7 +366,7 @@ pub(super) fn changed(view: &View, record: &Record) -> Read<Option<Changed>> {
         (true, Some(_)) => (ChangeKind::Flip, &event.tuple),
         (false, gone) => (ChangeKind::Disappear, gone.as_ref().unwrap_or(&event.tuple)),
     };
-    let is_drop = event.cause == Cause::Input && !event.present;
+    let is_drop = matches!(event.cause, Cause::Input | Cause::Choice { .. }) && !event.present;
     let drops_nothing = is_drop && before.is_none() && position >= view.floor;
     Ok(Some(Changed { position, time, kind, tuple: tuple.clone(), before, drops_nothing }))
 }

@@ -2,9 +2,10 @@
 //!
 //! The replay follows the keys that those steps read, each once, and gives one account for each
 //! belief. A cell only acquits. A step that rests on anything in doubt is checked again by itself, so
-//! its status and the evidence are those of its own span.
+//! its status and the evidence are those of its own span. For that, a cell must read all that the checks
+//! of its steps would: each older condition, and each commitment that was held at either end of a step.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inquest_log::{LinkKey, Read, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use itertools::Itertools;
@@ -35,6 +36,8 @@ pub(crate) struct Reads {
     timelines: Vec<Source>,
     /// The accounts whose ends do not show that their link was up in between.
     unsteady: Vec<usize>,
+    /// The accounts from this one on are of single moments, and each speaks for its whole link.
+    first_inner: usize,
 }
 
 #[derive(Debug)]
@@ -58,11 +61,21 @@ impl Replay {
             return Err(Unread::TooLarge);
         }
         let steps = positions.iter().filter_map(|&at| Spanned::read(view, at).transpose());
-        let steps = steps.collect::<Read<Vec<_>>>()?;
+        let mut steps = steps.collect::<Read<Vec<_>>>()?;
         let Some(start) = steps.iter().map(|step| step.start).min() else {
             return Ok(Self::default());
         };
         let end = Moment { before: view.step_end(last)?, time: view.log.record(last)?.time };
+        let is_older_proof = view.cluster.is_proof_before(5);
+        if !is_older_proof {
+            let block = view.log.block_at(last)?;
+            let after_loss = if block.origin > 0 { block.origin + 1 } else { 0 };
+            let bounds = block.positions.start.max(view.floor).max(after_loss)..block.positions.end;
+            steps.iter_mut().try_for_each(|step| step.follow(view, start.before, &bounds))?;
+        }
+        let moments = steps.iter().flat_map(Spanned::moments).chain([end]);
+        let moments = moments.sorted_unstable().dedup().collect_vec();
+        let (start, end) = (moments[0], moments[moments.len() - 1]);
         let mut replayer = Replayer::new(view, start, end)?;
         replayer.max_work = replayer.max_work.min(WORK_PER_STEP * steps.len());
         replayer.result.reads = Some(Box::default());
@@ -80,13 +93,17 @@ impl Replay {
             let [first, inside] = [link(start.before)?, link(start.before + 1)?];
             differs_inside |= inside != first && inside.is_none_or(|it| it.position < start.before);
         }
-        cell.is_false |= differs_inside || follows_a_reset(view, start)?;
+        cell.is_false |= differs_inside || is_older_proof && follows_a_reset(view, start)?;
         // Both ends of an account are settled at their own times, which must enclose each step's.
         let is_within = |time: Time| (start.time..=end.time).contains(&time);
-        cell.is_false |=
-            !steps.iter().all(|it| is_within(it.start.time) && is_within(it.record.time));
-        let unsteady = unsteady(view, &cell.beliefs)?;
-        cell.reads.iter_mut().for_each(|reads| reads.unsteady.clone_from(&unsteady));
+        cell.is_false |= !moments.iter().all(|it| is_within(it.time));
+        if let Some(reads) = &mut cell.reads {
+            (reads.unsteady, reads.first_inner) =
+                (unsteady(view, &cell.beliefs)?, cell.beliefs.len());
+        }
+        if !cell.is_false && !is_older_proof {
+            cell.beliefs.extend(inner_accounts(view, &cell.beliefs, &moments)?);
+        }
         Ok(cell)
     }
 
@@ -102,8 +119,12 @@ impl Replay {
         let (mut is_clear, timelines) = (vec![true; self.steps.len()], &reads.timelines);
         let of_account = |at: usize| timelines.partition_point(|it| it.first_account <= at) - 1;
         let of_strangers = |at: usize| timelines.partition_point(|it| it.first_strangers <= at) - 1;
-        let mut doubted =
-            Vec::from_iter(accounts.chain(reads.unsteady.iter().copied()).map(of_account));
+        let (inner, own): (Vec<_>, Vec<_>) = accounts.partition(|&at| at >= reads.first_inner);
+        let peers = HashSet::from_iter(inner.into_iter().map(|at| self.beliefs[at].peer));
+        let on_links =
+            self.beliefs[..reads.first_inner].iter().positions(|it| peers.contains(&it.peer));
+        let accounts = own.into_iter().chain(on_links).chain(reads.unsteady.iter().copied());
+        let mut doubted = Vec::from_iter(accounts.map(of_account));
         doubted.extend(strangers.map(of_strangers));
         let mut is_doubted = vec![false; if doubted.is_empty() { 0 } else { timelines.len() }];
         while let Some(at) = doubted.pop() {
@@ -150,8 +171,25 @@ impl Reads {
     }
 }
 
-/// Whether a link was reset earlier in the same millisecond. A step's own check takes its conditions
-/// by time, and so meets what either end has lost of that session.
+/// An account for each commitment that was held at one of a cell's moments, and at neither of its ends.
+fn inner_accounts(view: &View, accounts: &[Beliefs], moments: &[Moment]) -> Read<Vec<Beliefs>> {
+    let mut inner = Vec::new();
+    for account in accounts.iter().unique_by(|it| it.peer) {
+        let ([start, end], link) = (account.span, LinkKey::Incoming.of(account.peer));
+        let mut before = end.before;
+        while let Some(held) = view.log.version(&link, before)?
+            && (start.before..before).contains(&held.position)
+        {
+            let at = |before| moments.partition_point(|it| it.before <= before) - 1;
+            inner.extend((before < end.before).then(|| account.only_at(moments[at(before)])));
+            before = moments[at(held.position)].before;
+        }
+    }
+    Ok(inner)
+}
+
+/// Whether a link was reset earlier in the same millisecond. An older proof has the pages of each step's
+/// own check there.
 fn follows_a_reset(view: &View, start: Moment) -> Read<bool> {
     let earlier = view.log.block_at(start.before)?.positions.start..start.before;
     if earlier.is_empty() || !view.log.has_directory(start.before)? {

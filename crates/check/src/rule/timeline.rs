@@ -4,7 +4,7 @@ mod listing;
 
 use std::ops::Range;
 
-use inquest_log::{Key, Read, Record};
+use inquest_log::{Key, Log, Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Event, Pattern};
 use itertools::{EitherOrBoth, Itertools};
@@ -17,6 +17,8 @@ use crate::{Claim, Lookup, View};
 
 /// How many blocks before a contradiction are searched for a record that a directory hides.
 const MAX_SUSPECTED_BLOCKS: usize = 16;
+/// The most index entries that are read again without directories.
+const MAX_UNLISTED: usize = 1 << 14;
 
 pub(super) struct Timeline {
     pub keys: Pattern,
@@ -174,6 +176,37 @@ impl Timeline {
     fn place_of(&self, key: &[u8]) -> Result<usize, usize> {
         self.live.binary_search_by(|&at| event(&self.records[at]).tuple.key().cmp(key))
     }
+}
+
+/// A claim that a directory makes a lookup of some keys differ from one that reads every run.
+pub(super) fn unlisted(view: &View, keys: &Pattern, before: Position) -> Read<Option<Claim>> {
+    if before == 0 || !view.log.has_directory(before - 1)? {
+        return Ok(None);
+    }
+    let plain =
+        Log::new(&view.head.body, view.pages).with_limit(MAX_UNLISTED).without_directories();
+    let in_runs = match keys.exact_key() {
+        Some(key) => Vec::from_iter(plain.version(key, before)?),
+        None => plain.state(keys.prefix(), before)?,
+    };
+    let in_runs = in_runs.into_iter().filter(|it| keys.matches_key(&it.key));
+    for pair in in_runs.merge_join_by(view.indexed(keys, before)?, |a, b| a.key.cmp(&b.key)) {
+        let last = match pair {
+            EitherOrBoth::Both(found, listed) if found == listed => None,
+            EitherOrBoth::Both(found, _) | EitherOrBoth::Left(found) => Some(found),
+            EitherOrBoth::Right(listed) => plain.last_change(
+                &listed.key,
+                before,
+                listed.position.max(view.floor).min(before),
+            )?,
+        };
+        if let Some(last) = last
+            && let Some(probe) = view.log.hiding(last.position, before)?
+        {
+            return Ok(Some(Claim::Malformed(Lookup::Page(probe))));
+        }
+    }
+    Ok(None)
 }
 
 pub(super) fn event(record: &Record) -> &Event {

@@ -291,7 +291,7 @@ impl<'w> Graph<'w> {
         lost
     }
 
-    fn is_last_removal(&self, at: usize) -> bool {
+    pub fn is_last_removal(&self, at: usize) -> bool {
         let Id::Record(node, position) = self.vertices[at].id else { return false };
         let found = || self.peek(node, &Task::Query(LogQuery::Effects { position }));
         self.vertices[at].live == Some(false)
@@ -333,7 +333,9 @@ impl<'w> Graph<'w> {
         let (read, event) = (&cause.record.entry.event()?.tuple, step.record.entry.event()?);
         let is_choice = matches!(event.cause, Cause::Choice { .. });
         let is_prompt = !is_choice && step.causes().iter().skip(1).all(|&it| it != cited);
-        if self.has(&Id::Record(node, effect)) || is_prompt && self.is_set_off(at) {
+        // A renewal changes no value, so no trial finds it. Later records cite it all the same.
+        let is_renewal = step.before.as_ref() == Some(&event.tuple);
+        if self.has(&Id::Record(node, effect)) || is_prompt && (is_renewal || self.is_set_off(at)) {
             return None;
         }
         let program = self.cluster.program(step.roster_version)?;

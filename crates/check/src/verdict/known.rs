@@ -41,13 +41,15 @@ impl<'w> Graph<'w> {
         (under.is_some() || is_listed).then_some(under)
     }
 
-    /// The nodes whose records the answer shows.
+    /// The nodes whose records the answer shows, and the asked one.
     pub fn owners(&self) -> HashSet<NodeId> {
         let vertices = self.vertices.iter().map(|vertex| vertex.id.node());
         let listed = self.held.iter().map(|(node, _)| *node);
         let (asked, pattern) = self.question.subject.about();
         let table = pattern.and_then(|it| self.cluster.latest_program().table(it.table()));
-        let listed = listed.chain(asked.filter(|_| table.is_some_and(|it| it.is_observed())));
+        // That it holds nothing is its word too. Earlier checkers said so only of observations.
+        let counts = table.is_some_and(|it| it.is_observed()) || !self.cluster.is_proof_before(5);
+        let listed = listed.chain(asked.filter(|_| counts));
         vertices.chain(listed).chain(self.changes.map(|(node, _)| node)).collect()
     }
 

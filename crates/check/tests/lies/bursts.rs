@@ -194,6 +194,19 @@ fn a_withdrawal_out_of_nothing_has_no_lead() {
 }
 
 #[test]
+fn what_a_false_withdrawal_removed_is_tainted() {
+    let mut stage = quiet(&LINE);
+    let (from, route) = (stage.now, stage.held(2, ROUTE));
+    stage.log(2, Entry::Flush);
+    let sent = format!("advert(to r-3, {PREFIX}, 2, [r-2, r-1, r-0])");
+    stage.forge(2, stage.derived(2, "export", &sent, route, &[]));
+    stage.wait(2);
+    let mut question = stage.question(Subject::Effects { node: id(2), pattern: None });
+    question.scope.from = from;
+    assert_eq!(tainted_routes(&stage.walk(question).1.answer), ["r-3", "r-4"]);
+}
+
+#[test]
 fn a_lead_is_found_behind_two_logs_that_nobody_serves() {
     let mut stage = quiet(&LINE);
     stage.retract(0, ORIGIN);

@@ -6,8 +6,8 @@
 use inquest_check::answer::{Kind, Status};
 use inquest_check::{Answer, LogQuery, Subject, Task};
 use inquest_find::{Request, Walk, serve};
-use inquest_log::{Entry, ResetReason};
-use inquest_roster::Position;
+use inquest_log::{Commitment, Entry, ResetReason};
+use inquest_roster::{Position, Signed};
 use inquest_rules::{Cause, Event};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
@@ -188,6 +188,53 @@ fn a_lie_spoils_only_the_steps_of_its_cell_that_rest_on_it() {
     };
     assert_eq!(answer.named(), ["r-1 bad-batch"]);
     assert_eq!([PREFIX, OTHER].map(route_at_liar), [Status::Faulty, Status::Verified]);
+}
+
+/// `r-1` logs a step after each of three heartbeats, of which `edit` changes the second.
+fn between_heartbeats(edit: impl Fn(&Stage, &mut Signed<Commitment>)) -> Answer {
+    let mut stage = line();
+    let from = stage.now;
+    for cost in 5..8 {
+        stage.now = stage.now.plus_ms(10);
+        stage.put(0, &format!("link(r-4, {cost})"));
+        let mut heartbeat = stage.batch(0, 1);
+        if cost == 6 {
+            edit(&stage, &mut heartbeat.commitment);
+        }
+        stage.admit(1, &heartbeat);
+        stage.put(1, &format!("link(r-0, {cost})"));
+        stage.flush(1);
+    }
+    stage.wait(1);
+    let mut question = stage.question(Subject::Effects { node: id(1), pattern: None });
+    question.scope.from = from;
+    stage.walk(question).1.answer
+}
+
+#[test]
+fn a_false_commitment_in_the_middle_of_a_cell_is_found() {
+    assert!(between_heartbeats(|_, _| {}).is_clean());
+    let forged = between_heartbeats(|_, it| it.body.position += 1);
+    assert_eq!(forged.named(), ["r-1 bad-batch"]);
+    let misdated = between_heartbeats(|stage, it| {
+        *it = stage.nodes[0].signer.sign(Commitment { time: it.body.time.minus_ms(5), ..it.body });
+    });
+    assert_eq!(misdated.named(), ["r-0 unreached"]);
+}
+
+#[test]
+fn a_cell_meets_a_lie_just_before_one_of_its_conditions() {
+    let rules = "input need(item: text). input pay(item: text).
+        derived wanted(item: text). derived bought(item: text).
+        rule want: wanted(Item) :- need(Item).
+        rule buy: bought(Item) :- pay(Item), wanted(Item).";
+    let mut stage = Stage::of(1, rules, &[]);
+    stage.forge(0, Event { tuple: stage.tuple("need(tea)"), present: true, cause: Cause::Input });
+    stage.retract(0, "need(tea)");
+    stage.put(0, "need(tea)");
+    stage.put(0, "pay(tea)");
+    stage.close(1);
+    assert_eq!(stage.why_event(0, stage.held(0, "bought(tea)")).named(), ["r-0 inconsistent"]);
 }
 
 /// Rules change only between blocks, and a cell is part of one.

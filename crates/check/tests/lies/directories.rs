@@ -72,16 +72,25 @@ fn a_cell_that_opens_a_block_passes_no_lie_that_its_later_steps_meet() {
     assert!(!named.is_empty() && named.iter().all(|it| it.starts_with("r-1 ")), "{named:?}");
 }
 
-/// Each question asks only directories that agree with one another.
+/// Each lookup asks only directories that agree with one another.
 #[test]
-#[should_panic(expected = "the input went without a retraction")]
-fn known_issue_an_input_that_only_its_own_directory_lists_stands_or_names_its_liar() {
+fn an_input_that_only_its_own_directory_lists_names_its_liar() {
     let mut stage = hiding_an_offer_from_later_blocks();
     let get = Subject::Get { node: id(1), pattern: stage.pattern("offer(nut, a)") };
-    assert_eq!(stage.ask(get.clone()).tuples.len(), 1);
+    assert_eq!(stage.ask(get).tuples.len(), 1);
     stage.put(1, "offer(bolt, b)");
     stage.close(1_000);
-    let later = stage.ask(get);
-    let is_named = !later.named().is_empty();
-    assert!(later.tuples.len() == 1 || is_named, "the input went without a retraction");
+    for text in ["offer(nut, a)", "offer(nut, _)"] {
+        let (node, pattern) = (id(1), || stage.pattern(text));
+        for subject in [
+            Subject::Get { node, pattern: pattern() },
+            Subject::Find { pattern: pattern() },
+            Subject::History { node, pattern: pattern() },
+            Subject::WhyNot { node, pattern: pattern() },
+            Subject::Burst { node, pattern: pattern() },
+            Subject::Effects { node, pattern: Some(pattern()) },
+        ] {
+            assert_eq!(stage.ask(subject.clone()).named(), ["r-1 malformed"], "{subject:?}");
+        }
+    }
 }

@@ -105,6 +105,10 @@ impl Plan {
             85..98 => rng.random_range(10..=16),
             _ => 40,
         };
+        Self::of_size(nodes, rng, compound)
+    }
+
+    pub fn of_size(nodes: usize, rng: &mut ChaCha8Rng, compound: bool) -> Self {
         let plan =
             Self { topology: sparse_graph(nodes, rng), skews: Vec::new(), timeline: Vec::new() };
         let mut draft = Draft { rng, plan, may_lose_data: true };

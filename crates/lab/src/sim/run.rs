@@ -1,5 +1,8 @@
 //! One run: start, turmoil, healing, questions, judgement.
 
+#[cfg(test)]
+mod verbs;
+
 use inquest_check::{Certified, Question, Row, Subject, lost_spans};
 use inquest_roster::{COPIES, Hash, NodeId, Time};
 use rand::Rng;
@@ -29,6 +32,8 @@ const QUESTIONS_IN_TURMOIL: usize = 2;
 const QUESTIONS_IN_CALM: usize = 10;
 const QUESTIONS_ABOUT_LIES: usize = 12;
 const QUESTIONS_ABOUT_WINDOWS: usize = 4;
+/// From this seed on, questions about windows are asked in the turmoil too, and so again under later seals.
+const FIRST_SEED_WITH_EARLY_WINDOWS: u64 = 20_000_000_000;
 
 struct Run {
     world: World,
@@ -93,7 +98,10 @@ pub(super) fn run_asking_why_not(seed: u64, count: usize) -> Report {
 fn play(seed: u64, only: Option<Kind>, ask: impl FnOnce(&mut Run)) -> Report {
     // A run about one kind of lie keeps to simple faults, under which the lie is told more often.
     let plan = Plan::draw(&mut seeded(seed, "plan", 0), only.is_none()).with_absences(seed, only);
-    let plan = plan.with_rollback(seed);
+    play_plan(seed, plan.with_rollback(seed), only, ask)
+}
+
+fn play_plan(seed: u64, plan: Plan, only: Option<Kind>, ask: impl FnOnce(&mut Run)) -> Report {
     let mut world = setup::world(seed, &plan);
     let (kind, placement) =
         setup::compromise(&mut world, &plan, only, &mut seeded(seed, "liars", 0)).unzip();
@@ -132,7 +140,7 @@ fn play(seed: u64, only: Option<Kind>, ask: impl FnOnce(&mut Run)) -> Report {
         luck.run_until(&mut run.world, run.began.plus_ms(*time));
         tracing::debug!("{}: {action:?}", run.world.now);
         match action {
-            Action::Ask => run.ask_in_turmoil(&plan),
+            Action::Ask => run.ask_in_turmoil(&plan, seed >= FIRST_SEED_WITH_EARLY_WINDOWS),
             action => run.world.act(action.clone()),
         }
     }
@@ -197,9 +205,12 @@ impl Run {
     }
 
     /// A rollback may take away the history that the answers are about, so before one they are judged at once.
-    fn ask_in_turmoil(&mut self, plan: &Plan) {
+    fn ask_in_turmoil(&mut self, plan: &Plan, about_windows: bool) {
         let earlier = self.asked.len();
         self.ask_anew(QUESTIONS_IN_TURMOIL, false);
+        if about_windows {
+            self.ask_about_windows_early();
+        }
         let has_rollback = plan.timeline.iter().any(|(_, it)| matches!(it, Action::RestoreQuorum));
         let (world, Some(seal)) = (&self.world, self.seal().filter(|_| has_rollback)) else {
             return;
@@ -324,6 +335,19 @@ impl Run {
         for _ in 0..QUESTIONS_ABOUT_WINDOWS {
             if let Some(question) = asking::window(&self.world, &seal, self.began, rng) {
                 self.ask_in_all_ways(&seal, question);
+            }
+        }
+    }
+
+    /// Each is asked as a `why`, and with one other verb.
+    fn ask_about_windows_early(&mut self) {
+        let Some(seal) = self.seal() else { return };
+        for _ in 0..QUESTIONS_ABOUT_WINDOWS {
+            let why = asking::window(&self.world, &seal, self.began, &mut self.rng);
+            let kinds = why.as_ref().map(asking::every_kind).unwrap_or_default();
+            for question in why.into_iter().chain(kinds.choose(&mut self.rng).cloned()) {
+                self.questions.push(question);
+                self.ask(&seal, self.questions.len() - 1, &[], false);
             }
         }
     }

@@ -244,17 +244,37 @@ fn the_gaps_and_faults_of_an_answer_do_not_depend_on_its_cells() {
     assert_eq!(run(9_630_000_366, Some(Kind::Random)).violations, []);
 }
 
-/// A step's own check meets a false batch beside it, which its cell does not read.
 #[test]
-#[should_panic(expected = "depends on which steps share a cell")]
-fn known_issue_a_large_answer_meets_every_lie_that_a_small_one_does() {
-    let runs = [run(8_250_001_134, Some(Kind::Random)), run(9_300_001_051, None)];
-    assert_eq!(runs.map(|it| it.violations), [[], []]);
+fn a_large_answer_meets_every_lie_that_a_small_one_does() {
+    for seed in [8_250_001_134, 9_410_010_418] {
+        assert_eq!(run(seed, Some(Kind::Random)).violations, []);
+    }
+    for seed in [9_300_001_051, 6_600_000_218] {
+        assert_eq!(run(seed, None).violations, []);
+    }
 }
 
 #[test]
-#[should_panic(expected = "no false green")]
-fn known_issue_beside_a_liar_no_effect_is_left_out_and_no_loose_step_verified() {
+fn effects_go_on_through_the_renewals_that_a_repeated_send_sets_off() {
     assert_eq!(run(9_410_010_016, None).violations, []);
+}
+
+#[test]
+fn the_loss_of_a_longer_prefix_is_a_cause_of_an_address() {
     assert_eq!(run(9_410_000_337, None).violations, []);
+}
+
+#[test]
+fn a_renewal_that_mends_a_false_rule_from_before_the_lookback_is_not_verified() {
+    assert_eq!(run(9_410_000_122, Some(Kind::Random)).violations, []);
+}
+
+#[test]
+fn a_receive_that_is_dated_after_its_acknowledgement_is_not_verified() {
+    assert_eq!(run(12_000_002_490, Some(Kind::Random)).violations, []);
+}
+
+#[test]
+fn taking_back_a_choice_that_was_never_made_is_no_change() {
+    assert_eq!(run(12_000_000_021, Some(Kind::Random)).violations, []);
 }

@@ -58,7 +58,9 @@ impl Skips {
     /// A skip goes at least to `at.from`.
     pub fn advice(&mut self, at: &At, log: &Log) -> Read<Advice> {
         let (block, positions) = (at.block, &at.block.info.positions);
-        let Some(directory) = block.directory() else { return Ok(Advice::Unknown) };
+        let Some(directory) = block.directory().filter(|_| log.uses_directories) else {
+            return Ok(Advice::Unknown);
+        };
         let lane_end = self.topic.lane.map_or(positions.end, |lane| block.lane_end(lane));
         if lane_end <= at.floor.max(block.info.origin) {
             return Ok(Advice::Skip(0));

@@ -64,18 +64,23 @@ impl<'a> Screen<'a> {
     fn tainted(&mut self, ids: &[String]) {
         let node = self.answer.question.node.as_deref().unwrap_or_default();
         let tainted = ids.iter().filter_map(|id| self.vertex(id)).filter(|v| !is_message(v));
-        let tainted: Vec<_> = tainted.sorted_by_key(|vertex| &vertex.time).collect();
-        let nodes = tainted.iter().map(|vertex| &vertex.node).unique().count();
-        let summary = match tainted.len() {
-            0 => "nothing that still stands is shown to rest on a false step".to_owned(),
-            count => {
-                format!("{count} tuples on {nodes} nodes rest on a false step, and still stand")
+        let (standing, lost): (Vec<_>, Vec<_>) =
+            tainted.sorted_by_key(|vertex| &vertex.time).partition(|it| it.live == Some(true));
+        if standing.is_empty() && lost.is_empty() {
+            self.line("TAINTED", "nothing that still stands is shown to rest on a false step");
+        }
+        for (tainted, label, fate) in [
+            (standing, "LIVE", "rest on a false step, and still stand"),
+            (lost, "MISSING", "went after a false step, and are still gone"),
+        ] {
+            let nodes = tainted.iter().map(|vertex| &vertex.node).unique().count();
+            if nodes > 0 {
+                self.line("TAINTED", format!("{} tuples on {nodes} nodes {fate}", tainted.len()));
+                self.list(&tainted);
+                self.name(&tainted);
+                self.tables(label, tainted);
             }
-        };
-        self.line("TAINTED", summary);
-        self.list(&tainted);
-        self.name(&tainted);
-        self.tables("LIVE", tainted);
+        }
         // A tainted message with no cause is one that it should have withdrawn.
         let is_tainted: HashSet<_> = ids.iter().collect();
         let is_lie = |vertex: &&Vertex| {

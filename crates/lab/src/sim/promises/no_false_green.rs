@@ -83,6 +83,8 @@ fn connected<'a>(truth: &Truth, question: &Question, answer: &'a Answer) -> BTre
                                 || bears_from_afar(truth, question.scope, answer, it, vertex))
                         || trigger.as_ref() == Some(&it.id)
                             && (answer.bursts.is_none() || it.behind.as_ref() == Some(&vertex.id))
+                        || answer.root.as_ref() == Some(&vertex.id)
+                            && decides_an_address(truth, question, answer, it) == Some(true)
                         || matches!(question.subject, Subject::WhyLate { .. })
                             && is_of_a_retry(truth, answer, it, vertex) == Some(true)
                 };
@@ -94,6 +96,39 @@ fn connected<'a>(truth: &Truth, question: &Question, answer: &'a Answer) -> BTre
             return reached;
         }
     }
+}
+
+/// Whether `other` changed another prefix of the asked address than the main burst did, which no longer one
+/// hides in the end. It must lie in the window, or in the last burst of its key.
+fn decides_an_address(
+    truth: &Truth,
+    question: &Question,
+    answer: &Answer,
+    other: &Vertex,
+) -> Option<bool> {
+    let Subject::Burst { node, pattern } = &question.subject else { return None };
+    let (_, at) = record_of(truth, &other.id).filter(|it| it.0 == *node && pattern.address())?;
+    let main = answer.net_change.as_ref().or(answer.bursts.as_ref()?.first())?;
+    let (_, last) = record_of(truth, &main.last)?;
+    let own = truth.event(*node, last)?;
+    let key = truth.event(*node, at)?.tuple.key();
+    let until = match is_the_windows_difference(truth, question.scope, *node, own) {
+        true => question.scope.to,
+        false => truth.record(*node, last)?.time,
+    };
+    let stands = |prefix: &Pattern| {
+        let records = truth.logs[node.index()].records.iter().filter(|it| it.time <= until);
+        let mut events = records.filter_map(|it| it.entry.event());
+        events.rfind(|it| prefix.matches_key(it.tuple.key())).is_some_and(|it| it.present)
+    };
+    let prefixes = pattern.keys_only().covering();
+    let longer = &prefixes[..prefixes.iter().position(|it| it.matches_key(key))?];
+    let later = truth.logs[node.index()].within(at..Position::MAX).iter();
+    let of_key = later.filter(|it| it.entry.event().is_some_and(|it| it.tuple.key() == key));
+    let times = Vec::from_iter(of_key.map(|it| it.time).take_while(|&time| time <= until));
+    let is_recent = *times.first()? >= question.scope.from
+        || times.is_sorted_by(|one, next| next.ms_since(*one) <= QUIET_MS);
+    Some(key != own.tuple.key() && is_recent && !longer.iter().any(stands))
 }
 
 /// Whether the log of a choice has `other` as a key of the same table that was chosen again, or as

@@ -255,7 +255,10 @@ impl<'a> Runner<'a> {
     /// When the beliefs at a link's cursor run out.
     fn expiry(&mut self, peer: NodeId) -> Option<Time> {
         let Cursor { session, until } = self.link(peer).cursor?;
-        let vouched = self.truth.wire.sessions(peer, self.me)[session].vouched_at(until);
+        // A restored node can hold a commitment from a life of its sender before the last two.
+        let lives = &self.truth.wire.sessions(peer, self.me)[..=session];
+        let mut same = lives.iter().rev().filter(|it| it.start == lives[session].start);
+        let vouched = same.find_map(|it| it.vouched_at(until));
         let hold_ms = self.truth.cluster.roster().timing.hold_ms;
         let expiry = vouched.map(|time| time.plus_ms(hold_ms)).max(self.link(peer).renewed)?;
         Some(absences::extended(expiry, &self.absences, peer, hold_ms))
@@ -587,8 +590,11 @@ impl<'a> Runner<'a> {
             Some(fact) => self.state.insert(key.to_vec(), fact),
             None => self.state.remove(key),
         };
-        // A node may log that it takes back an input that it does not have.
-        let is_own = self.rules().kind(Tuple::new(key, &[]).table()) == Some(Kind::Input);
+        // A node may log that it takes back an input or a choice that it does not have.
+        let is_own = matches!(
+            self.rules().kind(Tuple::new(key, &[]).table()),
+            Some(Kind::Input | Kind::Choice)
+        );
         if before.is_some() || tuple.is_some() || is_own {
             self.changed.insert(Tuple::new(key, &[]).table());
             let changes = self.run.changes.entry(key.to_vec()).or_default();

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use inquest_check::Subject;
 use inquest_check::answer::{Kind, Status};
-use inquest_rules::Cause;
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Cause, Event};
 
 use super::{Part, record_of};
+use crate::sim::truth::Truth;
 
 impl Part<'_> {
     pub(super) fn effects(&self) -> Option<&'static str> {
@@ -20,12 +22,24 @@ impl Part<'_> {
         let change = |at| Some((comparison.moment(at)?, comparison.event(at)?.tuple.key()));
         let own = records.iter().filter(|((owner, _), _)| *owner == node);
         let shown: BTreeSet<_> = own.filter_map(|&((_, at), _)| change(at)).collect();
+        // A value that a lie has only renewed would have stood anyway, so what cites it need be no effect.
+        let is_idle = |&&((owner, at), status): &&(_, _)| {
+            let renews = |it: &Event| it.present && comparison.before(at) == Some(&it.tuple);
+            owner == node
+                && status == Status::Unverified
+                && self.answer.names_a_liar()
+                && comparison.event(at).is_some_and(renews)
+                && is_set_off_by_a_lie(truth, (node, at))
+        };
+        let idle =
+            BTreeSet::from_iter(records.iter().filter(is_idle).filter_map(|it| change(it.0.1)));
         let span = *run.moments_at(scope.cutoff())?.end() + 1..=*run.moments_at(scope.to)?.start();
 
         let changes = run.changes.iter().flat_map(|(key, all)| all.iter().map(move |it| (key, it)));
         for (key, change) in changes.filter(|(_, it)| span.contains(&it.moment)) {
             let mut support = change.derivation.iter().flat_map(|it| &it.support);
-            if support.any(|(since, cited)| shown.contains(&(*since, &cited[..])))
+            let is_a_cause = |cited| shown.contains(&cited) && !idle.contains(&cited);
+            if support.any(|(since, cited)| is_a_cause((*since, &cited[..])))
                 && !shown.contains(&(change.moment, &key[..]))
             {
                 return Some("leaves out an effect");
@@ -40,4 +54,19 @@ impl Part<'_> {
         });
         receives.any(|it| !shown.contains(&it)).then_some("leaves out a receive")
     }
+}
+
+/// Whether a record's chain of triggers has one that is false, or that its node's index denies.
+fn is_set_off_by_a_lie(truth: &Truth, record: (NodeId, Position)) -> bool {
+    let trigger = |&(node, at): &(NodeId, Position)| match truth.event(node, at)? {
+        Event { cause: Cause::Rule { trigger, .. }, .. } => Some((node, *trigger)),
+        Event { cause: Cause::Receive { sent_at }, tuple, .. } => Some((tuple.peer(), *sent_at)),
+        _ => None,
+    };
+    let mut seen = BTreeSet::new();
+    let chain = std::iter::successors(Some(record), trigger).take_while(|&it| seen.insert(it));
+    chain.filter(|it| truth.liars.contains(&it.0)).any(|(node, at)| {
+        truth.logs[node.index()].unindexed.contains(&at)
+            || truth.comparison(node).flaw(at).is_some()
+    })
 }
