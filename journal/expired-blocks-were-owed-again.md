@@ -4,7 +4,7 @@
 
 **Cause.** What had expired before a raise is not owed. The raise was dated only by the log ends that its version notes, and one that is signed with no node in reach notes none.
 
-**Fix.** It is then dated by the log's first block under that version.
+**Fix.** It is then dated by the log's first block under that version. A refill had a rule of its own for what has expired, so it also waited for those blocks while any keeper was down. It now uses the same one.
 
 **Test.** `a_retention_that_is_raised_offline_makes_no_expired_block_owed`. The tester's script failed before the fix.
 

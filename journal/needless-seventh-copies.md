@@ -25,8 +25,9 @@ Only an owner that has truly lost three witnesses, just after a break in sealing
 
 Three witnesses that are full or silent while sealing goes on still mean seven copies. So do three that have acknowledged a tail which its owner then lost.
 
-Of two seeds on which `damaged-backlog` made seven copies, one still does: 34553816. Its first spare came 2 s after the owner's new start.
-Why the witnesses had not acknowledged the new block by then is not traced.
+`damaged-backlog` still made seven copies on seeds 34553816 and 5120001. In the second, the witnesses gave up their tail only 18 s after the owner's new start.
+They took only a later block as its successor, but a node that resumes its links keeps its log time for its first block. They now also take the block that follows a starting process's claim.
+`a_block_that_nobody_has_makes_no_seventh_copy` failed with such a block before that.
 
 ## Why six cannot always hold
 

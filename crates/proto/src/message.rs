@@ -32,6 +32,7 @@ impl Message {
             self,
             Self::Seal(inquest_seal::Message::AskSeal { .. })
                 | Self::Copy(CopyMessage::Adopt(_) | CopyMessage::Fetched(..))
+                | Self::Copy(CopyMessage::Lacking(..) | CopyMessage::Pages(..))
                 | Self::Copy(CopyMessage::Tail(Some(_)) | CopyMessage::Stray(_))
         )
     }

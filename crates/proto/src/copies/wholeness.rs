@@ -223,7 +223,12 @@ fn moved_to(version: u32, copy: &LogStore) -> Option<Time> {
 }
 
 /// The earliest time that a question may read. A longer retention brings back nothing that had expired.
-fn kept_since(owner: NodeId, copy: Option<&LogStore>, rosters: &Rosters, now: Time) -> Time {
+pub(super) fn kept_since(
+    owner: NodeId,
+    copy: Option<&LogStore>,
+    rosters: &Rosters,
+    now: Time,
+) -> Time {
     let reach_ms = |timing: Timing| timing.retention_ms.saturating_add(timing.lookback_ms);
     let changes = rosters.versions().zip(rosters.versions().skip(1));
     let raises = changes.filter(|(old, new)| reach_ms(old.timing) < reach_ms(new.timing));

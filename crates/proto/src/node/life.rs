@@ -3,7 +3,7 @@
 use std::io;
 use std::mem::replace;
 
-use inquest_check::{Claim, Cluster, Evidence, Row};
+use inquest_check::{Claim, Cluster, Evidence, LostSpan, Row};
 use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
 use inquest_roster::{NodeId, Signed, Signer, Time, decode, encode};
 use inquest_store::{Folder, Journal, LogStore};
@@ -28,9 +28,9 @@ pub(super) struct Life {
     pub salvage: Salvage,
     pub losses: Losses,
     store: LogStore,
-    /// Where the first hole begins whose loss was accepted at this start, until the keepers have shown which
+    /// The span of the holes whose loss was accepted at this start, until the keepers have shown which
     /// other blocks those hide.
-    accepted_from: Option<Time>,
+    accepted: Option<LostSpan>,
     /// How many blocks must be sealed before the node may record. Zero once they are.
     /// [`UNCLOSED`] before the incarnation's first block.
     unannounced: u64,
@@ -101,7 +101,8 @@ impl Life {
             true => lost_log(resume.head.blocks, span.until),
             false => lost_writes(span),
         });
-        let accepted_from = holes.last().map(|hole| hole.from);
+        let ends = holes.last().zip(holes.first());
+        let span = ends.map(|(first, last)| LostSpan { from: first.from, until: last.until });
         logged_losses(&log).chain(accepted).chain(holes).try_for_each(|loss| losses.add(loss))?;
         carry_past_oversize(&store, &resume.head, &mut recorder);
         Ok(Self {
@@ -110,7 +111,7 @@ impl Life {
             salvage,
             losses,
             store: store.clone(),
-            accepted_from,
+            accepted: span,
             unannounced: UNCLOSED,
             reported: (0, 0),
             confirmed: 0,
@@ -156,17 +157,17 @@ impl Life {
 
     pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) -> io::Result<()> {
         self.keeper.now = now.steady;
-        if let Some(span) = self.salvage.tick(
-            now,
-            &mut self.recorder,
-            self.losses.sealed(),
-            &mut self.keeper.outbox,
-        ) {
+        if let Some(span) =
+            self.salvage.tick(now, &mut self.recorder, &self.losses.all(), &mut self.keeper.outbox)
+        {
             self.losses.add(lost_writes(span))?;
         }
-        if let Some(from) = self.accepted_from.take_if(|_| !self.store.given_up().is_empty()) {
+        if let Some(span) =
+            self.accepted.take_if(|_| self.unannounced == 0 && self.store.is_complete())
+        {
+            let is_accepted = |it: &&Hole| span.from < it.until && it.until <= span.until;
             let head = self.recorder.head();
-            for hole in self.keeper.replicator.holes().iter().filter(|hole| hole.until > from) {
+            for hole in self.keeper.replicator.holes().iter().filter(is_accepted) {
                 self.losses.add(hole.loss(&self.store, &head))?;
             }
         }

@@ -74,13 +74,13 @@ impl Losses {
         self.sealed.clone_from(&row.lost);
     }
 
-    pub fn sealed(&self) -> &[SealedLoss] {
-        &self.sealed
+    pub fn all(&self) -> Vec<SealedLoss> {
+        [&self.saved[..], &self.sealed].concat()
     }
 
     /// See [`Hole::owed_until`].
     pub fn owed_until(&self, hole: &Hole) -> Option<Time> {
-        hole.owed_until(&[&self.saved[..], &self.sealed].concat())
+        hole.owed_until(&self.all())
     }
 
     /// Gives each once, with its evidence.

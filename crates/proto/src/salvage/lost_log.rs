@@ -24,7 +24,9 @@ pub(super) struct LostLog {
     pub end: Option<Head>,
     /// Other nodes that have shown some part of this node's log.
     pub keepers: BTreeSet<NodeId>,
-    /// One of them, if nothing proves its part and the roster does not list it.
+    /// Those that have given what they have, and lack a block.
+    pub tried: BTreeSet<NodeId>,
+    /// A keeper of a part that nothing proves, and that the roster does not list.
     pub unlisted: Option<NodeId>,
     /// Whether nothing was left of it that links the rest to the present log.
     is_total: bool,
@@ -65,7 +67,9 @@ impl LostLog {
             recovering: true,
         };
         self.keepers.extend(rosters.duties().witness_line(fetch.owner).take(ASKED));
-        out.extend(self.keepers.iter().map(|&keeper| (keeper, CopyMessage::Fetch(fetch))));
+        out.extend(
+            self.keepers.difference(&self.tried).map(|&keeper| (keeper, CopyMessage::Fetch(fetch))),
+        );
     }
 
     /// `keeper` has a block that ends in `head`.
@@ -103,6 +107,7 @@ impl LostLog {
 /// The block with which the node last went on without a state that it could not rebuild.
 fn first_after_loss(log: &Log, losses: &[SealedLoss]) -> Read<Option<u64>> {
     let head = log.head();
+    let lost_until = log.loss_before(head.closed)?;
     let origin = log.block(head.blocks - 1)?.origin;
     let holes = losses.iter().filter(|it| it.kind == LossKind::Blocks).map(|it| it.blocks.1);
     if origin > 0 && holes.clone().count() > 0 {
@@ -115,9 +120,9 @@ fn first_after_loss(log: &Log, losses: &[SealedLoss]) -> Read<Option<u64>> {
             Err(Unread::Missing(page) | Unread::Wrong(page)) if is_needed(page.id.block) => {
                 return Ok(Some(first));
             }
-            other => drop(other?),
+            Err(unread) if lost_until.is_none() => return Err(unread),
+            _ => {}
         }
     }
-    let lost_until = log.loss_before(head.closed)?;
     lost_until.map(|time| Ok(log.block_by_time(time.plus_ms(1))?.number)).transpose()
 }

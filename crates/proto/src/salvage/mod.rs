@@ -107,7 +107,7 @@ impl Salvage {
         (self.rosters, self.lost_log.unlisted) = (rosters, None);
     }
 
-    /// Who has the only kind of copy that nobody takes: a part of a lost log that the roster does not list.
+    /// Who has a part of a lost log that nobody copies, since the roster does not list it.
     pub fn keeper_of_unlisted_part(&self) -> Option<String> {
         self.lost_log.unlisted.map(|keeper| self.rosters.latest().name(keeper))
     }
@@ -252,15 +252,16 @@ impl Salvage {
         if restored > 0 {
             tracing::warn!("restored {restored} writes from after {from}, which {name} had kept");
         }
-        let end = branch.end.root;
+        let (end, is_lost_log) = (branch.end.root, branch.is_lost_log);
         if let Some(fork) = branch.fork {
             self.settled.extend(branch.roots.iter().map(|&root| (root, fork)));
-            if branch.is_lost_log {
+            if is_lost_log {
                 self.lost_log.stop();
             }
         } else if let Some(rest) = branch.rest(now.steady) {
             self.branches.insert(keeper, rest);
         } else {
+            self.lost_log.tried.extend(is_lost_log.then_some(keeper));
             self.broken.entry(keeper).or_default().push(end);
         }
     }

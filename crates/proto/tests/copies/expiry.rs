@@ -32,17 +32,20 @@ fn a_leap_of_the_clusters_time_expires_nothing() {
 #[test]
 fn a_retention_that_is_raised_offline_makes_no_expired_block_owed() {
     let timing = Timing { retention_ms: 10_000, lookback_ms: 5_000, ..Timing::default() };
-    let mut fleet = Fleet::with_timing(2, 0, timing);
+    let mut fleet = Fleet::with_timing(5, 0, timing);
     fleet.nodes[0].block_ms = 20;
     fleet.run(90_000);
     fleet.nodes[0].block_ms = 1_000;
     let has_expired =
         |fleet: &Fleet, it| fleet.store(it, 0).unwrap().first() == Some(SEGMENT_BLOCKS);
-    fleet.run_until(12 * MINUTE_MS, |fleet| (0..2).all(|it| has_expired(fleet, it)));
+    fleet.run_until(12 * MINUTE_MS, |fleet| (0..4).all(|it| has_expired(fleet, it)));
     fleet.change_roster(|roster, _| roster.timing = Timing::default());
-    (0..2).for_each(|node| fleet.start(node));
-    fleet.run_until(MINUTE_MS, |fleet| is_ready(fleet, 1));
-    let (store, rosters) = (fleet.store(1, 0).unwrap(), fleet.cluster.rosters());
+    fleet.start(0);
+    fleet.run(10_000);
+    fleet.kill(2);
+    fleet.start(3);
+    fleet.run_until(2 * MINUTE_MS, |fleet| is_ready(fleet, 3));
+    let (store, rosters) = (fleet.store(3, 0).unwrap(), fleet.cluster.rosters());
     assert_eq!(Wholeness::of(&store, &fleet.sealed(0), rosters, fleet.now, &[]), Wholeness::Whole);
 }
 

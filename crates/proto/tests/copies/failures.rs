@@ -181,14 +181,17 @@ fn nothing_is_confirmed_on_top_of_a_block_that_nobody_has() {
 /// The witnesses store the blocks after it, which the owner then abandons.
 #[test]
 fn a_block_that_nobody_has_makes_no_seventh_copy() {
-    let (mut fleet, damaged) = damaged_while_alone(8);
-    fleet.replicator(0, |replicator| replicator.reset_reserve(0));
-    (1..4).for_each(|node| fleet.start(node));
-    fleet.run_until(30_000, |fleet| fleet.nodes[0].resumed.unwrap().head.blocks == damaged);
-    assert!((1..4).all(|node| fleet.tail(node, 0).blocks > damaged + 1));
-    (4..8).for_each(|node| fleet.start(node));
-    fleet.run_until(8_000, |fleet| fleet.is_current(0));
-    assert!(spares(&fleet) <= 2);
+    for keeps_log_time in [false, true] {
+        let (mut fleet, damaged) = damaged_while_alone(8);
+        fleet.nodes[0].keeps_log_time = keeps_log_time;
+        fleet.replicator(0, |replicator| replicator.reset_reserve(0));
+        (1..4).for_each(|node| fleet.start(node));
+        fleet.run_until(30_000, |fleet| fleet.nodes[0].resumed.unwrap().head.blocks == damaged);
+        assert!((1..4).all(|node| fleet.tail(node, 0).blocks > damaged + 1));
+        (4..8).for_each(|node| fleet.start(node));
+        fleet.run_until(8_000, |fleet| fleet.is_current(0));
+        assert!(spares(&fleet) <= 2);
+    }
 }
 
 #[test]

@@ -77,6 +77,8 @@ pub struct Node {
     pub refilling: Option<Vec<NodeId>>,
     pub missing_adopted_copies: usize,
     pub block_ms: u64,
+    /// Whether its first block after a start keeps the log's time, as if it resumed its links.
+    pub keeps_log_time: bool,
     /// More records for its next block.
     pub extra: Vec<Entry>,
     process: Option<Process>,
@@ -133,6 +135,7 @@ impl Fleet {
                 refilling: None,
                 missing_adopted_copies: 0,
                 block_ms: 500,
+                keeps_log_time: false,
                 extra: Vec::new(),
                 process: None,
             }
@@ -533,7 +536,9 @@ impl Fleet {
                     let input = Input::Announced(own.signer.incarnation);
                     witness.handle(Now { steady: now, wall: now }, input, &mut Vec::new());
                 }
-                own.work(now, slot.block_ms, &mut slot.extra, &mut sends);
+                let first = slot.resumed.filter(|_| slot.keeps_log_time && !own.announced);
+                let time = first.map_or(now, |it| it.head.closed.plus_ms(1));
+                own.work((now, time), slot.block_ms, &mut slot.extra, &mut sends);
                 slot.promised = own.replicator.saved().copied().unwrap_or(slot.promised);
                 if own.replicator.broken_at().is_some()
                     || row.is_some_and(|row| sealed && !own.take_row(now, row))
@@ -633,16 +638,22 @@ impl Recording {
         })
     }
 
-    fn work(&mut self, now: Time, block_ms: u64, extra: &mut Vec<Entry>, sends: &mut Outbox) {
+    fn work(
+        &mut self,
+        (now, time): (Time, Time),
+        block_ms: u64,
+        extra: &mut Vec<Entry>,
+        sends: &mut Outbox,
+    ) {
         if now >= self.next_block && (self.sealed || !self.announced) {
             let (mut packer, entry) =
                 (self.packer.clone(), if self.lost { Entry::Lost } else { Entry::Flush });
-            packer.push(&Record { position: 0, time: now, step: 0, entry });
+            packer.push(&Record { position: 0, time, step: 0, entry });
             for entry in extra.drain(..) {
                 let position = packer.next_position();
-                packer.push(&Record { position, time: now, step: position, entry });
+                packer.push(&Record { position, time, step: position, entry });
             }
-            let block = packer.close(now, self.signer.incarnation, 0);
+            let block = packer.close(time, self.signer.incarnation, 0);
             if self.replicator.append(now, self.signer.sign(block.head), block.pages, sends).is_ok()
             {
                 (self.packer, self.lost, self.announced) = (packer, false, true);

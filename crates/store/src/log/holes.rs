@@ -55,7 +55,7 @@ impl LogStore {
 
     /// Whether the store has all that is to be had of the log up to `head`.
     pub fn is_complete_up_to(&self, head: &Head) -> bool {
-        while self.survey() {}
+        while !self.is_complete() && self.survey() {}
         (self.has(head) || self.has_given_up_end(head)) && self.is_complete()
     }
 

@@ -63,6 +63,45 @@ fn the_writes_of_an_accepted_hole_return_from_a_late_keeper() {
 }
 
 #[test]
+fn a_lost_log_returns_from_a_late_keeper_although_it_had_an_accepted_hole() {
+    let mut trial = Trial::of_plain_node(5);
+    let (late, owner) = (trial.plain_witness(), trial.owner);
+    (0..20).for_each(|_| _ = trial.confirm_writes());
+    for keeper in trial.witnesses().into_iter().chain([owner]) {
+        trial.keep_blocks_at(keeper, |number| number != 4);
+    }
+    trial.world.heal();
+    trial.accept_loss();
+    let writes = trial.three_writes(0);
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.run(3_000);
+    trial.accept_without(late, Trial::lose_copy_at);
+    let now = trial.world.history.latest_seal().unwrap().horizon();
+    assert_eq!(trial.shown(&writes, now), ([true; 3], true));
+}
+
+#[test]
+fn the_word_for_a_hole_that_has_been_filled_covers_no_later_one() {
+    let (mut trial, _, number) = Trial::with_three_writes(5);
+    let (late, owner) = (trial.plain_witness(), trial.owner);
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.run(3_000);
+    trial.accept_without(late, |trial, it| drop(trial.keep_blocks_at(it, |kept| kept != number)));
+    let sealed = trial.world.history.latest_seal().unwrap().row(owner).unwrap().head.body;
+    trial.run(5_000);
+    for node in trial.world.nodes() {
+        let host = trial.world.host(node);
+        let copy = host.process.as_ref().unwrap().node.shelf.pages(owner);
+        if let Some(block) = copy.as_ref().and_then(|it| it.block_of(&sealed)) {
+            assert!(host.disk.flip_in(&block.pages[0].bytes));
+            assert!(copy.unwrap().block_of(&sealed).is_none());
+        }
+    }
+    trial.run(40_000);
+    trial.await_operator();
+}
+
+#[test]
 fn a_part_of_a_lost_log_that_turns_up_is_reported_and_can_be_read() {
     let (mut trial, writes, _) = Trial::with_three_writes(6);
     let late = trial.plain_witness();

@@ -67,6 +67,26 @@ fn a_copy_without_a_left_branch_is_not_whole_and_its_keeper_is_not_ready() {
     assert!(!is_whole(&trial.world) && !is_ready(&trial.world, keeper));
 }
 
+#[test]
+fn a_retired_keeper_hands_over_a_left_branch_that_has_a_damaged_block() {
+    let mut trial = Trial::of_plain_node(1).undeclared();
+    let (spare, owner) = (trial.back_up_before_a_spare(), trial.owner);
+    trial.confirm_writes();
+    let written = trial.world.history.latest_seal().unwrap().row(owner).unwrap().head.body;
+    trial.run(10_000);
+    let block = copy(&trial.world, spare, owner).unwrap().block(written.blocks | 1).unwrap();
+    assert!(trial.world.host(spare).disk.flip_in(&block.pages[0].bytes));
+    trial.restore_all_but(spare);
+    trial.confirm_writes();
+    trial.take_out(spare, true);
+    trial.world.start(spare);
+    trial.declares_restores = true;
+    trial.attend(60_000);
+    for keeper in trial.witnesses() {
+        assert!(copy(&trial.world, keeper, owner).unwrap().block_of(&written).is_some());
+    }
+}
+
 fn left_head(world: &World, owner: NodeId) -> Head {
     let listed = world.cluster.rosters().left_branches(owner).next().unwrap();
     decode::<Signed<Head>>(&listed.head).unwrap().body

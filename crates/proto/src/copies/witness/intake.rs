@@ -121,7 +121,9 @@ fn make_way(
     let (sealed, time) =
         sealed_here.or_else(|| sealed_head(store, context)).ok_or(Refusal::WouldDisplace)?;
     let is_above_hole = first == label.number() && store.label(first).is_none();
-    let is_superseded = is_above_hole && tail.body.closed < label.head.body.closed;
+    // The first block after a start may keep the log's time, but its process has claimed the blocks before it.
+    let is_later = tail.body.closed < label.head.body.closed || store.claimed() == label.number();
+    let is_superseded = is_above_hole && is_later;
     let abandoned = (is_superseded || insisted && tail.body.closed.plus_ms(SETTLED_MS) <= time)
         && sealed_here.is_none()
         && first >= sealed.blocks

@@ -2,10 +2,10 @@
 
 use inquest_log::Log;
 use inquest_roster::{COPIES, NodeId};
-use inquest_seal::expiry_ms;
 use inquest_store::LogStore;
 
 use super::{Context, orphan};
+use crate::copies::wholeness::kept_since;
 
 /// How far down the line the log of a gone owner is looked for. No seal says where it has moved.
 /// A keeper further down offers it if it runs, so as many more are asked of those that are down.
@@ -84,7 +84,8 @@ impl Sources {
         let mut silent =
             self.all.iter().filter(|&node| roster.is_active(*node) && !deniers.contains(node));
         let lacks_only_expired = || {
-            let cutoff = seal.time().minus_ms(expiry_ms(&roster.timing));
+            let cutoff =
+                kept_since(store.owner(), Some(store), context.cluster.rosters(), seal.time());
             let sealed = seal.row(store.owner()).map(|row| row.head.body);
             let needed = sealed
                 .filter(|head| store.has(head))
