@@ -1,6 +1,7 @@
 //! A why-not gives the right reason, and no more than it takes.
 
 mod addresses;
+mod blocks;
 mod incidents;
 mod jobs;
 mod obstacles;

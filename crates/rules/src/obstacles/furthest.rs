@@ -103,6 +103,16 @@ impl Program {
         reads.any(|(role, atom)| role == Role::Negated && atom.space / 2 == table.0)
     }
 
+    /// Whether another version of the program works a table out in the same way.
+    pub fn has_same_rules(&self, other: &Self, table: TableId) -> bool {
+        let [own, others] = [self, other].map(|program| {
+            let rules = program.rules.iter().filter(|rule| rule.head.space / 2 == table.0);
+            let rules: Vec<_> = rules.map(|rule| (&rule.head, &rule.body)).collect();
+            (rules, program.table(table).map(|it| &it.preferences))
+        });
+        own == others
+    }
+
     /// Whether some rule takes values from a tuple of this table.
     pub fn is_joined(&self, table: TableId) -> bool {
         self.rules.iter().flat_map(|rule| &rule.body.atoms).any(|atom| atom.space / 2 == table.0)

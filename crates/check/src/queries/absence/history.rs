@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use inquest_log::{Reach, Read, Record, Unread, Version};
+use inquest_log::{Entry, Reach, Read, Record, Unread, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Derivation, Pattern, Tuple};
 
@@ -10,6 +10,7 @@ use super::outset::matching;
 use super::ways::derivation_of;
 use crate::queries::PAUSE_MS;
 use crate::queries::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, belongs, under_prefix, unsearched};
+use crate::view::gallop;
 use crate::{Scope, View};
 
 /// How many changes of one key are read.
@@ -198,6 +199,17 @@ impl<'a> History<'a> {
         self.unsearched = self.unsearched.max(unsearched(view, before.cut_at)?);
         Ok([before.versions, within].concat())
     }
+}
+
+pub(super) fn upgrade_to(view: &View, scope: &Scope, version: u32) -> Read<Option<Position>> {
+    let end = view.position_after(scope.to)?;
+    let Some(last) = end.checked_sub(1).filter(|&last| last >= view.floor) else { return Ok(None) };
+    let start = view.floor.max(view.log.block_at(last)?.origin);
+    let is_under = |back| Ok(view.log.block_at(last - back)?.roster_version >= version);
+    let first = end - gallop(end.saturating_sub(start), is_under)?;
+    let entry = view.log.record(first)?.entry;
+    Ok(matches!(entry, Entry::Upgrade { roster_version } if roster_version >= version)
+        .then_some(first))
 }
 
 /// The record that stood under a key just before a change to it.

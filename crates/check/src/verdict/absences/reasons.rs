@@ -450,6 +450,7 @@ impl Graph<'_> {
             };
             let has_other_way = || {
                 self.why_not.spare.has_any()
+                    || self.refused_at().is_some()
                     || !Search::new(ways).is_shut_by(Goal::Vertex(root), is_shut)
             };
             !self.is_recursive() || *travels.entry(table(input)).or_insert_with(has_other_way)

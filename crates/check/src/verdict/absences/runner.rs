@@ -12,7 +12,7 @@ use std::cell::OnceCell;
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Changed, Checkpoint, Model, Pattern, Pin, Tuple};
+use inquest_rules::{Changed, Checkpoint, Model, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
 
 use self::cells::Cell;
@@ -61,6 +61,8 @@ pub(super) struct Runner<'g, 'w> {
     /// Those of the last trial, and by node what they have changed.
     edits: Option<Vec<Edit>>,
     changed: OnceCell<Vec<OnceCell<Vec<Changed>>>>,
+    /// The rules that all nodes are under in this trial, in place of their own.
+    other_rules: Option<&'w Program>,
     /// See [`Self::settled`].
     settled: OnceCell<Model<'w>>,
 
@@ -149,6 +151,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             start,
             edits,
             changed,
+            other_rules: None,
             settled: OnceCell::new(),
             as_logged: None,
 
@@ -203,6 +206,14 @@ impl<'g, 'w> Runner<'g, 'w> {
         is_read.then(|| self.model.select(node, keys).cloned().collect()).ok_or(Stop::Unread)
     }
 
+    /// The same with no edit, and with all nodes under other rules if there are any.
+    pub fn trial_under(&mut self, rules: Option<&'w Program>) -> Result<Vec<Tuple>, Stop> {
+        self.other_rules = rules;
+        let rows = self.trial(&[]);
+        self.other_rules = None;
+        rows
+    }
+
     /// The same, where each of some `choices` is made once the rules allow it.
     pub fn trial_with_choices<'e>(
         &mut self,
@@ -249,6 +260,11 @@ impl<'g, 'w> Runner<'g, 'w> {
             }
             self.settle()?;
             self.start = Some(self.model.checkpoint());
+        }
+        for (node, _) in
+            self.graph.cluster.roster().members().take_while(|_| self.other_rules.is_some())
+        {
+            self.model.set_rules(node, self.model.rules(node).and(self.other_rules));
         }
         for Edit { node, key, to } in self.edits.iter().flatten() {
             if self.graph.is_message_table(key) {

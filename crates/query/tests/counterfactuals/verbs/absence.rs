@@ -42,7 +42,10 @@ impl Hearing<'_> {
             let kind = "calls unreachable what would not help";
             return require(!cures.survive(&removals), kind, self.causes[0].show());
         } else if let edits @ [edit, ..] = &cures.of_one_edit()[..] {
-            let is_named = self.names_a_path_loop() || cures.is_among(&self.all_remedies());
+            let remedies = self.all_remedies();
+            let is_named = self.names_a_path_loop()
+                || cures.is_among(&remedies)
+                || self.with_other_numbers(&remedies).iter().any(|edit| cures.is_cure([edit]));
             require(is_named, "names no cure, though one edit would do", show(edit))?;
             // With no change to blame and no choice awaited, the values that stand are the obstacle.
             if alone.is_empty() && !edits.iter().any(|it| past.is_choice(&it.0)) {
@@ -227,11 +230,18 @@ impl Hearing<'_> {
     }
 }
 
+/// The cure is a number that the story does not have.
+#[test]
+fn an_input_that_is_added_to_a_count_is_a_cure() {
+    for (seed, idle) in [(612_060_004, 0), (612_220_061, 16)] {
+        let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
+        assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+    }
+}
+
 #[test]
 fn known_issue_some_why_nots_lack_a_cure_or_have_a_wrong_one() {
-    let small = [612_060_004, 96_000_961].map(|seed| (seed, 0));
-    let large = [612_220_061, 612_010_228, 612_070_004].map(|seed| (seed, 16));
-    for (seed, idle) in small.into_iter().chain(large) {
+    for (seed, idle) in [(96_000_961, 0), (97_000_967, 0), (612_010_228, 16)] {
         let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
         assert!(!sweep.finds.is_empty(), "seed {seed} is answered rightly now");
     }

@@ -249,6 +249,8 @@ impl<'g, 'w> Runner<'g, 'w> {
     pub(super) fn read_on(&mut self) {
         if self.fleet.is_some() {
             return;
+        } else if self.other_rules.is_some() {
+            return (0..self.loaded).for_each(|at| self.note_reads(at));
         }
         let mut touched = Vec::new();
         let changes = (0..=u16::MAX).map(NodeId).zip(self.changes());

@@ -54,6 +54,10 @@ impl<'w> Graph<'w> {
             None if it.part == Part::WithOtherValue && is_blocked && !it.is_upset(false) => {
                 self.refusal(root, it, &refused).is_none()
             }
+            // The search only met the value that it had when the tuple stood, which had gone before it changed.
+            Some((Reason::Replaced, ..)) if it.part == Part::WithOtherValue => {
+                is_undone && has_ended && it.time() > self.ended()
+            }
             _ if it.part < Part::NoneFound => false,
             // It has only been found on one of the sides, which a choice nearby does not make more of.
             Some((Reason::Holds, Some(Outcome::LostSelection), _))
@@ -97,6 +101,7 @@ impl<'w> Graph<'w> {
             let is_new = it.time() >= latest && it.is_upset(has_ended);
             let rank = match (it.leaf, it.part) {
                 (Some((Reason::KeptBack, ..)), _) => 0,
+                _ if it.blocks_a_choice => 1,
                 (None, Part::Alone) if it.change.is_none() => 1,
                 (None, Part::Alone) if is_new => 2,
                 _ if it.has_tipped => return (2, Part::InLongCure),

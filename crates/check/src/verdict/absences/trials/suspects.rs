@@ -32,6 +32,8 @@ pub(super) struct Suspect {
     /// It is one of several changes to one table of one node that together ended the last match. They
     /// count as one deed.
     pub has_tipped: bool,
+    /// It forbids a choice the value that is needed.
+    pub blocks_a_choice: bool,
     /// For a cure that the search did not propose.
     pub path: Vec<Difference>,
 }

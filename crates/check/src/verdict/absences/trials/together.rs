@@ -30,6 +30,27 @@ impl Trials<'_, '_> {
         cure.inspect(|cure| self.note_long(cure)).is_some()
     }
 
+    /// The same, and then tries each of the others in place of one that is needed. Any two of three lost
+    /// copies would lift a count to two.
+    pub(super) fn try_interchangeable(&mut self, suspects: &[usize]) -> Option<()> {
+        let undoings = suspects.iter().map(|&at| (at, Some(0))).collect_vec();
+        let counts = (2..=suspects.len()).filter(|&it| it <= MAX_TOGETHER || it == suspects.len());
+        let cure = self.shortest(&undoings, counts)?;
+        self.note_long(&cure);
+        let others =
+            suspects.iter().filter(|&&at| cure.rest.is_empty() && !cure.needed.contains(&(at, 0)));
+        for (&other, place) in others.cartesian_product(0..cure.needed.len()) {
+            let mut swapped = Vec::from_iter(cure.needed.iter().map(|it| (it.0, Some(0))));
+            swapped[place].0 = other;
+            if self.suspects[other].part == Part::NoneFound
+                && let Some(cure) = self.shortest(&swapped, [swapped.len()])
+            {
+                self.note_long(&cure);
+            }
+        }
+        Some(())
+    }
+
     /// What stood once would stand again without the changes since. Finds those that matter.
     pub(super) fn rewind(&mut self) -> Option<LongCure> {
         let graph = &*self.runner.graph;
