@@ -2,6 +2,7 @@
 
 mod addresses;
 mod blocks;
+mod crowds;
 mod incidents;
 mod jobs;
 mod obstacles;

@@ -292,7 +292,7 @@ impl<'w> Inquiry<'_, 'w> {
 
     /// The last changes that took a match away.
     fn removals(&mut self, under: usize, node: NodeId, pattern: &Pattern) -> Vec<Sighting<'w>> {
-        let last = self.last(node, &pattern.keys_only(), self.scope.to, Some(under));
+        let last = self.last_of_each(node, &pattern.keys_only(), under);
         last.into_iter().filter_map(|it| self.end_of_match(under, it, pattern)).collect()
     }
 

@@ -11,6 +11,7 @@ use crate::queries::{Finding, Observation, ObservedQuery, Seen};
 use crate::verdict::gaps::{Gap, GapReason};
 use crate::{ChangeKind, LogQuery};
 
+const OLDER_KEYS: &str = "only the keys that changed last were searched for a removal";
 const TOO_MANY: &str = "it saw too many changes in that time; narrow the question";
 
 #[derive(Clone, Copy, Debug)]
@@ -93,6 +94,25 @@ impl<'w> Inquiry<'_, 'w> {
         under: Option<usize>,
     ) -> Vec<Sighting<'w>> {
         self.last_before(node, keys, (to, Position::MAX), under)
+    }
+
+    /// The same at the window's end, where it matters if a key is left out.
+    pub fn last_of_each(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        under: usize,
+    ) -> Vec<Sighting<'w>> {
+        let (to, before) = (self.scope.to, Position::MAX);
+        let found = self.last(node, keys, to, Some(under));
+        let query = ObservedQuery::Last { keys: keys.clone(), to, before };
+        if !found.is_empty()
+            && !keys.is_exact()
+            && self.read(node, query, Some(under)).is_some_and(|it| it.is_cut)
+        {
+            self.graph.trails.limits.insert(OLDER_KEYS.to_owned());
+        }
+        found
     }
 
     pub fn last_before(

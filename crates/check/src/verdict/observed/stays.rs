@@ -138,7 +138,7 @@ impl<'w> Inquiry<'_, 'w> {
             for branch in self.hindrances(rule, held.node, &tuple, Some(at)) {
                 match branch {
                     Branch::Lacks { node, pattern } => {
-                        for last in self.last(node, &pattern.keys_only(), to, Some(at)) {
+                        for last in self.last_of_each(node, &pattern.keys_only(), at) {
                             changes.extend(self.end_of_match(at, last, &pattern));
                         }
                     }

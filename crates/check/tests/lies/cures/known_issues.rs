@@ -21,6 +21,25 @@ fn known_issue_a_dead_node_that_was_cut_off_is_no_gap() {
     assert!(answer.complete, "the answer is partial");
 }
 
+/// Until it is back, a node that is only cut off looks like the dead one above.
+#[test]
+fn the_gap_at_a_node_that_was_cut_off_can_hide_a_cause() {
+    let mut stage = line();
+    stage.nodes[4].conduct = Conduct::Paused(stage.now.plus_ms(60_000));
+    stage.put(4, ORIGIN);
+    stage.flush(4);
+    stage.reset(3, 4);
+    stage.wait(7);
+    stage.retract(0, ORIGIN);
+    stage.wait(2);
+    let partial = stage.why_not(2, ROUTE);
+    stage.nodes[4].conduct = Conduct::Correct;
+    stage.close_block(4, stage.now);
+    let later = stage.why_not(2, ROUTE);
+    assert!(!partial.complete && later.complete, "{later:#?}");
+    assert!(later.root_causes.len() > partial.root_causes.len(), "{later:#?}");
+}
+
 #[test]
 #[should_panic(expected = "the liar is not named")]
 fn known_issue_a_false_belief_upstream_is_named_after_it_has_gone() {

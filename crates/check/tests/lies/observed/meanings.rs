@@ -155,6 +155,18 @@ fn a_missed_update_keeps_a_key_only_if_the_new_value_would_end_it() {
 }
 
 #[test]
+fn a_search_that_leaves_out_older_keys_says_so() {
+    for (keys, lines) in [(10, 0), (300, 1)] {
+        let mut lab = Lab::under("feed bgp. observed pod(number: int) from bgp.");
+        for sign in ["", "-"] {
+            (0..keys).for_each(|key| lab.see(0, &format!("{sign}pod({key})")));
+        }
+        let answer = lab.lacks(0, "pod(_)");
+        assert_eq!((answer.limits.len(), answer.root_causes.len() == keys), (lines, lines == 0));
+    }
+}
+
+#[test]
 fn a_value_that_another_replaced_has_gone() {
     let mut lab = Lab::serving();
     let from = lab.stage.now;

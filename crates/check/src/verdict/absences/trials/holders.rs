@@ -29,6 +29,8 @@ struct Holders<'g, 'w> {
     /// Each as the edit that takes it away, with the keys between it and the question.
     found: Vec<(Edit, Vec<Difference>)>,
     index: HashMap<Edit, usize>,
+    /// Set where a fleet has too many inputs to try. A tuple that needs any but so many of them counts as gone.
+    only_first: Option<usize>,
     /// Each set of them that was seen to hold it up.
     supports: Vec<Vec<usize>>,
 }
@@ -153,7 +155,7 @@ impl<'g, 'w> Holders<'g, 'w> {
         let rows = runner.asked().filter(|_| runner.graph.wanted.is_empty())?;
         let keys = rows.iter().filter(|it| asked.matches(it)).map(Tuple::key_only).collect();
         let (needs_grounds, found, index, supports) = Default::default();
-        Some(Self { runner, asked, keys, needs_grounds, found, index, supports })
+        Some(Self { runner, asked, keys, needs_grounds, found, index, only_first: None, supports })
     }
 
     /// Finds all holders, and returns those that make no difference, whichever others are gone.

@@ -11,6 +11,7 @@ use super::super::Reason;
 use super::super::cures::{Leaf, Way};
 use super::super::runner::{Edit, Runner, Stop};
 use super::{MAX_TOGETHER, Suspect, reason_of};
+use crate::cap::{Cap, Limits};
 use crate::verdict::graph::Graph;
 
 /// How many attempts are made for one cause, and to find any cure at all, with that part of all work.
@@ -19,6 +20,19 @@ const ATTEMPTS_FOR_ANY: usize = 400;
 const WORK_SHARE: usize = 8;
 /// Of so many cures, an answer shows the one that adds least to it.
 const CURES_COMPARED: usize = 8;
+
+const FRUITLESS: Cap = Cap::new(
+    ATTEMPTS_FOR_ANY,
+    "no whole cure was found in {} attempts, so the causes may not be enough",
+);
+const DOUBTED: Cap = Cap::new(
+    MAX_TOGETHER,
+    "no whole cure is sought around over {} changes, so one of them may not matter",
+);
+const SOURCES: Cap = Cap::new(
+    MAX_TOGETHER,
+    "over {} other nodes have had such an input, and none was tried for whether it would help",
+);
 
 const UNTRIED: &str = "not every long cure could be tried, so there may be other causes";
 const UNTRIED_SOURCE: &str =
@@ -73,7 +87,9 @@ impl<'w> Graph<'w> {
             })
         });
         let inputs = inputs.collect_vec();
-        inputs.first().filter(|_| inputs.len() <= MAX_TOGETHER && self.wanted.is_empty())?;
+        let is_too_many =
+            SOURCES.is_exceeded_by(inputs.len(), self.cluster, &mut self.trails.limits);
+        inputs.first().filter(|_| !is_too_many && self.wanted.is_empty())?;
         let unsearched = self.unsearched;
         let mut planner = self.planner(root, inputs.iter().map(|it| it.2.node).collect())?;
         let standing = inputs.iter().filter(|it| it.1);
@@ -119,7 +135,11 @@ impl<'w> Graph<'w> {
         let named: Vec<_> = inputs.iter().map(|&at| self.given_keys(at)).collect::<Option<_>>()?;
         let doubted = inputs.into_iter().zip(&named).filter(|it| !confirmed.contains(&it.0));
         let doubted = doubted.collect_vec();
-        if doubted.len() > MAX_TOGETHER || (doubted.is_empty() && !confirmed.is_empty()) {
+        let changes = doubted.iter().filter(|it| self.step_at(it.0).is_some()).count();
+        if DOUBTED.is_exceeded_by(changes, self.cluster, &mut self.trails.limits)
+            || doubted.len() > MAX_TOGETHER
+            || (doubted.is_empty() && !confirmed.is_empty())
+        {
             return None;
         }
         let mut idle = Vec::from_iter((!self.is_given(self.pattern_of(root)?)).then_some(root));
@@ -145,7 +165,12 @@ impl<'w> Graph<'w> {
         }
         let (mut rest, mut longest) = (Vec::new(), usize::MAX);
         if confirmed.is_empty() {
-            planner.seek_any(|cure| unnamed(cure).is_empty())?;
+            let limits = planner.seek_any(|cure| unnamed(cure).is_empty())?;
+            // Other causes only say what is in the way, and often nothing could give the tuple.
+            let seems_enough = |it: &Leaf| matches!(it.0, Reason::NotChosen | Reason::Withdrawn);
+            if !causes.is_empty() && causes.iter().all(seems_enough) {
+                planner.runner.graph.trails.limits.extend(limits);
+            }
             // One that has none of the causes is shown only if there is no other.
             let rank = |cure: &&Vec<Edit>| {
                 (unnamed(cure).len() == cure.len(), cure.len() + unnamed(cure).len())
@@ -224,7 +249,8 @@ impl Planner<'_, '_> {
     }
 
     /// Looks for a few cures, or for one that `will_do`. None if a log could not be read.
-    fn seek_any(&mut self, will_do: impl Fn(&[Edit]) -> bool) -> Option<()> {
+    fn seek_any(&mut self, will_do: impl Fn(&[Edit]) -> bool) -> Option<Limits> {
+        let (cluster, mut limits) = (self.runner.graph.cluster, Limits::new());
         let mut seek = || {
             if self.cures.iter().any(|it| will_do(it)) {
                 return Ok(());
@@ -234,13 +260,19 @@ impl Planner<'_, '_> {
             let mut found =
                 self.cures.len() + CURES_COMPARED * usize::from(self.has_short_cure(&edits)?);
             self.likely = likely;
-            for _ in 0..ATTEMPTS_FOR_ANY {
-                let goes_on = found < CURES_COMPARED && self.has_work();
-                found += usize::from(goes_on && self.attempt(&[])?);
+            for attempt in 1.. {
+                let is_enough = match found {
+                    0 => FRUITLESS.is_exceeded_by(attempt, cluster, &mut limits),
+                    _ => found >= CURES_COMPARED || attempt > ATTEMPTS_FOR_ANY,
+                };
+                if is_enough {
+                    break;
+                }
+                found += usize::from(self.has_work() && self.attempt(&[])?);
             }
             Ok(())
         };
-        (seek() != Err(Stop::Unread)).then_some(())
+        (seek() != Err(Stop::Unread)).then_some(limits)
     }
 
     /// Those of every input and choice that the rules have read.
@@ -262,6 +294,7 @@ impl Planner<'_, '_> {
         let near = near.sorted().filter_map(|it| Some((it.0, names.pattern_of_key(it.1.key())?)));
         let (near, mut edits) = (near.collect_vec(), self.all_edits());
         edits.extend(near.iter().flat_map(|keys| self.edits_of(keys)));
+        edits.extend(self.edits_near_failures(&near));
         for edit in edits.into_iter().unique() {
             let place = (edit.node, edit.key.clone());
             if open.contains(&place)

@@ -1,12 +1,14 @@
 //! Which suspects an answer names, and in which order, once the trials have shown the part of each.
 
 use foldhash::HashSet;
+use inquest_rules::{Kind, Tuple};
 
 use super::super::Reason;
 use super::super::cures::Way;
 use super::super::runner::Difference;
 use super::{Part, Suspect};
 use crate::answer::Outcome;
+use crate::queries::QUIET_MS;
 use crate::verdict::graph::{Graph, Id};
 
 impl<'w> Graph<'w> {
@@ -28,6 +30,14 @@ impl<'w> Graph<'w> {
             Vec::from_iter(suspects.iter().filter(did_it).filter_map(|it| it.change.as_ref()));
         let (is_undone, is_withdrawn) =
             (!changes.is_empty(), changes.iter().any(|it| it.1.now.is_none()));
+        // From the input that ended the tuple, until it went.
+        let ending = self.ended().and_then(|ended| {
+            let is_input = |key: &Tuple| {
+                self.rules.table(key.table()).is_some_and(|it| it.kind == Kind::Input)
+            };
+            let times = changes.iter().filter(|it| is_input(&it.1.key)).map(|it| it.1.time);
+            Some(times.filter(|it| (ended.minus_ms(QUIET_MS)..=ended).contains(it)).min()?..=ended)
+        });
 
         let leaves = ways.iter().flat_map(|way| &way.leaves);
         let refused = leaves.filter(|it| it.0 == Reason::Condition).map(|it| it.1).collect();
@@ -56,7 +66,12 @@ impl<'w> Graph<'w> {
             }
             // The search only met the value that it had when the tuple stood, which had gone before it changed.
             Some((Reason::Replaced, ..)) if it.part == Part::WithOtherValue => {
-                is_undone && has_ended && it.time() > self.ended()
+                let mut history = it.change.iter().flat_map(|it| &it.1.history);
+                self.floods()
+                    && it.time() > self.ended()
+                    && ending
+                        .as_ref()
+                        .is_some_and(|ending| history.all(|it| !ending.contains(&it.0)))
             }
             _ if it.part < Part::NoneFound => false,
             // It has only been found on one of the sides, which a choice nearby does not make more of.

@@ -75,16 +75,17 @@ impl<'w> Values<'w> {
         self.nodes.contains(&Value::Node(node))
     }
 
-    /// Takes in the numbers that a condition has failed on, those next to them, and what each lacks of
-    /// one that is `wanted`.
+    /// Takes in the numbers that a condition has failed on, those next to them, and those that give a
+    /// `wanted` one as a sum or a difference with each.
     pub fn meet<'v>(&mut self, values: impl Iterator<Item = &'v Value>, wanted: &Pattern) {
         let number = |value: &Value| if let &Value::Int(it) = value { Some(it) } else { None };
         let wanted = self.program.pattern_values(wanted);
         self.near.clear();
         for it in values.filter_map(number) {
             let lacking = wanted.iter().flatten().filter_map(|sum| number(sum)?.checked_sub(it));
+            let beyond = wanted.iter().flatten().filter_map(|rest| number(rest)?.checked_add(it));
             let near = [it, it.saturating_add(1), it.saturating_sub(1)].into_iter();
-            self.near.extend(near.chain(lacking).map(Value::Int));
+            self.near.extend(near.chain(lacking).chain(beyond).map(Value::Int));
         }
     }
 

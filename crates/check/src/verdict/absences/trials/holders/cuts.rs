@@ -15,7 +15,8 @@ use crate::verdict::trust::is_self_reported;
 
 /// Among more holders than this, not every pair is tried.
 const PAIRED: Cap = Cap::new(96, "over {} things hold it up, so pairs of them were not tried");
-/// More than this are taken to be idle if the tuple can do without each, and without all at once.
+/// More than this are taken to be idle if the tuple can do without each, without all that are ever
+/// cited, and without all at once.
 const MANY_HOLDERS: usize = 96;
 
 /// What decides nothing.
@@ -27,13 +28,15 @@ pub(super) struct Idle {
 
 impl Holders<'_, '_> {
     /// Tries the holders, the `proposed` causes and every other input that the rules read. None if
-    /// the work runs out, or the runner does not have all that the nodes went by.
+    /// the work runs out, or there is nothing to find.
     pub(super) fn weigh(&mut self, proposed: &[Leaf], in_pairs: bool) -> Option<Idle> {
         let cited = self.found.len();
-        if !self.runner.has_all_inputs()
-            || self.is_cut(&[]).ok()?
-            || !self.runner.graph.wanted.is_empty()
-        {
+        if !self.runner.has_all_inputs() {
+            // Other rules need all that they cite.
+            self.runner.program().needs_trials(self.asked.table()).then_some(())?;
+            self.only_first = Some(cited);
+        }
+        if self.is_cut(&[]).ok()? || !self.runner.graph.wanted.is_empty() {
             return None;
         }
         let places = proposed.iter().map(|&leaf| {
@@ -88,7 +91,9 @@ impl Holders<'_, '_> {
         let (mut spare, mut deciding, mut tried) = (Vec::new(), Vec::new(), 0);
         // Without one input, the rules may read further ones.
         loop {
-            self.standing().into_iter().for_each(|edit| _ = self.place_of(edit, Vec::new()));
+            if self.only_first.is_none() {
+                self.standing().into_iter().for_each(|edit| _ = self.place_of(edit, Vec::new()));
+            }
             if tried == self.found.len() {
                 break;
             }
@@ -96,7 +101,8 @@ impl Holders<'_, '_> {
                 spare.extend((!self.note_if_cut(&[holder])?).then_some(holder));
             }
         }
-        if spare.len() > MANY_HOLDERS && !self.is_cut(&spare)? {
+        let likely = spare.iter().copied().filter(|it| likely.contains(it)).collect_vec();
+        if spare.len() > MANY_HOLDERS && !self.is_cut(&spare)? && !self.is_cut(&likely)? {
             return Ok(spare);
         }
         let graph = &mut *self.runner.graph;
@@ -108,7 +114,6 @@ impl Holders<'_, '_> {
                 deciding.extend([one, other]);
             }
         }
-        let likely = spare.iter().copied().filter(|it| likely.contains(it)).collect_vec();
         if self.is_cut(&likely)? {
             let cut = self.least_of(likely.clone())?;
             deciding.extend(self.start_of(cut)?);
@@ -179,6 +184,11 @@ impl Holders<'_, '_> {
     }
 
     fn is_cut(&mut self, holders: &[usize]) -> Result<bool, Stop> {
-        Ok(self.left_without(holders)?.len() < self.keys.len())
+        let left = self.left_without(holders)?;
+        let takes_a_detour = self.only_first.is_some_and(|count| {
+            let mut holders = self.runner.holders_of(&left).into_iter();
+            holders.any(|(edit, _)| self.index.get(&edit).is_none_or(|&place| place >= count))
+        });
+        Ok(left.len() < self.keys.len() || takes_a_detour)
     }
 }
