@@ -182,6 +182,11 @@ impl<'g, 'w> Runner<'g, 'w> {
         !self.lagging.is_empty()
     }
 
+    /// The one that was asked.
+    pub fn node(&self) -> NodeId {
+        self.cells[0].node
+    }
+
     /// What was asked about, as it is.
     pub fn asked(&self) -> Option<Vec<Tuple>> {
         let Cell { node, ref keys, .. } = self.cells[0];

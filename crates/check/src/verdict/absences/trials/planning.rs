@@ -294,7 +294,6 @@ impl Planner<'_, '_> {
         let near = near.sorted().filter_map(|it| Some((it.0, names.pattern_of_key(it.1.key())?)));
         let (near, mut edits) = (near.collect_vec(), self.all_edits());
         edits.extend(near.iter().flat_map(|keys| self.edits_of(keys)));
-        edits.extend(self.edits_near_failures(&near));
         for edit in edits.into_iter().unique() {
             let place = (edit.node, edit.key.clone());
             if open.contains(&place)

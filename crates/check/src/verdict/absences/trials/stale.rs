@@ -54,6 +54,13 @@ impl Trials<'_, '_> {
         if blocks.iter().all(|&at| self.suspects[at].part == Part::NoneFound) {
             self.try_together(&blocks);
         }
+        // A choice that the search proposed has a part in this cure too.
+        if blocks.iter().any(|&at| self.suspects[at].part < Part::NoneFound) {
+            for suspect in &mut self.suspects {
+                let place = suspect.change.as_ref().map(|(node, it)| (*node, &it.key));
+                suspect.is_open |= self.awaited.iter().any(|it| Some((it.node, &it.key)) == place);
+            }
+        }
         for at in blocks {
             self.suspects[at].blocks_a_choice = self.suspects[at].part < Part::NoneFound;
         }

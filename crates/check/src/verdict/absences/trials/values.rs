@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use inquest_roster::NodeId;
-use inquest_rules::{Column, Pattern, Program, TableId, Tuple, Type, Value};
+use inquest_rules::{Column, Obstacle, Pattern, Program, TableId, Tuple, Type, Value};
 use itertools::Itertools;
 
 use super::super::runner::{Edit, Runner};
@@ -59,6 +59,24 @@ impl<'w> Values<'w> {
         Self { program, met, nodes, near: Vec::new(), shifts }
     }
 
+    /// A difference below zero gives no tuple, and so no shift. This adds the numbers from which it would give
+    /// one that is `asked` for.
+    pub fn with_minuends(mut self, runner: &mut Runner, asked: &Pattern) -> Self {
+        let is_empty = runner.asked().is_some_and(|held| held.is_empty());
+        let ways = is_empty.then(|| runner.ways(runner.node(), asked, false)).flatten();
+        let operands =
+            ways.iter().flatten().flat_map(|way| &way.obstacles).flat_map(|it| match it {
+                Obstacle::Condition { values, .. } => &values[..],
+                _ => &[],
+            });
+        for pair in operands.cartesian_product(self.program.pattern_values(asked)) {
+            if let (&(_, Value::Int(operand)), Some(Value::Int(wanted))) = pair {
+                self.near.extend(wanted.checked_add(operand).map(Value::Int));
+            }
+        }
+        self
+    }
+
     /// Puts first the nodes that a question names, and then some others.
     pub fn with_nodes(mut self, asked: &Pattern, others: Vec<NodeId>) -> Self {
         let named = self.program.pattern_values(asked).into_iter().flat_map(|value| match value {
@@ -75,17 +93,16 @@ impl<'w> Values<'w> {
         self.nodes.contains(&Value::Node(node))
     }
 
-    /// Takes in the numbers that a condition has failed on, those next to them, and those that give a
-    /// `wanted` one as a sum or a difference with each.
+    /// Takes in the numbers that a condition has failed on, those next to them, and what each lacks of
+    /// one that is `wanted`.
     pub fn meet<'v>(&mut self, values: impl Iterator<Item = &'v Value>, wanted: &Pattern) {
         let number = |value: &Value| if let &Value::Int(it) = value { Some(it) } else { None };
         let wanted = self.program.pattern_values(wanted);
         self.near.clear();
         for it in values.filter_map(number) {
             let lacking = wanted.iter().flatten().filter_map(|sum| number(sum)?.checked_sub(it));
-            let beyond = wanted.iter().flatten().filter_map(|rest| number(rest)?.checked_add(it));
             let near = [it, it.saturating_add(1), it.saturating_sub(1)].into_iter();
-            self.near.extend(near.chain(lacking).chain(beyond).map(Value::Int));
+            self.near.extend(near.chain(lacking).map(Value::Int));
         }
     }
 

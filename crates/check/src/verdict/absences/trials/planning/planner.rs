@@ -173,20 +173,6 @@ impl<'g, 'w> Planner<'g, 'w> {
         self.known_edits.entry(place.clone()).or_insert(edits).clone()
     }
 
-    /// Gives some standing inputs the numbers near those on which the asked tuple's own rules fail.
-    pub fn edits_near_failures(&mut self, inputs: &[Place]) -> Vec<Edit> {
-        let ways = self.runner.ways(self.asked.0, &self.asked.1, false).unwrap_or_default();
-        let failures = ways.iter().flat_map(|way| &way.obstacles).filter_map(|it| match it {
-            Obstacle::Condition { values, .. } => Some(values.iter().map(|it| &it.1)),
-            _ => None,
-        });
-        self.values.meet(failures.flatten(), &self.asked.1);
-        let changes = inputs.iter().filter_map(|(node, key)| self.runner.last_change(*node, key));
-        let edits =
-            changes.filter_map(|(node, it)| Some(self.values.instead_of(node, it.now.as_ref()?)));
-        edits.flatten().collect()
-    }
-
     /// Its first edit goes only when no other can.
     fn pared(&mut self, mut cure: Vec<Edit>) -> Result<Vec<Edit>, Stop> {
         let mut at = cure.len();
