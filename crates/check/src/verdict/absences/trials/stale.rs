@@ -56,9 +56,11 @@ impl Trials<'_, '_> {
         }
         // A choice that the search proposed has a part in this cure too.
         if blocks.iter().any(|&at| self.suspects[at].part < Part::NoneFound) {
-            for suspect in &mut self.suspects {
+            for suspect in self.suspects.iter_mut().filter(|it| it.leaf.is_some()) {
                 let place = suspect.change.as_ref().map(|(node, it)| (*node, &it.key));
-                suspect.is_open |= self.awaited.iter().any(|it| Some((it.node, &it.key)) == place);
+                if forbidden.iter().any(|it| Some((it.node, &it.key)) == place) {
+                    suspect.part = suspect.part.min(Part::InPair);
+                }
             }
         }
         for at in blocks {
