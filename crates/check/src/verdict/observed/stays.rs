@@ -132,7 +132,7 @@ impl<'w> Inquiry<'_, 'w> {
 
     /// The last change before which some rule gave a tuple that none gives now.
     fn end_of_grounds(&mut self, at: usize, held: Sighting<'w>) -> Option<Sighting<'w>> {
-        let (tuple, to) = (self.program.pattern_of(&held.it.tuple)?, self.scope.to);
+        let tuple = self.program.pattern_of(&held.it.tuple)?;
         let mut changes = Vec::new();
         for rule in self.grounding(&tuple) {
             for branch in self.hindrances(rule, held.node, &tuple, Some(at)) {

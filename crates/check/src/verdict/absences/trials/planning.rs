@@ -165,12 +165,11 @@ impl<'w> Graph<'w> {
         }
         let (mut rest, mut longest) = (Vec::new(), usize::MAX);
         if confirmed.is_empty() {
-            let limits = planner.seek_any(|cure| unnamed(cure).is_empty())?;
             // Other causes only say what is in the way, and often nothing could give the tuple.
             let seems_enough = |it: &Leaf| matches!(it.0, Reason::NotChosen | Reason::Withdrawn);
-            if !causes.is_empty() && causes.iter().all(seems_enough) {
-                planner.runner.graph.trails.limits.extend(limits);
-            }
+            let is_expected = !causes.is_empty() && causes.iter().all(seems_enough);
+            let limits = planner.seek_any(is_expected, |cure| unnamed(cure).is_empty())?;
+            planner.runner.graph.trails.limits.extend(limits);
             // One that has none of the causes is shown only if there is no other.
             let rank = |cure: &&Vec<Edit>| {
                 (unnamed(cure).len() == cure.len(), cure.len() + unnamed(cure).len())
@@ -249,7 +248,7 @@ impl Planner<'_, '_> {
     }
 
     /// Looks for a few cures, or for one that `will_do`. None if a log could not be read.
-    fn seek_any(&mut self, will_do: impl Fn(&[Edit]) -> bool) -> Option<Limits> {
+    fn seek_any(&mut self, is_expected: bool, will_do: impl Fn(&[Edit]) -> bool) -> Option<Limits> {
         let (cluster, mut limits) = (self.runner.graph.cluster, Limits::new());
         let mut seek = || {
             if self.cures.iter().any(|it| will_do(it)) {
@@ -262,7 +261,7 @@ impl Planner<'_, '_> {
             self.likely = likely;
             for attempt in 1.. {
                 let is_enough = match found {
-                    0 => FRUITLESS.is_exceeded_by(attempt, cluster, &mut limits),
+                    0 if is_expected => FRUITLESS.is_exceeded_by(attempt, cluster, &mut limits),
                     _ => found >= CURES_COMPARED || attempt > ATTEMPTS_FOR_ANY,
                 };
                 if is_enough {

@@ -54,12 +54,14 @@ impl Trials<'_, '_> {
         if blocks.iter().all(|&at| self.suspects[at].part == Part::NoneFound) {
             self.try_together(&blocks);
         }
-        // A choice that the search proposed has a part in this cure too.
+        // A choice that would be named otherwise has a part in this cure too.
         if blocks.iter().any(|&at| self.suspects[at].part < Part::NoneFound) {
-            for suspect in self.suspects.iter_mut().filter(|it| it.leaf.is_some()) {
+            for suspect in self.suspects.iter_mut().filter(|it| {
+                it.part == Part::WithOtherValue || it.part == Part::NoneFound && it.leaf.is_some()
+            }) {
                 let place = suspect.change.as_ref().map(|(node, it)| (*node, &it.key));
                 if forbidden.iter().any(|it| Some((it.node, &it.key)) == place) {
-                    suspect.part = suspect.part.min(Part::InPair);
+                    suspect.part = Part::InPair;
                 }
             }
         }
