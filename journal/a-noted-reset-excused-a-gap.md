@@ -7,6 +7,6 @@ And any node that heard the neighbour again brought the gap back, once that node
 
 A liar can still log a reset for a silence that never was, which nobody can disprove. It excuses nothing by itself: the neighbour's own log must show messages that went unanswered for two hold times.
 
-**Test.** `a_reset_that_is_only_noted_excuses_no_gap`. It was not run on the old code.
+**Test.** `a_reset_that_is_only_noted_excuses_no_gap` fails on the old code.
 
 **Cost.** One log and one round trip where a silent neighbour is excused in this way.

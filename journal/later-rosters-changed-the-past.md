@@ -13,7 +13,7 @@ with no rules, and with one more member. Complete answers differed under the fir
 To cut the chain of rosters at the asked node's version would be simpler, but other nodes can be ahead of it, and keys, doubts and exclusions must be the latest.
 Files of earlier checkers are still judged by all versions, as they were saved.
 
-**Test.** `lies/later.rs`, and `an_invented_filter_is_found_under_later_rules_that_have_none`. The first three rows were seen on the old code with the trial above, on the same or like stories.
+**Test.** `lies/later.rs`, and `an_invented_filter_is_found_under_later_rules_that_have_none`. Those for the first three rows fail on the old code. The one for `effects` passes there too.
 
 **Cost.** None while rules and hold time have never changed. After the hold time is raised, a log's version is looked up, which can take a round trip.
 A why-not about a time before a change of its rules reads every node's notes.

@@ -118,12 +118,13 @@ fn a_proof_is_saved_without_unpacking_parts_that_swell() {
     let question = stage.question(Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) });
     let (walk, live) = stage.walk(question.clone());
     let parts = Parts::new(stage.cluster.clone(), walk.seal().clone(), question).unwrap();
-    let page = Packed::new(PageId::new(9, 9), &vec![0; 1 << 20]);
-    parts.add(vec![LogPart::new(id(1), &vec![page; 1_000].into(), Vec::new())]);
+    let page = Packed::new(PageId::new(9, 9), &vec![4; 32_000]);
+    assert!(page.bytes.len() < 50);
+    parts.add(vec![LogPart::new(id(1), &vec![page.clone(); 5_000].into(), Vec::new())]);
     let mut proof = walk.proof();
     proof.put_back_parts(&parts);
     let saved: Proof = decode(&encode(&proof)).unwrap();
-    assert!(saved.bytes() > walk.proof().bytes() + 1_000);
+    assert!(saved.bytes() > walk.proof().bytes() + 1_000 * page.bytes.len());
     let answer = saved.check(&stage.cluster).unwrap().answer;
     assert_eq!(Answer { stats: live.answer.stats, ..answer }, live.answer);
 }
