@@ -12,7 +12,7 @@ each went unnoticed in about 50 seeds, which may never have met them. So those f
 |---|---|---|
 | A cause anywhere in the window | Too wide. | Over 5 s after a burst only if the log shows that burst to give the window's difference. |
 | The answer's `retries` as links | The product excused itself. | Only in `why-late`, and only if the log has the earlier choice. |
-| Any gap at a doubted or excluded node | Too wide. | A lost span must touch the question's time, at a restored node too. An exclusion must hold at the window's end. A doubt takes a rollback, and ends with its recovery. **Which** logs are doubted is judged only by an expected failure, below. |
+| Any gap at a doubted or excluded node | Too wide. | A lost span must touch the question's time, at a restored node too. An exclusion must hold at the window's end. A doubt takes a rollback, and ends with its recovery. Which logs are doubted was left to [the second review](#a-second-review). |
 | Answers from a lost history | They escaped the truth. | Each is judged when it is given. Questions by id are asked again, and compared unless their record was lost. A seal by former notaries is rightly refused offline (seed 5100000022). |
 | Writes after a rollback | Too wide. | Every confirmed write that a sound disk had is owed, and so is each of the second history. A choice may wait only while the rules forbid it. A restored write was given, lies in a gap, and replaces no newer one. The manual lets unconfirmed writes return, so the old check was wrong there. |
 | `find` omits an excluded node | Too wide. | Most other logs must have taken up the exclusion. |
@@ -58,6 +58,29 @@ Each new demand fails on a doctored record. Both of CI's runs passed 4 times of 
 | Random rules: `effects` | **Still weaker.** A second run of the product's engine acquits a key, and no receive or renewal is a bystander. |
 | Random rules: `why`, `why-late`, `why-not` | The excuses for an instant, a fallback and a path's loop are **still there**. The other two were not looked at. |
 | `wide` and `deep` wait out a lost task | Fair. That is set-up, and the answer is judged as before. |
+
+## A second review
+
+By somebody else, who also wrote none of the code. For random rules, each excuse was switched off in turn for about 600 questions from seed 5120000000
+(1,500 for a repair), and most of them for the fixed seeds and the examples too. `verbs/doctored.rs` spoils right answers, and demands that the judge notice.
+
+| place | verdict | now |
+|---|---|---|
+| Which logs are doubted | Judged for five seeds only. | `needless_doubts` judges every run. |
+| Format 2: the thief's flood of heads | Untested. | `a_thief_of_an_old_key_cannot_fill_the_places_for_kept_heads`, on real processes. |
+| Format 2: witnesses standing in | The product no longer does that, and the answer is partial. | `known_issue_one_witness_is_enough_in_the_second_format` |
+| Two tests of handovers | One needs a retirement that moves three seats, as in format 2. | The other runs in both formats. |
+| Two golden digests | Any other digest would do. Two releases gave different ones, so no later one can agree with both. | Those of 0.4.0 are pinned. |
+| Six former expected failures | They asserted the fault. | Five are expected failures again, each of its last assertion only. The sixth is the liar and the frozen node of `clock_steps.rs`. |
+| `effects`: receives and renewals | The answer excused itself. But a message that is sent again with new causes is a true effect (seed 5120000241), and so is a renewed count (5120000075). | The log must show the renewal. For every vertex, the rules must link its key to the change. |
+| `effects`: a second run, and a rival | The old check was wrong: the model has no passing values, and without either excuse it rejects examples. | They acquit only a key that the rules link to the change. They **still use the product's engine**. |
+| `why`: a spell before an instant | The old check was wrong: what was undone before the window is no root cause. | What began the spell must be a vertex. |
+| `why`: a repair | Fair. The model must show that the value needs it, and a fixed seed fails without this. | Unchanged. |
+| `why-late`: a fallback, or a value that comes back | The manual calls neither a hold. No question needed this excuse. | Unchanged. |
+| `why-not`: a path's loop | Fair. The failed condition is the true obstacle (seed 5120000037), and the model must have that path. | Unchanged. |
+| `why-not`: long cures | Fair, by reading: it acquits only with a cure that the model has found. The sweep without it did not end. | Unchanged. |
+
+The four stale cases need no new tests. The table below names the test of each, and `durability.rs` also asks `changes` about an accepted loss on real processes.
 
 ## Restaged cases
 

@@ -60,9 +60,9 @@ No design can tell these apart. Each is in [the manual](../../docs/failures.md#l
 | 12 | A missed `revoke` | `a_node_that_missed_a_revocation_serves_that_key_until_it_reaches_a_peer`, `a_node_that_is_cut_off_logs_the_write_of_a_revoked_key_and_never_confirms_it` |
 | 13 | Fast clocks are sealed | |
 | 14 | A liar and a frozen node | `a_liar_and_a_frozen_node_hold_the_seals_at_the_old_time_for_under_90_seconds` |
-| 17 | A wiped quorum votes again | `a_quorum_of_empty_disks_votes_again_in_a_round_that_no_other_notary_saw` |
-| 28 | No notary in reach | `a_time_that_no_node_in_reach_has_a_seal_of_is_too_new` |
-| 35 | An old answer exits 3 | `once_its_notaries_have_new_keys_a_saved_answer_is_confirmed_only_by_the_roster_of_its_time` |
+| 17 | A wiped quorum votes again | `known_issue_a_quorum_of_empty_disks_votes_once_in_a_round_that_no_other_notary_saw` |
+| 28 | No notary in reach | `known_issue_a_time_that_only_notaries_have_a_seal_of_is_answered` |
+| 35 | An old answer exits 3 | `known_issue_a_saved_answer_is_confirmed_after_its_notaries_get_new_keys` |
 
 Rows 19, 20 and 22 concern the cost of answers. Rows 26, 31 and 34 lose nothing, and are among [today's known issues](../../docs/known-issues.md#availability).
 

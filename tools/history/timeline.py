@@ -179,6 +179,15 @@ class Timeline:
         faults = (f for f in self.during(since, until) if f.kind in kinds)
         return self.nodes_of(target for fault in faults for target in fault.targets)
 
+    def has_left_unsealed(self, node: str, instant: float) -> bool:
+        """Whether an outage kept a time from being sealed, until the node went for good."""
+        gone = (f.start for f in self.outages if f.end == inf and node in self.nodes_of(f.targets))
+        left = min(gone, default=None)
+        if left is None or instant <= self.sealed_until(node, inf):
+            return False
+        begun = (backs for fault, backs in self.recoveries if fault.start <= instant + SEALING_S)
+        return any(left <= backs.get(node, -inf) for backs in begun)
+
     @cached_property
     def losses(self) -> dict[str, float]:
         """The nodes that lost every copy of their log. Each has an instant at which it waited."""

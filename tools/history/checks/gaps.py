@@ -108,8 +108,8 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     """Five kinds of gap may stay.
 
     One is at a liar that hides its log, or has one that an audit cannot follow.
-    One is at a node that had gone for good by the window's end, and is permanent once that is
-    retired. The others are permanent.
+    One is at a node that had gone for good before the window's end was sealed, and is permanent
+    once that is retired. The others are permanent.
     They name a node that was in quarantine at the window's end, one that has lost
     every copy of its log, or else one that the answer names too: a liar, or one that has lost a
     tail between the answer's earliest step and the window's end. A `get` about a time after a total
@@ -121,7 +121,7 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     if call.verb == "audit" and gap["node"] in liars and "departs from the replay" in gap["reason"]:
         return True
     gone = [f for f in timeline.outages if f.end == inf and f.start <= end + HORIZON_S]
-    if gap["node"] in timeline.lost_to("", gone):
+    if gap["node"] in timeline.lost_to("", gone) or timeline.has_left_unsealed(gap["node"], end):
         is_retired = timeline.retirements.get(gap["node"], inf) + HORIZON_S < call.start
         return not (is_retired and gap.get("retry"))
     is_excluded = "the roster excludes it" in gap["reason"] and gap.get("retry") is False

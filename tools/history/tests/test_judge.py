@@ -630,6 +630,18 @@ class JudgeTest(unittest.TestCase):
         self.history.faults[0].start = 31
         self.caught_by("gaps_fill_after_healing")
 
+    def test_a_node_that_goes_before_it_is_sealed_again_is_a_gap_from_its_outage_on(self) -> None:
+        self.calls["partial"].start = self.calls["partial"].end = 161
+        outage, gone = Fault("pause", 19, 30, ["r-3"]), Fault("gone", 31, targets=["r-3"])
+        self.history.faults = [outage, gone]
+        self.caught_by("gaps_fill_after_healing")
+        for status in self.history.of("status"):
+            status.reply["nodes"][3]["sealed_until"] = rfc3339(19)
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        for faults in ([gone], [outage, Fault("gone", 51, targets=["r-3"])]):
+            self.history.faults = faults
+            self.caught_by("gaps_fill_after_healing")
+
     def test_a_partial_answer_that_exits_0(self) -> None:
         self.calls["partial"].code = 0
         self.caught_by("exit_codes_match")

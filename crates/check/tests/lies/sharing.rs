@@ -11,7 +11,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::sources::random_run;
-use crate::stage::{ROUTE, id};
+use crate::spans::start_empty;
+use crate::stage::{ROUTE, Stage, id};
 
 /// Keeps findings, and has always just evicted the pages behind them, which another walk still holds.
 #[derive(Default)]
@@ -156,4 +157,23 @@ fn blocks_that_another_question_has_just_cached_count_as_progress() {
         }
     });
     assert!(verdict.answer.is_clean());
+}
+
+/// A gateway has cached a part of the log of `r-0`, and then all of that is lost.
+#[test]
+#[should_panic(expected = "the cache changes the answer")]
+fn known_issue_cached_pages_of_a_lost_log_change_no_answer() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    let cache = Arc::<PagesOnly>::default();
+    let question = stage.question(Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) });
+    let ask = |stage: &Stage, cache: Arc<PagesOnly>| {
+        let mut walk = stage.start(question.clone()).with_cache(cache);
+        walk.run(|source, request| stage.reply(source, request)).answer
+    };
+    assert!(ask(&stage, cache.clone()).complete);
+    start_empty(&mut stage, true);
+    stage.close(1_000);
+    let [warm, cold] = [cache, Arc::default()].map(|cache| ask(&stage, cache));
+    assert!(!cold.complete);
+    assert!(warm.vertices == cold.vertices, "the cache changes the answer");
 }

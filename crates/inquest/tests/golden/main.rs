@@ -31,6 +31,12 @@ const OPERATOR_SEED: [u8; 32] = [201; 32];
 /// The questions, as `SET/FILE`, whose digest today is not the one that was saved. The changelog
 /// says why for each. Their tuples and causes must still be the same.
 const OTHER_DIGESTS: &[&str] = &["1/why-not", "2/why-not", "2/why", "3/why"];
+/// What they have had since 0.4.0.
+const LATER_DIGESTS: [&str; 3] = [
+    "2e52181debecec20b94bf4810745d75ea693fb50ba47239dab87d4a84f44d568",
+    "41db294d9a27764e40d83e1331edbc75e6f2dbbee3b349f8583bd3286f152cba",
+    "5a4ea6f82f1415e934e88b2e93d939cb8339ff040f067ef568f645b3cdbd4ca7",
+];
 
 /// The answers whose proofs lack pages that today's walk needs to find every vertex.
 const SHORT_PROOFS: &[&str] = &["1/effects", "2/effects"];
@@ -59,6 +65,10 @@ fn a_saved_answer_is_confirmed_or_said_not_to_be() {
             }
             let is_other = is_listed(OTHER_DIGESTS, &file) || is_listed(SHORT_PROOFS, &file);
             assert_eq!(report["digest"] != saved["digest"], is_other, "{}", file.display());
+            if is_listed(OTHER_DIGESTS, &file) {
+                let is_pinned = LATER_DIGESTS.iter().any(|it| report["digest"] == *it);
+                assert!(is_pinned, "{}", file.display());
+            }
             // An old proof may lack pages that are read today, and then has gaps.
             if checked.code == 0 {
                 assert_eq!(report["complete"], saved["complete"], "{}", file.display());

@@ -3,6 +3,7 @@
 
 mod absence;
 mod choices;
+mod doctored;
 mod effects;
 mod late;
 mod lookups;

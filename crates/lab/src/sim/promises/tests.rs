@@ -1,10 +1,8 @@
 //! Promises that the usual questions and checkers do not try, and runs that still break one.
 
-use inquest_roster::Doubt;
-
+use super::no_silent_gaps::is_of_a_sound_log;
 use crate::sim::cuts::Cuts;
 use crate::sim::run::{run_asking_why_not, run_showing};
-use crate::sim::world::World;
 
 /// The seeds have 40 nodes.
 #[test]
@@ -26,14 +24,4 @@ fn a_node_that_kept_its_disk_and_saw_the_last_seal_has_no_doubt() {
             }
         });
     }
-}
-
-/// Whether every recovery heard its node on a sound disk, and that node has recorded since it saw the
-/// last seal, or has a sealed write of that time.
-fn is_of_a_sound_log(world: &World, &Doubt { node, from, until }: &Doubt) -> bool {
-    let (history, rollback) = (&world.history, world.history.rollback.as_ref().unwrap());
-    let end = until.min(rollback.sealed_until(node));
-    let mut writes = history.confirmed.iter().filter(|(writer, ..)| *writer == node);
-    !(world.is_liar(node) || history.damaged.contains(&node) || rollback.unheard.contains(&node))
-        && (rollback.steady.contains_key(&node) || writes.any(|it| from < it.1 && it.1 <= end))
 }
