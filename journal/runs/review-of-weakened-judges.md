@@ -71,7 +71,7 @@ By somebody else, who also wrote none of the code. For random rules, each excuse
 | Format 2: witnesses standing in | The product no longer does that, and the answer is partial. | `known_issue_one_witness_is_enough_in_the_second_format` |
 | Two tests of handovers | One needs a retirement that moves three seats, as in format 2. | The other runs in both formats. |
 | Two golden digests | Any other digest would do. Two releases gave different ones, so no later one can agree with both. | Those of 0.4.0 are pinned. |
-| Six former expected failures | They asserted the fault. | Five are expected failures again, each of its last assertion only. The sixth is the liar and the frozen node of `clock_steps.rs`. |
+| Six former expected failures | They asserted the fault. | All are expected failures again, each of its last assertion only. |
 | `effects`: receives and renewals | The answer excused itself. But a message that is sent again with new causes is a true effect (seed 5120000241), and so is a renewed count (5120000075). | The log must show the renewal. For every vertex, the rules must link its key to the change. |
 | `effects`: a second run, and a rival | The old check was wrong: the model has no passing values, and without either excuse it rejects examples. | They acquit only a key that the rules link to the change. They **still use the product's engine**. |
 | `why`: a spell before an instant | The old check was wrong: what was undone before the window is no root cause. | What began the spell must be a vertex. |

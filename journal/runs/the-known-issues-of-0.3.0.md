@@ -59,7 +59,7 @@ No design can tell these apart. Each is in [the manual](../../docs/failures.md#l
 |---|---|---|
 | 12 | A missed `revoke` | `a_node_that_missed_a_revocation_serves_that_key_until_it_reaches_a_peer`, `a_node_that_is_cut_off_logs_the_write_of_a_revoked_key_and_never_confirms_it` |
 | 13 | Fast clocks are sealed | |
-| 14 | A liar and a frozen node | `a_liar_and_a_frozen_node_hold_the_seals_at_the_old_time_for_under_90_seconds` |
+| 14 | A liar and a frozen node | `known_issue_a_liar_and_a_frozen_node_do_not_set_the_seals_back` |
 | 17 | A wiped quorum votes again | `known_issue_a_quorum_of_empty_disks_votes_once_in_a_round_that_no_other_notary_saw` |
 | 28 | No notary in reach | `known_issue_a_time_that_only_notaries_have_a_seal_of_is_answered` |
 | 35 | An old answer exits 3 | `known_issue_a_saved_answer_is_confirmed_after_its_notaries_get_new_keys` |

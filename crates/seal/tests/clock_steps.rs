@@ -193,10 +193,11 @@ fn nor_do_they_stall_the_seals_for_longer_than_the_horizon_may_lag() {
     }
 }
 
-/// A limit: the fleet was off for an hour, and a liar and a frozen node vouch for the old time. Two correct nodes
+/// The fleet was off for an hour, and a liar and a frozen node vouch for the old time. Two correct nodes
 /// that kept running say the same to notaries with fast clocks.
 #[test]
-fn a_liar_and_a_frozen_node_hold_the_seals_at_the_old_time_for_under_90_seconds() {
+#[should_panic(expected = "the seals go on from the old time")]
+fn known_issue_a_liar_and_a_frozen_node_do_not_set_the_seals_back() {
     let mut fleet = Fleet::healthy(20, 1);
     let notaries = fleet.notaries();
     let (liar, frozen) = (notaries[0], (0..20).map(NodeId).find(|it| !notaries.contains(it)));
@@ -209,8 +210,9 @@ fn a_liar_and_a_frozen_node_hold_the_seals_at_the_old_time_for_under_90_seconds(
     fleet.start_all();
     fleet.run_until(10_000, |fleet| fleet.promises.height() > height + 1);
     let has_resumed = |fleet: &Fleet| lead_ms(fleet) > HOUR_MS as u64 - 10_000;
-    assert!(!has_resumed(&fleet));
+    let was_right = has_resumed(&fleet);
     fleet.run_until(90_000, has_resumed);
+    assert!(was_right, "the seals go on from the old time");
 }
 
 #[test]
