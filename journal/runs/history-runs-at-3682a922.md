@@ -1,7 +1,7 @@
 # History runs at 3682a922
 
 `tools.history run --nodes 10 --seconds 100`, on a release build, with the seeds from 5120001 in order, once each. They had three cores of a busy machine,
-and other test clusters shared those during 5120005, 5120006 and 5120009. Of 11 runs, 5 failed. None lost a write or accused a correct node.
+and other tests shared those during 5120005, 5120006 and 5120009 to 5120011. Of 11 runs, 5 failed. None lost a write or accused a correct node.
 
 | seed | check | what happened | state |
 |---|---|---|---|
