@@ -2,6 +2,7 @@
 
 use inquest_proto::copies::CopyMessage;
 use inquest_roster::NodeId;
+use inquest_store::MemoryDisk;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -131,6 +132,26 @@ fn every_write_is_spread_while_nodes_of_both_racks_come_and_go() {
             run_spread(&mut fleet, random.random_range(1_000..8_000));
         }
         fleet.run_until(20_000, all_confirm);
+    }
+}
+
+#[test]
+fn every_write_is_spread_through_refills_and_roster_changes() {
+    let mut fleet = with_two_racks(0);
+    let changes: [fn(&mut Fleet); 4] = [
+        |fleet| fleet.restart_on(FIRST_APART, MemoryDisk::new(0)),
+        |fleet| fleet.name_racks("aaaaaaaaabcc"),
+        |fleet| fleet.name_racks("aaaaaaaaabbb"),
+        |fleet| {
+            fleet.retire_everywhere(FIRST_APART);
+            fleet.kill(FIRST_APART);
+        },
+    ];
+    for change in changes {
+        change(&mut fleet);
+        run_spread(&mut fleet, 45_000);
+        assert!(all_confirm(&fleet));
+        assert!((0..FIRST_APART).all(|owner| missing_copies(&mut fleet, owner) == 0));
     }
 }
 

@@ -120,6 +120,23 @@ fn a_part_of_a_lost_log_that_turns_up_is_reported_and_can_be_read() {
     assert_eq!(trial.shown(&writes, now), ([false; 3], true));
 }
 
+/// Block 63 has the only way to all before it.
+#[test]
+fn a_recovery_keeps_the_blocks_that_a_missing_one_hides() {
+    let (mut trial, writes, _) = Trial::with_three_writes(10);
+    let keepers = Vec::from_iter(trial.witnesses().into_iter().chain([trial.owner]));
+    keepers.iter().for_each(|&it| drop(trial.keep_blocks_at(it, |number| number != 63)));
+    trial.world.heal();
+    trial.accept_loss();
+    trial.world.recover(&Orders::default()).unwrap();
+    trial.run(30_000);
+    for keeper in keepers {
+        trial.world.act(Action::Stop(keeper, Stop::Wipe));
+        trial.recover();
+    }
+    assert_eq!(trial.shown(&writes, writes[0].1), ([true, false, false], false));
+}
+
 #[test]
 fn an_asker_finds_a_log_that_has_passed_far_down_its_line() {
     let mut trial = Trial::among(60, 7, |_| NodeId(10));

@@ -1,7 +1,8 @@
 //! Asks for every confirmed write, through the production walk.
 
+use inquest_check::seal::LossKind;
 use inquest_check::{Answer, FaultKind, Question, Scope, Subject, lost_spans};
-use inquest_roster::Time;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
 
 use super::Site;
@@ -98,11 +99,24 @@ impl Site {
             && (is_active || is_retained)
         {
             // A node that is gone cannot give a write again, so it is enough that its time shows it.
-            demand(shows(&now) || !is_active && shows(&then), WRITE_STAYS, detail)?;
+            let may_be_past = !is_active || self.may_be_overwritten(*node, time);
+            demand(shows(&now) || may_be_past && shows(&then), WRITE_STAYS, detail)?;
         }
         let asked = [(is_retained, &then), (is_retained || is_active, &now)];
         let mut gaps = asked.iter().filter(|it| it.0).flat_map(|it| &it.1.missing);
         demand(gaps.all(|gap| !gap.retry), GAP_IS_PERMANENT, detail)
+    }
+
+    /// Whether the loss of the node's whole log was accepted since, and no disk has that log's last block.
+    fn may_be_overwritten(&self, node: NodeId, time: Time) -> bool {
+        let lost = self.seal().and_then(|seal| seal.row(node)).map_or(&[][..], |row| &row.lost);
+        let totals = lost.iter().filter(|it| it.kind == LossKind::Writes && it.blocks.1 > 0);
+        let own = self.shelf(node).pages(node);
+        let mut ends = totals.filter_map(|it| Some(own.as_ref()?.label(it.blocks.1)?.previous));
+        ends.any(|end| {
+            let mut copies = self.world.nodes().filter_map(|it| self.shelf(it).pages(node));
+            time < end.closed && copies.all(|copy| copy.block_of(&end).is_none())
+        })
     }
 
     pub(super) fn pattern(&self, text: &str) -> Pattern {

@@ -176,7 +176,11 @@ impl Site {
     }
 
     fn is_recovery_due(&self) -> bool {
-        self.owes_recovery || self.world.needs_recovery()
+        let asks_for_one = |&node: &NodeId| {
+            let reason = self.process(node).and_then(|it| it.status.waiting_for.as_ref());
+            reason.is_some_and(|it| it.contains("the part of its lost log"))
+        };
+        self.owes_recovery || self.world.needs_recovery() || self.active().iter().any(asks_for_one)
     }
 
     pub(super) fn reports_a_loss(&self, node: NodeId) -> bool {

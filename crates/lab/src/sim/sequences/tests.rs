@@ -79,6 +79,11 @@ fn a_damaged_block_of_a_left_branch_is_a_permanent_gap() {
 }
 
 #[test]
+fn a_part_of_a_lost_log_that_comes_back_from_a_backup_is_read() {
+    assert_holds("1616 wipe-keepers:6 accept-loss:6 restore-notaries:9");
+}
+
+#[test]
 fn damage_to_the_last_sealed_block_costs_only_that_block() {
     let Sequence { seed, steps } = Sequence::parse("229 damage:3 compact:3");
     let mut site = Site::new(seed, super::NODES);
