@@ -15,9 +15,11 @@
 | `why-late` named the filter that cut a count-down short. | Only changes at the cause's own node counted as rivals. | Under a loop with trials, the cause is always tried. |
 | `why` named a reset that was mended within the burst. | That was checked only across a window. | It is checked for a burst too. |
 | `why` about an address omitted the withdrawal of a longer prefix, if a shorter one came afterwards. | Other prefixes were weighed only if the last burst was a loss. | They always are. |
+| `why` said that an address had gained a route, although it ended the window with none. | The net change was that of a prefix whose loss a longer one hid. | It must be the match at one end of the window, and have kept its value. |
+| `effects` listed a choice whose rule only has the input as a member of an `every`. | That was ruled out for derived tuples alone. | It is for choices too. |
 
 Trying every record would be simpler. But beside any gap it would leave every plain join unverified, and under a loop each trial takes the whole fleet's notes.
 
 **The judge was wrong twice.** It demanded the change that ended a choice's grounds in a full pool, and then called it a bystander. And its model has no result that comes and goes within two hops, so it refused a trail that the manual prescribes. It now reads that result from the log.
 
-**Cost.** More trials under users' rules. `effects` reads what a key rests on if that changed within 5 s of the input and is no effect. `why` about an address looks up each longer prefix.
+**Cost.** More trials under users' rules. Their results are now kept from one try at the verdict to the next. `effects` reads what a key rests on if that changed within 5 s of the input and is no effect. `why` about an address looks up each longer prefix.

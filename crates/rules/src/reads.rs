@@ -126,7 +126,11 @@ impl Program {
     /// Whether a tuple came although another stood, and not because of it: all that its rule does with
     /// the other is to demand a partner for it, in an `every`.
     pub fn only_demands(&self, member: &Event, position: Position, derived: &Event) -> bool {
-        let Cause::Rule { rule, ref support, .. } = derived.cause else { return false };
+        let (Cause::Rule { rule, ref support, .. } | Cause::Choice { rule, ref support }) =
+            derived.cause
+        else {
+            return false;
+        };
         let Some(Rule { body, .. }) = self.rule(rule) else { return false };
         let is_read = |atom: &Atom| atom.space == member.tuple.space();
         let ranges = body.filters.iter().filter(

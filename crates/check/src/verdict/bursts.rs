@@ -88,6 +88,26 @@ impl<'w> Graph<'w> {
             first.last() == Some(at) && !last.contains(at) && self.first_doubt(first).is_none()
         };
         let reset = self.direct_cause(first).filter(is_idle)?;
+        self.was_mended(change, reset)?.then_some(reset)
+    }
+
+    /// The input at which a window's net change began, if that was undone before the change was over. While a key
+    /// flaps, news is on its way at both ends, and trials rule nothing out.
+    pub fn passing_input(&mut self, change: &Transition, trails: &[Trail]) -> Option<usize> {
+        let [last, first] = trails else { return None };
+        let input =
+            self.direct_cause(first).filter(|at| first.last() == Some(at) && !last.contains(at))?;
+        // An application may have acted on it meanwhile, and a liar may have kept its undoing back.
+        let is_plain = change.spans_window
+            && self.step_at(input)?.record.entry.event().is_some()
+            && trails.iter().all(|it| self.first_doubt(it).is_none())
+            && !first.iter().chain(last).any(|&at| self.is_choice(at));
+        let undone = |it: &mut Self| is_plain && it.was_undone_by(input, change.to) == Some(true);
+        self.since_checker(5, undone)?.then_some(input)
+    }
+
+    /// For the vertex of a reset or a new session: whether that link was up at the change's other end.
+    pub fn was_mended(&mut self, change: &Transition, reset: usize) -> Option<bool> {
         let (node, scope) = (self.vertices[reset].id.node(), self.question.scope);
         let (receiver, sender, other_end) = match self.step_at(reset)?.record.entry {
             Entry::Reset { peer, .. } if change.spans_window => (node, peer, scope.to),
@@ -102,7 +122,7 @@ impl<'w> Graph<'w> {
             _ => return None,
         };
         let found = self.trail_query(receiver, TrailQuery::Sessions(other_end), Some(reset))?;
-        matches!(found, TrailFinding::Senders(up, _) if up.contains(&sender)).then_some(reset)
+        Some(matches!(found, TrailFinding::Senders(up, _) if up.contains(&sender)))
     }
 
     /// Notes the last burst's causes that had been undone when the window opened, but for its last change's.

@@ -14,7 +14,7 @@ use super::graph::{Body, Graph};
 use super::trails::Trail;
 use crate::answer::WaitKind;
 use crate::cap::Cap;
-use crate::queries::{PAUSE_MS, TrailFinding, Work};
+use crate::queries::{PAUSE_MS, RACE_MS, TrailFinding, Work};
 use crate::view::message_in;
 use crate::{LogQuery, TrailQuery};
 
@@ -140,11 +140,18 @@ impl<'w> Graph<'w> {
         let wait = self.wait_between(cause, at)?;
         if wait.kind == WaitKind::Reset
             && let [.., receive, _] = leg.trail[..]
-            && let Some(lost) = self.lost_in_reset(receive)
+            && let Some(lost) = self.lost_in_reset(receive, wait.from)
         {
-            leg.add(Wait { from: wait.from.max(lost), ..wait });
+            leg.add(Wait { from: lost, ..wait });
             leg.is_over = true;
             return self.vertices[at].trigger;
+        }
+        // The new session ended that wait, as the end of a filter does a hold.
+        if wait.kind == WaitKind::Reset
+            && let Some(session) = self.vertices[at].trigger.and_then(|it| self.step_at(it))
+            && !self.cluster.may_lack_pages(5)
+        {
+            self.add_branch(at, &session.record);
         }
         leg.add(wait);
         Some(cause)
@@ -244,12 +251,17 @@ impl<'w> Graph<'w> {
         Some(Wait { from: time, to, is_self_reported: true, ..*receive })
     }
 
-    /// When a reset took away the very belief that a receive brings back.
-    fn lost_in_reset(&mut self, receive: usize) -> Option<Time> {
+    /// Since when a receive has been awaited, if it brings back what a reset took away: the very belief, or the
+    /// root's value. `due` is when all that its send rests on was there.
+    fn lost_in_reset(&mut self, receive: usize, due: Time) -> Option<Time> {
         let record = &self.step_at(receive)?.record;
         let [.., held, lost] = self.earlier(receive) else { return None };
-        let was_reset = matches!(lost.entry.event()?.cause, Cause::Reset { .. });
-        (was_reset && held.entry.event()?.tuple == record.entry.event()?.tuple).then_some(lost.time)
+        matches!(lost.entry.event()?.cause, Cause::Reset { .. }).then_some(())?;
+        if held.entry.event()?.tuple == record.entry.event()?.tuple {
+            return Some(lost.time.max(due));
+        }
+        let went = self.since_checker(5, Self::had_arrived_until)??;
+        (lost.time..lost.time.plus_ms(RACE_MS)).contains(&went).then_some(lost.time)
     }
 
     /// Names the work that a wait was behind. A message is in flight only from the time that its

@@ -151,6 +151,29 @@ fn a_long_chain_is_checked_whole_with_work_in_step_with_it() {
     assert!(long < 6 * short, "{short} and {long}");
 }
 
+/// To check a send, the replay tries each earlier receive, since it cannot solve `M = N + 1` for `N`.
+#[test]
+#[should_panic(expected = "the work grows faster")]
+fn known_issue_the_work_for_a_counting_chain_grows_in_step_with_it() {
+    let [short, long] = [50, 200].map(|hops| {
+        let rules = format!(
+            "input start(peer: node). input peer(peer: node). message ping(peer: node, n: int).
+             rule first: ping(Peer, 0) :- start(Peer).
+             rule next: ping(Peer, N + 1) :- peer(Peer), ping(Peer, N), N < {hops}."
+        );
+        let mut stage = Stage::of(2, &rules, &[]);
+        (0..2).for_each(|node| _ = stage.put(node, &format!("peer(r-{})", 1 - node)));
+        stage.put(0, "start(r-1)");
+        pass_on(&mut stage, hops + 1);
+        stage.wait(1);
+        let subject = Subject::Effects { node: id(0), pattern: Some(stage.pattern("start(r-1)")) };
+        let mut walk = stage.start(stage.question(subject));
+        assert!(walk.run(|source, request| stage.reply(source, request)).answer.is_clean());
+        walk.work()
+    });
+    assert!(long < 5 * short, "the work grows faster: {short} and {long}");
+}
+
 #[test]
 fn a_liar_that_ends_a_long_chain_is_named() {
     let mut stage = chain(300);

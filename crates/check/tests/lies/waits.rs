@@ -193,3 +193,49 @@ fn what_only_new_rules_give_was_held_up_until_they_came() {
         assert!(crate::bursts::causes(&answer).iter().any(|it| it.2.starts_with("rules(")));
     }
 }
+
+#[test]
+fn a_hold_that_was_lifted_to_no_effect_counts_from_its_start() {
+    let rules = "
+        input release(v: int). input freeze(). input to(peer: node). derived may(v: int).
+        message go(peer: node, v: int). choice deploy(v: int). derived known(v: int).
+        rule a: may(V) :- release(V), not freeze(). rule b: go(P, V) :- may(V), to(P).
+        allow c: deploy(V) :- go(_, V). rule d: known(V) :- go(_, V).";
+    for is_long in [false, true] {
+        let mut stage = Stage::of(2, rules, &[]);
+        ["to(r-1)", "freeze()", "release(2)"].into_iter().for_each(|it| _ = stage.put(0, it));
+        stage.wait(12);
+        stage.retract(0, "freeze()");
+        stage.wait(if is_long { 3 } else { 0 });
+        stage.put(0, "freeze()");
+        stage.wait(2);
+        stage.retract(0, "freeze()");
+        stage.settle();
+        stage.put(1, "deploy(2)");
+        stage.wait(1);
+        let [chosen, derived] = ["deploy(2)", "known(2)"].map(|it| late(&stage, 1, it));
+        assert!(chosen.is_clean() && chosen.limits.is_empty() && derived.limits.is_empty());
+        let held = |seconds| ("r-0", WaitKind::Held, seconds);
+        if is_long {
+            assert_eq!(long_waits(&chosen), [held(12), ("r-1", WaitKind::Choice, 3), held(2)]);
+        } else {
+            assert_eq!([long_waits(&chosen), long_waits(&derived)], [[held(14)]; 2]);
+        }
+    }
+}
+
+#[test]
+fn many_long_attempts_on_a_busy_node_are_all_their_workers_time() {
+    let mut stage = placed();
+    for attempt in 2..7 {
+        for filler in 0..3 {
+            (0..40).for_each(|it| _ = stage.put(0, &format!("link(r-4, {})", 1 + it + filler)));
+            stage.wait(1);
+        }
+        stage.put(0, &format!("place(j, a, r-2, {attempt})"));
+    }
+    stage.settle();
+    stage.put(2, "finish(j, a, 6)");
+    stage.wait(1);
+    assert_eq!(long_waits(&late(&stage, 0, "done(j)")), [("r-2", WaitKind::Choice, 3); 5]);
+}

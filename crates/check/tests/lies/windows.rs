@@ -268,3 +268,72 @@ pub fn since(stage: &Stage, subject: Subject, from: Time) -> Answer {
     assert!(answer.is_clean(), "{answer:#?}");
     answer
 }
+
+/// Two origins flap, and news takes 100 ms a hop, so some is on its way at both ends of the window.
+#[test]
+fn a_net_change_within_flapping_names_nothing_that_was_undone_long_before() {
+    let mut wrong = Vec::new();
+    for (one, other, steps) in itertools::iproduct!([2, 3, 5], [7, 11], 120..128) {
+        let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1), (2, 3, 2), (3, 4, 2), (1, 3, 5)]);
+        let (mut from, mut written) = (stage.now, Vec::new());
+        for step in 0..steps {
+            for (node, every) in [(0, one), (4, other)].into_iter().filter(|it| step % it.1 == 0) {
+                let write = if step / every % 2 == 0 { Stage::put } else { Stage::retract };
+                written
+                    .push((format!("r-{node}@{}", write(&mut stage, node, ORIGIN)), step + every));
+            }
+            let links = itertools::iproduct!(0..5, 0..5);
+            let links = Vec::from_iter(
+                links.filter(|&(from, to)| stage.nodes[from].outgoing[to].is_some()),
+            );
+            links.into_iter().for_each(|(from, to)| stage.deliver(from, to));
+            (0..5).for_each(|node| stage.flush(node));
+            stage.close(99);
+            from = if step == steps / 2 { stage.now } else { from };
+        }
+        let mut question =
+            stage.question(Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) });
+        question.scope.from = from;
+        let answer = stage.finish(stage.start(question)).1.answer;
+        assert!(answer.is_clean() && !answer.root_causes.is_empty(), "{answer:#?}");
+        written.retain(|(id, undone)| answer.root_causes.contains(id) && undone + 10 < steps);
+        wrong.extend(written.into_iter().map(|it| (one, other, steps, it)));
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+}
+
+#[test]
+#[should_panic(expected = "a cause is left out")]
+fn known_issue_a_link_that_came_back_before_the_news_is_a_cause() {
+    let mut stage = Stage::new(&LINE);
+    stage.put(0, "originate(11.0.0.0/8)");
+    stage.wait(1);
+    stage.cuts.push((0, 1));
+    stage.reset(1, 0);
+    stage.wait(7);
+    let from = stage.now;
+    stage.cuts.clear();
+    stage.reopen(0, 1);
+    stage.wait(1);
+    stage.put(0, ORIGIN);
+    stage.wait(1);
+    assert_eq!(causes(&why_since(&stage, 1, from)).len(), 2, "a cause is left out");
+}
+
+/// The longer prefix never reached the node, so that key has no change there.
+#[test]
+#[should_panic(expected = "a cause is left out")]
+fn known_issue_the_withdrawal_of_a_longer_prefix_that_would_have_come_is_a_cause() {
+    let mut stage = Stage::new(&[]);
+    [ORIGIN, "originate(10.4.0.0/16)", "link(r-1, 1)"]
+        .into_iter()
+        .for_each(|it| _ = stage.put(0, it));
+    stage.wait(7);
+    let from = stage.now;
+    stage.retract(0, "originate(10.4.0.0/16)");
+    stage.wait(1);
+    stage.put(1, "link(r-0, 1)");
+    stage.wait(1);
+    let subject = Subject::Burst { node: id(1), pattern: stage.pattern("route(10.4.1.1)") };
+    assert_eq!(causes(&since(&stage, subject, from)).len(), 2, "a cause is left out");
+}

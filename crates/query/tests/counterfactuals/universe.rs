@@ -54,6 +54,14 @@ impl Universe {
         wide
     }
 
+    /// For an address, the same pattern with each prefix that has it.
+    pub fn prefixes_of(&self, pattern: &Pattern) -> Vec<Pattern> {
+        let values = self.0.keys().flat_map(|key| key.columns.iter()).unique();
+        let prefixes = values
+            .filter(|it| pattern.address().and_then(|address| it.covering(address)).is_some());
+        prefixes.map(|it| Pattern { columns: vec![Some(it.clone())], ..pattern.clone() }).collect()
+    }
+
     /// Every state of a key.
     pub fn edits(&self, key: &Key) -> Vec<Edit> {
         let rows = self.0[key].iter().cloned().map(Some);

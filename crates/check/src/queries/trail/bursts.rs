@@ -10,7 +10,7 @@ use itertools::Itertools;
 use super::fold::{Fold, LONG_HUNT, is_better};
 use super::what_if::{held, tuple_in, tuple_of};
 use super::{Span, Transition, record_of};
-use crate::queries::changes::{MAX_VERSIONS, changed, longest_match, versions};
+use crate::queries::changes::{MAX_VERSIONS, changed, is_in_key, longest_match, versions};
 use crate::queries::{Changed, Changes, Loss};
 use crate::{ChangeKind, Scope, View};
 
@@ -209,6 +209,16 @@ impl Bursts {
                 continue;
             };
             let start = view.search_start(opened, scope.to)?;
+            if !view
+                .cluster
+                .since_checker(
+                    5,
+                    address::shows_at_an_end(view, scope, pattern, last, start).map(Some),
+                )?
+                .unwrap_or(true)
+            {
+                continue;
+            }
             let under_way = of_key.find(|it| it.is_cut || it.first < start).map(|it| it.last);
             let Some(net) = last.since(view, scope, start, under_way)? else {
                 // No other span shows that the key began the window as it ended it.
@@ -353,7 +363,11 @@ impl Burst {
             ends = [view.log.record(self.first)?.step.max(view.floor), view.step_end(self.last)?];
         }
         for (value, before) in [&mut self.before, &mut self.after].into_iter().zip(ends) {
-            if value.is_none()
+            // Its first change may have come while a longer prefix hid it.
+            let may_be_hidden = || {
+                is_in_key(pattern) && self.first >= view.floor && !view.cluster.may_lack_pages(5)
+            };
+            if (value.is_none() || may_be_hidden())
                 && pattern.address()
                 && let Some(keys) = longest_match(view, &pattern.keys_only(), before)?
                 && let [(_, held)] = &view.live(&keys, before)?[..]

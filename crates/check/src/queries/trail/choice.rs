@@ -60,7 +60,10 @@ impl Occasion {
         };
         let mut search = Search::at(view, position)?;
         let met = if *present { search.last_met(tuple, support, position)? } else { None };
-        let bans = met.as_ref().map(|met| search.bans(tuple, met, position)).transpose()?;
+        let bans = met
+            .as_ref()
+            .map(|met| search.bans(tuple, (met.position + 1, met.time), position))
+            .transpose()?;
         let lapse = search.lapse(tuple.key(), met.as_ref(), position)?;
         let lapse = lapse.map(|lapse| or_its_reset(view, lapse)).transpose()?;
         Ok(Self { met, bans: bans.unwrap_or_default(), lapse, limits: search.limits })
@@ -86,11 +89,11 @@ impl Occasion {
     }
 }
 
-/// The times since a record in which the rules forbade the choice at a position, latest first.
+/// The times since a position and its time in which the rules forbade the choice at a position, latest first.
 pub(super) fn bans_since(
     view: &View,
     choice: &Tuple,
-    since: &Record,
+    since: (Position, Time),
     position: Position,
     limits: &mut Limits,
 ) -> Read<Vec<Ban>> {
@@ -98,6 +101,19 @@ pub(super) fn bans_since(
     let bans = search.bans(choice, since, position)?;
     limits.append(&mut search.limits);
     Ok(bans)
+}
+
+/// The same since a time.
+pub(super) fn bans_after(
+    view: &View,
+    position: Position,
+    since: Time,
+    limits: &mut Limits,
+) -> Read<Vec<Ban>> {
+    let choice = view.cause(position)?;
+    let Some(tuple) = tuple_in(&choice) else { return Ok(Vec::new()) };
+    let start = view.search_start(since.minus_ms(1).min(choice.time), choice.time)?;
+    bans_since(view, tuple, (start, since), position, limits)
 }
 
 impl<'a> Search<'a> {
@@ -151,10 +167,15 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
-    fn bans(&mut self, choice: &Tuple, met: &Record, end: Position) -> Read<Vec<Ban>> {
-        let turns = self.turns(choice, met.position + 1..end, usize::MAX)?;
+    fn bans(
+        &mut self,
+        choice: &Tuple,
+        (start, since): (Position, Time),
+        end: Position,
+    ) -> Read<Vec<Ban>> {
+        let turns = self.turns(choice, start..end, usize::MAX)?;
         let ban = |ends: &[Record]| Ban {
-            since: ends.get(1).unwrap_or(met).time,
+            since: ends.get(1).map_or(since, |it| it.time),
             lifted_by: ends[0].clone(),
         };
         Ok(turns.chunks(2).map(ban).collect())

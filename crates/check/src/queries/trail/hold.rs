@@ -97,7 +97,13 @@ impl HoldQuery {
             hold.limits.insert("a hold was too long to search all of it for a break".into());
         }
         if is_choice {
-            hold.bans = bans_since(view, tuple, &hold.ready, position, &mut hold.limits)?;
+            hold.bans = bans_since(
+                view,
+                tuple,
+                (hold.ready.position + 1, hold.ready.time),
+                position,
+                &mut hold.limits,
+            )?;
         }
         let is_long = self.until.ms_since(hold.since) >= RACE_MS;
         Ok((is_long || !hold.limits.is_empty()).then_some(hold))

@@ -1,8 +1,10 @@
 //! For `effects`: whether a tuple or a choice that cites the input's effects ever needed them.
 
+use std::mem::take;
 use std::ops::Range;
+use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inquest_log::Record;
 use inquest_roster::NodeId;
 use inquest_rules::{Cause, Model, Tuple};
@@ -10,7 +12,7 @@ use itertools::Itertools;
 
 use super::past::{Past, Unfit};
 use super::search::Place;
-use super::trials::{End, Set, Trials};
+use super::trials::{End, Set, Trials, fingerprint};
 use crate::cap::Cap;
 use crate::queries::Period;
 use crate::verdict::graph::{Graph, Id};
@@ -25,13 +27,8 @@ type Held<'w> = (NodeId, &'w Tuple, bool);
 /// A record of some node, after the vertex that leads to it.
 type Later<'w> = (usize, NodeId, &'w Record);
 
-/// What did not need the root.
-#[derive(Default)]
-struct Unmoved<'w> {
-    /// Each with whether it stood in some settled state.
-    tuples: HashMap<Held<'w>, bool>,
-    choices: HashSet<Place>,
-}
+/// The records that did not need the root, each with whether it is a choice or stood in some settled state.
+type Unmoved = Arc<HashMap<Place, bool>>;
 
 /// Compares states since the input with the same states without it.
 struct Comparison<'w> {
@@ -65,9 +62,8 @@ impl<'w> Graph<'w> {
         self.trails.onward.has_untried |= unmoved.is_none() && !records.is_empty();
         let unmoved = unmoved.unwrap_or_default();
         records.retain(|&(_, node, record)| {
-            let has_settled = held(node, record).and_then(|it| unmoved.tuples.get(&it));
-            !unmoved.choices.contains(&(node, record.position))
-                && has_settled.is_none_or(|&has_settled| !has_settled && !has_other_grounds)
+            let has_settled = unmoved.get(&(node, record.position));
+            has_settled.is_none_or(|&has_settled| !has_settled && !has_other_grounds)
         });
         records
     }
@@ -83,10 +79,7 @@ impl<'w> Graph<'w> {
         let unmoved = self.unmoved(&both).unwrap_or_default();
         records.retain(|&(at, record)| {
             let node = self.vertices[at].id.node();
-            let is_unmoved = |record: &'w Record| {
-                held(node, record).is_some_and(|it| unmoved.tuples.contains_key(&it))
-                    || unmoved.choices.contains(&(node, record.position))
-            };
+            let is_unmoved = |record: &Record| unmoved.contains_key(&(node, record.position));
             !is_unmoved(record) || self.step_at(at).is_none_or(|it| is_unmoved(&it.record))
         });
         records
@@ -96,7 +89,7 @@ impl<'w> Graph<'w> {
         records.into_iter().map(|(at, it)| (at, self.vertices[at].id.node(), it)).collect()
     }
 
-    fn unmoved(&mut self, records: &[Later<'w>]) -> Option<Unmoved<'w>> {
+    fn unmoved(&mut self, records: &[Later<'w>]) -> Option<Unmoved> {
         let (root, (node, input)) =
             (self.root?, self.undoable_root().filter(|_| !records.is_empty())?);
         let program = self.program_at(node, input.time, Some(root))?;
@@ -121,9 +114,33 @@ impl<'w> Graph<'w> {
             keys.into_iter()
                 .map(|keys| past.read_upstream(self, keys))
                 .fold(Ok(()), Result::and)?;
-            self.try_in_turn(&mut past, node, &records)
+            self.try_once(&mut past, node, &records)
         });
         past.finish(self, unmoved).map_err(|_| self.could_not_rerun()).ok()?
+    }
+
+    /// Each try at the verdict comes to the trials of the one before.
+    fn try_once(
+        &mut self,
+        past: &mut Past<'w>,
+        asked: NodeId,
+        records: &[(NodeId, &'w Record)],
+    ) -> Result<Unmoved, Unfit> {
+        if !self.wanted.is_empty() {
+            return Err(Unfit::Unread);
+        }
+        past.take_stock(self);
+        let places = records.iter().map(|(node, it)| (*node, it.position)).collect_vec();
+        let sources =
+            (0..self.vertices.len()).filter_map(|at| self.place_of(self.direct_cause(&[at])?));
+        let key = [fingerprint(past), fingerprint(&(places, sources.collect_vec()))];
+        let (kept, earlier) = (&self.verifier.notes.steps, take(&mut past.limits));
+        let found = kept
+            .get(key)
+            .unwrap_or_else(|| (self.try_in_turn(past, asked, records), past.limits.clone()));
+        kept.keep(key, &found);
+        past.limits = &earlier | &found.1;
+        found.0
     }
 
     fn try_in_turn(
@@ -131,10 +148,7 @@ impl<'w> Graph<'w> {
         past: &mut Past<'w>,
         asked: NodeId,
         records: &[(NodeId, &'w Record)],
-    ) -> Result<Unmoved<'w>, Unfit> {
-        if !self.wanted.is_empty() {
-            return Err(Unfit::Unread);
-        }
+    ) -> Result<Unmoved, Unfit> {
         let trials = past.trials(self, End::Last, usize::MAX)?;
         let changes = trials.changes();
         let vertices = changes.iter().map(|it| {
@@ -153,29 +167,32 @@ impl<'w> Graph<'w> {
         let sources = [root, choices, both].into_iter().filter(|it| !it.is_clear()).unique();
         let mut comparison = Comparison { trials, sources: sources.collect(), came };
 
-        let mut unmoved = Unmoved::default();
+        let (mut tuples, mut unmoved) = (HashMap::default(), HashMap::default());
         for &(node, record) in records {
             if let Some(tuple) = held(node, record) {
-                unmoved.tuples.insert(tuple, false);
+                tuples.insert(tuple, false);
             } else if comparison.allows_anyway(node, record)? {
-                unmoved.choices.insert((node, record.position));
+                unmoved.insert((node, record.position), true);
             }
         }
         // Most that need the input do so when they come.
         let firsts = moments.into_iter().map(|it| (0, it)).chain((1..).zip(own + 1..=dated));
         for (count, first) in firsts.unique_by(|it| it.1) {
-            if unmoved.tuples.is_empty()
-                || LATER.is_exceeded_by(count, self.cluster, &mut past.limits)
-            {
+            if tuples.is_empty() || LATER.is_exceeded_by(count, self.cluster, &mut past.limits) {
                 break;
             }
             // Messages that no change accounts for come last, and may have come at any time.
             for end in [dated, all].into_iter().dedup() {
-                comparison.drop_moved(first..end, &mut unmoved.tuples)?;
+                comparison.drop_moved(first..end, &mut tuples)?;
             }
         }
         self.spend(asked, comparison.trials.spent() as usize);
-        Ok(unmoved)
+        unmoved.extend(
+            records.iter().filter_map(|&(node, it)| {
+                Some(((node, it.position), *tuples.get(&held(node, it)?)?))
+            }),
+        );
+        Ok(unmoved.into())
     }
 }
 

@@ -105,11 +105,11 @@ impl<'w> Round<'w> {
 }
 
 impl Steps {
-    fn get<T: Clone + 'static>(&self, key: [u64; 2]) -> Option<T> {
+    pub(super) fn get<T: Clone + 'static>(&self, key: [u64; 2]) -> Option<T> {
         self.0.lock().get(&key)?.downcast_ref().cloned()
     }
 
-    fn keep<T: Clone + Send + Sync + 'static>(&self, key: [u64; 2], found: &T) {
+    pub(super) fn keep<T: Clone + Send + Sync + 'static>(&self, key: [u64; 2], found: &T) {
         self.0.lock().entry(key).or_insert_with(|| Arc::new(found.clone()));
     }
 }

@@ -66,7 +66,11 @@ impl Graph<'_> {
 
     fn with_other_prefixes(&self, paths: Vec<usize>) -> Vec<usize> {
         let beside = self.trails.bursts.iter().flat_map(|it| &it.beside);
-        paths.into_iter().chain(beside.flat_map(|it| self.paths_of(it))).unique().collect()
+        let mut both = [paths, beside.flat_map(|it| self.paths_of(it)).collect()];
+        // A prefix that only flapped made no difference.
+        let own = self.trails.bursts.and_then(|it| it.main()?.transition.as_ref());
+        both.rotate_left(own.is_some_and(|it| it.before == it.after).into());
+        both.into_iter().flatten().unique().collect()
     }
 
     /// Adds the chains of triggers from the other changes that ended what a send replaced.

@@ -8,9 +8,11 @@ use itertools::Itertools;
 use super::Wait;
 use crate::TrailQuery;
 use crate::answer::WaitKind;
-use crate::queries::{Ban, Hold, HoldQuery, RACE_MS, TrailFinding, is_better};
+use crate::queries::{Ban, Hold, HoldQuery, Period, RACE_MS, TrailFinding, is_better};
 use crate::verdict::graph::Graph;
 use crate::verdict::trails::Trail;
+
+const HELD_BY_ANOTHER: &str = "the hold was lifted for a while, but something else was in the way; the time up to then is left out";
 
 struct Held<'w> {
     ready: &'w Record,
@@ -54,6 +56,9 @@ impl<'w> Graph<'w> {
         });
         // All steps are asked about at once.
         let (mut index, mut held) = held.collect_vec().into_iter().next()?;
+        if held.had_effect {
+            self.since_checker(5, |it| it.count_earlier_holds(&above[..=index], &mut held));
+        }
         let mut since = held.waits.last()?.from;
         if let Some((later, hold)) = self.last_ready(&above[..=index], since, to) {
             (index, since) = (later, hold.since);
@@ -66,21 +71,64 @@ impl<'w> Graph<'w> {
             (to.ms_since(since) >= RACE_MS).then_some(())?;
         }
         let opened = if scope.is_instant() { Time(0) } else { scope.from };
-        let from = held.waits[0].from.max(since);
-        let is_cut = from < opened;
+        let is_cut = since < opened;
         if is_cut {
             let limit = format!(
-                "it was held up from {from} on; start the window before that to count it all"
+                "it was held up from {since} on; start the window before that to count it all"
             );
             self.trails.limits.insert(limit);
             self.trails.has_more_waits = true;
-            waits.push(Wait { from: opened, ..held.waits[0] });
-        } else {
-            let clipped = |it: Wait<'w>| Wait { from: it.from.max(since), to: it.to.min(to), ..it };
-            waits.extend(held.waits.into_iter().map(clipped));
         }
+        let from = since.max(opened);
+        let clipped = |it: Wait<'w>| Wait { from: it.from.max(from), to: it.to.min(to), ..it };
+        waits.extend(held.waits.into_iter().map(clipped));
         above.truncate(index + 1);
         self.add_condition(above[index], held.ready).filter(|_| !is_cut && !held.had_effect)
+    }
+
+    /// If the earlier effects of a trail's last step never reached the root, the wait began before them.
+    fn count_earlier_holds(&mut self, trail: &[usize], held: &mut Held<'w>) -> Option<()> {
+        let (ready, last) = (held.ready.time, *held.waits.first()?);
+        let has_value =
+            |it: &Record| it.time >= ready && it.entry.event().is_some_and(|it| it.present);
+        let choice = trail.iter().copied().rfind(|&at| self.is_choice(at));
+        if [trail[0]].into_iter().chain(choice).any(|at| self.earlier(at).iter().any(has_value)) {
+            return None;
+        }
+        let (node, position) = self.place_of(choice.unwrap_or(last.vertex))?;
+        let since = ready.max(self.question.scope.cutoff());
+        let key = self.step_at(last.vertex)?.record.entry.event()?.tuple.key();
+        let query = match choice {
+            Some(_) => TrailQuery::Bans(position, since),
+            None => {
+                let keys = self.cluster.latest_program().pattern_of_key(key)?;
+                TrailQuery::Courses(Box::new((
+                    keys,
+                    Period { since: since.minus_ms(1), until: last.to },
+                )))
+            }
+        };
+        match self.trail_query(node, query, Some(last.vertex))? {
+            TrailFinding::Bans(bans, limits) => {
+                self.trails.limits.extend(limits.iter().cloned());
+                let bans = &bans[bans.partition_point(|ban| ban.since > last.to)..];
+                held.waits = self.waits_between(bans, since, last, choice?)?;
+            }
+            TrailFinding::Courses(courses) => {
+                let turns = courses.values().flat_map(|it| it.turns.array_windows());
+                let mut spells = turns.filter(|[came, _]| came.tuple.is_some());
+                let long = spells.rfind(|[came, went]| went.time.ms_since(came.time) >= RACE_MS);
+                held.waits = vec![Wait { from: long.map_or(since, |[_, went]| went.time), ..last }];
+                if long.is_some() {
+                    self.trails.limits.insert(HELD_BY_ANOTHER.to_owned());
+                    self.trails.has_more_waits = true;
+                    return None;
+                }
+            }
+            _ => return None,
+        }
+        held.had_effect = false;
+        Some(())
     }
 
     /// Whether a vertex was set off by a change that it does not cite, such as the end of a filter.
@@ -131,18 +179,25 @@ impl<'w> Graph<'w> {
         if occasion.trigger()?.position != occasion.bans.first()?.lifted_by.position {
             return None;
         }
-        let waits = self.waits_between(&occasion.bans, met.time, last)?;
+        let waits = self.waits_between(&occasion.bans, met.time, last, last.vertex)?;
         Some(Held { ready: met, had_effect: false, waits, hold: None })
     }
 
-    /// The times in which the rules forbade a choice, and its application's between them.
-    fn waits_between(&self, bans: &[Ban], since: Time, last: Wait<'w>) -> Option<Vec<Wait<'w>>> {
+    /// The times in which the rules forbade the choice at a vertex, and its application's between them.
+    fn waits_between(
+        &self,
+        bans: &[Ban],
+        since: Time,
+        last: Wait<'w>,
+        vertex: usize,
+    ) -> Option<Vec<Wait<'w>>> {
         let (ban, earlier) = bans.split_first()?;
-        let own = Wait { node: self.vertices[last.vertex].id.node(), peer: None, ..last };
+        let own = Wait { node: self.vertices[vertex].id.node(), peer: None, vertex, ..last };
+        let blocked = Wait { node: self.vertices[last.vertex].id.node(), peer: None, ..last };
         let (mut waits, mut to) = (vec![Wait { from: ban.since, ..last }], ban.since);
         for ban in earlier {
             waits.push(Wait { kind: WaitKind::Choice, from: ban.lifted_by.time, to, ..own });
-            waits.push(Wait { from: ban.since, to: ban.lifted_by.time, ..own });
+            waits.push(Wait { from: ban.since, to: ban.lifted_by.time, ..blocked });
             to = ban.since;
         }
         waits.push(Wait { kind: WaitKind::Choice, from: since, to, ..own });
@@ -153,7 +208,7 @@ impl<'w> Graph<'w> {
         let hold @ &Hold { ref ready, had_effect, since, ref bans, .. } =
             self.hold(wait.vertex, wait.to, true)?;
         let bans = &bans[bans.partition_point(|ban| ban.since > wait.to)..];
-        let waits = self.waits_between(bans, since, wait);
+        let waits = self.waits_between(bans, since, wait, wait.vertex);
         let waits = waits.unwrap_or_else(|| vec![Wait { from: since, ..wait }]);
         // The value can be lost before the hold begins, as when a link goes down at its far end first.
         let is_late = self.had_arrived_until() < Some(ready.time);
@@ -171,7 +226,7 @@ impl<'w> Graph<'w> {
     }
 
     /// When the root's key last lost the very value that it gets. What comes back was not late.
-    fn had_arrived_until(&mut self) -> Option<Time> {
+    pub(super) fn had_arrived_until(&mut self) -> Option<Time> {
         let event = self.step_at(self.root?)?.record.entry.event()?;
         let is_same = |record: &Record| {
             record.entry.event().is_some_and(|it| it.present && it.tuple == event.tuple)

@@ -156,7 +156,7 @@ impl Hearing<'_> {
         };
         let (start, kind) = (self.settled_after(began.end - 1), "omits the wait behind a block");
         self.accounts_for(kind, start, block.time, |it| {
-            node_number(&it.node) == Some(block.key.node)
+            block.id.starts_with(&format!("{}@", it.node))
         })
     }
 

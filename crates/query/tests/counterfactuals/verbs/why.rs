@@ -45,9 +45,19 @@ impl Hearing<'_> {
         let spans = bursts.filter_map(|it| past.last_by(time(&it.to))).map(|it| past.episode(it));
         let spans = spans.chain([self.window.clone()]).collect_vec();
         let around = |change| spans.iter().filter(move |span| span.contains(&change));
+        // Each prefix of an address has its own bursts, and one can flap beside the lasting change of another.
+        let prefixes = past.universe.prefixes_of(&self.question.pattern);
+        let root =
+            self.answer.vertices.iter().find(|it| it.id == burst.last).map(|it| row(&it.tuple));
+        let own = prefixes.iter().find(|it| root.as_ref().is_some_and(|root| it.matches(root)));
+        let is_flap = own
+            .is_some_and(|it| past.at(episode.start).select(it) == past.at(episode.end).select(it));
         self.names_only("names a bystander", |it| {
             around(it).any(|span| {
-                past.bears_on(it, span, &self.question.pattern)
+                prefixes
+                    .iter()
+                    .chain([&self.question.pattern])
+                    .any(|asked| past.bears_on(it, span, asked))
                     || !self.differs_across(span) && self.may_have_stirred(it)
             })
         })?;
@@ -61,9 +71,6 @@ impl Hearing<'_> {
                 // A reset cancels out only if it was mended within the burst.
                 let was_down =
                     &*change.key.table == CUT && past.given[last + 1].contains_key(&change.key);
-                // One prefix of an address can flap beside the lasting change of another.
-                let is_flap =
-                    burst.before == burst.after && self.question.pattern.address().is_some();
                 is_net
                     || is_repair
                     || was_down

@@ -2,10 +2,12 @@
 //! to those is a cause of the address's value, even if a longer one hid it or a later burst is of another.
 
 use inquest_log::Read;
+use inquest_roster::Position;
 use inquest_rules::Pattern;
 
 use super::{Burst, Bursts, QUIET_MS, Transition};
 use crate::queries::changes::{is_in_key, longest_match, versions};
+use crate::queries::trail::what_if::{held, tuple_in, tuple_of};
 use crate::queries::{Changes, Loss};
 use crate::{Scope, View};
 
@@ -57,4 +59,21 @@ impl Bursts {
         }
         Ok(found)
     }
+}
+
+/// Whether a burst's prefix is the address's match at one end of a window, and has kept the value that the burst
+/// left. The window begins at `start`.
+pub(super) fn shows_at_an_end(
+    view: &View,
+    scope: &Scope,
+    address: &Pattern,
+    burst: &Burst,
+    start: Position,
+) -> Read<bool> {
+    let keys = &burst.span.keys;
+    let Some(key) = keys.exact_key().filter(|_| is_in_key(address)) else { return Ok(true) };
+    let end = view.position_after(scope.to)?;
+    let matches = [longest_match(view, address, start)?, longest_match(view, address, end)?];
+    Ok(matches.iter().flatten().any(|it| it == keys)
+        && tuple_of(&held(view, key, end)?) == tuple_in(&view.cause(burst.last)?))
 }
