@@ -15,7 +15,10 @@ impl Graph<'_> {
     pub(super) fn ends_what_a_rival_gave(&mut self, at: usize, removal: Place) -> Option<bool> {
         let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
         let first = self.place_of(chain.take(self.vertices.len()).last()?)?;
-        self.trails.onward.inevitable.get(&first)?;
+        let is_earlier = self.step_at(at)?.record.time < self.undoable_root()?.1.time;
+        (is_earlier && !self.cluster.may_lack_pages(5)
+            || self.trails.onward.inevitable.contains(&first))
+        .then_some(())?;
         let Cause::Rule { replaces, .. } = self.ground(removal).ok()?.entry.event()?.cause else {
             return None;
         };

@@ -4,8 +4,9 @@ use itertools::Itertools;
 
 use super::{Hearing, Ruling, forbid, require, row, time};
 use crate::events::CUT;
-use crate::facts::{Edit, Key, show};
+use crate::facts::{Edit, Key, Pattern, show};
 use crate::past::Span;
+use crate::syntax::Value;
 
 impl Hearing<'_> {
     pub fn why(&self) -> Ruling {
@@ -52,10 +53,23 @@ impl Hearing<'_> {
         let own = prefixes.iter().find(|it| root.as_ref().is_some_and(|root| it.matches(root)));
         let is_flap = own
             .is_some_and(|it| past.at(episode.start).select(it) == past.at(episode.end).select(it));
+        if let Some(own) = own {
+            let (asked, began) = (&self.question.pattern, past.changes[episode.start].time);
+            let is_first = self.played.value_before(own, &burst.first)
+                == past.at(episode.start).select(own).pop()
+                && self.played.ids_since(own, began).contains(&burst.first);
+            require(is_first, "begins a burst elsewhere", format!("{asked} at {}", burst.first))?;
+        }
+        let is_down_to_a_match = |prefix: &Pattern, span: &Span| {
+            let length = |row: &[Value]| row[0].covering(self.question.pattern.address()?);
+            let mut matches = past.rests(span).into_iter().map(|it| self.value_at(it));
+            matches.any(|it| it.and_then(|it| length(&it)) <= length(&prefix.row()))
+        };
         self.names_only("names a bystander", |it| {
             around(it).any(|span| {
                 prefixes
                     .iter()
+                    .filter(|it| is_down_to_a_match(it, span))
                     .chain([&self.question.pattern])
                     .any(|asked| past.bears_on(it, span, asked))
                     || !self.differs_across(span) && self.may_have_stirred(it)

@@ -39,12 +39,10 @@ impl Trial<'_> {
         }
         let mut needed = none;
         for (last, _) in self.by_key(&records) {
-            let Some(mut first) = self.first_that_would_do(last, &spared)? else { continue };
             // What the value did not need may still have put it off, as heartbeats do the end of a lease.
-            if late.is_subset(&spared) {
-                first = self.first_that_would_do(last, &late)?.unwrap_or(first);
-            }
-            needed.insert(first);
+            let as_it_was =
+                if late.is_subset(&spared) { self.first_that_would_do(last, &late)? } else { None };
+            needed.extend(as_it_was.or(self.first_that_would_do(last, &spared)?));
         }
         let counted = minus(&(causes | &needed), &spared);
         let mut rest =
