@@ -22,6 +22,9 @@ use crate::inboxes::{GossipJob, Inboxes};
 use crate::stop::Stopper;
 
 const IDENTITY: &str = "identity";
+/// Follows the node's name in that file. Release 0.4.0 would misread the folder, and refuses it for this
+/// name, which it prints.
+const LAYOUT: &str = " in a format that needs inquest 0.5.0 or later";
 const SAVED: &str = "roster";
 const SEALED: &str = "sealed-version";
 
@@ -192,15 +195,25 @@ impl Adopter {
     }
 }
 
-/// Marks the folder as this node's, unless it is marked as another's.
+/// Marks the folder as this node's, unless it is marked as another's or by a later release.
 fn claim(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<()> {
-    let Some(bytes) = folder.load(IDENTITY)? else {
-        return Ok(folder.save(IDENTITY, &encode(&(cluster, name)))?);
-    };
+    let mark = format!("{name}{LAYOUT}");
+    let save = || folder.save(IDENTITY, &encode(&(cluster, &mark)));
+    let Some(bytes) = folder.load(IDENTITY)? else { return Ok(save()?) };
     let owner = match decode::<(Hash, &str)>(&bytes)? {
         (other, _) if other != cluster => "a node of another cluster",
-        (_, other) if other != name => other,
-        _ => return Ok(()),
+        (_, other) if other == mark => return Ok(()),
+        (_, other) if other == name => {
+            // On a full disk it still serves its logs, and the next start tries again.
+            let _ = save().inspect_err(|error| tracing::warn!("{error}"));
+            return Ok(());
+        }
+        (_, other) => match other.split_once(' ') {
+            Some((owner, _)) if owner == name => {
+                bail!("{} holds the data of {other}; install that", folder.path().display())
+            }
+            marked => marked.map_or(other, |(owner, _)| owner),
+        },
     };
     bail!("{} holds the data of {owner}; give {name} a folder of its own", folder.path().display())
 }
