@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use inquest_net::{Dir, write_key};
 use inquest_query::Asker;
 use inquest_roster::{
@@ -12,9 +12,9 @@ use inquest_roster::{
 use inquest_rules::Program;
 
 use super::node_list::{self, Listed};
-use super::spread;
 use super::survey::Survey;
-use super::{Outcome, Root, address, name, public_key};
+use super::{Outcome, Root, address, name, names, public_key};
+use super::{retirements, spread};
 
 #[derive(clap::Subcommand)]
 pub enum Edit {
@@ -116,7 +116,7 @@ impl Edit {
     /// Pulls first, so that the new version continues the cluster's chain and not a stale copy.
     pub async fn run(self, dir: &Dir) -> Result<Outcome> {
         let root = Root::take(dir)?;
-        let survey = Survey::take(dir).await?;
+        let mut survey = Survey::take(dir).await?;
         let base = &survey.rosters;
 
         let (roster, racks) = (base.latest().clone(), base.racks().clone());
@@ -129,37 +129,30 @@ impl Edit {
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
         keep_liars_listed(dir, base.latest(), &draft.roster).await?;
-        let log_ends = survey.log_ends(&draft.roster).await;
-        ensure!(
-            log_ends.is_empty() || !survey.has_missed_a_row().await,
-            "the last recovery has missed writes that were confirmed while it ran, and this change could \
-             lose them; run `inquest recover` again first"
-        );
-        let format = base.next_format();
-        let next =
-            base.extended_placing(format, &root.key, draft.roster, log_ends, &draft.racks)?;
-
-        let mut notes = String::new();
-        let lacks_end = |&node: &_| {
-            base.latest().member(node).is_some()
-                && next.return_without_end(node, base.latest().version).is_some()
-        };
-        for node in next.latest().active().filter(lacks_end) {
-            notes += &format!(
-                "\nno seal shows for certain where the log of {} ended, so answers about its \
-                 quarantine can have a gap",
-                next.latest().name(node)
+        let mut earlier = String::new();
+        while let Some(part) =
+            retirements::first_part(&survey, &root.key, &draft.roster, &draft.racks).await?
+        {
+            let (roster, racks) =
+                (retirements::without(&survey.rosters, &part), survey.rosters.racks().clone());
+            let done =
+                format!("version {} has retired {}\n", roster.version, names(&roster, &part));
+            let published =
+                Draft { roster, racks, made: Vec::new() }.publish(dir, &root, survey).await;
+            published.map_err(|error| anyhow!("{earlier}{error:#}"))?;
+            earlier += &done;
+            survey = Survey::take(dir).await?;
+            ensure!(
+                survey.rosters.latest().version == draft.roster.version,
+                "{earlier}the roster was changed from elsewhere meanwhile; run this again"
             );
+            draft.roster.version += 1;
         }
-        let keep = || {
-            for (name, key) in &draft.made {
-                notes +=
-                    &format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
-            }
-            Ok(dir.keep_rosters(&next)?)
-        };
-        let (text, value) = spread::publish(survey, &next, keep).await?;
-        Ok((text + &notes, value))
+        match draft.publish(dir, &root, survey).await {
+            Ok((text, value)) => Ok((earlier + &text, value)),
+            Err(error) if earlier.is_empty() => Err(error),
+            Err(error) => bail!("{earlier}{error:#}"),
+        }
     }
 
     fn apply(self, draft: &mut Draft) -> Result<()> {
@@ -248,6 +241,45 @@ async fn keep_liars_listed(dir: &Dir, base: &Roster, next: &Roster) -> Result<()
 }
 
 impl Draft {
+    async fn publish(self, dir: &Dir, root: &Root, survey: Survey) -> Result<Outcome> {
+        let base = &survey.rosters;
+        ensure!(
+            retirements::keeps_quorum(base, &self.roster),
+            "the present notaries must seal this change, and too few could; add a node first, until \
+             there are four"
+        );
+        let log_ends = survey.log_ends(&self.roster).await;
+        ensure!(
+            log_ends.is_empty() || !survey.has_missed_a_row().await,
+            "the last recovery has missed writes that were confirmed while it ran, and this change could \
+             lose them; run `inquest recover` again first"
+        );
+        let format = base.next_format();
+        let next = base.extended_placing(format, &root.key, self.roster, log_ends, &self.racks)?;
+
+        let mut notes = String::new();
+        let lacks_end = |&node: &_| {
+            base.latest().member(node).is_some()
+                && next.return_without_end(node, base.latest().version).is_some()
+        };
+        for node in next.latest().active().filter(lacks_end) {
+            notes += &format!(
+                "\nno seal shows for certain where the log of {} ended, so answers about its \
+                 quarantine can have a gap",
+                next.latest().name(node)
+            );
+        }
+        let keep = || {
+            for (name, key) in &self.made {
+                notes +=
+                    &format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
+            }
+            Ok(dir.keep_rosters(&next)?)
+        };
+        let (text, value) = spread::publish(survey, &next, keep).await?;
+        Ok((text + &notes, value))
+    }
+
     fn add(&mut self, Listed { name, address, key, rack }: Listed) -> Result<()> {
         let node = u16::try_from(self.roster.nodes.len()).context("too many nodes")?;
         let key = self.key_for(&name, NewKey { key });
@@ -300,7 +332,7 @@ impl Draft {
     }
 }
 
-/// Refuses versions that are valid but would lock somebody out, stop the sealing, or let an old key back in.
+/// Refuses versions that are valid but would lock somebody out, or let an old key back in.
 fn check(next: &Roster, base: &Rosters, operator: PublicKey) -> Result<()> {
     ensure!(
         next.operators.iter().any(|listed| listed.key == operator),
@@ -308,24 +340,26 @@ fn check(next: &Roster, base: &Rosters, operator: PublicKey) -> Result<()> {
          key first, and make this change with that one"
     );
     let mut addresses = HashMap::new();
-    for (node, member) in next.members().filter(|&(node, _)| next.is_active(node)) {
+    for (_, member) in next.members().filter(|&(node, _)| next.is_active(node)) {
         if let Some(other) = addresses.insert(&member.address, &member.name) {
             bail!("{other} and {} would both be at {}", member.name, member.address);
         }
-        let changed = base.latest().member(node).is_none_or(|old| old.key != member.key);
-        let mut earlier = base.versions().flat_map(|version| version.nodes.iter());
-        if changed && let Some(holder) = earlier.find(|old| old.key == member.key) {
-            bail!("{} has had that key; make a new one with `inquest keygen`", holder.name);
-        }
     }
-    let (last, duties) = (base.latest(), base.duties());
-    let key_in = |roster: &Roster, node| roster.member(node).map(|member| member.key);
-    let can_vote = |&&node: &&_| next.is_active(node) && key_in(next, node) == key_in(last, node);
-    ensure!(
-        duties.notaries().iter().filter(can_vote).count() >= duties.quorum(),
-        "the present notaries must seal this change, and too few could; add a node first, until \
-         there are four"
-    );
+    let last = base.latest();
+    let nodes = || base.versions().flat_map(|it| it.nodes.iter()).map(|it| (it.key, &it.name));
+    let operators = || base.versions().flat_map(|it| &it.operators).map(|it| (it.key, &it.name));
+    let of_nodes = next
+        .members()
+        .filter(|(node, new)| last.member(*node).is_none_or(|old| old.key != new.key))
+        .filter_map(|(_, new)| nodes().chain(operators()).find(|(key, _)| *key == new.key));
+    let of_operators = next
+        .operators
+        .iter()
+        .filter(|new| !last.operators.contains(new))
+        .filter_map(|new| nodes().find(|(key, _)| *key == new.key));
+    if let Some((_, holder)) = of_nodes.chain(of_operators).next() {
+        bail!("{holder} has had that key; make a new one with `inquest keygen`");
+    }
     Ok(())
 }
 

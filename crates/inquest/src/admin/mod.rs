@@ -7,6 +7,7 @@ mod inventory;
 mod log_ends;
 mod node_list;
 mod recover;
+mod retirements;
 mod spread;
 mod step;
 mod survey;

@@ -71,6 +71,22 @@ fn a_node_that_cannot_save_a_revocation_obeys_it_and_saves_it_later() {
 }
 
 #[test]
+fn a_key_that_was_taken_off_the_roster_gets_no_other_role() {
+    let mut site = Site::new(4);
+    let address = site.free_address().to_string();
+    let revoked = hex::encode(allow(&site, "bob").public().0);
+    let replaced = hex::encode(site.dir.rosters().unwrap().latest().nodes[0].key.0);
+    site.run(&["roster", "revoke", "bob"]);
+    site.run(&["roster", "rotate", "r-0"]);
+    site.run(&["roster", "quarantine", "r-3"]);
+    for change in [&["readmit", "r-3"][..], &["rotate", "r-1"], &["add", "r-4", &address]] {
+        site.refuse(&[&["roster"], change, &["--key", &revoked]].concat(), "bob has had that key");
+    }
+    site.refuse(&["roster", "allow", "eve", &replaced], "r-0 has had that key");
+    site.run(&["roster", "allow", "bob", &revoked]);
+}
+
+#[test]
 fn an_older_roster_file_lets_nobody_back_in() {
     let mut site = Site::new(1);
     let (bob, older) = (allow(&site, "bob"), fs::read(site.dir.roster_path()).unwrap());
