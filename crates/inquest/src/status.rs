@@ -127,12 +127,13 @@ fn summary(fleet: &Fleet) -> String {
     let notaries = fleet.nodes.iter().filter(|node| node.notary).count();
     let barred = fleet.nodes.iter().filter(|node| node.standing == Standing::Quarantined);
     let barred: Vec<_> = barred.map(|node| node.name.clone()).collect();
-    let older = fleet.table_height.map(|height| {
-        format!(
+    let older = fleet.table_height.map(|height| match height {
+        0 => "\nOLDER   no notary in reach has any seal, so little else is known".to_owned(),
+        _ => format!(
             "\nOLDER   no notary in reach has that seal, so the lines below are from seal {height}"
-        )
+        ),
     });
-    let lines = [
+    let mut lines = vec![
         horizon(fleet) + &older.unwrap_or_default(),
         format!(
             "NODES   {}, of which {notaries} notaries (roster version {roster_version})",
@@ -147,6 +148,9 @@ fn summary(fleet: &Fleet) -> String {
         format!("LOST    {}", at_fault(FaultKind::LostData, &fleet.cut_short)),
         format!("BARRED  {}", names(&barred)),
     ];
+    if fleet.table_height == Some(0) {
+        lines.truncate(2);
+    }
     let more = if fleet.faults.is_empty() {
         ""
     } else {
@@ -154,6 +158,11 @@ fn summary(fleet: &Fleet) -> String {
     };
     let waiting = fleet.waiting.iter().take(LISTED);
     let waiting = waiting.map(|(node, why)| format!("WAITING {node}: {}\n", printable(why)));
+    let unlisted = Vec::from_iter(fleet.waiting.keys().skip(LISTED).cloned());
+    let waiting = waiting.chain(
+        (!unlisted.is_empty())
+            .then(|| format!("WAITING {}: `inquest status --json` says why\n", names(&unlisted))),
+    );
     let short = match &fleet.short_of_copies[..] {
         [] => String::new(),
         nodes => format!("COPIES  too few whole copies of the logs of {}\n", names(nodes)),

@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inquest_check::answer::Stats;
+use inquest_check::seal::Header;
 use inquest_check::{
     Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject,
     save_answer,
@@ -107,6 +108,17 @@ impl Asker {
     /// The newest seal to be had. Getting it also brings [`Asker::cluster`] up to date.
     pub async fn seal(&self) -> Result<Certified, AskError> {
         self.0.seals.latest(self.client()).await.ok_or(AskError::NoSeal)
+    }
+
+    /// As [`Asker::seal`], once a node has proven that this seal exists. An earlier one is refused.
+    pub(crate) async fn seal_from(&self, seen: Header) -> Result<Certified, AskError> {
+        self.0.seals.note_seen(seen.clone());
+        let (seal, cluster) = (self.seal().await?, self.cluster());
+        if seal.seal().header.rank(cluster.rosters()) < seen.rank(cluster.rosters()) {
+            let refused = Refused::TooNew { asked: seen.time, horizon: seal.horizon() };
+            return Err(AskError::Refused { refused, stalled: true });
+        }
+        Ok(seal)
     }
 
     pub(crate) fn has_fresh_seal(&self) -> bool {

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
-use inquest_check::seal::{Excerpt, LossKind};
+use inquest_check::seal::{Excerpt, Header, LossKind, Row};
 use inquest_check::{Certified, Cluster, Evidence, FaultKind, KnownLie, LostSpan, lost_spans};
-use inquest_net::{CallError, Refusal, Request, Response};
+use inquest_net::{Request, Response};
 use inquest_roster::{COPIES, NodeId, Standing, Time};
 use inquest_seal::{Rollback, Sealing};
 use itertools::Itertools;
@@ -28,13 +27,10 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How long the rest are waited for, once more than a third have replied.
 const GRACE: Duration = Duration::from_millis(150);
 const MAX_PAGES_OF_EVIDENCE: usize = 256;
-/// How many overdue nodes are asked why, and how much of each reason is kept.
-const MAX_WAITING: usize = 32;
-const MAX_REASON_CHARS: usize = 300;
 pub const STALE_MS: u64 = 10_000;
 const SKEWED_MS: u64 = 1_000;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fleet {
     pub horizon: String,
     /// How far the horizon is behind the asker's clock, and how far ahead of it. One of them is 0.
@@ -43,6 +39,7 @@ pub struct Fleet {
     pub horizon_state: HorizonState,
     pub seal_height: u64,
     /// The earlier seal that the rest is from, while only nodes have that one, and not its table.
+    /// It is 0 if no notary has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table_height: Option<u64>,
     pub roster_version: u32,
@@ -53,7 +50,7 @@ pub struct Fleet {
     pub events: u64,
     /// The active nodes that the horizon has moved on without.
     pub overdue: Vec<String>,
-    /// Why the first few of those are not recording, on their own word.
+    /// Why those are not recording, on their own word.
     pub waiting: BTreeMap<String, String>,
     /// The nodes that sealed something more than 10 s late in the last hour.
     pub late: Vec<String>,
@@ -99,9 +96,10 @@ pub struct Lost {
 }
 
 /// How the horizon stands to the asker's clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HorizonState {
+    #[default]
     Current,
     /// Further behind than a quorum of notaries lets it fall.
     Stale,
@@ -120,12 +118,32 @@ pub struct NodeStatus {
     pub clock_skew_ms: Option<i64>,
 }
 
+impl Fleet {
+    fn with_horizon(latest: &Header, roster_version: u32) -> Self {
+        let now = Time::now();
+        let (lag_ms, lead_ms) = (now.ms_since(latest.horizon), latest.horizon.ms_since(now));
+        Self {
+            horizon: latest.horizon.to_string(),
+            horizon_lag_ms: lag_ms,
+            horizon_lead_ms: lead_ms,
+            horizon_state: match (lag_ms > STALE_MS, lead_ms > 0) {
+                (true, _) => HorizonState::Stale,
+                (_, true) => HorizonState::Ahead,
+                _ => HorizonState::Current,
+            },
+            seal_height: latest.height,
+            roster_version,
+            version_in_force: Some(latest.next_roster_version).filter(|&it| it < roster_version),
+            ..Self::default()
+        }
+    }
+}
+
 impl Asker {
     pub async fn status(&self) -> Result<Fleet, AskError> {
         let sealed = async {
             let seal = self.seal().await?;
-            let asked =
-                tokio::join!(self.unserved(&seal), self.waiting(&seal), self.seen_after(&seal));
+            let asked = tokio::join!(self.unserved(&seal), self.seen_after(Some(&seal)));
             Ok::<_, AskError>((asked, seal))
         };
         let (sealed, (offered, faults_complete), reports, retired, rollbacks) = tokio::join!(
@@ -135,8 +153,25 @@ impl Asker {
             self.sealing_at_retired(),
             self.rollbacks()
         );
-        let (((unserved, waiting, later), seal), cluster) = (sealed?, self.cluster());
+        let cluster = self.cluster();
         let roster = cluster.roster();
+        // A retired node has no vote to withhold.
+        let retired = retired.into_iter().map(|(node, it)| (node, Sealing { halt: None, ..it }));
+        let sealing = reports
+            .iter()
+            .map(|(&node, it)| (node, it.sealing.clone()))
+            .chain(retired)
+            .collect_vec();
+        let is_overdue = |node| sealed.as_ref().map_or(true, |(_, seal)| seal.is_overdue(node));
+        let waiting = reports
+            .iter()
+            .filter(|&(&node, _)| is_overdue(node))
+            .filter_map(|(&node, it)| Some((roster.name(node), it.obstacle.clone()?)))
+            .collect();
+        let ((unserved, later), seal) = match sealed {
+            Ok(sealed) => sealed,
+            Err(error) => return self.status_without_table(&sealing, waiting).await.ok_or(error),
+        };
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
         let (mut listed, mut logged) = (Vec::new(), Vec::new());
@@ -162,10 +197,6 @@ impl Asker {
             self.short_of_copies(&seal, &reports, &admitted),
             self.lapsed_feeds(&seal)
         );
-        // A retired node has no vote to withhold.
-        let retired = retired.into_iter().map(|(node, it)| (node, Sealing { halt: None, ..it }));
-        let sealing =
-            reports.into_iter().map(|(node, it)| (node, it.sealing)).chain(retired).collect_vec();
         let (faults, evidence): (Vec<Accusation>, _) = current.into_values().unzip();
         let lost = lost(&cluster, &seal, &rollbacks, &listed, logged);
         let is_named = |node: &String| {
@@ -174,27 +205,16 @@ impl Asker {
         let cut_short =
             lost.iter().map(|it| it.node.clone()).dedup().filter(|it| !is_named(it)).collect();
         let (former_faults, former_evidence) = former.into_values().unzip();
-        let nodes: Vec<_> =
-            roster.members().map(|(node, _)| describe(&cluster, &seal, node, &skews)).collect();
+        let nodes: Vec<_> = roster
+            .members()
+            .map(|(node, _)| describe(&cluster, seal.row(node), node, &skews))
+            .collect();
         let skewed = skews.iter().filter(|(_, skew_ms)| skew_ms.unsigned_abs() >= SKEWED_MS);
-        let now = Time::now();
         let latest = later.as_ref().unwrap_or(&seal.seal().header);
-        let (lag_ms, lead_ms) = (now.ms_since(latest.horizon), latest.horizon.ms_since(now));
         let hour_ago = seal.time().minus_ms(3_600_000);
         let late = seal.rows().filter(|row| row.was_late(hour_ago, seal.time()));
         Ok(Fleet {
-            horizon: latest.horizon.to_string(),
-            horizon_lag_ms: lag_ms,
-            horizon_lead_ms: lead_ms,
-            horizon_state: match (lag_ms > STALE_MS, lead_ms > 0) {
-                (true, _) => HorizonState::Stale,
-                (_, true) => HorizonState::Ahead,
-                _ => HorizonState::Current,
-            },
-            seal_height: latest.height,
             table_height: later.is_some().then(|| seal.height()),
-            roster_version: roster.version,
-            version_in_force: Some(latest.next_roster_version).filter(|&it| it < roster.version),
             events: nodes.iter().fold(0, |sum, node| sum.saturating_add(node.events)),
             overdue: roster
                 .active()
@@ -216,24 +236,30 @@ impl Asker {
             former_faults,
             former_evidence,
             nodes,
+            ..Fleet::with_horizon(latest, roster.version)
         })
     }
 
-    async fn waiting(&self, seal: &Certified) -> BTreeMap<String, String> {
+    /// What can be said while the notaries have halted, and none has a seal.
+    async fn status_without_table(
+        &self,
+        sealing: &[(NodeId, Sealing)],
+        waiting: BTreeMap<String, String>,
+    ) -> Option<Fleet> {
         let cluster = self.cluster();
-        let (roster, deadline) = (cluster.roster(), Instant::now() + 2 * GRACE);
-        let ask =
-            async |node| match timeout_at(deadline, self.client().call(node, &Request::LogTime))
-                .await
-            {
-                Ok(Err(CallError::Refused(Refusal::NotRecording(why)))) => {
-                    let printable = why.chars().filter(|it| !it.is_control());
-                    Some((roster.name(node), printable.take(MAX_REASON_CHARS).collect()))
-                }
-                _ => None,
-            };
-        let overdue = roster.active().filter(|&node| seal.is_overdue(node)).take(MAX_WAITING);
-        join_all(overdue.map(ask)).await.into_iter().flatten().collect()
+        let (roster, why) = (cluster.roster(), needs_recovery(&cluster, sealing, false)?);
+        let (seen, skews) = (self.seen_after(None).await?, BTreeMap::new());
+        Some(Fleet {
+            table_height: Some(0),
+            overdue: roster.active().map(|node| roster.name(node)).collect(),
+            waiting,
+            needs_recovery: Some(why),
+            nodes: roster
+                .members()
+                .map(|(node, _)| describe(&cluster, None, node, &skews))
+                .collect(),
+            ..Fleet::with_horizon(&seen, roster.version)
+        })
     }
 
     /// The nodes that are proven to have lied under their present keys.
@@ -257,19 +283,13 @@ impl Asker {
     where
         F: Future<Output = Option<Vec<T>>>,
     {
-        let cluster = self.cluster();
-        let notaries = cluster.rosters().duties().notaries();
-        let asked: Vec<_> = notaries.choose_multiple(&mut rand::rng(), ASKED).copied().collect();
-        let mut calls: FuturesUnordered<_> = asked.iter().map(|&notary| ask(notary)).collect();
-        let (mut offered, mut replies, mut deadline) = (Vec::new(), 0, Instant::now() + PATIENCE);
-        while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
-            replies += usize::from(reply.is_some());
-            offered.extend(reply.into_iter().flatten());
-            if replies * 3 > asked.len() {
-                deadline = deadline.min(Instant::now() + GRACE);
-            }
+        let notaries = self.cluster().rosters().duties().notaries().to_vec();
+        let asked = notaries.choose_multiple(&mut rand::rng(), ASKED).copied().collect_vec();
+        let (offered, is_enough) = gather(asked.into_iter().map(&ask).collect()).await;
+        if is_enough || notaries.len() <= ASKED {
+            return (offered, is_enough);
         }
-        (offered, replies * 3 > asked.len())
+        gather(notaries.into_iter().map(ask).collect()).await
     }
 
     async fn evidence_at(&self, notary: NodeId) -> Option<Vec<Evidence>> {
@@ -289,6 +309,22 @@ impl Asker {
         }
         Some(all)
     }
+}
+
+/// What the calls give, and whether over a third replied.
+async fn gather<T>(
+    mut calls: FuturesUnordered<impl Future<Output = Option<Vec<T>>>>,
+) -> (Vec<T>, bool) {
+    let (asked, mut deadline) = (calls.len(), Instant::now() + PATIENCE);
+    let (mut offered, mut replies) = (Vec::new(), 0);
+    while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
+        replies += usize::from(reply.is_some());
+        offered.extend(reply.into_iter().flatten());
+        if replies * 3 > asked {
+            deadline = deadline.min(Instant::now() + GRACE);
+        }
+    }
+    (offered, replies * 3 > asked)
 }
 
 /// The spans that questions can still be asked about. Before format 3, those that are `listed` count too.
@@ -370,11 +406,11 @@ fn needs_recovery(
 
 fn describe(
     cluster: &Cluster,
-    seal: &Certified,
+    row: Option<&Row>,
     node: NodeId,
     skews: &BTreeMap<NodeId, i64>,
 ) -> NodeStatus {
-    let (roster, row) = (cluster.roster(), seal.row(node));
+    let roster = cluster.roster();
     let holders = row.iter().flat_map(|row| &row.holders).take(COPIES);
     NodeStatus {
         name: roster.name(node),

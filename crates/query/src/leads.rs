@@ -6,12 +6,11 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inquest_net::{CallError, Client, Lead, Request, Response, Shifts};
-use inquest_roster::Time;
+use inquest_roster::{NodeId, Time};
 use itertools::Itertools;
-use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout_at};
 
-use crate::liveness::is_down;
+use crate::liveness::{draw, draw_in_reach};
 
 /// A smaller lead is within what dates and clocks may be off by anyway.
 pub(crate) const MIN_LEAD_MS: u64 = 2_000;
@@ -46,10 +45,17 @@ impl Leads {
 
 impl Poll {
     async fn take(client: &Client) -> Self {
-        let mut notaries = client.rosters().duties().notaries().to_vec();
-        notaries.shuffle(&mut rand::rng());
-        notaries.sort_by_cached_key(|&node| is_down(client, node));
-        notaries.truncate(MAX_ASKED);
+        let notaries = client.rosters().duties().notaries().to_vec();
+        let first = Self::ask(client, draw(client, notaries.clone(), MAX_ASKED)).await;
+        if !first.replies.is_empty() || notaries.len() <= MAX_ASKED {
+            return first;
+        }
+        // The silent still count as asked, or a few liars would be most of them.
+        let second = Self::ask(client, draw_in_reach(client, notaries, MAX_ASKED).await).await;
+        Self { asked: first.asked + second.asked, ..second }
+    }
+
+    async fn ask(client: &Client, notaries: Vec<NodeId>) -> Self {
         let calls = notaries.iter().map(|&node| client.call(node, &Request::Shifts));
         Self::gather(calls.collect()).await
     }

@@ -31,6 +31,8 @@ mod query;
 mod read;
 mod rollbacks;
 pub mod screen;
+#[cfg(test)]
+mod scripted;
 mod seals;
 mod source;
 mod sources;

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use inquest_net::Client;
+use futures_util::future::join_all;
+use inquest_net::{Client, Request};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep};
+use rand::seq::{IteratorRandom, SliceRandom};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a ping may go unanswered before all nodes are pinged, and before its node is away.
 pub(crate) const DOUBT: Duration = Duration::from_millis(100);
@@ -20,6 +21,7 @@ const AWAY: Duration = Duration::from_secs(1);
 /// How soon most of the fleet must answer, for one node's silence to mean anything.
 const PROMPT: Duration = Duration::from_millis(250);
 const SWEEP_EVERY: Duration = Duration::from_secs(2);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// An asker with few connections opens this many more to compare with.
 const SAMPLE: usize = 16;
 
@@ -36,6 +38,31 @@ struct State {
 /// Whether a call to it would probably get no reply. This is only for choosing whom to ask first.
 pub(crate) fn is_down(client: &Client, node: NodeId) -> bool {
     client.lately_failed(node) || client.silence(node) > DOUBT
+}
+
+/// So many of `nodes` by lot, with those that seem down only if there are too few others.
+pub(crate) fn draw(client: &Client, mut nodes: Vec<NodeId>, count: usize) -> Vec<NodeId> {
+    nodes.shuffle(&mut rand::rng());
+    nodes.sort_by_cached_key(|&node| is_down(client, node));
+    nodes.truncate(count);
+    nodes
+}
+
+/// The same when most may be down. If there is a choice, it first calls all, and draws from those that reply.
+pub(crate) async fn draw_in_reach(
+    client: &Client,
+    nodes: Vec<NodeId>,
+    count: usize,
+) -> Vec<NodeId> {
+    if nodes.len() <= count {
+        return nodes;
+    }
+    let probe = async |node| {
+        let reply = timeout(PROBE_PATIENCE, client.call(node, &Request::Status)).await;
+        matches!(reply, Ok(Ok(_))).then_some(node)
+    };
+    let replied = join_all(nodes.into_iter().map(probe)).await;
+    draw(client, replied.into_iter().flatten().collect(), count)
 }
 
 impl Liveness {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use inquest_net::{Request, Response};
+use inquest_net::{CallError, Refusal, Request, Response};
 use inquest_roster::{NodeId, Time};
 use inquest_seal::Sealing;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -19,6 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_millis(150);
 /// Most retired machines are gone, and must not make every `status` slow.
 const RETIRED_PATIENCE: Duration = Duration::from_millis(500);
+const MAX_REASON_CHARS: usize = 300;
 
 pub(crate) struct OwnReport {
     /// The least skew that explains the reply, so that a slow one does not look like a wrong clock.
@@ -27,6 +28,8 @@ pub(crate) struct OwnReport {
     /// The witnesses that have all of its log. None unless it is recording.
     pub whole_copies: Option<Vec<NodeId>>,
     pub sealing: Sealing,
+    /// Why it is not recording.
+    pub obstacle: Option<String>,
 }
 
 impl Asker {
@@ -63,11 +66,21 @@ impl Asker {
     async fn own_report(&self, node: NodeId) -> Option<(NodeId, OwnReport)> {
         let asked = Time::now();
         let status = async { (self.client().call(node, &Request::Status).await, Time::now()) };
-        let ((status, replied), sealing) = tokio::join!(status, sealing_at(self.client(), node));
+        let ((status, replied), sealing, obstacle) =
+            tokio::join!(status, sealing_at(self.client(), node), self.obstacle(node));
         let Ok(Response::Status(status)) = status else { return None };
         let nearest = status.clock.max(asked).min(replied);
         let skew_ms = i64::try_from(status.clock.0).ok()?.saturating_sub_unsigned(nearest.0);
         let whole_copies = status.recording.then_some(status.holders);
-        Some((node, OwnReport { skew_ms, whole_copies, sealing: sealing.unwrap_or_default() }))
+        Some((
+            node,
+            OwnReport { skew_ms, whole_copies, sealing: sealing.unwrap_or_default(), obstacle },
+        ))
+    }
+
+    async fn obstacle(&self, node: NodeId) -> Option<String> {
+        let reply = self.client().call(node, &Request::LogTime).await;
+        let Err(CallError::Refused(Refusal::NotRecording(why))) = reply else { return None };
+        Some(why.chars().filter(|it| !it.is_control()).take(MAX_REASON_CHARS).collect())
     }
 }

@@ -25,18 +25,18 @@ impl Asker {
     pub async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {
         let Some(node) = node else {
             let cluster = self.cluster();
-            let calls: FuturesUnordered<_> =
-                cluster.roster().active().map(|node| self.log_time(node)).collect();
-            let times: Vec<_> = calls.collect().await;
-            let seal = self.seal().await?;
+            let ask = async |node| Some((node, self.log_time(node).await?));
+            let calls: FuturesUnordered<_> = cluster.roster().active().map(ask).collect();
+            let times: Vec<_> = calls.filter_map(std::future::ready).collect().await;
+            let seal = self.seal_known_to(&times).await?;
             // A write is confirmed only once it is sealed, so its row speaks for a silent node.
             let sealed = seal.rows().map(|row| row.head.body.closed);
-            let times = times.into_iter().flatten().chain(sealed);
+            let times = times.into_iter().map(|(_, time)| time).chain(sealed);
             let credible = times.filter(|&it| it <= latest_date(seal.time()));
             return Ok(credible.fold(seal.time(), Time::max));
         };
         let said = self.log_time(node).await;
-        let seal = self.seal().await?;
+        let seal = self.seal_known_to(said.map(|time| (node, time)).as_slice()).await?;
         match said {
             Some(said) if said <= latest_date(seal.time()) => Ok(said.max(seal.time())),
             // Its log ends before the seal's time, so the answer will have a gap.
@@ -45,6 +45,17 @@ impl Asker {
                 let bound = latest_date(self.seal_made_after(&seal, said).await?.time());
                 Ok(said.map_or(bound, |said| said.min(bound)))
             }
+        }
+    }
+
+    /// The newest seal. One that looks fresh may be from a notary that is cut off, so the nodes whose
+    /// logs are too far past it may prove a later one.
+    async fn seal_known_to(&self, times: &[(NodeId, Time)]) -> Result<Certified, AskError> {
+        let seal = self.seal().await?;
+        let ahead = times.iter().filter(|(_, time)| *time > latest_date(seal.time()));
+        match self.seen_by(ahead.map(|&(node, _)| node).collect(), Some(&seal)).await {
+            Some(seen) => self.seal_from(seen).await,
+            None => Ok(seal),
         }
     }
 

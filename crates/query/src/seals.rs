@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use inquest_check::seal::Header;
 use inquest_check::{Certified, Cluster, Seal};
 use inquest_net::{Client, Dir, Request, Response};
 use inquest_roster::{NodeId, Time};
@@ -21,7 +22,7 @@ use tokio::time::Instant;
 use crate::AskError;
 use crate::hedge::{Race, Turn};
 use crate::lane::{Size, in_lane};
-use crate::liveness::is_down;
+use crate::liveness::{draw_in_reach, is_down};
 use crate::rollbacks::sealing_at;
 
 /// A seal that is older than this, and two seal intervals, may be a liar's pick.
@@ -39,7 +40,7 @@ const HEAD_START: Duration = Duration::from_millis(60);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long the rest are waited for, once most of the notaries that are asked have replied.
 const GRACE: Duration = Duration::from_millis(100);
-/// The most nodes that one refresh asks. Liars are under a third of the notaries.
+/// How many notaries a refresh asks, and asks more if too few reply. Liars are under a third of the notaries.
 const MAX_ASKED: usize = 16;
 /// A head that closed within this long counts as recent.
 const RECENT_MS: u64 = 10_000;
@@ -70,6 +71,8 @@ struct Known {
     height_tried: Instant,
     /// The notary that last gave a newer seal.
     helpful: Option<NodeId>,
+    /// The latest seal that a node has proven to exist.
+    seen: Option<Header>,
 }
 
 impl Seals {
@@ -84,6 +87,7 @@ impl Seals {
             canvassed,
             height_tried: Instant::now(),
             helpful,
+            seen: None,
         };
         Self { known: Mutex::new(known), refreshing: tokio::sync::Mutex::default(), dir }
     }
@@ -142,6 +146,14 @@ impl Seals {
         self.known.lock().seal.clone()
     }
 
+    /// No earlier seal passes for fresh any more, whatever the asker's clock says.
+    pub fn note_seen(&self, header: Header) {
+        let known = &mut *self.known.lock();
+        let both = known.seen.take().into_iter().chain([header]);
+        known.seen = both.max_by_key(|it| it.rank(known.cluster.rosters()));
+        known.refreshed = None;
+    }
+
     /// Learns any newer roster from `node` or, if it cannot be reached as listed, from others.
     pub async fn locate(&self, client: &Client, node: NodeId) {
         let _turn = self.refreshing.lock().await;
@@ -158,7 +170,21 @@ impl Seals {
     }
 
     async fn refresh(&self, client: &Client) {
-        let (mut sources, after) = self.sources(client);
+        let (mut rest, after) = self.sources(client);
+        let first = rest.split_off(rest.len().saturating_sub(MAX_ASKED));
+        if !self.ask_in_turn(client, first, after).await {
+            rest.retain(|&node| !is_down(client, node));
+            self.ask_in_turn(client, draw_in_reach(client, rest, MAX_ASKED).await, after).await;
+        }
+    }
+
+    /// Begins with the last. True if a fresh seal came, or most of them replied.
+    async fn ask_in_turn(
+        &self,
+        client: &Client,
+        mut sources: Vec<NodeId>,
+        after: Option<u64>,
+    ) -> bool {
         let request = Request::Seal { after };
         let call = async |node| (node, client.call(node, &request).await);
         let (mut race, mut most) = (Race::new(), sources.len() * 2 / 3 + 1);
@@ -174,7 +200,7 @@ impl Seals {
                         self.adopt(client, node, *seal).await;
                     }
                     if self.is_fresh() {
-                        return;
+                        return true;
                     }
                     most = most.saturating_sub(1);
                     if most == 0 {
@@ -186,6 +212,7 @@ impl Seals {
             }
         }
         self.give_up_lost_seal(client, offers, liars).await;
+        most == 0
     }
 
     /// Goes back to the best of the notaries' `offers`, if none is as late as the known seal, and more of them
@@ -224,7 +251,6 @@ impl Seals {
         let mut notaries = known.cluster.rosters().duties().notaries().to_vec();
         notaries.shuffle(&mut rand::rng());
         notaries.sort_by_cached_key(|&node| (is_down(client, node), Some(node) != known.helpful));
-        notaries.truncate(MAX_ASKED);
         notaries.reverse();
         if known.height_tried.elapsed() > ANY_HEIGHT_EVERY {
             known.height_tried = Instant::now();
@@ -270,7 +296,7 @@ impl Seals {
         let (cluster, request) = (self.cluster(), Request::Seal { after: None });
         let others =
             cluster.roster().active().filter(|&it| !cluster.rosters().duties().is_notary(it));
-        let others = others.choose_multiple(&mut rand::rng(), MAX_CANVASSED);
+        let others = draw_in_reach(client, others.collect(), MAX_CANVASSED).await;
         let call = |node| tokio::time::timeout(PATIENCE, client.call(node, &request));
         let mut calls: FuturesUnordered<_> = others.into_iter().map(call).collect();
         let mut error = AskError::NoSeal;
@@ -327,6 +353,13 @@ impl Seals {
     pub fn is_fresh(&self) -> bool {
         let known = self.known.lock();
         let fresh_ms = FRESH_MS + 2 * known.cluster.roster().timing.seal_ms;
-        known.seal.as_ref().is_some_and(|seal| Time::now().0.abs_diff(seal.time().0) <= fresh_ms)
+        let rank = |header: &Header| header.rank(known.cluster.rosters());
+        known.seal.as_ref().is_some_and(|seal| {
+            Time::now().0.abs_diff(seal.time().0) <= fresh_ms
+                && known.seen.as_ref().map(rank) <= Some(rank(&seal.seal().header))
+        })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,20 +2,16 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use bytes::Bytes;
 use inquest_check::seal::{LossKind, Row, Seal, SealedLoss};
 use inquest_check::{Question, Scope, Subject};
 use inquest_log::Head;
-use inquest_net::{Call, Former, Handler, Lane, Mesh, Refusal};
-use inquest_roster::{
-    Format, Incarnation, Member, Operator, Roster, Rosters, SecretKey, Signer, Standing, Time,
-    Timing, decode,
-};
+use inquest_net::{Call, Refusal};
+use inquest_roster::{Format, Incarnation, Rosters, Signer, Time, decode};
 use inquest_seal::{Conflict, Halt, Sealing};
-use tokio::net::TcpListener;
 
 use super::*;
 use crate::allowance::Deadlines;
+use crate::scripted::{OPERATOR, found, key, serve};
 use crate::walking::Walker;
 
 const NOTARIES: usize = 5;
@@ -50,20 +46,6 @@ impl Notary {
         let (sealing, has_listed, was_asked_early) = Default::default();
         Self { manner, loss, sealing, has_listed, was_asked_early }
     }
-}
-
-impl Handler for Notary {
-    fn message(&self, _: NodeId, _: Lane, _: Bytes) -> bool {
-        true
-    }
-
-    fn message_of_former(&self, _: NodeId, _: Former, _: Lane, _: Bytes) -> bool {
-        true
-    }
-
-    fn connected(&self, _: NodeId) {}
-
-    fn offered(&self, _: Bytes) {}
 
     fn call(&self, call: Call) {
         let Self { manner: Manner { to_list, to_give, has_loss, is_old }, loss, .. } = self;
@@ -109,12 +91,12 @@ async fn learned_of(
     started: &Mutex<Vec<Arc<Notary>>>,
 ) -> [Option<usize>; 2] {
     let (listeners, rosters) = found(Format::Second, size).await;
-    let lies = Lies::new(Client::new(rosters.clone(), key(99)));
+    let lies = Lies::new(Client::new(rosters.clone(), key(OPERATOR)));
     let manners = manners(&rosters);
     for (number, (listener, manner)) in listeners.into_iter().zip(manners).enumerate() {
         let notary = Arc::new(Notary::new(manner, &rosters));
         started.lock().push(notary.clone());
-        tokio::spawn(Mesh::new(key(number), rosters.clone(), 0, notary).unwrap().listen(listener));
+        serve(number, &rosters, listener, move |call| notary.call(call));
     }
     let cluster = Arc::new(Cluster::new(rosters).unwrap());
     let ask = async || {
@@ -122,26 +104,6 @@ async fn learned_of(
         (!lies.is_empty() || unknown.is_empty()).then_some(lies.len())
     };
     tokio::join!(ask(), ask()).into()
-}
-
-fn key(seed: usize) -> SecretKey {
-    SecretKey::from_seed([seed as u8; 32])
-}
-
-async fn found(format: Format, size: usize) -> (Vec<TcpListener>, Rosters) {
-    let listeners = join_all((0..size).map(|_| TcpListener::bind("127.0.0.1:0"))).await;
-    let listeners = listeners.into_iter().map(Result::unwrap).collect_vec();
-    let nodes = listeners.iter().enumerate().map(|(number, listener)| Member {
-        name: format!("r-{number}"),
-        key: key(number).public(),
-        address: listener.local_addr().unwrap().to_string(),
-        standing: Standing::Active,
-    });
-    let operators = vec![Operator { name: "op".into(), key: key(99).public(), may_write: false }];
-    let (program, timing) = (inquest_rules::STANDARD.to_owned(), Timing::default());
-    let roster = Roster { version: 0, nodes: nodes.collect(), operators, program, timing };
-    let rosters = Rosters::found_in(format, &key(200), roster).unwrap();
-    (listeners, rosters)
 }
 
 /// The answer to a question that reads no log, in the latest roster format. The seal has that loss, if any.
@@ -161,11 +123,12 @@ async fn members(
     for (number, (listener, manner)) in listeners.into_iter().zip(manners).enumerate() {
         let notary =
             Notary { sealing: sealing(number, &conflict), ..Notary::new(manner, &rosters) };
-        let mesh = Mesh::new(key(number), rosters.clone(), 0, Arc::new(notary)).unwrap();
-        tokio::spawn(mesh.listen(listener));
+        serve(number, &rosters, listener, move |call| notary.call(call));
     }
-    let (seal, walker) =
-        (seal(9).certify(&rosters).unwrap(), Walker::new(Client::new(rosters.clone(), key(99))));
+    let (seal, walker) = (
+        seal(9).certify(&rosters).unwrap(),
+        Walker::new(Client::new(rosters.clone(), key(OPERATOR))),
+    );
     let question = Question {
         subject: Subject::Members,
         scope: Scope { from: Time(2), to: Time(2), lookback_ms: 0 },
