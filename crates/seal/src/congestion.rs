@@ -33,6 +33,8 @@ pub(crate) struct Congestion {
     /// One for a notary at most, the latest first. They go by when they began, since a liar chooses
     /// when its own ends. Those that began together are kept together.
     trips: Vec<Trip>,
+    /// How many other notaries there are to ask.
+    pub peers: usize,
     /// The last two, since one may span a pause of the process.
     work_ms: [u64; 2],
     work_began: Option<Time>,
@@ -80,7 +82,8 @@ impl Congestion {
         self.trips.retain(|it| !it.is_old(now));
         let mut trips_ms: Vec<_> = self.trips.iter().map(|it| it.ms).collect();
         trips_ms.sort_unstable_by(|a, b| b.cmp(a));
-        let trip_ms = trips_ms.get(KEPT_TRIPS.max(trips_ms.len()) / 2).copied().unwrap_or(0);
+        let expected = KEPT_TRIPS.min(self.peers);
+        let trip_ms = trips_ms.get(expected.max(trips_ms.len()) / 2).copied().unwrap_or(0);
         let work_ms = self.work_ms[0].min(self.work_ms[1]);
         let excess = |ms: u64, usual_ms| ms.min(MAX_ALLOWANCE_MS).saturating_sub(usual_ms);
         let allowance_ms = TRIPS_PER_SEAL * excess(trip_ms, USUAL_TRIP_MS)
@@ -103,6 +106,10 @@ mod tests {
     const NOTARIES: u16 = 3 * LIARS + 1;
 
     impl Congestion {
+        fn among(peers: u16) -> Self {
+            Self { peers: peers.into(), ..Self::default() }
+        }
+
         fn note_trip(&mut self, notary: u16, ended: u64, ms: u64) {
             self.note_asked(NodeId(notary), Time(ended - ms));
             self.note_reply(NodeId(notary), Time(ended - ms), Time(ended));
@@ -111,7 +118,7 @@ mod tests {
 
     #[test]
     fn neither_a_minority_of_late_peers_nor_one_pause_stretches_a_timeout() {
-        let mut congestion = Congestion::default();
+        let mut congestion = Congestion::among(NOTARIES);
         for turn in 0..60 {
             let ms = if turn % 3 == 0 { 9_000 } else { 20 };
             congestion.note_trip(turn, 40_000 + u64::from(turn) + ms, ms);
@@ -132,7 +139,7 @@ mod tests {
     #[test]
     fn liars_that_release_held_replies_together_stretch_no_timeout() {
         for (apart_ms, false_date) in [(1_000, None), (0, None), (1_000, Some(Time(24_500)))] {
-            let mut congestion = Congestion::default();
+            let mut congestion = Congestion::among(NOTARIES);
             let asked = |notary| Time(u64::from(notary) * apart_ms);
             let is_liar = |notary: &u16| notary % 3 == 1;
             for notary in 0..NOTARIES {
@@ -154,7 +161,7 @@ mod tests {
 
     #[test]
     fn old_trips_stretch_no_timeout() {
-        let mut congestion = Congestion::default();
+        let mut congestion = Congestion::among(NOTARIES);
         (0..LIARS).for_each(|notary| congestion.note_trip(notary, 60_000, 60_000));
         assert_eq!(congestion.allowance_ms, 0);
         (0..NOTARIES).for_each(|notary| congestion.note_trip(notary, 70_000, 500));

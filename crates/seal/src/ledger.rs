@@ -181,6 +181,21 @@ impl Tip {
         (notes.bytes() <= self.max_notes_bytes()?).then_some((node, notes))
     }
 
+    /// Whether the report's notes go on from those of its node's row.
+    pub fn takes_notes_of(&self, report: &Report) -> bool {
+        self.abridge_notes(report).is_some_and(|(node, notes)| {
+            let sealed = self.table().row(node).and_then(|row| row.notes.as_ref());
+            notes.check(sealed, &report.head.body, &report.extension).is_some()
+        })
+    }
+
+    /// Whether more nodes than may lie are sealed past the horizon, and further than their notes.
+    pub fn lacks_notes(&self) -> bool {
+        let current = self.table().rows().filter(|it| it.head.body.closed >= self.header().horizon);
+        let lacking = current.filter(|row| !has_notes_until(row, row.head.body.closed));
+        lacking.count() > self.rosters.duties().max_liars()
+    }
+
     /// None while the roster is in a format that has no notes.
     fn max_notes_bytes(&self) -> Option<usize> {
         let version = self.header().next_roster_version;
@@ -336,6 +351,10 @@ impl Changes {
             && Signed::verify_all(&self.holdings, rosters).is_ok()
             && Signed::verify_all(&self.admissions, rosters).is_ok()
     }
+}
+
+pub(crate) fn has_notes_until(row: &Row, time: Time) -> bool {
+    row.notes.is_some_and(|notes| notes.until >= time)
 }
 
 /// Whether roster `version` has the signer as active, under the key that it claims to use.

@@ -24,7 +24,7 @@ impl Offers {
     pub fn add(&mut self, notary: NodeId, report: Arc<Report>, tip: &Tip) -> bool {
         let node = report.head.signer;
         let mut queued = self.unchecked.get(&node).into_iter().flatten();
-        let new = (self.has_new_head(&report) || self.new_holding(&report).is_some())
+        let new = (self.has_new_head(&report, tip) || self.new_holding(&report).is_some())
             && !queued.any(|(_, other)| *other == report)
             && tip.lacks(&report);
         if new {
@@ -56,7 +56,7 @@ impl Offers {
             self.holdings.extend(self.new_holding(&report).map(|holding| (node, holding.clone())));
             // The tip lacks only the holders of a head that is no longer than the sealed one.
             let longer = report.head.body.blocks > sealed_blocks(tip.table(), node);
-            if longer && self.has_new_head(&report) {
+            if longer && self.has_new_head(&report, tip) {
                 self.heads.insert(node, report);
             }
         }
@@ -84,9 +84,13 @@ impl Offers {
         });
     }
 
-    fn has_new_head(&self, report: &Report) -> bool {
-        let known = self.heads.get(&report.head.signer);
-        known.is_none_or(|known| known.head.body.blocks < report.head.body.blocks)
+    /// No signature covers a report's notes, so the first notary to pass it on may have spoilt them.
+    fn has_new_head(&self, report: &Report, tip: &Tip) -> bool {
+        self.heads.get(&report.head.signer).is_none_or(|known| {
+            let is_variant = known.head == report.head && **known != *report;
+            known.head.body.blocks < report.head.body.blocks
+                || is_variant && !tip.takes_notes_of(known) && tip.takes_notes_of(report)
+        })
     }
 
     fn new_holding<'a>(&self, report: &'a Report) -> Option<&'a Signed<Holding>> {

@@ -12,7 +12,7 @@ use inquest_roster::{NodeId, Rosters, Time};
 
 use crate::Report;
 use crate::intervals::Intervals;
-use crate::ledger::{MAX_HOLDERS, Tip, lacks_holding, sealed_blocks};
+use crate::ledger::{MAX_HOLDERS, Tip, has_notes_until, lacks_holding, sealed_blocks};
 
 /// Every map has one entry for a node at most.
 #[derive(Default)]
@@ -25,6 +25,8 @@ pub(crate) struct Reports {
     watched: BTreeMap<NodeId, (Arc<Report>, Time)>,
     /// When each notary last complained about the present leader.
     complained: BTreeMap<NodeId, Time>,
+    /// Whether the seals lack many notes, and the present leader has left out some that it was sent.
+    pub are_notes_left_out: bool,
 }
 
 struct Direct {
@@ -86,6 +88,7 @@ impl Reports {
             (direct.since, direct.missed_seals) = (now, 0);
         }
         self.complained.clear();
+        self.are_notes_left_out = false;
         self.watched.values_mut().for_each(|(_, since)| *since = now);
         let direct: Vec<_> = self.direct.values_mut().map(Direct::forward).collect();
         self.watched().chain(direct).collect()
@@ -135,6 +138,9 @@ impl Reports {
         busy_ms: u64,
         now: Time,
     ) -> Option<Arc<Report>> {
+        self.are_notes_left_out = tip.lacks_notes()
+            && (self.are_notes_left_out
+                || self.direct.values().any(|it| it.is_sealed_without_notes(tip)));
         self.watched.retain(|_, (report, _)| tip.lacks(report));
         self.direct.retain(|_, direct| tip.lacks(&direct.newest));
         for direct in self.direct.values_mut() {
@@ -159,6 +165,13 @@ impl Direct {
     fn new(report: &Arc<Report>, since: Time) -> Self {
         let (newest, awaited) = (report.clone(), report.clone());
         Self { newest, forwarded: false, awaited, since, missed_seals: 0 }
+    }
+
+    fn is_sealed_without_notes(&self, tip: &Tip) -> bool {
+        let head = &self.awaited.head;
+        tip.table().row(head.signer).is_some_and(|row| {
+            row.head.body.blocks >= head.body.blocks && !has_notes_until(row, head.body.closed)
+        }) && tip.takes_notes_of(&self.awaited)
     }
 
     fn forward(&mut self) -> Arc<Report> {

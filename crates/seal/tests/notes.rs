@@ -2,7 +2,7 @@
 
 mod fleet;
 
-use fleet::{Fleet, seeds};
+use fleet::{Fleet, Lie, seeds};
 use inquest_check::seal::Row;
 use inquest_roster::{Format, NodeId};
 
@@ -50,6 +50,46 @@ fn notes_that_do_not_go_on_hold_up_no_head_and_start_again_after_a_minute() {
     assert!(fleet.is_healthy() && row(&fleet).notes == before.notes);
     fleet.run_until(40_000, all_are_in_step);
     assert!(row(&fleet).notes.unwrap().since > before.head.body.closed);
+}
+
+#[test]
+fn a_leader_that_leaves_out_the_notes_is_replaced_before_any_are_lost() {
+    for (nodes, seed) in [7, 20, 60].into_iter().flat_map(|it| seeds(2).map(move |seed| (it, seed)))
+    {
+        let mut fleet = noting(Fleet::healthy(nodes, seed));
+        fleet.run_until(10_000, all_are_in_step);
+        let (since, liar) = (row(&fleet).notes.unwrap().since, fleet.leader());
+        fleet.machine(liar).lie = Some(Lie::LeavesOutNotes);
+        assert!(fleet.run(20_000) < 5_000);
+        assert!(fleet.leader() != liar && all_are_in_step(&fleet), "{nodes} nodes, seed {seed}");
+        assert_eq!(row(&fleet).notes.unwrap().since, since);
+    }
+}
+
+#[test]
+fn a_notary_that_passes_on_heads_without_notes_keeps_none_out_and_unseats_no_leader() {
+    for seed in seeds(4) {
+        let mut fleet = noting(Fleet::healthy(20, seed));
+        fleet.run_until(10_000, all_are_in_step);
+        let leader = fleet.leader();
+        let liar = fleet.notaries().into_iter().find(|&it| it != leader).unwrap();
+        fleet.machine(liar).lie = Some(Lie::LeavesOutNotes);
+        for _ in 0..30 {
+            fleet.run(1_000);
+            assert!(fleet.leader() == leader && all_are_in_step(&fleet), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_leader_keeps_its_place_while_nodes_have_no_notes_to_show() {
+    let mut fleet = Fleet::healthy(20, 1);
+    fleet.machine(OWNER).has_notes = true;
+    let leader = fleet.leader();
+    for _ in 0..30 {
+        fleet.run(1_000);
+        assert_eq!(fleet.leader(), leader);
+    }
 }
 
 /// Notaries of release 0.3.0 could not read such a seal.

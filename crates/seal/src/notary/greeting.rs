@@ -110,6 +110,7 @@ impl Notary {
             return;
         }
         self.handover.hear(from, self.now.steady);
+        self.congestion.peers = self.height.committee.notaries.len().saturating_sub(1);
         self.congestion.note_reply(from, asked, self.now.steady);
         if has_clock {
             self.clocks.read(from, standing.clock, asked, self.now);

@@ -165,14 +165,15 @@ impl Notary {
         let now = now.minus_ms(allowance_ms);
         round.ends_at = round.ends_at.minus_ms(now.ms_since(header.time));
         round.give_up_at = round.give_up_at.min(round.ends_at);
-        match header.round {
-            0 => self.punctuality.sealed(
-                now.ms_since(before.time)
-                    > intervals.seal_ms + intervals.propose_ms(0) + allowance_ms,
-            ),
-            _ => self.punctuality.leader_changed(),
+        if header.round == 0 {
+            let due_ms = intervals.seal_ms + intervals.propose_ms(0) + allowance_ms;
+            self.punctuality.sealed(now.ms_since(before.time) > due_ms);
+            self.notes_punctuality.sealed(self.reports.are_notes_left_out);
+        } else {
+            self.punctuality.leader_changed();
+            self.notes_punctuality.leader_changed();
         }
-        if self.punctuality.has_run_out() {
+        if self.punctuality.has_run_out() || self.notes_punctuality.has_run_out() {
             self.give_up();
         }
     }
