@@ -385,7 +385,7 @@ impl Mesh {
             Some(_) = async { Some(accepted.as_mut()?.changed().await) } => {}
             () = idle => {}
             _ = mended.changed() => was_cut = true,
-            () = cuts::mended(&heard, || self.clone().probe(node)) => {
+            () = cuts::mended(&heard, || self.hold_ms(), || self.clone().probe(node)) => {
                 peer.mended.send_replace(());
                 was_cut = true;
             }
@@ -414,6 +414,10 @@ impl Mesh {
             }
         }
         std::future::pending().await
+    }
+
+    fn hold_ms(&self) -> u64 {
+        self.0.directory.borrow().rosters.latest().timing.hold_ms
     }
 
     /// When a connection to `node` will have been idle for long enough, if nothing more passes.
