@@ -2,15 +2,18 @@
 //! costs a retry and not everyone's latency.
 
 mod cores;
+mod usage;
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use self::cores::{Cores, Running};
+use self::usage::Usage;
 use crate::{Cause, Problem};
 
 /// How long a question may wait for its turn, while no large one is about.
@@ -33,6 +36,7 @@ pub(crate) struct Admission {
     turns: Arc<Semaphore>,
     large: Arc<Semaphore>,
     cores: Cores,
+    usage: Mutex<Usage>,
 }
 
 /// A question that is let in. Dropping it frees all that it holds.
@@ -49,6 +53,15 @@ impl Limits {
 
 impl Admission {
     pub fn new(limits: Limits) -> Self {
+        let count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self::on(
+            limits,
+            Cores::new(count, inquest_query::wanting_cores),
+            Usage::new(count, usage::at_full_priority),
+        )
+    }
+
+    fn on(limits: Limits, cores: Cores, usage: Usage) -> Self {
         let (places, turns) =
             (Semaphore::new(limits.places()), Semaphore::new(limits.running.into()));
         Self {
@@ -56,7 +69,8 @@ impl Admission {
             places: places.into(),
             turns: turns.into(),
             large: Semaphore::new(MAX_LARGE).into(),
-            cores: Cores::of_this_process(),
+            cores,
+            usage: usage.into(),
         }
     }
 
@@ -67,6 +81,7 @@ impl Admission {
 
     pub fn enter_large(&self) -> Result<Place, Problem> {
         self.cores.excuse_queue();
+        self.usage.lock().note_large();
         let place = self.large.clone().try_acquire_owned();
         Ok(Place { _place: place.map_err(|_| busy("of large questions is full"))?, _turn: None })
     }
@@ -76,7 +91,7 @@ impl Admission {
     }
 
     /// First come, first served. Large questions slow the nodes too, and with them the queue. So a wait
-    /// beside one is no ground for a refusal.
+    /// beside one is no ground for a refusal, unless small questions fill the cores by themselves.
     pub async fn take_turn(&self, place: Place) -> Result<Place, Problem> {
         let mut turn = pin!(async {
             let turn = self.turns.clone().acquire_owned().await.ok()?;
@@ -84,12 +99,15 @@ impl Admission {
         });
         let mut since = Instant::now();
         while since.elapsed() < MAX_QUEUED {
-            if self.large() > 0 {
+            if self.large() > 0 && !self.usage.lock().is_full_of_small(self.running()) {
                 self.cores.excuse_queue();
                 since = Instant::now();
             }
             match timeout(LOOK_AGAIN, &mut turn).await {
-                Ok(Some(turn)) => return Ok(Place { _turn: Some(turn), ..place }),
+                Ok(Some(turn)) => {
+                    self.usage.lock().note_start();
+                    return Ok(Place { _turn: Some(turn), ..place });
+                }
                 Ok(None) => break,
                 Err(_) => {}
             }
@@ -129,6 +147,38 @@ mod tests {
         assert_eq!((admission.running(), admission.waiting()), (1, 0));
         drop(third.unwrap());
         assert_eq!(admission.running(), 0);
+    }
+
+    /// Twice as many questions come as get a turn, and their threads have so many of eight cores. Gives the
+    /// waits of those that are refused.
+    async fn refusals_beside_a_large_question(used: u32, turn_large: bool) -> Vec<Duration> {
+        let (began, limits) = (Instant::now(), Limits { running: 256, waiting: 1_024 });
+        let usage = Usage::new(8, move || used * began.elapsed());
+        let admission = &Admission::on(limits, Cores::new(8, || usize::MAX), usage);
+        let _large = admission.enter_large().unwrap();
+        let ask = async |number: u32| {
+            tokio::time::sleep(number * Duration::from_millis(20)).await;
+            let came = Instant::now();
+            let Ok(_turn) = admission.take_turn(admission.enter().unwrap()).await else {
+                return Some(came.elapsed());
+            };
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            drop(turn_large.then(|| admission.enter_large()));
+            None
+        };
+        futures_util::future::join_all((0..1_000).map(ask)).await.into_iter().flatten().collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_questions_that_fill_the_cores_are_refused_promptly_beside_a_large_one() {
+        let waits = refusals_beside_a_large_question(7, false).await;
+        assert!(waits.len() > 300 && waits.iter().all(|it| it.as_millis() <= 250), "{waits:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_that_large_questions_may_have_caused_gets_none_refused() {
+        assert_eq!(refusals_beside_a_large_question(3, false).await, []);
+        assert_eq!(refusals_beside_a_large_question(8, true).await, []);
     }
 
     #[tokio::test(start_paused = true)]

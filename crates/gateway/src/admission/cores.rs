@@ -3,7 +3,6 @@
 //! How many that is depends on the part of its time in which a question wants a core, which is sampled. The
 //! others queue. As in CoDel, a burst may wait its turn, but a queue that stands is kept short.
 
-use std::num::NonZero;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,12 +42,7 @@ struct Demand {
 }
 
 impl Cores {
-    pub fn of_this_process() -> Self {
-        let count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Self::new(count, inquest_query::wanting_cores)
-    }
-
-    fn new(count: usize, wanting: impl Fn() -> usize + Send + Sync + 'static) -> Self {
+    pub fn new(count: usize, wanting: impl Fn() -> usize + Send + Sync + 'static) -> Self {
         let front = Demand { wanting: 0.0, running: 0.0, sampled: Instant::now() }.into();
         Self {
             count,
