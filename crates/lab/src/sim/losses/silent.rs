@@ -56,6 +56,43 @@ fn a_node_on_an_empty_disk_catches_up_beside_a_silent_witness() {
     trial.restart_beside_a_silent_witness(Stop::Wipe, RESTART_MS + SEAL_MS);
 }
 
+/// Its deposit is under the former key, so a thief could have signed it.
+#[test]
+#[should_panic(expected = "it waits for the silent witness")]
+fn known_issue_a_node_with_an_empty_disk_and_a_new_key_starts_beside_a_silent_witness() {
+    let mut trial = Trial::of_plain_node(57);
+    let owner = trial.owner;
+    trial.confirm_writes();
+    trial.stop_with_a_witness(Stop::Wipe);
+    trial.world.act(Action::Stop(owner, Stop::Wipe));
+    trial.rotate_key();
+    trial.world.start(owner);
+    let records = trial.world.run_while_waiting(20_000, |world| world.is_recording(owner));
+    assert!(records, "it waits for the silent witness");
+}
+
+#[test]
+fn a_silent_node_that_is_no_witness_hardly_slows_a_restart() {
+    let mut trial = Trial::of_plain_node(57);
+    let (owner, cluster) = (trial.owner, trial.world.cluster.clone());
+    let restart = |trial: &mut Trial| {
+        trial.confirm_writes();
+        trial.run(5_000);
+        trial.world.act(Action::Stop(owner, Stop::Kill));
+        trial.run(4_000);
+        trial.world.start(owner);
+        let began = trial.world.now;
+        trial.wait(|world| world.is_recording(owner));
+        trial.world.now.ms_since(began)
+    };
+    let (usual_ms, duties) = (restart(&mut trial), cluster.rosters().duties());
+    let mut spares = duties.witness_line(owner).take(12).skip(6);
+    let silent = spares.find(|&it| !duties.is_notary(it) && it != trial.bystander()).unwrap();
+    trial.world.act(Action::Stop(silent, Stop::Kill));
+    let took_ms = restart(&mut trial);
+    assert!(took_ms < usual_ms + 200, "{took_ms} ms, and usually {usual_ms}");
+}
+
 /// The other two witnesses give back its milestone, and show none of its last blocks.
 #[test]
 fn a_node_on_an_empty_disk_waits_for_the_only_witness_that_shows_its_writes() {
