@@ -66,4 +66,3 @@ One record for each absence past a hold time. After more than 18 s, one sync bef
 - A reset is dated at its expiry if the tick is less than 250 ms late.
 - Overlapping restarts that take over 18 s in all still reset their link. The node that is back first is running, and has no word from the other.
   A third node could carry the second one's renewals. But those may leave a withdrawal out for only two hold times, so on a busy link they would end too soon, unless every withdrawn route may stay longer. It was not built.
-- A `get` at an absent node, about a time after its peer was excluded, shows the route with a permanent gap at that peer.

@@ -111,6 +111,31 @@ fn a_peer_that_died_or_was_excluded_meanwhile_leaves_no_gap_at_the_reset() {
 }
 
 #[test]
+fn a_route_of_a_peer_that_was_retired_meanwhile_stands_with_no_gap_until_the_return() {
+    for seconds in [10, 30] {
+        let mut absent = Absent::new();
+        absent.pass(2, &[]);
+        absent.stage.nodes[0].is_dead = true;
+        absent.stage.amend_noting(Some(0), |roster| roster.nodes[0].standing = Standing::Retired);
+        (2..absent.stage.nodes.len()).for_each(|node| absent.stage.upgrade(node));
+        absent.stage.close(seconds * 1_000);
+        let meanwhile = absent.get(1);
+        absent.stage.close(seconds * 500);
+        absent.log_absence();
+        let mut stage = absent.stage;
+        stage.nodes[1].is_dead = false;
+        stage.reset_for(1, 0, ResetReason::Away);
+        stage.flush(1);
+        stage.close(1_000);
+        stage.upgrade(1);
+        stage.close(1_000);
+        let answer = stage.walk(meanwhile).1.answer;
+        assert_clean(&answer);
+        assert_eq!(answer.tuples.len(), 1);
+    }
+}
+
+#[test]
 fn a_node_that_feeds_a_peer_in_its_absence_is_named() {
     for (fed, asked) in [(0, 1), (2, 2)] {
         let mut absent = Absent::behind();
