@@ -188,7 +188,9 @@ impl Seals {
         let request = Request::Seal { after };
         let call = async |node| (node, client.call(node, &request).await);
         let (mut race, mut most) = (Race::new(), sources.len() * 2 / 3 + 1);
-        let (mut offers, liars) = (Vec::new(), sources.len().saturating_sub(1) / 3);
+        // As of a full sample: the few that a second try reaches may all lie.
+        let sample = self.cluster().rosters().duties().notaries().len().min(MAX_ASKED);
+        let (mut offers, liars) = (Vec::new(), sample.saturating_sub(1) / 3);
         loop {
             match race.turn(!sources.is_empty()).await {
                 Turn::Start => sources.pop().into_iter().for_each(|node| {
