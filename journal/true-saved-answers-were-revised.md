@@ -24,7 +24,10 @@ Both pass, with the `CHECKS` line. That was so for liars and holds before, and n
 Of the 5,500, about 30 pass in that way although the whole logs give other conclusions. Those that are wrong on their own pages stay `REVISED`: the tester's `effects` of the retried job is one, since it shows standing tuples as ended.
 Four true files still fail, because their pages do not take the search of today far enough.
 
-**Test.** `lies/older.rs` has about 190 of those files, and forgeries under an older label. They include the tester's, which failed before the fix.
+**Test.** `lies/older.rs` has about 210 of those files, and forgeries under an older label. They include the tester's, which failed before the fix.
+
+All files were checked again after a further round of changes to every search. Eight true ones had begun to fail. Two met new lookups for observed tables, which have no search of their own and still need a mark.
+Four met a needless read that spoiled a trial, and two had an unverified vertex that the file's drawing linked. Those are mended, and four of them are in the test.
 
 **Cost.** None for live questions or new files.
 

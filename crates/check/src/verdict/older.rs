@@ -9,7 +9,7 @@ use inquest_roster::NodeId;
 use inquest_rules::Pattern;
 
 use super::graph::{Body, Graph, Id, Trust};
-use crate::answer::{self, Kind};
+use crate::answer::{self, Kind, Status};
 use crate::saved::LACKS_PAGES;
 use crate::{Cluster, LogQuery, Task, WhyNotQuery};
 
@@ -19,6 +19,8 @@ pub(crate) struct Drawing {
     vertices: IndexSet<Id>,
     /// As the file spells them, also those that do not parse.
     ids: HashSet<String>,
+    /// The places of those that it does not call verified.
+    doubted: HashSet<usize>,
     /// Each effect with a cause, by their places.
     edges: Vec<(usize, usize)>,
 }
@@ -41,6 +43,8 @@ impl Drawing {
             vertices.iter().flat_map(|it| it.causes.iter().map(move |cause| (&it.id, cause)));
         drawing.edges =
             edges.filter_map(|it| Some((*places.get(it.0)?, *places.get(it.1)?))).collect();
+        let doubted = vertices.iter().filter(|it| it.status != Status::Verified);
+        drawing.doubted = doubted.filter_map(|it| places.get(&it.id).copied()).collect();
         drawing
     }
 }
@@ -84,9 +88,10 @@ impl Graph<'_> {
         let mut edges = Vec::new();
         for &(effect, cause) in &drawing.edges {
             let (near, far) = if self.forward { (cause, effect) } else { (effect, cause) };
-            let is_new = !self.has(drawing.vertices.get_index(near)?);
+            let needs_link =
+                !self.has(drawing.vertices.get_index(near)?) && !drawing.doubted.contains(&near);
             let Some(near) = self.drawn(drawing, near, root) else { continue };
-            if is_new && !self.forward && self.can_rest_on(root, near) {
+            if needs_link && !self.forward && self.can_rest_on(root, near) {
                 self.trails.unshown.entry(root).or_default().push(near);
             }
             edges.extend(self.drawn(drawing, far, near).map(|far| (near, far)));

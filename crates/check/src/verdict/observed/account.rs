@@ -208,7 +208,11 @@ impl<'w> Inquiry<'_, 'w> {
             // What passes for an origin may rest on, or follow, something that was not seen.
             let matters = rests_on_absence || account.basis == Basis::Origin;
             if matters && (*node != change.node || keys.table() != change.it.tuple.table()) {
-                self.doubt(*node, keys, at, Some(under));
+                let doubt = |this: &mut Self| this.doubt(*node, keys, at, Some(under));
+                match rests_on_absence {
+                    true => doubt(self),
+                    false => _ = self.unless_older(doubt),
+                }
             }
         }
     }
@@ -332,7 +336,8 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
             .inquiry
             .quietly(|this| this.last_before(node, &key, (it.seen(), it.position), None));
         self.inquiry.found.unsearched = unsearched;
-        self.inquiry.graph.gaps.extend(gaps.into_iter().filter(Gap::retry));
+        let gaps = gaps.into_iter().filter(Gap::retry);
+        self.inquiry.graph.since_checker(5, |graph| graph.gaps.extend(gaps))?;
         previous.iter().all(|it| it.it.seen() < last.it.seen()).then_some(last)
     }
 

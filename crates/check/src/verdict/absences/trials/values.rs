@@ -62,8 +62,10 @@ impl<'w> Values<'w> {
     /// A difference below zero gives no tuple, and so no shift. This adds the numbers from which it would give
     /// one that is `asked` for.
     pub fn with_minuends(mut self, runner: &mut Runner, asked: &Pattern) -> Self {
-        let is_empty = runner.asked().is_some_and(|held| held.is_empty());
-        let ways = is_empty.then(|| runner.ways(runner.node(), asked, false)).flatten();
+        let has_number =
+            self.program.pattern_values(asked).iter().flatten().any(|it| it.ty() == Type::Int);
+        let may_be_negative = has_number && runner.asked().is_some_and(|held| held.is_empty());
+        let ways = may_be_negative.then(|| runner.ways(runner.node(), asked, false)).flatten();
         let operands =
             ways.iter().flatten().flat_map(|way| &way.obstacles).flat_map(|it| match it {
                 Obstacle::Condition { values, .. } => &values[..],
