@@ -13,3 +13,7 @@ A keeper goes on below a sealed block that nobody has.
 **Tests.** `a_refill_copies_every_sound_page_of_a_block_that_is_damaged_everywhere`, which replaces a test that was expected to fail, and `the_log_of_a_retired_owner_outlasts_damage_to_its_last_block_in_every_copy`.
 
 **Cost.** One more round trip for each source that lacks a block. The pages of a hole are read once after each start.
+
+**A regression of this fix.** Pages are asked for only in the second round of the sources, since asking at once slowed the repair under message loss. The round went by turns, in a list whose order
+changes as keepers speak up. So it could skip a source each time, and the keeper stayed at 503. A sweep of 150 sequences with damage found that (`46047 damage:1 retire:1 compact:1 wipe-keepers:1`, now a test).
+The round now goes on until each source has been asked.

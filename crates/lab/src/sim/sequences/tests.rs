@@ -79,6 +79,11 @@ fn a_damaged_block_of_a_left_branch_is_a_permanent_gap() {
 }
 
 #[test]
+fn keepers_that_refill_from_a_retired_owner_get_ready_beside_a_hole() {
+    assert_holds("46047 damage:1 retire:1 compact:1 wipe-keepers:1");
+}
+
+#[test]
 fn a_part_of_a_lost_log_that_comes_back_from_a_backup_is_read() {
     assert_holds("1616 wipe-keepers:6 accept-loss:6 restore-notaries:9");
 }

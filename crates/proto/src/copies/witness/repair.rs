@@ -57,6 +57,8 @@ pub(super) struct Repair {
     /// How many sources in a row have failed. It picks the next one.
     failures: usize,
     turn: usize,
+    /// Those of them that were asked for its parts too. The order of the sources changes, so turns may skip one.
+    searched: BTreeSet<NodeId>,
     /// Once a gap has been passed over: the stored block that this pass has got down to.
     below: Option<u64>,
     /// The gaps of this pass that nobody can fill.
@@ -266,7 +268,7 @@ impl Repair {
             self.put_aside();
             (self.failures, self.latency_ms) = (0, now.ms_since(asked.at));
             self.stripes.answered(asked.source, self.latency_ms);
-            self.search = None;
+            (self.search, self.searched) = (None, BTreeSet::new());
             (self.due, self.cycle_began) = (Some(now), Some(asked.at).filter(|_| !urgent));
         } else if self.asked.is_none() && self.search.is_none() {
             self.failed(now, asked);
@@ -275,6 +277,7 @@ impl Repair {
 
     fn failed(&mut self, now: Time, asked: Asked) {
         self.put_aside();
+        self.searched.extend(asked.is_thorough.then_some(asked.source));
         match asked.is_striped {
             true => self.stripes.failed(asked.source),
             false => (self.failures, self.turn) = (self.failures + 1, self.turn + 1),
@@ -334,7 +337,10 @@ impl Repair {
             return self.ask(Asked { at: context.now, ..asked }, context);
         }
         let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
-        if self.failures >= 2 * sources.asked.len() {
+        let is_thorough = self.failures >= sources.asked.len();
+        let unsearched = sources.asked.iter().copied().find(|it| !self.searched.contains(it));
+        let unsearched = unsearched.filter(|_| is_thorough && !is_waiting);
+        if self.failures >= 2 * sources.asked.len() && unsearched.is_none() {
             let must_be_full =
                 target.is_none() && needs_full_denials(store, stored, &head, context);
             let denials = self.denials.iter().filter(|it| it.asked.gap == head);
@@ -346,7 +352,7 @@ impl Repair {
             }
             // A newer seal may name other holders.
             context.recent_seal(NEXT_PASS_MS);
-            (self.failures, self.turn, self.denials) = (0, 0, Vec::new());
+            (self.failures, self.turn, self.denials, self.searched) = Default::default();
             return match (target, top) {
                 (Some(_), None) => self.end_pass(store, context.now, false),
                 (Some(_), Some(_)) => (self.passed_target, self.below) = (target, None),
@@ -369,9 +375,8 @@ impl Repair {
         };
         let can_wait = !is_waiting && target.is_none() && self.failures == 0;
         let keeper = can_wait.then(|| self.stripes.keeper_of(&head)).flatten();
-        let source = keeper.unwrap_or(sources.asked[turn % sources.asked.len()]);
+        let source = keeper.or(unsearched).unwrap_or(sources.asked[turn % sources.asked.len()]);
         let (at, is_striped) = (context.now, keeper.is_some());
-        let is_thorough = self.failures >= sources.asked.len();
         let asked = Asked { source, fetch, gap: head, top, at, is_striped, is_thorough };
         match self.gone.contains(&source) {
             true => self.failed(context.now, asked),
