@@ -210,8 +210,7 @@ pub(in crate::queries) fn would_survive(
     Ok(winner.is_some_and(|it| it.tuple == *tuple))
 }
 
-/// Whether the rules would have given a tuple before a position, had the step that ended it with a later
-/// record come first.
+/// The same, had all of that change's step up to it come first.
 pub(in crate::queries) fn would_survive_step(
     view: &View,
     tuple: &Tuple,
@@ -221,7 +220,7 @@ pub(in crate::queries) fn would_survive_step(
     let program = view.program_at(before)?;
     let Some(keys) = program.pattern_of_key(tuple.key()) else { return Ok(false) };
     let [mut earlier, mut old, mut new] =
-        [before, end.step, end.position].map(|at| WhatIf::new(view, program, keys.clone(), at));
+        [before, end.step, end.position + 1].map(|at| WhatIf::new(view, program, keys.clone(), at));
     old.winner([]).and(new.winner([]))?;
     Ok(earlier.winner(&old.changes_to(&mut new)?)?.is_some_and(|it| it.tuple == *tuple))
 }

@@ -15,15 +15,15 @@ impl Graph<'_> {
     pub(super) fn ends_what_a_rival_gave(&mut self, at: usize, removal: Place) -> Option<bool> {
         let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
         let first = self.place_of(chain.take(self.vertices.len()).last()?)?;
-        let is_earlier = self.step_at(at)?.record.time < self.undoable_root()?.1.time;
-        (is_earlier && !self.cluster.may_lack_pages(5)
+        let (time, began) = (self.step_at(at)?.record.time, self.undoable_root()?.1.time);
+        (time < began && !self.cluster.may_lack_pages(5)
             || self.trails.onward.inevitable.contains(&first))
         .then_some(())?;
         let Cause::Rule { replaces, .. } = self.ground(removal).ok()?.entry.event()?.cause else {
             return None;
         };
-        let (old, (_, root)) = (self.ground((removal.0, replaces?)).ok()?, self.undoable_root()?);
-        let (event, raced) = (old.entry.event()?, root.time.minus_ms(RACE_MS));
+        let old = self.ground((removal.0, replaces?)).ok()?;
+        let (event, raced) = (old.entry.event()?, time.min(began).minus_ms(RACE_MS));
         if old.time < raced || is_appearance(event) {
             return Some(old.time >= raced);
         }
