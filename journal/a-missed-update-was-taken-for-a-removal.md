@@ -7,6 +7,6 @@
 **Fix.** The rules are run for the key of each stale tuple. The values that they give are passed down to the asked node. If all that it holds would still match, those tuples are no cause,
 and the search goes on to the grounds of their new values. Testing the asked pattern in place of the held tuple would have mended only the asked node, and missed a condition that the new value fails.
 
-**Test.** `a_missed_update_keeps_a_key_only_if_the_new_value_would_end_it`.
+**Test.** `a_missed_update_keeps_a_key_only_if_the_new_value_would_end_it`, seen to fail before the fix.
 
 **Cost.** One more run of the rules for each stale tuple and each that rests on one, on pages that are at hand.

@@ -6,6 +6,6 @@
 
 **Fix.** `--gone` undoes the remaining changes together, pares that down, and tries each other change in place of a needed one.
 
-**Test.** `each_drop_that_keeps_a_count_low_holds_a_tuple_up`.
+**Test.** `each_drop_that_keeps_a_count_low_holds_a_tuple_up`, seen to fail before the fix.
 
 **Cost.** Up to 24 more trials where that finds nothing, and a few for each change where it does. Routes and jobs have none.

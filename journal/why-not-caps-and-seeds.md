@@ -11,7 +11,7 @@
 | An observed `why-not` with `_` left out the keys behind the last 256 changes. | The same | A `LIMIT` line | `a_search_that_leaves_out_older_keys_says_so` |
 | A quota below its use was not named (seed 20000000120). | No guessed value solved a difference. | Standing inputs also get the numbers that solve the asked tuple's failed conditions. | The example `a_quota_that_is_less…`, which failed before |
 
-A line for every search that finds no cure was tried first. It was on 1.5% of random why-nots, mostly right ones about tuples that nothing could give.
+Each named test fails on the code before. A line for every search that finds no cure was tried first. It was on 1.5% of random why-nots, mostly right ones about tuples that nothing could give.
 Guessed values have no line of their own: there is always another number, and the manual says which are tried.
 
 **Cost.** For `--gone` under such rules in a large fleet, a trial for each cited holder, and more for the spare ones.

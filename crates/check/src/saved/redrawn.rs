@@ -4,8 +4,7 @@
 use foldhash::{HashMap, HashSet};
 
 use crate::Answer;
-use crate::answer::Vertex;
-use crate::verdict::PART_OF_THE_WINDOW;
+use crate::answer::{Kind, Vertex};
 
 /// `proven` has those of the file's vertices and edges that its proof bears out.
 pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
@@ -17,9 +16,16 @@ pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
         saved.vertices.iter().flat_map(|it| it.causes.iter().chain(&it.trigger).chain(&it.behind));
     let mut needed =
         effects.map(|it| &it.id).chain(linked).chain(&proven.root).chain(&proven.root_causes);
-    let is_proven =
-        |it: &Vertex| new.get(&it.id).is_some_and(|new| says_no_more(it, new, is_forward));
+    let is_proven = |old: &Vertex| {
+        let cites_it = |id| new.get(id).is_some_and(|it| it.causes.contains(&old.id));
+        new.get(&old.id).is_some_and(|new| {
+            says_no_more(old, new, &proven.question.verb)
+                && (old.behind == new.behind || old.behind.as_ref().is_none_or(cites_it))
+        })
+    };
     conclusions(saved, &old) == conclusions(proven, &new)
+        && old.len() == saved.vertices.len()
+        && saved.limits.iter().all(|line| proven.limits.contains(line))
         && saved.searched_from >= proven.searched_from
         && saved.checked_from >= proven.checked_from
         && saved.digested <= Some(saved.vertices.len())
@@ -54,21 +60,22 @@ fn conclusions(answer: &Answer, vertices: &HashMap<&String, &Vertex>) -> Answer 
     rest
 }
 
-fn says_no_more(old: &Vertex, new: &Vertex, is_forward: bool) -> bool {
-    let notes = |it: &'_ Vertex| {
-        Vec::from_iter(it.note.iter().flat_map(|it| it.split("; ")).map(str::to_owned))
-    };
-    let (old_notes, new_notes) = (notes(old), notes(new));
-    let (causes, note, behind) = (old.causes.clone(), old.note.clone(), old.behind.clone());
-    let mut rest = Vertex { causes, note, behind, ..new.clone() };
+fn says_no_more(old: &Vertex, new: &Vertex, verb: &str) -> bool {
+    let (is_forward, causes, behind) = (verb == "effects", old.causes.clone(), old.behind.clone());
+    let mut rest = Vertex { causes, behind, ..new.clone() };
+    // That note only says how the search came to an effect.
+    rest.note.take_if(|_| is_forward && !old.self_reported && old.note.is_none());
     if is_forward && old.trigger.as_ref().is_some_and(|it| old.causes.contains(it)) {
         rest.trigger.clone_from(&old.trigger);
     }
     if let Some((new, old)) = rest.observed.as_mut().zip(old.observed.as_ref()) {
         new.guessed &= old.guessed;
     }
+    // Which earlier record a wait or a choice began with is the search's pick. Any other edge must be there.
+    let may_lack_edges = verb == "why-late" || old.kind == Kind::Choice;
+    let [old_causes, new_causes] = [old, new].map(|it| HashSet::from_iter(&it.causes));
     *old == rest
-        && HashSet::from_iter(&old.causes).is_subset(&HashSet::from_iter(&new.causes))
-        && old_notes.iter().all(|it| new_notes.contains(it))
-        && new_notes.iter().all(|it| it != PART_OF_THE_WINDOW || old_notes.contains(it))
+        && old_causes.len() == old.causes.len()
+        && old_causes.is_subset(&new_causes)
+        && (may_lack_edges || old_causes == new_causes)
 }

@@ -9,7 +9,7 @@ use inquest_roster::NodeId;
 use inquest_rules::Pattern;
 
 use super::graph::{Body, Graph, Id, Trust};
-use crate::answer::{self, Kind, Status};
+use crate::answer::{self, Kind};
 use crate::saved::LACKS_PAGES;
 use crate::{Cluster, LogQuery, Task, WhyNotQuery};
 
@@ -19,8 +19,6 @@ pub(crate) struct Drawing {
     vertices: IndexSet<Id>,
     /// As the file spells them, also those that do not parse.
     ids: HashSet<String>,
-    /// The places of those that it does not call verified.
-    doubted: HashSet<usize>,
     /// Each effect with a cause, by their places.
     edges: Vec<(usize, usize)>,
 }
@@ -43,8 +41,6 @@ impl Drawing {
             vertices.iter().flat_map(|it| it.causes.iter().map(move |cause| (&it.id, cause)));
         drawing.edges =
             edges.filter_map(|it| Some((*places.get(it.0)?, *places.get(it.1)?))).collect();
-        let doubted = vertices.iter().filter(|it| it.status != Status::Verified);
-        drawing.doubted = doubted.filter_map(|it| places.get(&it.id).copied()).collect();
         drawing
     }
 }
@@ -84,16 +80,11 @@ impl Graph<'_> {
     /// Adds the file's other vertices, and those of its other edges that the logs and rules bear out.
     pub fn add_drawing(&mut self) -> Option<()> {
         let drawing = self.cluster.drawing().filter(|_| self.wanted.is_empty())?;
-        let (root, first) = (self.root?, self.vertices.len());
+        let first = self.vertices.len();
         let mut edges = Vec::new();
         for &(effect, cause) in &drawing.edges {
             let (near, far) = if self.forward { (cause, effect) } else { (effect, cause) };
-            let needs_link =
-                !self.has(drawing.vertices.get_index(near)?) && !drawing.doubted.contains(&near);
-            let Some(near) = self.drawn(drawing, near, root) else { continue };
-            if needs_link && !self.forward && self.can_rest_on(root, near) {
-                self.trails.unshown.entry(root).or_default().push(near);
-            }
+            let Some(near) = self.index_of(drawing.vertices.get_index(near)?) else { continue };
             edges.extend(self.drawn(drawing, far, near).map(|far| (near, far)));
         }
         self.expand_from(first);
@@ -112,37 +103,40 @@ impl Graph<'_> {
         match *id {
             _ if self.has(id) || self.forward => self.index_of(id),
             Id::Record(node, position) => self.record(node, position, Some(under)),
-            _ => self.drawn_absence(id, under),
+            Id::Absent(node, ref keys) => self.drawn_absence(node, keys, under),
+            _ => None,
         }
     }
 
-    /// A record's causes are those that it cites. Those of an absence are among what its rules read.
-    fn is_borne_out(&self, effect: usize, cause: usize) -> bool {
+    /// A record's causes are those that it cites. Those of an absence are absences that its node's rules lack.
+    fn is_borne_out(&mut self, effect: usize, cause: usize) -> bool {
         match (&self.vertices[effect].body, &self.vertices[cause].id) {
             (Body::Step(step), &Id::Record(node, position)) => {
                 node == self.vertices[effect].id.node() && step.causes().contains(&position)
             }
-            (Body::Absence, _) => self.can_rest_on(effect, cause),
+            (Body::Absence, _) => self.is_lacked_by(cause, effect) == Some(true),
             _ => false,
         }
     }
 
-    fn can_rest_on(&self, effect: usize, cause: usize) -> bool {
-        self.keys_at(effect).zip(self.keys_at(cause)).is_some_and(|(effect, cause)| {
-            let overlaps = |read: &Pattern| {
-                let [read, cause] = [read, &cause].map(|it| self.rules.pattern_values(it));
-                read.iter().zip(&cause).all(|it| it.0.is_none() || it.1.is_none() || it.0 == it.1)
-            };
-            self.slice(&effect).keys().any(|it| it.table() == cause.table() && overlaps(it))
-        })
-    }
-
-    fn keys_at(&self, at: usize) -> Option<Pattern> {
-        if let Id::Absent(_, keys) | Id::Still(_, keys) = &self.vertices[at].id {
-            return Some(keys.keys_only());
-        }
-        let event = self.step_at(at)?.record.entry.event()?;
-        self.cluster.latest_program().pattern_of_key(event.tuple.key())
+    fn is_lacked_by(&mut self, cause: usize, effect: usize) -> Option<bool> {
+        let [Id::Absent(holder, lacked), Id::Absent(node, keys)] =
+            [cause, effect].map(|at| self.vertices[at].id.clone())
+        else {
+            return None;
+        };
+        let program = self.program_at(node, self.question.scope.to, Some(effect))?;
+        let covers = |read: &Pattern| {
+            let mut values =
+                program.pattern_values(read).into_iter().zip(program.pattern_values(&lacked));
+            (read.table(), read.is_outgoing()) == (lacked.table(), lacked.is_outgoing())
+                && values.all(|(read, lacked)| read.is_none() || read == lacked)
+        };
+        let is_read = program.read_for(node, &keys.keys_only()).iter().any(covers);
+        Some(
+            holder == node
+                && (*lacked == keys.keys_only() || is_read && !program.is_negated(lacked.table())),
+        )
     }
 }
 

@@ -63,7 +63,17 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
         it.vertices[at].causes.push(stranger.id.clone());
         it.vertices.push(stranger.clone());
     };
-    let forgeries: [&dyn Fn(&mut Answer); 9] = [
+    let link = stage.why(2, "link(r-1)").vertices.remove(0);
+    let forgeries: [&dyn Fn(&mut Answer); 15] = [
+        &|it| it.vertices.push(it.vertices[1].clone()),
+        &|it| it.limits.push("r-1 forged this route".to_owned()),
+        &|it| it.vertices[0].behind = Some(it.vertices[1].id.clone()),
+        &|it| it.vertices[0].causes.truncate(1),
+        &|it| it.vertices[0].causes.extend(it.root_causes.clone()),
+        &|it| {
+            it.vertices[0].causes.push(link.id.clone());
+            it.vertices.push(link.clone());
+        },
         &|it| it.vertices.push(stranger.clone()),
         &|it| cite_stranger(it, Kind::Absent),
         &|it| cite_stranger(it, Kind::Disappear),

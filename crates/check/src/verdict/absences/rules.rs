@@ -76,9 +76,16 @@ impl<'w> Graph<'w> {
         let upgrade = self.cause(root, found.filter(|_| self.wanted.is_empty())?)?;
         self.expand_from(first);
         self.note_tentative(first);
+        // If the tuple has stood under the new rules, what ended it comes first.
+        let time = |at| self.step_at(at).map(|it| it.record.time);
+        let has_ended_it = |at| time(upgrade) < time(at) && time(at) <= self.ended();
+        let place =
+            self.why_not.reasons.iter().rposition(|it| has_ended_it(it.2)).map_or(0, |at| at + 1);
         let reasons = &mut self.why_not.reasons;
-        reasons.retain(|it| !matches!(it.0, Reason::NeverGiven | Reason::NeverWired));
-        reasons.insert(0, (Reason::Replaced, Outcome::Filtered, upgrade));
+        for lacking in reasons.iter_mut().filter(|it| it.0 == Reason::NeverGiven) {
+            (lacking.0, lacking.1) = (Reason::NeverWired, Outcome::Filtered);
+        }
+        reasons.insert(place, (Reason::Replaced, Outcome::Filtered, upgrade));
         Some(())
     }
 

@@ -149,3 +149,19 @@ fn each_drop_that_keeps_a_count_low_holds_a_tuple_up() {
         assert_eq!(causes, ["r-0 need()", "r-1 holds()", "r-2 holds()", "r-3 holds()"], "{limit}");
     }
 }
+
+#[test]
+fn a_change_of_rules_hides_neither_the_input_that_they_need_nor_its_later_drop() {
+    let mut stage = Stage::of(4, "input a(). input on(). derived x(). rule x: x() :- a().", &[]);
+    stage.put(0, "a()");
+    stage.wait(6);
+    change_rules(&mut stage, ":- a()", ":- a(), on()");
+    assert_eq!(causes(&stage.why_not(0, "x()")), ["r-0 rules(1)", "r-0 on()"]);
+    stage.put(0, "on()");
+    stage.wait(6);
+    stage.retract(0, "on()");
+    stage.wait(6);
+    let answer = stage.why_not(0, "x()");
+    assert_eq!(causes(&answer), ["r-0 on()", "r-0 rules(1)"]);
+    assert_eq!(answer.outcome, Some(Outcome::Withdrawn));
+}
