@@ -12,17 +12,17 @@ About 100 files failed although their conclusions were the same. Half of those l
 |---|---|
 | Keep the checker of 0.4.0 beside the new one | It alone can tell a page that was never read from a withheld one. But that is 42,000 more lines for each release, and it passes every wrong answer, so all of the rest would still be needed. |
 | Keep each old path behind a switch | The same, scattered, and every fix would have to keep its bug. |
-| Mark each new read | Trials choose what to read as they go. A change to one moves its reads where no mark is. |
+| Let every search end where the pages do | Built, and [taken out again](an-edited-older-answer-passed.md). A saver could withhold a trial's page, and so pick the causes. |
 | Check only the file's vertices | It would pass any true record as the root cause. |
-| **Compare conclusions, prove the rest, and let searches end with the pages** | Chosen. |
+| **Compare conclusions, prove the rest, and mark each read that 0.4.0 never made** | Chosen. |
 
 **Fix.** `saved/redrawn.rs` demands the same conclusions. `verdict/older.rs` adds the file's other vertices to the graph, where they pass the same checks as any, and takes an edge only if a record cites it or the rules read it.
-While a search runs, a lookup that only guides it may lack its page, and so may one under a vertex that the file does not show. That needs no mark. A new *check* of a vertex still needs `since_checker`.
+A vertex that only today's search shows may lack the pages of its checks. All else that is new needs `since_checker`. Trials choose what to read as they go, so theirs cannot be marked.
 
 **What cannot be had.** "Every true file passes" and "no wrong file passes" conflict where the mistake is on a page that 0.4.0 never read. A why-not about an address that omits a filter at another node has a proof of the same shape as a true one.
-Both pass, with the `CHECKS` line. That was so for liars and holds before, and now also holds for causes that only a trial finds, and for an operator who gives a file an older label and withholds a trial's page.
+Both pass, with the `CHECKS` line. That was so for liars and holds before.
 Of the 5,500, about 30 pass in that way although the whole logs give other conclusions. Those that are wrong on their own pages stay `REVISED`: the tester's `effects` of the retried job is one, since it shows standing tuples as ended.
-Four true files still fail, because their pages do not take the search of today far enough.
+About 25 true files still fail, nearly all why-nots about choices whose trials now read more.
 
 **Test.** `lies/older.rs` has about 210 of those files, and forgeries under an older label. They include the tester's, which failed before the fix.
 

@@ -45,7 +45,7 @@ pub(super) fn answers(
         return Ok(Match::Exact);
     };
     if is_intact && is_older && redrawn::is_proven_by(&saved, proven) {
-        *proven = Answer { limits: take(&mut proven.limits), ..saved };
+        redrawn::take_graph(saved, proven);
         return Ok(Match::Redrawn);
     }
     match difference(&mut facts(saved), &mut facts(proven.clone())) {

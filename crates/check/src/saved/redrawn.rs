@@ -14,8 +14,12 @@ pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
     let effects = proven.vertices.iter().filter(|it| is_forward && !it.is_renewal());
     let linked =
         saved.vertices.iter().flat_map(|it| it.causes.iter().chain(&it.trigger).chain(&it.behind));
-    let mut needed =
-        effects.map(|it| &it.id).chain(linked).chain(&proven.root).chain(&proven.root_causes);
+    let mut needed = effects
+        .map(|it| &it.id)
+        .chain(linked)
+        .chain(&proven.root)
+        .chain(&proven.root_causes)
+        .chain(saved.waits.iter().flatten().map(|it| &it.vertex));
     let is_proven = |old: &Vertex| {
         let cites_it = |id| new.get(id).is_some_and(|it| it.causes.contains(&old.id));
         new.get(&old.id).is_some_and(|new| {
@@ -26,34 +30,36 @@ pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
     conclusions(saved, &old) == conclusions(proven, &new)
         && old.len() == saved.vertices.len()
         && saved.limits.iter().all(|line| proven.limits.contains(line))
-        && saved.searched_from >= proven.searched_from
-        && saved.checked_from >= proven.checked_from
         && saved.digested <= Some(saved.vertices.len())
         && saved.digest == saved.digest().to_string()
         && needed.all(|id| old.contains_key(id))
         && saved.vertices.iter().all(is_proven)
 }
 
-/// All but the graph, and the lines that say how far a search went.
+/// Gives today's conclusions the graph of a file that they have proven, with its guesses marked.
+pub(super) fn take_graph(mut saved: Answer, proven: &mut Answer) {
+    let observed = HashMap::from_iter(proven.vertices.iter().map(|it| (&it.id, &it.observed)));
+    saved.vertices.iter_mut().for_each(|it| it.observed.clone_from(observed[&it.id]));
+    (proven.vertices, proven.digest, proven.digested) =
+        (saved.vertices, saved.digest, saved.digested);
+}
+
+/// All but the graph, and the `LIMIT` lines.
 fn conclusions(answer: &Answer, vertices: &HashMap<&String, &Vertex>) -> Answer {
-    let (digest, digested, limits, searched_from, checked_from) = Default::default();
-    let mut rest = Answer {
-        vertices: Vec::new(),
-        digest,
-        digested,
-        limits,
-        searched_from,
-        checked_from,
-        ..answer.clone()
-    };
+    let (digest, digested, limits) = Default::default();
+    let mut rest = Answer { vertices: Vec::new(), digest, digested, limits, ..answer.clone() };
     let bursts = rest.bursts.iter_mut().flatten().chain(&mut rest.net_change);
     let lists = [&mut rest.root_causes, &mut rest.lost, &mut rest.unexplained].into_iter();
     let lists = lists.chain(&mut rest.leads).chain(&mut rest.tainted);
     lists.chain(bursts.map(|it| &mut it.causes)).for_each(|ids| ids.sort());
     // Of two messages that came together, either may stand for their wait.
     for wait in rest.waits.iter_mut().flatten() {
-        let vertex = vertices.get(&wait.vertex).map(|it| (&it.node, &it.time, it.kind));
-        wait.vertex = format!("{vertex:?}");
+        let vertex = vertices.get(&wait.vertex).filter(|it| it.kind == Kind::Receive);
+        if let Some((receive, send)) =
+            vertex.and_then(|it| Some((it, vertices.get(it.trigger.as_ref()?)?)))
+        {
+            wait.vertex = format!("{:?}", [receive, send].map(|it| (&it.node, &it.time)));
+        }
     }
     rest.missing
         .sort_by(|a, b| (&a.node, &a.under, &a.reason).cmp(&(&b.node, &b.under, &b.reason)));
@@ -65,9 +71,6 @@ fn says_no_more(old: &Vertex, new: &Vertex, verb: &str) -> bool {
     let mut rest = Vertex { causes, behind, ..new.clone() };
     // That note only says how the search came to an effect.
     rest.note.take_if(|_| is_forward && !old.self_reported && old.note.is_none());
-    if is_forward && old.trigger.as_ref().is_some_and(|it| old.causes.contains(it)) {
-        rest.trigger.clone_from(&old.trigger);
-    }
     if let Some((new, old)) = rest.observed.as_mut().zip(old.observed.as_ref()) {
         new.guessed &= old.guessed;
     }

@@ -1,7 +1,7 @@
 //! The check of an answer that an earlier checker saved.
 //!
-//! Searches change from one release to the next, and the rule does not. So today's search goes as far as the
-//! old proof's pages do. What the file shows beyond that is added to the graph, and checked like any vertex.
+//! Searches change from one release to the next, and the rule does not. So today's search runs on the old
+//! proof's pages. What the file shows beyond that is added to the graph, and checked like any vertex.
 
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
@@ -11,7 +11,7 @@ use inquest_rules::Pattern;
 use super::graph::{Body, Graph, Id, Trust};
 use crate::answer::{self, Kind};
 use crate::saved::LACKS_PAGES;
-use crate::{Cluster, LogQuery, Task, WhyNotQuery};
+use crate::{Cluster, LogQuery, Task};
 
 /// The vertices of a saved answer. Nothing here is trusted.
 #[derive(Debug, Default)]
@@ -53,16 +53,15 @@ impl Graph<'_> {
         self.older.is_searching = false;
     }
 
-    /// Whether a search may go on without a lookup that an older proof has no pages for. It never may
-    /// where that checks a vertex of the file, or where the saver could not read the log.
+    /// Whether an older proof may lack the pages to verify a vertex that only today's search shows. A lookup
+    /// that steers the search is never excused here: a saver could withhold it, and so pick the causes.
     pub fn skips(&mut self, node: NodeId, task: &Task, under: Option<usize>) -> bool {
-        let Some(drawing) = self.cluster.drawing().filter(|_| self.older.is_searching) else {
-            return false;
-        };
-        let beyond = under.filter(|&at| !drawing.ids.contains(&self.id(&self.vertices[at].id)));
-        let skips = (beyond.is_some() || task.query().is_some_and(only_guides))
+        let drawing = self.cluster.drawing().filter(|_| self.older.is_searching);
+        let Some((drawing, at)) = drawing.zip(under) else { return false };
+        let skips = task.query().is_some_and(only_verifies)
+            && !drawing.ids.contains(&self.id(&self.vertices[at].id))
             && self.is_left_out_of_proof(node);
-        self.older.unchecked.extend(beyond.filter(|_| skips));
+        self.older.unchecked.extend(skips.then_some(at));
         skips
     }
 
@@ -140,16 +139,8 @@ impl Graph<'_> {
     }
 }
 
-/// Whether a query says where to look, or feeds a trial. It makes no vertex, and verifies none.
-fn only_guides(query: &LogQuery) -> bool {
-    use WhyNotQuery::{LeftPremises, LinkedPremises, Outset, Premises};
-    matches!(
-        query,
-        LogQuery::Trail(_)
-            | LogQuery::State(_)
-            | LogQuery::Grounds { .. }
-            | LogQuery::WhyNot(Outset(_) | Premises(_) | LinkedPremises(_) | LeftPremises(..))
-    )
+fn only_verifies(query: &LogQuery) -> bool {
+    query.only_confirms() || matches!(query, LogQuery::Replay { .. } | LogQuery::Interval(_))
 }
 
 fn id_of(vertex: &answer::Vertex, cluster: &Cluster) -> Option<Id> {
