@@ -13,6 +13,9 @@ go on from, and otherwise takes the latest. The command then accepts the hole to
 Two smaller faults of the command went with it, both found by independent tests. It refused while any other log had an earlier doubt; it now counts only new ones.
 And the doubt that it signs moved no metric; `inquest_nodes_with_lost_data` now counts doubts and sealed losses.
 
+A later independent test found the command refusing, and pointing to `--whole-log`, when it ran just after a power cut. It had made its plan while the node still searched, which doubted every log.
+It now waits up to 8 s for the search, and plans once the node reports its loss (`a_lost_end_is_accepted_while_the_fleet_still_starts`). Other losses of a starting node take those 8 s longer to accept.
+
 **Tests.** `sim/losses/holes.rs`, and `deploy/losses.rs` on real processes, which also has the missing test for a lost end beside silent witnesses.
 `damage_to_the_last_sealed_block_costs_only_that_block` was expected to fail before.
 

@@ -21,6 +21,17 @@ fn a_lost_end_is_accepted_beside_silent_witnesses() {
 }
 
 #[test]
+fn a_lost_end_is_accepted_while_the_fleet_still_starts() {
+    let (mut site, at, _) = with_a_lost_end();
+    let (names, keepers) = (Vec::from_iter((0..13).map(|it| format!("r-{it}"))), keepers(&site));
+    names.iter().filter(|name| !keepers.contains(name)).for_each(|name| site.kill(name));
+    names.iter().for_each(|name| site.start(name));
+    eventually("the owner", || site.status(OWNER).is_some());
+    site.run(&ACCEPT);
+    eventually("the write", || get(&site, &at)["tuples"][0] == WRITE);
+}
+
+#[test]
 fn a_log_that_has_lost_its_end_and_an_earlier_block_keeps_the_rest() {
     let (mut site, at, later_block) = with_a_lost_end();
     let path = site.path("nodes/r-1/logs/1/00000000.blocks");

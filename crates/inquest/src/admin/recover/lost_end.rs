@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use inquest_check::Row;
+use inquest_log::Head;
 use inquest_net::{Client, Dir, Request, Response};
 use inquest_roster::{NodeId, Time};
 use tokio::time::timeout;
@@ -25,6 +26,11 @@ pub async fn accept_lost_end(
     (node, name): (NodeId, &str),
     trusts_former_keys: bool,
 ) -> Result<Option<Time>> {
+    // A node that is still starting would take the word for its whole log, once it has searched.
+    let has_searched = async || {
+        is_recording(client, node).await == Some(true) || lacks_sealed_log(client, node).await
+    };
+    eventually(UNAIDED, has_searched).await;
     if is_recording(client, node).await != Some(false) {
         return Ok(None);
     }
@@ -34,25 +40,24 @@ pub async fn accept_lost_end(
         trust_tail: trusts_former_keys.then(|| name.into()).into_iter().collect(),
         ..Recover::default()
     };
-    let proposal = match recover.propose(dir).await {
-        Err(_) if !lacks_sealed_log(client, node).await => return Ok(None),
-        other => {
-            other.context("cannot tell how much of the log is left; --whole-log gives it all up")?
-        }
+    let propose = async || {
+        let proposal = match recover.propose(dir).await {
+            Err(_) if !lacks_sealed_log(client, node).await => return Ok(None),
+            other => other
+                .context("cannot tell how much of the log is left; --whole-log gives it all up")?,
+        };
+        anyhow::Ok(last_sound_head(&proposal, node).await.map(|kept| (proposal, kept)))
     };
-    let doubts_no_other = proposal.doubts_only(node);
-    let Proposal { survey, plan, report } = proposal;
-    let Some(row) = survey.seal.as_ref().and_then(|it| it.row(node)) else { return Ok(None) };
-    let sealed = row.head.body.blocks;
-    let kept = plan.logs.iter().find(|log| log.node == node).and_then(|log| log.head);
-    let Some(kept) = kept.filter(|head| (1..sealed).contains(&head.blocks)) else {
-        return Ok(None);
-    };
-    if is_end_kept(&survey, row).await
-        || !eventually(PATIENCE, async || lacks_sealed_log(client, node).await).await
+    // A plan that is made while the node still searches may take it for the sign of a wider restore.
+    if !lacks_sealed_log(client, node).await
+        && (propose().await?.is_none()
+            || !eventually(PATIENCE, async || lacks_sealed_log(client, node).await).await)
     {
         return Ok(None);
     }
+    let Some((proposal, kept)) = propose().await? else { return Ok(None) };
+    let doubts_no_other = proposal.doubts_only(node);
+    let Proposal { survey, report, .. } = proposal;
     ensure!(
         dir.root_key_path().exists() && doubts_no_other,
         "the log of {name} is sound up to {}. To keep that, run `inquest recover --restored {name}` with \
@@ -66,6 +71,14 @@ pub async fn accept_lost_end(
         "the loss is sealed, but {name} has yet to see that; `inquest status` shows what it waits for"
     );
     Ok(Some(kept.closed))
+}
+
+/// The plan's head for the node, if that is before the sealed one and nobody has the end.
+async fn last_sound_head(Proposal { survey, plan, .. }: &Proposal, node: NodeId) -> Option<Head> {
+    let row = survey.seal.as_ref()?.row(node)?;
+    let kept = plan.logs.iter().find(|log| log.node == node)?.head?;
+    ((1..row.head.body.blocks).contains(&kept.blocks) && !is_end_kept(survey, row).await)
+        .then_some(kept)
 }
 
 /// Whether the node goes on from the era, at once or when `is_told` to. It may wait for silent witnesses
