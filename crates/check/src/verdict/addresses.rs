@@ -3,7 +3,7 @@
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
 
-use super::graph::Graph;
+use super::graph::{Graph, Trust};
 use crate::queries::Finding;
 use crate::{LogQuery, Task};
 
@@ -36,16 +36,25 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// The same for one pattern, between two times.
-    pub fn verify_pattern(&mut self, node: NodeId, pattern: &Pattern, from: Time, to: Time) {
+    /// The same for one pattern, between two times. Gives the trust due to what rests on it.
+    pub fn verify_pattern(
+        &mut self,
+        node: NodeId,
+        pattern: &Pattern,
+        from: Time,
+        to: Time,
+    ) -> Trust {
         let prefixes = match pattern.keys_only().address() {
             true => self.prefixes_in_use(node, LogQuery::interval(pattern, from, to)),
             false => vec![pattern],
         };
+        let mut least = Trust::Verified;
         for keys in prefixes {
             let trust = self.verify_span(node, keys, from, to, None);
+            least.lower_to(trust.clone().beside_a_lie());
             self.doubt_question(node, trust);
         }
+        least
     }
 
     /// Those prefixes of an address that the node, or a peer that it hears from, had anything of.

@@ -73,7 +73,7 @@ impl Gap {
         matches!(self.reason, Unserved(_) | Cut(_) | Limit(_) | LostPages(_) | Expired(_))
     }
 
-    fn lacks_pages(&self) -> bool {
+    pub fn lacks_pages(&self) -> bool {
         matches!(self.reason, GapReason::Unserved(_) | GapReason::Cut(_))
     }
 

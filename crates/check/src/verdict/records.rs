@@ -8,7 +8,7 @@ use super::graph::{Body, Graph, Id, Trust};
 use super::retry::Retry;
 use crate::queries::{Finding, Source, Step};
 use crate::view::{message_in, message_out};
-use crate::{Claim, LogQuery, Received, Task};
+use crate::{Claim, LogQuery, Received, Scope, Task};
 
 /// A receive that is logged later than this after its send must show its signed batch, or a liar
 /// could pass off an old message as a new one.
@@ -142,6 +142,12 @@ impl<'w> Graph<'w> {
                 Some(Finding::Lost(loss)) => self.gap(peer, under, GapReason::LoggedLoss(*loss)),
                 _ => self.unread(peer, step, error, under),
             }
+        }
+        // A sender that has lost that time may have had the send, whatever the receiver can show.
+        if delay.is_none() && receipt.is_err() && !self.cluster.is_proof_before(5) {
+            let (to, scope) =
+                (receive.record.time.min(self.question.scope.to), self.question.scope);
+            self.note_losses_in(peer, Scope { from: to, to, ..scope });
         }
         let is_unread = logged.is_err() && !(is_past_end && head.is_some());
         let receipt = receipt.map_err(|lack| match is_unread {

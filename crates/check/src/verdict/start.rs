@@ -128,7 +128,7 @@ impl<'w> Graph<'w> {
         let oldest = changes.latest.first().map(|oldest| oldest.time);
         let claimed_from = if scope.is_instant() { oldest.unwrap_or_default() } else { scope.from };
         self.checked_from = self.checked_from.max((from > claimed_from).then_some(from));
-        changes.keys.iter().for_each(|keys| self.verify_pattern(node, keys, from, scope.to));
+        changes.keys.iter().for_each(|keys| _ = self.verify_pattern(node, keys, from, scope.to));
     }
 
     fn list_held(&mut self, nodes: &[NodeId], pattern: &'w Pattern) -> Option<()> {

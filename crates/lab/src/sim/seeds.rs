@@ -278,3 +278,13 @@ fn a_receive_that_is_dated_after_its_acknowledgement_is_not_verified() {
 fn taking_back_a_choice_that_was_never_made_is_no_change() {
     assert_eq!(run(12_000_000_021, Some(Kind::Random)).violations, []);
 }
+
+#[test]
+fn an_address_is_not_verified_as_covered_by_a_prefix_that_a_liar_kept() {
+    assert_eq!(run(20_000_000_441, None).violations, []);
+}
+
+#[test]
+fn a_send_that_a_rollback_took_is_a_gap_although_its_receiver_forged_the_batch() {
+    assert_eq!(run(20_000_000_426, Some(Kind::Random)).violations, []);
+}

@@ -22,7 +22,9 @@ impl<'w> Graph<'w> {
         let (pattern, _) = self.resolve(node, asked)?;
         self.why_not.stood = self.large_fleet(node, pattern).map(|_| Time(0));
         let holding = self.holding(node, pattern, None);
-        self.verify_patterns(node, asked.address().then_some(asked), self.question.scope.from);
+        let scope = self.question.scope;
+        let prefixes =
+            asked.address().then(|| self.verify_pattern(node, asked, scope.from, scope.to));
         if let Some(position) = went? {
             self.happened(node, position);
             return self.question_state(node, pattern);
@@ -40,8 +42,9 @@ impl<'w> Graph<'w> {
         } else if pattern != asked && self.went(node, pattern)?.is_some() {
             // Another prefix covered the address meanwhile, so only the address never went.
             self.why_not.in_force = Some(pattern);
-            self.root =
-                Some(self.add(Id::Still(node, Box::new(asked.clone())), Body::Absence, None));
+            let root = self.add(Id::Still(node, Box::new(asked.clone())), Body::Absence, None);
+            self.root = Some(root);
+            self.vertices[root].trust.lower_to(prefixes?);
         } else {
             self.root = Some(self.add(Id::Still(node, keys), Body::Absence, None));
         }

@@ -285,6 +285,9 @@ impl<'w> Undoing<'w> {
         weigh: impl Fn(&mut Round) -> Result<Option<Tried>, Unfit>,
     ) -> Result<(Round<'w>, Option<Tried>), Unfit> {
         let (asked, mut start) = ((self.node, self.change.keys.clone()), End::Last);
+        // Where logs are read only because some notes are missing, they decide the gaps and nothing else. Under
+        // a later seal, which has those notes, they would not be read.
+        let mut by_notes: Option<Tried> = None;
         loop {
             let mut round = begun.take().map_or_else(|| self.round(graph, past, start), Ok)?;
             let tried = self.compare_ends(graph, past, &mut round).and_then(|()| weigh(&mut round));
@@ -292,6 +295,8 @@ impl<'w> Undoing<'w> {
                 .step("upholders", |it, _| Ok((it.upholders.clone(), it.trials.is_unique())))?;
             graph.spend(self.node, round.spent());
             let is_news = |it: &Tried| !it.unnamed.is_empty() || !it.bystanders.is_empty();
+            let tried = tried.map(|tried| by_notes.take().or(tried));
+            by_notes = tried.as_ref().ok().and_then(|it| it.clone().filter(|it| !is_news(it)));
             let needs_logs = match &tried {
                 Ok(Some(tried)) => is_news(tried) || is_in_doubt(graph, past, &upholders),
                 Ok(None) => false,
@@ -303,6 +308,7 @@ impl<'w> Undoing<'w> {
                 let senders = pinned.map(|it| it.belief.peer()).unique().collect_vec();
                 let is_new = past.check(graph, &asked, &upholders);
                 let has_mended = past.check_notes(graph, &senders);
+                by_notes.take_if(|_| has_mended);
                 // Logs mostly bear out trials that end as the asked node did.
                 if !(tried.is_ok() && graph.go_ahead()) && (is_new? || has_mended) {
                     continue;
@@ -310,6 +316,7 @@ impl<'w> Undoing<'w> {
             }
             if let Ok(Some(tried)) = &tried {
                 if self.has_false_notes(graph, past, &mut round, tried) {
+                    by_notes = None;
                     continue;
                 }
                 self.doubt_hidden(graph, past, &mut round)?;

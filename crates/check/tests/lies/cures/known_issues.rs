@@ -41,8 +41,7 @@ fn the_gap_at_a_node_that_was_cut_off_can_hide_a_cause() {
 }
 
 #[test]
-#[should_panic(expected = "the liar is not named")]
-fn known_issue_a_false_belief_upstream_is_named_after_it_has_gone() {
+fn a_false_belief_upstream_is_named_after_it_has_gone() {
     let mut stage = line();
     let belief = stage.event(2, stage.held(2, &format!("advert(r-1, {PREFIX})")));
     let Cause::Receive { sent_at } = belief.cause else { unreachable!() };

@@ -117,9 +117,9 @@ fn decides_an_address(
         false => truth.record(*node, last)?.time,
     };
     let stands = |prefix: &Pattern| {
-        let records = truth.logs[node.index()].records.iter().filter(|it| it.time <= until);
-        let mut events = records.filter_map(|it| it.entry.event());
-        events.rfind(|it| prefix.matches_key(it.tuple.key())).is_some_and(|it| it.present)
+        let records = truth.logs[node.index()].records.iter().take_while(|it| it.time <= until);
+        let events = records.filter_map(|it| it.entry.event());
+        events.filter(|it| prefix.matches_key(it.tuple.key())).last().is_some_and(|it| it.present)
     };
     let prefixes = pattern.keys_only().covering();
     let longer = &prefixes[..prefixes.iter().position(|it| it.matches_key(key))?];

@@ -1,0 +1,87 @@
+//! A `why` about a time when messages were on their way, asked before and after the last node has sealed it.
+
+use inquest_check::answer::Status;
+use inquest_check::{Answer, Subject};
+use inquest_rules::STANDARD;
+use itertools::Itertools;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::bursts::ORIGIN;
+use crate::stage::{Conduct, ROUTE, Stage, id};
+
+const LATE: usize = 5;
+
+/// The first answer and the second, for each node.
+fn asked_twice(seed: u64) -> Vec<(Answer, Answer)> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let link = |(one, other)| {
+        (one + 1 == other || rng.random_bool(0.4)).then(|| (one, other, rng.random_range(1..9)))
+    };
+    let links = (0..=LATE).tuple_combinations().filter_map(link).collect_vec();
+    let mut stage = Stage::of(LATE + 1, STANDARD, &links);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    stage.nodes[LATE].conduct = Conduct::Paused(stage.now.plus_ms(60_000));
+    stage.wait(3);
+    for &(peer, ..) in links.iter().filter(|it| it.1 == LATE) {
+        stage.reset(peer, LATE);
+    }
+    stage.wait(rng.random_range(1..20));
+    let (from, ways) = (stage.now, links.iter().filter(|it| it.1 != LATE));
+    let ways = ways.flat_map(|&(one, other, _)| [(one, other), (other, one)]).collect_vec();
+    for step in 0..rng.random_range(5..40) {
+        let &(one, other) = ways.choose(rng).unwrap();
+        match rng.random_range(0..if step == 0 { 3 } else { 40 }) {
+            0 => _ = stage.retract(0, ORIGIN),
+            1 => _ = stage.put(one, ORIGIN),
+            2 => _ = stage.put(one, &format!("link(r-{other}, {})", rng.random_range(1..20))),
+            _ => {
+                let batch = stage.tell(one, other);
+                stage.accept(other, &batch);
+            }
+        }
+        (0..LATE).for_each(|node| stage.flush(node));
+        stage.now = stage.now.plus_ms(1);
+    }
+    stage.close(1);
+    let questions = (0..LATE).map(|node| {
+        let mut question =
+            stage.question(Subject::Burst { node: id(node), pattern: stage.pattern(ROUTE) });
+        question.scope.from = from;
+        question
+    });
+    let questions = questions.collect_vec();
+    let ask = |stage: &Stage| {
+        let walks = questions.iter().map(|it| stage.start(it.clone()));
+        walks
+            .map(|mut it| it.run(|source, request| stage.reply(source, request)).answer)
+            .collect_vec()
+    };
+    let first = ask(&stage);
+    stage.nodes[LATE].conduct = Conduct::Correct;
+    stage.log(LATE, inquest_log::Entry::Away { since: stage.head(LATE).body.closed });
+    links.iter().filter(|it| it.1 == LATE).for_each(|it| stage.reset(LATE, it.0));
+    stage.flush(LATE);
+    stage.close(1);
+    first.into_iter().zip(ask(&stage)).collect()
+}
+
+#[test]
+fn a_node_that_is_sealed_late_takes_no_verified_send_away() {
+    let mut compared = 0;
+    for seed in 0..100 {
+        for (first, second) in asked_twice(seed) {
+            assert!(second.is_clean(), "seed {seed}: {second:#?}");
+            let mut verified = first.vertices.iter().filter(|it| it.status == Status::Verified);
+            let gone = verified.find(|it| second.vertices.iter().all(|other| other.id != it.id));
+            assert_eq!(gone, None, "seed {seed}");
+            if first.complete {
+                assert_eq!(first.root_causes, second.root_causes, "seed {seed}");
+                compared += 1;
+            }
+        }
+    }
+    assert!(compared > 100, "{compared}");
+}
