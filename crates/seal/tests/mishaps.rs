@@ -18,7 +18,7 @@ fn no_run_of_mishaps_stops_the_sealing_for_good() {
     for_each_seed(|seed| {
         let mut fleet = healthy(seed);
         fleet.promises.votes_may_repeat = true;
-        let mut backups = vec![back_up(&fleet)];
+        let (mut backups, mut restored) = (vec![back_up(&fleet)], Vec::new());
         for _ in 0..25 {
             fleet.machines.iter_mut().for_each(|machine| machine.is_watched = false);
             let some = some_nodes(&mut fleet);
@@ -26,7 +26,10 @@ fn no_run_of_mishaps_stops_the_sealing_for_good() {
                 0 => backups.push(back_up(&fleet)),
                 1 | 2 => change(&mut fleet),
                 3 => some.iter().for_each(|&node| fleet.machine(node).crash()),
-                4 | 5 => restore(&mut fleet, &some, &backups),
+                4 | 5 => {
+                    restore(&mut fleet, &some, &backups);
+                    restored.extend(some);
+                }
                 6 => fleet
                     .machines
                     .iter_mut()
@@ -41,7 +44,15 @@ fn no_run_of_mishaps_stops_the_sealing_for_good() {
         fleet.set_clocks(0);
         start_all(&mut fleet);
         fleet.run(80_000);
-        fleet.recover_if_asked(&fleet.rosters.latest().active().collect::<Vec<_>>());
+        // Any other halt must end unaided.
+        let mut terms = fleet.rosters.versions().flat_map(|it| fleet.rosters.duties_at(it.version));
+        let has_lost_a_quorum = terms.any(|it| {
+            it.notaries().iter().filter(|it| restored.contains(it)).count() >= it.quorum()
+        });
+        drop(terms);
+        if has_lost_a_quorum {
+            fleet.recover_if_asked(&restored);
+        }
         fleet.run(20_000);
         fleet.promises = Default::default();
         let roster = fleet.rosters.latest().clone();

@@ -43,7 +43,10 @@ struct Sequence {
 struct Site {
     world: World,
     writes: Vec<Write>,
-    backups: BTreeMap<NodeId, MemoryDisk>,
+    backups: BTreeMap<NodeId, (Time, MemoryDisk)>,
+    /// Since the last recovery: when the oldest backup was taken that a node went back to, and when the last did.
+    restore_times: Option<(Time, Time)>,
+    are_clocks_behind: bool,
     /// Whether the operator has restored a quorum of notaries, and has yet to run `recover`.
     owes_recovery: bool,
     /// The nodes that a step has given an old, empty or damaged disk, or told to admit a loss.
@@ -126,6 +129,8 @@ impl Site {
             world: super::setup::world(seed, &plan),
             writes: Vec::new(),
             backups: BTreeMap::new(),
+            restore_times: None,
+            are_clocks_behind: false,
             owes_recovery: false,
             harmed: BTreeSet::new(),
             expired_until: Time(0),

@@ -11,7 +11,7 @@ use inquest_seal::recovery::{Orders, agreed_losses, plan};
 
 use super::Site;
 use crate::sim::host::Process;
-use crate::sim::plan::Stop;
+use crate::sim::plan::{Action, Stop};
 
 /// How long the operator waits for `/ready`, before looking for something else to do.
 const PATIENCE_MS: u64 = 60_000;
@@ -20,8 +20,21 @@ const CALM_MS: u64 = 15_000;
 const MAX_VISITS: usize = 8;
 
 impl Site {
-    /// Starts every node that has a disk, and does what `status` asks until it asks nothing.
+    /// Wrong clocks and quarantined nodes are seen to last.
     pub(super) fn follow_the_manual(&mut self) {
+        self.attend();
+        if std::mem::take(&mut self.are_clocks_behind) {
+            self.world.act(Action::StepEveryClock(0));
+            self.run(PATIENCE_MS);
+            self.attend();
+        }
+        if self.readmit_the_quarantined() {
+            self.attend();
+        }
+    }
+
+    /// Starts every node that has a disk, and does what `status` asks until it asks nothing.
+    fn attend(&mut self) {
         let roster = self.world.cluster.roster();
         let listed = self.world.nodes().filter(|&it| roster.is_active(it) || roster.is_retired(it));
         self.start(&Vec::from_iter(listed));
@@ -33,7 +46,7 @@ impl Site {
             self.await_readiness();
             self.accept_losses();
             self.restart_the_damaged();
-            self.recover(None);
+            self.recover();
             self.run(CALM_MS);
         }
     }
@@ -67,15 +80,21 @@ impl Site {
     }
 
     /// With the default flags, if the manual or `status` calls for it.
-    pub(super) fn recover(&mut self, forgotten: Option<NodeId>) {
+    pub(super) fn recover(&mut self) {
+        self.recover_with(|_| {});
+    }
+
+    pub(super) fn recover_with(&mut self, flags: impl FnOnce(&mut Orders)) {
         if !self.is_recovery_due() {
             return;
         }
-        let mut restored = self.world.history.restored.clone();
-        restored.retain(|&node| Some(node) != forgotten);
-        if let Ok(plan) = self.world.recover(&Orders { restored, ..Orders::default() }) {
+        let mut orders =
+            Orders { restored: self.world.history.restored.clone(), ..Orders::default() };
+        flags(&mut orders);
+        if let Ok(plan) = self.world.recover(&orders).inspect_err(|error| tracing::info!("{error}"))
+        {
             tracing::info!("recovered at {}, with {:?}", self.world.now, plan.doubts);
-            self.owes_recovery = false;
+            (self.owes_recovery, self.restore_times) = (false, None);
             self.await_the_roster();
         }
     }
@@ -144,7 +163,7 @@ impl Site {
 
     /// Begins only if every node is ready, and stops at one that does not get ready again.
     pub(super) fn replace_disks(&mut self, first: NodeId) {
-        self.recover(None);
+        self.recover();
         if !self.await_readiness() {
             return;
         }

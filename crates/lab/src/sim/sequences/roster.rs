@@ -51,6 +51,20 @@ impl Site {
         }
     }
 
+    pub(super) fn quarantine(&mut self, node: NodeId) {
+        self.wait(COPIES_WAIT_MS, |site| site.can_spare(node, 1));
+        self.take_out(node, Standing::Quarantined);
+    }
+
+    /// Whether there were any.
+    pub(super) fn readmit_the_quarantined(&mut self) -> bool {
+        let members = self.world.cluster.roster().members();
+        let nodes = members.filter(|(_, it)| it.standing == Standing::Quarantined);
+        let nodes: Vec<_> = nodes.map(|(node, _)| node).collect();
+        nodes.iter().for_each(|&node| self.give_new_key(node));
+        !nodes.is_empty()
+    }
+
     pub(super) fn deal_racks(&mut self) {
         let rack = |node| (node, format!("rack-{}", self.world.rng.random_range(0..4)));
         let dealt: Racks = self.world.cluster.roster().active().map(rack).collect();

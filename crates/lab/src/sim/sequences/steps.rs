@@ -5,7 +5,6 @@ use std::fmt;
 use clap::ValueEnum;
 use inquest_proto::copies::WHOLE_MS;
 use inquest_roster::NodeId;
-use inquest_store::MemoryDisk;
 use itertools::Itertools;
 use rand::seq::IteratorRandom;
 
@@ -14,6 +13,8 @@ use crate::sim::plan::{Action, Stop};
 
 /// Long enough for witnesses to adopt the log of an owner that is gone.
 const GONE_MS: u64 = 30_000;
+/// Long enough for spares to step in.
+const STALE_MS: u64 = 6_000;
 /// A shorter page may occur elsewhere on a disk by chance.
 const UNIQUE_BYTES: usize = 32;
 
@@ -69,6 +70,20 @@ pub(super) enum Kind {
     AcceptLoss,
     /// Every disk in turn, as soon as `/ready` allows.
     ReplaceDisks,
+    /// Its backup is then later than the others.
+    BackupOne,
+    /// All are restored, and it stays down.
+    RestoreLeavingItDown,
+    /// Two of its witnesses die, and keep their disks. The rest go on, and are then restored.
+    RestoreBesideStaleDisks,
+    /// All are restored, and their clocks are an hour behind until the operator has finished.
+    RestoreBehind,
+    /// In the end it is readmitted on the disk that it has.
+    Quarantine,
+    /// The operator gives the true `--backup` and `--stopped`.
+    RecoverWithTimes,
+    /// The operator names only one node.
+    RecoverNamingOne,
 }
 
 impl Step {
@@ -119,8 +134,38 @@ impl Site {
             Kind::Rotate => self.rotate(node),
             Kind::Rebuild => self.rebuild(node),
             Kind::Racks => self.deal_racks(),
-            Kind::Recover => self.recover(None),
-            Kind::RecoverForgetting => self.recover(Some(node)),
+            Kind::BackupOne => self.back_up_one(node),
+            Kind::RestoreLeavingItDown => {
+                self.lose_disks(&self.active(), Stop::Restore);
+                self.stop(&[node], Stop::Kill);
+            }
+            Kind::RestoreBesideStaleDisks => {
+                let stale = keepers.iter().copied().skip(1).take(2).collect_vec();
+                self.stop(&stale, Stop::Kill);
+                self.run(STALE_MS);
+                self.write_everywhere();
+                let rest = self.active().into_iter().filter(|it| !stale.contains(it));
+                self.lose_disks(&rest.collect_vec(), Stop::Restore);
+                self.start(&self.active());
+            }
+            Kind::RestoreBehind => {
+                self.lose_disks(&self.active(), Stop::Restore);
+                self.stop(&self.active(), Stop::PowerLoss);
+                self.world.act(Action::StepEveryClock(-3_600_000));
+                self.are_clocks_behind = true;
+                self.start(&self.active());
+            }
+            Kind::Quarantine => self.quarantine(node),
+            Kind::Recover => self.recover(),
+            Kind::RecoverForgetting => self.recover_with(|it| _ = it.restored.remove(&node)),
+            Kind::RecoverNamingOne => self.recover_with(|it| {
+                let one = it.restored.range(node..).chain(&it.restored).take(1);
+                it.restored = one.copied().collect();
+            }),
+            Kind::RecoverWithTimes => {
+                let times = self.restore_times.unzip();
+                self.recover_with(|it| (it.backup, it.stopped) = times);
+            }
             Kind::AcceptLoss => {
                 self.await_readiness();
                 // Beside a witness that is down, a node that has lost nothing cannot know that.
@@ -136,13 +181,18 @@ impl Site {
     }
 
     pub(super) fn back_up(&mut self) {
-        self.backups = self.world.hosts.iter().map(|host| (host.me, host.disk.backup())).collect();
+        self.world.nodes().for_each(|node| self.back_up_one(node));
+    }
+
+    fn back_up_one(&mut self, node: NodeId) {
+        self.backups.insert(node, (self.world.now, self.world.host(node).disk.backup()));
     }
 
     pub(super) fn stop(&mut self, nodes: &[NodeId], stop: Stop) {
         for &node in nodes {
             if stop == Stop::Restore {
-                self.world.host(node).backup = self.backups.get(&node).map(MemoryDisk::backup);
+                self.world.host(node).backup =
+                    self.backups.get(&node).map(|(_, disk)| disk.backup());
             }
             if matches!(stop, Stop::Restore | Stop::Wipe) {
                 self.harmed.insert(node);
@@ -169,6 +219,10 @@ impl Site {
         let duties = self.world.cluster.rosters().duties();
         self.owes_recovery |=
             nodes.iter().filter(|&&it| duties.is_notary(it)).count() >= duties.quorum();
+        let taken = |node| self.backups.get(node).filter(|_| stop == Stop::Restore).map(|it| it.0);
+        let backups = nodes.iter().map(|node| taken(node).unwrap_or_default());
+        let oldest = backups.chain(self.restore_times.map(|it| it.0)).min();
+        self.restore_times = oldest.map(|oldest| (oldest, self.world.now));
         self.run(1_000);
         self.start(&nodes);
     }

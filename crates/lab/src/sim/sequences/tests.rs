@@ -122,12 +122,13 @@ fn an_accepted_loss_is_a_gap_where_notes_stand_in_for_its_log() {
     }
 }
 
-/// `INQUEST_LENGTH` steps in every order. `INQUEST_SEEDS` picks a part of them.
+/// `INQUEST_LENGTH` steps in every order. They are shuffled, so `INQUEST_SEEDS` picks a fair part of them.
 #[test]
 #[ignore = "takes hours"]
 fn exhaustive_sweep() {
     let length = std::env::var("INQUEST_LENGTH").map_or(2, |it| it.parse().unwrap());
-    assert_all_hold(seeds(0..Sequence::count(length)).map(|it| Sequence::numbered(length, it)));
+    let (count, prime) = (Sequence::count(length), 2_654_435_761);
+    assert_all_hold(seeds(0..count).map(|it| Sequence::numbered(length, it * prime % count)));
 }
 
 #[test]
