@@ -51,7 +51,7 @@ impl<'a> Branch<'a> {
         let mut branch = Self { survey, log, orders, now, horizon, sealed: Vec::new(), end: None };
         branch.sealed = branch.sealed_heads();
         branch.end = branch.best_of_copies();
-        branch.end = branch.better_in_a_table().or(branch.end);
+        branch.end = branch.better_in_a_table(history).or(branch.end);
         branch
     }
 
@@ -315,9 +315,12 @@ impl<'a> Branch<'a> {
 
     /// A row whose keepers are only away stays. Not so beside a restored keeper: they may never return, and
     /// that row proves none of its copy.
-    fn better_in_a_table(&self) -> Option<End<'a>> {
-        let (node, restored) = (self.log.node, &self.orders.restored);
-        let is_gone = self.witnesses().into_iter().chain([node]).any(|it| restored.contains(&it));
+    fn better_in_a_table(&self, history: &History) -> Option<End<'a>> {
+        let node = self.log.node;
+        let is_gone = self.witnesses().into_iter().chain([node]).any(|it| {
+            self.orders.restored.contains(&it)
+                || history.unnamed.contains_key(&it) && self.survey.replies.contains_key(&it)
+        });
         let ends = self.rows().filter_map(|(seal, head)| {
             let head = head.filter(|head| self.sealed.contains(head))?;
             let end = End { head, peaks: seal.ledger.as_ref()?.peaks.get(&node)? };

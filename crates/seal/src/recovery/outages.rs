@@ -114,7 +114,7 @@ impl Outages {
 
     /// Whether some named node has started only when the notaries did, and so was restored with them.
     pub fn has_a_named_restore(&self, orders: &Orders) -> bool {
-        self.restored.iter().any(|&node| {
+        orders.restored.iter().any(|&node| {
             let mut breaks = self.breaks(node).iter().filter(|it| orders.allow_restore(it));
             breaks.next_back().is_some_and(|last| {
                 self.spans
@@ -149,7 +149,10 @@ impl Outages {
         let breaks = self.restored.iter().filter_map(own);
         let backup = breaks.clone().map(|it| it.from.min(self.restored_until)).max();
         let resumed = breaks.map(|it| it.until).min();
-        (backup.unwrap_or(outage.from), resumed.unwrap_or(outage.from))
+        // Those that are named may still wait, while forgotten ones have gone on.
+        let ended = Some(outage.until.minus_ms(self.margin_ms)).filter(|_| outage.from > Time(0));
+        let resumed = resumed.unwrap_or(outage.from).min(ended.unwrap_or(OPEN));
+        (backup.unwrap_or(outage.from), resumed)
     }
 }
 

@@ -159,6 +159,8 @@ impl Site {
         });
         self.stop(&nodes, Stop::Terminate);
         self.start(&nodes);
+        // `recover` waits until a starting node has read its disk.
+        self.run(if nodes.is_empty() { 0 } else { 100 });
     }
 
     /// Begins only if every node is ready, and stops at one that does not get ready again.

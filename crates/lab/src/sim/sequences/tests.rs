@@ -33,6 +33,13 @@ fn a_forgotten_node_is_doubted_after_a_quick_restore() {
 }
 
 #[test]
+fn it_is_enough_to_name_a_node_that_waits_or_is_down() {
+    assert_holds("154 restore-beside-late-disk:3 recover-naming-one:3");
+    assert_holds("805 restore-leaving-it-down:9 recover-naming-one:9");
+    assert_holds("836 restore-beside-stale-disks:9 recover-naming-one:9");
+}
+
+#[test]
 fn a_second_restore_hides_no_loss_of_the_first() {
     assert_holds("2355 restore-beside-late-disk:9 restore-notaries:9 restore-most:9");
     assert_holds("287 restore-all:5 retire:6 restore-beside-late-disk:5 recover:6");
