@@ -7,7 +7,7 @@ use inquest_check::seal::SealedLoss;
 use inquest_proto::copies::owed_losses;
 use inquest_proto::{Author, FormerKeys, Input};
 use inquest_roster::NodeId;
-use inquest_seal::recovery::{Orders, agreed_losses, plan};
+use inquest_seal::recovery::{Orders, PlanError, agreed_losses, plan};
 
 use super::Site;
 use crate::sim::host::Process;
@@ -91,8 +91,13 @@ impl Site {
         let mut orders =
             Orders { restored: self.world.history.restored.clone(), ..Orders::default() };
         flags(&mut orders);
-        if let Ok(plan) = self.world.recover(&orders).inspect_err(|error| tracing::info!("{error}"))
-        {
+        let plan = self.world.recover(&orders).or_else(|error| match error {
+            PlanError::Undated { .. } => {
+                self.world.recover(&Orders { stopped: Some(self.world.now), ..orders })
+            }
+            other => Err(other),
+        });
+        if let Ok(plan) = plan.inspect_err(|error| tracing::info!("{error}")) {
             tracing::info!("recovered at {}, with {:?}", self.world.now, plan.doubts);
             (self.owes_recovery, self.restore_times) = (false, None);
             self.await_the_roster();

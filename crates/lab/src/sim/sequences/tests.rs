@@ -111,6 +111,26 @@ fn damage_to_the_last_sealed_block_costs_only_that_block() {
     );
 }
 
+#[test]
+#[should_panic(expected = "the id names another event")]
+fn known_issue_the_id_of_a_lost_event_is_not_used_again() {
+    let (mut site, node) = (Site::new(1, super::NODES), NodeId(0));
+    let write_many = |site: &mut Site| (0..20).for_each(|_| site.write_everywhere());
+    let ask = |site: &Site, position| {
+        let horizon = site.seal().unwrap().horizon();
+        site.ask(Subject::Event { node, position }, horizon, horizon)
+    };
+    write_many(&mut site);
+    let position = site.seal().unwrap().row(node).unwrap().head.body.end - 1;
+    let first = ask(&site, position);
+    site.take(Step { kind: Kind::RestoreAll, node });
+    site.follow_the_manual();
+    (0..2).for_each(|_| write_many(&mut site));
+    let second = ask(&site, position);
+    assert!(first.complete);
+    assert!(!second.complete || first.digest == second.digest, "the id names another event");
+}
+
 /// Over 16 nodes, `why-not` goes by the notes of a node that it has no reason to visit.
 #[test]
 fn an_accepted_loss_is_a_gap_where_notes_stand_in_for_its_log() {
