@@ -64,6 +64,17 @@ fn a_log_is_whole_only_if_its_end_is_known() {
     ]);
 }
 
+/// The same disks are left if the operator has forgotten restored nodes.
+#[test]
+#[rustfmt::skip]
+#[should_panic(expected = "the owner kept its disk")]
+fn known_issue_a_survivor_that_was_down_during_the_restore_has_no_gap() {
+    check(&[
+        ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
+        ("no quorum could seal without the survivors", |it| it.keep(&[3, 4, 5, 6, 7], 110), 110, &[]),
+    ]);
+}
+
 #[test]
 #[rustfmt::skip]
 fn a_former_key_vouches_for_nothing() {

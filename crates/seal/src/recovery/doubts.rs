@@ -180,7 +180,7 @@ impl History<'_> {
             let may_be_alone = it.from > Time(0) || self.rollbacks.is_empty();
             follows_outage(it)
                 || is_founding(it)
-                || (self.has_forked || self.is_unsealed(it)) && may_be_alone
+                || (self.has_forked || self.is_unvouched(it)) && may_be_alone
         });
         let known_end = self.lost.iter().filter(|it| self.survey.is_true(it));
         let known_end = known_end.map(|it| it.header.time.plus_ms(self.grace_ms)).max();
@@ -200,8 +200,10 @@ impl History<'_> {
     }
 
     /// A restored node can begin an incarnation on the word of an old seal, and a witness can have that block.
-    fn is_unsealed(&self, restart: &LostSpan) -> bool {
+    /// And a restore erases from the notaries' logs any earlier one since its backup.
+    fn is_unvouched(&self, restart: &LostSpan) -> bool {
         Some(restart.until) > self.last_seal
+            || self.backup.is_some_and(|it| it < restart.from) && !self.has_a_log_through(restart)
     }
 
     /// Those that neither the operator's times nor a surviving disk show to be of the first history.
@@ -218,7 +220,7 @@ impl History<'_> {
         breaks.retain(|it| {
             let mut alike = self.possible_restores(node);
             (self.orders.restored.contains(&node) || alike.any(|one| overlap(it, one)))
-                && (!is_first_history || self.is_unsealed(it))
+                && (!is_first_history || self.is_unvouched(it))
                 && whole_until.is_none_or(|time| it.from >= time)
                 && self.orders.allow_restore(it)
                 && stopped.is_none_or(|time| it.from <= time)

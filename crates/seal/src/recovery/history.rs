@@ -11,6 +11,7 @@ use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
 use super::{Orders, PlanError};
 use crate::conflict::headers_conflict;
 use crate::intervals::Intervals;
+use crate::look_restored;
 
 /// A node that keeps up may be this many seals behind.
 const LAG_SEALS: u64 = 2;
@@ -34,6 +35,8 @@ pub(super) struct History<'a> {
     pub maybe_later: BTreeMap<NodeId, Vec<LostSpan>>,
     /// The outages after which a second history may have been sealed.
     pub rollbacks: Vec<LostSpan>,
+    /// No later than the backup that the restored nodes last started on. None if no seal can have been lost.
+    pub backup: Option<Time>,
     /// What is wrong with the orders.
     pub refusal: Option<PlanError>,
     /// The nodes whose disks have survived, and saw the last seals.
@@ -126,6 +129,7 @@ impl<'a> History<'a> {
         let are_behind = (survivors.clone().any(saw_last)
             || era.map(|it| it.time) >= last_seal
             || orders.restored.is_empty())
+            && (restored.clone().next().is_some() || maybe_later.is_empty())
             && restored.clone().all(|(_, it)| {
                 !it.has_advanced && Some(it.started_with.plus_ms(outages.margin_ms)) < last_seal
             });
@@ -185,6 +189,7 @@ impl<'a> History<'a> {
             unnamed,
             maybe_later,
             rollbacks,
+            backup: may_have_lost.then(|| outages.restored_until.minus_ms(outages.margin_ms)),
             refusal,
             current,
             ends_at_backup,
@@ -214,8 +219,12 @@ fn may_have_lost_seals(survey: &Survey, orders: &Orders, outages: &Outages) -> b
     let unsound = duties.notaries().len() - duties.notaries().iter().filter(is_sound).count();
     let has_resumed = outages.spans.iter().any(|it| it.from > Time(0) && it.until != OPEN);
     // That is reason enough to name it, with no restore of the notaries.
-    let lacks_its_log = |it| survey.replies.get(it).is_some_and(|it| it.lacks_sealed_log);
+    let lacks_its_log = |it: &NodeId| survey.replies.get(it).is_some_and(|it| it.lacks_sealed_log);
     unsound + duties.max_liars() >= duties.quorum()
+        || look_restored(
+            &survey.rosters,
+            survey.replies.keys().filter(|it| lacks_its_log(it)).copied(),
+        )
         || outages.has_a_named_restore(orders) && !orders.restored.iter().any(lacks_its_log)
         || has_resumed && unsound + duties.quorum() > duties.notaries().len()
 }

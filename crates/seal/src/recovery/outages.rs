@@ -103,9 +103,11 @@ impl Outages {
             let missed = backup.plus_ms(self.margin_ms)..resumed.minus_ms(self.margin_ms);
             let mut seals = survey.seals.values().filter(|it| survey.is_true(it));
             let mut fetched = self.restored.iter().flat_map(|&it| self.breaks(it));
-            if seals.any(|it| missed.contains(&it.header.time))
-                || found.is_empty() && fetched.any(|it| missed.contains(&it.from))
-            {
+            let is_sure = seals.any(|it| missed.contains(&it.header.time))
+                || found.is_empty() && fetched.any(|it| missed.contains(&it.from));
+            let mut earlier =
+                self.spans.iter().filter(|it| Time(0) < it.from && it.from < outage.from);
+            if is_sure && earlier.all(|it| it.until <= missed.start) {
                 break;
             }
         }

@@ -19,14 +19,14 @@ const WRITE_STAYS: &str = "a write with a copy is answered";
 const DEFAULTS_SUFFICE: &str = "no write needs --trust-tail";
 
 impl Site {
-    /// Once a write's witnesses have all lost their disks, the seal of it may be gone too. Only then may the
+    /// Once a write's witnesses and notaries have all lost their disks, its seal may be gone. Only then may the
     /// operator have to vouch for a former key.
     pub(super) fn judge(&mut self) -> Result<(), Violation> {
         let violation = match self.judge_owed(|_| true) {
             Err(violation) if violation.promise == WRITE_STAYS => violation,
             other => return other,
         };
-        let witnessed = self.judge_owed(|it| !it.witnesses.is_empty());
+        let witnessed = self.judge_owed(|it| !it.provers.is_empty());
         if !self.trust_tails() {
             return Err(violation);
         }

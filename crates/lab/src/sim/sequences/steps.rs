@@ -197,7 +197,7 @@ impl Site {
             if matches!(stop, Stop::Restore | Stop::Wipe) {
                 self.harmed.insert(node);
                 let confirmed = self.writes.iter_mut().flat_map(|it| &mut it.confirmed);
-                confirmed.for_each(|it| it.witnesses.retain(|&witness| witness != node));
+                confirmed.for_each(|it| it.provers.retain(|&prover| prover != node));
             }
             self.world.act(Action::Stop(node, stop));
         }

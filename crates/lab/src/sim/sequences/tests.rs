@@ -36,12 +36,22 @@ fn a_forgotten_node_is_doubted_after_a_quick_restore() {
 fn it_is_enough_to_name_a_node_that_waits_or_is_down() {
     assert_holds("154 restore-beside-late-disk:3 recover-naming-one:3");
     assert_holds("805 restore-leaving-it-down:9 recover-naming-one:9");
+    assert_holds("2053 restore-beside-stale-disks:3 recover-naming-one:0");
     assert_holds("836 restore-beside-stale-disks:9 recover-naming-one:9");
+}
+
+/// It looks like a survivor that was stopped for the backup.
+#[test]
+#[should_panic(expected = "no loss is silent")]
+fn known_issue_a_forgotten_node_has_a_gap_although_it_ran_through_a_second_restore() {
+    assert_holds("2474 restore-all:3 restore-notaries:4 recover-naming-one:4");
 }
 
 #[test]
 fn a_second_restore_hides_no_loss_of_the_first() {
     assert_holds("2355 restore-beside-late-disk:9 restore-notaries:9 restore-most:9");
+    assert_holds("2503 restore-beside-stale-disks:2 restore-most:0");
+    assert_holds("1301 restore-all:7 spare:7 wipe-keepers:7 recover-forgetting:9");
     assert_holds("287 restore-all:5 retire:6 restore-beside-late-disk:5 recover:6");
     assert_holds("616 restore-all:0 restore-beside-late-disk:7 rebuild:8");
     assert_holds("1232 restore-all:2 kill:2 wipe-keepers:3 recover-forgetting:3 retire:2");

@@ -26,8 +26,8 @@ pub(super) struct Write {
 pub(super) struct Confirmation {
     pub time: Time,
     pub block: Signed<Head>,
-    /// Those that its row named then, and that have kept their disks since.
-    pub witnesses: Vec<NodeId>,
+    /// The witnesses and notaries of that time that have kept their disks since.
+    pub provers: Vec<NodeId>,
 }
 
 impl Site {
@@ -65,9 +65,11 @@ impl Site {
             let log = Log::new(&head, &store);
             let last = log.position_after(time).unwrap() - 1;
             let block = store.label(log.block_at(last).unwrap().number).unwrap().head;
-            let witnesses = self.keepers(node).into_iter().skip(1).take(COPIES).collect();
+            let notaries = self.world.cluster.rosters().duties().notaries().iter().copied();
+            let provers =
+                self.keepers(node).into_iter().skip(1).take(COPIES).chain(notaries).collect();
             let write = self.writes.iter_mut().find(|it| it.change == changes[0]).unwrap();
-            write.confirmed = Some(Confirmation { time, block, witnesses });
+            write.confirmed = Some(Confirmation { time, block, provers });
         }
     }
 
