@@ -8,4 +8,7 @@
 
 **Fix.** An era starts the pauses anew. That costs one message for each stray head.
 
+In `3220 racks:4 restore-most:2 racks:2` a former witness showed nothing at all. The era had cut the log within one incarnation, so by its last seal the copy looked current,
+and it fetches a seal only every ten minutes. It now shows any quiet tail that is in doubt.
+
 **Test.** `a_late_keepers_writes_return_within_seconds_of_the_recovery`, which failed before.

@@ -236,8 +236,16 @@ fn maybe_later(
     lost: &[&KnownSeal],
 ) -> BTreeMap<NodeId, Vec<LostSpan>> {
     let nodes = survey.logs.iter().map(|log| log.node).filter(|it| !orders.restored.contains(it));
+    // Too few names to have cost a seal say nothing of when the others were restored.
+    let mut terms = survey.rosters.versions().filter_map(|it| survey.rosters.duties_at(it.version));
+    let are_too_few = !orders.restored.is_empty()
+        && terms.all(|duties| {
+            let named = duties.notaries().iter().filter(|it| orders.restored.contains(it));
+            named.count() + duties.quorum() <= duties.notaries().len()
+        });
     let breaks = nodes.map(|node| {
         let mut breaks = outages.like_later_restores(node, survey);
+        breaks.extend(outages.breaks(node).iter().filter(|it| are_too_few && it.from > Time(0)));
         // With clocks behind, the second history seems to have begun before such a backup.
         let own = lost.iter().filter(|seal| seal.shown_by.contains(&node));
         breaks.extend(own.flat_map(|seal| outages.breaks_around(node, seal.header.time)));

@@ -117,8 +117,11 @@ impl Outages {
     /// Whether some named node has started only when the notaries did, and so was restored with them.
     pub fn has_a_named_restore(&self, orders: &Orders) -> bool {
         orders.restored.iter().any(|&node| {
-            let mut breaks = self.breaks(node).iter().filter(|it| orders.allow_restore(it));
-            breaks.next_back().is_some_and(|last| {
+            let breaks = self.breaks(node).iter().filter(|it| orders.allow_restore(it));
+            let open = usize::from(breaks.clone().any(|it| it.until == OPEN));
+            let mut last_two =
+                breaks.rev().take(1 + open).filter(|it| open == 0 || it.from > Time(0));
+            last_two.any(|last| {
                 self.spans
                     .iter()
                     .any(|it| overlap(last, it) && (last.from > Time(0) || last.until != OPEN))

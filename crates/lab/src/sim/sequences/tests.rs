@@ -37,6 +37,8 @@ fn it_is_enough_to_name_a_node_that_waits_or_is_down() {
     assert_holds("154 restore-beside-late-disk:3 recover-naming-one:3");
     assert_holds("805 restore-leaving-it-down:9 recover-naming-one:9");
     assert_holds("2053 restore-beside-stale-disks:3 recover-naming-one:0");
+    assert_holds("3248 restore-beside-late-disk:2 quarantine:9 recover-naming-one:9");
+    assert_holds("3075 restore-all:6 restore-most:9 recover-naming-one:6");
     assert_holds("836 restore-beside-stale-disks:9 recover-naming-one:9");
 }
 
@@ -44,7 +46,7 @@ fn it_is_enough_to_name_a_node_that_waits_or_is_down() {
 #[test]
 #[should_panic(expected = "no loss is silent")]
 fn known_issue_a_forgotten_node_has_a_gap_although_it_ran_through_a_second_restore() {
-    assert_holds("2474 restore-all:3 restore-notaries:4 recover-naming-one:4");
+    assert_holds("2474 restore-all:3 restore-notaries:4 recover-forgetting:6");
 }
 
 #[test]
@@ -65,6 +67,7 @@ fn a_node_that_is_retired_after_the_restore_is_in_doubt() {
 
 #[test]
 fn a_late_keepers_writes_return_within_seconds_of_the_recovery() {
+    assert_holds("3220 racks:4 restore-most:2 racks:2");
     assert_holds("1036 restore-one:1 racks:1 restore-beside-late-disk:1");
 }
 
