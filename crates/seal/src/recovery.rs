@@ -130,6 +130,11 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     }
     let history = History::of(survey, orders);
     if let Some(refusal) = history.refusal.clone() {
+        // A time before the founding is true if the fleet was founded anew, and a slip if it was not.
+        let has_stop = |it: &LostSpan| it.from == Time(0) && orders.stopped < Some(it.until);
+        if matches!(refusal, PlanError::SealedLater(_)) && history.rollbacks.iter().any(has_stop) {
+            return plan(survey, &Orders { stopped: None, ..orders.clone() });
+        }
         return Err(refusal);
     }
     let (mut table, mut peaks) = (Table::default(), BTreeMap::new());

@@ -187,6 +187,8 @@ fn doubts_go_by_the_operators_clock_if_that_is_later() {
     check(&[
         ("it is later", |it| it.orders.clock = Some(at(900)), 110, &[START, (110, 900)]),
         ("it is earlier", |it| it.orders.clock = Some(at(150)), 110, &[START, (110, 200)]),
+        ("`stopped` is in its future", |it| (it.orders.clock, it.orders.stopped) = (Some(at(200)), Some(at(9 * DAY))), 110, &[START, (110, 200)]),
+        ("but it is known to be behind", |it| (it.orders.clock, it.orders.stopped) = (Some(at(50)), Some(at(500))), 110, &[START, (110, 500)]),
         ("the end is known", |it| (it.orders.clock, it.orders.stopped) = (Some(at(9 * DAY)), Some(at(500))), 110, &[START, (110, 500)]),
     ]);
 }

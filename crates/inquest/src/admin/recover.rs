@@ -160,8 +160,7 @@ impl Recover {
             backup: self.backup.as_ref().map(|it| it.first),
             restarted: self.restarted.as_ref().map(|it| it.last),
             stopped: self.stopped.as_ref().map(|it| it.last),
-            // A time that is still to come shows that this clock is behind too.
-            clock: Some(asked).max(self.stopped.as_ref().map(|it| it.first)),
+            clock: Some(asked),
         };
         ensure!(
             orders.backup <= orders.restarted.or(Some(Time(u64::MAX))),

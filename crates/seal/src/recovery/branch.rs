@@ -319,7 +319,9 @@ impl<'a> Branch<'a> {
         let node = self.log.node;
         let is_gone = self.witnesses().into_iter().chain([node]).any(|it| {
             self.orders.restored.contains(&it)
-                || history.unnamed.contains_key(&it) && self.survey.replies.contains_key(&it)
+                || self.end.is_some()
+                    && history.unnamed.contains_key(&it)
+                    && self.survey.replies.contains_key(&it)
         });
         let ends = self.rows().filter_map(|(seal, head)| {
             let head = head.filter(|head| self.sealed.contains(head))?;

@@ -18,7 +18,7 @@ use super::SPARE_HEIGHTS;
 use super::branch::Branch;
 use super::history::History;
 use super::outages::{OPEN, breaks_in, joined, overlap};
-use super::survey::{KnownCopy, KnownSeal, Survey};
+use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
 use crate::expiry_ms;
 
 /// For one log in one era.
@@ -300,11 +300,7 @@ impl History<'_> {
     }
 
     fn has_a_log_through(&self, span: &LostSpan) -> bool {
-        self.survey.logs.iter().flat_map(|log| &log.copies).any(|copy| {
-            span.until <= copy.tail.body.closed
-                && !copy.restarts.iter().any(|it| overlap(it, span))
-                && copy.head_at(1).is_none_or(|first| first.closed <= span.from)
-        })
+        self.survey.logs.iter().any(|log| runs_through(log, span))
     }
 
     /// A doubt goes once it is past retention. It shrinks if its log has stood still since, and a late
@@ -334,6 +330,12 @@ impl History<'_> {
                     others.clone().any(|it| it.from == Time(0) && it.until < doubt.until);
                 let restores =
                     restarts.iter().filter(|it| is_at_backup(it) || !self.has_a_log_through(it));
+                let is_witnessed = |it: &LostSpan| {
+                    branch
+                        .copies()
+                        .any(|copy| runs_through(&self.survey.logs[copy.keeper.index()], it))
+                };
+                let restores = restores.filter(|it| !is_witnessed(it));
                 let from = restores.map(|it| it.from).fold(branch.head().closed, Time::min);
                 let starts = starts.iter().map(|it| Doubt { until: it.until, ..*doubt });
                 starts.filter(|_| may_be_refounded).chain([Doubt { from, ..*doubt }]).collect()
@@ -348,6 +350,14 @@ impl History<'_> {
         let own = own.filter(|it| start != Some(&span_of(it)));
         own.flat_map(shrunk).filter(|it| it.from < it.until && it.until >= oldest).collect()
     }
+}
+
+fn runs_through(log: &KnownLog, span: &LostSpan) -> bool {
+    log.copies.iter().any(|copy| {
+        span.until <= copy.tail.body.closed
+            && !copy.restarts.iter().any(|it| overlap(it, span))
+            && copy.head_at(1).is_none_or(|first| first.closed <= span.from)
+    })
 }
 
 fn span_of(&Doubt { from, until, .. }: &Doubt) -> LostSpan {

@@ -158,10 +158,18 @@ impl<'a> History<'a> {
         let is_dated =
             orders.restored.is_empty() || survey.backed(steady.map(|&node| (node, ()))).is_some();
         let clock = orders.clock.filter(|_| !is_dated);
-        let until = clock.map(|clock| clock.min(orders.stopped.unwrap_or(OPEN)));
         let likely =
             last_seal.unwrap_or_default().minus_ms(grace_ms)..=now.plus_ms(MAX_CLOCK_LEAD_MS);
-        let undated = clock.filter(|it| orders.stopped.is_none() && !likely.contains(it));
+        let is_behind = |clock: &Time| clock < likely.start();
+        // Only a clock that is known to be behind lets `stopped` lie in its future.
+        let until = clock.map(|clock| match orders.stopped {
+            Some(stopped) if is_behind(&clock) || stopped < clock => stopped,
+            _ => clock,
+        });
+        let undated = clock.filter(|it| match orders.stopped {
+            Some(stopped) => is_behind(it) && stopped > *likely.end(),
+            None => !likely.contains(it),
+        });
         let stopped = orders.stopped.map(|it| it.plus_ms(grace_ms));
         let stopped = stopped.filter(|&it| Some(it) < last_seal && !orders.restored.is_empty());
         let of_first = last_seal.filter(|_| !has_forked && are_behind);

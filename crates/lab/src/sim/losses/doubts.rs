@@ -177,7 +177,10 @@ fn times_that_rule_out_the_only_restore_are_refused() {
         assert!(matches!(trial.world.recover(&orders), Err(PlanError::NoOutage(_))));
     }
     let orders = Orders { stopped: Some(now.minus_ms(3_600_000)), ..trial.orders() };
-    assert!(matches!(trial.world.recover(&orders), Err(PlanError::SealedLater(_))));
+    let with_backup = Orders { backup: Some(now.minus_ms(30_000)), ..orders.clone() };
+    assert!(matches!(trial.world.recover(&with_backup), Err(PlanError::SealedLater(_))));
+    trial.recover_by(&orders);
+    trial.assert_losses_are_gaps(false);
 }
 
 #[test]

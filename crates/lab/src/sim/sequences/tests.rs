@@ -42,11 +42,19 @@ fn it_is_enough_to_name_a_node_that_waits_or_is_down() {
     assert_holds("836 restore-beside-stale-disks:9 recover-naming-one:9");
 }
 
-/// It looks like a survivor that was stopped for the backup.
+/// That is also how a lost end is accepted, in a fleet that has once had a cold start.
 #[test]
 #[should_panic(expected = "no loss is silent")]
-fn known_issue_a_forgotten_node_has_a_gap_although_it_ran_through_a_second_restore() {
-    assert_holds("2474 restore-all:3 restore-notaries:4 recover-forgetting:6");
+fn known_issue_it_is_enough_to_name_a_node_that_lacks_its_sealed_log() {
+    assert_holds("1 restore-all:2 wipe-keepers:2 recover-naming-one:2");
+    assert_holds("2578 wipe-keepers:3 restore-behind:2 damage:2 rotate:2 recover-naming-one:2");
+}
+
+#[test]
+#[should_panic(expected = "no write needs --trust-tail")]
+fn known_issue_a_witness_has_the_proof_of_the_blocks_that_it_took_while_it_was_replaced() {
+    assert_holds("1256 racks:1 rebuild:9 restore-beside-late-disk:9");
+    assert_holds("926 rebuild:8 add:7 accept-loss:9 restore-most:7 rotate:8");
 }
 
 #[test]
@@ -73,7 +81,7 @@ fn a_late_keepers_writes_return_within_seconds_of_the_recovery() {
 
 #[test]
 fn a_replaced_witness_keeps_the_proof_of_its_copy() {
-    assert_holds("1256 racks:1 rebuild:9 restore-beside-late-disk:9");
+    assert_holds("936 kill:1 restore-beside-late-disk:9 start:9 rebuild:9 restore-most:9");
 }
 
 #[test]
