@@ -104,7 +104,7 @@ impl Outages {
             let mut seals = survey.seals.values().filter(|it| survey.is_true(it));
             let mut fetched = self.restored.iter().flat_map(|&it| self.breaks(it));
             let is_sure = seals.any(|it| missed.contains(&it.header.time))
-                || found.is_empty() && fetched.any(|it| missed.contains(&it.from));
+                || found.is_empty() && fetched.any(|it| (missed.start..resumed).contains(&it.from));
             let mut earlier =
                 self.spans.iter().filter(|it| Time(0) < it.from && it.from < outage.from);
             if is_sure && earlier.all(|it| it.until <= missed.start) {
