@@ -101,14 +101,16 @@ fn the_examples_are_answered_rightly() {
     assert!(reports.is_empty(), "wrong answers:{reports}");
 }
 
+/// Each names a bystander, unless its file has a line `# Judged:` with another mistake.
 #[test]
 fn known_issue_some_cases_have_a_bystander() {
     for (file, report) in reports_on("tests/counterfactuals/known_issues") {
-        assert!(
-            report.contains("names a bystander"),
-            "move {} to examples{report}",
-            file.display()
-        );
+        let text = fs::read_to_string(&file).unwrap();
+        let mistake = text
+            .lines()
+            .find_map(|it| it.strip_prefix("# Judged: "))
+            .unwrap_or("names a bystander");
+        assert!(report.contains(mistake), "move {} to examples{report}", file.display());
     }
 }
 

@@ -195,11 +195,8 @@ impl Spread<'_, '_> {
                 });
                 let last = last.map(|turn| (keys.0, turn.position));
                 found.dependents.extend(last.map(|last| (last, above)));
-                // The choices that a record has unblocked are found from that record.
-                if last.is_none() {
-                    let choices = self.choices_hindered_by(keys.0, key).into_iter().flatten();
-                    found.choices.extend(choices.map(|it| (it, above)));
-                }
+                let choices = self.choices_hindered_by(keys.0, key).into_iter().flatten();
+                found.choices.extend(choices.map(|it| (it, last.unwrap_or(above))));
                 let readers = self.readers(keys.0, key)?;
                 queue.extend(
                     readers.into_iter().map(|it| (it, last.unwrap_or(above), is_past_focus)),
