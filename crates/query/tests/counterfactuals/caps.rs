@@ -9,7 +9,10 @@ use crate::sweep::on_all_cores;
 
 #[test]
 fn with_every_cap_at_1_or_2_an_answer_is_the_same_or_says_where_it_stopped() {
-    let seeds = (draw::FIRST_WITH_SERVICES..).take(120).collect_vec();
+    let seeds = (draw::FIRST_WITH_SERVICES..)
+        .take(120)
+        .chain((draw::FIRST_WITH_EVENTS..).take(64))
+        .collect_vec();
     let outcomes = on_all_cores(&seeds, |&seed| {
         let case = draw::case(seed);
         let mut played = Played::new(&case).expect("a drawn story can be played");
