@@ -8,4 +8,4 @@
 
 **Fix.** The spool's folder keeps the boot, the time and the uptime of the last run. After a step the spool is emptied, which is a gap. Across a boot only a step back shows, by files from the future.
 
-**Test.** `a_step_between_two_runs_is_noticed_and_a_boot_is_none`. It replaces `a_step_of_the_clock_is_told_from_a_pause`, whose function is gone.
+**Test.** `a_step_between_two_runs_is_noticed_and_a_boot_is_none`. With `a_pause_is_no_step` it replaces `a_step_of_the_clock_is_told_from_a_pause`, whose function is gone.

@@ -67,6 +67,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_pause_is_no_step() {
+        let Reading { boot, wall, uptime_ms } = Reading::now().unwrap();
+        let earlier = Reading { boot, wall: wall.minus_ms(5_000), uptime_ms: uptime_ms - 5_000 };
+        assert!(!earlier.is_outdated());
+    }
+
+    #[test]
     fn a_step_between_two_runs_is_noticed_and_a_boot_is_none() {
         let (folder, now) = (tempfile::tempdir().unwrap(), Reading::now().unwrap());
         let after = |wall, boot: &str| {
