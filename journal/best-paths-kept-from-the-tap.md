@@ -15,6 +15,9 @@
 not to the tap for 5 s, puts in doubt what is heard or sent without a route. The last also catches a filter on the tap's session, and a forgotten `route-reflector-client`.
 A withdrawal that reaches peers late does not count, since the tap had that route. `get` of an address now heeds the doubts of the longer prefixes too.
 
+**What the first fix broke,** as an independent test found. A stale row of a blind session counted as sent. AS 65282 was read as NO_ADVERTISE.
+And the rules of 0.4.0 doubted the aggregate itself, so its two halves are logged in its place.
+
 **Still open.** A path that is heard with NO_ADVERTISE while the tap is down. To doubt it, every absent route would be a gap after each restart of the tap, and beside GoBGP for good.
 
 **Tests.** `a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap` in the tap, which was an expected failure, and on real daemons; `observed::doubts`.

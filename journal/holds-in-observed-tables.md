@@ -8,4 +8,6 @@
 
 **Fix.** If the trigger ends a match of a `not`, the last ground was held up, unless the key has changed since that came. Its trail is followed too. The rules for BGP have no such `not`.
 
+At first `effects` searched to the window's end under any rule with a `not`, which an independent test found to take 18 s for 9,000 later changes. It now follows only the blocks that stood.
+
 **Test.** `a_write_that_was_held_up_is_a_cause_with_its_wait_and_its_effect_but_only_once`.

@@ -25,7 +25,7 @@ const UNSURE: &str = "a packet was dropped, and nothing has been acknowledged si
 const NO_FAMILY: &str = "enable that family on the tap's session";
 const NO_NEXT_HOPS: &str = "enable extended next hops on the tap's session";
 const UNTOLD: &str = "the daemon sends its peers a prefix that it keeps from the tap";
-/// Aggregates whose parts are suppressed.
+/// The halves of aggregates whose parts are suppressed.
 const AGGREGATES: Rib = Rib::Unadvertised(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
 const CUT: &str = "cut short: the AS path or the communities were too long to keep whole";
 
@@ -136,7 +136,11 @@ impl Mirror {
     }
 
     pub fn apply(&mut self, now: Time, sightings: Vec<Sighting>) -> Vec<Changes> {
-        self.now = now;
+        if std::mem::replace(&mut self.now, now) == Time(0) {
+            // What the node holds of a blind session may have been withdrawn long ago.
+            let blind = self.ribs.keys().copied().filter(|&rib| self.is_blind(rib)).collect_vec();
+            self.untold.forget(&blind);
+        }
         let was_blind = self.is_blind(Rib::Best);
         sightings.into_iter().for_each(|sighting| self.apply_one(sighting));
         if let Some(keeps_back) = self.untold.review(now, was_blind) {
@@ -206,7 +210,10 @@ impl Mirror {
             {
                 self.needs_new_run |= rib == Rib::Best;
             }
-            Sighting::Blind(rib, reason) => self.set_blind(rib, reason.as_deref()),
+            Sighting::Blind(rib, reason) => {
+                self.untold.forget(reason.as_ref().map(|_| rib).as_slice());
+                self.set_blind(rib, reason.as_deref());
+            }
             Sighting::Up { peer, local, is_found } => {
                 let node = self.peers.get(&peer).cloned();
                 let (address, local) = (peer.to_string(), local.to_string());

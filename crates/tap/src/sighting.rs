@@ -54,8 +54,8 @@ pub enum Sighting {
     Unsure(Rib, bool),
     /// Whether the tap's session lacks that.
     Lacks(Need, bool),
-    /// By its configuration, the daemon keeps the parts of these aggregates from the tap. With such a
-    /// setting, it may keep back any path.
+    /// By its configuration, the daemon keeps from the tap all that is within these halves of aggregates.
+    /// With such a setting, it may keep back any path.
     Withholds {
         aggregates: Vec<Destination>,
         setting: Option<String>,

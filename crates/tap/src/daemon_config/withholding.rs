@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use inquest_rules::IpNet;
+
 use crate::sighting::Sighting;
 
-/// FRR's, BIRD's and GoBGP's words for each, in lower case.
+/// FRR's, BIRD's and GoBGP's words for each, in lower case and without spaces.
 const SETTINGS: [(&str, &[&str]); 3] = [
-    ("NO_ADVERTISE", &["no-advertise", "65282", "0xff02"]),
-    ("no client-to-client reflection", &["no bgp client-to-client reflection"]),
+    ("NO_ADVERTISE", &["no-advertise", "65535:65282", "add((65535,65282", "add((0xffff,0xff02"]),
+    ("no client-to-client reflection", &["nobgpclient-to-clientreflection"]),
     ("allow-own-as", &["allow_own_as"]),
 ];
 
@@ -29,12 +31,15 @@ pub fn withholding(text: &[u8]) -> Sighting {
             ["exit"] | ["router", ..] => is_for_export = false,
             ["aggregate-address", prefix, ref rest @ ..] => {
                 if rest.iter().any(|&it| matches!(it, "summary-only" | "suppress-map")) {
-                    aggregates.extend(prefix.parse().ok().map(|prefix| (prefix, 0)));
+                    let halves = |it: IpNet| it.subnets(it.prefix_len() + 1).ok();
+                    let halves = prefix.parse().ok().and_then(halves).into_iter().flatten();
+                    aggregates.extend(halves.map(|half| (half, 0)));
                 }
             }
             ["bgp", "community-list", ..] => {}
             _ if is_for_export => {}
             _ => {
+                let line = words(line).concat();
                 let found = SETTINGS.iter().find(|it| it.1.iter().any(|word| line.contains(word)));
                 setting = setting.or(found.map(|it| format!("its configuration has {}", it.0)));
             }
@@ -58,8 +63,9 @@ mod tests {
             ("bgp community-list standard L seq 5 permit no-advertise".into(), 0, false),
             ("if net != 10.0.0.0/8 then bgp_community.add((65535, 65282));".into(), 0, true),
             ("# bgp_community.add((65535, 65282));".into(), 0, false),
+            (" neighbor 192.0.2.2 remote-as 65282".into(), 0, false),
             ("\"allow_own_as\":1".into(), 0, true),
-            ("  aggregate-address 10.0.0.0/8 as-set summary-only".into(), 1, false),
+            ("  aggregate-address 10.0.0.0/8 as-set summary-only".into(), 2, false),
             ("  aggregate-address 10.0.0.0/8".into(), 0, false),
         ];
         for (text, count, has_setting) in cases {

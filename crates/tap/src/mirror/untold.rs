@@ -31,6 +31,10 @@ impl Untold {
         self.sent.remove(&(destination, rib));
     }
 
+    pub fn forget(&mut self, ribs: &[Rib]) {
+        self.sent.retain(|(_, rib), _| !ribs.contains(rib));
+    }
+
     pub fn tell(&mut self, prefix: IpNet) {
         while let Some((&key, _)) = self.sent.range(((prefix, 0), Rib::Best)..).next()
             && key.0.0 == prefix

@@ -135,6 +135,17 @@ fn a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
 }
 
 #[test]
+fn a_stale_announcement_of_a_blind_session_shows_nothing_kept_from_the_tap() {
+    let mut wire = Wire::new(true);
+    wire.mirror = Mirror::default();
+    let stale = serde_json::json!(["10.1.0.0/16", "192.0.2.2", 0, "192.0.2.1", [1], 0, 0, []]);
+    wire.mirror.restore("sent", stale.as_array().unwrap()).unwrap();
+    wire.mirror.restore("blind", &["sent", "192.0.2.2", "it began late"].map(Into::into));
+    wire.take();
+    assert!((0..20).all(|_| list(&mut wire, &[40_000], true).is_empty()));
+}
+
+#[test]
 fn attributes_that_a_receiver_discards_are_passed_over() {
     for extra in ["c01106020100011111", "c0080400020002", "c00803000200"] {
         let (mut wire, plain) = (Wire::established(&captured(BIRD_OPEN)), update("", "100a01"));

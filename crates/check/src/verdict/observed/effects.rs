@@ -1,8 +1,8 @@
 //! What an observation went on to cause: the changes whose own trails pass through it.
 
-use inquest_roster::NodeId;
-use inquest_rules::Pattern;
-use inquest_rules::explain::{Branch, Claim};
+use inquest_roster::{NodeId, Time};
+use inquest_rules::explain::{Branch, Claim, Observations};
+use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use super::Inquiry;
@@ -11,6 +11,21 @@ use crate::answer::Basis;
 use crate::observed::AFTER_MS;
 use crate::verdict::gaps::GapReason;
 use crate::verdict::graph::Id;
+
+/// Observations under which every `not` holds.
+struct Unblocked<'a, O>(&'a mut O);
+
+impl<O: Observations> Observations for Unblocked<'_, O> {
+    type Row = O::Row;
+
+    fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(O::Row, Tuple)> {
+        self.0.rows(node, keys, changed)
+    }
+
+    fn blockers(&mut self, _: NodeId, _: &Pattern) -> Vec<O::Row> {
+        Vec::new()
+    }
+}
 
 impl<'w> Inquiry<'_, 'w> {
     pub fn follow_effects(&mut self, change: Sighting<'w>) {
@@ -49,32 +64,80 @@ impl<'w> Inquiry<'_, 'w> {
         }
     }
 
-    /// The changes that a rule or a citation may link to `cause`.
+    /// The changes that may be linked to `cause`, at once or after a hold.
     fn may_follow(
         &mut self,
         at: usize,
         cause: Sighting<'w>,
         fleet: &[NodeId],
     ) -> Vec<Sighting<'w>> {
+        let (mut releases, mut next) = (Vec::new(), 0);
+        let mut changes = self.may_follow_soon(at, cause, fleet, &mut releases);
+        while let Some(&release) = releases.get(next) {
+            changes.extend(self.may_follow_soon(at, release, &[release.node], &mut releases));
+            next += 1;
+        }
+        changes.into_iter().sorted_by_key(Sighting::order).dedup_by(Sighting::is).collect()
+    }
+
+    /// The changes that end the matches which a `not` has at some time.
+    fn releases(
+        &mut self,
+        at: usize,
+        node: NodeId,
+        not: &Pattern,
+        time: Time,
+    ) -> Vec<Sighting<'w>> {
+        let (blocks, _) = self.quietly(|this| this.standing(node, &not.keys_only(), time));
+        let (span, mut ends) = ((time, self.scope.to.max(time)), Vec::new());
+        for block in blocks.iter().map(|it| it.start.it).filter(|it| not.matches(&it.tuple)) {
+            let Some(key) = self.program.pattern_of_key(block.tuple.key()) else { continue };
+            let (later, mut gaps) =
+                self.quietly(|this| this.changes(node, &key, span, time, Some(at)));
+            let end = later.into_iter().find(|Sighting { it, .. }| {
+                it.position > block.position && !(it.present && not.matches(&it.tuple))
+            });
+            gaps.retain(|_| end.is_none_or(|end| end.it.stamp.is_found));
+            self.graph.gaps.extend(gaps);
+            ends.extend(end);
+        }
+        ends
+    }
+
+    /// Those that a rule or a citation may link to it at once. Adds the ends of what holds others up.
+    fn may_follow_soon(
+        &mut self,
+        at: usize,
+        cause: Sighting<'w>,
+        fleet: &[NodeId],
+        releases: &mut Vec<Sighting<'w>>,
+    ) -> Vec<Sighting<'w>> {
         let (seen, to, table) = (cause.it.seen(), self.scope.to, cause.it.tuple.table());
         let mut places: Vec<(NodeId, Pattern, _)> = Vec::new();
         for rule in self.program.explanations().iter().filter(|rule| rule.claim != Claim::Doubt) {
-            let end = if rule.can_hold_up() { to } else { seen.plus_ms(rule.within_ms).min(to) };
-            let span = (seen.minus_ms(AFTER_MS), end);
+            let span = (seen.minus_ms(AFTER_MS), seen.plus_ms(rule.within_ms).min(to));
             let nodes = fleet.iter().filter(|&&node| rule.reads(table, node != cause.node));
             let sides = cause.it.before.iter().chain(cause.it.present.then_some(&cause.it.tuple));
             for (&node, side) in nodes.cartesian_product(sides) {
                 let mut lookups = Vec::new();
                 let around = Around { inquiry: self, span, under: Some(at), lookups: &mut lookups };
                 let branches = around.run(node, |program, around| {
-                    program.explained_by(rule, node, (cause.node, side), around)
+                    let cause = (cause.node, side);
+                    match rule.can_hold_up() {
+                        true => program.explained_by(rule, node, cause, &mut Unblocked(around)),
+                        false => program.explained_by(rule, node, cause, around),
+                    }
                 });
                 for Lookup { node, keys, seen: found, .. } in lookups {
                     self.note_unseen(node, &keys, found, (seen, span.1), Some(at));
                 }
                 for branch in branches {
-                    if let Branch::Holds { head, .. } = branch {
-                        places.push((node, head.keys_only(), span));
+                    let Branch::Holds { head, negated, .. } = branch else { continue };
+                    places.push((node, head.keys_only(), span));
+                    for not in negated.iter().filter(|_| rule.can_hold_up()) {
+                        let mut ends = self.releases(at, node, not, seen);
+                        ends.retain(|end| !releases.iter().any(|it| it.is(end)));
+                        releases.extend(ends);
                     }
                 }
             }
@@ -102,6 +165,6 @@ impl<'w> Inquiry<'_, 'w> {
             let reason = "it may have led to too many changes to follow; narrow the window";
             self.graph.gap(cause.node, Some(at), GapReason::Limit(reason));
         }
-        changes.into_iter().sorted_by_key(Sighting::order).dedup_by(Sighting::is).collect()
+        changes
     }
 }

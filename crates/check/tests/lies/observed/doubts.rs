@@ -30,7 +30,7 @@ fn a_family_that_the_taps_session_lacks_leaves_the_other_whole() {
 fn an_aggregate_puts_the_prefixes_and_addresses_within_it_in_doubt() {
     let mut lab = Lab::converged();
     lab.see(3, &format!("route(172.16.0.0/12, {})", values(3, &[])));
-    lab.see(3, &format!("unadvertised(172.16.0.0/12, 0.0.0.0, 0, {})", values(3, &[])));
+    lab.see(3, &format!("unadvertised(172.16.0.0/13, 0.0.0.0, 0, {})", values(3, &[])));
     let routes = [PREFIX, "172.16.0.0/12", "172.17.0.0/16", "172.17.0.1", "_"];
     assert_eq!(completes(&mut lab, routes), [true, true, false, false, false]);
 }

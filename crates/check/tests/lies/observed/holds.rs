@@ -38,3 +38,19 @@ fn a_write_that_was_held_up_is_a_cause_with_its_wait_and_its_effect_but_only_onc
         assert_causes(&release(&mut lab).0, &["r-1 pinned"]);
     }
 }
+
+#[test]
+fn the_effects_of_a_write_that_nothing_held_up_need_no_later_time() {
+    let mut lab = Lab::under(RULES);
+    lab.see(1, "origin(r-0)");
+    lab.wait(7);
+    lab.see(0, "stored(b, 1)");
+    lab.wait(70);
+    for since in [None, Some(lab.stage.now.plus_ms(9_000))] {
+        lab.taps[1] = since;
+        lab.wait(10);
+    }
+    let pattern = Some(lab.stage.pattern("stored(b)"));
+    let effects = lab.ask(Subject::Effects { node: id(0), pattern });
+    assert!(effects.is_clean(), "{effects:#?}");
+}

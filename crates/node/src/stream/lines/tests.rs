@@ -35,11 +35,15 @@ fn a_damaged_line_gives_a_short_error_or_only_valid_changes() {
             Ok(Incoming::Batch { changes, run, author, .. }) => {
                 let is_valid = |it: &Change| program.validate(&it.tuple, it.present).is_ok();
                 assert!(changes.iter().all(is_valid), "{shown}");
-                let Some((feed, _)) = run else { continue };
+                let Some((feed, since)) = run else { continue };
                 let lease = &changes[0].tuple;
                 let seen = Stamp::split(&author.unwrap().who).1.unwrap().seen;
                 assert_eq!(lease.table(), program.table_named(&feed).unwrap().id, "{shown}");
-                assert_eq!(program.values(lease)[1], Some(Value::Int(seen.0)), "{shown}");
+                assert_eq!(
+                    program.values(lease)[1],
+                    Some(Value::Int(since.map_or(0, |_| seen.0))),
+                    "{shown}"
+                );
                 leased += 1;
             }
             Ok(_) => {}
