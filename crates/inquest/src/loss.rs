@@ -41,7 +41,8 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
         false => {
             let whole = Refusal::Invalid("there is no loss to accept: its log is whole".into());
             let refusal = AskError::Call { node: name.clone(), error: CallError::Refused(whole) };
-            let until = accept_for_gone_owner(dir, node, &name).await?.ok_or(refusal)?;
+            let until =
+                accept_for_gone_owner(dir, (node, &name), args.whole_log).await?.ok_or(refusal)?;
             format!("blocks of its log up to {until}, which no keeper has")
         }
     };

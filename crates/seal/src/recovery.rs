@@ -78,6 +78,8 @@ pub struct Plan {
     pub may_begin_later: bool,
     /// Where the doubts end, if that is after the era because the nodes' clocks are behind.
     pub doubted_until: Option<Time>,
+    /// When the notaries last went down together, if they have since the last era. A new era rules out a restore there.
+    pub last_outage: Option<Time>,
     /// By node.
     pub logs: Vec<LogPlan>,
 }
@@ -180,7 +182,9 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     let (unnamed, maybe_later) = suspects.partition(|it| history.unnamed.contains_key(it));
     let may_begin_later = orders.backup.is_none() && history.rollbacks.len() > 1;
     let last_seal = history.last_seal;
+    let outages = outages::Outages::of(survey, orders, history.now).spans;
     Ok(Plan {
+        last_outage: outages.last().map(|it| it.from).filter(|&from| from > Time(0)),
         era,
         doubts,
         notes,

@@ -72,6 +72,28 @@ fn the_lost_log_of_a_retired_node_is_accepted_for_it() {
 }
 
 #[test]
+fn the_loss_of_a_retired_node_takes_no_sound_past_and_hides_no_restore() {
+    let (mut site, at, _) = with_a_lost_end();
+    let keepers = keepers(&site);
+    site.copy("nodes/r-1/logs/1", &format!("nodes/{}/logs/1", keepers[1]));
+    keepers[1..].iter().for_each(|name| site.start(name));
+    site.sealed_now();
+    site.run(&["roster", "retire", OWNER]);
+    let others = Vec::from_iter((0..13).map(|it| format!("r-{it}")).filter(|it| it != OWNER));
+    others.iter().for_each(|name| site.kill(name));
+    others.iter().for_each(|name| site.start(name));
+    site.sealed_now();
+    keepers[1..].iter().for_each(|name| site.await_ready(name));
+
+    site.refuse(&ACCEPT, "--trust-tail r-1");
+    let accept_all = [&ACCEPT[..], &["--whole-log"]].concat();
+    site.refuse(&accept_all, "the notaries were down together");
+    site.recover(&[]);
+    site.run(&accept_all);
+    assert_eq!(get(&site, &at)["complete"], false);
+}
+
+#[test]
 fn a_node_whose_files_are_deleted_while_it_runs_exits() {
     let mut site = Site::running(4);
     site.put(OWNER, WRITE);

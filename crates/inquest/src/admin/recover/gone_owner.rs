@@ -2,15 +2,21 @@
 //!
 //! It can admit nothing, so its keepers say what is lost, and an era puts that in its row.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use inquest_check::seal::SealedLoss;
 use inquest_net::{Dir, Request, Response};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{Format, NodeId, Time};
 use inquest_seal::recovery::agreed_losses;
 
 use super::{Recover, Survey};
+use crate::exit;
 
 /// When the last block closed that is lost. None if the log is whole.
-pub async fn accept_for_gone_owner(dir: &Dir, node: NodeId, name: &str) -> Result<Option<Time>> {
+pub async fn accept_for_gone_owner(
+    dir: &Dir,
+    (node, name): (NodeId, &str),
+    gives_up_all: bool,
+) -> Result<Option<Time>> {
     let survey = Survey::take(dir).await?;
     let seal = survey.seal.as_ref().context("no notary has a seal; see `inquest status`")?;
     let Some(row) = seal.row(node) else { return Ok(None) };
@@ -27,6 +33,12 @@ pub async fn accept_for_gone_owner(dir: &Dir, node: NodeId, name: &str) -> Resul
         )
     })?;
     let Some(until) = losses.iter().map(|loss| loss.until).max() else { return Ok(None) };
+    let keepers = keepers_of_parts(&survey, node, &losses).await.join(",");
+    ensure!(
+        keepers.is_empty() || gives_up_all,
+        "{keepers} have sound blocks of {name} that only the lost ones could prove. If its end is lost, \
+         `inquest recover --restored {keepers} --trust-tail {name}` keeps them. To give them up, add --whole-log"
+    );
     let (restored, losses) = (Some(Vec::new()), [(node, losses)].into());
     let recover = Recover { restored, losses, yes: true, ..Recover::default() };
     let proposal = recover.propose(dir).await?;
@@ -34,6 +46,31 @@ pub async fn accept_for_gone_owner(dir: &Dir, node: NodeId, name: &str) -> Resul
         proposal.doubts_only(node),
         "other logs may lack writes too; run `inquest recover` first, and then this command again"
     );
+    if let Some(time) = proposal.plan.last_outage {
+        bail!(
+            "the notaries were down together after {time}. First run `inquest recover --restored` with the \
+             nodes that were restored, or with no name if none was"
+        );
+    }
+    if !proposal.plan.branches.is_empty() && survey.rosters.format() < Format::Fourth {
+        exit::complain(
+            "to keep a part readable, this moves the roster to format 4, which release 0.4.0 cannot read\n",
+        );
+    }
     Recover { agreed: Some(proposal.report), ..recover }.run(dir, true).await?;
     Ok(Some(until))
+}
+
+/// The names of those with a run of blocks that ends among the lost ones.
+async fn keepers_of_parts(survey: &Survey, owner: NodeId, losses: &[SealedLoss]) -> Vec<String> {
+    let roster = survey.rosters.latest();
+    let is_lost = |blocks| losses.iter().any(|it| it.blocks.0 < blocks && blocks <= it.blocks.1);
+    let calls = roster.members().map(|(keeper, _)| (keeper, Request::Inventory));
+    let mut replies = survey.call_patiently(calls).join_all().await;
+    replies.retain(|(.., reply)| {
+        let Ok(Response::Inventory(found)) = reply else { return false };
+        found.copies.iter().any(|it| it.tail.signer == owner && is_lost(it.tail.body.blocks))
+    });
+    replies.sort_by_key(|(keeper, ..)| *keeper);
+    replies.into_iter().map(|(keeper, ..)| roster.name(keeper)).collect()
 }
