@@ -165,3 +165,17 @@ fn a_change_of_rules_hides_neither_the_input_that_they_need_nor_its_later_drop()
     assert_eq!(causes(&answer), ["r-0 on()", "r-0 rules(1)"]);
     assert_eq!(answer.outcome, Some(Outcome::Withdrawn));
 }
+
+#[test]
+#[should_panic(expected = "the rules are left out")]
+fn known_issue_a_change_of_rules_is_named_beside_a_later_drop() {
+    let rules = "input temp(-> t: int). derived alarm(). rule a: alarm() :- temp(T), T > 50.";
+    let mut stage = Stage::of(4, rules, &[]);
+    stage.put(0, "temp(60)");
+    stage.wait(6);
+    change_rules(&mut stage, "50", "90");
+    stage.retract(0, "temp(60)");
+    stage.wait(6);
+    let causes = causes(&stage.why_not(0, "alarm()"));
+    assert!(causes.contains(&"r-0 rules(1)".to_owned()), "the rules are left out");
+}

@@ -241,7 +241,13 @@ fn an_input_that_is_added_to_a_count_is_a_cure() {
 
 #[test]
 fn known_issue_some_why_nots_lack_a_cure_or_have_a_wrong_one() {
-    for (seed, idle) in [(96_000_961, 0), (97_000_967, 0), (612_010_228, 16)] {
+    for (seed, idle) in [
+        (96_000_961, 0),
+        (97_000_967, 0),
+        (612_010_228, 16),
+        (25_000_000_395, 0),
+        (25_000_000_986, 0),
+    ] {
         let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
         assert!(!sweep.finds.is_empty(), "seed {seed} is answered rightly now");
     }
