@@ -87,6 +87,29 @@ fn a_retired_keeper_hands_over_a_left_branch_that_has_a_damaged_block() {
     }
 }
 
+#[test]
+#[should_panic(expected = "a gap that cannot fill says `retry`")]
+fn known_issue_a_left_branch_that_has_lost_its_last_block_is_a_permanent_gap() {
+    let mut trial = Trial::of_plain_node(1).undeclared();
+    let (spare, owner) = (trial.back_up_before_a_spare(), trial.owner);
+    trial.confirm_writes();
+    trial.restore_all_but(spare);
+    trial.confirm_writes();
+    trial.recover();
+    let head = left_head(&trial.world, owner);
+    let last = copy(&trial.world, owner, owner).unwrap().block_of(&head).unwrap();
+    for node in trial.world.nodes() {
+        let disk = &trial.world.host(node).disk;
+        if disk.flip_in(&last.pages[0].bytes) && disk.flip_in(last.label.head.signature.as_bytes())
+        {
+            trial.world.act(Action::Stop(node, Stop::Kill));
+        }
+    }
+    trial.recover();
+    let [get, _] = trial.answers(head.closed, &[]);
+    assert!(get.missing.iter().all(|gap| !gap.retry), "a gap that cannot fill says `retry`");
+}
+
 fn left_head(world: &World, owner: NodeId) -> Head {
     let listed = world.cluster.rosters().left_branches(owner).next().unwrap();
     decode::<Signed<Head>>(&listed.head).unwrap().body
