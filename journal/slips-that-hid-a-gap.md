@@ -9,6 +9,7 @@ In each case `get` exited 0 without a confirmed write, after `recover`. The test
 | An independent test of restores | Fewer than a third of the notaries are named. | The others were looked at only if the names could have cost a seal. | One named node that last started with the notaries is enough. If none did, and nothing waits for a recovery, the command refuses. |
 | The same | `--stopped` is an hour early. | Every later restart was ruled out. | It must lie in an outage, or after the last one began. |
 | The test of sequences | The only named node is down, or still waits. | The outage was taken to last until a named node was back. | It ends when the notaries are back. If the names are too few to have cost a seal, any restart of any node may be a restore. A forgotten node is also given no row that it cannot have. |
+| An independent test of these fixes | `accept-loss` signs an era before `recover`, which then lacks a name. | Outages before an era were ruled out. | One stays if a named node last started in it, and has no doubt there. |
 | Reading | A fleet is founded anew with clocks behind. | Only the time before each log was in doubt. | All of it is, as for any second history. |
 
 The first has the same bytes as a survivor of a power cut. So such a survivor now has a gap over the outage, unless `--stopped` is given. A gap is right in both histories, and a complete answer in only one.

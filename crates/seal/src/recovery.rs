@@ -131,7 +131,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         return Err(PlanError::NoQuorum { answered, quorum: duties.quorum() });
     }
     let history = History::of(survey, orders);
-    if let Some(refusal) = history.refusal.clone() {
+    if let Some(refusal) = history.refusal.clone().filter(|it| *it != PlanError::TooFewNames) {
         // A time before the founding is true if the fleet was founded anew, and a slip if it was not.
         let has_stop = |it: &LostSpan| it.from == Time(0) && orders.stopped < Some(it.until);
         if matches!(refusal, PlanError::SealedLater(_)) && history.rollbacks.iter().any(has_stop) {
@@ -162,6 +162,10 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
             doubts: new,
             untrusted: branch.untrusted().iter().map(|it| (it.keeper, it.tail.clone())).collect(),
         });
+    }
+    // A branch that has turned up is reason enough for an era.
+    if history.refusal == Some(PlanError::TooFewNames) && branches.is_empty() {
+        return Err(PlanError::TooFewNames);
     }
     let era = Era {
         height: history.height.saturating_add(SPARE_HEIGHTS),

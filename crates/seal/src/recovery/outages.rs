@@ -55,7 +55,19 @@ impl Outages {
         let is_era_sealed = is_era_sealed.filter(|it| !it.is_superseded(rosters)).count()
             > survey.replies.len() / 2;
         let era = rosters.era().filter(|_| is_era_sealed).map(|(_, era)| era.time);
-        spans.retain(|it| Some(it.from) >= era || it.until == OPEN);
+        // Unless that era was signed for another reason, by an operator who had yet to name the restore.
+        let is_overlooked = |outage: &LostSpan| {
+            orders.restored.iter().any(|&node| {
+                breaks[&node].last().is_some_and(|it| {
+                    it.from > Time(0)
+                        && it.until != OPEN
+                        && overlap(it, outage)
+                        && rosters.doubt_about(node, it.from.plus_ms(1)).is_none()
+                        && Some(it.until) < era
+                })
+            })
+        };
+        spans.retain(|it| Some(it.from) >= era || it.until == OPEN || is_overlooked(it));
         let last = spans.last().map(|it| it.from).filter(|_| !orders.restored.is_empty());
         spans.retain(|it| orders.allow_restore(it));
         let fits = |it: &LostSpan| {

@@ -58,6 +58,11 @@ fn known_issue_a_witness_has_the_proof_of_the_blocks_that_it_took_while_it_was_r
 }
 
 #[test]
+fn one_name_is_not_too_few_if_a_part_of_a_lost_log_has_turned_up() {
+    assert_holds("28118 wipe-keepers:2 restore-one:2");
+}
+
+#[test]
 fn a_second_restore_hides_no_loss_of_the_first() {
     assert_holds("2355 restore-beside-late-disk:9 restore-notaries:9 restore-most:9");
     assert_holds("2503 restore-beside-stale-disks:2 restore-most:0");
