@@ -20,6 +20,9 @@ If that fails, every step that read the link is checked by itself. The special c
 
 **Wrong turn.** The new accounts first got the sessions of the cell's ends, from a cache that went by peer alone. They then passed a forged commitment. The staged test showed that, and the seeds did not.
 
+**Still open.** A step in the middle of a batch takes its cursor from the receive before it. If that one is altered and of another key, only the step's own check meets it (seed 20000001461 with `--lie random`).
+A cell would have to test each batch that one of its steps lies in.
+
 **Tests.** `a_false_commitment_in_the_middle_of_a_cell_is_found`, `a_cell_meets_a_lie_just_before_one_of_its_conditions`, and the four seeds, which failed before.
 
 **Cost.** One signature and one question to the sender for each such commitment, and two searches by time for each millisecond that has a condition.

@@ -237,6 +237,32 @@ fn a_cell_meets_a_lie_just_before_one_of_its_conditions() {
     assert_eq!(stage.why_event(0, stage.held(0, "bought(tea)")).named(), ["r-0 inconsistent"]);
 }
 
+/// A step in the middle of a batch takes its cursor from the receive before it, which its cell does not read.
+#[test]
+#[should_panic(expected = "only the step's own check names the liar")]
+fn known_issue_a_cell_meets_an_altered_receive_of_another_key_in_its_batch() {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+    stage.put(0, "originate(11.0.0.0/8)");
+    stage.wait(1);
+    stage.put(0, "originate(9.0.0.0/8)");
+    stage.put(0, ORIGIN);
+    let mut batch = stage.tell(0, 1);
+    batch.messages[0].sent_at += 1_000;
+    stage.now = stage.now.plus_ms(5);
+    stage.accept(1, &batch);
+    stage.settle();
+    stage.close(1);
+    let question = stage.question(Subject::Event { node: id(2), position: stage.held(2, ROUTE) });
+    let [alone, in_cells] = [Walk::without_cells, |walk| walk].map(|prepare| {
+        prepare(stage.start(question.clone()))
+            .run(|source, it| stage.reply(source, it))
+            .answer
+            .named()
+    });
+    assert_eq!(alone, ["r-1 bad-batch"]);
+    assert_eq!(in_cells, alone, "only the step's own check names the liar");
+}
+
 /// Rules change only between blocks, and a cell is part of one.
 #[test]
 fn a_request_for_a_cell_that_is_none_is_served_without_a_panic() {

@@ -13,8 +13,8 @@ use crate::stage::{Conduct, ROUTE, Stage, id};
 
 const LATE: usize = 5;
 
-/// The first answer and the second, for each node.
-fn asked_twice(seed: u64) -> Vec<(Answer, Answer)> {
+/// The first answer and the second, for each node. The late one is paused, or runs on and ends no block.
+fn asked_twice(seed: u64, is_paused: bool) -> Vec<(Answer, Answer)> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let link = |(one, other)| {
         (one + 1 == other || rng.random_bool(0.4)).then(|| (one, other, rng.random_range(1..9)))
@@ -23,13 +23,15 @@ fn asked_twice(seed: u64) -> Vec<(Answer, Answer)> {
     let mut stage = Stage::of(LATE + 1, STANDARD, &links);
     stage.put(0, ORIGIN);
     stage.wait(7);
-    stage.nodes[LATE].conduct = Conduct::Paused(stage.now.plus_ms(60_000));
-    stage.wait(3);
-    for &(peer, ..) in links.iter().filter(|it| it.1 == LATE) {
-        stage.reset(peer, LATE);
+    let (cut, up): (Vec<_>, Vec<_>) = links.into_iter().partition(|it| is_paused && it.1 == LATE);
+    if is_paused {
+        stage.nodes[LATE].conduct = Conduct::Paused(stage.now.plus_ms(60_000));
     }
+    stage.nodes[LATE].is_dead = true;
+    stage.wait(3);
+    cut.iter().for_each(|it| stage.reset(it.0, LATE));
     stage.wait(rng.random_range(1..20));
-    let (from, ways) = (stage.now, links.iter().filter(|it| it.1 != LATE));
+    let (from, ways) = (stage.now, up.iter());
     let ways = ways.flat_map(|&(one, other, _)| [(one, other), (other, one)]).collect_vec();
     for step in 0..rng.random_range(5..40) {
         let &(one, other) = ways.choose(rng).unwrap();
@@ -37,12 +39,13 @@ fn asked_twice(seed: u64) -> Vec<(Answer, Answer)> {
             0 => _ = stage.retract(0, ORIGIN),
             1 => _ = stage.put(one, ORIGIN),
             2 => _ = stage.put(one, &format!("link(r-{other}, {})", rng.random_range(1..20))),
+            3..7 if !is_paused => _ = stage.retract(one, &format!("link(r-{other}, 1)")),
             _ => {
                 let batch = stage.tell(one, other);
                 stage.accept(other, &batch);
             }
         }
-        (0..LATE).for_each(|node| stage.flush(node));
+        (0..LATE + usize::from(!is_paused)).for_each(|node| stage.flush(node));
         stage.now = stage.now.plus_ms(1);
     }
     stage.close(1);
@@ -60,9 +63,11 @@ fn asked_twice(seed: u64) -> Vec<(Answer, Answer)> {
             .collect_vec()
     };
     let first = ask(&stage);
-    stage.nodes[LATE].conduct = Conduct::Correct;
-    stage.log(LATE, inquest_log::Entry::Away { since: stage.head(LATE).body.closed });
-    links.iter().filter(|it| it.1 == LATE).for_each(|it| stage.reset(LATE, it.0));
+    (stage.nodes[LATE].conduct, stage.nodes[LATE].is_dead) = (Conduct::Correct, false);
+    if is_paused {
+        stage.log(LATE, inquest_log::Entry::Away { since: stage.head(LATE).body.closed });
+    }
+    cut.iter().for_each(|it| stage.reset(LATE, it.0));
     stage.flush(LATE);
     stage.close(1);
     first.into_iter().zip(ask(&stage)).collect()
@@ -70,18 +75,33 @@ fn asked_twice(seed: u64) -> Vec<(Answer, Answer)> {
 
 #[test]
 fn a_node_that_is_sealed_late_takes_no_verified_send_away() {
+    assert!(only_fills_in(0..100, true) > 100);
+}
+
+#[test]
+#[should_panic(expected = "other root causes")]
+fn known_issue_an_unsealed_node_that_runs_on_changes_no_complete_answer() {
+    only_fills_in([67, 413], false);
+}
+
+/// Gives the number of first answers that were complete.
+fn only_fills_in(seeds: impl IntoIterator<Item = u64>, is_paused: bool) -> usize {
     let mut compared = 0;
-    for seed in 0..100 {
-        for (first, second) in asked_twice(seed) {
+    for seed in seeds {
+        for (first, second) in asked_twice(seed, is_paused) {
             assert!(second.is_clean(), "seed {seed}: {second:#?}");
             let mut verified = first.vertices.iter().filter(|it| it.status == Status::Verified);
             let gone = verified.find(|it| second.vertices.iter().all(|other| other.id != it.id));
-            assert_eq!(gone, None, "seed {seed}");
+            assert_eq!(
+                gone, None,
+                "seed {seed}: a verified vertex is gone; complete: {}",
+                first.complete
+            );
             if first.complete {
-                assert_eq!(first.root_causes, second.root_causes, "seed {seed}");
+                assert_eq!(first.root_causes, second.root_causes, "seed {seed}: other root causes");
                 compared += 1;
             }
         }
     }
-    assert!(compared > 100, "{compared}");
+    compared
 }
