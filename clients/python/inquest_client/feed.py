@@ -236,7 +236,9 @@ class Feed:
             while is_ours and self._unsent and self._unsent[0].sequence <= logged:
                 self._logged = self._unsent[0].sequence
                 self._unconfirmed.append(self._unsent.popleft())
-            if self._confirmed and logged < self._confirmed.sequence:
+            # A node that does not list its feeds keeps no sequence during a gap.
+            keeps_count = tables or not self.error
+            if keeps_count and self._confirmed and logged < self._confirmed.sequence:
                 self._lose([self._confirmed], "the node has lost confirmed batches", self._given)
                 self._confirmed = None
             if since > until and self._unconfirmed and self._logged == logged:

@@ -36,7 +36,7 @@ pub fn withholding(text: &[u8]) -> Sighting {
                     aggregates.extend(halves.map(|half| (half, 0)));
                 }
             }
-            ["bgp", "community-list", ..] => {}
+            ["bgp", "community-list", ..] | ["description", ..] | [_, _, "description", ..] => {}
             _ if is_for_export => {}
             _ => {
                 let line = words(line).concat();
@@ -64,6 +64,7 @@ mod tests {
             ("if net != 10.0.0.0/8 then bgp_community.add((65535, 65282));".into(), 0, true),
             ("# bgp_community.add((65535, 65282));".into(), 0, false),
             (" neighbor 192.0.2.2 remote-as 65282".into(), 0, false),
+            (" neighbor 192.0.2.2 description gets no-advertise".into(), 0, false),
             ("\"allow_own_as\":1".into(), 0, true),
             ("  aggregate-address 10.0.0.0/8 as-set summary-only".into(), 2, false),
             ("  aggregate-address 10.0.0.0/8".into(), 0, false),

@@ -203,11 +203,13 @@ impl<'w> Inquiry<'_, 'w> {
             None if rests_on_absence => (at.minus_ms(PATIENCE_MS), at.plus_ms(AFTER_MS)),
             None => (at, at),
         };
-        for Lookup { node, keys, seen } in lookups {
+        for Lookup { node, keys, seen, only_changes } in lookups {
             self.note_unseen(*node, keys, seen, span, Some(under));
             // What passes for an origin may rest on, or follow, something that was not seen.
             let matters = rests_on_absence || account.basis == Basis::Origin;
             if matters && (*node != change.node || keys.table() != change.it.tuple.table()) {
+                // A feed that sees again in time finds the change that it missed.
+                let at = at.plus_ms(if *only_changes && !rests_on_absence { AFTER_MS } else { 0 });
                 let doubt = |this: &mut Self| this.doubt(*node, keys, at, Some(under));
                 match rests_on_absence {
                     true => doubt(self),

@@ -32,6 +32,7 @@ pub(super) struct Lookup<'w> {
     pub node: NodeId,
     pub keys: Pattern,
     pub seen: &'w Seen,
+    pub only_changes: bool,
 }
 
 /// The observations around one instant, as rules read them.
@@ -290,7 +291,7 @@ impl<'w> Inquiry<'_, 'w> {
         let mut lookups = Vec::new();
         let branches =
             Around { inquiry: self, span, under, lookups: &mut lookups }.run(node, search);
-        for Lookup { node, keys, seen } in lookups {
+        for Lookup { node, keys, seen, .. } in lookups {
             self.note_unseen(node, &keys, seen, span, under);
         }
         branches
@@ -386,7 +387,7 @@ impl<'w> Around<'_, '_, 'w> {
         if seen.is_cut {
             self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
         }
-        self.lookups.push(Lookup { node, keys: keys.clone(), seen });
+        self.lookups.push(Lookup { node, keys: keys.clone(), seen, only_changes });
         Some(seen)
     }
 }

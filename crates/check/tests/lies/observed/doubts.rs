@@ -17,6 +17,13 @@ fn a_route_is_not_its_own_cause_while_the_configuration_cannot_be_read() {
     lab.spread(0, &[], true);
     let answer = lab.why();
     assert!(answer.root_causes.is_empty() && !answer.complete, "{answer:#?}");
+
+    let mut lab = Lab::new();
+    lab.see(0, "blind(config, here, starting)");
+    lab.spread(0, &[], true);
+    lab.wait(1);
+    lab.see(0, "-blind(config, here, starting)");
+    assert_causes(&lab.why(), &["r-0 route"]);
 }
 
 #[test]
