@@ -20,9 +20,9 @@ About 100 files failed although their conclusions were the same. Half of those l
 A vertex that only today's search shows may lack the pages of its checks. All else that is new needs `since_checker`. Trials choose what to read as they go, so theirs cannot be marked.
 
 **What cannot be had.** "Every true file passes" and "no wrong file passes" conflict where the mistake is on a page that 0.4.0 never read. A why-not about an address that omits a filter at another node has a proof of the same shape as a true one.
-Both pass, with the `CHECKS` line. That was so for liars and holds before.
-Of the 5,500, about 30 pass in that way although the whole logs give other conclusions. Those that are wrong on their own pages stay `REVISED`: the tester's `effects` of the retried job is one, since it shows standing tuples as ended.
-About 25 true files still fail, nearly all why-nots about choices whose trials now read more.
+Both passed at first. Since exit 0 must be true, both are now refused, and so is an observed `--gone` that lacks a page. The true ones are in the test's known issue.
+Where a check was already marked, as for liars, holds and idle effects, a wrong file still passes with the `CHECKS` line: a few dozen of the 5,500. Those that are wrong on their own pages stay `REVISED`: the tester's `effects` of the retried job is one, since it shows standing tuples as ended.
+Besides those, about 25 true files still fail, nearly all why-nots about choices whose trials now read more.
 
 **Test.** `lies/older.rs` has about 210 of those files, and forgeries under an older label. They include the tester's, which failed before the fix.
 

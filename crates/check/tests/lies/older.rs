@@ -16,8 +16,11 @@ const SAVED: &[u8] = include_bytes!("older/0.4.0.jsonl.zst");
 /// Those that were labelled true, and whose conclusions a later fix has shown to be wrong.
 const WRONG_AFTER_ALL: &[&str] = &[];
 
-/// True ones, for which today's trials read an input that those of 0.4.0 did not.
-const SHORT_PROOFS: [&str; 5] = [
+/// True ones, for which today's search reads a page that 0.4.0 did not.
+const SHORT_PROOFS: [&str; 8] = [
+    "why-not address-9af505",
+    "why-not observed.effects_waits_holders_and_stays-1-f40242",
+    "why-not why-not-328657799",
     "why-not rr-16-ac6d08",
     "why-not rr-4-4f945e",
     "why-not rr-5-1de13a",
@@ -42,7 +45,7 @@ fn the_true_answers_of_an_earlier_release_are_confirmed_and_no_others() {
 
 #[test]
 #[should_panic(expected = "Revised")]
-fn known_issue_a_true_older_answer_is_confirmed_although_a_trial_now_reads_more() {
+fn known_issue_a_true_older_answer_is_confirmed_although_the_search_now_reads_more() {
     assert_judged_rightly(|name| SHORT_PROOFS.contains(&name));
 }
 

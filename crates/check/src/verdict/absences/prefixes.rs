@@ -43,13 +43,7 @@ impl<'w> Graph<'w> {
         asked: &'w Pattern,
         outset: &'w Outset,
     ) -> Option<Address<'w>> {
-        let mut places = None;
-        let mut ask = |graph: &mut Self| places = graph.given_prefixes(node, asked, outset);
-        match outset.is_uncovered {
-            true => ask(self),
-            false => _ = self.since_checker(5, ask),
-        }
-        let places = places?;
+        let places = self.given_prefixes(node, asked, outset)?;
         let is_known = |(place, prefix): &(usize, Pattern)| {
             places.contains(place)
                 || outset.last_match.as_ref() == Some(prefix)

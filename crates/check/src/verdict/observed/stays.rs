@@ -102,9 +102,7 @@ impl<'w> Inquiry<'_, 'w> {
         let (to, mut stale) = (self.scope.to, Vec::new());
         while at < self.graph.vertices.len() && self.has_room(at) {
             let Some(held) = self.observation(at) else { break };
-            let mut account = self
-                .unless_older(|it| it.account_for_instant(held, to, at))
-                .unwrap_or_else(|| self.account_for_state(held, to, at));
+            let mut account = self.account_for_instant(held, to, at);
             if account.basis == Basis::Unexplained {
                 match self.end_of_grounds(at, held) {
                     Some(ending) => {
@@ -167,9 +165,6 @@ impl<'w> Inquiry<'_, 'w> {
     /// only let those pass.
     fn origins(&self) -> Vec<usize> {
         let origins = self.found.bases.iter().filter(|(_, basis)| basis.0 == Basis::Origin);
-        // Earlier checkers showed the rest, and never listed them.
-        let origins =
-            origins.filter(|it| it.1.1.is_some() || !self.graph.cluster.is_proof_before(5));
         let origins = origins.max_set_by_key(|(_, (_, rule))| rule.is_some());
         let depth = |&at: &usize| (Reverse(self.graph.vertices[at].depth), at);
         origins.into_iter().map(|(&at, _)| at).sorted_by_key(depth).collect()
