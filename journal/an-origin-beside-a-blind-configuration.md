@@ -6,6 +6,6 @@
 
 **Cause.** For an origin, the doubts of `changed` atoms were passed over. And the lease vouched for the old digest while `show_config` ran.
 
-**Fix.** Those doubts count, if they stand 2 s later. Without that wait, as an independent test found, a session that came up just after its daemon had no cause. `config` is blind once a read is late.
+**Fix.** Those doubts count, if they stand from 1 s before until 2 s after. Without that, as an independent test found, a session that came up just after its daemon, or ended with it, had no cause. `config` is blind once a read is late.
 
 **Tests.** `a_route_is_not_its_own_cause_while_the_configuration_cannot_be_read`, `a_slow_command_is_reported_while_it_runs`.

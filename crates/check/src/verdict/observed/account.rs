@@ -4,8 +4,8 @@
 //! observation, and the nearest match wins.
 
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::Tuple;
 use inquest_rules::explain::{Branch, Claim, Explanation};
+use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use super::reading::{Around, Lookup, Sighting, Spell};
@@ -208,14 +208,24 @@ impl<'w> Inquiry<'_, 'w> {
             // What passes for an origin may rest on, or follow, something that was not seen.
             let matters = rests_on_absence || account.basis == Basis::Origin;
             if matters && (*node != change.node || keys.table() != change.it.tuple.table()) {
-                // A feed that sees again in time finds the change that it missed.
-                let at = at.plus_ms(if *only_changes && !rests_on_absence { AFTER_MS } else { 0 });
-                let doubt = |this: &mut Self| this.doubt(*node, keys, at, Some(under));
+                let doubt = |this: &mut Self| match *only_changes && !rests_on_absence {
+                    true => this.doubt_if_lasting(*node, keys, at, under),
+                    false => this.doubt(*node, keys, at, Some(under)),
+                };
                 match rests_on_absence {
                     true => doubt(self),
                     false => _ = self.unless_older(doubt),
                 }
             }
+        }
+    }
+
+    /// A feed may go blind by the very event that is explained, and one that soon sees again finds
+    /// the change that it missed.
+    fn doubt_if_lasting(&mut self, node: NodeId, keys: &Pattern, at: Time, under: usize) {
+        let (_, before) = self.quietly(|this| this.doubt(node, keys, at.minus_ms(PROMPT_MS), None));
+        if !before.is_empty() {
+            self.doubt(node, keys, at.plus_ms(AFTER_MS), Some(under));
         }
     }
 

@@ -12,18 +12,19 @@ fn completes<const N: usize>(lab: &mut Lab, routes: [&str; N]) -> [bool; N] {
 
 #[test]
 fn a_route_is_not_its_own_cause_while_the_configuration_cannot_be_read() {
-    let mut lab = Lab::new();
-    lab.see(0, "blind(config, here, slow)");
-    lab.spread(0, &[], true);
-    let answer = lab.why();
-    assert!(answer.root_causes.is_empty() && !answer.complete, "{answer:#?}");
-
-    let mut lab = Lab::new();
-    lab.see(0, "blind(config, here, starting)");
-    lab.spread(0, &[], true);
-    lab.wait(1);
-    lab.see(0, "-blind(config, here, starting)");
-    assert_causes(&lab.why(), &["r-0 route"]);
+    for (is_blind_before, is_blind_after) in [(true, true), (true, false), (false, true)] {
+        let mut lab = Lab::new();
+        is_blind_before.then(|| lab.see(0, "blind(config, here, slow)"));
+        lab.wait(2);
+        lab.spread(0, &[], true);
+        lab.see(0, &format!("{}blind(config, here, down)", sign(is_blind_after)));
+        match lab.why() {
+            it if is_blind_before && is_blind_after => {
+                assert!(it.root_causes.is_empty() && !it.complete, "{it:#?}")
+            }
+            it => assert_causes(&it, &["r-0 route"]),
+        }
+    }
 }
 
 #[test]
