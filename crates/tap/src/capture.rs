@@ -117,7 +117,8 @@ impl Listener<'_> {
             // With that much unread, the daemon may have had to wait.
             let was_full =
                 std::mem::take(&mut self.late_bytes) > self.packets.recv_buffer_size()? / 8;
-            if was_full || !best.is_empty() && read_at.ms_since(caught_up) > STALL_MS {
+            // In a stall up to here, the packets that date further best paths have been passed over.
+            if was_full || !best.is_empty() && Time::now().ms_since(caught_up) > STALL_MS {
                 self.give(read_at, Input::Late)?;
             }
             for input in (!best.is_empty())

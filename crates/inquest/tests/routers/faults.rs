@@ -73,7 +73,13 @@ impl Trial {
         for Sample { router, at, table, is_healthy, after } in &self.samples {
             let answer = ask_at(&self.lab, &["get", router, "route"], at);
             assert!(answer.complete || !is_healthy, "a gap at {router} after {after}: {answer:#?}");
-            assert!(!answer.complete || paths(&answer) == *table, "{after}: {table:?} {answer:#?}");
+            let is_true = !answer.complete || paths(&answer) == *table;
+            let history = |table| self.lab.ask(&["history", router, table]).unwrap();
+            assert!(
+                is_true,
+                "{after}, at {at}: {table:?}\n{}",
+                ["route", "heard"].map(history).concat()
+            );
         }
     }
 }

@@ -131,10 +131,13 @@ impl Part<'_> {
         if run.moments[start].time <= scope.cutoff() {
             return None;
         }
-        // An address has its next longest match while the burst's own key has no value.
+        // An address has its longest match, which need not be the burst's own key.
         let address =
             self.question.subject.about().1.filter(|it| it.address()).map(|it| it.keys_only());
-        let value = |at| run.value(key, at).or_else(|| run.held(address.as_ref()?, at).pop());
+        let value = |at| match &address {
+            Some(address) if address.address() => run.held(address, at).pop(),
+            _ => run.value(key, at).or_else(|| run.held(address.as_ref()?, at).pop()),
+        };
         let [before, after] = [start - 1, end].map(|at| value(at).map(|it| self.show(it)));
         let changes = run.changes.get(key).into_iter().flatten();
         let count = changes.filter(|change| (start..=end).contains(&change.moment)).count();
