@@ -163,10 +163,14 @@ A patch beside an entry has the code that it discusses.
 - [The tests and judges that 0.4.0 had weakened](runs/review-of-weakened-judges.md)
 - [What the fixes of 0.5.0 cost](runs/costs-of-0.5.0.md)
 - [Review of the tests that changed for 0.5.0](runs/review-of-changed-tests-0.5.0.md)
+- [History runs at 3682a922](runs/history-runs-at-3682a922.md)
+- [Review of the judges that changed after 3682a922](runs/review-of-changed-judges-0.5.0.md)
 
 ## Bug stories
 
+- ["Now" came from a notary that was cut off](now-came-from-a-notary-that-was-cut-off.md)
 - [`+0100 EST` was read as `+0100`](abbreviation-beside-an-offset.md)
+- [`--gone` omitted the drops that keep a count low](gone-omitted-drops-under-a-count.md)
 - [`/ready` gave 200 without three kinds of copy](ready-without-three-kinds-of-copy.md)
 - [`/ready` ignored a change of witnesses](ready-without-a-new-duty.md)
 - [A `#` in a rack's name made two racks one](a-hash-in-a-rack-name.md)
@@ -177,10 +181,15 @@ A patch beside an entry has the code that it discusses.
 - [A batch of a lost session excused a liar that ignored a later one](a-lost-session-excused-its-namesake.md)
 - [A belief kept over a reset, at a position that its sender used again](a-belief-kept-over-a-reset-at-a-reused-position.md)
 - [A block that no witness takes](blocks-too-large-to-copy.md)
+- [A branch that a recovery had left stayed on one disk](left-branch-had-one-copy.md)
 - [A busy gateway blamed the question](a-busy-gateway-blamed-the-question.md)
 - [A cause after its effect](a-cause-after-its-effect.md)
+- [A cell read less than its steps](a-cell-read-less-than-its-steps.md)
+- [A chain of choices was traced to its start](a-chain-of-choices-was-traced-to-its-start.md)
+- [A change between two losing values was a cause in a large fleet](a-change-between-two-losing-values.md)
 - [A change of rules altered answers about the past](new-rules-rewrote-the-past.md)
 - [A change that cancels out, beside a choice or a reset](changes-that-cancel-beside-a-choice.md)
+- [A clock that is set while the tap is down](a-clock-set-while-the-tap-is-down.md)
 - [A clock without seals lost 17 s a day](a-clock-without-seals-lost-time.md)
 - [A closed connection's backlog undid a later, confirmed write](closed-connection-undid-a-write.md)
 - [A complete `why` gained vertices once a cut-off neighbour was sealed again](cut-off-neighbour-changed-an-answer.md)
@@ -191,20 +200,26 @@ A patch beside an entry has the code that it discusses.
 - [A dead worker that waits for a retired one](a-dead-worker-waits-for-a-retired-one.md)
 - [A default window got a kept time refused](default-window-past-the-retention.md)
 - [A denial from 0.4.0 gave up a whole gap](old-denial-gave-up-a-whole-gap.md)
+- [A destroyed node kept a row that nobody could read](a-destroyed-node-kept-an-unreadable-row.md)
 - [A dishonest gateway can hide a loss after a restore](gateway-can-hide-a-loss.md)
+- [A downgrade began the seals again](a-downgrade-began-the-seals-again.md)
 - [A drop that a loss took was denied](lost-drop-was-denied.md)
 - [A dropped message that its sender had lost](an-absence-beside-a-lost-send.md)
 - [A failed Dask input was not named](a-failed-dask-input-was-not-named.md)
 - [A failed read taken for a torn block](failed-reads.md)
 - [A fallback lost its conditions](a-fallback-lost-its-conditions.md)
 - [A false date let an altered send pass as verified](a-false-date-moved-the-lookback.md)
+- [A false date was a gap at a correct sender](a-false-date-was-waited-for.md)
 - [A false loss after a rebuild in the first roster format](open-false-loss-in-the-first-format.md)
+- [A false rule from before the lookback was renewed](an-old-false-rule-was-renewed.md)
 - [A false step that was held back hid its lead](held-back-step-hid-its-lead.md)
 - [A false step was verified once a sender could not be read](unheard-senders.md)
+- [A feed that outlives a restore](a-feed-that-outlives-a-restore.md)
 - [A few notaries could move a question](a-lead-on-one-notarys-word.md)
 - [A filter at a node that was away hid a withdrawal](filter-hid-a-withdrawal.md)
 - [A fleet restored with its clocks behind](restored-with-clocks-behind.md)
 - [A flood cut links between correct nodes](pressure-on-the-wrong-peer.md)
+- [A forged batch hid that a rollback had taken its send](a-forged-batch-hid-a-rollback.md)
 - [A founder that had sealed alone lost its writes without a word](lone-founder-lost-its-writes.md)
 - [A founder that was paused did not listen](paused-while-listening.md)
 - [A frozen gateway hung a command](a-frozen-gateway-hung-a-command.md)
@@ -212,17 +227,25 @@ A patch beside an entry has the code that it discusses.
 - [A gap at a node that does not exist](a-gap-at-a-node-that-does-not-exist.md)
 - [A gap was permanent after three quarters of the time](permanent-after-three-quarters.md)
 - [A gateway chose the question, the commands and the time](gateway-chose-the-changes.md)
+- [A gateway kept a seal that the notaries had lost](a-gateway-kept-a-lost-seal.md)
 - [A gateway's limits gave no refusal](gateway-limits-without-a-word.md)
 - [A gateway's saved answers failed `check` after a rotation](gateway-kept-old-words-for-a-lie.md)
 - [A held-back step still hid its lead](misdated-step-hid-its-lead.md)
+- [A hold that was lifted for a moment hid the wait before it](a-lifted-hold-hid-the-wait.md)
 - [A hole that grew after `accept-loss` counted as accepted](grown-hole-counted-as-accepted.md)
 - [A job that could never finish was "just running"](stuck-job-called-running.md)
+- [A key that ended between a restore and `recover` cost confirmed writes](a-key-ended-before-recover.md)
 - [A killed node lingered on busy cores](killed-node-lingered.md)
+- [A large committee slewed too slowly](slewing-in-a-large-committee.md)
+- [A large question put off every refusal](a-large-question-put-off-every-refusal.md)
 - [A last row stopped the seals](last-row-stopped-the-seals.md)
 - [A last row was forgotten once it had returned](last-row-was-forgotten.md)
 - [A late date, or an accomplice's early one, hid a lead](late-date-hid-its-lead.md)
+- [A late keeper's part of a lost log could not be read](a-late-part-of-a-lost-log.md)
 - [A lead lost its way past the liar](leads-without-their-way.md)
 - [A lead's trail went through a false send](lead-through-an-equivocator.md)
+- [A leader left out the notes](a-leader-left-out-the-notes.md)
+- [A leap of the cluster's time reset every link](a-leap-of-the-clusters-time.md)
 - [A liar picked older rules](older-rules.md)
 - [A liar replaced its past after a restore](liar-replaced-its-past.md)
 - [A liar that owed nothing was blamed for an absence](bystander-liar-blamed.md)
@@ -250,6 +273,7 @@ A patch beside an entry has the code that it discusses.
 - [A message that had arrived was shown in flight](message-called-in-flight.md)
 - [A message that was acknowledged before an absence](acknowledged-before-an-absence.md)
 - [A message was "on its way" after its withdrawal had arrived](lost-withdrawal-called-in-flight.md)
+- [A missed update was taken for a missed removal](a-missed-update-was-taken-for-a-removal.md)
 - [A neighbour was excluded during a planned stop](neighbour-excluded-in-an-absence.md)
 - [A new address hid its session](a-new-address-hid-its-session.md)
 - [A new Dask worker, or the queue, hid a death](a-new-dask-worker-hid-a-death.md)
@@ -260,16 +284,20 @@ A patch beside an entry has the code that it discusses.
 - [A new rule for the asked table stopped the rerun](upgrades-in-a-rerun.md)
 - [A new table's name was read as a job](new-table-read-as-a-job.md)
 - [A node looped on rules that did not fit, and looked ready](unfit-rules-looped.md)
+- [A node of 0.4.0 stayed at 503 in the middle of an upgrade](old-keeper-never-ready.md)
 - [A node on a hung disk was ready](ready-on-a-hung-disk.md)
+- [A node ran away from seals that slewed back](a-fast-clock-while-the-seals-slew.md)
 - [A node that came back late after a restore admitted a false loss](late-return-admitted-a-false-loss.md)
 - [A node that died before its greeting ended a feed or a watch](a-node-that-died-before-its-greeting.md)
 - [A node that saw no seal ran ahead of the cluster's time](an-absent-node-ran-ahead.md)
 - [A node that was away hid the withdrawal behind it](send-that-was-due-to-go.md)
 - [A node that was killed as it came up waited for a silent witness](killed-while-starting.md)
 - [A node that was rotated while it was down](rotated-while-down.md)
+- [A node that was sealed late added a send to an answer](a-late-node-added-a-send.md)
 - [A node was ready while it confirmed nothing](ready-while-nothing-was-confirmed.md)
 - [A node with a new key put its gap at a healthy peer](new-key-put-a-gap-at-a-peer.md)
 - [A node with a rotated key could not start on an empty disk](a-rotated-key-on-an-empty-disk.md)
+- [A node without a rack became a witness of every log](a-node-without-a-rack.md)
 - [A node's restart in a refresh kept a withdrawn route](a-restart-in-a-refresh-kept-a-route.md)
 - [A partial answer verified what the complete one lacks](a-lead-verified-a-trigger.md)
 - [A partial `why-not` verified what only a trial beside a gap had found](a-trial-beside-a-gap-was-verified.md)
@@ -277,12 +305,14 @@ A patch beside an entry has the code that it discusses.
 - [A past `find` lost a node once the fleet had grown](growth-rewrote-find.md)
 - [A pause of the whole fleet could reset a link](heartbeat-voided-the-renewals.md)
 - [A pause stopped the rerun of `why`](old-value-behind-a-pause.md)
+- [A pause while best paths wait](a-pause-while-best-paths-wait.md)
 - [A paused node disconnected its watchers](pause-disconnected-watchers.md)
 - [A paused node that kept a better offer from arriving](an-offer-that-never-came.md)
 - [A paused tap vouched for a route that had gone](a-paused-tap-kept-its-lease.md)
 - [A paused witness slowed a refill from compacted copies](a-paused-witness-slowed-a-refill.md)
 - [A permanent gap for too many disputes, while a log was only out of reach](too-many-disputes.md)
 - [A planned restart of the node dropped a feed's batches](a-planned-restart-dropped-batches.md)
+- [A prefix that a rule refuses was `never_originated`](a-refused-prefix-was-never-originated.md)
 - [A quarantined node's row needed a keeper's proof](quarantined-row-without-a-keepers-proof.md)
 - [A quarantined node's row never returned](quarantined-row-never-returned.md)
 - [A question about an address weighed too few prefixes](an-address-is-every-prefix-that-covers-it.md)
@@ -290,6 +320,7 @@ A patch beside an entry has the code that it discusses.
 - [A question could run for hours](question-that-never-ended.md)
 - [A question on busy cores gave no reply](starved-command-never-ended.md)
 - [A question went on after its time was up](verdict-without-a-bound.md)
+- [A quick `recover` doubted nodes that had never stopped](a-quick-recover-doubted-everybody.md)
 - [A read error could hide an admitted loss](read-error-hid-an-admission.md)
 - [A readmission after a restore looked like a replaced past](readmission-made-a-replaced-past.md)
 - [A readmission before anyone knew of a restore hid sealed inputs](readmission-on-an-unknown-restore.md)
@@ -299,6 +330,8 @@ A patch beside an entry has the code that it discusses.
 - [A readmission without a true end gave wrong complete answers](readmission-without-an-end.md)
 - [A readmitted node dropped confirmed writes that a witness had](readmission-dropped-confirmed-writes.md)
 - [A readmitted node that never ran again lost its sealed row](readmitted-node-that-never-ran.md)
+- [A receive was verified with a date after its acknowledgement](a-late-date-hid-an-acknowledgement.md)
+- [A refill dropped the sound pages of a damaged block](refill-dropped-sound-pages.md)
 - [A refill stopped at the first hole](refills-stopped-at-a-hole.md)
 - [A removed Dask plugin kept its lease](a-removed-dask-plugin-kept-its-lease.md)
 - [A renewal is no change](a-renewal-is-no-change.md)
@@ -316,16 +349,19 @@ A patch beside an entry has the code that it discusses.
 - [A restart taken for a loss](restart-taken-for-a-loss.md)
 - [A restarted tap invented a session](a-restarted-tap-invented-a-session.md)
 - [A restore lost the rows of dead and retired nodes](rows-of-nodes-that-are-gone.md)
+- [A retention that was raised offline made expired blocks count as missing](expired-blocks-were-owed-again.md)
 - [A retired keeper held up an accepted loss](retired-keeper-drew-out-a-loss.md)
 - [A retired node's own disk could not restore its row](retired-node-kept-its-own-row.md)
 - [A retired or moved founder sealed alone for good](retired-founder-sealed-alone.md)
 - [A retired rack took a log with it](retired-rack.md)
 - [A retry on one worker](a-retry-on-one-worker.md)
 - [A revocation succeeded, and reached no node](revocation-behind-a-retirement.md)
+- [A revoked key came back as a node's](a-revoked-key-came-back-as-a-node.md)
 - [A revoked key read from a node that had been down](reads-before-the-revocation-came.md)
 - [A revoked key wrote at a node that had missed the revocation](revoked-key-wrote.md)
 - [A roster change was dated into a node's absence](roster-change-dated-into-an-absence.md)
 - [A roster version missed for good](missed-roster-version.md)
+- [A rotation cleared a liar](a-rotation-cleared-a-liar.md)
 - [A rotation during an upgrade silently dropped a write that 0.2.0 confirmed](rotation-during-an-upgrade.md)
 - [A router's secret was logged](a-secret-in-a-description.md)
 - [A run of bad leaders](bad-leaders.md)
@@ -338,12 +374,15 @@ A patch beside an entry has the code that it discusses.
 - [A send that had arrived was shown as not taken](a-taken-send-called-untaken.md)
 - [A send that was never sent was verified](sends-that-were-never-sent.md)
 - [A send was verified although only a lead linked it to the question](verified-behind-a-lead.md)
+- [A session beside a frozen daemon](a-session-beside-a-frozen-daemon.md)
 - [A session that was logged twice](session-taken-twice.md)
+- [A short cut under a short hold time](a-short-cut-under-a-short-hold-time.md)
 - [A shortened row left no gap](shortened-row-left-no-gap.md)
 - [A slow link called a loss](slow-link-called-a-loss.md)
 - [A slow link hid an admitted loss](slow-notaries-hid-a-loss.md)
 - [A slow table was taken for empty](a-slow-table-was-taken-for-empty.md)
 - [A slow watcher could never finish a large state](slow-watchers-never-finished.md)
+- [A small committee never saw congestion](a-small-committee-never-saw-congestion.md)
 - [A sound disk that waited for an operator](sound-disk-waited.md)
 - [A spare came late after a break in sealing](a-spare-came-late-after-a-break.md)
 - [A spare that was never told got its abandoned branch sealed](spare-was-never-told.md)
@@ -358,20 +397,25 @@ A patch beside an entry has the code that it discusses.
 - [A task was called running although its parent's worker was silent](task-behind-a-silent-parent.md)
 - [A test's node found its port taken](a-port-held-by-another-test.md)
 - [A thief of a witness's old key kept its heads out](thief-filled-a-witness-places.md)
+- [A third node's note excused a gap](a-noted-reset-excused-a-gap.md)
 - [A trace that ran past the horizon](a-trace-past-the-horizon.md)
+- [A value of the wrong type stopped a feed](a-value-of-the-wrong-type-in-a-feed.md)
 - [A waiting survivor showed no rollback](a-waiting-survivor-showed-no-rollback.md)
 - [A watch that names a table many times](watch-repeats-a-table.md)
 - [A why that skipped passing offers did not say so](searches-that-stop-early.md)
 - [A why-not about a route that had rested on a lie](old-route-rested-on-a-lie.md)
+- [A why-not did not name a liar on its path](a-false-belief-on-a-path-had-gone.md)
 - [A why-not missed the only change, or led with a cause that cured nothing](why-not-missed-a-better-rival.md)
 - [A why-not named what once ended a tuple](why-not-cures.md)
 - [A why-not stopped searching, and did not say so](why-not-stops-in-silence.md)
 - [A window left out its first millisecond](first-millisecond.md)
+- [A window within flapping named a change that had been undone](flapping-kept-an-undone-cause.md)
 - [A wiped quorum voted again](quorum-votes-again.md)
 - [A withdrawal that was sealed late](late-withdrawals.md)
 - [A worker denied a whole link](a-denied-link.md)
 - [A worker's tuple with no node was answered about the coordinator](worker-asked-of-the-coordinator.md)
 - [`accept-loss` for one damaged block gave up all before it](one-bad-block-accepted-all-history.md)
+- [`accept-loss` gave up a whole past for one block](a-hole-cost-the-whole-past.md)
 - [`accept-loss` left a node waiting for its silent witnesses](accept-loss-beside-silent-witnesses.md)
 - [Accepting the loss of a log's end gave up its whole past](a-lost-end-cost-the-whole-past.md)
 - [ADD-PATH beside EVPN gave invented prefixes](add-path-beside-evpn.md)
@@ -381,26 +425,36 @@ A patch beside an entry has the code that it discusses.
 - [After retention is raised](retention-raised.md)
 - [An abandoned branch won because it was longer](longer-branch-won.md)
 - [An absence was verified at a time whose writes were lost](absence-verified-in-a-lost-span.md)
+- [An absence was verified for a window, and checked only at its end](absent-for-only-a-part-of-the-window.md)
+- [An absent node had a gap at its excluded peer](an-absent-node-had-a-gap-at-its-excluded-peer.md)
 - [An accepted loss said `retry`](an-accepted-loss-said-retry.md)
 - [An accepted loss was only in the log](an-accepted-loss-was-only-in-the-log.md)
 - [An address in a value column, or a second address, meant a host route](address-in-a-value.md)
+- [An address was verified as never gone, on a liar's stale prefix](an-address-was-covered-by-a-lie.md)
 - [An allowance of nothing stopped a correct source](allowance-of-nothing.md)
 - [An attestation passed what signatures convict](attestations-passed-lies.md)
+- [An edited answer passed under an older label](an-edited-older-answer-passed.md)
 - [An exclusion was a cause by rules that no longer held](exclusion-before-a-rule-change.md)
 - [An idle tick as a cause](an-idle-tick-as-a-cause.md)
 - [An index had one state for a lookup, and another for a replay](two-states-in-one-index.md)
+- [An input that later directories hid](an-input-that-directories-hid.md)
 - [An interrupted `recover` stopped the sealing later](an-interrupted-recover-stopped-sealing.md)
 - [An old seal made a partial copy count as whole](ready-by-an-old-seal.md)
 - [An old socket ended a new session](an-old-socket-ended-a-new-session.md)
 - [An older roster file let a revoked operator back in](older-roster-file.md)
+- [An origin beside a blind configuration](an-origin-beside-a-blind-configuration.md)
 - [An outage made a partial copy count as whole](ready-after-an-outage.md)
 - [An unreadable block at an old rollback made every answer partial](old-rollback-made-later-gaps.md)
 - [An upgrade doubted a node's whole past](an-upgrade-doubted-a-whole-past.md)
 - [Answers that depended on their cells](answers-that-depended-on-cells.md)
 - [Any change of rules stopped the rerun](any-upgrade-stopped-the-rerun.md)
 - [Applications that had left kept their places](places-on-the-socket.md)
+- [Askers did not find an adopted log](adopted-copies-out-of-reach.md)
+- [Askers gave up after a sample](askers-gave-up-after-a-sample.md)
 - [`audit` was clean over the time that a rollback lost](audit-missed-a-skipped-span.md)
 - [`audit`, `changes` and `check` never gave up on busy cores](starved-check-never-ended.md)
+- [Batches without a lease were logged twice](batches-without-a-lease.md)
+- [Best paths that the daemon keeps from the tap](best-paths-kept-from-the-tap.md)
 - [BIRD's configuration was missed or misdated](birds-configuration-was-misdated.md)
 - [Both branches of a log stay readable](two-branches-stay-readable.md)
 - [Bounds that were stated and not kept](bounds-that-were-not-kept.md)
@@ -416,6 +470,7 @@ A patch beside an entry has the code that it discusses.
 - [`changes` missed the busiest prefix](changes-missed-the-busiest.md)
 - [`changes` offered to retry a log that was lost for good](changes-retried-a-lost-log.md)
 - [`changes` ranked keys below one that it had missed](changes-ranked-past-a-missing-key.md)
+- [`changes` read each page many times](changes-read-each-page-many-times.md)
 - [`changes` was complete over a lost span](changes-hid-a-loss.md)
 - [`check` exited 0 for false files](check-passed-false-files.md)
 - [Choices dropped by an accepted loss](choices-after-a-loss.md)
@@ -423,13 +478,17 @@ A patch beside an entry has the code that it discusses.
 - [Clocks that a liar kept apart stalled the seals for a minute](clocks-apart-stalled-the-seals.md)
 - [Clocks that were behind hid a rollback](clocks-behind-hid-a-rollback.md)
 - [Corrected clocks](corrected-clocks.md)
+- [Damaged parity was never made again](damaged-parity-stayed.md)
 - [Dask's data moved unseen](dask-data-moved-unseen.md)
 - [Data folders that everyone could read](readable-data-folders.md)
+- [Deleted files counted as copies](deleted-files-counted-as-copies.md)
 - [Discarded attributes were believed](discarded-attributes-were-believed.md)
 - [Doubt is the default](doubt-is-the-default.md)
 - [Dropped packets left no gap](dropped-packets-left-no-gap.md)
 - [Each restart of the notaries made an old rollback new](restarts-renewed-a-rollback.md)
 - [`effects` and `why-late` of an old change found nothing, and did not say why](nothing-before-the-lookback.md)
+- [`effects` dropped a renewal in the middle of a chain](effects-dropped-a-renewal.md)
+- [`effects` left out the choice that a change had unblocked](effects-left-out-an-unblocked-choice.md)
 - [`effects` passed a liar](effects-passed-a-liar.md)
 - [Effects under later rules](effects-under-later-rules.md)
 - [Every verb traces what it rests on](every-verb-traces-what-it-rests-on.md)
@@ -437,17 +496,21 @@ A patch beside an entry has the code that it discusses.
 - [Exports left out an answer's limits](exports-left-out-limits.md)
 - [False dates showed an arrived message as in flight](false-dates-hid-an-arrival.md)
 - [False notes behind a link](false-notes-behind-a-link.md)
+- [False notes hid a cut from why-not](false-notes-behind-a-cut-in-why-not.md)
 - [Fast clocks dated the era](fast-clocks-dated-the-era.md)
 - [Fast clocks deleted history](clocks-expire-nothing.md)
 - [Fast notaries in a fleet that knows better](fast-notaries.md)
 - [Former notaries](former-notaries.md)
 - [Founders that sealed a second history](founding-twice.md)
 - [Four faults in the trials of a lost selection](lost-selection-beside-a-liar.md)
+- [FRR gave its own address as the next hop](ipv6-next-hops-under-frr.md)
 - [Full spares kept an owner from one with room](full-spares-took-turns.md)
+- [Further kinds of wrong effects and causes](kinds-of-wrong-effects-and-causes.md)
 - [Gaps that were called permanent and then filled](false-permanent-gaps.md)
 - [`get` listed an invalid input, and named nobody](invalid-input-was-listed.md)
 - [Heartbeats under a key that had just been replaced](heartbeats-under-a-replaced-key.md)
 - [`history` of a retired node listed nothing](history-past-a-logs-end.md)
+- [Holds in observed tables](holds-in-observed-tables.md)
 - [Incidents were planted one seal at a time](incidents-planted-one-seal-at-a-time.md)
 - [IPv6 best paths were denied](a-family-that-the-tap-was-not-offered.md)
 - [IPv6 next hops of IPv4 routes were misread](ipv6-next-hops-were-misread.md)
@@ -459,6 +522,7 @@ A patch beside an entry has the code that it discusses.
 - [`lab` and `demo` panicked on a closed pipe](lab-panicked-on-a-closed-pipe.md)
 - [Large path identifiers were read as prefixes](large-path-identifiers-were-misread.md)
 - [Last night's job "was not found"](cleared-job-was-not-found.md)
+- [Later rosters changed past answers](later-rosters-changed-the-past.md)
 - [Later rosters opened and closed gaps in the past](members-of-the-wrong-time.md)
 - [Leaders kept failing over a retired node's head](disputed-heads.md)
 - [Leads that went missing](leads-that-went-missing.md)
@@ -466,8 +530,10 @@ A patch beside an entry has the code that it discusses.
 - [Lowering the hold time reset healthy links](shorter-hold-reset-idle-links.md)
 - [Many watchers stalled a node](watchers-stalled-a-node.md)
 - [Messages that waited out a pause](messages-that-waited-out-a-pause.md)
+- [Names, clocks and times that hid a gap](slips-that-hid-a-gap.md)
 - [New keys erased the memory of a rollback](new-keys-erased-a-rollback.md)
 - [New rules reworded old faults](faults-in-later-words.md)
+- [New rules were no cause of a wait or a choice](new-rules-were-no-cause.md)
 - [News that was kept back for over ten minutes hid its lead](old-news-hid-its-lead.md)
 - [No LOST line for a retired node](retired-and-cut-short.md)
 - [No metric counted the copies of a retired log](retired-logs-had-no-metric.md)
@@ -495,6 +561,8 @@ A patch beside an entry has the code that it discusses.
 - [Open: a false loss after a restore from a backup of the last seconds](open-false-loss-after-a-fresh-backup.md)
 - [Open: a halted node's drops bear the time of the halt](open-a-halted-nodes-dates.md)
 - [Open: a node that is cut off serves a revoked key](open-a-missed-revocation.md)
+- [Open: a node with an empty disk and a new key waits for a silent witness](open-a-rebuilt-node-waits-for-a-witness.md)
+- [Open: a silent spare slows every start](open-a-silent-spare-slows-a-start.md)
 - [Open: a true saved answer is not confirmed once its notaries are replaced](open-former-notaries.md)
 - [Open: blocks under a former key, with no proof that they were sealed](open-blocks-under-a-former-key.md)
 - [Other prefixes were verified beside a liar](other-prefixes-beside-a-liar.md)
@@ -511,14 +579,17 @@ A patch beside an entry has the code that it discusses.
 - [Real times after fast clocks](real-times-after-fast-clocks.md)
 - [Renewals hid the change](renewals-hid-the-change.md)
 - [`replace` dropped its own rows](replace-dropped-its-own-rows.md)
+- [`replace` invented changes](replace-and-spelling.md)
 - [Resets in a circle](resets-in-a-circle.md)
 - [Restored notaries voted at old heights although a node had shown a later seal](a-seat-on-the-way.md)
 - [Restores that look alike](restores-that-look-alike.md)
 - [`retire` did not name a log that had moved](retire-missed-a-moved-log.md)
 - [`roster add` warned of a quarantine](add-warned-of-a-quarantine.md)
+- [`roster apply` could not retire neighbours](apply-could-not-retire-neighbours.md)
 - [Roster changes that stopped the sealing](roster-changes-stop-sealing.md)
 - [Rules that give too much](runaway-rules.md)
 - [Saved renewals kept a withdrawn last route](renewals-kept-a-withdrawn-route.md)
+- [Saving a proof unpacked every part](saving-unpacked-every-part.md)
 - [Sealing on slow disks](slow-disks.md)
 - [Sealing stopped once every notary was rebuilt with a new key](rebuilt-notaries-stopped-sealing.md)
 - [Searches went through a lost span as if it were quiet](searches-passed-a-lost-span.md)
@@ -530,8 +601,10 @@ A patch beside an entry has the code that it discusses.
 - [Slow askers, and times in suggested commands](slow-askers-and-suggested-times.md)
 - [Slow clients hung a gateway](slow-clients.md)
 - [Slow transfers got small questions refused](slow-transfers-refused-small-questions.md)
+- [`status` had nothing to say of empty notaries](status-had-nothing-to-say-of-empty-notaries.md)
 - [`status` showed a roster that no node had](status-showed-an-unsent-roster.md)
 - [`status` showed an earlier horizon after a restore](status-went-back.md)
+- [Taking back a choice that was never made counted as a change](a-choice-that-was-never-made-went.md)
 - [Taking out the last 0.2.0 node could stop the sealing](last-old-node-stopped-the-sealing.md)
 - [Tests that failed by chance, or could not fail](tests-that-raced.md)
 - [The access log missed requests](the-access-log-missed-requests.md)
@@ -543,8 +616,10 @@ A patch beside an entry has the code that it discusses.
 - [The exclusion of the last origin, behind an older withdrawal](exclusion-behind-an-older-withdrawal.md)
 - [The history checker could fail by chance](history-checker-races.md)
 - [The longest messages blinded the tap](the-longest-messages-blinded-the-tap.md)
+- [The lost log of a retired node said `retry` for good](a-retired-log-said-retry-for-good.md)
 - [The new command got no complete answer from nodes of 0.2.0](new-command-distrusted-old-nodes.md)
 - [The page called a fleet healthy that lacked copies](page-hid-missing-copies.md)
+- [The page cut an event's effects short](effects-of-an-event-on-the-page.md)
 - [The page left out what the command showed](the-page-shows-the-commands-lines.md)
 - [The page said something else than the command](page-agrees-with-command.md)
 - [The past was judged by the latest rules](the-past-by-its-own-rules.md)
@@ -553,7 +628,10 @@ A patch beside an entry has the code that it discusses.
 - [The row of a node that was rotated while it was down did not return](rotated-row-did-not-return.md)
 - [The screen of `why` left out a send that was not taken](screen-left-out-an-untaken-send.md)
 - [The search for a paused worker spoiled two kinds of answer](standstill-of-an-idle-node.md)
+- [The second history vouched for the first](the-second-history-vouched-for-the-first.md)
 - [The signature equation against published vectors](signatures-against-published-vectors.md)
+- [The silent caps of `why-not`, and its last wrong seeds](why-not-caps-and-seeds.md)
+- [The tainted list left out what a lie removed](tainted-left-out-removals.md)
 - [The trials of a lost selection ran out before they came to the filter](trials-ran-out-before-the-filter.md)
 - [Three full witnesses stopped a healthy owner](full-witnesses.md)
 - [Three holes in asking the fleet for the time](fast-notaries-broken.md)
@@ -562,6 +640,7 @@ A patch beside an entry has the code that it discusses.
 - [Time and blame at the wrong node](time-at-the-wrong-node.md)
 - [Too long a line blocked its sender](long-line-blocked-its-sender.md)
 - [Tracing the last seeds of 0.4.0](tracing-the-last-seeds.md)
+- [True answers that 0.4.0 saved were `REVISED`](true-saved-answers-were-revised.md)
 - [Two changes in one tick](changes-in-one-tick.md)
 - [Two clusters with one identity](one-identity-twice.md)
 - [Two commands could fork the roster during an upgrade](forks-during-an-upgrade.md)
@@ -590,9 +669,12 @@ A patch beside an entry has the code that it discusses.
 - [`why-not --gone` said that a prefix never went, although it did](gone-named-a-prefix-that-went.md)
 - [`why-not` gave a gap where a rule would cite too many causes](too-wide-rule-unexplained.md)
 - [`why-not` left out the exclusion of a node that only passed a route on](exclusion-on-the-way.md)
+- [`why-not` never named a change of rules](why-not-omitted-a-change-of-rules.md)
+- [`why-not` omitted what kept a choice at its old value](a-block-on-a-stale-choice.md)
 - [`why-not` skipped trials in a fleet of over 16](the-same-trials-in-any-fleet.md)
 - [Witnesses under overload](witnesses-under-overload.md)
 - [Writes below many holes did not come back](writes-below-many-holes.md)
+- [Writes came back up to 16 s after `recover`](late-writes-waited-for-a-pause.md)
 - [Writes dated ten seconds early](writes-dated-early.md)
 - [Writes from before a rotation were not restored](restored-across-a-rotation.md)
 - [Writes were confirmed with every copy in one rack](all-copies-in-one-rack.md)

@@ -7,35 +7,40 @@
 
 | seeds | what breaks |
 |---|---|
-| `sim` 9300001051, 6600000218; 8250001134 with `--lie random` | A large answer misses a liar that a small one names. |
-| `sim` 9630000526, 7037337908; perhaps 6600000156, 6600000224, 6600000290, 6600000304, 6600000308 | `recover` doubts a node that kept its disk. |
-| `sim` 9410010016, 9410000337 | `effects` leaves out an effect; a verified step hangs only from a false one. Untraced. Both hold under 0.4.0, whose runs and judges differ. |
-| `sim` 9410000122 with `--lie random` | A liar's needless renewal in a change of rules is verified, as in 0.4.0. |
-| `sim` 9410010418 with `--lie random` | The answer depends on which steps share a cell, as in 0.4.0. |
-| `sim` 9410000100; 9410010042 with `--lie random` | After a rollback, an event past the log's end has a gap that says `retry`. |
-| `rr` 10000500470, 10000500712 | `why` omits a needed change, or what ended an attempt. |
-| `sim` 5100000022 | An answer under a seal of former notaries is refused offline. Not tried on real processes. |
-| `sim` 6600000152, 6600000272 | Did not end in 60 s on busy cores. |
-| `rr` 612060004; `rr16` 612220061 | `why-not` omits one of several cures. |
-| `rr` 96000961, 97000967; `rr16` 612010228, 612070004, 612160102 | `why-not` has a wrong outcome or a bystander. 97000967 and 612160102 are in no test. |
-| `rr` 97000260, 612230082, 612180112 | `effects` or `why-late` goes by a value that stood for milliseconds. |
-| sequence `21 expire:4 restore-notaries:7 rebuild:7 rotate:6 recover-forgetting:6 damage:7` | A whole log is lost, and `--trust-tail` does not help. Untraced. |
-| sequence `229 damage:3 compact:3` | Damage to the last sealed block in every copy loses the log, while `/ready` gives 200. |
-| `tools.history run --nodes 10 --seconds 100`: 88200, 88212 | A verified send in flight is gone when asked again. Two staged tries did not repeat it. |
-| the same: 88202, 88204, 88100 | Not rerun. The first is probably mended by the fix for a rotation beside a cut; the second is a seventh copy. |
+| `sim` 20000002444, 20000002526, 20000002548, 20000002692, 20000002712, 20000002742 | `recover` doubts a sound log, in 8 of 446 runs. Untraced; probably the survivor that was down during the restore. |
+| `sim` 20000001461 with `--lie random` | A large answer misses a liar that a small one names. |
+| `sim` 20000000669, 20000001413, 20000002085, 20000000581 with `--lie random` | A partial answer verifies too much; leads differ; a verified reset that the judge cannot link. Untraced. |
+| `sim` 20000002028, 20000000222, 12000002272; 20000002701 with `--lie random` | A gap with no cause. Untraced. Seed 21000 of the test of every verb showed the last kind once. |
+| `sim` 12000001894, 20000000248 | The gap "readmission notes no end". Probably the judge lacks that cause. |
+| `sim` 6600000152, 6600000272, 6651200028, 6651200052, 20000002579, 20000002831 | Did not end on busy cores. |
+| `rr` 96000961, 97000967, 25000000395, 25000000986; `rr16` 612010228 | `why-not` has a wrong outcome, a bystander or too few causes. |
+| `rr` 25000000662, 25000000941, 5120000087; `rr16` 24000000769 | `why-not` has a bystander. In no test. |
+| `rr` 97000260, 20008002434, and the cases in `counterfactuals/known_issues` | Other verbs have a bystander or omit a change. |
+| sequence `2578 wipe-keepers:3 restore-behind:2 damage:2 rotate:2 recover-naming-one:2` | A silent loss. |
+| sequences `2177 quarantine:9 restart:1 retire:9 restore-notaries:9 damage:9`, `3065 quarantine:2 restore-behind:4 damage:2`, `3128 quarantine:5 restore-beside-stale-disks:7 restore-beside-late-disk:8 damage:5`, `47140 damage:3 restore-beside-late-disk:4 retire:3`, `47175 damage:3 restart:3 restore-beside-late-disk:4` | A gap that cannot fill says `retry`. |
+| sequences `2405 retire:8 wipe-keepers:6 rotate:6`, `2637 recover-with-times:7 damage:0 restore-beside-stale-disks:9 rebuild:0`, `413 rotate:0 restart:3 rebuild:2 restore-beside-late-disk:0 wipe-keepers:0 rotate:0` | A write needs `--trust-tail`. |
+| sequences `2442 wipe-keepers:6 retire:6 restore-beside-stale-disks:7 quarantine:5 wipe-keepers:4`, `47427 wipe-keepers:0 restore-one:1 replace-disks:0 racks:0` | The manual leads to no ready fleet. Untraced. |
+| `tools.history run --nodes 10 --seconds 100`: 5120013, 5120004 | `get` at a liar has a gap for an earlier loss, untraced; a gateway's false gap after a total loss. |
+| the same: 88200, 88212, 88202, 88204, 88100, 5120001, 5120012 | Probably mended, and not rerun. |
 | promise check 510737871 | Not rerun: a false cost with no liar named after a backup, and a horizon 20 s behind after all notaries are restored. |
-| promise check 771203 | On overloaded cores, the horizon stood for 46 s after a partition healed. `congestion.rs` wants 8 round trips, and a committee of 7 has 6 peers. |
+| promise check 771203 | The horizon stood for 46 s. Probably mended in `congestion.rs`, and not rerun. |
 
 ## Read or seen once, and not attempted
 
-- Answers: a misdated commitment in a cell, a false tick and lies behind leads go unnamed. A third node's unchecked note can excuse a gap. An expired signature turns an answer partial. An event id names another record after a rollback.
-  `rotate` clears a liar from `status`. `Graph::slice`, `longest_transit_ms` and `add_dependents_at` still go by later rules. `why` within flapping can name an undone change, and gives no lead to a withdrawal at a silent node.
-- Availability: a lying leader can leave out all notes, a lying keeper holds up a restored node, and `effects` of a link that came up can run out of time. An overloaded gateway is slow to refuse beside a large question.
-  No test has a false gateway that sends a proof in parts. A check of a time that may be real or the cluster's takes a refusal for ambiguity. `status` twice gave an earlier horizon than the call before.
+- Data: the era for a running node's lost end may hide an earlier restore. A forgotten later backup may stay hidden if a second restore follows. Idle nodes wrote 40% more bytes than at 3682a922, once.
+  `audit` reads nothing if its window begins in expired time. An emptied notary reports a false margin.
+- Answers: a false tick and lies behind leads go unnamed. An expired signature turns an answer partial. An offline `rotate` still clears a liar. A later retirement stops a why-not from checking that peer,
+  and trials outside why-not still take in later rules. `why` gives no lead to a withdrawal at a silent node. `effects` stays partial beside a retired neighbour. `why-not` of a stale choice lists healthy replicas after the true cause.
+- Availability: a lying keeper holds up a restored node, and a lying leader can leave out the notes of a few nodes. A check of a time that may be real or the cluster's takes a refusal for ambiguity.
+  `status` can give a horizon 0.3 s earlier than the call before.
 - Feeds: `get` shows a cut AS path with no mark. A late tap guesses a session's families. BIRD's `configure` with another file is not seen. A route that arrives with 65535:6 was missing from `route`,
-  and under FRR's `graceful-shutdown` one had local-pref 0. A `Feed` without a lease repeats batches after its node restarts.
+  and under FRR's `graceful-shutdown` one had local-pref 0. Dask's `why-late` counted a later move of a result as a wait. nginx's default limit of 1 MB breaks the page's export of a large answer.
 
 ## Sweeps that are owed
 
-All sequences of four steps and 5,000 seeds of them; 20,000 simulator seeds; 200,000 random questions, whose judge has yet to learn addresses and observed tables;
-every verb beside every lie through a gateway; 50 history runs in a row; and a test that compares each complete `get` with all three daemons under pauses and kills.
+| sweep | run so far, on changing builds |
+|---|---|
+| All sequences of four steps, and 5,000 seeds | All of two steps, 3,900 of 29,791 of three, and 2,900 seeds |
+| 20,000 simulator seeds | 9,169, of which 43 broke |
+| 200,000 random questions, with observed tables | 110,000 without those, of which 31 were wrong |
+| 50 history runs in a row | 14, of which 7 failed |
