@@ -427,6 +427,7 @@ A patch beside an entry has the code that it discusses.
 - [An absence was verified at a time whose writes were lost](absence-verified-in-a-lost-span.md)
 - [An absence was verified for a window, and checked only at its end](absent-for-only-a-part-of-the-window.md)
 - [An absent node had a gap at its excluded peer](an-absent-node-had-a-gap-at-its-excluded-peer.md)
+- [An accepted loss hid a restore](an-accepted-loss-hid-a-restore.md)
 - [An accepted loss said `retry`](an-accepted-loss-said-retry.md)
 - [An accepted loss was only in the log](an-accepted-loss-was-only-in-the-log.md)
 - [An address in a value column, or a second address, meant a host route](address-in-a-value.md)

@@ -22,6 +22,7 @@
 | sequences `2442 wipe-keepers:6 retire:6 restore-beside-stale-disks:7 quarantine:5 wipe-keepers:4`, `47427 wipe-keepers:0 restore-one:1 replace-disks:0 racks:0` | The manual leads to no ready fleet. Untraced. |
 | `tools.history run --nodes 10 --seconds 100`: 5120013, 5120004 | `get` at a liar has a gap for an earlier loss, untraced; a gateway's false gap after a total loss. |
 | the same: 88200, 88212, 88202, 88204, 88100, 5120001, 5120012 | Probably mended, and not rerun. |
+| `lab bench incident` on 300 nodes, 831462 | On a busy host, 15 of 200 questions were refused and the median was 1.9 s, against 62 ms under 0.4.0. Perhaps a regression. |
 | promise check 510737871 | Not rerun: a false cost with no liar named after a backup, and a horizon 20 s behind after all notaries are restored. |
 | promise check 771203 | The horizon stood for 46 s. Probably mended in `congestion.rs`, and not rerun. |
 
@@ -35,6 +36,8 @@
   `status` can give a horizon 0.3 s earlier than the call before.
 - Feeds: `get` shows a cut AS path with no mark. A late tap guesses a session's families. BIRD's `configure` with another file is not seen. A route that arrives with 65535:6 was missing from `route`,
   and under FRR's `graceful-shutdown` one had local-pref 0. Dask's `why-late` counted a later move of a result as a wait. nginx's default limit of 1 MB breaks the page's export of a large answer.
+- Judges: none checks that a burst about an address was ever its longest match. The test of damaged lines takes a lease's `since` from the parser. Three that accept more have had no second reader:
+  `has_left_unsealed` in `tools/history`, `may_be_overwritten` in the sequences, and "names no cure" for random rules.
 
 ## Sweeps that are owed
 

@@ -21,10 +21,9 @@ pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
         .chain(&proven.root_causes)
         .chain(saved.waits.iter().flatten().map(|it| &it.vertex));
     let is_proven = |old: &Vertex| {
-        let cites_it = |id| new.get(id).is_some_and(|it| it.causes.contains(&old.id));
         new.get(&old.id).is_some_and(|new| {
             says_no_more(old, new, &proven.question.verb)
-                && (old.behind == new.behind || old.behind.as_ref().is_none_or(cites_it))
+                && (old.behind == new.behind || old.behind.is_none())
         })
     };
     conclusions(saved, &old) == conclusions(proven, &new)

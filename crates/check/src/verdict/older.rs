@@ -6,7 +6,6 @@
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
 use inquest_roster::NodeId;
-use inquest_rules::Pattern;
 
 use super::graph::{Body, Graph, Id, Trust};
 use crate::answer::{self, Kind};
@@ -107,35 +106,18 @@ impl Graph<'_> {
         }
     }
 
-    /// A record's causes are those that it cites. Those of an absence are absences that its node's rules lack.
-    fn is_borne_out(&mut self, effect: usize, cause: usize) -> bool {
+    /// A record's causes are those that it cites. An absence may also rest on that of its own key.
+    fn is_borne_out(&self, effect: usize, cause: usize) -> bool {
         match (&self.vertices[effect].body, &self.vertices[cause].id) {
             (Body::Step(step), &Id::Record(node, position)) => {
                 node == self.vertices[effect].id.node() && step.causes().contains(&position)
             }
-            (Body::Absence, _) => self.is_lacked_by(cause, effect) == Some(true),
+            (Body::Absence, Id::Absent(holder, lacked)) => {
+                matches!(&self.vertices[effect].id, Id::Absent(node, keys)
+                    if holder == node && **lacked == keys.keys_only())
+            }
             _ => false,
         }
-    }
-
-    fn is_lacked_by(&mut self, cause: usize, effect: usize) -> Option<bool> {
-        let [Id::Absent(holder, lacked), Id::Absent(node, keys)] =
-            [cause, effect].map(|at| self.vertices[at].id.clone())
-        else {
-            return None;
-        };
-        let program = self.program_at(node, self.question.scope.to, Some(effect))?;
-        let covers = |read: &Pattern| {
-            let mut values =
-                program.pattern_values(read).into_iter().zip(program.pattern_values(&lacked));
-            (read.table(), read.is_outgoing()) == (lacked.table(), lacked.is_outgoing())
-                && values.all(|(read, lacked)| read.is_none() || read == lacked)
-        };
-        let is_read = program.read_for(node, &keys.keys_only()).iter().any(covers);
-        Some(
-            holder == node
-                && (*lacked == keys.keys_only() || is_read && !program.is_negated(lacked.table())),
-        )
     }
 }
 

@@ -16,8 +16,11 @@ const SAVED: &[u8] = include_bytes!("older/0.4.0.jsonl.zst");
 /// Those that were labelled true, and whose conclusions a later fix has shown to be wrong.
 const WRONG_AFTER_ALL: &[&str] = &[];
 
-/// True ones, for which today's search reads a page that 0.4.0 did not.
-const SHORT_PROOFS: [&str; 8] = [
+/// True ones, for which today's search reads a page that 0.4.0 did not, or does not draw one of their edges.
+const SHORT_PROOFS: [&str; 11] = [
+    "why why-503304868",
+    "why-late why-late-504468427",
+    "why-not rr-22-98a1b4",
     "why-not address-9af505",
     "why-not observed.effects_waits_holders_and_stays-1-f40242",
     "why-not why-not-328657799",
@@ -87,7 +90,11 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
         it.vertices.push(stranger.clone());
     };
     let link = stage.why(2, "link(r-1)").vertices.remove(0);
-    let forgeries: [&dyn Fn(&mut Answer); 16] = [
+    let forgeries: [&dyn Fn(&mut Answer); 17] = [
+        &|it| {
+            let (root, cause) = (it.vertices[0].id.clone(), it.vertices[0].causes[0].clone());
+            it.vertices.iter_mut().find(|it| it.id == cause).unwrap().behind = Some(root);
+        },
         &|it| it.searched_from = Some("r-1 forged this route".to_owned()),
         &|it| it.vertices.push(it.vertices[1].clone()),
         &|it| it.limits.push("r-1 forged this route".to_owned()),

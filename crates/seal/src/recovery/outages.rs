@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use inquest_check::LostSpan;
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Rosters, Time};
+use itertools::Itertools;
 
 use super::Orders;
 use super::survey::{KnownCopy, KnownLog, Survey};
@@ -56,11 +57,11 @@ impl Outages {
             > survey.replies.len() / 2;
         let era = rosters.era().filter(|_| is_era_sealed).map(|(_, era)| era.time);
         // Unless that era was signed for another reason, by an operator who had yet to name the restore.
+        let is_for_one_log = doubts_one_log_at_most(rosters);
         let is_overlooked = |outage: &LostSpan| {
             orders.restored.iter().any(|&node| {
-                breaks[&node].last().is_some_and(|it| {
-                    it.from > Time(0)
-                        && it.until != OPEN
+                breaks[&node].iter().rev().enumerate().any(|(later, it)| {
+                    (is_for_one_log || later == 0 && it.from > Time(0))
                         && overlap(it, outage)
                         && rosters.doubt_about(node, it.from.plus_ms(1)).is_none()
                         && Some(it.until) < era
@@ -171,6 +172,13 @@ impl Outages {
         let resumed = resumed.unwrap_or(outage.from).min(ended.unwrap_or(OPEN));
         (backup.unwrap_or(outage.from), resumed)
     }
+}
+
+/// Whether the last era is like those that accept a loss.
+fn doubts_one_log_at_most(rosters: &Rosters) -> bool {
+    let Some((version, _)) = rosters.era() else { return false };
+    let older = rosters.up_to(version - 1).map(|it| it.doubts().to_vec()).unwrap_or_default();
+    rosters.doubts().iter().filter(|it| !older.contains(it)).map(|it| it.node).all_equal()
 }
 
 /// Of the branch that the owner has, or else of the latest. A log that ends before `recent` stands still.
