@@ -8,4 +8,4 @@
 
 **Fix.** An era that doubts one log at most settles no outage or founding in which a named node has a break without a doubt.
 
-**Test.** Only the tester's two runs on real processes. A test in the repository is owed.
+**Test.** `an_era_that_overlooked_the_restore_hides_no_forgotten_node`. The new founding was tried only on real processes.

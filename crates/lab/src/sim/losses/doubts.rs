@@ -103,16 +103,21 @@ fn one_name_is_enough_for_every_restored_node_to_get_its_gap() {
 
 #[test]
 fn an_era_that_overlooked_the_restore_hides_no_forgotten_node() {
-    let mut trial = Trial::of_plain_node(7);
-    trial.back_up_all();
-    trial.run(5_000);
-    trial.confirm_writes();
-    trial.seal_a_second_history(Stop::Restore, &[]);
-    let mut orders = trial.orders();
-    orders.restored.remove(&trial.owner);
-    trial.recover_by(&Orders::default());
-    trial.recover_by(&orders);
-    trial.assert_losses_are_gaps(false);
+    for restarts in [false, true] {
+        let mut trial = Trial::of_plain_node(7);
+        trial.back_up_all();
+        trial.run(5_000);
+        trial.confirm_writes();
+        trial.seal_a_second_history(Stop::Restore, &[]);
+        let mut orders = trial.orders();
+        orders.restored.remove(&trial.owner);
+        trial.recover_by(&Orders::default());
+        if restarts {
+            trial.seal_a_second_history(Stop::Kill, &[]);
+        }
+        trial.recover_by(&orders);
+        trial.assert_losses_are_gaps(false);
+    }
 }
 
 #[test]
