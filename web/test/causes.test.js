@@ -54,6 +54,7 @@ test("an event's id works with other questions, and one past the log's end is no
   assert.match(await text("#problem, #verdict"), /2 still lost, 1 still live/);
   await open(url, { verb: "status" });
   await ask({ verb: "effects", tuple: changes[1].id });
+  assert.match(await text("#problem, #verdict"), /Effects of this change at r-1/);
   assert.match(await text("main"), /link\(r-0, 50\).*r-3/s);
   await open(url, { verb: "status" });
   await ask({ verb: "history", tuple: changes[1].id });
