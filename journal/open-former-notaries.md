@@ -2,6 +2,8 @@
 
 **How it shows.** `check` exits 3 with the latest roster once too few of the seal's signers keep their keys: `known_issue_a_saved_answer_is_confirmed_after_its_notaries_get_new_keys`.
 
+In reach of the cluster, `check` now [asks again](a-wrong-older-answer-exited-0.md), and confirms it.
+
 **Why no offline check can do better.** Take two runs with the same roster changes. In one, `r-0` originated P and an operator saved that answer. In the other it originated Q, and later `r-0` and the
 holders of the replaced keys sign a log and a seal with P. The file and the roster are the same, byte for byte. A check that confirms the first confirms a past that never was.
 `a_second_past_from_former_notaries_is_not_confirmed_…` builds both files. So the roster would have to depend on what was sealed.

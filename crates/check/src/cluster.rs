@@ -1,6 +1,5 @@
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use inquest_log::notes::{NoteShelf, Plan};
 use inquest_log::{Read, Unread};
@@ -22,6 +21,8 @@ pub struct Cluster {
     memo: Memo,
     notes: Arc<NoteShelf>,
     older_proof: Option<Arc<OlderProof>>,
+    /// Set if that is held only to the standard of its own checker.
+    is_lenient: bool,
     pub(crate) highest_cap: usize,
 }
 
@@ -30,7 +31,6 @@ pub struct Cluster {
 struct OlderProof {
     checker: u32,
     drawing: Drawing,
-    has_lacked_pages: AtomicBool,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -60,6 +60,7 @@ impl Cluster {
             memo: Memo::default(),
             notes,
             older_proof: None,
+            is_lenient: false,
             highest_cap: usize::MAX,
         })
     }
@@ -80,10 +81,16 @@ impl Cluster {
     }
 
     /// For the check of one file that an earlier checker saved. It shares no findings with other questions.
-    pub(crate) fn for_proof_of(self, checker: u32, saved: &crate::Answer) -> Self {
-        let (drawing, has_lacked_pages) = (Drawing::of(&saved.vertices, &self), false.into());
-        let older_proof = Some(Arc::new(OlderProof { checker, drawing, has_lacked_pages }));
+    pub(crate) fn for_answer_of(self, checker: u32, saved: &crate::Answer) -> Self {
+        let drawing = Drawing::of(&saved.vertices, &self);
+        let older_proof = Some(Arc::new(OlderProof { checker, drawing }));
         Self { older_proof, memo: Memo::default(), ..self }
+    }
+
+    /// The same, but newer checks go only as far as the file's pages. Such a verdict confirms nothing: it only
+    /// tells a file that is short of pages from one that its pages contradict.
+    pub(crate) fn lenient(self) -> Self {
+        Self { is_lenient: true, memo: Memo::default(), ..self }
     }
 
     /// What that file shows.
@@ -91,15 +98,19 @@ impl Cluster {
         Some(&self.older_proof.as_ref()?.drawing)
     }
 
-    /// Whether the proof under check is to be drawn as it was before that checker.
-    pub(crate) fn is_proof_before(&self, checker: u32) -> bool {
+    /// Whether the answer is to be drawn as it was before that checker. This must change no conclusion.
+    pub(crate) fn is_drawn_before(&self, checker: u32) -> bool {
         self.older_proof.as_ref().is_some_and(|it| it.checker < checker)
     }
 
-    /// Whether a check that checker `first` added may do without a page that it lacks. That is noted.
+    /// Whether a [lenient](Self::lenient) check is to go as it went before that checker.
+    pub(crate) fn is_proof_before(&self, checker: u32) -> bool {
+        self.is_lenient && self.is_drawn_before(checker)
+    }
+
+    /// Whether a check that checker `first` added may do without a page that it lacks.
     pub(crate) fn may_lack_pages(&self, first: u32) -> bool {
-        let proof = self.older_proof.as_ref().filter(|it| it.checker < first);
-        proof.inspect(|it| it.has_lacked_pages.store(true, Relaxed)).is_some()
+        self.is_proof_before(first)
     }
 
     /// What checker `first` was the first to read, or the default if an older proof lacks its pages.
@@ -108,11 +119,6 @@ impl Cluster {
             Err(Unread::Missing(_)) if self.may_lack_pages(first) => Ok(T::default()),
             read => read,
         }
-    }
-
-    /// Whether any has.
-    pub(crate) fn has_lacked_pages(&self) -> bool {
-        self.older_proof.as_ref().is_some_and(|it| it.has_lacked_pages.load(Relaxed))
     }
 
     /// What all questions under this cluster and its clones share.
@@ -139,6 +145,7 @@ impl Cluster {
             memo: self.memo.clone(),
             notes: self.notes.clone(),
             older_proof: self.older_proof.clone(),
+            is_lenient: self.is_lenient,
         })
     }
 

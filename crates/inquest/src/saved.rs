@@ -1,4 +1,4 @@
-//! `check` and `show`: saved files, offline.
+//! `check` and `show`: saved files.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -8,7 +8,7 @@ use inquest_check::answer::Accusation;
 use inquest_check::{Answer, Checked, Cluster, Content, Match, check_file};
 use inquest_net::{Dir, read_rosters};
 use inquest_query::screen::{Screen, fault_in_full};
-use inquest_query::{Verb, export, in_front, unless_starved};
+use inquest_query::{Asker, Verb, export, in_front, unless_starved};
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -18,7 +18,7 @@ use crate::{ask, exit};
 #[derive(clap::Args)]
 pub struct Check {
     file: PathBuf,
-    /// The roster to trust [default: the one in --dir]
+    /// Trust this roster, and never ask the cluster [default: the one in --dir]
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
 }
@@ -46,13 +46,23 @@ enum Format {
 }
 
 pub async fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    let may_ask = args.roster.is_none();
     let trusted = Cluster::new(read_rosters(&args.roster.unwrap_or_else(|| dir.roster_path()))?)?;
     let checking = in_front(move || {
         let checked = check_file(read_text(&args.file)?.as_bytes(), &trusted);
         let checked = checked.with_context(|| format!("{} does not check", args.file.display()))?;
         anyhow::Ok((checked, trusted))
     });
-    let (checked, trusted) = unless_starved(Instant::now(), checking).await??;
+    let (mut checked, trusted) = unless_starved(Instant::now(), checking).await??;
+    // A folder without an operator's key is a third party's.
+    if let Some(file) = checked.unconfirmed.as_ref().filter(|_| may_ask)
+        && let Ok(asker) = Asker::open(dir)
+    {
+        match asker.ask_again(file).await {
+            Ok(new) => checked.compare_with(new.answer),
+            Err(error) => exit::complain(&format!("The cluster could not be asked again: {error}")),
+        }
+    }
     if json {
         exit::print_json(&checked_json(&checked, &trusted))?;
     } else {
@@ -73,9 +83,7 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         "roster_version": checked.rosters.latest().version,
         "faults": faults(checked),
     });
-    if let Content::Answer { answer, saved_by, has_former_notaries, lacks_newer_checks } =
-        &checked.content
-    {
+    if let Content::Answer { answer, saved_by, has_former_notaries } = &checked.content {
         report["digest"] = json!(answer.digest);
         report["complete"] = json!(answer.complete);
         report["missing"] = json!(answer.missing);
@@ -83,7 +91,8 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         report["former_key"] = json!(checked.matches == Match::FormerKey);
         report["doubted"] = json!(checked.matches == Match::Doubted);
         report["former_notaries"] = json!(has_former_notaries);
-        report["lacks_newer_checks"] = json!(lacks_newer_checks);
+        report["lacks_newer_checks"] = json!(checked.matches == Match::Unchecked);
+        report["asked_again"] = json!(was_asked_again(checked));
     }
     if let Content::Evidence { is_under_former_key, .. } = checked.content {
         report["former_key"] = json!(is_under_former_key);
@@ -97,6 +106,15 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
     let mut text = match checked.matches {
         Match::Exact | Match::Redrawn if checked.is_confirmed() => format!("VALID   {against}\n"),
         Match::Exact | Match::Redrawn => format!("UNSURE  {against}\n"),
+        Match::Unchecked => format!(
+            "UNSURE  {against}\nCHECKS  it meets the standard of the release that saved it, but its proof lacks the pages for\n        newer checks, which could find a liar or another cause. Check it in reach of the cluster,\n        without --roster\n"
+        ),
+        Match::Repeated => format!(
+            "VALID   {against}\nAGAIN   its own proof is no longer enough, but the cluster gives the same answer\n"
+        ),
+        Match::Refuted => format!(
+            "REVISED {against}\nAGAIN   its proof does not confirm it, and the cluster gives another answer, which is below\n"
+        ),
         Match::Reworded if checked.is_confirmed() => format!(
             "VALID   {against}\nWORDS   the file words some things differently; these are from its proof\n"
         ),
@@ -119,21 +137,20 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
             "ROSTER  that is version {held}; the file adds up to {used}, signed by the same root key\n"
         );
     }
-    if let Content::Answer { answer, saved_by, has_former_notaries, lacks_newer_checks } =
-        &checked.content
-    {
+    if let Content::Answer { answer, saved_by, has_former_notaries } = &checked.content {
         text += &format!("SAVED   by {saved_by}; digest {}\n", answer.digest);
-        if *has_former_notaries {
+        if *has_former_notaries && !was_asked_again(checked) {
             text += &format!(
                 "SEAL    by former notaries, so whoever has their old keys could have made all of this; that\n        it is the cluster's past is only {saved_by}'s word. Ask again for a new proof\n"
             );
         }
-        if *lacks_newer_checks {
-            text += "CHECKS  an earlier release saved it, so newer checks, and the search for further causes or effects,\n        went only as far as its pages go; ask again for a proof that has them all\n";
-        }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }
     faults(checked).iter().fold(text, |text, fault| text + "\n" + &fault_in_full(fault))
+}
+
+fn was_asked_again(checked: &Checked) -> bool {
+    matches!(checked.matches, Match::Repeated | Match::Refuted)
 }
 
 fn faults(checked: &Checked) -> &[Accusation] {

@@ -5,7 +5,7 @@ use inquest_check::answer::Stats;
 use inquest_check::seal::Header;
 use inquest_check::{
     Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject,
-    save_answer,
+    Unconfirmed, save_answer,
 };
 use inquest_find::Outlet;
 use inquest_net::{
@@ -178,7 +178,12 @@ impl Asker {
         outlet: Option<Arc<dyn Outlet>>,
     ) -> Result<Inquiry, AskError> {
         let span = debug_span!("question", id = rand::random::<u32>());
-        self.walk_under_seal(question, watch, outlet).instrument(span).await
+        self.walk_under_seal(question, watch, outlet, None).instrument(span).await
+    }
+
+    /// Asks the question of a saved answer, and also checks all that the file shows.
+    pub async fn ask_again(&self, file: &Unconfirmed) -> Result<Inquiry, AskError> {
+        self.walk_under_seal(file.question.clone(), |_| {}, None, Some(file)).await
     }
 
     async fn walk_under_seal(
@@ -186,13 +191,14 @@ impl Asker {
         question: Question,
         mut watch: impl FnMut(Stage),
         outlet: Option<Arc<dyn Outlet>>,
+        file: Option<&Unconfirmed>,
     ) -> Result<Inquiry, AskError> {
         debug!(verb = question.subject.verb(), "began");
         let Inner { pinned, walker, .. } = &*self.0;
         let is_dated = !matches!(question.subject, Subject::Event { .. });
         let newest =
             if is_dated { self.seal_to_answer(&question).await? } else { self.seal().await? };
-        let cluster = self.cluster();
+        let cluster = file.map_or(self.cluster(), |it| Arc::new(it.drawn_in(&self.cluster())));
         let seal = if is_dated {
             self.check_retention(question.scope.from, &newest)?;
             pinned.choose(&newest, &cluster, question.scope.to)

@@ -4,17 +4,17 @@
 use foldhash::{HashMap, HashSet};
 
 use crate::Answer;
-use crate::answer::{Kind, Vertex};
+use crate::answer::{Kind, Status, Vertex};
 
 /// `proven` has those of the file's vertices and edges that its proof bears out.
 pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
-    let [old, new] = [saved, proven]
+    let [saved_ids, new] = [saved, proven]
         .map(|it| HashMap::from_iter(it.vertices.iter().map(|vertex| (&vertex.id, vertex))));
     let is_forward = proven.question.verb == "effects";
-    let effects = proven.vertices.iter().filter(|it| is_forward && !it.is_renewal());
+    let matters = |it: &&Vertex| is_forward && !it.is_renewal() || it.status != Status::Verified;
     let linked =
         saved.vertices.iter().flat_map(|it| it.causes.iter().chain(&it.trigger).chain(&it.behind));
-    let mut needed = effects
+    let mut needed = (proven.vertices.iter().filter(matters))
         .map(|it| &it.id)
         .chain(linked)
         .chain(&proven.root)
@@ -22,16 +22,16 @@ pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
         .chain(saved.waits.iter().flatten().map(|it| &it.vertex));
     let is_proven = |old: &Vertex| {
         new.get(&old.id).is_some_and(|new| {
-            says_no_more(old, new, &proven.question.verb)
-                && (old.behind == new.behind || old.behind.is_none())
+            let may_pick =
+                |id: &String| proven.question.verb == "why-late" && !saved_ids.contains_key(id);
+            says_no_more(old, new, is_forward) && has_its_edges(old, new, may_pick)
         })
     };
-    conclusions(saved, &old) == conclusions(proven, &new)
-        && old.len() == saved.vertices.len()
-        && saved.limits.iter().all(|line| proven.limits.contains(line))
+    conclusions(saved, &saved_ids) == conclusions(proven, &new)
+        && saved_ids.len() == saved.vertices.len()
         && saved.digested <= Some(saved.vertices.len())
         && saved.digest == saved.digest().to_string()
-        && needed.all(|id| old.contains_key(id))
+        && needed.all(|id| saved_ids.contains_key(id))
         && saved.vertices.iter().all(is_proven)
 }
 
@@ -43,13 +43,13 @@ pub(super) fn take_graph(mut saved: Answer, proven: &mut Answer) {
         (saved.vertices, saved.digest, saved.digested);
 }
 
-/// All but the graph, and the `LIMIT` lines.
+/// All but the graph.
 fn conclusions(answer: &Answer, vertices: &HashMap<&String, &Vertex>) -> Answer {
-    let (digest, digested, limits) = Default::default();
-    let mut rest = Answer { vertices: Vec::new(), digest, digested, limits, ..answer.clone() };
+    let (digest, digested) = Default::default();
+    let mut rest = Answer { vertices: Vec::new(), digest, digested, ..answer.clone() };
     let bursts = rest.bursts.iter_mut().flatten().chain(&mut rest.net_change);
-    let lists = [&mut rest.root_causes, &mut rest.lost, &mut rest.unexplained].into_iter();
-    let lists = lists.chain(&mut rest.leads).chain(&mut rest.tainted);
+    let lists = [&mut rest.root_causes, &mut rest.lost, &mut rest.unexplained, &mut rest.limits];
+    let lists = lists.into_iter().chain(&mut rest.leads).chain(&mut rest.tainted);
     lists.chain(bursts.map(|it| &mut it.causes)).for_each(|ids| ids.sort());
     // Of two messages that came together, either may stand for their wait.
     for wait in rest.waits.iter_mut().flatten() {
@@ -65,19 +65,24 @@ fn conclusions(answer: &Answer, vertices: &HashMap<&String, &Vertex>) -> Answer 
     rest
 }
 
-fn says_no_more(old: &Vertex, new: &Vertex, verb: &str) -> bool {
-    let (is_forward, causes, behind) = (verb == "effects", old.causes.clone(), old.behind.clone());
-    let mut rest = Vertex { causes, behind, ..new.clone() };
-    // That note only says how the search came to an effect.
+fn says_no_more(old: &Vertex, new: &Vertex, is_forward: bool) -> bool {
+    let mut rest = Vertex { causes: old.causes.clone(), ..new.clone() };
+    // These only say how the search came to an effect.
+    rest.behind.take_if(|_| is_forward && old.behind.is_none());
     rest.note.take_if(|_| is_forward && !old.self_reported && old.note.is_none());
     if let Some((new, old)) = rest.observed.as_mut().zip(old.observed.as_ref()) {
         new.guessed &= old.guessed;
     }
-    // Which earlier record a wait or a choice began with is the search's pick. Any other edge must be there.
-    let may_lack_edges = verb == "why-late" || old.kind == Kind::Choice;
-    let [old_causes, new_causes] = [old, new].map(|it| HashSet::from_iter(&it.causes));
     *old == rest
-        && old_causes.len() == old.causes.len()
+}
+
+/// Of the conditions that a record cites, `why-late` shows one. The file may have picked another.
+fn has_its_edges(old: &Vertex, new: &Vertex, may_pick: impl Fn(&String) -> bool) -> bool {
+    let [old_causes, new_causes] = [old, new].map(|it| HashSet::from_iter(&it.causes));
+    let is_condition = |id: &&String| new.trigger.as_ref() != Some(id);
+    let (mut lacking, picked) = (new_causes.difference(&old_causes), old.causes.iter());
+    old_causes.len() == old.causes.len()
         && old_causes.is_subset(&new_causes)
-        && (may_lack_edges || old_causes == new_causes)
+        && lacking.clone().count() <= picked.filter(is_condition).count().min(1)
+        && lacking.all(|id| is_condition(id) && may_pick(id))
 }

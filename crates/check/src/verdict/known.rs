@@ -48,7 +48,7 @@ impl<'w> Graph<'w> {
         let (asked, pattern) = self.question.subject.about();
         let table = pattern.and_then(|it| self.cluster.latest_program().table(it.table()));
         // That it holds nothing is its word too. Earlier checkers said so only of observations.
-        let counts = table.is_some_and(|it| it.is_observed()) || !self.cluster.is_proof_before(5);
+        let counts = table.is_some_and(|it| it.is_observed()) || !self.cluster.is_drawn_before(5);
         let listed = listed.chain(asked.filter(|_| counts));
         vertices.chain(listed).chain(self.changes.map(|(node, _)| node)).collect()
     }

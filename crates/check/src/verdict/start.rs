@@ -73,7 +73,7 @@ impl<'w> Graph<'w> {
         // A receive must read the same as where it is a cause. Earlier checkers gave it the old belief here.
         let is_receive = |at| self.step_at(at).is_some_and(|it| message_in(&it.record).is_some());
         if let Some(root) =
-            self.root.filter(|&at| !is_receive(at) || self.cluster.is_proof_before(5))
+            self.root.filter(|&at| !is_receive(at) || self.cluster.is_drawn_before(5))
         {
             self.vertices[root].before = change.and_then(|change| change.before.as_ref());
         }

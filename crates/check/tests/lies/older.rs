@@ -1,14 +1,18 @@
 //! Answers that an earlier checker saved, and files that only claim to be such.
 
 use inquest_check::answer::Kind;
-use inquest_check::{Answer, CHECKER, Cluster, Match, Proof, Subject, check_file, save_answer};
+use inquest_check::{
+    Answer, CHECKER, Checked, Cluster, Content, Match, Proof, Subject, Verdict, check_file,
+    save_answer,
+};
 use inquest_roster::Rosters;
 use itertools::Itertools;
 use serde::Deserialize;
 
 use crate::bursts::ORIGIN;
 use crate::files::resaved;
-use crate::stage::{ROUTE, Stage, id, operator};
+use crate::stage::{PREFIX, ROUTE, Stage, id, operator};
+use crate::verbs::with_a_fallback;
 
 /// Release 0.4.0 saved these, for these tests' stories, for random rules and on real processes.
 const SAVED: &[u8] = include_bytes!("older/0.4.0.jsonl.zst");
@@ -42,8 +46,8 @@ struct Saved {
 
 /// If a true one lacks pages for a new check, put that check under `since_checker`.
 #[test]
-fn the_true_answers_of_an_earlier_release_are_confirmed_and_no_others() {
-    assert_judged_rightly(|name| !SHORT_PROOFS.contains(&name));
+fn the_true_answers_of_an_earlier_release_stand_and_no_others() {
+    assert!(assert_judged_rightly(|name| !SHORT_PROOFS.contains(&name)) >= 50);
 }
 
 #[test]
@@ -52,17 +56,22 @@ fn known_issue_a_true_older_answer_is_confirmed_although_the_search_now_reads_mo
     assert_judged_rightly(|name| SHORT_PROOFS.contains(&name));
 }
 
-fn assert_judged_rightly(is_meant: impl Fn(&str) -> bool) {
+/// Gives how many are confirmed by their own proofs.
+fn assert_judged_rightly(is_meant: impl Fn(&str) -> bool) -> usize {
     let lines = String::from_utf8(zstd::decode_all(SAVED).unwrap()).unwrap();
+    let mut confirmed = 0;
     let mut mistakes = lines.lines().filter_map(|line| {
         let Saved { name, is_true, roster, file } = serde_json::from_str(line).unwrap();
         is_meant(&name).then_some(())?;
         let cluster = Cluster::new(Rosters::from_json(&roster).unwrap()).unwrap();
         let checked = check_file(file.as_bytes(), &cluster).unwrap();
         let is_true = is_true && !WRONG_AFTER_ALL.contains(&&*name);
-        (checked.is_confirmed() != is_true).then(|| format!("{name}: {:?}", checked.matches))
+        confirmed += usize::from(checked.is_confirmed());
+        let stands = checked.is_confirmed() || checked.matches == Match::Unchecked;
+        (stands != is_true).then(|| format!("{name}: {:?}", checked.matches))
     });
     assert_eq!(mistakes.join(", "), "");
+    confirmed
 }
 
 #[test]
@@ -162,9 +171,82 @@ fn an_older_label_hides_no_cause_behind_a_withheld_page() {
     assert!(forgeries > 0);
 }
 
+#[test]
+fn an_older_label_passes_no_why_late_that_lacks_an_edge() {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+    let filter = format!("deny(r-2, {PREFIX})");
+    stage.put(1, &filter);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    stage.retract(1, &filter);
+    stage.wait(1);
+    let subject = Subject::WhyLate { node: id(2), pattern: stage.pattern(ROUTE) };
+    let (walk, Verdict { answer: whole, .. }) = stage.walk(stage.question(subject));
+    assert!(whole.vertices.iter().any(|it| it.causes.len() > 1));
+    for (at, vertex) in whole.vertices.iter().enumerate() {
+        for cause in &vertex.causes {
+            let mut answer = whole.clone();
+            answer.vertices[at].causes.retain(|it| it != cause);
+            answer.digest = answer.digest().to_string();
+            let matches = as_older(&stage, &answer, &walk.proof());
+            assert!(matches!(matches, Match::Revised(_)), "{} without {cause}", vertex.id);
+        }
+    }
+}
+
+/// Like 0.4.0, the saver has not traced the route that `r-2` fell back on.
+#[test]
+fn an_answer_that_lacks_a_newer_check_is_confirmed_only_by_the_cluster_and_if_it_is_true() {
+    for is_false in [false, true] {
+        let mut stage = with_a_fallback(is_false);
+        let subject = Subject::History { node: id(4), pattern: stage.pattern(ROUTE) };
+        let from = stage.now;
+        for write in [Stage::retract, Stage::put] {
+            write(&mut stage, 2, ORIGIN);
+            stage.wait(7);
+        }
+        let mut question = stage.question(subject);
+        question.scope.from = from;
+        let (walk, Verdict { mut answer, .. }) = stage.walk(question);
+        answer.faults.clear();
+        let check_without = |withheld: &[_]| {
+            let proof = walk
+                .edited_proof(|node, it| it.pages.retain(|it| !withheld.contains(&(node, it.id))));
+            checked_as_older(&stage, &answer, &proof)
+        };
+        let (mut pages, mut withheld) = (Vec::new(), Vec::new());
+        walk.edited_proof(|node, it| pages.extend(it.pages.iter().map(|page| (node, page.id))));
+        for page in pages {
+            withheld.push(page);
+            let content = check_without(&withheld).content;
+            withheld
+                .pop_if(|_| matches!(content, Content::Answer { answer, .. } if !answer.complete));
+        }
+        let mut checked = check_without(&withheld);
+        assert!(!checked.is_confirmed());
+        assert_eq!(checked.matches, Match::Unchecked);
+        stage.ask_again(&mut checked);
+        assert_eq!(checked.matches, if is_false { Match::Refuted } else { Match::Repeated });
+        assert_eq!(checked.is_confirmed(), !is_false);
+    }
+}
+
+impl Stage {
+    pub fn ask_again(&mut self, checked: &mut Checked) {
+        let file = checked.unconfirmed.as_ref().unwrap();
+        self.cluster = file.drawn_in(&self.cluster).into();
+        let mut walk = self.start(file.question.clone());
+        checked.compare_with(walk.run(|source, request| self.reply(source, request)).answer);
+    }
+}
+
 fn as_older(stage: &Stage, answer: &Answer, proof: &Proof) -> Match {
+    checked_as_older(stage, answer, proof).matches
+}
+
+fn checked_as_older(stage: &Stage, answer: &Answer, proof: &Proof) -> Checked {
     let label = |number| format!(r#""checker":{number}"#);
     let text = save_answer(answer, proof, stage.cluster.rosters(), &operator());
     let text = resaved(&text, &label(CHECKER), &label(CHECKER - 1));
-    check_file(text.as_bytes(), &stage.cluster).unwrap().matches
+    check_file(text.as_bytes(), &stage.cluster).unwrap()
 }

@@ -130,6 +130,22 @@ fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
 }
 
 #[test]
+fn a_saved_answer_is_confirmed_by_the_cluster_once_its_notaries_have_new_keys() {
+    let mut site = routed(4);
+    explain(&site, "10.4.0.0/16", site.sealed_now());
+    for node in ["r-1", "r-2", "r-3"] {
+        site.run(&["roster", "rotate", node]);
+        site.await_exit(node);
+        site.start(node);
+        site.await_ready(node);
+    }
+    let offline = site.command(&["check", "answer.json", "--roster", "roster.json"]).output();
+    assert_eq!(offline.unwrap().status.code(), Some(3));
+    let report = site.run(&["check", "answer.json"]);
+    assert!(["valid", "former_notaries", "asked_again"].iter().all(|it| report[it] == true));
+}
+
+#[test]
 fn an_asker_whose_notaries_give_no_seal_asks_other_nodes_for_a_newer_roster() {
     let mut site = Site::new(8);
     let old_roster = fs::read(site.dir.roster_path()).unwrap();
