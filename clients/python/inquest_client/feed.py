@@ -1,5 +1,6 @@
 """Observations, with their own times and a lease."""
 
+import contextlib
 import itertools
 import logging
 import os
@@ -68,17 +69,22 @@ class Feed:
         self._clock = Clock()
         self._began = self._seen = self._clock.now()
         self._first = self._began << 20
-        self._sequences = itertools.count(self._first)
+        self._last = self._first - 1
         self._logged = 0
         self._confirmed: _Batch | None = None
         self._lease = Lease()
         self._last_since: int | None = None
         self._tables: set[str] | None = None
         """Those of this feed, once the node has said which."""
+        self._unlisted: set[str] = set()
+        """The tables that lack a change, and that only later rules can give to this feed."""
+        self._listed_at = 0
+        self._other: int | None = None
+        """The sequence of another feed, while that one is the last to have written."""
         self._given: set[str] = set()
         self._replaced: set[str] = set()
         """By the application, since the last loss."""
-        self._has_begun = self._is_closed = self._is_listening = False
+        self._has_begun = self._has_connected = self._is_closed = self._is_listening = False
         self.error: str | None = None
         """Why a batch was last lost or refused."""
         for work in [self._run, self._keep_renewing] if renews else [self._run]:
@@ -120,7 +126,7 @@ class Feed:
         with self._changed:
             if self._renews:
                 self.renew()
-            last = next(self._sequences)
+            last = self._last
             self._renews = False
             self._changed.wait_for(lambda: self._oldest() > last or self._is_closed, timeout)
             self._is_closed = True
@@ -142,7 +148,8 @@ class Feed:
                 self._unconfirmed.clear()
             before, self._seen = self._seen, self._clock.now()
             has_stalled = self._renews and self._has_begun and self._seen - before > STALL_MS
-            batch = _Batch(next(self._sequences), self._seen, has_stalled, **content)
+            self._last += 1
+            batch = _Batch(self._last, self._seen, has_stalled, **content)
             self._given |= batch.tables()
             self._replaced.update(batch.whole[:1] if batch.whole else ())
             self._unsent.append(batch)
@@ -154,7 +161,9 @@ class Feed:
 
     def _lose(self, batches: list[_Batch], reason: str, others: Iterable[str] = ()) -> None:
         tables = {table for batch in batches for table in batch.tables()}.union(others)
-        tables = tables if self._tables is None else tables & self._tables
+        if self._tables is not None:
+            self._unlisted |= tables - self._tables
+            tables &= self._tables
         log.warning(
             "feed %s has a gap until %s is replaced: %s", self._name, sorted(tables), reason
         )
@@ -223,8 +232,13 @@ class Feed:
     def _resume(self, tables: list[str] | None) -> None:
         """Goes on after what the node has."""
         since, until, logged = next(iter(self._state(self._name)), (0, 0, 0))
-        left = [table for table in tables or () if self._tables is None and self._state(table)]
+        is_ours = self._first - 1 <= logged <= self._last
+        other = logged if logged and not is_ours else None
+        is_first = self._tables is None
+        has_rival = self._has_connected and other not in (None, self._other)
+        left = [table for table in tables or () if (is_first or has_rival) and self._state(table)]
         with self._changed:
+            self._other, self._has_connected = other, True
             if tables:
                 stale = dict.fromkeys(left, 0) | self._lease.stale
                 self._lease.stale = {table: stale[table] for table in tables if table in stale}
@@ -232,7 +246,10 @@ class Feed:
             self._logged = 0
             self._unsent.extendleft(reversed(self._unconfirmed))
             self._unconfirmed.clear()
-            is_ours = self._unsent and logged <= self._unsent[-1].sequence
+            if has_rival:
+                self._add()
+                self._lose([self._unsent[-1]], "another feed has written", {*left, *self._given})
+                self._confirmed = None
             while is_ours and self._unsent and self._unsent[0].sequence <= logged:
                 self._logged = self._unsent[0].sequence
                 self._unconfirmed.append(self._unsent.popleft())
@@ -252,6 +269,14 @@ class Feed:
 
     def _send(self, connection: Connection, batch: _Batch) -> None:
         step = self._clock.step()
+        if self._unlisted and batch.seen >= self._listed_at:
+            self._take_new_tables(batch)
+        if self._other and (batch.whole or batch.edits):
+            # This ends the other feed's run, before it can vouch for a change of this one.
+            claim = {"feed": self._name, "since": None, "sequence": batch.sequence - 1}
+            if connection.feeds:
+                self._ask({"id": 0, "changes": [], "seen": batch.seen + step, "lease": claim})
+            self._other = None
         if batch.whole:
             self._send_whole(*batch.whole, batch.seen + step)
         with self._changed:
@@ -266,12 +291,25 @@ class Feed:
         line |= {"changes": wire(batch.edits), "cites": batch.cites}
         since = None if since is None else since + step
         # A node that does not list its feeds takes no lease without a `since`.
-        if since is not None or connection.feeds:
+        if (since is not None or connection.feeds) and not self._other:
             line["lease"] = {"feed": self._name, "since": since, "sequence": batch.sequence}
         if since != self._last_since:
             self._wait_for_earlier(batch)
         self._last_since = since
         connection.send(_checked(line))
+
+    def _take_new_tables(self, batch: _Batch) -> None:
+        asked_at, tables = self._clock.now(), self._listed()
+        with self._changed:
+            self._listed_at, self._tables = asked_at, tables
+            if new := self._unlisted & tables:
+                self._unlisted -= new
+                before = _Batch(batch.sequence - 1, batch.seen - 1, False)
+                self._lose([before], "a table was given before the rules had it", new)
+
+    def _listed(self) -> set[str]:
+        with contextlib.closing(Connection(self._path)) as connection:
+            return set(connection.feeds.get(self._name, ()))
 
     def _wait_for_earlier(self, batch: _Batch) -> None:
         """A refusal stops only the batches of its run. One of the next run would hide it."""
@@ -289,7 +327,7 @@ class Feed:
         def give(edits: list[Edit]) -> None:
             for start in range(0, len(edits), CHANGES_PER_LINE):
                 changes = wire(edits[start : start + CHANGES_PER_LINE])
-                self._ask({"id": 0, "changes": changes, "seen": seen, "found": True}, "logged")
+                self._ask({"id": 0, "changes": changes, "seen": seen, "found": True})
 
         give([put(text) for text in sorted({fact(table, *row) for row in rows})])
         gone, again = differences(rows, self._state(table))
@@ -297,11 +335,11 @@ class Feed:
         give([put(table + text) for text in again])
 
     def _state(self, table: str) -> list[list[Any]]:
-        self._ask({"id": 0, "changes": []}, "logged")
+        self._ask({"id": 0, "changes": []})
         lines = self._ask({"watch": [table]}, "state")
         return [change["values"] for line in lines for change in line["changes"]]
 
-    def _ask(self, line: dict[str, Any], kind: str) -> list[dict[str, Any]]:
+    def _ask(self, line: dict[str, Any], kind: str = "logged") -> list[dict[str, Any]]:
         """The reply of that kind, on a connection of its own."""
         connection, replies = Connection(self._path), []
         try:

@@ -199,6 +199,32 @@ class Feeds(OneNode):
                 times.append(now())
             self.assertEqual([self.whole("worker", at) for at in times], [None, None, []])
 
+    def test_a_feed_vouches_for_no_table_that_another_has_written_beside_it(self) -> None:
+        with Feed(self.socket, "dask") as first, self.assertLogs("inquest_client.feed"):
+            first.replace("worker", [["w", "first"]])
+            self.assertEqual(self.whole("worker", now()), ["worker(w, first)"])
+            with Feed(self.socket, "dask") as second:
+                second.replace("worker", [["w", "second"]])
+                self.assertEqual(self.whole("worker", now()), ["worker(w, second)"])
+            self.wait_until(lambda: not first.is_whole)
+            stale = now()
+            first.replace("worker", [["w", "first"]])
+            tables = [self.whole("worker", at) for at in (stale, now())]
+        self.assertEqual(tables, [None, ["worker(w, first)"]])
+
+    def test_a_table_that_was_given_before_its_rules_is_a_gap_until_it_is_replaced(self) -> None:
+        rules = self.socket.parents[1] / "new.rules"
+        rules.write_text(RULES.read_text() + "observed pool(name: text) from dask.\n")
+        with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
+            feed.replace("pool", [["p"]])
+            self.wait_until(lambda: feed.error)
+            self.output("roster", "rules", str(rules))
+            self.wait_until(lambda: "pool" in feed._listed())
+            stale = now()
+            feed.replace("pool", [["p"]])
+            tables = [self.whole("pool", at) for at in (stale, now())]
+        self.assertEqual(tables, [None, ["pool(p)"]])
+
     def test_a_feed_reports_a_bad_row_and_goes_on(self) -> None:
         bad: Any
         for bad in ("a" * 300, "\ud800", None, 1.5):

@@ -300,17 +300,24 @@ fn path_attributes(bytes: Bytes, length: &AsnLength) -> Option<Attributes> {
 
 /// Cuts what no column holds. A long path loses its prepends first, and keeps its origin.
 fn shorten(Attributes { path, communities, .. }: &mut Attributes) -> bool {
-    let lengths = (path.len(), communities.len());
-    if path.len() > MAX_WORDS {
+    /// A reserved value, so that the tuple shows the cut where no note is read.
+    const CUT_MARK: Community = Community::Standard(u32::MAX);
+    let is_path_cut = path.len() > MAX_WORDS;
+    if is_path_cut {
         path.dedup();
         path.drain((MAX_WORDS - 1).min(path.len() - 1)..path.len() - 1);
     }
-    let mut words = 1;
-    communities.retain(|community| {
-        words += community.words().len();
-        words <= MAX_WORDS
-    });
-    lengths != (path.len(), communities.len())
+    let words = |it: &BTreeSet<Community>| it.iter().map(|it| it.words().len()).sum::<usize>();
+    let is_cut = is_path_cut || words(communities) >= MAX_WORDS;
+    if is_cut {
+        let mut words = 1 + CUT_MARK.words().len();
+        communities.retain(|community| {
+            words += community.words().len();
+            words <= MAX_WORDS
+        });
+        communities.insert(CUT_MARK);
+    }
+    is_cut
 }
 
 /// Read without identifiers, a list that has them is full of very short prefixes. One default

@@ -72,7 +72,7 @@ struct Table {
     routes: HashMap<Destination, (u64, bool)>,
     /// The families whose whole table is on its way.
     refreshing: BTreeSet<Family>,
-    /// Their whole tables began before the mirror was made, so it is not known what they left out.
+    /// The families that may have stale routes, until a whole table is seen from its start.
     missed: BTreeSet<Family>,
 }
 
@@ -135,11 +135,19 @@ impl Mirror {
         self.facts.contains_key(&tuple("blind", &[rib.table(), &rib.peer()]))
     }
 
+    /// The wire may never show a family that the node has routes of.
+    fn doubt_held(&mut self, rib: Rib) {
+        let Table { routes, missed, .. } = self.ribs.entry(rib).or_default();
+        missed
+            .extend(Family::ALL.iter().filter(|family| routes.keys().any(|it| family.has(&it.0))));
+    }
+
     pub fn apply(&mut self, now: Time, sightings: Vec<Sighting>) -> Vec<Changes> {
         if std::mem::replace(&mut self.now, now) == Time(0) {
             // What the node holds of a blind session may have been withdrawn long ago.
             let blind = self.ribs.keys().copied().filter(|&rib| self.is_blind(rib)).collect_vec();
             self.untold.forget(&blind);
+            blind.into_iter().filter(|&rib| rib != Rib::Best).for_each(|rib| self.doubt_held(rib));
         }
         let was_blind = self.is_blind(Rib::Best);
         sightings.into_iter().for_each(|sighting| self.apply_one(sighting));
@@ -221,8 +229,9 @@ impl Mirror {
                 self.set("neighbor", &[&address], neighbor.as_ref().map(|it| &it[..]), true, "");
                 self.set("session", &[&address], Some(&["up"]), is_found, "");
                 self.up.insert(peer);
-                if !is_found {
-                    self.clear(peer, true);
+                match is_found {
+                    true => _ = [Rib::Heard(peer), Rib::Sent(peer)].map(|it| self.doubt_held(it)),
+                    false => self.clear(peer, true),
                 }
             }
             Sighting::Down { peer, by_peer, reason } => {

@@ -359,6 +359,7 @@ fn a_malformed_message_is_counted_and_skipped_and_a_long_path_keeps_its_ends() {
     assert!(
         long.contains(&format!("[{},200]", (1..=126).join(","))) && long.contains(") cut short")
     );
+    assert!(long.contains("[65535:65535]"), "{long}");
     let counters = wire.observer.counters();
     assert_eq!((counters.malformed_messages, counters.shortened), (1, 1));
 }

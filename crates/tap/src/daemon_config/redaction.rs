@@ -55,6 +55,10 @@ const OPERATORS: &str = "{}[]();:,=<>!~&|+*?";
 struct Redactor<'a> {
     out: String,
     names: BTreeSet<&'a str>,
+    /// The words that were shown, other than as the name of a new constant.
+    used: BTreeSet<&'a str>,
+    /// Those of a first pass. A constant that no shown statement uses may hold anything.
+    ever_used: Option<BTreeSet<&'a str>>,
     /// The last two words of the statement, in lower case.
     before: [String; 2],
     /// Of the braces that were shown.
@@ -65,15 +69,19 @@ struct Redactor<'a> {
 
 /// The result has the same lines as `text`.
 pub fn redact(text: &str) -> String {
-    let (mut redactor, mut rest) = (Redactor { indent: indent(text), ..Redactor::default() }, text);
-    while !rest.is_empty() {
-        let length = redactor.show(rest).unwrap_or_else(|| redactor.hide(rest));
-        rest = &rest[length..];
-    }
-    redactor.out
+    Redactor::pass(text, Some(Redactor::pass(text, None).used)).out
 }
 
 impl<'a> Redactor<'a> {
+    fn pass(mut rest: &'a str, ever_used: Option<BTreeSet<&'a str>>) -> Self {
+        let mut redactor = Self { indent: indent(rest), ever_used, ..Self::default() };
+        while !rest.is_empty() {
+            let length = redactor.show(rest).unwrap_or_else(|| redactor.hide(rest));
+            rest = &rest[length..];
+        }
+        redactor
+    }
+
     /// Copies the next token if it is harmless, and returns its length.
     fn show(&mut self, rest: &'a str) -> Option<usize> {
         let first = rest.chars().next()?;
@@ -113,6 +121,11 @@ impl<'a> Redactor<'a> {
 
     fn is_harmless(&mut self, word: &'a str, after: &str) -> bool {
         let is_first = self.before[1].is_empty();
+        if self.before[1] != "define" {
+            self.used.insert(word);
+        } else if self.ever_used.as_ref().is_some_and(|it| !it.contains(word)) {
+            return false;
+        }
         if is_made_of(word, |part| KEYWORDS.contains(part))
             || self.names.contains(word)
             || is_address(word)
@@ -127,9 +140,7 @@ impl<'a> Redactor<'a> {
         });
         // GoBGP lists a set as its name and its first prefix.
         let next = line(after).split_whitespace().next().unwrap_or_default();
-        // A constant may be a number that policy never uses.
-        let is_secret = self.before[1] == "define" && word.split(['-', '_']).any(is_secret_label);
-        let is_name = is_named && !is_secret || is_first && next.contains('/') && is_address(next);
+        let is_name = is_named || is_first && next.contains('/') && is_address(next);
         is_name
             && !is_secret_label(word)
             && !TEXT_LABELS.contains(&word)

@@ -1,14 +1,15 @@
 //! The settings under which a daemon keeps best paths from an iBGP client, and so from the tap.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_rules::IpNet;
+use itertools::Itertools;
 
 use crate::sighting::Sighting;
 
-/// FRR's, BIRD's and GoBGP's words for each, in lower case and without spaces.
+/// FRR's and GoBGP's words for each, in lower case and without spaces.
 const SETTINGS: [(&str, &[&str]); 3] = [
-    ("NO_ADVERTISE", &["no-advertise", "65535:65282", "add((65535,65282", "add((0xffff,0xff02"]),
+    ("NO_ADVERTISE", &["no-advertise", "65535:65282"]),
     ("no client-to-client reflection", &["nobgpclient-to-clientreflection"]),
     ("allow-own-as", &["allow_own_as"]),
 ];
@@ -24,7 +25,8 @@ pub fn withholding(text: &[u8]) -> Sighting {
             applied.extend(uses.map(|it| it[1]));
         }
     }
-    let (mut aggregates, mut setting, mut is_for_export) = (Vec::new(), None, false);
+    let mut setting = bird_may_add_no_advertise(&lines().join(" ")).then_some(SETTINGS[0].0);
+    let (mut aggregates, mut is_for_export) = (Vec::new(), false);
     for line in lines() {
         match words(line)[..] {
             ["route-map", name, ..] => is_for_export = !applied.contains(name),
@@ -41,11 +43,37 @@ pub fn withholding(text: &[u8]) -> Sighting {
             _ => {
                 let line = words(line).concat();
                 let found = SETTINGS.iter().find(|it| it.1.iter().any(|word| line.contains(word)));
-                setting = setting.or(found.map(|it| format!("its configuration has {}", it.0)));
+                setting = setting.or(found.map(|it| it.0));
             }
         }
     }
+    let setting = setting.map(|it| format!("its configuration has {it}"));
     Sighting::Withholds { aggregates, setting }
+}
+
+/// A filter can pass a community through constants, variables and functions. So every use of it
+/// counts, but for a test and a removal.
+fn bird_may_add_no_advertise(text: &str) -> bool {
+    const PAIR: [&str; 3] = ["65535", ",", "65282"];
+    let is_pair = |it: &[&str]| matches!(it, ["65535" | "0xffff", ",", "65282" | "0xff02"]);
+    let text = text.replace(',', " , ").replace('~', " ~ ");
+    let mut constants = BTreeMap::<&str, Vec<&str>>::new();
+    text.split([';', '{', '}']).any(|statement| {
+        let words = statement.split(|c: char| !c.is_alphanumeric() && !"_,~".contains(c));
+        let value = |word| constants.get(word).cloned().unwrap_or_else(|| vec![word]);
+        let words = words.filter(|it| !it.is_empty()).flat_map(value).collect_vec();
+        let has_pair = |words: &[&str]| words.windows(PAIR.len()).any(is_pair);
+        let is_harmless = |it: &[&str]| it.contains(&"~") || it.contains(&"delete");
+        match words[..] {
+            ["define", name, number] => _ = constants.insert(name, vec![number]),
+            ["define", name, ..] if has_pair(&words) => _ = constants.insert(name, PAIR.into()),
+            _ => {
+                let mut uses = words.split(|&it| it == "then").filter(|it| has_pair(it));
+                return uses.any(|it| it.contains(&"add") || !is_harmless(it));
+            }
+        }
+        false
+    })
 }
 
 #[cfg(test)]
@@ -55,7 +83,13 @@ mod tests {
     #[test]
     fn only_what_can_keep_a_path_from_the_tap_counts() {
         let map = "route-map M permit 10\n set community no-advertise additive\nexit\n";
+        let named = "define QUIET = (65535, 65282);";
         let cases = [
+            (format!("{named} filter f {{ bgp_community.add(QUIET); }}"), 0, true),
+            (format!("{named} filter f {{ if net ~ OURS then tag(QUIET); }}"), 0, true),
+            (format!("{named} filter f {{ if QUIET ~ bgp_community then reject; }}"), 0, false),
+            (format!("{named} filter f {{ bgp_community.delete(QUIET); }}"), 0, false),
+            ("define Q = 0xff02; bgp_community = add(bgp_community,\n(65535, Q));".into(), 0, true),
             (format!(" neighbor 192.0.2.2 route-map M in\n{map}"), 0, true),
             (format!(" redistribute static route-map M\n{map}"), 0, true),
             (format!(" neighbor 192.0.2.2 route-map M out\n{map}"), 0, false),

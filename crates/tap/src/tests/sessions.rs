@@ -176,6 +176,29 @@ fn a_refresh_whose_start_the_node_missed_ends_no_blindness() {
 }
 
 #[test]
+fn a_refresh_of_one_family_ends_no_blindness_while_the_node_has_routes_of_the_other() {
+    let marker = |afi, subtype| encode(5, &[0, afi, subtype, 1]);
+    let stale = serde_json::json!(["2001:db8::/32", "192.0.2.2", 0, "::1", [1], 0, 0, []]);
+    for has_node_restarted in [false, true] {
+        let mut wire = Wire::new(true);
+        if has_node_restarted {
+            wire.take();
+            wire.mirror = Mirror::default();
+            wire.mirror.restore("blind", &["heard", "192.0.2.2", "it began late"].map(Into::into));
+        }
+        wire.mirror.restore("heard", stale.as_array().unwrap()).unwrap();
+        if !has_node_restarted {
+            wire.observer = Observer::new(179);
+            wire.sockets(true);
+        }
+        wire.send(true, &[marker(1, 1), marker(1, 2)].concat());
+        assert!(!has(&wire.take(), r#"-blind("heard""#));
+        wire.send(true, &[marker(2, 1), marker(2, 2)].concat());
+        assert!(has(&wire.take(), r#"-blind("heard""#));
+    }
+}
+
+#[test]
 fn a_default_route_is_no_path_identifier() {
     let mut wire = Wire::new(true);
     wire.take();

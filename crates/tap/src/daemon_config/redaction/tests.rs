@@ -1,7 +1,7 @@
 use super::{HIDDEN, redact};
 
 /// Where a daemon takes a secret or free text, at `@`.
-const PLACES: [&str; 64] = [
+const PLACES: [&str; 66] = [
     // FRR.
     "password @",
     "password 8 @",
@@ -59,6 +59,8 @@ const PLACES: [&str; 64] = [
     "log \"a\" all; /*\nfilter @\n*/",
     "include \"/etc/@/*.conf\";",
     "define noc_token = @;",
+    "define apiToken = @; # apiToken is the portal's",
+    "define local = @;",
     "filter a { print \"\\\"; /* the PIN\nis; @ */ }",
     // GoBGP.
     "auth-password = \"@\"",
@@ -87,7 +89,8 @@ fn what_is_shown_does_not_depend_on_a_secret_even_one_that_looks_harmless() {
 #[test]
 fn a_key_in_hex_is_no_number() {
     for key in ["1".repeat(32), ["11"; 16].join(":"), "hex:1234".into()] {
-        assert_eq!(redact(&format!("define K = {key};")), "define K = (hidden)");
+        let shown = redact(&format!("define K = {key};\nrouter id K;"));
+        assert_eq!(shown, "define K = (hidden)\nrouter id K;");
     }
 }
 
