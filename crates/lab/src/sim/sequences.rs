@@ -93,8 +93,10 @@ impl Sequence {
                 tracing::info!("{step} at {}", site.world.now);
                 site.take(step);
                 site.write_everywhere();
+                site.trace_copies();
             }
             site.follow_the_manual();
+            site.trace_copies();
             site.judge()
         };
         catch_unwind(run).unwrap_or_else(|_| Err(Violation::of_the_fleet("nothing panics", "")))

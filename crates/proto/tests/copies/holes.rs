@@ -1,9 +1,10 @@
 //! A hole costs only the hole.
 
 use inquest_check::seal::{LossKind, SealedLoss};
-use inquest_log::{Log, Page, Pages};
+use inquest_log::{Log, Packer, Page, Pages};
 use inquest_proto::copies::{CopyMessage, Wholeness};
-use inquest_store::MemoryDisk;
+use inquest_roster::{Incarnation, NodeId};
+use inquest_store::{Label, MemoryDisk, Shelf, SignedBlock};
 
 use crate::Fleet;
 use crate::refills::{OUTAGE_MS, is_ready};
@@ -61,6 +62,72 @@ fn every_disk_can_be_replaced_in_turn_beside_blocks_that_are_damaged_everywhere(
             }
         }
     }
+}
+
+/// Restarts a keeper on a disk with only these blocks of node 0's log.
+fn keep_only(fleet: &mut Fleet, keeper: u16, blocks: &[SignedBlock]) {
+    fleet.kill(keeper);
+    let shelf = Shelf::open(&fleet.nodes[usize::from(keeper)].disk.folder()).unwrap();
+    let copy = shelf.log(NodeId(0)).unwrap();
+    copy.expire(u64::MAX).unwrap();
+    blocks.iter().for_each(|block| copy.append(block).unwrap());
+    drop((shelf, copy));
+    fleet.start(keeper);
+}
+
+fn blocks_at(fleet: &Fleet, keeper: u16) -> Vec<SignedBlock> {
+    let store = fleet.store(keeper, 0).unwrap();
+    (0..fleet.tail(keeper, 0).blocks).filter_map(|number| store.block(number)).collect()
+}
+
+/// Without the last block of a retired owner, nothing proves any other.
+#[test]
+fn every_disk_can_be_replaced_in_turn_beside_blocks_that_are_gone_everywhere() {
+    for (gone, keepers) in
+        [(&[63][..], 0..4), (&[15, 40, 41, 63, 95], 0..4), (&[31, u64::MAX], 1..4)]
+    {
+        let mut fleet = with_some_history();
+        if keepers.start > 0 {
+            fleet.kill(0);
+            fleet.retire_everywhere(0);
+            fleet.run(40_000);
+        }
+        let (mut left, last) = (blocks_at(&fleet, keepers.start), fleet.sealed(0).blocks - 1);
+        left.retain(|it| !gone.contains(&if it.number() < last { it.number() } else { u64::MAX }));
+        keepers.clone().for_each(|keeper| keep_only(&mut fleet, keeper, &left));
+        for keeper in keepers {
+            fleet.run(30_000);
+            replace_disk(&mut fleet, keeper);
+            assert!(blocks_at(&fleet, keeper).starts_with(&left), "node {keeper} beside {gone:?}");
+        }
+    }
+}
+
+/// Node 1 has another history from block 30 on, which ends sooner.
+#[test]
+fn an_abandoned_branch_does_not_take_the_place_of_blocks_that_nothing_proves() {
+    let mut fleet = with_some_history();
+    let mut left = blocks_at(&fleet, 0);
+    left.remove(63);
+    let (mut stale, mut signer) = (left[..30].to_vec(), fleet.signer(0));
+    let mut packer =
+        Packer::resume(&Log::new(left[29].head(), &fleet.store(0, 0).unwrap())).unwrap();
+    signer.incarnation = Incarnation::default();
+    for _ in 30..40 {
+        let previous = packer.head();
+        let block = packer.close(previous.closed.plus_ms(1), signer.incarnation, 0);
+        let label = Label { head: signer.sign(block.head), previous };
+        stale.push(SignedBlock { label, pages: block.pages });
+    }
+    let abandoned = *stale[39].head();
+    stale.extend_from_slice(&left[63..]);
+    keep_only(&mut fleet, 0, &left[63..]);
+    keep_only(&mut fleet, 1, &stale);
+    keep_only(&mut fleet, 2, &left[63..]);
+    keep_only(&mut fleet, 3, &left);
+    fleet.run_until(OUTAGE_MS, |fleet| (0..4).all(|keeper| is_ready(fleet, keeper)));
+    assert!((0..4).all(|keeper| blocks_at(&fleet, keeper).starts_with(&left)));
+    assert!(fleet.store(1, 0).unwrap().block_of(&abandoned).is_some());
 }
 
 /// The nodes from `first` on answer as release 0.4.0 does.

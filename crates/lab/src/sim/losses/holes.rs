@@ -138,6 +138,19 @@ fn a_recovery_keeps_the_blocks_that_a_missing_one_hides() {
 }
 
 #[test]
+fn the_blocks_that_a_missing_one_hides_outlast_their_disks() {
+    let (mut trial, writes, _) = Trial::with_three_writes(10);
+    let keepers = Vec::from_iter(trial.witnesses().into_iter().chain([trial.owner]));
+    keepers.iter().for_each(|&it| drop(trial.keep_blocks_at(it, |number| number != 63)));
+    trial.world.heal();
+    trial.accept_loss();
+    keepers.iter().for_each(|&keeper| trial.replace_disk(keeper));
+    trial.world.recover(&Orders::default()).unwrap();
+    trial.run(30_000);
+    assert_eq!(trial.shown(&writes, writes[0].1), ([true, false, false], false));
+}
+
+#[test]
 fn an_asker_finds_a_log_that_has_passed_far_down_its_line() {
     let mut trial = Trial::among(60, 7, |_| NodeId(10));
     let (owner, writes) = (trial.owner, trial.three_writes(0));

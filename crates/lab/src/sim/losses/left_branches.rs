@@ -25,11 +25,7 @@ fn every_disk_can_be_replaced_beside_the_left_branch_of_a_node_that_is_gone() {
     let head = left_head(&trial.world, owner);
 
     let others = trial.world.nodes().filter(|&node| node != owner && node != spare);
-    for node in [spare].into_iter().chain(others) {
-        trial.world.act(Action::Stop(node, Stop::Wipe));
-        trial.world.start(node);
-        trial.wait(|world| is_ready(world, node));
-    }
+    [spare].into_iter().chain(others).for_each(|node| trial.replace_disk(node));
     let has_writes = |copy: &LogStore| {
         let log = Log::new(&head, copy);
         let records = Vec::from_iter(log.records(0..head.end).map_while(Result::ok));
@@ -108,6 +104,14 @@ fn known_issue_a_left_branch_that_has_lost_its_last_block_is_a_permanent_gap() {
     trial.recover();
     let [get, _] = trial.answers(head.closed, &[]);
     assert!(get.missing.iter().all(|gap| !gap.retry), "a gap that cannot fill says `retry`");
+}
+
+impl Trial {
+    pub(super) fn replace_disk(&mut self, node: NodeId) {
+        self.world.act(Action::Stop(node, Stop::Wipe));
+        self.world.start(node);
+        self.wait(|world| is_ready(world, node));
+    }
 }
 
 fn left_head(world: &World, owner: NodeId) -> Head {

@@ -2,8 +2,8 @@
 
 use inquest_log::{Head, Log};
 use inquest_net::Change;
-use inquest_roster::{COPIES, NodeId, Signed, Time};
-use inquest_store::Shelf;
+use inquest_roster::{COPIES, NodeId, Signed, Time, decode};
+use inquest_store::{LogStore, Shelf};
 use itertools::Itertools;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -94,6 +94,36 @@ impl Site {
             self.world.nodes().filter(has).collect()
         };
         self.writes.iter().map(holders).collect()
+    }
+
+    /// Logs the sealed row of the node in `INQUEST_OWNER`, and what each disk has of its log.
+    pub(super) fn trace_copies(&self) {
+        let Ok(owner) = std::env::var("INQUEST_OWNER") else { return };
+        let owner = NodeId(owner.parse().unwrap());
+        let name = |head: &Head| format!("{}#{:02x}", head.blocks - 1, head.root.0[0]);
+        let runs = |store: &LogStore| {
+            let end = store.head().map_or(0, |tail| tail.body.blocks);
+            let sound = (0..end).map(|number| store.check(number).and(store.label(number)));
+            let runs = sound.chunk_by(|it| it.as_ref().map(|label| label.head.incarnation));
+            let runs = runs.into_iter().filter_map(|(_, run)| {
+                let (first, last) = run.flatten().minmax_by_key(|it| it.number()).into_option()?;
+                Some(format!("{}..{}", first.number(), name(&last.head.body)))
+            });
+            runs.collect_vec().join(" ")
+        };
+        if let Some(row) = self.seal().and_then(|seal| seal.row(owner)) {
+            tracing::info!("sealed: {} at {:?}, {:?}", name(&row.head.body), row.holders, row.lost);
+        }
+        for left in self.world.cluster.rosters().left_branches(owner) {
+            let head = decode::<Signed<Head>>(&left.head).unwrap();
+            tracing::info!("left: {} at {:?}", name(&head.body), left.keepers);
+        }
+        for keeper in self.world.nodes() {
+            let Some(copy) = self.shelf(keeper).pages(owner) else { continue };
+            let aside = copy.heads_aside().map(|it| name(&it.body)).join(" ");
+            let left = copy.branches().map(|it| runs(&it)).collect_vec();
+            tracing::info!("{keeper:?} has {}; aside {aside}; left {left:?}", runs(&copy));
+        }
     }
 
     /// On a copy of the node's disk, so that reading it tells the node nothing.

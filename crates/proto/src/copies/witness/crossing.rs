@@ -1,8 +1,9 @@
 //! Gets a refill past a hole.
 //!
-//! A source that lacks a block shows the last one that it has below it. The asker fetches that one only
-//! if its own head proves it, so no other history gets in. If the way there leads through a damaged
-//! block, it has first fetched the [sound pages](super::loose_pages) of that.
+//! A source that lacks a block shows the last one that it has below it. The asker fetches that one at once
+//! if its own head proves it. If the way there leads through a damaged block, it has first fetched the
+//! [sound pages](super::loose_pages) of that. If nobody has a page of the way, the owner's signature has
+//! to do. No answer reads such a block unless a recovery lists it, or the page turns up.
 
 use std::sync::Arc;
 
@@ -45,9 +46,9 @@ pub(super) fn follow(
     (fetch.down_to + 1..head.blocks).contains(&blocks).then_some(Head { blocks, ..Head::EMPTY })
 }
 
-/// Whether the store's pages show that the log of `later` has `block`.
-pub(super) fn is_under(store: &LogStore, later: &Head, block: &SignedBlock) -> bool {
-    Log::new(later, &Both(store, block.page_set())).begins_with(block.head()) == Ok(true)
+/// Whether the log of `later` has `block`. None if the store lacks a page that would tell.
+pub(super) fn is_under(store: &LogStore, later: &Head, block: &SignedBlock) -> Option<bool> {
+    Log::new(later, &Both(store, block.page_set())).begins_with(block.head()).ok()
 }
 
 /// Whether the block that ends in `head` is to be kept, and is missing or damaged.

@@ -8,7 +8,7 @@ use std::io;
 use std::iter::successors;
 
 use inquest_check::Evidence;
-use inquest_log::{Head, PageSet};
+use inquest_log::{Head, Log, PageSet};
 use inquest_roster::Time;
 use inquest_store::{Label, LogStore, SignedBlock};
 
@@ -57,7 +57,7 @@ pub(super) fn append(
     Ok(pages)
 }
 
-/// Stores a reply below the block that extends it, or below a hole if the tail proves it.
+/// Stores a reply below the block that extends it, or below a hole unless the tail disproves it.
 pub(super) fn fill(
     store: &LogStore,
     fetch: Fetch,
@@ -70,7 +70,7 @@ pub(super) fn fill(
     let tail = store.head().ok_or(Refusal::NotGenuine)?.body;
     let above = store.label(fetch.head.blocks).map_or(tail, |next| next.previous);
     let is_extended = above.root == fetch.head.root;
-    if !is_extended && !is_under(store, &tail, first) {
+    if !is_extended && is_under(store, &tail, first) == Some(false) {
         return Err(Refusal::NotGenuine);
     }
     let replaced = blocks.iter().filter(|block| disagrees(store, block.head()));
@@ -86,15 +86,23 @@ pub(super) fn fill(
             store.whole_from() <= fetch.head.blocks && fetch.head.blocks < sealed.blocks;
         let under_seal = { in_reply }.any(|root| root == sealed.root)
             || (above_reply && store.has(&sealed))
-            || is_under(store, &sealed, first);
-        if lowest < sealed.blocks && !under_seal {
+            || is_under(store, &sealed, first) == Some(true);
+        let is_doubtful = lowest < sealed.blocks && !under_seal;
+        // Of two runs that nothing proves, the longer takes the place, and the other has to be kept.
+        if is_doubtful && !displaced.iter().all(|&number| is_hidden(store, &sealed, number)) {
             return Err(Refusal::WouldDisplace);
         }
-        set_aside(store, displaced, sealed.blocks, &sealed)?;
+        set_aside(store, displaced, if is_doubtful { 0 } else { sealed.blocks }, &sealed)?;
     }
     publish_loss(store, &blocks, context);
     let stored = if is_extended { store.fill(&blocks) } else { store.fill_under(&tail, &blocks) };
     stored.map_err(Refusal::Disk)
+}
+
+/// Whether only a hole above the stored block `number` has the way to it from the `sealed` head.
+fn is_hidden(store: &LogStore, sealed: &Head, number: u64) -> bool {
+    let way = |it: Label| Log::new(sealed, &store.uncached()).begins_with(&it.head.body);
+    store.has(sealed) && store.label(number).is_some_and(|label| way(label).is_err())
 }
 
 /// A report of the tail may still be on its way to the notaries, however old it is. So the tail

@@ -1,14 +1,14 @@
 //! Finds what a store lacks or has damaged, and asks for it, from the newest block down.
 //!
 //! A gap is passed over once its sources have failed. It is given up only if each has said that it has no
-//! block or page of it that the tail proves.
+//! block or page of it that may be the log's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use inquest_log::{Head, Log, Packed, PageRef};
 use inquest_roster::{Hash, NodeId, Time};
-use inquest_store::{LogStore, SignedBlock};
+use inquest_store::{Label, LogStore, SignedBlock};
 
 use super::loose_pages::PageSearch;
 use super::scrubber::Scrubber;
@@ -65,6 +65,8 @@ pub(super) struct Repair {
     denied_gaps: Vec<Range<u64>>,
     /// Who has said that it has nothing of the gap that is being asked for.
     denials: Vec<Denial>,
+    /// The first block that each source has shown in that gap, and that nothing proves. None once it is asked for.
+    unproven: BTreeMap<(Hash, NodeId), Option<(Asked, Label)>>,
     /// The source that is being asked for pages, and the block that it has shown below them.
     search: Option<(Asked, PageSearch, Option<Box<SignedBlock>>)>,
     /// How far earlier ones have come on this disk, by the root of the gap and their first block.
@@ -247,6 +249,12 @@ impl Repair {
             self.search = Some((asked, search, shown));
             return self.await_reply(context.now);
         }
+        if let Some((top, shown)) = asked.top.zip(shown.as_ref())
+            && crossing::is_under(store, &top, shown).is_none()
+        {
+            let place = self.unproven.entry((asked.gap.root, asked.source));
+            place.or_insert_with(|| Some((asked, shown.label.clone())));
+        }
         let follow =
             |(top, shown): (Head, Box<_>)| crossing::follow(store, &top, &asked.fetch, &shown);
         match asked.top.zip(shown).and_then(follow) {
@@ -268,7 +276,7 @@ impl Repair {
             self.put_aside();
             (self.failures, self.latency_ms) = (0, now.ms_since(asked.at));
             self.stripes.answered(asked.source, self.latency_ms);
-            (self.search, self.searched) = (None, BTreeSet::new());
+            (self.search, self.searched, self.unproven) = Default::default();
             (self.due, self.cycle_began) = (Some(now), Some(asked.at).filter(|_| !urgent));
         } else if self.asked.is_none() && self.search.is_none() {
             self.failed(now, asked);
@@ -347,12 +355,16 @@ impl Repair {
             let valid = denials.filter(|it| it.is_full || !must_be_full);
             let deniers: Vec<_> = valid.map(|it| it.asked.source).collect();
             if top.is_some() && sources.are_exhausted(&deniers, head.blocks, store, context) {
+                if let Some((asked, label)) = self.best_unproven(store, stored, &head) {
+                    return self.follow_up(context.now, asked, label.head.body);
+                }
                 self.denied_gaps.push(stored..head.blocks);
                 target.into_iter().for_each(|target| store.give_up_end(target));
             }
             // A newer seal may name other holders.
             context.recent_seal(NEXT_PASS_MS);
             (self.failures, self.turn, self.denials, self.searched) = Default::default();
+            self.unproven.clear();
             return match (target, top) {
                 (Some(_), None) => self.end_pass(store, context.now, false),
                 (Some(_), Some(_)) => (self.passed_target, self.below) = (target, None),
@@ -382,6 +394,26 @@ impl Repair {
             true => self.failed(context.now, asked),
             false => self.ask(asked, context),
         }
+    }
+
+    /// Takes the likeliest of the blocks that were shown between block `start` and the `end` of a gap.
+    /// Another history has other incarnations, and an abandoned one has ended sooner.
+    fn best_unproven(
+        &mut self,
+        store: &LogStore,
+        start: u64,
+        end: &Head,
+    ) -> Option<(Asked, Label)> {
+        let writer = store.label(end.blocks).map(|next| next.head.incarnation);
+        let ranked = self.unproven.values_mut().filter_map(|shown| {
+            let (asked, Label { head, .. }) = shown.as_ref()?;
+            let fits = asked.gap == *end
+                && (start.max(store.floor()) + 1..end.blocks).contains(&head.body.blocks)
+                && head.body.closed <= end.closed;
+            let rank = (Some(head.incarnation) == writer, head.body.closed, head.body.blocks);
+            fits.then_some((rank, shown))
+        });
+        ranked.max_by_key(|(rank, _)| *rank)?.1.take()
     }
 
     fn ask(&mut self, asked: Asked, context: &mut Context) {
