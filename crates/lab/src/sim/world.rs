@@ -16,6 +16,8 @@ use super::network::Network;
 
 /// A machine whose deadline stays in the past for this many timers would keep a core busy.
 const MAX_SPINS: u32 = 1_000;
+/// An auditor gets one more for each block on its disk, up to this many.
+const MAX_REPLAYS: u64 = 4_000;
 
 /// Alters or drops a message from one node to another.
 #[cfg(test)]
@@ -216,8 +218,15 @@ impl World {
             let overdue = process.deadline(role) <= now;
             let spins = &mut process.spins[role as usize];
             *spins = if overdue { *spins + 1 } else { 0 };
-            if *spins == MAX_SPINS {
-                self.history.stalls.push(format!("the {role:?} of r-{} keeps a core busy", node.0));
+            // No time passes while an auditor replays a block, and a new disk gives it all at once.
+            let lengths = || process.node.shelf.logs().into_iter().filter_map(|it| it.head());
+            let blocks = || lengths().map(|it| it.body.blocks).fold(0, u64::saturating_add);
+            if let Some(excess) = spins.checked_sub(MAX_SPINS)
+                && (role != Role::Auditor || u64::from(excess) >= blocks().min(MAX_REPLAYS))
+                && let stall = format!("the {role:?} of r-{} keeps a core busy", node.0)
+                && !self.history.stalls.contains(&stall)
+            {
+                self.history.stalls.push(stall);
             }
         }
         outputs.into_iter().for_each(|output| self.act_on(node, output));
