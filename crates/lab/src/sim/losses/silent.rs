@@ -72,8 +72,7 @@ fn known_issue_a_node_with_an_empty_disk_and_a_new_key_starts_beside_a_silent_wi
 }
 
 #[test]
-#[should_panic(expected = "ms, and usually")]
-fn known_issue_a_silent_node_that_is_no_witness_hardly_slows_a_restart() {
+fn a_silent_node_that_is_no_witness_hardly_slows_a_restart() {
     let mut trial = Trial::of_plain_node(57);
     let (owner, cluster) = (trial.owner, trial.world.cluster.clone());
     let restart = |trial: &mut Trial| {
