@@ -23,4 +23,4 @@ The random runs and four scenes in `sim/losses` no longer use `--trust-tail`.
 **Cost.** By estimate 2 KB more for each seal that a node sees, sent and saved, and one pass over the table at the notary. Release 0.4.0 drops the message.
 
 **What is left.** If the notaries and all three witnesses lose their disks, and the blocks survive elsewhere, no disk has the seal. That still takes `--trust-tail`.
-So do blocks that a witness took after the last row that named it, if it alone survives. That is a known issue.
+Blocks that a witness took after the last row that named it [get a proof of their own](a-replaced-witness-had-no-proof.md).

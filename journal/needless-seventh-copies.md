@@ -29,6 +29,9 @@ Three witnesses that are full or silent while sealing goes on still mean seven c
 They took only a later block as its successor, but a node that resumes its links keeps its log time for its first block. They now also take the block that follows a starting process's claim.
 `a_block_that_nobody_has_makes_no_seventh_copy` failed with such a block before that.
 
+History seeds 5120004 and 88100 showed seven copies for over a minute after such a fault, since every spare lingered for that long. From the third spare on, none does now
+(`the_seventh_copy_goes_within_seconds_of_their_return`). If three witnesses fail again at once, that spare copies the recent blocks anew.
+
 ## Why six cannot always hold
 
 Cut three witnesses off from their owner and a quorum. The owner must go on confirming writes (P29), and a write needs three witnesses, so three more disks get a copy.

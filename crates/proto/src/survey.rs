@@ -10,8 +10,8 @@ use inquest_seal::Sealing;
 use inquest_seal::recovery::{Inventory, Link, LogCopy};
 use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
 
-use crate::copies::LastRow;
 use crate::copies::branches::{all_ends_below_gaps, ends_below_gaps, noted_heads, partition_point};
+use crate::copies::{HeldRow, LastRow};
 use crate::{Phase, Status};
 
 const MAX_NOTED: usize = 4;
@@ -44,7 +44,8 @@ pub fn inventory(
         let Some(tail) = store.tail() else { continue };
         while store.survey() {}
         let row = latest.as_ref().map(|(seal, tree)| seal.excerpt_from(tree, store.owner()));
-        let rows = LastRow::load(&store).excerpt.into_iter().chain(row.map(Arc::new)).collect();
+        let saved = LastRow::load(&store).excerpt.into_iter().chain(HeldRow::load(&store));
+        let rows = saved.chain(row.map(Arc::new)).collect();
         let mut noted = noted_heads(&store, rosters);
         noted.drain(..noted.len().saturating_sub(MAX_NOTED));
         let expired = expired_blocks(&store, &tail.head.body);
@@ -70,8 +71,19 @@ pub fn inventory(
         copies.extend(below_tail.into_iter().take(MAX_RUNS).map(part));
         let mut parts = all_ends_below_gaps(&store).map(part);
         copies.extend(parts.find(|it| it.whole_from == 0 || it.has_snapshot));
+        copies.extend(store.branches().filter_map(|branch| remains_of(&store, &branch)));
     }
     Inventory { clock, sealing, copies }
+}
+
+/// What is left of a branch that the roster lists with a head which nobody has. It can be listed in its turn.
+fn remains_of(log: &LogStore, branch: &LogStore) -> Option<LogCopy> {
+    let tail =
+        branch.head().filter(|it| branch.has_lost_end() && log.branch(&it.body).is_none())?;
+    let (whole_from, (rows, noted)) = (branch.whole_from(), Default::default());
+    let has_snapshot = reaches_snapshot(branch, &tail.body, whole_from);
+    let restarts = restarts(branch, &branch.tail()?);
+    Some(LogCopy { tail, whole_from, has_snapshot, rows, noted, restarts })
 }
 
 /// Adds what only the owner of the node's own log knows.

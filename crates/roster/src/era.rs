@@ -32,7 +32,7 @@ pub struct Doubt {
 #[serde(deny_unknown_fields)]
 pub struct LeftBranch {
     pub node: NodeId,
-    /// When the last block closed that it shares with the log.
+    /// It is read for later times. That is where it parts from the log, or where the log stopped before it began.
     pub from: Time,
     /// Its signed head, encoded.
     #[serde(with = "hex")]

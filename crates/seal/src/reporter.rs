@@ -323,6 +323,11 @@ impl Reporter {
         self.latest.as_ref().map_or(0, |latest| latest.header.height)
     }
 
+    /// This node's row in the latest seal of this era.
+    pub fn latest(&self) -> Option<&Arc<Excerpt>> {
+        self.latest.as_ref()
+    }
+
     fn time(&self) -> Time {
         self.latest.as_ref().map_or(Time(0), |latest| latest.header.time)
     }

@@ -74,6 +74,7 @@ struct State {
     last_filled: Option<u64>,
     aside: aside::Aside,
     claimed: u64,
+    inherited: u64,
     cold_before: u64,
     /// For each file that has been looked at, the block up to which it is compacted.
     compacted: BTreeMap<u64, u64>,
@@ -83,6 +84,7 @@ struct State {
 
 const CLAIM_FILE: &str = "claim";
 const SCRUBBED_FILE: &str = "scrubbed";
+const HELD_ROW_FILE: &str = "held-row";
 const LAST_ROW_FILE: &str = "last-row";
 
 impl LogStore {
@@ -187,6 +189,25 @@ impl LogStore {
     /// Saves the proof of where the seal has ended this log.
     pub fn keep_last_row(&self, proof: &[u8]) -> io::Result<()> {
         self.0.folder.save(LAST_ROW_FILE, proof)
+    }
+
+    /// What was last passed to [`LogStore::keep_held_row`].
+    pub fn held_row(&self) -> io::Result<Option<Vec<u8>>> {
+        self.0.folder.load(HELD_ROW_FILE)
+    }
+
+    /// Saves the proof that a block of this copy is sealed.
+    pub fn keep_held_row(&self, proof: &[u8]) -> io::Result<()> {
+        self.0.folder.save(HELD_ROW_FILE, proof)
+    }
+
+    /// See [`Shelf::find_inherited`](crate::Shelf::find_inherited).
+    pub fn inherited(&self) -> u64 {
+        self.0.state.lock().inherited
+    }
+
+    pub(crate) fn set_inherited(&self, blocks: u64) {
+        self.0.state.lock().inherited = blocks;
     }
 
     /// What was last passed to [`LogStore::keep_scrubbed`].

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use foldhash::fast::FixedState;
 use inquest_check::Cluster;
 use inquest_log::{Page, PageId};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, decode, encode};
 use parking_lot::RwLock;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
@@ -16,6 +16,7 @@ use crate::cold::Workshop;
 use crate::segment::Segment;
 use crate::{DiskFile, Folder, LogStore};
 
+const INHERITED_FILE: &str = "inherited";
 const MAX_OPEN_SEGMENTS: usize = 64;
 const PAGE_CACHE_BYTES: usize = 24 << 20;
 const TYPICAL_PAGE_BYTES: usize = 4 << 10;
@@ -37,6 +38,27 @@ impl Shelf {
             shelf.log(NodeId(owner))?;
         }
         Ok(shelf)
+    }
+
+    /// Tells each store how many blocks its log had when a release after 0.4.0 first ran on this disk.
+    pub fn find_inherited(&self) -> io::Result<()> {
+        let length = |log: &LogStore| Some((log.owner(), log.head()?.body.blocks));
+        let mut lengths = BTreeMap::from_iter(self.logs().iter().filter_map(length));
+        let saved = self.folder.load(INHERITED_FILE)?;
+        if let Some(bytes) = &saved {
+            let mut first: BTreeMap<NodeId, u64> = decode(bytes).unwrap_or_default();
+            first.retain(|owner, _| lengths.contains_key(owner));
+            lengths = first;
+        }
+        // A node starts on a full disk too.
+        if saved != Some(encode(&lengths))
+            && let Err(error) = self.folder.save(INHERITED_FILE, &encode(&lengths))
+        {
+            tracing::debug!("{error}");
+        }
+        lengths
+            .into_iter()
+            .try_for_each(|(owner, blocks)| self.log(owner).map(|it| it.set_inherited(blocks)))
     }
 
     /// The store for `owner`'s log, made if need be.

@@ -179,7 +179,8 @@ impl<'w> Graph<'w> {
         }
         if self.seal.reads_left_branch()
             && page != PageRef::NONE
-            && Some(page) != row.head.body.root_page()
+            && (Some(page) != row.head.body.root_page()
+                || self.find(node, &Task::ConfirmLoss)?.is_ok())
         {
             return span_at(node, self.question.scope.to, rosters, self.seal)
                 .map(GapReason::LostPages);

@@ -1,5 +1,8 @@
 //! What owners and witnesses say to each other.
 
+use std::sync::Arc;
+
+use inquest_check::seal::Excerpt;
 use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId, PageRef};
 use inquest_roster::{Never, NodeId, Signed};
 use inquest_store::SignedBlock;
@@ -50,6 +53,7 @@ pub enum CopyMessage {
     /// "I keep it, and my copy ends here."
     Adopted(NodeId, Option<Head>),
     /// The next block of a log whose owner is gone. It may have been confirmed and never sealed.
+    /// From the owner, it takes a released copy up to the next [sealed](Self::Sealed) head.
     /// Sent to the owner itself, without pages, it says where a surplus copy ends.
     Handover(Box<SignedBlock>),
     /// "Do you keep all this? Then I can do without my copy." Answered only if so.
@@ -78,6 +82,8 @@ pub enum CopyMessage {
     FetchPages(Fetch, Vec<PageRef>),
     /// The first of those that were asked for, and what the sender has of it and of the next few.
     Pages(Fetch, Option<PageRef>, Vec<Option<Packed>>),
+    /// "You are no longer among my first holders, and this seals what you have." Release 0.4.0 drops it.
+    Sealed(Arc<Excerpt>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,7 +144,7 @@ impl CopyMessage {
         }
     }
 
-    /// Whether it can be large. Reminders, releases and lists of spans count, so that they stay behind blocks.
+    /// Whether it can be large. Reminders, releases, rows and lists of spans count, so that they stay behind blocks.
     pub fn is_bulk(&self) -> bool {
         if let Self::Audit(message) = self {
             return message.is_bulk();
@@ -147,6 +153,7 @@ impl CopyMessage {
             self,
             Self::Offer(_)
                 | Self::Release
+                | Self::Sealed(_)
                 | Self::Fetched(..)
                 | Self::Lacking(..)
                 | Self::Pages(..)

@@ -23,5 +23,5 @@ pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
 pub(crate) use wholeness::Hole;
 pub use wholeness::{Wholeness, owed_losses};
-pub(crate) use witness::LastRow;
+pub(crate) use witness::{HeldRow, LastRow};
 pub use witness::{Keeping, WHOLE_MS, Witness, WitnessOutput};

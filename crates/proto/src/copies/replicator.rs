@@ -3,6 +3,7 @@
 mod candidate;
 mod challenge;
 mod overload;
+mod parting;
 mod promise;
 mod reserve;
 mod reunion;
@@ -22,6 +23,7 @@ use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
 use candidate::Candidate;
 use challenge::CHALLENGE_EVERY_MS;
 use overload::Brake;
+use parting::Parting;
 use promise::Promise;
 use reserve::Reserve;
 use spares::Shortage;
@@ -58,6 +60,9 @@ pub struct Replicator {
     /// The blocks of this incarnation's first head.
     first: u64,
     promise: Promise,
+    parting: Parting,
+    /// The blocks of the last row that went to witnesses which it does not name.
+    proven: u64,
     reserve: Reserve,
     shortage: Shortage,
     spread: Spread,
@@ -93,6 +98,8 @@ impl Replicator {
             copied: None,
             first: resume.head.blocks + 1,
             promise: Promise::default(),
+            parting: Parting::new(),
+            proven: 0,
             reserve: Reserve::default(),
             shortage: Shortage::default(),
             spread: Spread::default(),
@@ -346,6 +353,9 @@ impl Replicator {
                 candidate.enlist(now, self.head.blocks);
                 spares_from = self.spares_from(now);
             } else if surplus && !self.promise.names(candidate.node) {
+                if candidate.keeps_up() && self.head.blocks > self.sealed.blocks {
+                    self.parting.insert(candidate.node, self.head.blocks);
+                }
                 candidate.release(now);
                 out.push((candidate.node, CopyMessage::Release));
             }

@@ -8,6 +8,7 @@ mod compactor;
 mod crossing;
 mod disposal;
 mod former_duties;
+mod held_row;
 mod intake;
 mod last_row;
 mod left_branch;
@@ -39,6 +40,7 @@ use crate::Tuning;
 use absences::Absences;
 use budget::{Backfill, Budget};
 pub use compactor::WHOLE_MS;
+pub(crate) use held_row::HeldRow;
 pub(crate) use last_row::LastRow;
 use rebuilds::Rebuilds;
 use refill::Refill;
@@ -119,6 +121,7 @@ struct Context<'a> {
 impl Witness {
     pub fn new(cluster: Arc<Cluster>, me: NodeId, shelf: Shelf, now: Time) -> io::Result<Self> {
         shelf.log(me)?;
+        shelf.find_inherited()?;
         shelf.set_cluster(cluster.clone());
         let replicas =
             shelf.logs().into_iter().map(|store| (store.owner(), Replica::new(store, now)));
@@ -186,6 +189,11 @@ impl Witness {
             CopyMessage::Release => {
                 return self.with_replica(from, now, out, Replica::released);
             }
+            CopyMessage::Sealed(excerpt) => {
+                return self.with_replica(from, now, out, |replica, context| {
+                    replica.sealed(&excerpt, context);
+                });
+            }
             CopyMessage::Fetched(fetch, blocks) => {
                 return self.with_replica(fetch.owner, now, out, |replica, context| {
                     replica.fetched(from, fetch, blocks, context);
@@ -243,6 +251,11 @@ impl Witness {
     pub fn seal(&mut self, now: Time, seal: Certified, out: &mut Vec<WitnessOutput>) {
         let rank = |seal: &Certified| seal.seal().header.rank(self.cluster.rosters());
         if self.seal.as_ref().is_none_or(|(known, _)| rank(known) <= rank(&seal)) {
+            let era =
+                |seal: &Certified| self.cluster.rosters().era_of(seal.seal().header.roster_version);
+            if self.seal.as_ref().is_some_and(|(known, _)| era(known) != era(&seal)) {
+                self.refill.roster_changed();
+            }
             self.absences.note(&seal, self.cluster.roster(), now);
             self.seal = Some((seal, now));
             self.with_replicas(now, out, Replica::take_seal);

@@ -3,13 +3,14 @@
 //! If a longer branch takes its place, the two seals show no conflict, and only the node can tell. It
 //! confirmed writes on the first. So it admits that span, and takes them back from the blocks that it has set aside.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use inquest_check::LostSpan;
 use inquest_check::seal::Excerpt;
-use inquest_log::Head;
-use inquest_roster::{Rosters, Signed, Time, decode, encode};
+use inquest_log::{Head, Log};
+use inquest_roster::{Hash, Rosters, Signed, Time, decode, encode};
 use inquest_store::{Folder, LogStore};
 
 use crate::survey::restarts;
@@ -25,12 +26,14 @@ pub(super) struct Abandoned {
     /// The last sealed heads of earlier incarnations that are not known to be in the log, each with
     /// its span if it is known not to be. None until they are loaded.
     earlier: Option<Vec<(Head, Option<LostSpan>)>>,
+    /// What is admitted so far of each head, by its root, while the refill has yet to reach its fork.
+    unplaced: BTreeMap<Hash, LostSpan>,
 }
 
 impl Abandoned {
     /// `store` is the node's own log.
     pub fn new(store: LogStore, folder: Folder) -> Self {
-        Self { store, folder, sealed: None, earlier: None }
+        Self { store, folder, sealed: None, earlier: None, unplaced: BTreeMap::new() }
     }
 
     /// Takes the node's row in the latest seal. Gives the spans to admit, each once in a run.
@@ -46,18 +49,22 @@ impl Abandoned {
             Some(earlier) => earlier.clone(),
             None => self.folder.load(FILE)?.and_then(|it| decode(&it).ok()).unwrap_or_default(),
         };
-        let mut earlier = before.clone();
+        let (mut earlier, mut unplaced) = (before.clone(), self.unplaced.clone());
         let ended = self.sealed.iter().filter(|last| last.incarnation != sealed.incarnation);
         earlier.extend(ended.map(|last| (last.body, None)));
         if !earlier.is_empty() && self.store.has(&sealed.body) {
-            earlier.retain_mut(|(head, span)| self.judge(head, &sealed.body, span, rosters));
+            earlier.retain_mut(|(head, span)| {
+                self.judge(head, &sealed.body, span, &mut unplaced, rosters)
+            });
         }
         earlier.drain(..earlier.len().saturating_sub(MAX_KEPT));
         if earlier != before {
             self.folder.save(FILE, &encode(&earlier))?;
         }
         let news = earlier.iter().filter(|it| self.earlier.is_none() || !before.contains(it));
-        let spans = news.filter_map(|(_, span)| *span).collect();
+        let parts = unplaced.iter().filter(|(root, _)| !self.unplaced.contains_key(root));
+        let spans = news.filter_map(|(_, span)| *span).chain(parts.map(|(_, it)| *it)).collect();
+        self.unplaced = unplaced;
         (self.sealed, self.earlier) = (Some(sealed.clone()), Some(earlier));
         Ok(spans)
     }
@@ -68,6 +75,7 @@ impl Abandoned {
         head: &Head,
         sealed: &Head,
         span: &mut Option<LostSpan>,
+        unplaced: &mut BTreeMap<Hash, LostSpan>,
         rosters: &Rosters,
     ) -> bool {
         if span.is_some() || sealed.closed <= head.closed {
@@ -78,12 +86,22 @@ impl Abandoned {
             None => return head.blocks > self.store.floor(),
             Some(false) => {}
         }
-        let mut branch = std::iter::successors(Some(*head), |head| {
+        let branch = std::iter::successors(Some(*head), |head| {
             self.store.block_of(head).map(|block| block.label.previous)
         });
-        let fork = branch.find(|head| self.is_in_log(head, sealed) == Some(true));
-        let from = fork.map_or_else(|| self.earliest_fork(head, rosters), |it| it.closed);
-        *span = Some(LostSpan { from, until: sealed.closed });
+        let branch = branch.map(|head| (head.closed, self.is_in_log(&head, sealed)));
+        let mut branch = branch.skip_while(|it| it.1 == Some(false)).peekable();
+        let until = unplaced.get(&head.root).map_or(sealed.closed, |it| it.until);
+        // A span cannot be taken back, so it grows only once no block can come that places the fork.
+        if let Some(&(from, None)) = branch.peek()
+            && !self.store.is_complete_up_to(sealed)
+        {
+            unplaced.entry(head.root).or_insert(LostSpan { from, until });
+            return true;
+        }
+        let fork = branch.find(|it| it.1 == Some(true)).map(|(closed, _)| closed);
+        let from = fork.unwrap_or_else(|| self.earliest_fork(head, rosters));
+        *span = Some(LostSpan { from, until });
         true
     }
 
@@ -102,6 +120,9 @@ impl Abandoned {
         let Some(number) = head.blocks.checked_sub(1) else { return Some(true) };
         if head.blocks > sealed.blocks {
             return Some(false);
+        }
+        if let Ok(is_in) = Log::new(sealed, &self.store.in_passing()).begins_with(head) {
+            return Some(is_in);
         }
         let own = self.store.label(number.max(self.store.whole_from()))?.head.body;
         match own.blocks == head.blocks {

@@ -464,6 +464,11 @@ impl Owner {
                     }
                     self.sealed(now, header.time, row.as_ref(), out);
                     self.seal = Some((*header, row));
+                    if let (Stage::Writing(life), Some(own)) =
+                        (&mut self.stage, self.reporter.latest())
+                    {
+                        life.keeper.replicator.prove_to_unnamed(own, &mut life.keeper.outbox);
+                    }
                     // A milestone's seal must have all that was confirmed before it.
                     if !self.is_rolled_back()
                         && let Some(tail) = self.stage.recorder().and_then(|_| self.store.head())

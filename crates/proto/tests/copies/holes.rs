@@ -177,6 +177,23 @@ fn a_keeper_that_lacks_only_the_denied_block_is_ready_beside_an_earlier_release(
 }
 
 #[test]
+fn each_keeper_is_ready_after_an_upgrade_on_its_own_disk_beside_a_hole_of_several_blocks() {
+    let mut fleet = with_some_history();
+    answer_as_before(&mut fleet, 0);
+    (0..4).for_each(|keeper| (40..45).for_each(|number| damage(&mut fleet, keeper, number)));
+    for keeper in 0..4 {
+        fleet.kill(keeper);
+        let logs = fleet.nodes[usize::from(keeper)].disk.folder().subfolder("logs").unwrap();
+        logs.remove("inherited").unwrap();
+        drop(logs);
+        answer_as_before(&mut fleet, keeper + 1);
+        fleet.start(keeper);
+        fleet.run(30_000);
+        assert!(is_ready(&fleet, keeper), "node {keeper}");
+    }
+}
+
+#[test]
 fn an_accepted_loss_excuses_only_its_own_blocks() {
     let mut fleet = with_some_history();
     let store = fleet.store(1, 0).unwrap();

@@ -143,15 +143,25 @@ fn known_issue_three_witnesses_that_stall_together_leave_at_most_six_copies() {
     assert!(most_copies(&fleet) <= 6, "{} copies of one log", most_copies(&fleet));
 }
 
+#[test]
+fn the_seventh_copy_goes_within_seconds_of_their_return() {
+    let mut fleet = running(10, 0);
+    cut_off(&mut fleet, &[1, 2, 3], 15_000);
+    assert_eq!(copies(&fleet, 0).count(), 7);
+    cut_off(&mut fleet, &[], 0);
+    fleet.run_until(20_000, |fleet| most_copies(fleet) <= 6);
+}
+
+fn cut_off(fleet: &mut Fleet, nodes: &'static [u16], ms: u64) {
+    fleet.meddler = Box::new(move |from, to, message| {
+        (nodes.contains(&from.0) == nodes.contains(&to.0)).then_some((from, to, message))
+    });
+    fleet.run(ms);
+}
+
 /// Three witnesses stall, and the fleet starts cold before their spares have deleted their copies.
 /// Then a partition leaves the owner two of those six. Gives the number of copies at its end.
 fn go_through_a_stall_a_cold_start_and_a_partition(fleet: &mut Fleet) -> usize {
-    let cut_off = |fleet: &mut Fleet, nodes: &'static [u16], ms| {
-        fleet.meddler = Box::new(move |from, to, message| {
-            (nodes.contains(&from.0) == nodes.contains(&to.0)).then_some((from, to, message))
-        });
-        fleet.run(ms);
-    };
     cut_off(fleet, &[1, 2, 3], 15_000);
     cut_off(fleet, &[], 15_000);
     (0..12).for_each(|node| fleet.kill(node));

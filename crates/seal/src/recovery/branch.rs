@@ -99,6 +99,16 @@ impl<'a> Branch<'a> {
         (parted <= self.head().blocks).then_some(fork)
     }
 
+    /// Until when this branch ran before the `other` began, which shares it up to `fork`.
+    pub fn ran_before(&self, other: &KnownCopy, fork: Time) -> Time {
+        let restart = other.restarts.iter().find(|it| (it.from..it.until).contains(&fork));
+        let founding = other.head_at(1).filter(|_| fork == Time(0)).map(|first| first.closed);
+        let Some(began) = restart.map(|it| it.until).or(founding) else { return fork };
+        let breaks = self.breaks().into_iter().filter(|it| began <= it.until).map(|it| it.from);
+        let stop = breaks.fold(self.head().closed, Time::min);
+        if stop < began { stop.max(fork) } else { fork }
+    }
+
     /// The latest head of a copy that is known to be its owner's, although the key may be a thief's now.
     pub fn vouched_in(&self, copy: &'a KnownCopy) -> Option<&'a Signed<Head>> {
         let tail = self.orders.trusted_tails.contains(&self.log.node).then_some(&copy.tail);

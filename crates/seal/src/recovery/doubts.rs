@@ -71,6 +71,7 @@ impl History<'_> {
             let is_own = |it: &&Signed<Head>| branch.is_listed(it) && it.body.closed == until;
             let head = Some(&copy.tail).filter(is_own).or(branch.vouched_in(copy))?;
             let keepers = copies.iter().filter(|it| it.has(&head.body) == Some(true));
+            let from = keepers.clone().map(|it| branch.ran_before(it, from)).max().unwrap_or(from);
             let keepers = keepers.map(|it| it.keeper).unique().collect();
             (head.body.closed > from).then(|| LeftBranch {
                 node,

@@ -48,6 +48,11 @@ impl LogStore {
         self.0.state.lock().lost_end = Some(head);
     }
 
+    pub fn has_lost_end(&self) -> bool {
+        let lost_end = self.0.state.lock().lost_end;
+        lost_end.is_some_and(|head| !self.has(&head))
+    }
+
     pub fn has_given_up_end(&self, head: &Head) -> bool {
         let lost_end = self.0.state.lock().lost_end;
         lost_end == Some(*head) && !self.has(head)

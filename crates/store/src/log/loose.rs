@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
-use inquest_log::{Packed, PageId, PageSet, history_pages};
+use inquest_log::{Head, Packed, PageId, PageSet, history_pages};
 use inquest_roster::{Hash, decode, encode};
 
 use super::{LogStore, short_hash};
@@ -44,11 +44,21 @@ impl LogStore {
     /// Works out the pages of the history tree that the disk has damaged in a block.
     pub fn rebuild_history(&self, number: u64) -> io::Result<()> {
         let Some(label) = self.stored_label(number) else { return Ok(()) };
-        let root = label.previous.root_page().map(|it| it.id);
-        let ids = root.into_iter().chain((0..3).map(|index| PageId::new(number, index)));
+        self.rebuild_history_from(self, &label.previous, &label.head.body)
+    }
+
+    /// The same for the block between two heads, from whatever `source` has of it and of the one before.
+    pub fn rebuild_history_from(
+        &self,
+        source: &Self,
+        previous: &Head,
+        head: &Head,
+    ) -> io::Result<()> {
+        let root = previous.root_page().map(|it| it.id);
+        let ids = root.into_iter().chain((0..3).map(|index| PageId::new(previous.blocks, index)));
+        let known: PageSet = ids.flat_map(|id| source.rivals(id, &|| false)).collect();
         let kept = |id| self.packed(id).into_iter().chain(self.loose_pages(id));
-        let known: PageSet = ids.flat_map(kept).collect();
-        let mut pages = history_pages(&label.previous, &label.head.body, &known);
+        let mut pages = history_pages(previous, head, &known);
         pages.retain(|page| kept(page.id).all(|it| it != *page));
         self.keep_pages(&pages)
     }

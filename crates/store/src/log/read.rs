@@ -116,7 +116,11 @@ impl LogStore {
     }
 
     /// All that is kept under an id, unchecked.
-    fn rivals(&self, id: PageId, is_wanted: &dyn Fn() -> bool) -> impl Iterator<Item = Packed> {
+    pub(super) fn rivals(
+        &self,
+        id: PageId,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> impl Iterator<Item = Packed> {
         let own =
             self.packed(id).and_then(|it| self.filled_in(it, || self.stored(id.block), is_wanted));
         let left = self.branches().flat_map(move |branch| {

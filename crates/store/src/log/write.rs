@@ -157,6 +157,11 @@ impl LogStore {
 
     /// Drops the blocks from `first` on.
     fn truncate(&self, first: u64) -> io::Result<()> {
+        // Those that are set aside may have no other way to the blocks before them.
+        let damaged = Vec::from_iter(self.0.state.lock().damaged.range(first..).copied());
+        for error in damaged.into_iter().filter_map(|number| self.keep_pages_of(number).err()) {
+            tracing::error!("{error}");
+        }
         self.0.length.set(&self.0.folder, first);
         let (index, segments) = (first / SEGMENT_BLOCKS, self.0.state.lock().segments.clone());
         let dropped = segments.range(index + 1..).rev().try_for_each(|&later| {

@@ -3,7 +3,8 @@
 use inquest_log::{Head, Log};
 use inquest_proto::Message;
 use inquest_proto::copies::{CopyMessage, Wholeness};
-use inquest_roster::{COPIES, NodeId, Signed, Standing, decode};
+use inquest_roster::{COPIES, NodeId, Signed, Standing, Time, decode};
+use inquest_seal::recovery::Orders;
 use inquest_store::LogStore;
 
 use super::{Action, Stop, Trial};
@@ -84,15 +85,9 @@ fn a_retired_keeper_hands_over_a_left_branch_that_has_a_damaged_block() {
 }
 
 #[test]
-#[should_panic(expected = "a gap that cannot fill says `retry`")]
-fn known_issue_a_left_branch_that_has_lost_its_last_block_is_a_permanent_gap() {
-    let mut trial = Trial::of_plain_node(1).undeclared();
-    let (spare, owner) = (trial.back_up_before_a_spare(), trial.owner);
-    trial.confirm_writes();
-    trial.restore_all_but(spare);
-    trial.confirm_writes();
-    trial.recover();
-    let head = left_head(&trial.world, owner);
+fn damage_to_the_label_and_the_root_of_a_left_branch_costs_no_write() {
+    let (mut trial, written) = Trial::with_left_branch();
+    let (owner, head) = (trial.owner, left_head(&trial.world, trial.owner));
     let last = copy(&trial.world, owner, owner).unwrap().block_of(&head).unwrap();
     for node in trial.world.nodes() {
         let disk = &trial.world.host(node).disk;
@@ -102,11 +97,147 @@ fn known_issue_a_left_branch_that_has_lost_its_last_block_is_a_permanent_gap() {
         }
     }
     trial.recover();
-    let [get, _] = trial.answers(head.closed, &[]);
-    assert!(get.missing.iter().all(|gap| !gap.retry), "a gap that cannot fill says `retry`");
+    assert_eq!(trial.read_at(written), Reading::Shown);
+}
+
+#[test]
+fn a_left_branch_that_has_lost_its_last_block_is_a_permanent_gap_until_the_rest_is_listed() {
+    let (mut trial, written) = Trial::with_left_branch();
+    let (owner, head) = (trial.owner, left_head(&trial.world, trial.owner));
+    let last = copy(&trial.world, owner, owner).unwrap().block_of(&head).unwrap();
+    for node in trial.world.nodes() {
+        let disk = &trial.world.host(node).disk;
+        let is_keeper = disk.flip_in(last.label.head.signature.as_bytes());
+        let pages = last.pages.iter().filter(|it| is_keeper && it.bytes.len() >= 32);
+        if pages.filter(|page| disk.flip_in(&page.bytes)).count() > 0 {
+            trial.world.act(Action::Stop(node, Stop::Kill));
+        }
+    }
+    trial.recover();
+    assert_eq!(trial.read_at(written), Reading::Lost);
+    trial.world.recover(&Orders::default()).unwrap();
+    trial.run(30_000);
+    assert_eq!(trial.read_at(written), Reading::Shown);
+}
+
+#[test]
+fn a_left_branch_is_waited_for_until_its_only_keeper_is_back_or_retired() {
+    for is_retired in [false, true] {
+        let mut trial = Trial::of_plain_node(1).undeclared();
+        let ((spare, written), owner) = (trial.fork_beside_a_spare(), trial.owner);
+        trial.world.meddler = Box::new(move |from, _, message| match message {
+            Message::Copy(CopyMessage::Fetched(fetch, _))
+                if (from, fetch.owner) == (spare, owner) =>
+            {
+                None
+            }
+            other => Some(other),
+        });
+        trial.recover();
+        trial.world.act(Action::Stop(spare, Stop::Kill));
+        trial.world.meddler = Box::new(|_, _, message| Some(message));
+        trial.run(40_000);
+        let witness = trial.witnesses()[0];
+        assert!(!is_ready(&trial.world, witness));
+        assert_eq!(trial.read_at(written), Reading::Retry);
+
+        match is_retired {
+            true => trial.world.amend_member(spare, |it| it.standing = Standing::Retired),
+            false => trial.world.start(spare),
+        }
+        trial.wait(|world| is_ready(world, witness));
+        trial.run(1_000);
+        assert_eq!(trial.read_at(written), if is_retired { Reading::Lost } else { Reading::Shown });
+    }
+}
+
+/// The fleet runs on empty disks for a moment, and one witness keeps its own.
+#[test]
+fn a_left_branch_is_not_read_for_the_time_before_it_began() {
+    let mut trial = Trial::among(7, 1, |_| NodeId(0));
+    trial.write();
+    trial.await_confirmation();
+    let written = trial.world.history.confirmed.last().unwrap().1;
+    trial.run(6_000);
+    for node in trial.world.nodes() {
+        let backup = trial.world.host(node).disk.backup();
+        trial.world.act(Action::Stop(node, Stop::Wipe));
+        trial.world.host(node).backup = Some(backup);
+    }
+    trial.run(2_000);
+    trial.world.history.seals.clear();
+    trial.world.heal();
+    trial.run(8_000);
+    let others = trial.world.nodes().filter(|&node| node != NodeId(1));
+    others.for_each(|node| trial.world.act(Action::Stop(node, Stop::Restore)));
+    trial.world.history.seals.clear();
+    trial.world.heal();
+    trial.run(6_000);
+    trial.recover();
+    assert!(left_head(&trial.world, trial.owner).closed > written);
+    assert_eq!(trial.read_at(written), Reading::Shown);
+}
+
+#[test]
+fn an_owners_newer_disk_that_is_put_back_leaves_the_earlier_past_whole() {
+    let mut trial = Trial::of_plain_node(1);
+    trial.confirm_writes();
+    let (written, owner) = (trial.world.history.confirmed.last().unwrap().1, trial.owner);
+    trial.run(6_000);
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(2_000);
+    let newer = trial.world.host(owner).disk.backup();
+    trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Restore)));
+    trial.run(1_000);
+    trial.world.history.seals.clear();
+    trial.recover();
+    (0..20).for_each(|_| _ = trial.confirm_writes());
+    assert!(trial.answers(written, &[])[0].complete);
+
+    trial.world.host(owner).backup = Some(newer);
+    trial.world.act(Action::Stop(owner, Stop::Restore));
+    trial.world.start(owner);
+    trial.run(20_000);
+    assert!(trial.answers(written, &[])[0].complete, "{:?}", trial.admitted_spans(owner));
+    trial.assert_nothing_is_lost();
+}
+
+#[derive(Debug, PartialEq)]
+enum Reading {
+    Shown,
+    Retry,
+    Lost,
 }
 
 impl Trial {
+    /// With a time at which that branch has writes.
+    fn with_left_branch() -> (Self, Time) {
+        let mut trial = Self::of_plain_node(1).undeclared();
+        let (_, written) = trial.fork_beside_a_spare();
+        trial.recover();
+        (trial, written)
+    }
+
+    fn fork_beside_a_spare(&mut self) -> (NodeId, Time) {
+        let spare = self.back_up_before_a_spare();
+        self.confirm_writes();
+        let written = self.world.history.confirmed.last().unwrap().1;
+        self.run(3_000);
+        self.restore_all_but(spare);
+        self.confirm_writes();
+        (spare, written)
+    }
+
+    fn read_at(&self, time: Time) -> Reading {
+        let [get, _] = self.answers(time, &[]);
+        match get.missing.iter().any(|gap| gap.retry) {
+            true => Reading::Retry,
+            false if get.tuples.is_empty() => Reading::Lost,
+            false => Reading::Shown,
+        }
+    }
+
     pub(super) fn replace_disk(&mut self, node: NodeId) {
         self.world.act(Action::Stop(node, Stop::Wipe));
         self.world.start(node);

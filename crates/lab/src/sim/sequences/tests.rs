@@ -51,10 +51,10 @@ fn known_issue_it_is_enough_to_name_a_node_that_lacks_its_sealed_log() {
 }
 
 #[test]
-#[should_panic(expected = "no write needs --trust-tail")]
-fn known_issue_a_witness_has_the_proof_of_the_blocks_that_it_took_while_it_was_replaced() {
+fn a_witness_has_the_proof_of_the_blocks_that_it_took_while_it_was_replaced() {
     assert_holds("1256 racks:1 rebuild:9 restore-beside-late-disk:9");
     assert_holds("926 rebuild:8 add:7 accept-loss:9 restore-most:7 rotate:8");
+    assert_holds("700541 racks:5 recover-with-times:3 restore-most:4 quarantine:3");
 }
 
 #[test]
@@ -106,9 +106,16 @@ fn the_lost_log_of_a_retired_node_is_a_permanent_gap() {
 }
 
 #[test]
+fn keepers_look_for_a_log_whose_row_an_era_brings_back() {
+    assert_holds("700033 restore-notaries:1 wipe:3 retire:3 quarantine:1 wipe-keepers:4");
+}
+
+#[test]
 fn a_damaged_block_of_a_left_branch_is_a_permanent_gap() {
     assert_holds("220 damage:8 restore-beside-late-disk:8");
     assert_holds("908 racks:5 restore-beside-late-disk:2 recover:3 damage:3");
+    assert_holds("3065 quarantine:2 restore-behind:4 damage:2");
+    assert_holds("47140 damage:3 restore-beside-late-disk:4 retire:3");
 }
 
 #[test]

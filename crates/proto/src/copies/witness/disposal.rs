@@ -37,6 +37,11 @@ impl Surplus {
         Self { since: now, next_inquiry: now.plus_ms(LINGER_MS), awaited: Vec::new() }
     }
 
+    /// For a spare that may have the seventh copy.
+    pub fn without_lingering(now: Time) -> Self {
+        Self { next_inquiry: now, ..Self::new(now) }
+    }
+
     /// Asks the `keepers`, or else the sealed holders, if they are chosen before this node.
     pub fn inquire(
         &mut self,

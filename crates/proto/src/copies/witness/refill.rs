@@ -56,6 +56,7 @@ impl Refill {
         self.former_duties = FormerDuties::default();
     }
 
+    /// Call it with each roster version, and with the first seal of an era, which may have other rows.
     pub fn roster_changed(&mut self) {
         self.lacking = None;
     }

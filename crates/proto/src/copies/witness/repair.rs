@@ -476,9 +476,12 @@ impl Repair {
 }
 
 /// Whether more is at stake in the gap from block `start` up to `end` than its last block.
+/// Not if the disk had this gap under release 0.4.0: its upgrade has cost no copy.
 fn needs_full_denials(store: &LogStore, start: u64, end: &Head, context: &Context) -> bool {
     let (gap, rosters) = (start.max(store.floor())..end.blocks, context.cluster.rosters());
-    gap.start + 1 < gap.end && context.last_seal().is_none_or(|it| is_owed(gap, store, rosters, it))
+    gap.start + 1 < gap.end
+        && store.inherited() <= gap.end
+        && context.last_seal().is_none_or(|it| is_owed(gap, store, rosters, it))
 }
 
 /// Whether the stored block before `number` is proven not to be under the tail.

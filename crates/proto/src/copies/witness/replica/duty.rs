@@ -12,7 +12,7 @@ use crate::copies::wholeness::is_retained;
 use crate::copies::witness::Context;
 use crate::copies::witness::disposal::{self, Surplus};
 use crate::copies::witness::orphan::{self, Orphan};
-use crate::copies::{CopyMessage, Span, Wholeness};
+use crate::copies::{CopyMessage, Fetch, Span, Wholeness};
 
 /// An owner that leaves this many questions in a row unanswered, a second apart, is down.
 const DOWN_AFTER_QUESTIONS: u32 = 4;
@@ -32,7 +32,9 @@ impl Replica {
     pub fn released(&mut self, context: &mut Context) {
         self.take_offers(context);
         if matches!(self.duty, Duty::Witnessing) {
-            self.take_duty(Duty::Released(Surplus::new(context.now)));
+            let surplus =
+                if self.is_third_spare { Surplus::without_lingering } else { Surplus::new };
+            self.take_duty(Duty::Released(surplus(context.now)));
         }
     }
 
@@ -82,6 +84,13 @@ impl Replica {
         {
             self.budget.spend(block.packed_bytes());
             orphan.take_handover(keeper, block, &self.store, context);
+        } else if keeper == self.store.owner()
+            && self.appointed
+            && self.store.head().is_some_and(|tail| tail.body == block.label.previous)
+            && self.budget.has_credit(context.now)
+        {
+            let fetch = Fetch { owner: keeper, head: *block.head(), down_to: 0, recovering: false };
+            self.take(fetch, vec![block.clone()], context);
         }
     }
 
