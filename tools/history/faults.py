@@ -103,7 +103,7 @@ class Faults:
             self._await_sealed([node])
         self.product.must("roster", "upgrade")
         for saved in self.folder.glob("older-*.json"):
-            check = ("check", str(saved))
+            check = ("check", str(saved), "--roster", str(self.folder / "roster.json"))
             self.product.attempt("a check of an older release's answer", *check, allowed=True)
 
     def await_expiry(self) -> None:

@@ -21,7 +21,7 @@ pub struct Cluster {
     memo: Memo,
     notes: Arc<NoteShelf>,
     older_proof: Option<Arc<OlderProof>>,
-    /// Set if that is held only to the standard of its own checker.
+    /// Set if it may lack the pages of newer searches.
     is_lenient: bool,
     pub(crate) highest_cap: usize,
 }
@@ -87,8 +87,7 @@ impl Cluster {
         Self { older_proof, memo: Memo::default(), ..self }
     }
 
-    /// The same, but newer checks go only as far as the file's pages. Such a verdict confirms nothing: it only
-    /// tells a file that is short of pages from one that its pages contradict.
+    /// The same, but newer searches go only as far as the file's pages.
     pub(crate) fn lenient(self) -> Self {
         Self { is_lenient: true, memo: Memo::default(), ..self }
     }
@@ -108,7 +107,8 @@ impl Cluster {
         self.is_lenient && self.is_drawn_before(checker)
     }
 
-    /// Whether a check that checker `first` added may do without a page that it lacks.
+    /// Whether a search that checker `first` added may do without a page that it lacks. The check of a
+    /// vertex that the file shows never may.
     pub(crate) fn may_lack_pages(&self, first: u32) -> bool {
         self.is_proof_before(first)
     }

@@ -91,7 +91,7 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         report["former_key"] = json!(checked.matches == Match::FormerKey);
         report["doubted"] = json!(checked.matches == Match::Doubted);
         report["former_notaries"] = json!(has_former_notaries);
-        report["lacks_newer_checks"] = json!(checked.matches == Match::Unchecked);
+        report["lacks_newer_checks"] = json!(checked.matches == Match::Unsearched);
         report["asked_again"] = json!(was_asked_again(checked));
     }
     if let Content::Evidence { is_under_former_key, .. } = checked.content {
@@ -104,16 +104,15 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
     let against =
         format!("against the roster with fingerprint {}", trusted.rosters().fingerprint());
     let mut text = match checked.matches {
-        Match::Exact | Match::Redrawn if checked.is_confirmed() => format!("VALID   {against}\n"),
-        Match::Exact | Match::Redrawn => format!("UNSURE  {against}\n"),
-        Match::Unchecked => format!(
-            "UNSURE  {against}\nCHECKS  it meets the standard of the release that saved it, but its proof lacks the pages for\n        newer checks, which could find a liar or another cause. Check it in reach of the cluster,\n        without --roster\n"
-        ),
+        Match::Exact | Match::Redrawn | Match::Unsearched if checked.is_confirmed() => {
+            format!("VALID   {against}\n")
+        }
+        Match::Exact | Match::Redrawn | Match::Unsearched => format!("UNSURE  {against}\n"),
         Match::Repeated => format!(
             "VALID   {against}\nAGAIN   its own proof is no longer enough, but the cluster gives the same answer\n"
         ),
         Match::Refuted => format!(
-            "REVISED {against}\nAGAIN   its proof does not confirm it, and the cluster gives another answer, which is below\n"
+            "REVISED {against}\nAGAIN   its own proof is not enough, and the cluster gives another answer, which is below\n"
         ),
         Match::Reworded if checked.is_confirmed() => format!(
             "VALID   {against}\nWORDS   the file words some things differently; these are from its proof\n"
@@ -143,6 +142,9 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
             text += &format!(
                 "SEAL    by former notaries, so whoever has their old keys could have made all of this; that\n        it is the cluster's past is only {saved_by}'s word. Ask again for a new proof\n"
             );
+        }
+        if checked.matches == Match::Unsearched {
+            text += "CHECKS  an earlier release saved it, so the search for further causes, effects and liars went\n        only as far as its pages go. In reach of the cluster, `check` without --roster finishes it\n";
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }

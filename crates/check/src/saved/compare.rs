@@ -16,9 +16,9 @@ pub enum Match {
     /// An older [`CHECKER`](super::CHECKER) saved it. This one comes to the same conclusions, and has proven
     /// each of its vertices, but would show other ones or put them in another order.
     Redrawn,
-    /// An older checker saved it, and it meets that checker's standard. Its proof lacks the pages for a newer
-    /// check, and a wrong answer's proof can look just the same.
-    Unchecked,
+    /// An older checker saved it, and all that it shows is proven. Its proof lacks the pages for a newer
+    /// search, which could find a liar or a cause further on.
+    Unsearched,
     /// Its own proof does not confirm it, but the cluster has given the same answer again.
     Repeated,
     /// The cluster gives another complete answer.

@@ -1,4 +1,4 @@
-//! A saved answer that its own proof cannot confirm, beside the cluster's answer to the same question.
+//! A saved answer that its own proof cannot confirm in full, beside the cluster's answer to the same question.
 
 use super::{Checked, Content, Match, compare};
 use crate::{Answer, Cluster, Question};

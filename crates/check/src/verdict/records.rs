@@ -144,7 +144,7 @@ impl<'w> Graph<'w> {
             }
         }
         // A sender that has lost that time may have had the send, whatever the receiver can show.
-        if delay.is_none() && receipt.is_err() && !self.cluster.is_proof_before(5) {
+        if delay.is_none() && receipt.is_err() {
             let (to, scope) =
                 (receive.record.time.min(self.question.scope.to), self.question.scope);
             self.note_losses_in(peer, Scope { from: to, to, ..scope });

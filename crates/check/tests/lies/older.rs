@@ -46,8 +46,8 @@ struct Saved {
 
 /// If a true one lacks pages for a new check, put that check under `since_checker`.
 #[test]
-fn the_true_answers_of_an_earlier_release_stand_and_no_others() {
-    assert!(assert_judged_rightly(|name| !SHORT_PROOFS.contains(&name)) >= 50);
+fn the_true_answers_of_an_earlier_release_are_confirmed_and_no_others() {
+    assert_judged_rightly(|name| !SHORT_PROOFS.contains(&name));
 }
 
 #[test]
@@ -56,22 +56,17 @@ fn known_issue_a_true_older_answer_is_confirmed_although_the_search_now_reads_mo
     assert_judged_rightly(|name| SHORT_PROOFS.contains(&name));
 }
 
-/// Gives how many are confirmed by their own proofs.
-fn assert_judged_rightly(is_meant: impl Fn(&str) -> bool) -> usize {
+fn assert_judged_rightly(is_meant: impl Fn(&str) -> bool) {
     let lines = String::from_utf8(zstd::decode_all(SAVED).unwrap()).unwrap();
-    let mut confirmed = 0;
     let mut mistakes = lines.lines().filter_map(|line| {
         let Saved { name, is_true, roster, file } = serde_json::from_str(line).unwrap();
         is_meant(&name).then_some(())?;
         let cluster = Cluster::new(Rosters::from_json(&roster).unwrap()).unwrap();
         let checked = check_file(file.as_bytes(), &cluster).unwrap();
         let is_true = is_true && !WRONG_AFTER_ALL.contains(&&*name);
-        confirmed += usize::from(checked.is_confirmed());
-        let stands = checked.is_confirmed() || checked.matches == Match::Unchecked;
-        (stands != is_true).then(|| format!("{name}: {:?}", checked.matches))
+        (checked.is_confirmed() != is_true).then(|| format!("{name}: {:?}", checked.matches))
     });
     assert_eq!(mistakes.join(", "), "");
-    confirmed
 }
 
 #[test]
@@ -196,7 +191,7 @@ fn an_older_label_passes_no_why_late_that_lacks_an_edge() {
 
 /// Like 0.4.0, the saver has not traced the route that `r-2` fell back on.
 #[test]
-fn an_answer_that_lacks_a_newer_check_is_confirmed_only_by_the_cluster_and_if_it_is_true() {
+fn the_cluster_tells_a_true_older_answer_from_one_with_a_liar_beyond_its_pages() {
     for is_false in [false, true] {
         let mut stage = with_a_fallback(is_false);
         let subject = Subject::History { node: id(4), pattern: stage.pattern(ROUTE) };
@@ -223,8 +218,7 @@ fn an_answer_that_lacks_a_newer_check_is_confirmed_only_by_the_cluster_and_if_it
                 .pop_if(|_| matches!(content, Content::Answer { answer, .. } if !answer.complete));
         }
         let mut checked = check_without(&withheld);
-        assert!(!checked.is_confirmed());
-        assert_eq!(checked.matches, Match::Unchecked);
+        assert_eq!(checked.matches, Match::Unsearched);
         stage.ask_again(&mut checked);
         assert_eq!(checked.matches, if is_false { Match::Refuted } else { Match::Repeated });
         assert_eq!(checked.is_confirmed(), !is_false);

@@ -41,19 +41,10 @@ const LATER_DIGESTS: [&str; 3] = [
 /// The answers whose proofs lack pages that today's walk needs to find every vertex.
 const SHORT_PROOFS: &[&str] = &["1/effects", "2/effects"];
 
-/// The true answers in `fallback` whose proofs would look the same if they were wrong.
-const UNTRACED: [&str; 5] = [
-    "honest/true/effects",
-    "honest/true/effects-downstream",
-    "honest/true/why-late",
-    "honest/true/why-not",
-    "liar/true/why-not",
-];
-
 /// A cause that a saved answer left out: the origin was withdrawn in the window, behind its filters.
 const FURTHER_CAUSE: (&str, &str) = ("why-not.json", "r-0@25");
 
-/// From this checker on, no true answer is revised.
+/// From this checker on, a true answer stays confirmed.
 const LASTING: u64 = 4;
 
 /// If this fails because the walk reads more, put the new check under `Graph::since_checker`.
@@ -64,10 +55,7 @@ fn a_saved_answer_is_confirmed_or_said_not_to_be() {
             let (saved, checked, report) = check(&set, &file);
             assert_eq!(report["valid"], checked.code == 0, "{checked}");
             assert_eq!(report["faults"], saved["faults"], "{}", file.display());
-            if report["lacks_newer_checks"] == true {
-                let told = inquest(&set, &["check", file.to_str().unwrap()]);
-                assert!(told.code == 3 && told.stdout.starts_with("UNSURE"), "{told}");
-            } else if checked.code != 0 {
+            if checked.code != 0 {
                 assert!(
                     checked.code == 3 && saved["checker"].as_u64() < Some(LASTING),
                     "{checked}"
@@ -97,9 +85,7 @@ fn an_earlier_answer_stays_confirmed_unless_a_newer_check_finds_it_wrong() {
         let folder = sets().with_file_name("fallback").join(folder);
         for file in entries(&folder) {
             let (_, checked, report) = check(folder.parent().unwrap(), &file);
-            let is_short = UNTRACED.iter().any(|it| file.ends_with(format!("{it}.json")));
-            assert_eq!(checked.code, if is_short { 3 } else { code }, "{checked}");
-            assert_eq!(report["lacks_newer_checks"], is_short, "{checked}");
+            assert_eq!(checked.code, code, "{checked}");
             let is_at_liar = ["faults", "missing"].iter().any(|it| report[it][0]["node"] == "r-1");
             assert!(code == 0 || is_at_liar, "{checked}");
         }
@@ -211,7 +197,8 @@ fn assert_same_answers(cluster: &Cluster, set: &Path) {
         assert_eq!(findings(&again), findings(&saved), "{name}");
         assert_eq!(again.digest != saved.digest, is_listed(OTHER_DIGESTS, &file), "{name}");
         if check(set, &file).0["checker"].as_u64() >= Some(LASTING) {
-            cluster.run(&["check", file.to_str().unwrap()]).ok();
+            let report = cluster.ask(&["check", file.to_str().unwrap()]).ok().json();
+            assert_eq!(report["lacks_newer_checks"], false, "{name}");
         }
     }
 }
