@@ -47,8 +47,7 @@ pub(crate) fn left_row(question: &Question, rosters: &Rosters, seal: &Certified)
 
 /// The admitted loss that took a page.
 pub(crate) fn loss_of_page(row: &Row, page: PageRef) -> Option<LostSpan> {
-    let took = |loss: &&SealedLoss| (loss.blocks.0..loss.blocks.1).contains(&page.id.block);
-    row.lost.iter().find(took).filter(|_| page != PageRef::NONE).map(span_of)
+    row.lost.iter().find(|it| it.took(page.id.block)).filter(|_| page != PageRef::NONE).map(span_of)
 }
 
 /// The admitted loss of a whole log, if it goes on to the end of the window. No page can fill that.

@@ -115,6 +115,12 @@ impl Header {
     pub fn is_superseded(&self, rosters: &Rosters) -> bool {
         rosters.era().is_some_and(|(version, _)| self.roster_version < version)
     }
+
+    /// Whether a later era had begun before that time. Only notaries that have missed it, or were rolled back
+    /// past it, seal such a time.
+    pub fn is_superseded_at(&self, time: Time, rosters: &Rosters) -> bool {
+        rosters.era_after(self.roster_version).is_some_and(|era| era.time < time)
+    }
 }
 
 impl Seal {
@@ -224,6 +230,14 @@ impl Certified {
     /// The nodes whose rows list a loss.
     pub(crate) fn with_losses(&self) -> &[NodeId] {
         &self.with_losses
+    }
+
+    /// Whether it lists each loss that a later seal does.
+    pub fn has_the_losses_of(&self, later: &Self) -> bool {
+        let is_listed = |&node: &NodeId| {
+            self.row(node).map(|it| &it.lost) == later.row(node).map(|it| &it.lost)
+        };
+        later.with_losses.iter().all(is_listed)
     }
 
     /// The latest end of a log that ends before `time`.

@@ -231,7 +231,8 @@ impl Asker {
             faults,
             lost,
             cut_short,
-            needs_recovery: needs_recovery(&cluster, &sealing, self.has_fresh_seal()),
+            needs_recovery: needs_recovery(&cluster, &sealing, self.has_fresh_seal())
+                .or_else(|| lost_era(&cluster, &seal)),
             evidence,
             former_faults,
             former_evidence,
@@ -402,6 +403,15 @@ fn needs_recovery(
         };
         Some(format!("{name} says that {what}; if so, run `inquest recover`"))
     })
+}
+
+/// An era gets this long to reach the notaries.
+const ERA_SPREAD_MS: u64 = 10_000;
+
+fn lost_era(cluster: &Cluster, seal: &Certified) -> Option<String> {
+    let due = seal.time().minus_ms(ERA_SPREAD_MS);
+    let advice = "the notaries seal as if the last recovery had not been; if they were restored again, run `inquest recover`";
+    seal.seal().header.is_superseded_at(due, cluster.rosters()).then(|| advice.to_owned())
 }
 
 fn describe(

@@ -25,7 +25,10 @@ impl Pinned {
         let age_ms = |seal: &Certified| newest.time().ms_since(seal.time());
         // A later one than the newest has been lost.
         pinned.retain(|(seal, then)| {
-            *then == version && seal.time() <= newest.time() && age_ms(seal) <= MAX_AGE_MS
+            *then == version
+                && seal.time() <= newest.time()
+                && age_ms(seal) <= MAX_AGE_MS
+                && seal.has_the_losses_of(newest)
         });
         let serves =
             |seal: &Certified| seal.horizon().ms_since(to) >= MIN_MARGIN_MS.max(age_ms(seal));

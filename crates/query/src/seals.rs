@@ -105,7 +105,10 @@ impl Seals {
         wait: Duration,
     ) -> Result<Certified, AskError> {
         let deadline = Instant::now() + wait;
-        let covers = |seal: &Certified| seal.horizon() >= time;
+        let covers = |seal: &Certified| {
+            seal.horizon() >= time
+                && !seal.seal().header.is_superseded_at(time, self.cluster().rosters())
+        };
         if let Some(seal) = self.at_hand().filter(covers) {
             return Ok(seal);
         }

@@ -26,6 +26,10 @@ impl SealedLoss {
     /// How many a row lists.
     pub const MAX_IN_ROW: usize = 16;
 
+    pub fn took(&self, block: u64) -> bool {
+        (self.blocks.0..self.blocks.1).contains(&block)
+    }
+
     pub fn covers(&self, other: &Self) -> bool {
         self.kind == other.kind && self.joined(other) == *self
     }

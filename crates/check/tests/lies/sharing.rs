@@ -3,15 +3,16 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use inquest_check::{Answer, Basis, Subject, Task};
+use inquest_check::seal::{LossKind, SealedLoss};
+use inquest_check::{Answer, Basis, Cluster, Subject, Task};
 use inquest_find::{Cache, Kept, PageList, Progress, serve};
 use inquest_log::{Hashed, Page, PageId};
-use inquest_roster::{Hash, NodeId};
+use inquest_roster::{Hash, NodeId, Time};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::sources::random_run;
-use crate::spans::start_empty;
+use crate::spans::{lose_blocks, start_empty};
 use crate::stage::{ROUTE, Stage, id};
 
 /// Keeps findings, and has always just evicted the pages behind them, which another walk still holds.
@@ -159,21 +160,31 @@ fn blocks_that_another_question_has_just_cached_count_as_progress() {
     assert!(verdict.answer.is_clean());
 }
 
-/// A gateway has cached a part of the log of `r-0`, and then all of that is lost.
+/// A gateway has cached a part of the log of `r-0`, and then all or some of that is lost.
 #[test]
-#[should_panic(expected = "the cache changes the answer")]
-fn known_issue_cached_pages_of_a_lost_log_change_no_answer() {
-    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
-    let cache = Arc::<PagesOnly>::default();
-    let question = stage.question(Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) });
-    let ask = |stage: &Stage, cache: Arc<PagesOnly>| {
-        let mut walk = stage.start(question.clone()).with_cache(cache);
-        walk.run(|source, request| stage.reply(source, request)).answer
-    };
-    assert!(ask(&stage, cache.clone()).complete);
-    start_empty(&mut stage, true);
-    stage.close(1_000);
-    let [warm, cold] = [cache, Arc::default()].map(|cache| ask(&stage, cache));
-    assert!(!cold.complete);
-    assert!(warm.vertices == cold.vertices, "the cache changes the answer");
+fn cached_pages_of_a_lost_log_change_no_answer() {
+    for is_total in [true, false] {
+        let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+        let (cache, lost) = (Arc::<PagesOnly>::default(), stage.head(0).body);
+        let question =
+            stage.question(Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) });
+        let ask = |stage: &Stage, cache: Arc<PagesOnly>| {
+            stage.finish(stage.start(question.clone()).with_cache(cache)).1.answer
+        };
+        assert!(ask(&stage, cache.clone()).complete);
+        if is_total {
+            start_empty(&mut stage, true);
+            stage.close(1_000);
+            let (from, until, blocks) = (Time(0), stage.head(0).body.closed, (0, lost.blocks));
+            stage.nodes[0].lost.push(SealedLoss { kind: LossKind::Writes, from, until, blocks });
+        } else {
+            stage.wait(5);
+            lose_blocks(&mut stage, 1..lost.blocks, lost.closed);
+        }
+        let warm = ask(&stage, cache);
+        stage.cluster = Cluster::new(stage.cluster.rosters().clone()).unwrap().into();
+        let cold = ask(&stage, Arc::default());
+        assert!(!cold.complete);
+        assert_eq!(Answer { stats: cold.stats, ..warm }, cold, "the cache changes the answer");
+    }
 }

@@ -8,8 +8,9 @@ use inquest_check::{
     Answer, Cluster, Evidence, KnownLie, LostSpan, Match, Question, Subject, check_file,
     save_answer,
 };
+use inquest_find::Walk;
 use inquest_log::{Entry, Log, Packer, PageSet};
-use inquest_roster::{Doubt, Signer, Time};
+use inquest_roster::{Doubt, Era, Hash, Signer, Time};
 use inquest_rules::Engine;
 
 use crate::bursts::ORIGIN;
@@ -97,6 +98,28 @@ fn a_proof_from_before_a_doubt_has_its_gap() {
         assert_eq!(has_gap(&stage.walk(proof.question().clone()).1.answer), is_doubted);
         let matches = check_file(file.as_bytes(), &stage.cluster).unwrap().matches;
         assert_eq!(matches, if is_doubted { Match::Doubted } else { Match::Exact });
+    }
+}
+
+/// The fleet is restored to before its last recovery, and only the client's roster has that.
+#[test]
+fn a_seal_does_not_speak_for_the_time_of_a_later_era() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let time = stage.now;
+    stage.wait(3);
+    let era = Era { height: 9, time, horizon: time, table: Hash::default(), unheard: Vec::new() };
+    let rosters = stage.cluster.rosters().extended_recovering(&key(200), Some(era), vec![], vec![]);
+    let client = Arc::new(Cluster::new(rosters.unwrap()).unwrap());
+    for ms in [0, 1] {
+        let question = at(&stage, get(&stage), time.plus_ms(ms));
+        let (gateway, verdict) = stage.walk(question.clone());
+        assert_eq!(gateway.proof().check(&client).unwrap().answer.complete, ms == 0);
+        let mut direct = Walk::new(client.clone(), gateway.seal().clone(), question).unwrap();
+        assert_eq!(direct.run(|source, it| stage.reply(source, it)).answer.complete, ms == 0);
+        let file =
+            save_answer(&verdict.answer, &gateway.proof(), stage.cluster.rosters(), &operator());
+        let matches = check_file(file.as_bytes(), &client).unwrap().matches;
+        assert_eq!(matches, if ms == 0 { Match::Exact } else { Match::Doubted });
     }
 }
 
@@ -309,7 +332,7 @@ pub fn start_empty(stage: &mut Stage, is_total: bool) {
 }
 
 /// `r-0` loses blocks that end at `until`. It admits those, and the earlier ones that they hide.
-fn lose_blocks(stage: &mut Stage, lost: std::ops::Range<u64>, until: Time) -> Evidence {
+pub fn lose_blocks(stage: &mut Stage, lost: std::ops::Range<u64>, until: Time) -> Evidence {
     let node = &mut stage.nodes[0];
     let left: PageSet =
         node.pages.packed().into_iter().filter(|page| !lost.contains(&page.id.block)).collect();

@@ -45,6 +45,11 @@ impl Rosters {
         Some((began, self.versions[began as usize].notes.era()?))
     }
 
+    /// The first era that a later version began.
+    pub fn era_after(&self, version: u32) -> Option<&Era> {
+        self.versions.iter().skip(version as usize + 1).find_map(|it| it.notes.era())
+    }
+
     /// The latest version up to `version` that began an era, or else 0.
     pub fn era_of(&self, version: u32) -> u32 {
         self.versions.get(version as usize).map_or(self.last().era, |it| it.era)
