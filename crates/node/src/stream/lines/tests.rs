@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use inquest_check::observed::Stamp;
-use inquest_roster::{Hash, Member, NodeId, Rosters, SecretKey, Standing};
+use inquest_roster::{Hash, Member, NodeId, Rosters, SecretKey, Standing, Time};
 use inquest_store::MemoryDisk;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -27,7 +27,7 @@ const ODD_WORDS: &str =
 fn a_damaged_line_gives_a_short_error_or_only_valid_changes() {
     let (board, mut random) = (board(), ChaCha8Rng::seed_from_u64(1));
     let (cluster, mut leased, mut refused) = (board.cluster(), 0, 0);
-    let program = cluster.latest_program();
+    let (program, began) = (cluster.latest_program(), Time::now());
     for _ in 0..20_000 {
         let line = damaged(&mut random);
         let shown = String::from_utf8_lossy(&line);
@@ -35,15 +35,26 @@ fn a_damaged_line_gives_a_short_error_or_only_valid_changes() {
             Ok(Incoming::Batch { changes, run, author, .. }) => {
                 let is_valid = |it: &Change| program.validate(&it.tuple, it.present).is_ok();
                 assert!(changes.iter().all(is_valid), "{shown}");
-                let Some((feed, since)) = run else { continue };
-                let lease = &changes[0].tuple;
-                let seen = Stamp::split(&author.unwrap().who).1.unwrap().seen;
-                assert_eq!(lease.table(), program.table_named(&feed).unwrap().id, "{shown}");
-                assert_eq!(
-                    program.values(lease)[1],
-                    Some(Value::Int(since.map_or(0, |_| seen.0))),
-                    "{shown}"
-                );
+                let given: serde_json::Value = serde_json::from_slice(&line).unwrap();
+                let (lease, seen) = (&given["lease"], given["seen"].as_u64());
+                let (feed, since) = (lease["feed"].as_str(), lease["since"].as_u64());
+                assert_eq!(run, feed.map(|it| (it.to_owned(), since)), "{shown}");
+                let Some(feed) = feed else { continue };
+                let (tuple, table) = (&changes[0].tuple, program.table_named(feed).unwrap().id);
+                let stamp = Stamp::split(&author.unwrap().who).1.unwrap().seen.0;
+                let [Some(Value::Int(from)), Some(Value::Int(until)), Some(Value::Int(sequence))] =
+                    program.values(tuple)[..]
+                else {
+                    panic!("{shown}")
+                };
+                // A time that is missing or still to come is taken for now.
+                let capped = |times: [u64; 3]| times.map(|it| it.min(began.0));
+                let seen = seen.unwrap_or(u64::MAX);
+                let due = since.map_or([seen, 0, 0], |since| [seen, since, seen]);
+                assert_eq!(capped([stamp, from, until]), capped(due), "{shown}");
+                assert!(until <= stamp && from.max(stamp) <= Time::now().0, "{shown}");
+                assert_eq!(sequence, lease["sequence"].as_u64().unwrap_or(0), "{shown}");
+                assert_eq!(tuple.table(), table, "{shown}");
                 leased += 1;
             }
             Ok(_) => {}
