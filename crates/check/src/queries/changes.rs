@@ -12,6 +12,7 @@ use inquest_rules::{Cause, Event, Pattern, Tuple};
 pub(crate) use self::address::Resolved;
 pub(super) use self::address::{is_in_key, longest_match, resolve, resolve_within};
 use super::{Loss, first_that_holds};
+use crate::view::message_in;
 use crate::{ChangeKind, Claim, Scope, View};
 
 /// The most index entries that are counted for one window.
@@ -58,7 +59,7 @@ pub(crate) struct Changed {
     /// For a disappearance, the tuple that went.
     pub tuple: Tuple,
     pub before: Option<Tuple>,
-    /// Only a liar logs that, but it falsifies nothing.
+    /// It removes an input, a choice or a received message that had gone already.
     drops_nothing: bool,
 }
 
@@ -145,7 +146,7 @@ impl Changed {
         std::iter::once(&self.tuple).chain(&self.before)
     }
 
-    /// False if its record only renews the causes of a value, or drops an input that was gone.
+    /// False if its record only renews the causes of a value, or removes what was gone.
     pub fn is_real(&self) -> bool {
         !self.drops_nothing
             && (self.kind != ChangeKind::Flip || self.before.as_ref() != Some(&self.tuple))
@@ -158,8 +159,12 @@ impl Search<'_> {
         let unfiltered = self.kind.is_none() && self.pattern.keys_only() == *self.pattern;
         let reads = if unfiltered { limit } else { MAX_RECORDS };
         let (mut unread, mut real) = (versions.iter().rev().enumerate().peekable(), None);
+        let mut skipped = 0;
         while let Some((_, version)) = unread.next_if(|&(read, _)| read < reads || real.is_none()) {
-            let Some(change) = self.matching(version)? else { continue };
+            let Some(change) = self.matching(version)? else {
+                skipped += 1;
+                continue;
+            };
             self.found.count += 1;
             real = real.or_else(|| change.is_real().then(|| change.clone()));
             self.found.latest.extend((self.found.latest.len() < limit).then_some(change));
@@ -171,7 +176,7 @@ impl Search<'_> {
         }
         self.found.latest.reverse();
         if unfiltered {
-            self.found.count = versions.len() as u64;
+            self.found.count = versions.len() as u64 - skipped;
         }
         self.found.more = cut || (!unfiltered && unread.peek().is_some());
         Ok(())
@@ -234,6 +239,10 @@ impl Search<'_> {
     fn wanted(&self, record: &Record) -> Read<Option<Changed>> {
         let is_of_kind = |change: &Changed| self.kind.is_none_or(|kind| kind == change.kind);
         let Some(change) = changed(self.view, record)?.filter(is_of_kind) else { return Ok(None) };
+        // A reset can take a message before its withdrawal comes.
+        if change.drops_nothing && message_in(record).is_some() {
+            return Ok(None);
+        }
         let matches = self.pattern.keys_only() == *self.pattern
             || address::is_of_a_match(self.view, self.pattern, &change)?
             || address::moves_a_match(self.view, self.pattern, &change)?;
@@ -366,7 +375,8 @@ pub(super) fn changed(view: &View, record: &Record) -> Read<Option<Changed>> {
         (true, Some(_)) => (ChangeKind::Flip, &event.tuple),
         (false, gone) => (ChangeKind::Disappear, gone.as_ref().unwrap_or(&event.tuple)),
     };
-    let is_drop = matches!(event.cause, Cause::Input | Cause::Choice { .. }) && !event.present;
+    let is_drop =
+        !event.present && !matches!(event.cause, Cause::Rule { .. } | Cause::Reset { .. });
     let drops_nothing = is_drop && before.is_none() && position >= view.floor;
     Ok(Some(Changed { position, time, kind, tuple: tuple.clone(), before, drops_nothing }))
 }

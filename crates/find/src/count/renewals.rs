@@ -1,4 +1,5 @@
-//! The index has no values, so its count of a derived key or a message includes the records that only renew its causes.
+//! The index has no values, so its count of a derived key or a message includes the records that only renew its causes,
+//! and the withdrawals of what a reset had taken.
 
 use std::ops::Range;
 
@@ -95,10 +96,13 @@ fn real_changes(log: &Log, versions: Vec<Version>) -> Read<HashMap<Key, Count>> 
         let value = event.present.then(|| event.tuple.clone());
         let before = match values.insert(version.key.clone(), value) {
             Some(before) => before,
-            None if event.present => value_before(log, event, version.position)?,
-            None => None,
+            None if event.present || matches!(event.cause, Cause::Receive { .. }) => {
+                value_before(log, event, version.position)?
+            }
+            // A rule or a reset removes only what stands.
+            None => Some(event.tuple.clone()),
         };
-        if !event.present || before.as_ref() != Some(&event.tuple) {
+        if before.as_ref() != event.present.then_some(&event.tuple) {
             counts
                 .entry(version.key)
                 .or_default()

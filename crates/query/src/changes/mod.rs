@@ -11,11 +11,14 @@ mod report;
 mod screen;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use inquest_check::answer::Gap;
-use inquest_check::{Answer, Certified, Cluster, Question, Scope, Subject, Verifier, lost_spans};
+use inquest_check::{
+    Answer, Certified, ChangeKind, Cluster, Question, Scope, Subject, Verifier, lost_spans,
+};
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
@@ -293,12 +296,12 @@ impl Tally {
             let mut has_moved = false;
             for (node, key, said, sealed) in join_all(checks).await.into_iter().flatten() {
                 let SealedCount { records, least, most } = sealed;
-                if least == most && said == records && said != most {
-                    // Nodes of release 0.4.0 count renewals too.
+                if least == most && records.contains(&said) && said != most {
+                    // Nodes of release 0.4.0 count every record.
                     self.correct(node, &key, most);
                     has_moved = true;
                     continue;
-                } else if least < most && (least..=records).contains(&said) {
+                } else if least < most && (least..=*records.end()).contains(&said) {
                     continue;
                 }
                 let sealed = said.clamp(least, most);
@@ -339,7 +342,8 @@ impl Tally {
 
 /// What a key's sealed history proves of a window. Only the records that it lists can be told from renewals.
 struct SealedCount {
-    records: u64,
+    /// `history` does not list the withdrawal that may follow the loss of a message.
+    records: RangeInclusive<u64>,
     least: u64,
     most: u64,
 }
@@ -365,7 +369,10 @@ impl SealedCount {
         let instant = window.to.to_string();
         let listed = history.changes.iter().filter(|change| !is_instant || change.time == instant);
         let records = unlisted + listed.clone().count() as u64;
+        let losses = listed.clone().filter(|it| it.change == ChangeKind::Disappear).count() as u64;
+        let withdrawals = if kind == Kind::Message { losses + 1 } else { 0 };
         let most = records - listed.filter(|it| can_renew && it.is_renewal()).count() as u64;
+        let records = records..=records + withdrawals;
         Some(Self { records, most, least: if can_renew { most - unlisted } else { most } })
     }
 }
