@@ -102,6 +102,11 @@ impl<'w> Graph<'w> {
         let Some((peer, arrival)) = step.arrival(node) else { return };
         // A liar can address a node that the roster lacks. No later roster makes that arrive.
         let is_member = self.cluster.roster().member(peer).is_some();
+        if self.was_sent_to_a_leaver(step, peer) {
+            let peer = self.name(peer);
+            return self.vertices[at]
+                .add_note(format!("{peer} had left the fleet, so this never arrived"));
+        }
         let nowhere = Some(&Finding::Position(None));
         let next = match if is_member { self.query(peer, arrival, under) } else { nowhere } {
             Some(&Finding::Position(Some(receive))) => {
@@ -130,6 +135,14 @@ impl<'w> Graph<'w> {
         if let Some(next) = next {
             self.vertices[next].trigger = under;
         }
+    }
+
+    /// Whether the sender's roster excluded the receiver, whose log had ended by then and will not go on.
+    fn was_sent_to_a_leaver(&mut self, send: &Step, peer: NodeId) -> bool {
+        self.cluster.rosters().excludes(peer, send.roster_version)
+            && !self.cluster.is_proof_before(5)
+            && self.stays_out(peer)
+            && self.sealed_until(peer) < Some(send.record.time)
     }
 
     /// After a reset, a session can start again from its beginning, so one send has two receives.

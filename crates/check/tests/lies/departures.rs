@@ -503,6 +503,27 @@ fn effects_go_through_the_sealed_part_of_an_excluded_node_and_it_holds_none_of_t
     }
 }
 
+#[test]
+fn a_send_to_a_neighbour_that_has_left_is_no_gap_in_effects() {
+    for standing in EXCLUDED {
+        let mut stage = Stage::new(&LINE);
+        stage.wait(1);
+        exclude(&mut stage, 2, standing);
+        stage.put(0, ORIGIN);
+        stage.wait(2);
+        let answer =
+            stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern(ORIGIN)) });
+        assert!(answer.is_clean(), "{answer:#?}");
+        assert!(
+            answer
+                .vertex(1, Kind::Send)
+                .note
+                .as_ref()
+                .is_some_and(|it| it.contains("r-2 had left"))
+        );
+    }
+}
+
 /// It takes an input that it seals only once it is back.
 #[test]
 fn a_readmission_fills_no_gap_of_the_quarantine() {

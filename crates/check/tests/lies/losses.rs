@@ -262,9 +262,13 @@ fn a_batch_of_a_lost_session_is_no_excuse_for_ignoring_one_with_the_same_number(
 
 /// `r-1` still holds the lost session. Its own log shows that it has nothing of the new one.
 #[test]
-#[should_panic(expected = "a send after the loss has a gap")]
-fn known_issue_a_message_in_flight_on_a_new_session_needs_no_lost_send() {
+fn a_message_in_flight_on_a_new_session_needs_no_lost_send() {
+    [0, 7].into_iter().for_each(send_after_a_loss);
+}
+
+fn send_after_a_loss(seconds: u64) {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.wait(seconds);
     stage.wipe(0);
     (0..20).for_each(|number| _ = stage.put(0, &format!("deny(r-1, 10.9.{number}.0/24)")));
     stage.put(0, "link(r-1, 1)");
@@ -275,7 +279,5 @@ fn known_issue_a_message_in_flight_on_a_new_session_needs_no_lost_send() {
     stage.close(200);
     let answer = stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern(&origin)) });
     assert_ne!(answer.vertex(0, Kind::InFlight).status, Status::Faulty);
-    let is_the_loss = |gap: &Gap| gap.reason.starts_with("it has lost sends");
-    assert!(answer.missing.iter().all(is_the_loss), "{answer:#?}");
-    assert!(answer.complete, "a send after the loss has a gap");
+    assert!(answer.complete, "{:?}", answer.missing);
 }

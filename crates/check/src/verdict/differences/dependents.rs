@@ -193,6 +193,12 @@ impl Spread<'_, '_> {
                     let is_new = !is_undoing && course.last() != course.first.as_ref();
                     course.turns.last().filter(|turn| is_new || turn.time >= input.time)
                 });
+                // The same value can stand from a send that its sender has lost.
+                if last.is_some_and(|turn| turn.sent_at.is_some() && turn.time < input.time)
+                    && self.graph.has(&Id::InFlight(above.0, above.1))
+                {
+                    continue;
+                }
                 let last = last.map(|turn| (keys.0, turn.position));
                 found.dependents.extend(last.map(|last| (last, above)));
                 let choices = self.choices_hindered_by(keys.0, key).into_iter().flatten();
