@@ -35,5 +35,5 @@ The one that stayed is the `why-not`. The others now end at the outage, with no 
 
 ## What is left
 
-- The notes show the withdrawal at the silent node, but `why` does not, since a lead is a record.
+- The notes showed the withdrawal at the silent node, but `why` did not. [It does now](a-lead-from-the-notes.md).
 - A search that does find its lead can take 2 s of CPU and 90 round trips, and one that trials do not cover 8 s and 170. So the p99 of 2 s is probably missed.

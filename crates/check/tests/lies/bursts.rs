@@ -139,10 +139,10 @@ fn behind_a_false_step_the_lead_is_what_its_sender_told_it_and_not_what_it_cites
         Some(&answer.vertex(2, Kind::Send).id)
     );
 
-    // A lead that cannot be had is a gap, and leaves the digest as it is.
+    // A lead whose log cannot be had is a gap, and leaves the digest as it is. The notes still have it.
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
     let without = burst(&stage, 3, ROUTE);
-    assert_eq!((leads(&without), &without.digest), (vec![], &answer.digest));
+    assert_eq!((leads(&without), &without.digest), (leads(&answer), &answer.digest));
     assert!(!without.complete);
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(1)).then_some(reply));
     assert!(burst(&stage, 3, ROUTE).missing.iter().any(|gap| gap.node == "r-1"));

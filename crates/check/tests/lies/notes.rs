@@ -44,7 +44,7 @@ impl Stage {
     }
 
     /// Puts every node's pages on the asker's shelf, as following a notary does. Gives the bytes that came.
-    fn follow_notes(&self) -> usize {
+    pub fn follow_notes(&self) -> usize {
         let seal = self.start(self.question(Subject::Members)).seal().clone();
         let chains = Chains::on_shelf(
             &self.cluster,

@@ -1,8 +1,8 @@
 //! Asking again only fills in: what a partial answer verifies is in the complete one.
 
-use inquest_check::Answer;
 use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_check::seal::{LossKind, SealedLoss};
+use inquest_check::{Answer, Subject};
 use inquest_log::Entry;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -152,4 +152,20 @@ fn lost_writes_add_nothing_verified_to_a_hunt_that_is_under_way() {
         assert!(whole.complete && !partial.complete, "seed {seed}");
         assert_eq!(verified_beyond(&partial, &whole), None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_withdrawal_in_a_log_that_nobody_serves_is_a_lead() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    stage.wait(7);
+    stage.put(0, "link(r-4, 1)");
+    let withdrawal = format!("r-0@{}", stage.retract(0, "originate(10.0.0.0/8)"));
+    stage.wait(2);
+    stage.follow_notes();
+    withhold(&mut stage, 0);
+    let answer = stage.ask(Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) });
+    assert!(!answer.complete && answer.root_causes.is_empty(), "{answer:#?}");
+    assert_eq!(answer.leads, Some(vec![withdrawal]), "{answer:#?}");
+    let lead = answer.vertices.last().unwrap();
+    assert_eq!((&*lead.tuple, lead.status), ("originate(10.0.0.0/8)", Status::Unverified));
 }

@@ -303,8 +303,7 @@ fn a_net_change_within_flapping_names_nothing_that_was_undone_long_before() {
 }
 
 #[test]
-#[should_panic(expected = "a cause is left out")]
-fn known_issue_a_link_that_came_back_before_the_news_is_a_cause() {
+fn a_link_that_came_back_before_the_news_is_a_cause() {
     let mut stage = Stage::new(&LINE);
     stage.put(0, "originate(11.0.0.0/8)");
     stage.wait(1);
@@ -317,13 +316,16 @@ fn known_issue_a_link_that_came_back_before_the_news_is_a_cause() {
     stage.wait(1);
     stage.put(0, ORIGIN);
     stage.wait(1);
-    assert_eq!(causes(&why_since(&stage, 1, from)).len(), 2, "a cause is left out");
+    for node in [1, 3] {
+        let answer = why_since(&stage, node, from);
+        let found = Vec::from_iter(causes(&answer).into_iter().map(|(node, kind, _)| (node, kind)));
+        assert_eq!(found, [("r-0", Kind::Input), ("r-0", Kind::Reset)]);
+    }
 }
 
 /// The longer prefix never reached the node, so that key has no change there.
 #[test]
-#[should_panic(expected = "a cause is left out")]
-fn known_issue_the_withdrawal_of_a_longer_prefix_that_would_have_come_is_a_cause() {
+fn the_withdrawal_of_a_longer_prefix_that_would_have_come_is_a_cause() {
     let mut stage = Stage::new(&[]);
     [ORIGIN, "originate(10.4.0.0/16)", "link(r-1, 1)"]
         .into_iter()
@@ -335,5 +337,9 @@ fn known_issue_the_withdrawal_of_a_longer_prefix_that_would_have_come_is_a_cause
     stage.put(1, "link(r-0, 1)");
     stage.wait(1);
     let subject = Subject::Burst { node: id(1), pattern: stage.pattern("route(10.4.1.1)") };
-    assert_eq!(causes(&since(&stage, subject, from)).len(), 2, "a cause is left out");
+    let withdrawal = ("r-0", Kind::Retract, "originate(10.4.0.0/16)");
+    assert_eq!(
+        causes(&since(&stage, subject, from)),
+        [("r-1", Kind::Input, "link(r-0, 1)"), withdrawal]
+    );
 }

@@ -42,6 +42,8 @@ pub(crate) struct Bursts {
     longest_absence: Option<usize>,
     /// For an address, the changes to other prefixes that its new value needs.
     pub beside: Vec<Burst>,
+    /// For an address that has a new value, the longer prefixes that had none at either end.
+    pub unseen: Vec<Transition>,
     /// The way from the value at the window's start to another at its end, if that is not the last
     /// burst.
     pub net_change: Option<Box<Burst>>,
@@ -123,6 +125,7 @@ impl Bursts {
             bursts.compare_ends(view, scope, pattern)?;
         }
         bursts.beside = bursts.of_other_prefixes(view, scope, pattern)?;
+        bursts.unseen = bursts.unseen_prefixes(pattern).unwrap_or_default();
         let lasts = bursts.explained().map(|burst| burst.last).collect_vec();
         let all = bursts.latest.iter_mut().chain(&mut bursts.beside);
         for burst in all.filter(|burst| lasts.contains(&burst.last)) {

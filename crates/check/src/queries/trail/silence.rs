@@ -1,11 +1,14 @@
 //! Whether a node had given a peer up, by its own log alone.
 
+use std::ops::Range;
+
 use inquest_log::{Entry, LinkKey, Reach, Read, Record, ResetReason};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event};
 
+use super::{Period, senders};
 use crate::View;
-use crate::queries::changes::SNAPSHOTS_FOR_WHY;
+use crate::queries::changes::{SNAPSHOTS_FOR_ONE, SNAPSHOTS_FOR_WHY};
 
 /// How many records are searched for a message that was not answered.
 const MAX_RECORDS: usize = 2_048;
@@ -16,19 +19,40 @@ pub(super) fn given_up(view: &View, peer: NodeId, time: Time) -> Read<Option<Rec
     let end = view.position_after(time)?;
     let acknowledged = view.log.version(&LinkKey::Acks.of(peer), end)?;
     let start = acknowledged.map_or(0, |ack| ack.position).max(view.floor).min(end);
-    let reach = Reach { whole_key: true, only_last: true, snapshots: SNAPSHOTS_FOR_WHY };
-    let found = view.log.changes_within(&LinkKey::Incoming.of(peer), start..end, 1, reach)?;
+    let reset = ended_by_a_loss(view, peer, start..end, SNAPSHOTS_FOR_WHY)?;
+    Ok(reset.filter(|it| {
+        matches!(it.entry, Entry::Reset { reason: ResetReason::Silent | ResetReason::Away, .. })
+    }))
+}
+
+/// The sessions at the end of a period from peers whose messages a reset had dropped before it.
+pub(super) fn reopened(view: &View, period: Period) -> Read<Vec<(NodeId, Position)>> {
+    let (Range { start, end }, mut found) = (period.positions(view)?, Vec::new());
+    let (at_start, earlier) = (senders(view, start)?, view.floor.min(start)..start);
+    for peer in senders(view, end)?.into_iter().filter(|it| at_start.binary_search(it).is_err()) {
+        if ended_by_a_loss(view, peer, earlier.clone(), SNAPSHOTS_FOR_ONE)?.is_some() {
+            found.extend(view.link(peer, end)?.map(|link| (peer, link.cursor.session)));
+        }
+    }
+    Ok(found)
+}
+
+/// A link's last record in a span, if that is a reset which dropped a message.
+fn ended_by_a_loss(
+    view: &View,
+    peer: NodeId,
+    span: Range<Position>,
+    snapshots: usize,
+) -> Read<Option<Record>> {
+    let (reach, end) = (Reach { whole_key: true, only_last: true, snapshots }, span.end);
+    let found = view.log.changes_within(&LinkKey::Incoming.of(peer), span, 1, reach)?;
     let Some(last) = found.versions.first().filter(|last| last.position + 1 < end) else {
         return Ok(None);
     };
     let (reset, next) = (view.log.record(last.position)?, view.log.record(last.position + 1)?);
-    let is_silence =
-        matches!(reset.entry, Entry::Reset { reason: ResetReason::Silent | ResetReason::Away, .. })
-            && next
-                .entry
-                .event()
-                .is_some_and(|it| it.cause == Cause::Reset { reset: reset.position });
-    Ok(is_silence.then_some(reset))
+    let is_loss =
+        next.entry.event().is_some_and(|it| it.cause == Cause::Reset { reset: reset.position });
+    Ok(is_loss.then_some(reset))
 }
 
 /// The first message that the node sent a peer after that peer's last acknowledgement and its last session.

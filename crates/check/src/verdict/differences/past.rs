@@ -9,6 +9,7 @@
 mod fit;
 mod hidden;
 mod links;
+mod reopened;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
@@ -23,6 +24,7 @@ use itertools::Itertools;
 pub(super) use self::hidden::Hidden;
 use self::links::Link;
 pub(super) use self::links::Upholder;
+pub(super) use self::reopened::Ends;
 use super::trial::MAX_CHANGES;
 use crate::notes::{FleetNotes, NotesQuery, Unknown};
 use crate::queries::{Course, Finding, Loss, Period, TrailFinding, Upgrades};

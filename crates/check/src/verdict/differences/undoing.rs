@@ -4,10 +4,13 @@
 //! the asked node did, the links that their values rest on are read from the logs, and they run again.
 
 use std::collections::BTreeSet;
+use std::slice::from_ref;
+use std::sync::Arc;
 
 use foldhash::HashSet;
-use inquest_roster::{NodeId, Time};
-use inquest_rules::{Kind, Program, Tuple};
+use inquest_log::Entry;
+use inquest_roster::{Format, NodeId, Time};
+use inquest_rules::{Kind, Pattern, Program, Slice, Tuple};
 use itertools::Itertools;
 
 use super::past::{Hidden, Past, Unfit, Upholder};
@@ -16,8 +19,9 @@ use super::search::Place;
 use super::trial::Tried;
 use super::trials::End;
 use crate::TrailQuery;
+use crate::notes::{FleetNotes, Note, Noted, NotesQuery};
 use crate::queries::{Period, QUIET_MS, TrailFinding, Transition};
-use crate::verdict::graph::{Graph, Trust};
+use crate::verdict::graph::{Graph, Id, Trust};
 
 const ONLY_NEAR: &str = "the rules could not be rerun over the whole window, so only changes within 5 s of the key's own were weighed";
 
@@ -36,6 +40,7 @@ pub(super) type Outcome = (Tried, Vec<Missed>);
 /// Trials with no message pinned, which took the value away, or began as the asked node did and ended with another.
 pub(in crate::verdict) struct Lawful<'w> {
     round: Round<'w>,
+    notes: Vec<Arc<FleetNotes>>,
     /// The records on the burst's sound trails.
     named: HashSet<Place>,
     pub since: Time,
@@ -79,6 +84,16 @@ impl Lawful<'_> {
             trial.suffice(&named)
         });
         suffice == Ok(true)
+    }
+
+    /// The inputs at those nodes that it takes, by their notes.
+    pub fn noted_causes(&mut self, unserved: &BTreeSet<NodeId>) -> Vec<Noted> {
+        let nodes = unserved.clone();
+        let places = self.round.step(("least at", unserved), move |it, _| it.least_at(&nodes));
+        let places = places.unwrap_or_default();
+        let changes = self.notes.iter().flat_map(|it| &it.changes);
+        let inputs = changes.filter(|it| matches!(it.what, Note::Input { .. }));
+        inputs.filter(|it| places.contains(&(it.node, it.position))).cloned().collect()
     }
 }
 
@@ -147,6 +162,7 @@ impl<'w> Undoing<'w> {
         let spans_window = self.change.spans_window;
         is_telling.then_some(Lawful {
             round,
+            notes: past.notes().to_vec(),
             named: self.on_trails,
             since: past.period.since,
             spans_window,
@@ -188,6 +204,41 @@ impl<'w> Undoing<'w> {
             Some(_) => {}
         }
         tried?
+    }
+
+    /// For a key that has no value at either end: what keeps it so, beside the `on_trails` causes of another.
+    pub fn keeping_away(self, graph: &mut Graph<'w>) -> Option<Tried> {
+        let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
+        let weigh = |round: &mut Round| {
+            let named = self.on_trails.clone();
+            round.step(("away", in_order(&named)), move |it, _| it.keeping_away(&named).map(Some))
+        };
+        let ran =
+            self.read(graph, &mut past).and_then(|()| self.run(graph, &mut past, None, weigh));
+        let tried = ran.and_then(|(_, tried)| tried.ok_or(Unfit::Unlike));
+        past.finish(graph, tried).map_err(|_| graph.could_not_rerun()).ok()?
+    }
+
+    /// Leaves out those whose keys no node had an input for, if the fleet's notes tell. All have one period.
+    pub fn retain_given(all: &mut Vec<Self>, graph: &mut Graph<'w>) -> Option<()> {
+        let first = all.first().filter(|it| it.change.is_in_loop)?;
+        let Period { since: from, until: to } = first.window.unwrap_or(first.near[0]);
+        let inputs = |it: &Self| {
+            let mut given = Slice::new(&[it.program], from_ref(&it.change.keys)).given();
+            given.retain(|keys| !keys.is_whole_table() && !it.program.is_negated(keys.table()));
+            given
+        };
+        let keys = all.iter().flat_map(inputs).unique().collect_vec();
+        keys.first()?;
+        let notes = graph.fleet_notes(&NotesQuery { keys, since: from, from, to });
+        let noted = notes.iter().flat_map(|it| it.earlier.iter().chain(&it.changes));
+        let is_noted = |keys: &Pattern| {
+            noted.clone().any(
+                |it| matches!(&it.what, Note::Input { tuple, .. } if keys.matches_key(tuple.key())),
+            )
+        };
+        all.retain(|it| inputs(it).iter().any(is_noted));
+        Some(())
     }
 
     /// If a liar's own log does not give the values that it logged, then no run of the whole fleet will.
@@ -269,6 +320,8 @@ impl<'w> Undoing<'w> {
     fn read(&self, graph: &mut Graph<'w>, past: &mut Past<'w>) -> Result<(), Unfit> {
         if !past.has_notes() && !past.take_notes(graph)? {
             past.read_upstream(graph, (self.node, self.change.keys.clone()))?;
+            // It would otherwise take a wave of its own.
+            past.ask_for_reopened(graph);
             // A node under other rules can close a loop.
             past.take_notes(graph)?;
         }
@@ -290,11 +343,16 @@ impl<'w> Undoing<'w> {
         let mut by_notes: Option<Tried> = None;
         loop {
             let mut round = begun.take().map_or_else(|| self.round(graph, past, start), Ok)?;
-            let tried = self.compare_ends(graph, past, &mut round).and_then(|()| weigh(&mut round));
+            let tried = self.compare_ends(graph, past, &mut round).and_then(|()| {
+                let tried = weigh(&mut round)?;
+                tried.map(|it| self.with_reopened(graph, past, &mut round, it)).transpose()
+            });
             let (upholders, is_unique) = round
                 .step("upholders", |it, _| Ok((it.upholders.clone(), it.trials.is_unique())))?;
             graph.spend(self.node, round.spent());
-            let is_news = |it: &Tried| !it.unnamed.is_empty() || !it.bystanders.is_empty();
+            let is_news = |it: &Tried| {
+                !(it.unnamed.is_empty() && it.bystanders.is_empty() && it.reopened.is_empty())
+            };
             let tried = tried.map(|tried| by_notes.take().or(tried));
             by_notes = tried.as_ref().ok().and_then(|it| it.clone().filter(|it| !is_news(it)));
             let needs_logs = match &tried {
@@ -328,6 +386,37 @@ impl<'w> Undoing<'w> {
                 tried => return Ok((round, tried?)),
             }
         }
+    }
+
+    /// A new session sets nothing off if the news comes after it, so no trail need lead to it. Questions
+    /// about the blocks of earlier formats must keep their causes.
+    fn with_reopened(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &Past<'w>,
+        round: &mut Round<'w>,
+        tried: Tried,
+    ) -> Result<Tried, Unfit> {
+        let version = graph.step_at(self.under).map_or(0, |it| it.roster_version);
+        if self.change.before == self.change.after
+            || !graph.cluster.rosters().has_format(version, Format::Third)
+        {
+            return Ok(tried);
+        }
+        let named = self.on_trails.iter().filter_map(|&(node, position)| {
+            match graph.step_at(graph.index_of(&Id::Record(node, position))?)?.record.entry {
+                Entry::Open { peer } => Some((peer, node)),
+                _ => None,
+            }
+        });
+        let (named, mut links) = (named.collect_vec(), past.reopened(graph));
+        links.retain(|it| !named.contains(it));
+        if links.is_empty() {
+            return Ok(tried);
+        }
+        let found =
+            round.step(("reopened", links.clone()), move |it, _| it.weigh_reopened(&links))?;
+        Ok(Tried { reopened: found.reopened, limits: &tried.limits | &found.limits, ..tried })
     }
 
     /// Checks the notes that could have hidden a cause, and puts right those that are false.
@@ -425,7 +514,11 @@ impl<'w> Undoing<'w> {
         mut past: Past<'w>,
         tried: Result<Tried, Unfit>,
     ) -> Result<Option<Outcome>, Unfit> {
-        let outcome = tried.and_then(|tried| {
+        let outcome = tried.and_then(|mut tried| {
+            for (place, time) in tried.reopened.iter().filter_map(|&it| past.opening(graph, it)) {
+                tried.unnamed.push(place);
+                tried.roots.extend((time <= self.change.to).then_some(place));
+            }
             past.limits.extend(tried.limits.iter().map(|&it| it.to_owned()));
             let missed = tried.untaken.iter().map(|it| self.missed(graph, &mut past, it));
             let mut missed = missed.collect_vec();

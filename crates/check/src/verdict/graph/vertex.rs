@@ -5,6 +5,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Derivation, Pattern, Tuple};
 use smallvec::SmallVec;
 
+use crate::notes::Noted;
 use crate::queries::{Observation, Step};
 use crate::verdict::check::Mark;
 
@@ -30,6 +31,8 @@ pub(in crate::verdict) enum Body<'w> {
     },
     Absence,
     Observed(&'w Observation),
+    /// An input that only its node's notes show.
+    Noted(Box<Noted>),
 }
 
 /// Most vertices have one or two.

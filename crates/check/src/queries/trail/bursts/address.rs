@@ -59,6 +59,24 @@ impl Bursts {
         }
         Ok(found)
     }
+
+    pub(super) fn unseen_prefixes(&self, pattern: &Pattern) -> Option<Vec<Transition>> {
+        let main = self.main().filter(|it| is_in_key(pattern) && it.before != it.after)?;
+        let own = main.transition.as_ref()?;
+        let is_in_force = |keys: &Pattern| main.after.iter().any(|it| keys.matches_key(it.key()));
+        let is_explained =
+            |keys: &Pattern| self.beside.iter().chain([main]).any(|it| it.span.keys == *keys);
+        let longer = pattern.keys_only().covering().into_iter().take_while(|it| !is_in_force(it));
+        let unchanged = |keys| Transition {
+            old: None,
+            new: own.new.clone(),
+            keys,
+            before: None,
+            after: None,
+            ..*own
+        };
+        Some(longer.filter(|it| !is_explained(it)).map(unchanged).collect())
+    }
 }
 
 /// Whether a burst's prefix is the address's match at one end of a window, and has kept the value that the burst

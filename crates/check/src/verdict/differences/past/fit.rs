@@ -35,9 +35,9 @@ type Sessions = BTreeMap<(NodeId, NodeId), Session>;
 type Turns = Vec<(Position, Time, Option<Tuple>)>;
 
 #[derive(Clone, Copy)]
-struct Session {
-    was_up: bool,
-    is_up: bool,
+pub(super) struct Session {
+    pub was_up: bool,
+    pub is_up: bool,
     /// The last reset of the period.
     reset: Option<(Position, Time)>,
 }
@@ -263,7 +263,7 @@ impl<'w> Past<'w> {
         keys
     }
 
-    fn sessions(&self) -> Sessions {
+    pub(super) fn sessions(&self) -> Sessions {
         const UP: Session = Session { was_up: true, is_up: true, reset: None };
         const DOWN: Session = Session { was_up: false, is_up: false, reset: None };
         let mut sessions = BTreeMap::new();

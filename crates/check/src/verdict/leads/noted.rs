@@ -1,0 +1,42 @@
+//! Leads at nodes whose logs nobody serves. The notaries still have their notes.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+
+use inquest_roster::NodeId;
+
+use crate::verdict::differences::Lawful;
+use crate::verdict::gaps::GapReason;
+use crate::verdict::graph::{Body, Graph, Id, Trust};
+
+const ONLY_NOTED: &str = "its log could not be read, so only its node's sealed notes show it";
+
+impl Graph<'_> {
+    pub(super) fn unserved_nodes(&self) -> BTreeSet<NodeId> {
+        let unserved = self.gaps.iter().filter(|gap| matches!(gap.reason, GapReason::Unserved(_)));
+        unserved.map(|gap| gap.node).collect()
+    }
+
+    pub(super) fn find_noted_leads(&mut self, runs: &mut [Lawful]) {
+        let unserved = self.unserved_nodes();
+        if !unserved.is_empty() && self.wanted.is_empty() && !self.cluster.is_proof_before(5) {
+            self.trails.noted = runs.iter_mut().flat_map(|it| it.noted_causes(&unserved)).collect();
+        }
+    }
+
+    /// Call this once all records have been added, so that no search takes one of these for a record.
+    pub fn add_noted_leads(&mut self) -> Option<()> {
+        let root = self.root?;
+        for noted in take(&mut self.trails.noted) {
+            let id = Id::Record(noted.node, noted.position);
+            if !self.has(&id) {
+                let lead = self.add(id, Body::Noted(Box::new(noted)), Some(root));
+                self.vertices[lead].trust.lower_to(Trust::listed(ONLY_NOTED));
+                self.vertices[lead].add_note(ONLY_NOTED.to_owned());
+                self.trails.behind.insert(lead, root);
+                self.trails.leads.push(lead);
+            }
+        }
+        Some(())
+    }
+}
