@@ -239,8 +239,18 @@ fn bears_from_afar(
         return false;
     }
     let Some(event) = record.entry.event() else {
-        let Entry::Reset { peer, .. } = record.entry else { return false };
-        return is_upstream(truth, from, (node, &last.tuple), |_, source| {
+        let was_reset_by = |receiver: NodeId| {
+            let mut earlier = truth.logs[receiver.index()].records.iter();
+            earlier.any(|it| {
+                it.time <= scope.to && matches!(it.entry, Entry::Reset { peer, .. } if peer == from)
+            })
+        };
+        let (receiver, peer) = match record.entry {
+            Entry::Reset { peer, .. } => (from, peer),
+            Entry::Open { peer } if was_reset_by(peer) => (peer, from),
+            _ => return false,
+        };
+        return is_upstream(truth, receiver, (node, &last.tuple), |_, source| {
             source.is_message() && source.peer().is_none_or(|it| it == peer)
         });
     };
