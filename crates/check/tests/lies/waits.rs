@@ -239,3 +239,20 @@ fn many_long_attempts_on_a_busy_node_are_all_their_workers_time() {
     stage.wait(1);
     assert_eq!(long_waits(&late(&stage, 0, "done(j)")), [("r-2", WaitKind::Choice, 3); 5]);
 }
+
+#[test]
+fn a_route_that_was_replaced_during_a_hold_is_no_cause_of_the_send() {
+    let (mut stage, filter) = (Stage::new(&LINE), "deny(r-2, 10.0.0.0/8)");
+    stage.put(1, filter);
+    stage.put(0, ORIGIN);
+    stage.wait(3);
+    let replaced = format!("r-1@{}", stage.held(1, ROUTE));
+    stage.put(1, ORIGIN);
+    stage.wait(3);
+    stage.retract(1, filter);
+    stage.wait(1);
+    assert_eq!(longest(&stage, 2, ROUTE), ("r-1".into(), WaitKind::Held, 6));
+    let answer = late(&stage, 2, ROUTE);
+    assert!(answer.vertices.iter().any(|it| it.id == replaced));
+    assert!(!answer.vertex(1, Kind::Send).causes.contains(&replaced));
+}

@@ -36,6 +36,8 @@ pub struct HoldQuery {
 pub(crate) struct Hold {
     /// The last condition that was kept from having its effect.
     pub ready: Record,
+    /// Another tuple had taken its place by the time of the step.
+    pub was_replaced: bool,
     /// It had had one before the hold.
     pub had_effect: bool,
     pub since: Time,
@@ -84,7 +86,20 @@ impl HoldQuery {
             due: support.iter().copied().filter(|&cited| cited < position).collect(),
         };
         let Some(ready) = rewind.last_needed(end, &mut limits)? else { return Ok(None) };
-        let mut hold = Hold { since: ready.time, ready, had_effect: false, bans: vec![], limits };
+        let mut was_replaced = !support.contains(&ready.position);
+        if let Some(tuple) = tuple_in(&ready).filter(|_| was_replaced) {
+            let cited = support.iter().filter(|&&it| it < position).map(|&it| view.cause(it));
+            was_replaced =
+                cited.process_results(|mut all| all.all(|it| tuple_in(&it) != Some(tuple)))?;
+        }
+        let mut hold = Hold {
+            since: ready.time,
+            ready,
+            was_replaced,
+            had_effect: false,
+            bans: vec![],
+            limits,
+        };
         if self.topic.is_none() {
             return Ok(Some(hold));
         }

@@ -67,10 +67,15 @@ impl<'w> Graph<'w> {
 
     /// Adds a trail from a record that led to a choice. Gives its start, if it is new.
     pub fn add_branch(&mut self, choice: usize, from: &Record) -> Option<usize> {
-        let start = self.expanded(self.vertices[choice].id.node(), from.position, choice)?;
-        self.trails.behind.entry(start).or_insert(choice);
-        self.trails.unshown.entry(choice).or_default().push(start);
-        self.add_trail(start).then_some(start)
+        self.add_behind(choice, from).filter(|&start| self.add_trail(start))
+    }
+
+    /// The vertex of an earlier record of the same log that bears on a vertex, and is none of its causes.
+    pub fn add_behind(&mut self, at: usize, record: &Record) -> Option<usize> {
+        let added = self.expanded(self.vertices[at].id.node(), record.position, at)?;
+        self.trails.behind.entry(added).or_insert(at);
+        self.trails.unshown.entry(at).or_default().push(added);
+        Some(added)
     }
 
     /// The last few choices that the key of one had before it, oldest first.

@@ -83,7 +83,11 @@ impl<'w> Graph<'w> {
         let clipped = |it: Wait<'w>| Wait { from: it.from.max(from), to: it.to.min(to), ..it };
         waits.extend(held.waits.into_iter().map(clipped));
         above.truncate(index + 1);
-        self.add_condition(above[index], held.ready).filter(|_| !is_cut && !held.had_effect)
+        let ready = match held.hold.is_some_and(|it| it.was_replaced) {
+            true => self.add_behind(above[index], held.ready),
+            false => self.add_condition(above[index], held.ready),
+        };
+        ready.filter(|_| !is_cut && !held.had_effect)
     }
 
     /// If the earlier effects of a trail's last step never reached the root, the wait began before them.
