@@ -239,15 +239,23 @@ fn bears_from_afar(
         return false;
     }
     let Some(event) = record.entry.event() else {
-        let was_reset_by = |receiver: NodeId| {
-            let mut earlier = truth.logs[receiver.index()].records.iter();
-            earlier.any(|it| {
-                it.time <= scope.to && matches!(it.entry, Entry::Reset { peer, .. } if peer == from)
-            })
+        let ends_a_reset_by = |receiver: NodeId| {
+            // The session of each batch on the link, and None for each reset.
+            let link =
+                truth.logs[receiver.index()].records.iter().filter_map(|it| match &it.entry {
+                    Entry::Reset { peer, .. } if *peer == from => Some(None),
+                    Entry::Batch(batch) if batch.signer == from => {
+                        Some(Some(batch.body.sent?.session))
+                    }
+                    _ => None,
+                });
+            let link = Vec::from_iter(link);
+            let first = link.iter().position(|&session| session == Some(position));
+            first.is_some_and(|first| link[..first].last() == Some(&None))
         };
         let (receiver, peer) = match record.entry {
             Entry::Reset { peer, .. } => (from, peer),
-            Entry::Open { peer } if was_reset_by(peer) => (peer, from),
+            Entry::Open { peer } if ends_a_reset_by(peer) => (peer, from),
             _ => return false,
         };
         return is_upstream(truth, receiver, (node, &last.tuple), |_, source| {

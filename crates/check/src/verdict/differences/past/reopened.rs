@@ -33,7 +33,7 @@ impl<'w> Past<'w> {
         self.heard.keys().map(|it| it.0).dedup().for_each(|node| _ = graph.find(node, &task));
     }
 
-    /// The record with which the sender opened the session, if the logs of both ends bear that out.
+    /// The record with which the sender opened the session in the period, if the logs of both ends bear that out.
     pub fn opening(
         &self,
         graph: &mut Graph<'w>,
@@ -42,7 +42,9 @@ impl<'w> Past<'w> {
         let &place = self.reopened_at(graph, receiver).iter().find(|it| it.0 == sender)?;
         let step = |it: &mut Graph<'w>| it.query(sender, LogQuery::step(place.1), Some(self.under));
         let Finding::Step(step) = graph.since_checker(5, step)?? else { return None };
-        (step.record.entry == Entry::Open { peer: receiver }).then_some((place, step.record.time))
+        (step.record.entry == Entry::Open { peer: receiver }
+            && step.record.time > self.period.since)
+            .then_some((place, step.record.time))
     }
 
     fn reopened_at(&self, graph: &mut Graph<'w>, receiver: NodeId) -> &'w [(NodeId, Position)] {
