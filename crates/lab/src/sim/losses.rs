@@ -248,8 +248,12 @@ impl Trial {
     }
 
     fn back_up_before_a_spare(&mut self) -> NodeId {
-        let usual = self.witnesses();
         self.back_up_all();
+        self.take_on_a_spare()
+    }
+
+    fn take_on_a_spare(&mut self) -> NodeId {
+        let usual = self.witnesses();
         self.world.act(Action::Stop(usual[0], Stop::Kill));
         self.run(6_000);
         self.witnesses().into_iter().find(|node| !usual.contains(node)).unwrap()

@@ -45,6 +45,8 @@ pub(super) struct Branch {
     is_premature: bool,
     pub roots: Vec<Hash>,
     pub incarnations: BTreeSet<Incarnation>,
+    /// When the two earliest blocks that were read closed. An incarnation's first may bear an old time.
+    pub earliest: [Time; 2],
     writes: LastWrites,
     next_ask: Time,
     timeouts: u32,
@@ -109,6 +111,7 @@ impl Branch {
             is_premature: false,
             roots: Vec::new(),
             incarnations: BTreeSet::new(),
+            earliest: [end.closed; 2],
             writes: LastWrites::default(),
             next_ask: now,
             timeouts: 0,
@@ -195,6 +198,7 @@ impl Branch {
             self.writes.add_earlier(writes);
             self.roots.push(block.head().root);
             self.incarnations.insert(block.label.head.incarnation);
+            self.earliest = [block.head().closed, self.earliest[0]];
             self.wanted = block.label.previous;
             if counts && info.as_ref().is_some_and(|it| it.has_snapshot) {
                 self.snapshot = Some(block);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use inquest_log::{Entry, Key, Log, Note, Read, Unchanged};
+use inquest_log::{Entry, Head, Key, Log, Note, Read, Unchanged};
 use inquest_roster::{Incarnation, Position, Time};
 use inquest_rules::{Event, Tuple};
 
@@ -101,11 +101,31 @@ impl<'a> Since<'a> {
             return Ok(None);
         }
         let (start, left_at) = match branch.left_at() {
-            Some(fork) => (fork.end, log.block(fork.blocks)?.positions.end),
+            Some(fork) => {
+                let first = Self::restart_after(&log, branch, &fork).unwrap_or(fork.blocks);
+                (fork.end, log.block(first)?.positions.end)
+            }
             None => (log.position_after(branch.start().min(head.closed))?, Position::MAX),
         };
         let stretches = between_losses(&log, start)?;
         Ok(Some(Self { log, branch, stretches, left_at }))
+    }
+
+    /// The log's own branch is the later one, whatever the clocks said, unless the other began with
+    /// a start and ran wholly while the log has its node down. Then that came from an older backup,
+    /// and the log from a newer one. Gives the block with which the log goes on after it.
+    fn restart_after(log: &Log, branch: &Branch, fork: &Head) -> Option<u64> {
+        let writer = |number| log.block(number).ok().map(|it| it.incarnation);
+        let at_fork = fork.blocks.checked_sub(1).and_then(writer);
+        let ran_on = at_fork.is_some_and(|it| branch.incarnations.contains(&it));
+        if ran_on || branch.is_lost_log || branch.end.closed > log.head().closed {
+            return None;
+        }
+        let after = log.block_by_time(branch.earliest[1]).ok()?;
+        let was_down = after.closed >= branch.end.closed
+            && after.number > fork.blocks
+            && after.incarnation != writer(after.number.saturating_sub(2).max(fork.blocks))?;
+        was_down.then_some(after.number)
     }
 
     pub fn supersedes(&self, write: &Stranded, unchanged: &UnchangedWrites) -> Read<bool> {

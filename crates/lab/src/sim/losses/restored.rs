@@ -56,6 +56,53 @@ fn restored_writes_are_marked_and_the_time_without_them_is_a_gap() {
 }
 
 #[test]
+fn writes_between_two_restores_win_over_those_of_the_newer_backup() {
+    for seed in 7..10 {
+        let mut trial = Trial::of_plain_node(seed);
+        let keeper = trial.plain_witness();
+        trial.back_up_all();
+        trial.run(2_000);
+        let older = trial.confirm_writes();
+        let newer = Vec::from_iter(trial.world.hosts.iter().map(|it| it.disk.backup()));
+        trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Restore)));
+        trial.run(1_000);
+        trial.world.history.seals.clear();
+        trial.world.nodes().for_each(|node| trial.world.start(node));
+        trial.wait(|world| world.nodes().all(|node| world.is_recording(node)));
+        older.into_iter().for_each(|text| trial.drop_write(text));
+        trial.run(2_000);
+        trial.world.hosts.iter_mut().zip(newer).for_each(|(host, disk)| host.backup = Some(disk));
+        trial.restore_all_but(keeper);
+        trial.recover();
+        trial.assert_nothing_is_lost();
+    }
+}
+
+#[test]
+fn a_drop_under_slow_clocks_wins_over_a_branch_that_began_with_a_start() {
+    let mut trial = Trial::of_plain_node(7);
+    trial.back_up_all();
+    trial.restart_owner(Stop::Kill);
+    let keeper = trial.take_on_a_spare();
+    trial.run(30_000);
+    let older = trial.confirm_writes();
+    trial.world.act(Action::StepEveryClock(-3_600_000));
+    trial.world.act(Action::Stop(keeper, Stop::Kill));
+    let others = Vec::from_iter(trial.world.nodes().filter(|&node| node != keeper));
+    others.iter().for_each(|&node| trial.world.act(Action::Stop(node, Stop::Restore)));
+    trial.run(1_000);
+    trial.world.history.seals.clear();
+    others.iter().for_each(|&node| trial.world.start(node));
+    let owner = trial.owner;
+    trial.wait(|world| world.is_recording(owner));
+    trial.drop_write(older[0].clone());
+    trial.world.act(Action::StepEveryClock(0));
+    trial.restart_owner(Stop::Kill);
+    trial.recover();
+    trial.assert_nothing_is_lost();
+}
+
+#[test]
 fn a_spare_gives_back_writes_under_a_key_that_was_rotated_after_the_restore() {
     let mut trial = Trial::of_plain_node(7);
     let spare = trial.back_up_before_a_spare();
