@@ -23,7 +23,7 @@ Guessed values have no line of their own: there is always another number, and th
 
 ## Still open
 
-In 96000961, 97000967 and 612010228, choices allow one another round a ring, each with the last one's number plus one. The search cannot work back through `N == M + 1`, so it asks for any value.
+In 96000961 and 97000967, choices allow one another round a ring, each with the last one's number plus one. The search cannot work back through `N == M + 1`, so it asks for any value.
 
 ## No fix is possible
 

@@ -164,6 +164,26 @@ impl<'a> Cures<'a> {
         })
     }
 
+    /// An edit that passes a test, and that is found in a minimal cure. That has no table of the `avoided`
+    /// edits, and no input that is the first of its table at its node.
+    pub fn one_that_avoids(&self, avoided: &[Edit], test: impl Fn(&Edit) -> bool) -> Option<Edit> {
+        let mut others = self.clone();
+        others.universe.0.retain(|key, _| {
+            let has_its_like =
+                self.now.keys().any(|it| (it.node, &it.table) == (key.node, &key.table));
+            (has_its_like || self.past.is_choice(key))
+                && avoided.iter().all(|it| it.0.table != key.table)
+        });
+        others.all_edits().filter(test).find(|edit| {
+            let is_found = Cell::new(false);
+            others.all_minimal(std::slice::from_ref(edit), &[], |cure| {
+                is_found.set(cure.contains(edit));
+                !is_found.get()
+            });
+            is_found.get()
+        })
+    }
+
     /// Whether there are cures, and each minimal one would work after these edits too.
     pub fn survive(&self, edits: &[Edit]) -> bool {
         self.all_minimal(&[], &[], |cure| self.is_cure(edits.iter().chain(cure)))

@@ -115,6 +115,10 @@ impl Cost {
         self.0[toll as usize] = self.of(toll).saturating_add(1);
     }
 
+    pub fn waive(&mut self, toll: Toll) {
+        self.0[toll as usize] = 0;
+    }
+
     pub fn of(&self, toll: Toll) -> u32 {
         self.0[toll as usize]
     }
@@ -218,6 +222,13 @@ impl<'a> Search<'a> {
         one.reverse();
         let (leaves, leaves_of_one) = (self.leaves(root, is_as_good), self.leaves(root, is_best));
         Some(Cures { cost, leaves, one, leaves_of_one })
+    }
+
+    /// The leaves of those that would be cheapest if one kind of toll were not taken.
+    pub fn leaves_but_for(&self, toll: Toll, root: Goal, spent: &HashSet<usize>) -> Vec<Leaf> {
+        let mut ways = self.ways.to_vec();
+        ways.iter_mut().for_each(|way| way.cost.waive(toll));
+        Search::new(&ways).cheapest(root, spent).map(|it| it.leaves).unwrap_or_default()
     }
 
     fn leaves(&self, root: Goal, is_taken: impl Fn(usize) -> bool) -> Vec<Leaf> {

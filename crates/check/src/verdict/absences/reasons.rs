@@ -207,6 +207,7 @@ impl Graph<'_> {
         let mut ways = self.ways_to_win();
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
+        self.drop_bypasses(&mut ways, &subject);
         let lies = take_lies(&mut ways, root);
         self.why_not.is_made_up = !lies.is_empty() && self.floods();
         let search = Search::new(&ways);
@@ -287,6 +288,35 @@ impl Graph<'_> {
         self.why_not.reasons = leaves.into_iter().unique_by(key).map(with_outcome).collect();
     }
 
+    /// A rule that needs nothing but an input which nobody has given, such as a manual override, is no reason
+    /// where another rule already has the thing.
+    fn drop_bypasses(&mut self, ways: &mut Vec<Way>, subject: &[Value]) -> Option<()> {
+        self.why_not.outset.filter(|it| !it.is_recursive)?;
+        let leaves = ways.iter().flat_map(|way| &way.leaves);
+        let unused = leaves.filter(|it| it.0 == Reason::NeverGiven).map(|it| Goal::Vertex(it.1));
+        let unused: HashSet<_> = unused.collect();
+        let mut has_the_thing = |at: usize| {
+            let Id::Absent(node, keys) = self.vertices[at].id.clone() else { return None };
+            let program = self.program_at(node, self.question.scope.to, Some(at))?;
+            let read = self.absence(node, &keys, Some(at))?.read.iter();
+            let joined = read.filter(|it| program.is_joined(it.1.table()));
+            joined.flat_map(|it| program.values(&it.1)).flatten().find(|it| subject.contains(it))
+        };
+        let bypasses = ways.iter().positions(|way| {
+            matches!(way.needs[..], [(need, _)] if unused.contains(&need))
+                && way.leaves.is_empty()
+                && way.goal.vertex().and_then(&mut has_the_thing).is_some()
+        });
+        let bypasses: HashSet<_> = bypasses.collect();
+        bypasses.iter().next()?;
+        let others = ways.iter().enumerate().filter(|it| !bypasses.contains(&it.0));
+        let curable = Search::new(&others.map(|it| it.1.clone()).collect_vec()).curable();
+        let kept = ways.drain(..).enumerate();
+        let kept = kept.filter(|(at, way)| !bypasses.contains(at) || !curable.contains(&way.goal));
+        *ways = kept.map(|it| it.1).collect_vec();
+        Some(())
+    }
+
     /// The leaves of the cheapest cures, and then of other short ones. Those of a cure that fails
     /// when it is rehearsed come last, since only one of the paths from them has been tried.
     pub(super) fn causes_of_cures(
@@ -296,7 +326,7 @@ impl Graph<'_> {
         subject: &[Value],
     ) -> Vec<Leaf> {
         let (mut leaves, mut failed, mut spent) = (Vec::new(), Vec::new(), HashSet::default());
-        let (mut first, mut is_gone) = (None, false);
+        let (mut first, mut is_gone, mut beside) = (None, false, Vec::new());
         while let Some(cures) = search.cheapest(Goal::Vertex(root), &spent) {
             let (cost, size) = (cures.cost, cures.leaves_of_one.len());
             let (least, fewest) = first.unwrap_or((cost, size));
@@ -330,12 +360,17 @@ impl Graph<'_> {
                 self.why_not.rehearsed.extend(sure.iter().filter(|_| is_sure).map(|&(.., at)| at));
                 causes.sort_by_key(|&(.., at)| cures.leaves_of_one.iter().all(|it| it.2 != at));
             }
+            let works = matches!(rehearsal, Rehearsal::Gives(_));
+            // With one of these two spent, no later cure could have the withdrawal that goes with it.
+            if size == SHORT_CURE && works && self.ended().is_some() {
+                let others = search.leaves_but_for(Toll::Source, Goal::Vertex(root), &spent);
+                beside.extend(others.into_iter().filter(|it| !cures.leaves.contains(it)));
+            }
             spent.extend(causes.iter().map(|&(.., at)| at));
             is_gone |= cost.of(Toll::Source) > 0 && !has_failed;
             let is_last = causes.is_empty()
                 || is_hopeless
                 || (self.is_about_staying() && cost.of(Toll::Change) == 0);
-            let works = matches!(rehearsal, Rehearsal::Gives(_));
             if size <= fewest.max(SHORT_CURE) || works && self.ended_it_after(&causes, &leaves) {
                 if has_failed { &mut failed } else { &mut leaves }.extend(causes);
             }
@@ -343,7 +378,8 @@ impl Graph<'_> {
                 break;
             }
         }
-        [leaves, failed].concat()
+        beside.retain(|it| spent.insert(it.2));
+        [leaves, beside, failed].concat()
     }
 
     /// Whether the tuple outlasted some `others`, and went only after the first of some changes.

@@ -4,7 +4,7 @@ use inquest_rules::{Pattern, Program};
 use itertools::Itertools;
 
 use super::Reason;
-use super::runner::{Runner, Stop};
+use super::runner::{Edit, Runner, Stop};
 use crate::WhyNotQuery;
 use crate::answer::Outcome;
 use crate::cap::Cap;
@@ -43,7 +43,8 @@ impl<'w> Graph<'w> {
         Some(())
     }
 
-    /// Names the last change of rules before which they would give the tuple, from the present inputs.
+    /// Names the last change of rules before which they would give the tuple, from the present inputs or with
+    /// the other causes undone.
     pub(super) fn blame_new_rules(&mut self, root: usize, outset: &Outset) -> Option<()> {
         let (node, asked) = (self.vertices[root].id.node(), self.pattern_of(root)?.clone());
         let mut changes = Vec::new();
@@ -55,13 +56,26 @@ impl<'w> Graph<'w> {
         }
         changes.first()?;
         let (unsearched, mut found) = (self.unsearched, None);
+        let causes = self.why_not.reasons.iter().filter(|it| self.step_at(it.2).is_some());
+        let causes = causes.filter_map(|it| self.given_keys(it.2)).collect_vec();
+        let ended = self.ended();
         let mut runner = Runner::of(self, root, &asked, outset.is_recursive);
-        let gives = |runner: &mut Runner<'_, 'w>, rules| {
-            let rows = runner.trial_under(rules);
+        let gives = |runner: &mut Runner<'_, 'w>, rules, edits: &[Edit]| {
+            let rows = runner.trial_under(rules, &edits.iter().collect_vec());
             runner.graph.trails.limits.extend((rows == Err(Stop::TooLong)).then(|| UNTRIED.into()));
             rows.is_ok_and(|rows| rows.iter().any(|row| asked.matches(row)))
         };
-        let is_due = gives(&mut runner, None);
+        let is_due = gives(&mut runner, None, &[]);
+        let undone = causes.iter().filter_map(|(node, key)| {
+            let (node, change) = ended.and_then(|_| runner.last_change(*node, key))?;
+            let since = change.history.iter().rfind(|it| Some(it.0) >= ended);
+            let to = since.or(change.history.first())?.2.clone();
+            Some(Edit { node, key: change.key.clone(), to })
+        });
+        let mut undone = undone.collect_vec();
+        if !undone.is_empty() && gives(&mut runner, None, &undone) {
+            undone.clear();
+        }
         for (count, (position, old)) in (1..).zip(changes).filter(|_| !is_due) {
             let graph = &mut *runner.graph;
             if found.is_some()
@@ -69,7 +83,9 @@ impl<'w> Graph<'w> {
             {
                 break;
             }
-            found = gives(&mut runner, Some(old)).then_some(position);
+            let is_cure = gives(&mut runner, Some(old), &[])
+                || !undone.is_empty() && gives(&mut runner, Some(old), &undone);
+            found = is_cure.then_some(position);
         }
         self.unsearched = unsearched;
         let first = self.vertices.len();

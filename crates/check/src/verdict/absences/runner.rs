@@ -211,10 +211,14 @@ impl<'g, 'w> Runner<'g, 'w> {
         is_read.then(|| self.model.select(node, keys).cloned().collect()).ok_or(Stop::Unread)
     }
 
-    /// The same with no edit, and with all nodes under other rules if there are any.
-    pub fn trial_under(&mut self, rules: Option<&'w Program>) -> Result<Vec<Tuple>, Stop> {
+    /// The same with all nodes under other rules if there are any.
+    pub fn trial_under(
+        &mut self,
+        rules: Option<&'w Program>,
+        edits: &[&Edit],
+    ) -> Result<Vec<Tuple>, Stop> {
         self.other_rules = rules;
-        let rows = self.trial(&[]);
+        let rows = self.trial(edits);
         self.other_rules = None;
         rows
     }

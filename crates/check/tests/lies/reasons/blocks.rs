@@ -101,6 +101,7 @@ fn what_keeps_a_choice_at_its_old_value_is_a_cause() {
         (1..slow.start).for_each(|node| _ = stage.put(node, "stored(2)"));
         stage.wait(6);
         let mut causes = causes(&stage.why_not(0, asked));
+        assert!(causes.iter().all(|it| !it.contains("stored(2)")), "{causes:?}");
         causes.truncate(slow.len());
         causes.sort();
         assert_eq!(causes, Vec::from_iter(slow.map(|node| format!("r-{node} slow()"))), "{asked}");
@@ -167,8 +168,7 @@ fn a_change_of_rules_hides_neither_the_input_that_they_need_nor_its_later_drop()
 }
 
 #[test]
-#[should_panic(expected = "the rules are left out")]
-fn known_issue_a_change_of_rules_is_named_beside_a_later_drop() {
+fn a_change_of_rules_is_named_beside_a_later_drop() {
     let rules = "input temp(-> t: int). derived alarm(). rule a: alarm() :- temp(T), T > 50.";
     let mut stage = Stage::of(4, rules, &[]);
     stage.put(0, "temp(60)");

@@ -29,6 +29,12 @@ impl Hearing<'_> {
         alone.retain(|&it| cures.is_cure([&past.changes[it].undone()]));
         let omitted = alone.iter().find(|&&it| !self.names(&past.changes[it].undone()));
         forbid("omits a change that alone keeps it away", omitted.map(|&it| past.show(it)))?;
+        let unmade =
+            cures.of_one_edit().into_iter().find(|it| self.is_overdue(it) && !self.covers(it));
+        forbid("omits a choice that has only to catch up", unmade.as_ref().map(show))?;
+        if self.answer.outcome == Some(Outcome::NeverOriginated) {
+            forbid("calls never originated what is held back", self.held_back_by(&cures))?;
+        }
 
         let stood =
             past.rests(&(0..past.end())).into_iter().rfind(|&it| self.value_at(it).is_some());
@@ -48,7 +54,17 @@ impl Hearing<'_> {
                 || self.with_other_numbers(&remedies).iter().any(|edit| cures.is_cure([edit]));
             require(is_named, "names no cure, though one edit would do", show(edit))?;
             // With no change to blame and no choice awaited, the values that stand are the obstacle.
-            if alone.is_empty() && !edits.iter().any(|it| past.is_choice(&it.0)) {
+            let is_new_value =
+                |&it: &usize| past.changes[it].before.is_some() && past.changes[it].after.is_some();
+            let has_stood = self
+                .played
+                .logged(&self.question.pattern)
+                .into_iter()
+                .filter_map(|it| it.1)
+                .any(|row| self.question.pattern.matches(&row));
+            if alone.iter().all(|it| !has_stood && is_new_value(it))
+                && !edits.iter().any(|it| past.is_choice(&it.0))
+            {
                 let omitted =
                     edits.iter().find(|it| past.now().contains_key(&it.0) && !self.names(it));
                 forbid("omits an input whose value is in the way", omitted.map(show))?;
@@ -93,6 +109,31 @@ impl Hearing<'_> {
         self.has_no_bystander(&grounds.chain([cures]).collect_vec())
     }
 
+    /// Whether a choice is allowed in place of one that no longer is.
+    fn is_overdue(&self, choice @ (key, row): &Edit) -> bool {
+        let (past, fleet) = (self.past, self.past.at(self.past.end()));
+        row.is_some()
+            && past.allows(&fleet, choice)
+            && !past.allows(&fleet, &past.as_at(past.end(), key))
+    }
+
+    /// Whether a cause is a change of an edit's key, or an absence there.
+    fn covers(&self, edit: &Edit) -> bool {
+        let mut lacking = self.causes.iter().filter_map(|it| self.lacking(it));
+        self.names(edit) || lacking.any(|it| it.covers(&edit.0))
+    }
+
+    /// An input that stands and is a cure with another value, or an allowed choice that no cause leads to and
+    /// that a cure needs.
+    fn held_back_by(&self, cures: &Cures) -> Option<String> {
+        let (past, fleet) = (self.past, self.past.at(self.past.end()));
+        let stands = |it: &Edit| it.1.is_some() && past.now().contains_key(&it.0);
+        let value = cures.of_one_edit().into_iter().find(|it| stands(it) && !past.is_choice(&it.0));
+        let blank = past.at(0);
+        let is_due = |it: &Edit| past.allows(&fleet, it) && !past.allows(&blank, it);
+        value.or_else(|| cures.one_that_avoids(&self.all_remedies(), is_due)).as_ref().map(show)
+    }
+
     /// Whether there was a match as the window began, and after each change in it.
     fn presence(&self) -> Vec<bool> {
         let pattern = &self.question.pattern;
@@ -115,7 +156,12 @@ impl Hearing<'_> {
         let is_open = |it: Pattern| past.allows_a_match(&past.at(past.end()), &it);
         let may_choose =
             |edit: &Edit| past.is_choice(&edit.0) && past.allows(&past.at(past.end()), edit);
+        let asked = &self.question.pattern;
+        let was_chosen = past.changes.iter().any(|it| {
+            asked.covers(&it.key) && it.after.as_ref().is_some_and(|row| asked.matches(row))
+        });
         let fits = match self.answer.outcome {
+            Some(Outcome::Filtered) if is_open(asked.clone()) && !was_chosen => false,
             Some(Outcome::Filtered | Outcome::LostSelection) => true,
             Some(Outcome::Withdrawn) => change.is_some_and(|change| {
                 past.changes.iter().any(|it| it.key == change.key && it.before.is_some())
@@ -241,13 +287,7 @@ fn an_input_that_is_added_to_a_count_is_a_cure() {
 
 #[test]
 fn known_issue_some_why_nots_lack_a_cure_or_have_a_wrong_one() {
-    for (seed, idle) in [
-        (96_000_961, 0),
-        (97_000_967, 0),
-        (612_010_228, 16),
-        (25_000_000_395, 0),
-        (25_000_000_986, 0),
-    ] {
+    for (seed, idle) in [(96_000_961, 0), (97_000_967, 0)] {
         let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
         assert!(!sweep.finds.is_empty(), "seed {seed} is answered rightly now");
     }

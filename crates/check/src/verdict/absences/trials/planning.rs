@@ -4,6 +4,7 @@
 mod planner;
 
 use foldhash::HashSet;
+use inquest_rules::Type;
 use itertools::Itertools;
 
 use self::planner::{Place, Planner, is_rival};
@@ -51,7 +52,8 @@ impl<'w> Graph<'w> {
             return causes;
         }
         let unsearched = self.unsearched;
-        let found = self.plan_cures(root, &causes, confirmed);
+        let found = self.plan_another_value(root, &causes);
+        let found = found.or_else(|| self.plan_cures(root, &causes, confirmed));
         self.unsearched = unsearched;
         let Some((idle, rest)) = found.filter(|_| self.wanted.is_empty()) else { return causes };
         let mut more = Vec::new();
@@ -103,9 +105,10 @@ impl<'w> Graph<'w> {
                 continue;
             }
             // Any node could be given the input, which would show nothing about this one.
-            planner.barred = vec![edit.key.table()];
+            planner.barred = Some((edit.key.table(), None));
             let mut helps = planner.seek(own);
-            planner.barred.clear();
+            // Nor has it come from there, if the asked node needs its own.
+            planner.barred = Some((edit.key.table(), Some(planner.asked().0)));
             if helps == Ok(false) {
                 helps = planner.seek(own);
             }
@@ -116,6 +119,26 @@ impl<'w> Graph<'w> {
         self.unsearched = unsearched;
         found.retain(|it| !idle.contains(&it.1));
         Some(())
+    }
+
+    /// The key has a value, so the thing was originated. As [`Self::plan_cures`], if the `causes` are only new
+    /// origins, and other values of the inputs that were given would do.
+    fn plan_another_value(
+        &mut self,
+        root: usize,
+        causes: &[Leaf],
+    ) -> Option<(Vec<usize>, Vec<Suspect>)> {
+        let asked = self.pattern_of(root).filter(|&it| it.keys_only() != *it && it.is_exact());
+        asked
+            .filter(|_| causes.iter().map(|it| it.0).all_equal_value() == Ok(Reason::NeverGiven))?;
+        let mut planner = self.planner(root, Vec::new())?;
+        planner.runner.asked()?.first()?;
+        planner.closed = planner.runner.program().tables().iter().map(|it| it.id).collect();
+        planner.seek_any(false, |_| true)?;
+        let cure = planner.cures.iter().min_by_key(|it| it.len())?.clone();
+        planner.is_cure(&cure).ok()?;
+        let suspects = cure.iter().filter_map(|edit| planner.suspect_of(edit));
+        Some((causes.iter().map(|it| it.2).collect(), suspects.collect()))
     }
 
     /// The causes that no cure needs, and what the others lack of one. None if that cannot be told.
@@ -170,6 +193,7 @@ impl<'w> Graph<'w> {
             let is_expected = !causes.is_empty() && causes.iter().all(seems_enough);
             let limits = planner.seek_any(is_expected, |cure| unnamed(cure).is_empty())?;
             planner.runner.graph.trails.limits.extend(limits);
+            planner.seek_past_bypasses(|cure| unnamed(cure).len() < cure.len())?;
             // One that has none of the causes is shown only if there is no other.
             let rank = |cure: &&Vec<Edit>| {
                 (unnamed(cure).len() == cure.len(), cure.len() + unnamed(cure).len())
@@ -272,6 +296,32 @@ impl Planner<'_, '_> {
             Ok(())
         };
         (seek() != Err(Stop::Unread)).then_some(limits)
+    }
+
+    /// A new input may give the tuple by a rule of its own, as a manual override does. That says nothing about
+    /// what holds up the thing which is there. So unless some cure `has_a_cause`, those make way for any other.
+    fn seek_past_bypasses(&mut self, has_a_cause: impl Fn(&[Edit]) -> bool) -> Option<()> {
+        let first = self.cures.clone();
+        while !self.cures.iter().any(|it| has_a_cause(it)) {
+            let Some(bypass) = self.cures.iter().min_by_key(|it| it.len()).cloned() else {
+                (self.cures, self.closed) = (first, Vec::new());
+                break;
+            };
+            if bypass.is_empty() || !bypass.iter().all(|it| self.is_new_origin(it)) {
+                break;
+            }
+            self.cures.clear();
+            self.closed.extend(bypass.iter().map(|it| it.key.table()));
+            self.seek_any(false, |_| false)?;
+        }
+        Some(())
+    }
+
+    /// An input that names a node only lets things pass.
+    fn is_new_origin(&mut self, edit: &Edit) -> bool {
+        let table = self.runner.program().table(edit.key.table());
+        table.is_some_and(|it| it.columns.iter().all(|it| it.ty != Type::Node))
+            && self.is_invention(edit)
     }
 
     /// Those of every input and choice that the rules have read.

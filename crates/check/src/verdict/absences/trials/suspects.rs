@@ -34,7 +34,9 @@ pub(super) struct Suspect {
     pub has_tipped: bool,
     /// It forbids a choice the value that is needed.
     pub blocks_a_choice: bool,
-    /// For a cure that the search did not propose.
+    /// It is a choice that has kept up, or one whose absent new value is named instead.
+    pub is_acquitted: bool,
+    /// For a cure that the search did not propose, or that is an earlier value.
     pub path: Vec<Difference>,
 }
 
@@ -160,6 +162,11 @@ impl Suspect {
         self.change.as_ref().is_some_and(|(_, change)| has_ended || change.earlier[0].is_some())
     }
 
+    /// Whether it only gave a key another value. That took nothing from a tuple that has never stood.
+    pub fn is_new_value(&self) -> bool {
+        self.is_upset(false) && self.change.as_ref().is_some_and(|it| it.1.now.is_some())
+    }
+
     pub fn time(&self) -> Option<Time> {
         self.change.as_ref().map(|(_, change)| change.time)
     }
@@ -178,6 +185,6 @@ impl Suspect {
 
     /// Whether it is a belief that has not kept up with its sender.
     pub fn is_lagging(&self) -> bool {
-        self.leaf.is_none() && self.change.is_none()
+        self.leaf.is_none() && self.change.is_none() && self.vacancy.is_none()
     }
 }

@@ -59,6 +59,14 @@ impl<'w> Values<'w> {
         Self { program, met, nodes, near: Vec::new(), shifts }
     }
 
+    /// Adds the numbers on which the nearest conditions fail. A count is in no tuple.
+    pub fn with_operands(mut self, runner: &Runner) -> Self {
+        let tested = runner.graph.why_not.refusals.iter().flat_map(|it| &it.2);
+        let numbers = tested.filter(|it| it.ty() == Type::Int).unique();
+        self.near.extend(numbers.take(MAX_VALUES).cloned());
+        self
+    }
+
     /// A difference below zero gives no tuple, and so no shift. This adds the numbers from which it would give
     /// one that is `asked` for.
     pub fn with_minuends(mut self, runner: &mut Runner, asked: &Pattern) -> Self {

@@ -30,8 +30,10 @@ pub(super) struct Planner<'g, 'w> {
     asked: Place,
     /// The edits that every trial begins with.
     pub granted: Vec<Edit>,
-    /// The input tables that no attempt gives a tuple of.
-    pub barred: Vec<TableId>,
+    /// The input table that no attempt gives a tuple of, at one node or at any.
+    pub barred: Option<(TableId, Option<NodeId>)>,
+    /// The tables in which no cure may have a key that was never given.
+    pub closed: Vec<TableId>,
     /// Edits that an attempt may begin with.
     pub likely: Vec<Vec<Edit>>,
     /// Those that have been found, each of which needs all of its edits.
@@ -60,6 +62,7 @@ impl<'g, 'w> Planner<'g, 'w> {
             asked,
             granted,
             barred,
+            closed: Vec::new(),
             likely,
             cures,
             known_edits,
@@ -84,7 +87,10 @@ impl<'g, 'w> Planner<'g, 'w> {
         {
             let others = Vec::from_iter(partner.filter(|it| !is_rival(it, edit)));
             let cure = [&others[..], std::slice::from_ref(edit)].concat();
-            if self.is_cure(&cure)? && !self.is_cure(&others)? {
+            if !cure.iter().any(|it| self.is_closed(it))
+                && self.is_cure(&cure)?
+                && !self.is_cure(&others)?
+            {
                 self.cures.push(cure);
                 return Ok(true);
             }
@@ -335,10 +341,26 @@ impl<'g, 'w> Planner<'g, 'w> {
         if edit.is_some_and(|edit| self.add(edit)) { self.run() } else { Ok(()) }
     }
 
+    /// Whether it gives an input that was never there.
+    pub fn is_invention(&mut self, edit: &Edit) -> bool {
+        let key = self.runner.program().pattern_of_key(edit.key.key());
+        self.runner.choice_of(edit).is_none()
+            && key.is_some_and(|key| self.runner.last_change(edit.node, &key).is_none())
+    }
+
+    fn is_closed(&mut self, edit: &Edit) -> bool {
+        self.closed.contains(&edit.key.table()) && self.is_invention(edit)
+    }
+
     /// Returns whether it may.
     fn add(&mut self, edit: Edit) -> bool {
-        let is_barred = edit.to.is_some() && self.barred.contains(&edit.key.table());
-        let may = !is_barred && !self.plan[..self.kept].iter().any(|it| is_rival(it, &edit));
+        let is_barred = edit.to.is_some()
+            && self.barred.is_some_and(|(table, node)| {
+                table == edit.key.table() && node.is_none_or(|it| it == edit.node)
+            });
+        let may = !is_barred
+            && !self.is_closed(&edit)
+            && !self.plan[..self.kept].iter().any(|it| is_rival(it, &edit));
         if may {
             self.plan.retain(|it| !is_rival(it, &edit));
             self.plan.push(edit);
