@@ -22,7 +22,6 @@ The first has the same bytes as a survivor of a power cut. So such a survivor no
 | Doubt every log whenever any node is named | `recover --restored r-1` after one replaced disk would make a gap of all time since the last cold start. |
 
 **What is left.** If every clock, the operator's too, is behind by less than the backup's age, nothing shows it, and no end of a doubt would be safe. The node is under `LOST`.
-And if the only named node lacks its sealed log, the others are still trusted, as they must be for `accept-loss`.
 
 **Two regressions**, found by an independent test of these fixes. A `--stopped` in the future put every log in doubt until then; it now counts only beside a clock that is known to be behind.
 A true `--stopped` before a new founding was refused once the fleet had restarted; it is now left out, since a slip looks the same.

@@ -45,7 +45,8 @@ pub fn inventory(
         while store.survey() {}
         let row = latest.as_ref().map(|(seal, tree)| seal.excerpt_from(tree, store.owner()));
         let saved = LastRow::load(&store).excerpt.into_iter().chain(HeldRow::load(&store));
-        let rows = saved.chain(row.map(Arc::new)).collect();
+        let first = sealing.first_row.clone().filter(|it| it.node == store.owner());
+        let rows = saved.chain(row.map(Arc::new)).chain(first).collect();
         let mut noted = noted_heads(&store, rosters);
         noted.drain(..noted.len().saturating_sub(MAX_NOTED));
         let expired = expired_blocks(&store, &tail.head.body);
@@ -89,7 +90,7 @@ fn remains_of(log: &LogStore, branch: &LogStore) -> Option<LogCopy> {
 /// Adds what only the owner of the node's own log knows.
 pub fn note_status(inventory: &mut Inventory, me: NodeId, status: &Status) {
     inventory.sealing.lacks_sealed_log = status.lacks_sealed_log;
-    if status.phase == Phase::CatchingUp {
+    if matches!(status.phase, Phase::CatchingUp | Phase::Announcing) {
         inventory.note_start(me);
     }
 }

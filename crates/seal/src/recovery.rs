@@ -6,10 +6,12 @@
 
 mod branch;
 mod doubts;
+mod forgotten;
 mod history;
 mod lost_parts;
 mod outages;
 mod survey;
+mod suspects;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -46,6 +48,8 @@ pub struct Orders {
     pub clock: Option<Time>,
     /// The losses that the operator accepts for nodes that are out, and so cannot admit them.
     pub losses: BTreeMap<NodeId, Vec<SealedLoss>>,
+    /// Whether the operator only accepts that the named logs have lost their ends, and says nothing of the notaries.
+    pub accepts_lost_ends: bool,
 }
 
 impl Orders {
@@ -78,7 +82,7 @@ pub struct Plan {
     pub may_begin_later: bool,
     /// Where the doubts end, if that is after the era because the nodes' clocks are behind.
     pub doubted_until: Option<Time>,
-    /// When the notaries last went down together, if they have since the last era. A new era rules out a restore there.
+    /// When the notaries last went down together, unless an operator has since said who was restored.
     pub last_outage: Option<Time>,
     /// By node.
     pub logs: Vec<LogPlan>,
@@ -122,6 +126,17 @@ pub enum PlanError {
          nodes were restored, name them too"
     )]
     TooFewNames,
+    #[error(
+        "the notaries were down together after {0}, and too few of them are named for that to have been the \
+         restore. If it was, name them too. If they kept their disks, add `--backup now`"
+    )]
+    UnnamedOutage(Time),
+    #[error(
+        "the notaries were down together after {0}, and a node that has been away since may show that they were \
+         restored. Start or retire it. Or first run `inquest recover --restored` with the nodes that were \
+         restored then, or with no name if none was"
+    )]
+    UncheckedOutage(Time),
 }
 
 pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
@@ -164,8 +179,12 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         });
     }
     // A branch that has turned up is reason enough for an era.
-    if history.refusal == Some(PlanError::TooFewNames) && branches.is_empty() {
-        return Err(PlanError::TooFewNames);
+    if history.refusal == Some(PlanError::TooFewNames) {
+        match history.unsettled {
+            _ if branches.is_empty() => return Err(PlanError::TooFewNames),
+            Some(outage) => return Err(PlanError::UnnamedOutage(outage.from)),
+            None => {}
+        }
     }
     let era = Era {
         height: history.height.saturating_add(SPARE_HEIGHTS),
@@ -186,9 +205,8 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
     let (unnamed, maybe_later) = suspects.partition(|it| history.unnamed.contains_key(it));
     let may_begin_later = orders.backup.is_none() && history.rollbacks.len() > 1;
     let last_seal = history.last_seal;
-    let outages = outages::Outages::of(survey, orders, history.now).spans;
     Ok(Plan {
-        last_outage: outages.last().map(|it| it.from).filter(|&from| from > Time(0)),
+        last_outage: history.unsettled.map(|it| it.from),
         era,
         doubts,
         notes,

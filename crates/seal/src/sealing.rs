@@ -19,7 +19,7 @@ pub struct Sealing {
     pub seen: Option<Arc<Excerpt>>,
     /// The one that it started with.
     pub started_with: Option<Arc<Excerpt>>,
-    /// A later seal, whose table it waits for.
+    /// A later seal, whose table it waits for. Or else the last whose table it took before it voted in this run.
     pub shown: Option<Arc<Excerpt>>,
     /// One that it has seen itself, or that is proven.
     pub conflict: Option<Arc<Conflict>>,
@@ -38,6 +38,9 @@ pub struct Sealing {
     /// Likewise, the last rows that it has seen of the logs that it witnesses.
     #[serde(skip)]
     pub witnessed: Vec<Arc<Excerpt>>,
+    /// The first row that it has seen of its latest incarnation, if that was in this run. It is sent with its log.
+    #[serde(skip)]
+    pub first_row: Option<Arc<Excerpt>>,
 }
 
 impl Sealing {

@@ -139,6 +139,8 @@ fn an_unlinked_row_is_a_doubt_unless_it_is_past_the_present_retention() {
 #[rustfmt::skip]
 fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
     check(&[
+        ("the clocks have leapt", |it| { it.recover(); it.now = at(400 * DAY) }, 110, &[START, (110, 200)]),
+        ("its owner was retired after the backup", |it| { it.sign_notes(vec![(OWNER, at(130), None)]); changes::set_standing(&mut it.fleet, OWNER, Standing::Retired); it.recover() }, 110, &[START, (110, 200)]),
         ("nothing has turned up", |it| it.recover(), 110, &[START, (110, 200)]),
         ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep(&[7], 130) }, 110, &[START, (110, 200)]),
         ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep(&[7], 130) }, 120, &[START, (110, 133)]),

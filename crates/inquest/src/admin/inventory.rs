@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use inquest_net::{Request, Response};
-use inquest_roster::{NodeId, Standing, Time};
+use inquest_roster::{Format, NodeId, Standing, Time};
 use inquest_seal::{Halt, Sealing, recovery};
 
 use super::survey::Survey;
@@ -23,9 +23,13 @@ impl Inventories {
         let members = survey.rosters.latest().members();
         let asked = members.filter(|(_, it)| it.standing != Standing::Quarantined);
         let (began, mut shows_rollback) = (Time::now(), false);
+        let starting = starting_on_old_release(survey).await;
         let mut replies = survey.call_patiently(asked.map(|(node, _)| (node, Request::Inventory)));
         while let Some(reply) = replies.join_next().await {
-            if let Ok((node, _, Ok(Response::Inventory(inventory)))) = reply {
+            if let Ok((node, _, Ok(Response::Inventory(mut inventory)))) = reply {
+                if starting.contains(&node) {
+                    inventory.note_start(node);
+                }
                 let sealing = &inventory.sealing;
                 let is_halted = sealing.halt.as_ref().is_some_and(|halt| *halt != Halt::AwaitsEra);
                 // A late disk knows only of the rollback that the last era has dealt with.
@@ -75,4 +79,12 @@ impl Inventories {
             }
         }
     }
+}
+
+/// The nodes on release 0.4.0 that may be starting. Their inventories do not say so.
+async fn starting_on_old_release(survey: &Survey) -> BTreeSet<NodeId> {
+    let old = survey.lacking(Format::Fourth, survey.running.keys().copied()).await;
+    let mut replies = survey.call_each(old.into_iter().map(|node| (node, Request::Status))).await;
+    replies.retain(|(.., reply)| !matches!(reply, Ok(Response::Status(it)) if it.recording));
+    replies.into_iter().map(|(node, ..)| node).collect()
 }

@@ -56,6 +56,9 @@ pub struct Recover {
     /// See [`Orders::losses`].
     #[arg(skip)]
     losses: BTreeMap<NodeId, Vec<SealedLoss>>,
+    /// See [`Orders::accepts_lost_ends`].
+    #[arg(skip)]
+    accepts_lost_ends: bool,
 }
 
 /// A plan, and what it was made from.
@@ -157,6 +160,7 @@ impl Recover {
             restored: find(self.restored.as_deref().unwrap_or_default())?,
             trusted_tails: find(&self.trust_tail)?,
             losses: self.losses.clone(),
+            accepts_lost_ends: self.accepts_lost_ends,
             backup: self.backup.as_ref().map(|it| it.first),
             restarted: self.restarted.as_ref().map(|it| it.last),
             stopped: self.stopped.as_ref().map(|it| it.last),

@@ -91,6 +91,15 @@ impl Survey {
     /// The active nodes that run, and do not say that they read a format which the cluster has yet to use.
     pub async fn unable_to_read(&self, format: Format) -> Vec<NodeId> {
         let asked = self.rosters.latest().active().filter(|_| self.rosters.format() < format);
+        self.lacking(format, asked).await
+    }
+
+    /// Those of `asked` that do not say that they read a roster format.
+    pub async fn lacking(
+        &self,
+        format: Format,
+        asked: impl Iterator<Item = NodeId>,
+    ) -> Vec<NodeId> {
         let mut replies = self.call_each(asked.map(|node| (node, Request::NewestFormat))).await;
         replies.retain(|it| !matches!(it.2, Ok(Response::NewestFormat(it)) if it >= format as u32));
         replies.into_iter().map(|(node, ..)| node).collect()

@@ -50,10 +50,16 @@ impl World {
         }
     }
 
-    /// With the default flags.
+    /// With the default flags, unless the command asks for more.
     pub fn recover_from_restores(&mut self) {
         let restored = self.history.restored.clone();
-        let plan = self.recover(&Orders { restored, ..Orders::default() });
+        let orders = Orders { restored, ..Orders::default() };
+        let plan = self.recover(&orders).or_else(|error| match error {
+            PlanError::UnnamedOutage(_) => {
+                self.recover(&Orders { backup: Some(self.now), ..orders })
+            }
+            other => Err(other),
+        });
         tracing::debug!("the doubts of a recovery: {:?}", plan.map(|plan| plan.doubts));
     }
 

@@ -339,6 +339,7 @@ impl<'a> Branch<'a> {
             Some(((self.survey.rosters.era_of(seal.header.roster_version), rank(&head.body)), end))
         });
         let (_, latest) = ends.max_by_key(|(rank, _)| *rank)?;
+        let is_gone = is_gone || history.is_stranded(node);
         (!is_gone && rank(&latest.head.body) > rank(&self.head())).then_some(latest)
     }
 

@@ -18,8 +18,7 @@ use super::SPARE_HEIGHTS;
 use super::branch::Branch;
 use super::history::History;
 use super::outages::{OPEN, breaks_in, joined, overlap};
-use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
-use crate::expiry_ms;
+use super::survey::{KnownCopy, KnownSeal, Survey};
 
 /// For one log in one era.
 const MAX_LEFT_BRANCHES: usize = 8;
@@ -90,7 +89,9 @@ impl History<'_> {
         let (rosters, node, head) = (&self.survey.rosters, branch.log.node, branch.head());
         let mut sealed =
             branch.sealed.iter().map(|it| it.body.closed).chain(rosters.once_sealed(node));
-        if sealed.any(|closed| closed > head.closed) {
+        let is_admitted =
+            |closed| rosters.doubt_about(node, closed).is_some_and(|it| it.from <= head.closed);
+        if sealed.any(|closed| closed > head.closed && !is_admitted(closed)) {
             return false;
         }
         let has = |head: &Head| branch.has(head) == Some(true);
@@ -108,7 +109,10 @@ impl History<'_> {
         });
         let is_in_last_seal =
             rows.clone().any(|(seal, _)| Some(seal.header.time) >= self.last_seal);
-        let owner_agrees = self.current.contains(&node)
+        let has_run_through = self.survey.has_started(node)
+            && self.has_survived(node)
+            && self.possible_restores(node).next().is_none();
+        let owner_agrees = (has_run_through || self.current.contains(&node))
             && self.possible_restores(node).all(|it| it.until <= head.closed)
             && branch.seen_by_owner().is_none_or(|it| has(&it.body));
         if self.is_intact || is_final || owner_agrees {
@@ -204,7 +208,8 @@ impl History<'_> {
     /// And a restore erases from the notaries' logs any earlier one since its backup.
     fn is_unvouched(&self, restart: &LostSpan) -> bool {
         Some(restart.until) > self.last_seal
-            || self.backup.is_some_and(|it| it < restart.from) && !self.has_a_log_through(restart)
+            || self.backup.is_some_and(|it| it < restart.from)
+                && !self.survey.has_a_log_through(restart)
     }
 
     /// Those that neither the operator's times nor a surviving disk show to be of the first history.
@@ -300,12 +305,8 @@ impl History<'_> {
         spans.collect()
     }
 
-    fn has_a_log_through(&self, span: &LostSpan) -> bool {
-        self.survey.logs.iter().any(|log| runs_through(log, span))
-    }
-
-    /// A doubt goes once it is past retention. It shrinks if its log has stood still since, and a late
-    /// disk has more of it. One about the time before the log goes if that disk's branch has the same start.
+    /// No doubt goes by age, since no clock shows what has expired. One shrinks if its log has stood still since,
+    /// and a late disk has more of it. One about the time before the log goes if that disk's branch has the same start.
     fn carried(&self, branch: &Branch) -> Vec<Doubt> {
         let rosters = &self.survey.rosters;
         let has_stood_still = rosters.era().is_some_and(|(version, _)| branch.version() < version);
@@ -329,12 +330,13 @@ impl History<'_> {
                 };
                 let may_be_refounded =
                     others.clone().any(|it| it.from == Time(0) && it.until < doubt.until);
-                let restores =
-                    restarts.iter().filter(|it| is_at_backup(it) || !self.has_a_log_through(it));
+                let restores = restarts
+                    .iter()
+                    .filter(|it| is_at_backup(it) || !self.survey.has_a_log_through(it));
                 let is_witnessed = |it: &LostSpan| {
                     branch
                         .copies()
-                        .any(|copy| runs_through(&self.survey.logs[copy.keeper.index()], it))
+                        .any(|copy| self.survey.logs[copy.keeper.index()].runs_through(it))
                 };
                 let restores = restores.filter(|it| !is_witnessed(it));
                 let from = restores.map(|it| it.from).fold(branch.head().closed, Time::min);
@@ -343,22 +345,13 @@ impl History<'_> {
             }
             false => vec![*doubt],
         };
-        let oldest = self.now.minus_ms(expiry_ms(&rosters.latest().timing));
         let own = rosters.doubts().iter().filter(|it| it.node == branch.log.node);
         let forks = branch.log.copies.iter().filter_map(|copy| branch.fork_with(copy));
         let is_start_shared = self.late.is_some() && forks.min() > Some(Time(0));
         let start = breaks.first().filter(|it| is_start_shared && it.from == Time(0));
         let own = own.filter(|it| start != Some(&span_of(it)));
-        own.flat_map(shrunk).filter(|it| it.from < it.until && it.until >= oldest).collect()
+        own.flat_map(shrunk).filter(|it| it.from < it.until).collect()
     }
-}
-
-fn runs_through(log: &KnownLog, span: &LostSpan) -> bool {
-    log.copies.iter().any(|copy| {
-        span.until <= copy.tail.body.closed
-            && !copy.restarts.iter().any(|it| overlap(it, span))
-            && copy.head_at(1).is_none_or(|first| first.closed <= span.from)
-    })
 }
 
 fn span_of(&Doubt { from, until, .. }: &Doubt) -> LostSpan {

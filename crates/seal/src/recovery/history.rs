@@ -8,6 +8,7 @@ use inquest_roster::{NodeId, Time};
 
 use super::outages::{OPEN, Outages};
 use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
+use super::suspects::Suspects;
 use super::{Orders, PlanError};
 use crate::conflict::headers_conflict;
 use crate::intervals::Intervals;
@@ -37,6 +38,8 @@ pub(super) struct History<'a> {
     pub rollbacks: Vec<LostSpan>,
     /// No later than the backup that the restored nodes last started on. None if no seal can have been lost.
     pub backup: Option<Time>,
+    /// See [`Outages::unsettled`].
+    pub unsettled: Option<LostSpan>,
     /// What is wrong with the orders.
     pub refusal: Option<PlanError>,
     /// The nodes whose disks have survived, and saw the last seals.
@@ -89,13 +92,12 @@ impl<'a> History<'a> {
         let mut lost: Vec<_> = lost.collect();
         let outages = Outages::of(survey, orders, now);
         let may_have_lost = has_parted || may_have_lost_seals(survey, orders, &outages);
-        let [unnamed, maybe_later] = match may_have_lost {
-            true => [
-                unnamed(survey, orders, &outages, has_parted, &lost),
-                maybe_later(survey, orders, &outages, &lost),
-            ],
-            false => Default::default(),
-        };
+        let (mut unnamed, mut maybe_later) = Default::default();
+        if may_have_lost {
+            let suspects = Suspects::new(survey, orders, &outages, &lost, has_parted);
+            unnamed = suspects.unnamed();
+            maybe_later = suspects.maybe_later(&unnamed);
+        }
 
         let end = last_seal.max(orders.stopped).max(last_noted(survey));
         let recent = end.unwrap_or_default().minus_ms(grace_ms);
@@ -174,15 +176,11 @@ impl<'a> History<'a> {
         let stopped = stopped.filter(|&it| Some(it) < last_seal && !orders.restored.is_empty());
         let of_first = last_seal.filter(|_| !has_forked && are_behind);
         let sealed_later = stopped.and_then(|it| outages.sealed_after(it).max(of_first));
-        let records = |&node: &NodeId| outages.breaks(node).iter().all(|it| it.until != OPEN);
-        let is_idle = !(may_have_lost || orders.restored.is_empty())
-            && orders.trusted_tails.is_empty()
-            && orders.restored.iter().all(records)
-            && survey.replies.values().all(|it| !it.asks_for_recovery);
-        let refusal = (outages.excluded.map(PlanError::NoOutage))
+        let refusal = doubtful_names(survey, orders, &outages, may_have_lost);
+        let refusal = (refusal.clone().filter(|it| matches!(it, PlanError::NoOutage(_))))
             .or(sealed_later.map(PlanError::SealedLater))
             .or(undated.map(|clock| PlanError::Undated { clock, cluster: now }))
-            .or(is_idle.then_some(PlanError::TooFewNames));
+            .or(refusal);
         Self {
             survey,
             orders,
@@ -198,6 +196,7 @@ impl<'a> History<'a> {
             maybe_later,
             rollbacks,
             backup: may_have_lost.then(|| outages.restored_until.minus_ms(outages.margin_ms)),
+            unsettled: outages.unsettled,
             refusal,
             current,
             ends_at_backup,
@@ -215,6 +214,13 @@ impl<'a> History<'a> {
         }
     }
 
+    /// Whether nobody has the node's sealed log, and so many notaries are in that state that `status` asks for a recovery.
+    pub fn is_stranded(&self, node: NodeId) -> bool {
+        let lacking = self.survey.lacking_their_logs();
+        self.survey.replies.get(&node).is_some_and(|it| it.lacks_sealed_log)
+            && look_restored(&self.survey.rosters, lacking)
+    }
+
     /// The breaks in which a node that is not named may have been restored.
     pub fn possible_restores(&self, node: NodeId) -> impl Iterator<Item = &LostSpan> {
         [&self.unnamed, &self.maybe_later].into_iter().filter_map(move |it| it.get(&node)).flatten()
@@ -229,65 +235,41 @@ fn may_have_lost_seals(survey: &Survey, orders: &Orders, outages: &Outages) -> b
     // That is reason enough to name it, with no restore of the notaries.
     let lacks_its_log = |it: &NodeId| survey.replies.get(it).is_some_and(|it| it.lacks_sealed_log);
     unsound + duties.max_liars() >= duties.quorum()
-        || look_restored(
-            &survey.rosters,
-            survey.replies.keys().filter(|it| lacks_its_log(it)).copied(),
-        )
+        || look_restored(&survey.rosters, survey.lacking_their_logs())
         || outages.has_a_named_restore(orders) && !orders.restored.iter().any(lacks_its_log)
         || has_resumed && unsound + duties.quorum() > duties.notaries().len()
 }
 
-fn maybe_later(
+/// A plan by which no seal was lost trusts every node that is not named. So no outage may be left unexplained.
+fn doubtful_names(
     survey: &Survey,
     orders: &Orders,
     outages: &Outages,
-    lost: &[&KnownSeal],
-) -> BTreeMap<NodeId, Vec<LostSpan>> {
-    let nodes = survey.logs.iter().map(|log| log.node).filter(|it| !orders.restored.contains(it));
-    // Too few names to have cost a seal say nothing of when the others were restored.
-    let mut terms = survey.rosters.versions().filter_map(|it| survey.rosters.duties_at(it.version));
-    let are_too_few = !orders.restored.is_empty()
-        && terms.all(|duties| {
-            let named = duties.notaries().iter().filter(|it| orders.restored.contains(it));
-            named.count() + duties.quorum() <= duties.notaries().len()
-        });
-    let breaks = nodes.map(|node| {
-        let mut breaks = outages.like_later_restores(node, survey);
-        breaks.extend(outages.breaks(node).iter().filter(|it| are_too_few && it.from > Time(0)));
-        // With clocks behind, the second history seems to have begun before such a backup.
-        let own = lost.iter().filter(|seal| seal.shown_by.contains(&node));
-        breaks.extend(own.flat_map(|seal| outages.breaks_around(node, seal.header.time)));
-        breaks
-            .retain(|it| orders.stopped.is_none_or(|end| it.from.plus_ms(outages.margin_ms) < end));
-        (node, breaks)
-    });
-    breaks.filter(|(_, breaks)| !breaks.is_empty()).collect()
-}
-
-/// A name can be forgotten. So once seals may be lost, a node counts as a survivor only if its disk shows that.
-fn unnamed(
-    survey: &Survey,
-    orders: &Orders,
-    outages: &Outages,
-    has_parted: bool,
-    lost: &[&KnownSeal],
-) -> BTreeMap<NodeId, Vec<LostSpan>> {
-    let reached = orders.restored.iter().filter_map(|&it| survey.seen_by(it)).map(|it| it.time);
-    let reached = reached.max().unwrap_or_default().plus_ms(outages.margin_ms);
-    let is_newer = |node: &NodeId| {
-        !has_parted && survey.replies.get(node).is_some_and(|it| it.started_with > reached)
+    may_have_lost: bool,
+) -> Option<PlanError> {
+    let excluded = outages.excluded.map(PlanError::NoOutage);
+    if may_have_lost || orders.restored.is_empty() {
+        return excluded;
+    }
+    let records = |&node: &NodeId| outages.breaks(node).iter().all(|it| it.until != OPEN);
+    if orders.trusted_tails.is_empty()
+        && orders.restored.iter().all(records)
+        && survey.replies.values().all(|it| !it.asks_for_recovery)
+    {
+        return excluded.or(Some(PlanError::TooFewNames));
+    }
+    let Some(outage) = outages.unsettled else {
+        return excluded.filter(|_| survey.replies.values().any(|it| it.is_halted));
     };
-    let misses_a_seal = |it: &&LostSpan| {
-        lost.iter().any(|seal| it.from < seal.header.horizon && seal.header.time < it.until)
+    if !orders.accepts_lost_ends {
+        return Some(PlanError::UnnamedOutage(outage.from));
+    }
+    // The outage stays unsettled. But in a new era, a lost seal on a late disk would stop no notary.
+    let mut silent = survey.rosters.latest().active().filter(|it| !survey.replies.contains_key(it));
+    let is_away = |node: NodeId| {
+        survey.logs[node.index()].heads().all(|head| head.body.closed <= outage.until)
     };
-    let nodes = survey.logs.iter().map(|log| log.node);
-    let nodes = nodes.filter(|it| !orders.restored.contains(it) && !is_newer(it));
-    let breaks = nodes.map(|node| {
-        let mut breaks = outages.like_restores(node);
-        breaks.extend(outages.breaks(node).iter().filter(misses_a_seal));
-        (node, breaks)
-    });
-    breaks.filter(|(_, breaks)| !breaks.is_empty()).collect()
+    silent.any(is_away).then_some(PlanError::UncheckedOutage(outage.from))
 }
 
 /// How far the seals on the restored disks have the logs of the `current` nodes.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use inquest_check::LostSpan;
-use inquest_roster::{NodeId, Rosters, Time};
+use inquest_roster::{Duties, NodeId, Rosters, Time};
 use itertools::Itertools;
 
 use super::Orders;
@@ -24,6 +24,8 @@ pub(super) struct Outages {
     pub spans: Vec<LostSpan>,
     /// When the last one began, if the operator's times rule out every one.
     pub excluded: Option<Time>,
+    /// The last one that those allow, unless it is a founding or an operator has since said who was restored.
+    pub unsettled: Option<LostSpan>,
     /// Those of each node's log, in order.
     breaks: BTreeMap<NodeId, Vec<LostSpan>>,
     /// The restored nodes that have answered.
@@ -56,8 +58,12 @@ impl Outages {
         let is_era_sealed = is_era_sealed.filter(|it| !it.is_superseded(rosters)).count()
             > survey.replies.len() / 2;
         let era = rosters.era().filter(|_| is_era_sealed).map(|(_, era)| era.time);
+        let settled = last_recovery(rosters).filter(|_| is_era_sealed).unwrap_or(Time(1));
+        let unsettled =
+            spans.iter().copied().rfind(|it| it.from >= settled && orders.allow_restore(it));
         // Unless that era was signed for another reason, by an operator who had yet to name the restore.
-        let is_for_one_log = doubts_one_log_at_most(rosters);
+        let is_for_one_log =
+            rosters.era().is_some_and(|(it, _)| newly_doubted_logs(rosters, it) <= 1);
         let is_overlooked = |outage: &LostSpan| {
             orders.restored.iter().any(|&node| {
                 breaks[&node].iter().rev().enumerate().any(|(later, it)| {
@@ -68,7 +74,18 @@ impl Outages {
                 })
             })
         };
-        spans.retain(|it| Some(it.from) >= era || it.until == OPEN || is_overlooked(it));
+        // Logs that are put back to before the era join the outage of that restore to the era's own.
+        let named = duties.notaries().iter().filter(|it| orders.restored.contains(it));
+        let hidden = spans.last().copied().filter(|last| {
+            Some(last.until) > era
+                && named.clone().count() + duties.quorum() > duties.notaries().len()
+                && named
+                    .flat_map(|it| &breaks[it])
+                    .any(|it| Some(it.from) > era && overlap(it, last))
+        });
+        spans.retain(|it| {
+            Some(it.from) >= era || it.until == OPEN || is_overlooked(it) || Some(*it) == hidden
+        });
         let last = spans.last().map(|it| it.from).filter(|_| !orders.restored.is_empty());
         spans.retain(|it| orders.allow_restore(it));
         let fits = |it: &LostSpan| {
@@ -82,7 +99,7 @@ impl Outages {
         let restored_until = restored.clone().map(|(_, it)| it.started_with).max();
         let restored = restored.map(|(&node, _)| node).collect();
         let restored_until = restored_until.unwrap_or_default();
-        Self { spans, excluded, breaks, restored, restored_until, margin_ms, now }
+        Self { spans, excluded, unsettled, breaks, restored, restored_until, margin_ms, now }
     }
 
     pub fn breaks(&self, node: NodeId) -> &[LostSpan] {
@@ -90,10 +107,10 @@ impl Outages {
     }
 
     /// The breaks in which a node looks just like the restored ones, since the last outage in which it does not.
-    pub fn like_restores(&self, node: NodeId) -> Vec<LostSpan> {
+    pub fn like_restores(&self, breaks: &[LostSpan]) -> Vec<LostSpan> {
         let alike = |outage| {
             let (backup, resumed) = self.of_restored_nodes(outage);
-            let breaks = self.breaks(node).iter().copied().filter(|it| {
+            let breaks = breaks.iter().copied().filter(|it| {
                 it.from <= backup.plus_ms(self.margin_ms)
                     && it.until.plus_ms(self.margin_ms) >= resumed.min(self.now)
                     && (it.from > Time(0) || it.until >= outage.from)
@@ -103,28 +120,27 @@ impl Outages {
         self.spans.iter().rev().map_while(alike).flatten().collect()
     }
 
-    /// The breaks in which a node may have gone on from a later backup than the restored ones. A disk that
-    /// was down when they came back looks the same, whether the fleet stopped with it or sealed on.
-    pub fn like_later_restores(&self, node: NodeId, survey: &Survey) -> Vec<LostSpan> {
-        let mut found = Vec::new();
-        for outage in self.spans.iter().rev().filter(|it| it.from > Time(0) || it.until == OPEN) {
-            let (backup, resumed) = self.of_restored_nodes(outage);
-            let resumed = resumed.min(self.now);
-            found.extend(self.breaks_around(node, resumed));
-            // If this outage was a restore for sure, no earlier one need have been. Blocks show that less well
-            // than a seal does, since nodes that are stopped in turn go on recording.
-            let missed = backup.plus_ms(self.margin_ms)..resumed.minus_ms(self.margin_ms);
-            let mut seals = survey.seals.values().filter(|it| survey.is_true(it));
-            let mut fetched = self.restored.iter().flat_map(|&it| self.breaks(it));
-            let is_sure = seals.any(|it| missed.contains(&it.header.time))
-                || found.is_empty() && fetched.any(|it| (missed.start..resumed).contains(&it.from));
-            let mut earlier =
-                self.spans.iter().filter(|it| Time(0) < it.from && it.from < outage.from);
-            if is_sure && earlier.all(|it| it.until <= missed.start) {
-                break;
-            }
-        }
-        found
+    /// The breaks in which a node may have gone on from a backup of any age, in an outage that lasted until
+    /// `since`. A disk that was only down looks the same, whether the fleet stopped with it or sealed on.
+    pub fn in_outages(&self, breaks: &[LostSpan], since: Time) -> Vec<LostSpan> {
+        let outages = self.spans.iter().filter(|it| it.from > Time(0) || it.until == OPEN);
+        let is_in_one = |it: &LostSpan| {
+            let span = LostSpan { until: it.until.plus_ms(self.margin_ms), ..*it };
+            it.from > Time(0)
+                && outages.clone().any(|one| one.until >= since && overlap(&span, one))
+        };
+        breaks.iter().copied().filter(is_in_one).collect()
+    }
+
+    /// A time after the last seal on the restored disks, at which a quorum was still recording. If an outage
+    /// follows, that was no mere restart.
+    pub fn sealed_after_backup(&self, duties: &Duties) -> Option<Time> {
+        let from = self.restored_until;
+        let span = LostSpan { from, until: from.plus_ms(2 * self.margin_ms) };
+        let records = |it: &&NodeId| !self.breaks(**it).iter().any(|it| overlap(it, &span));
+        let is_followed = self.spans.iter().any(|it| it.from >= span.until);
+        (is_followed && duties.notaries().iter().filter(records).count() >= duties.quorum())
+            .then_some(span.until)
     }
 
     /// Whether some named node has started only when the notaries did, and so was restored with them.
@@ -174,11 +190,17 @@ impl Outages {
     }
 }
 
-/// Whether the last era is like those that accept a loss.
-fn doubts_one_log_at_most(rosters: &Rosters) -> bool {
-    let Some((version, _)) = rosters.era() else { return false };
-    let older = rosters.up_to(version - 1).map(|it| it.doubts().to_vec()).unwrap_or_default();
-    rosters.doubts().iter().filter(|it| !older.contains(it)).map(|it| it.node).all_equal()
+/// The time of the last era that is unlike those which accept the loss of one log's end.
+fn last_recovery(rosters: &Rosters) -> Option<Time> {
+    let eras = (0..=rosters.latest().version).rev().map(|it| rosters.era_of(it)).dedup();
+    let version = eras.filter(|&it| it > 0).find(|&it| newly_doubted_logs(rosters, it) != 1)?;
+    Some(rosters.up_to(version)?.era()?.1.time)
+}
+
+fn newly_doubted_logs(rosters: &Rosters, version: u32) -> usize {
+    let [older, all] = [version - 1, version]
+        .map(|it| rosters.up_to(it).map(|it| it.doubts().to_vec()).unwrap_or_default());
+    all.iter().filter(|it| !older.contains(it)).unique_by(|it| it.node).count()
 }
 
 /// Of the branch that the owner has, or else of the latest. A log that ends before `recent` stands still.
@@ -189,10 +211,14 @@ fn breaks_of(log: &KnownLog, survey: &Survey, recent: Time) -> Vec<LostSpan> {
         return vec![LostSpan { from: Time(0), until: OPEN }];
     };
     let end = last.tail.body.closed;
-    let breaks = breaks_in(log, log.copies.iter().filter(|it| it.parts_from(last).is_none()));
     let is_running = end >= recent && reply.is_some_and(|it| it.has_advanced && !it.is_starting);
     let tail = (!is_running).then_some(LostSpan { from: end, until: OPEN });
-    joined(breaks.into_iter().chain(tail))
+    joined(breaks_up_to(log, last).into_iter().chain(tail))
+}
+
+/// Those of the branch that ends in `last`.
+pub(super) fn breaks_up_to(log: &KnownLog, last: &KnownCopy) -> Vec<LostSpan> {
+    breaks_in(log, log.copies.iter().filter(|it| it.parts_from(last).is_none()))
 }
 
 /// The start of a branch, unless that has expired, and its restarts. Those are on the owner's word if it has

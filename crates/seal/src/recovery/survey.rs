@@ -14,7 +14,7 @@ use inquest_log::{Extension, Head};
 use inquest_roster::{Hash, NodeId, NotedHead, Rosters, Signed, Time};
 use serde::{Deserialize, Serialize};
 
-use super::outages::OPEN;
+use super::outages::{OPEN, overlap};
 use crate::intervals::Intervals;
 use crate::ledger::{Ledger, Tip, is_listed};
 use crate::{Conflict, Halt, Rollback, Sealing};
@@ -78,14 +78,24 @@ pub(super) struct Reply {
     pub clock: Time,
     pub has_advanced: bool,
     pub is_starting: bool,
+    pub is_halted: bool,
     pub went_back: bool,
     /// Whether it is halted, or has a conflict or a late seal.
     pub asks_for_recovery: bool,
     pub lacks_sealed_log: bool,
     /// The time of the last seal that was on its disk when it started.
     pub started_with: Time,
+    pub heights: Heights,
     /// The latest seal that it has seen.
     pub seen: Option<Hash>,
+}
+
+/// Of the seals that a notary has had in its present run.
+pub(super) struct Heights {
+    pub start: u64,
+    /// It took this one's table before it voted.
+    pub skipped_to: Option<u64>,
+    pub tip: u64,
 }
 
 pub(super) struct KnownSeal {
@@ -115,7 +125,7 @@ pub(super) struct KnownCopy {
 }
 
 impl Inventory {
-    /// Says that `node` has yet to begin an incarnation, however recent the log is that it has fetched. That
+    /// Says that `node` has yet to record in this run, however recent the log is that it has fetched. That
     /// is a restart with no end.
     pub fn note_start(&mut self, node: NodeId) {
         if let Some(own) = self.copies.iter_mut().find(|it| it.tail.signer == node) {
@@ -145,6 +155,7 @@ impl Survey {
         let Sealing { halt, ledger, seen, shown, conflict, late, rollbacks, .. } = sealing;
         let Sealing { started_with, has_advanced, lacks_sealed_log, .. } = sealing;
         let asks_for_recovery = halt.is_some() || conflict.is_some() || late.is_some();
+        let tip = ledger.as_ref().map_or(0, |it| it.seal.header.height);
         if let Some(ledger) = ledger {
             self.add_ledger(node, ledger);
         }
@@ -154,16 +165,20 @@ impl Survey {
         let first = started_with.and_then(|it| self.add_excerpt(node, &it));
         let first = first.or(seen.filter(|_| !has_advanced));
         let started_with = first.map_or(Time(0), |it| self.seals[&it].header.time);
+        let start = first.map_or(0, |it| self.seals[&it].header.height);
+        let skipped_to = shown.as_ref().map(|it| it.header.height).filter(|&it| it <= tip);
         self.replies.insert(
             node,
             Reply {
                 clock,
                 has_advanced,
                 is_starting,
+                is_halted: halt.is_some(),
                 went_back,
                 asks_for_recovery,
                 lacks_sealed_log,
                 started_with,
+                heights: Heights { start, skipped_to, tip },
                 seen,
             },
         );
@@ -278,6 +293,20 @@ impl Survey {
         self.rosters.doubt_about(node, head.closed).is_some()
     }
 
+    /// Whether the node has recorded in its present run.
+    pub(super) fn has_started(&self, node: NodeId) -> bool {
+        self.replies.get(&node).is_some_and(|it| it.has_advanced && !it.is_starting)
+            && self.logs[node.index()].own_copy().is_some()
+    }
+
+    pub(super) fn lacking_their_logs(&self) -> impl Iterator<Item = NodeId> {
+        self.replies.iter().filter(|(_, it)| it.lacks_sealed_log).map(|(&node, _)| node)
+    }
+
+    pub(super) fn has_a_log_through(&self, span: &LostSpan) -> bool {
+        self.logs.iter().any(|log| log.runs_through(span))
+    }
+
     pub(super) fn seen_by(&self, node: NodeId) -> Option<&Header> {
         Some(&self.seals[&self.replies.get(&node)?.seen?].header)
     }
@@ -364,6 +393,20 @@ impl KnownLog {
     /// The branch that the owner's disk ends in.
     pub fn own_copy(&self) -> Option<&KnownCopy> {
         self.copies.iter().find(|copy| copy.keeper == self.node)
+    }
+
+    /// When the head in a seal closed, if the owner's disk has gone on from that head.
+    pub fn kept_until(&self, seal: &Hash) -> Option<Time> {
+        let head = &self.rows.get(seal)?.as_ref()?.head.body;
+        self.own_copy()?.has(head)?.then_some(head.closed)
+    }
+
+    pub fn runs_through(&self, span: &LostSpan) -> bool {
+        self.copies.iter().any(|copy| {
+            span.until <= copy.tail.body.closed
+                && !copy.restarts.iter().any(|it| overlap(it, span))
+                && copy.head_at(1).is_none_or(|first| first.closed <= span.from)
+        })
     }
 
     /// Whether its keeper's disk ends in this copy. Only then are its restarts all listed.

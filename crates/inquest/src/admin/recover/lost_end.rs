@@ -37,6 +37,7 @@ pub async fn accept_lost_end(
     let recover = Recover {
         restored: Some(vec![name.into()]),
         yes: true,
+        accepts_lost_ends: true,
         trust_tail: trusts_former_keys.then(|| name.into()).into_iter().collect(),
         ..Recover::default()
     };

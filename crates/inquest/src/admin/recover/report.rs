@@ -24,6 +24,11 @@ const IF_BRANCHES_ARE_KEPT: &str = concat!(
     "        gateway and client needs release 0.5.0 or later to read.\n",
 );
 
+const IF_THEY_SURVIVED: &str = concat!(
+    "        If you know when sealing ended, give that time as `--stopped`. If the fleet was only\n",
+    "        stopped to take the backup, give a time at which it ran again as `--backup`.\n",
+);
+
 /// No disk tells a restore from a power cut.
 const IF_RESTORED_EARLIER: &str = concat!(
     "        Most notaries have been down together more than once, and each time may have been the\n",
@@ -158,7 +163,7 @@ impl fmt::Display for Report {
                 f,
                 "UNNAMED {names}: down during the restore, so those disks may be later backups"
             )?;
-            writeln!(f, "        If you know when sealing ended, give that time as `--stopped`.")?;
+            f.write_str(IF_THEY_SURVIVED)?;
         }
         if !self.branches.is_empty() {
             let names = Vec::from_iter(self.branches.iter().cloned()).join(", ");

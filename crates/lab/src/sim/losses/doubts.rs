@@ -131,6 +131,33 @@ fn a_recovery_for_one_replaced_disk_is_refused() {
 }
 
 #[test]
+fn a_lost_end_is_accepted_after_a_cold_start_and_leaves_open_whether_that_was_a_restore() {
+    let mut trial = Trial::of_plain_node(7);
+    trial.seal_a_second_history(Stop::Kill, &[]);
+    let orders = trial.lose_the_end();
+    assert!(matches!(trial.world.recover(&orders), Err(PlanError::UnnamedOutage(_))));
+    trial.recover_by(&Orders { accepts_lost_ends: true, ..orders });
+
+    let orders = trial.lose_the_end();
+    assert!(matches!(trial.world.recover(&orders), Err(PlanError::UnnamedOutage(_))));
+    trial.recover_by(&Orders { backup: Some(trial.world.now), ..orders });
+    assert!(trial.world.is_recording(trial.owner));
+    assert!(trial.world.cluster.rosters().doubts().iter().all(|it| it.node == trial.owner));
+}
+
+#[test]
+fn no_lost_end_is_accepted_while_the_only_disk_that_shows_a_restore_is_away() {
+    let mut trial = Trial::of_plain_node(7);
+    let late = trial.strangers()[0];
+    trial.back_up_all();
+    trial.run(5_000);
+    trial.world.act(Action::Stop(late, Stop::Kill));
+    trial.seal_a_second_history(Stop::Restore, &[late]);
+    let orders = Orders { accepts_lost_ends: true, ..trial.lose_the_end() };
+    assert!(matches!(trial.world.recover(&orders), Err(PlanError::UncheckedOutage(_))));
+}
+
+#[test]
 fn nodes_that_ran_through_a_restore_get_no_gap_from_an_earlier_cold_start() {
     let mut trial = Trial::of_plain_node(7);
     trial.stop_all();
@@ -293,6 +320,17 @@ impl Trial {
 
     pub(super) fn start_all_but(&mut self, down: &[NodeId]) {
         self.world.nodes().filter(|it| !down.contains(it)).for_each(|it| self.world.start(it));
+    }
+
+    /// Puts the owner and its witnesses on a backup, and gives orders that name only the owner.
+    fn lose_the_end(&mut self) -> Orders {
+        let keepers = Vec::from_iter(self.witnesses().into_iter().chain([self.owner]));
+        self.back_up_all();
+        self.run(5_000);
+        keepers.iter().for_each(|&node| self.world.act(Action::Stop(node, Stop::Restore)));
+        keepers.iter().for_each(|&node| self.world.start(node));
+        self.run(20_000);
+        Orders { restored: [self.owner].into(), ..Orders::default() }
     }
 
     fn recover_by(&mut self, orders: &Orders) {

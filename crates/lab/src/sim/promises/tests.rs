@@ -1,8 +1,13 @@
 //! Promises that the usual questions and checkers do not try, and runs that still break one.
 
+use std::sync::Mutex;
+
 use super::no_silent_gaps::is_of_a_sound_log;
+use crate::seeded;
 use crate::sim::cuts::Cuts;
+use crate::sim::plan::{Action, Plan};
 use crate::sim::run::{run_asking_why_not, run_showing};
+use crate::sim::{losses, on_every_core, setup};
 
 /// The seeds have 40 nodes.
 #[test]
@@ -24,4 +29,44 @@ fn a_node_that_kept_its_disk_and_saw_the_last_seal_has_no_doubt() {
             }
         });
     }
+}
+
+/// Each has a restart within seconds of the backup or the restore.
+#[test]
+fn a_restart_before_the_restore_brings_a_survivor_no_doubt() {
+    assert_no_sound_log_is_doubted(
+        &[2_444, 2_526, 2_548, 2_692, 2_712].map(|it| 20_000_000_000 + it),
+    );
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn sweep_of_doubts() {
+    let seeds = losses::seeds("INQUEST_SEEDS", 20_000_000_000..20_000_002_000);
+    assert_no_sound_log_is_doubted(&Vec::from_iter(seeds));
+}
+
+/// Plays the random runs only up to their first recovery.
+fn assert_no_sound_log_is_doubted(seeds: &[u64]) {
+    let needless = Mutex::new(Vec::new());
+    on_every_core(seeds.len() as u64, |index| {
+        let seed = seeds[index as usize];
+        let plan = Plan::draw(&mut seeded(seed, "plan", 0), true);
+        let plan = plan.with_absences(seed, None).with_rollback(seed);
+        let recovery = plan.timeline.iter().position(|(_, it)| matches!(it, Action::Recover));
+        let Some(recovery) = recovery else { return };
+        let mut world = setup::world(seed, &plan);
+        setup::compromise(&mut world, &plan, None, &mut seeded(seed, "liars", 0));
+        world.heal();
+        world.run_while_waiting(60_000, |it| it.nodes().all(|node| it.is_recording(node)));
+        let began = world.now;
+        for (time, action) in &plan.timeline[..=recovery] {
+            world.run_until(began.plus_ms(*time));
+            world.act(action.clone());
+        }
+        let mut doubts = world.cluster.rosters().doubts().iter();
+        let doubt = doubts.find(|it| is_of_a_sound_log(&world, it));
+        needless.lock().unwrap().extend(doubt.map(|it| (seed, it.node.0)));
+    });
+    assert_eq!(needless.into_inner().unwrap(), []);
 }

@@ -95,6 +95,9 @@ impl Site {
             PlanError::Undated { .. } => {
                 self.world.recover(&Orders { stopped: Some(self.world.now), ..orders })
             }
+            PlanError::UnnamedOutage(_) if !self.owes_recovery => {
+                self.world.recover(&Orders { backup: Some(self.world.now), ..orders })
+            }
             other => Err(other),
         });
         if let Ok(plan) = plan.inspect_err(|error| tracing::info!("{error}")) {

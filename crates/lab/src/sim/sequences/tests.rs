@@ -33,6 +33,37 @@ fn a_forgotten_node_is_doubted_after_a_quick_restore() {
 }
 
 #[test]
+fn a_forgotten_later_backup_is_doubted_while_the_named_nodes_still_wait() {
+    assert_holds("1 backup-one:0 restore-beside-late-disk:7 recover-forgetting:0");
+    assert_holds("702480 restore-beside-stale-disks:4 compact:5 recover-forgetting:2");
+}
+
+#[test]
+fn a_second_restore_hides_no_forgotten_node_of_the_first() {
+    assert_holds("1 restore-all:2 restore-most:9 recover-forgetting:2");
+    assert_holds("1 restore-all:3 restore-notaries:3 recover-forgetting:3");
+    assert_holds(
+        "1 backup-one:1 restore-all:1 backup:0 restore-beside-late-disk:8 recover-forgetting:1",
+    );
+    assert_holds(
+        "702010 restore-beside-late-disk:1 restore-beside-stale-disks:0 recover-forgetting:8",
+    );
+}
+
+#[test]
+fn a_backup_from_before_the_last_era_hides_no_outage() {
+    assert_holds(
+        "701940 restore-beside-late-disk:5 recover-naming-one:5 backup-one:5 restore-behind:7 restore-one:4",
+    );
+}
+
+#[test]
+fn a_recovery_frees_the_forgotten_notaries_that_lack_their_logs() {
+    assert_holds("700973 restore-beside-stale-disks:2 quarantine:2 recover-naming-one:2");
+    assert_holds("701454 rebuild:4 retire:4 restore-beside-stale-disks:4 recover-naming-one:4");
+}
+
+#[test]
 fn it_is_enough_to_name_a_node_that_waits_or_is_down() {
     assert_holds("154 restore-beside-late-disk:3 recover-naming-one:3");
     assert_holds("805 restore-leaving-it-down:9 recover-naming-one:9");
@@ -42,10 +73,8 @@ fn it_is_enough_to_name_a_node_that_waits_or_is_down() {
     assert_holds("836 restore-beside-stale-disks:9 recover-naming-one:9");
 }
 
-/// That is also how a lost end is accepted, in a fleet that has once had a cold start.
 #[test]
-#[should_panic(expected = "no loss is silent")]
-fn known_issue_it_is_enough_to_name_a_node_that_lacks_its_sealed_log() {
+fn it_is_not_enough_to_name_a_node_that_lacks_its_sealed_log() {
     assert_holds("1 restore-all:2 wipe-keepers:2 recover-naming-one:2");
     assert_holds("2578 wipe-keepers:3 restore-behind:2 damage:2 rotate:2 recover-naming-one:2");
 }
