@@ -30,6 +30,7 @@ use inquest_check::{FaultKind, LostSpan};
 use inquest_log::{Log, Packer};
 use inquest_net::Change;
 use inquest_roster::{COPIES, NodeId, Signer, Standing, Time};
+use inquest_seal::expiry_ms;
 use inquest_store::{Label, SEGMENT_BLOCKS, Shelf, SignedBlock};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -431,8 +432,15 @@ impl Trial {
             let mut events = records.iter().flatten().filter_map(|record| record.entry.event());
             events.rfind(|it| it.tuple.key() == change.tuple.key()).is_some_and(|it| it.present)
         };
+        // No question reaches back that far, so a later recovery leaves such a doubt out.
+        let rosters = self.world.cluster.rosters();
+        let oldest = self.world.now.minus_ms(expiry_ms(&rosters.latest().timing));
+        let doubts =
+            rosters.versions().flat_map(|it| rosters.up_to(it.version).unwrap().doubts().to_vec());
+        let expired: Vec<_> = doubts.filter(|it| it.until < oldest).collect();
         let is_gap = |node, time: Time| {
             self.admitted_spans(node).iter().any(|span| span.from < time && time <= span.until)
+                || expired.iter().any(|it| it.node == node && it.from < time && time <= it.until)
         };
         let dropped: Vec<_> =
             self.dropped.iter().map(|text| self.change(text, false).tuple).collect();

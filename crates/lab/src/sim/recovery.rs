@@ -53,9 +53,12 @@ impl World {
     /// With the default flags, unless the command asks for more.
     pub fn recover_from_restores(&mut self) {
         let restored = self.history.restored.clone();
+        let duties = self.cluster.rosters().duties();
+        let has_quorum =
+            restored.iter().filter(|&&it| duties.is_notary(it)).count() >= duties.quorum();
         let orders = Orders { restored, ..Orders::default() };
         let plan = self.recover(&orders).or_else(|error| match error {
-            PlanError::UnnamedOutage(_) => {
+            PlanError::UnnamedOutage(_) if !has_quorum => {
                 self.recover(&Orders { backup: Some(self.now), ..orders })
             }
             other => Err(other),

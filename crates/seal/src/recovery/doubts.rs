@@ -229,7 +229,9 @@ impl History<'_> {
                 && (!is_first_history || self.is_unvouched(it))
                 && whole_until.is_none_or(|time| it.from >= time)
                 && self.orders.allow_restore(it)
-                && stopped.is_none_or(|time| it.from <= time)
+                // The operator may have given the time of an earlier stop.
+                && (stopped.is_none_or(|time| it.from <= time)
+ || self.rollbacks.iter().any(|one| overlap(it, one)))
         });
         breaks
     }
@@ -305,7 +307,7 @@ impl History<'_> {
         spans.collect()
     }
 
-    /// No doubt goes by age, since no clock shows what has expired. One shrinks if its log has stood still since,
+    /// A doubt goes once the blocks after it have expired, which no clock alone shows. It shrinks if its log has stood still since,
     /// and a late disk has more of it. One about the time before the log goes if that disk's branch has the same start.
     fn carried(&self, branch: &Branch) -> Vec<Doubt> {
         let rosters = &self.survey.rosters;
@@ -350,7 +352,11 @@ impl History<'_> {
         let is_start_shared = self.late.is_some() && forks.min() > Some(Time(0));
         let start = breaks.first().filter(|it| is_start_shared && it.from == Time(0));
         let own = own.filter(|it| start != Some(&span_of(it)));
-        own.flat_map(shrunk).filter(|it| it.from < it.until).collect()
+        let is_gone = |it: &&Head| branch.has_expired(it) && branch.has(it).is_none();
+        let gone =
+            branch.sealed.iter().map(|it| &it.body).filter(is_gone).map(|it| it.closed).max();
+        let gone = gone.filter(|_| branch.copies().any(|it| it.whole_from == 0));
+        own.flat_map(shrunk).filter(|it| it.from < it.until && Some(it.until) > gone).collect()
     }
 }
 

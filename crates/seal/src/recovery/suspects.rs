@@ -92,7 +92,7 @@ impl<'a> Suspects<'a> {
     }
 
     /// The restarts for which the whole fleet was down, from just where a restored disk ends. It may have been
-    /// put on that backup once before.
+    /// put on that backup once before, with no recovery since.
     fn starts_on_a_backup(&self, node: NodeId) -> Vec<LostSpan> {
         let &Self { survey, orders, outages, .. } = self;
         let block_ms = survey.rosters.latest().timing.block_ms;
@@ -103,7 +103,9 @@ impl<'a> Suspects<'a> {
         restarts.retain(|it| {
             let near = it.from.minus_ms(block_ms).max(Time(1))..=it.from.plus_ms(outages.margin_ms);
             let mut named = orders.restored.iter().filter_map(|it| survey.replies.get(it));
-            named.any(|it| near.contains(&it.started_with)) && !survey.has_a_log_through(it)
+            named.any(|it| near.contains(&it.started_with))
+                && !survey.has_a_log_through(it)
+                && survey.rosters.doubt_about(node, it.from.plus_ms(1)).is_none()
         });
         restarts
     }
