@@ -6,6 +6,8 @@
 
 **Fix.** No page comes from the cache if the seal lists its block as lost, and a seal is no longer reused once a newer one lists another loss. To refuse such pages from keepers too would hide sound blocks, since a full list of losses joins neighbours.
 
+A first fix covered only the jobs that fetch, and passed the staged test. On real processes the answers still differed, since a try at the verdict reads the cache by itself. The walk now wraps the cache once.
+
 **Test.** `cached_pages_of_a_lost_log_change_no_answer`, which was expected to fail. Its row now lists the loss, as a real one does, and it compares whole answers for both kinds of loss.
 
 **Cost.** None. Before roster format 3 the seal lists no losses, so this needs `roster upgrade`.

@@ -12,7 +12,7 @@ So an answer had more under a seal that lacked a neighbour than under a later on
 **How it was traced.** Three stories that were staged by hand did not show it, since each had the logs read in both answers. Random stories with a paused node showed it in 5 of the first 51 seeds. A first fix kept only the list of untaken
 messages, and 2 of 500 seeds still had other root causes. The runs on real processes were not repeated, so that they had this cause is an inference from the same symptom.
 
-**Still open.** Where the unsealed node goes on routing, 2 of 3,000 pairs of complete answers differ, with this fix and without it. One lacks a root cause at first. Both are at an origin that withdrew, and neither is traced.
+**Still open.** An unsealed node that goes on routing has [its own entry](an-unsealed-node-ran-on.md).
 The simulator has two partial answers that verify more than the complete one (20000000669 and 20000001413), and one with other leads (20000002085), all with `--lie random`.
 
 **Test.** `a_node_that_is_sealed_late_takes_no_verified_send_away`. From seed 20000000000 on, the simulator also asks about windows while its faults go on. **Cost.** None.

@@ -36,6 +36,8 @@ Four met a needless read that spoiled a trial, and two had an unverified vertex 
 - Former notaries: [no offline check can do better](open-former-notaries.md). Simulator seed 5100000022 holds, and a real asker drops such a seal before it asks (`seals.rs`).
 - A dispute about a message whose signature has expired turns a complete answer into a partial one. Never to use a signature from before the lookback would keep the answer the same, and lose the liar from the start.
   A snapshot could carry the batch of each standing belief, but not that of a withdrawal which its node has ignored. It stays a known issue, now with a test.
+  No asker can mend it. In one run the receiver ignores a withdrawal, and in another the sender logs it and leaves it out of its batch. While the batch is kept, the answers must name different nodes.
+  Once it has expired, both runs leave the same snapshots and later blocks, but for hashes. Only evidence that a witness made in time tells them apart, and an asker uses that where it exists.
 
 **Narrowed.** A second independent test passed a file with an invented `behind`, and one with a bystander below an absence. Such an edge must now be today's too.
 That refuses 3 more of the 209 stored files, which joined the expected failure. A `why-late` or a choice may still lack edges.

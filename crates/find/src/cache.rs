@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use inquest_check::{Basis, Finished, Task};
+use inquest_check::{Basis, Certified, Finished, Task};
 use inquest_log::{Hashed, PageId};
 use inquest_roster::{Hash, NodeId};
 
@@ -30,4 +30,31 @@ pub struct Kept {
     pub finished: Arc<Finished>,
     /// The pages that a proof needs for it, and perhaps a few more. It is of no use once they are gone.
     pub pages: Weak<PageList>,
+}
+
+/// A cache without the blocks that a seal lists as lost. An asker that had read some of them would
+/// answer otherwise than one that had not.
+pub(crate) struct Surviving(pub Arc<dyn Cache>, pub Certified);
+
+impl Cache for Surviving {
+    fn page(&self, log: NodeId, id: PageId) -> Option<Hashed> {
+        let is_lost = self.1.row(log)?.lost.iter().any(|loss| loss.took(id.block));
+        self.0.page(log, id).filter(|_| !is_lost)
+    }
+
+    fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {
+        self.0.keep_pages(log, pages);
+    }
+
+    fn is_new(&self, what: Hash) -> bool {
+        self.0.is_new(what)
+    }
+
+    fn get(&self, basis: Basis, task: &Task) -> Option<Kept> {
+        self.0.get(basis, task)
+    }
+
+    fn keep(&self, basis: Basis, task: Task, kept: Kept, bytes: usize) {
+        self.0.keep(basis, task, kept, bytes);
+    }
 }

@@ -167,6 +167,14 @@ impl<'w> Graph<'w> {
         }
     }
 
+    /// Releases up to 0.4.0 left a loss out of the seal, and a node that is out cannot make up for that. An
+    /// unread log is no gap here, or each retirement would add one to answers about the time before it.
+    pub fn note_unsealed_loss(&mut self, node: NodeId) {
+        if let Some(Ok(&Finding::Lost(loss))) = self.find(node, &Task::Query(LogQuery::Loss)) {
+            self.gap(node, None, GapReason::LoggedLoss(loss));
+        }
+    }
+
     fn note_lost_span(&mut self, node: NodeId, span: LostSpan) {
         self.gap(node, None, GapReason::LostWrites(span));
     }

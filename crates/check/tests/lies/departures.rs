@@ -14,7 +14,7 @@ use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key};
 const EXCLUDED: [Standing; 2] = [Standing::Retired, Standing::Quarantined];
 
 /// Its log ends here, and a second later every other node takes up the roster without it.
-fn exclude(stage: &mut Stage, node: usize, standing: Standing) {
+pub fn exclude(stage: &mut Stage, node: usize, standing: Standing) {
     exclude_noting(stage, node, standing, true);
 }
 
@@ -32,7 +32,7 @@ fn exclude_noting(stage: &mut Stage, node: usize, standing: Standing, notes_end:
     stage.wait(3);
 }
 
-fn readmit(stage: &mut Stage, node: usize) {
+pub fn readmit(stage: &mut Stage, node: usize) {
     readmit_noting(stage, node, true);
 }
 

@@ -6,6 +6,10 @@ use inquest_rules::STANDARD;
 use itertools::Itertools;
 
 use crate::bursts::ORIGIN;
+use crate::departures::{exclude, readmit};
+use crate::later_seals::{race, seal_the_late_node};
+use crate::rosters::rotate;
+use crate::spans::start_empty;
 use crate::stage::{Conduct, ROUTE, Stage, id, key};
 
 const FROM_ANYONE: &str = "
@@ -87,4 +91,72 @@ fn effects_that_did_not_last_stay() {
     stage.wait(7);
     let pattern = Some(stage.pattern("link(r-1)"));
     stage.assert_outlasts_later_rosters(Subject::Effects { node: id(0), pattern });
+}
+
+fn every_verb(stage: &Stage, node: usize) -> [Subject; 9] {
+    let (node, pattern) = (id(node), || stage.pattern(ROUTE));
+    [
+        Subject::Burst { node, pattern: pattern() },
+        Subject::Why { node, pattern: pattern(), change: None },
+        Subject::WhyLate { node, pattern: pattern() },
+        Subject::WhyNot { node, pattern: pattern() },
+        Subject::WhyStill { node, pattern: pattern() },
+        Subject::History { node, pattern: pattern() },
+        Subject::Get { node, pattern: pattern() },
+        Subject::Find { pattern: pattern() },
+        Subject::Effects { node, pattern: Some(stage.pattern("originate(_)")) },
+    ]
+}
+
+#[test]
+fn no_later_seal_member_key_or_rule_changes_a_complete_answer_of_any_verb() {
+    (0..8).for_each(assert_outlasts_all);
+}
+
+fn assert_outlasts_all(seed: u64) {
+    let (mut stage, from, reset) = race(seed, [6, 18][seed as usize % 2], seed % 4 > 1);
+    let subjects = [0, 1 + seed as usize / 4 % 4].into_iter().flat_map(|it| every_verb(&stage, it));
+    let mut questions = subjects.map(|it| stage.question(it)).collect_vec();
+    questions.iter_mut().for_each(|it| it.scope.from = from);
+    let mut complete = vec![None; questions.len()];
+    let leaver = 1 + seed as usize % 5;
+    for step in 0..CHANGES.len() + 6 {
+        match step {
+            0 => {}
+            1 => seal_the_late_node(&mut stage, &reset),
+            2 => stage.wait(2),
+            3 => exclude(&mut stage, leaver, Standing::Quarantined),
+            4 => readmit(&mut stage, leaver),
+            5 => _ = rotate(&mut stage),
+            6 => exclude(&mut stage, leaver, Standing::Retired),
+            _ => {
+                stage.amend(CHANGES[step - 7]);
+                (0..stage.nodes.len()).filter(|&it| it != leaver).for_each(|it| stage.upgrade(it));
+                stage.close(1);
+            }
+        }
+        for (question, first) in questions.iter().zip(&mut complete) {
+            let mut walk = stage.start(question.clone());
+            let (stats, seal, nearest) = Default::default();
+            let answer = walk.run(|source, request| stage.reply(source, request)).answer;
+            let answer = Answer { stats, seal, nearest, ..answer };
+            first.iter().for_each(|it| assert_eq!(answer, *it, "seed {seed}, step {step}"));
+            *first = answer.complete.then_some(answer);
+        }
+    }
+    assert!(complete.iter().all(Option::is_some), "seed {seed}");
+}
+
+/// Release 0.4.0 logged such a loss, and left it out of the seal.
+#[test]
+fn a_why_not_in_a_large_fleet_has_a_gap_for_the_logged_loss_of_a_retired_node() {
+    let mut stage = Stage::of(18, STANDARD, &[(1, 2, 1)]);
+    stage.put(0, "link(r-9, 1)");
+    stage.close(5_000);
+    start_empty(&mut stage, false);
+    stage.wait(9);
+    let question = stage.question(Subject::WhyNot { node: id(1), pattern: stage.pattern(ROUTE) });
+    exclude(&mut stage, 0, Standing::Retired);
+    let gaps = stage.walk(question).1.answer.missing;
+    assert!(gaps.iter().any(|gap| gap.node == "r-0" && !gap.retry), "{gaps:?}");
 }

@@ -2,6 +2,7 @@
 
 use inquest_check::answer::Status;
 use inquest_check::{Answer, Subject};
+use inquest_roster::Time;
 use inquest_rules::STANDARD;
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
@@ -13,14 +14,15 @@ use crate::stage::{Conduct, ROUTE, Stage, id};
 
 const LATE: usize = 5;
 
-/// The first answer and the second, for each node. The late one is paused, or runs on and ends no block.
-fn asked_twice(seed: u64, is_paused: bool) -> Vec<(Answer, Answer)> {
+/// Ends with messages on their way. The late node is paused, or runs on and ends no block. Gives when the
+/// changes began, and the peers that have reset that node.
+pub fn race(seed: u64, nodes: usize, is_paused: bool) -> (Stage, Time, Vec<usize>) {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let link = |(one, other)| {
         (one + 1 == other || rng.random_bool(0.4)).then(|| (one, other, rng.random_range(1..9)))
     };
     let links = (0..=LATE).tuple_combinations().filter_map(link).collect_vec();
-    let mut stage = Stage::of(LATE + 1, STANDARD, &links);
+    let mut stage = Stage::of(nodes, STANDARD, &links);
     stage.put(0, ORIGIN);
     stage.wait(7);
     let (cut, up): (Vec<_>, Vec<_>) = links.into_iter().partition(|it| is_paused && it.1 == LATE);
@@ -49,6 +51,23 @@ fn asked_twice(seed: u64, is_paused: bool) -> Vec<(Answer, Answer)> {
         stage.now = stage.now.plus_ms(1);
     }
     stage.close(1);
+    (stage, from, cut.iter().map(|it| it.0).collect())
+}
+
+pub fn seal_the_late_node(stage: &mut Stage, reset: &[usize]) {
+    let was_paused = stage.nodes[LATE].conduct != Conduct::Correct;
+    (stage.nodes[LATE].conduct, stage.nodes[LATE].is_dead) = (Conduct::Correct, false);
+    if was_paused {
+        stage.log(LATE, inquest_log::Entry::Away { since: stage.head(LATE).body.closed });
+    }
+    reset.iter().for_each(|&peer| stage.reset(LATE, peer));
+    stage.flush(LATE);
+    stage.close(1);
+}
+
+/// The first answer and the second, for each node.
+fn asked_twice(seed: u64, is_paused: bool) -> Vec<(Answer, Answer)> {
+    let (mut stage, from, reset) = race(seed, LATE + 1, is_paused);
     let questions = (0..LATE).map(|node| {
         let mut question =
             stage.question(Subject::Burst { node: id(node), pattern: stage.pattern(ROUTE) });
@@ -63,25 +82,25 @@ fn asked_twice(seed: u64, is_paused: bool) -> Vec<(Answer, Answer)> {
             .collect_vec()
     };
     let first = ask(&stage);
-    (stage.nodes[LATE].conduct, stage.nodes[LATE].is_dead) = (Conduct::Correct, false);
-    if is_paused {
-        stage.log(LATE, inquest_log::Entry::Away { since: stage.head(LATE).body.closed });
-    }
-    cut.iter().for_each(|it| stage.reset(LATE, it.0));
-    stage.flush(LATE);
-    stage.close(1);
+    seal_the_late_node(&mut stage, &reset);
     first.into_iter().zip(ask(&stage)).collect()
 }
 
 #[test]
 fn a_node_that_is_sealed_late_takes_no_verified_send_away() {
-    assert!(only_fills_in(0..100, true) > 100);
+    assert!(only_fills_in((0..100).chain([1215, 2140]), true) > 100);
 }
 
 #[test]
-#[should_panic(expected = "other root causes")]
-fn known_issue_an_unsealed_node_that_runs_on_changes_no_complete_answer() {
-    only_fills_in([67, 413], false);
+fn an_unsealed_node_that_runs_on_changes_no_complete_answer() {
+    assert!(only_fills_in((0..100).chain([413, 428, 585, 1293, 1405]), false) > 50);
+}
+
+/// The late node has begun to originate the prefix, and its offer is still on its way.
+#[test]
+#[should_panic(expected = "another answer")]
+fn known_issue_an_offer_that_an_unsealed_node_had_just_sent_adds_no_vertex() {
+    only_fills_in([1797], false);
 }
 
 /// Gives the number of first answers that were complete.
@@ -99,6 +118,12 @@ fn only_fills_in(seeds: impl IntoIterator<Item = u64>, is_paused: bool) -> usize
             );
             if first.complete {
                 assert_eq!(first.root_causes, second.root_causes, "seed {seed}: other root causes");
+                let Answer { stats, seal, nearest, .. } = second.clone();
+                assert_eq!(
+                    Answer { stats, seal, nearest, ..first },
+                    second,
+                    "seed {seed}: another answer"
+                );
                 compared += 1;
             }
         }

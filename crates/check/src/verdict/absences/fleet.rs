@@ -249,6 +249,8 @@ impl<'w> Graph<'w> {
                 self.unsealed(node, self.root);
             } else if self.may_have_lost(node) && matter(node) {
                 self.note_losses_in(node, searched);
+            } else if !self.cluster.roster().is_active(node) && matter(node) {
+                self.note_unsealed_loss(node);
             }
         }
         self.unsearched = notes.iter().map(|it| it.unsearched).fold(self.unsearched, Ord::max);

@@ -378,6 +378,15 @@ impl<'w> Undoing<'w> {
                     continue;
                 }
                 self.doubt_hidden(graph, past, &mut round)?;
+                // Its log may show that the news was held up elsewhere.
+                for sender in upholders.iter().map(|it| it.belief.peer()).unique() {
+                    if !tried.untaken.is_empty()
+                        && graph.sealed_until(sender) < Some(past.period.until)
+                        && !graph.is_out(sender)
+                    {
+                        graph.unsealed(sender, Some(self.under));
+                    }
+                }
                 graph.go_ahead();
             }
             let has_other_start = start == End::Last && !is_unique && !past.is_layered(&asked.1);

@@ -7,12 +7,14 @@ use std::sync::Arc;
 use inquest_check::{Certified, Cluster, Question, Subject};
 use inquest_find::Walk;
 use inquest_query::SharedCache;
+use inquest_roster::Roster;
 
 use super::{RECOVERY_LIMIT_MS, Run, play_plan};
 use crate::lies::Kind;
 use crate::seeded;
 use crate::sim::asking::{self, Asked};
 use crate::sim::plan::{Action, Plan};
+use crate::sim::world::World;
 use crate::sim::{Report, on_every_core};
 
 /// In some runs a liar has no occasion for its lie.
@@ -47,6 +49,11 @@ fn beside_every_lie(nodes: usize) {
     });
 }
 
+fn prefer_short_paths(roster: &mut Roster) {
+    let program = roster.program.replace("min cost, min len(path)", "min len(path), min cost");
+    assert_ne!(std::mem::replace(&mut roster.program, program), roster.program);
+}
+
 /// What a gateway keeps from one question to the next.
 struct Gateway {
     cluster: Arc<Cluster>,
@@ -59,7 +66,16 @@ impl Run {
         self.add_every_verb();
         let correct = self.world.correct_nodes().next().expect("not all nodes lie");
         let (cache, mut verbs) = (Arc::<SharedCache>::default(), BTreeSet::new());
-        for change in [None, Some(Action::Upgrade), Some(Action::Rotate(correct))] {
+        let leaver = self.world.correct_nodes().last().expect("not all nodes lie");
+        let changes: [&dyn Fn(&mut World); 3] = [
+            &|world| world.act(Action::Upgrade),
+            &|world| world.act(Action::Rotate(correct)),
+            &|world| {
+                world.amend(prefer_short_paths);
+                world.act(Action::Quarantine(leaver));
+            },
+        ];
+        for change in [None].into_iter().chain(changes.map(Some)) {
             change.into_iter().for_each(|change| self.seal_change(change));
             let seal = self.seal().expect("there is a seal");
             let gateway = Gateway { cluster: self.fresh_cluster().into(), cache: cache.clone() };
@@ -95,13 +111,15 @@ impl Run {
         self.questions.extend(drawn.iter().find(is_by_id).cloned());
     }
 
-    fn seal_change(&mut self, change: Action) {
-        self.world.act(change);
+    fn seal_change(&mut self, change: &dyn Fn(&mut World)) {
+        change(&mut self.world);
         let (version, made) = (self.world.cluster.roster().version, self.world.now);
         self.expect(RECOVERY_LIMIT_MS, "a change of the roster to be sealed", |world| {
             let seal = world.history.latest_seal().filter(|seal| seal.horizon() > made);
             let is_under_it = |node| Some(seal?.row(node)?.head.roster_version == version);
-            world.correct_nodes().all(|node| is_under_it(node) == Some(true))
+            let mut members =
+                world.correct_nodes().filter(|&it| world.cluster.roster().is_active(it));
+            members.all(|node| is_under_it(node) == Some(true))
         });
     }
 
