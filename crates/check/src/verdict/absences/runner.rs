@@ -314,6 +314,7 @@ impl<'g, 'w> Runner<'g, 'w> {
         let mut left = allowed;
         let settled = self.model.settle_as_far_as(asked, &mut left);
         self.spend(WORK_PER_TRIAL + (allowed - left) as usize);
+        self.graph.why_not.is_cut_short |= settled.is_err() && allowed < most as u64;
         settled.map_err(|_| Stop::TooLong)
     }
 

@@ -109,6 +109,28 @@ fn what_keeps_a_choice_at_its_old_value_is_a_cause() {
 }
 
 #[test]
+fn a_why_not_whose_trials_run_out_of_work_has_its_causes_or_says_so() {
+    let mut stage = Stage::of(4, REPLICAS, &[]);
+    let writes = ["head(1)", "primary(r-0)", "replica(r-1)", "stored(1)", "head(2)", "slow()"];
+    for (node, tuple) in (0..2).cycle().zip(writes) {
+        stage.put(node, tuple);
+        stage.wait(1);
+    }
+    let (whole, mut cut_short) = (stage.why_not(0, "all()"), 0);
+    for rows in (0..4_000).step_by(50) {
+        let (node, pattern) = (crate::stage::id(0), stage.pattern("all()"));
+        let question = stage.question(inquest_check::Subject::WhyNot { node, pattern });
+        let mut walk = stage.start(question).trying_at_most(rows);
+        let short = walk.run(|source, request| stage.reply(source, request)).answer;
+        if short.complete && short.searched_from.is_none() && causes(&short) != causes(&whole) {
+            assert!(!short.limits.is_empty(), "with {rows} rows: {:?}", causes(&short));
+            cut_short += usize::from(short.limits[0].contains("ran out of work"));
+        }
+    }
+    assert!(cut_short > 0);
+}
+
+#[test]
 fn a_change_between_two_losing_values_is_no_cause_in_a_large_fleet() {
     for nodes in [6, 18] {
         let mut stage = Stage::of(nodes, GOSSIP, &[]);

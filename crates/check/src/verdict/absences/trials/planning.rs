@@ -357,9 +357,11 @@ impl Planner<'_, '_> {
     }
 
     /// The cures that are found have to be shown, which takes a trial too.
-    fn has_work(&self) -> bool {
+    fn has_work(&mut self) -> bool {
         let most = self.runner.graph.verifier.max_tried;
-        self.runner.work < most - most / WORK_SHARE / 4
+        let has_work = self.runner.work < most - most / WORK_SHARE / 4;
+        self.runner.graph.why_not.is_cut_short |= !has_work;
+        has_work
     }
 
     /// For an edit of the last trial.

@@ -67,7 +67,7 @@ impl<'w> Trials<'_, 'w> {
             let (to, peer) = (graph.question.scope.to, edit.key.peer());
             if let Some(belief) = graph.cluster.latest_program().pattern_of_key(edit.key.key()) {
                 graph.verify_span(edit.node, &belief, to, to, Some(root));
-                if graph.cluster.roster().is_active(peer) {
+                if !graph.is_out(peer) || graph.sealed_until(peer) >= Some(to) {
                     graph.verify_upstream(peer, &belief.mirrored(edit.node), to, Some(root));
                 }
             }
