@@ -116,27 +116,29 @@ impl Program {
         &self,
         rule: &Explanation,
         me: NodeId,
-        (holder, cause): (NodeId, &Tuple),
+        cause: (NodeId, &Tuple),
         observations: &mut O,
     ) -> Vec<Branch<O::Row>> {
         let mut branches = Vec::new();
-        for (atom, &place) in rule.body.atoms.iter().zip(&rule.places) {
-            let is_local = rule.body.known >> place & 1 == 1;
-            if atom.space != cause.space() || is_local != (holder == me) {
-                continue;
-            }
-            let mut search = Search::new(self, rule, me, observations);
-            search.env.bind(place, &holder.0.to_be_bytes());
-            let known = rule.body.known | 1 << place;
-            let bound = atom.assume_bytes(cause.columns(), known, &mut search.env);
-            branches.extend(search.run(bound));
-        }
-        for atom in rule.negated().filter(|it| it.space == cause.space() && holder == me) {
-            let mut search = Search::new(self, rule, me, observations);
-            let bound = atom.assume_bytes(cause.columns(), rule.body.known, &mut search.env);
-            branches.extend(search.run(bound));
+        for (env, bound) in rule.bindings(me, cause) {
+            let search = Search { env, ..Search::new(self, rule, me, observations) };
+            branches.extend(search.run(Some(bound)));
         }
         branches
+    }
+
+    /// The same keys, as far as `cause` alone determines them.
+    pub fn heads_by(
+        &self,
+        rule: &Explanation,
+        me: NodeId,
+        cause: (NodeId, &Tuple),
+    ) -> Vec<Pattern> {
+        let (head, table) = (&rule.head, self.table_at(rule.head.space));
+        let bindings = rule.bindings(me, cause).into_iter();
+        bindings
+            .map(|(env, bound)| head.pattern(table, head.given(bound), &env).keys_only())
+            .collect()
     }
 }
 
@@ -151,9 +153,10 @@ impl Explanation {
         self.claim == Claim::RestsOn && self.body.atoms.is_empty()
     }
 
-    /// Whether a `not` can keep a tuple waiting once it has its grounds.
+    /// Whether a change of one ground can have to wait for another, or for a `not`.
     pub fn can_hold_up(&self) -> bool {
-        self.claim == Claim::RestsOn && !self.is_origin() && self.negated().next().is_some()
+        let parts = self.body.atoms.len() + self.negated().count();
+        self.claim == Claim::RestsOn && !self.is_origin() && parts > 1
     }
 
     /// Whether it reads a table at another node or, if not `remotely`, at its own.
@@ -162,6 +165,24 @@ impl Explanation {
         atoms.any(|(atom, place)| {
             atom.space / 2 == table.0 && (self.body.known >> place & 1 == 0) == remotely
         }) || !remotely && self.negated().any(|atom| atom.space / 2 == table.0)
+    }
+
+    /// For each atom that can read the tuple `cause` of node `holder`, the variables that this binds.
+    fn bindings(&self, me: NodeId, (holder, cause): (NodeId, &Tuple)) -> Vec<(Env, Slots)> {
+        let plain = self.body.atoms.iter().zip(self.places.iter().copied().map(Some));
+        let bind = |(atom, place): (&Atom, Option<Slot>)| {
+            let (mut env, mut known) = (Env::default(), self.body.known);
+            let is_local = place.is_none_or(|place| known >> place & 1 == 1);
+            (atom.space == cause.space() && is_local == (holder == me)).then_some(())?;
+            env.start(me, &self.body.constants);
+            if let Some(place) = place {
+                env.bind(place, &holder.0.to_be_bytes());
+                known |= 1 << place;
+            }
+            let bound = atom.assume_bytes(cause.columns(), known, &mut env)?;
+            Some((env, bound))
+        };
+        plain.chain(self.negated().map(|it| (it, None))).filter_map(bind).collect()
     }
 
     fn negated(&self) -> impl Iterator<Item = &Atom> {

@@ -8,7 +8,7 @@ use super::graph::{Graph, Trust};
 use crate::queries::Loss;
 use crate::{Cut, LostSpan};
 
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Gap {
     pub node: NodeId,
     pub under: Option<usize>,
@@ -16,7 +16,7 @@ pub(super) struct Gap {
 }
 
 /// Where a reason has a field `retry`, that says whether another log, or a later seal, may settle it.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) enum GapReason {
     /// Nobody served a page. The asker may have said why.
     Unserved(Option<String>),

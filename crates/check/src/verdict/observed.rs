@@ -8,19 +8,26 @@ mod absences;
 mod account;
 mod bursts;
 mod effects;
+mod needs;
+mod pending;
 mod reading;
 mod render;
 mod stays;
 mod trails;
+mod trials;
 mod updates;
 mod vacancies;
+mod waits;
 
 use foldhash::HashMap;
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Observed, Pattern, Program};
 use itertools::Itertools;
 
+use self::pending::Update;
 use self::reading::Sighting;
+use self::trials::Support;
+use self::waits::Delay;
 use super::gaps::GapReason;
 use super::graph::{Body, Graph, Id};
 use super::start::{CHANGES_BESIDE, CHANGES_IN_HISTORY};
@@ -39,6 +46,8 @@ struct Inquiry<'g, 'w> {
     found: Found<'w>,
     /// The vertices whose own grounds have yet to be looked for, each with a time at which it stood.
     conditions: Vec<(usize, Time)>,
+    /// By [`Sighting::order`] of the tuple that has yet to take them.
+    pending: HashMap<(Time, NodeId, Position), Vec<Update<'w>>>,
 }
 
 /// What an answer says beside its graph.
@@ -49,8 +58,11 @@ pub(super) struct Found<'w> {
     causes: Vec<usize>,
     /// What may be a cause in place of a trigger, or with it.
     possible: Vec<usize>,
-    /// Changes, each with its ground that was held up.
-    holds: Vec<(usize, usize)>,
+    /// By vertex, the changes that were held up on their way to it, latest first.
+    holds: HashMap<usize, Vec<usize>>,
+    supports: HashMap<usize, Support<'w>>,
+    delays: Vec<Delay>,
+    more_waits: bool,
     /// The vertices whose triggers are guesses.
     guesses: Vec<usize>,
     /// The tuples that stay without grounds, each with the change that ended those.
@@ -89,12 +101,25 @@ impl<'w> Graph<'w> {
             _ => return None,
         };
         let (scope, found, conditions) = (question.scope, Found::default(), Vec::new());
-        let mut inquiry = Inquiry { program: self.rules, graph: self, scope, found, conditions };
+        let mut inquiry = Inquiry {
+            program: self.rules,
+            graph: self,
+            scope,
+            found,
+            conditions,
+            pending: HashMap::default(),
+        };
         match event {
             Some(event) => inquiry.explain_root(event),
             None => inquiry.start(&question.subject),
         }
-        inquiry.follow_holds();
+        match (&question.subject, inquiry.graph.root) {
+            (Subject::WhyLate { .. }, Some(root)) => inquiry.follow_waits(root),
+            (Subject::Why { .. } | Subject::Burst { .. }, Some(root)) if !scope.is_instant() => {
+                inquiry.follow_needs(root)
+            }
+            _ => {}
+        }
         for at in std::mem::take(&mut inquiry.found.possible) {
             inquiry.found.bases.entry(at).or_insert((Basis::Possible, None));
             inquiry.found.causes.push(at);

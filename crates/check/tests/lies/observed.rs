@@ -2,30 +2,23 @@
 
 mod doubts;
 mod holds;
+mod lab;
 mod meanings;
 
 use inquest_check::answer::{Basis, Outcome, Status};
 use inquest_check::observed::Stamp;
-use inquest_check::{Answer, Question, Scope, Subject};
+use inquest_check::{Answer, Subject};
 use inquest_find::{CountRequest, Counted, count};
-use inquest_log::{Entry, Note};
 use inquest_roster::Time;
 use inquest_rules::{BGP, Cause, Event};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::stage::{PREFIX, ROUTE, Stage, id};
+use self::lab::Lab;
+use crate::stage::{PREFIX, ROUTE, id};
 
 const ROUTERS: usize = 4;
-
-struct Lab {
-    stage: Stage,
-    /// When each tap began, unless it is dead.
-    taps: Vec<Option<Time>>,
-    /// What the tap of a node that is down has yet to give.
-    spools: Vec<Option<Vec<(Stamp, String)>>>,
-}
 
 impl Lab {
     fn new() -> Self {
@@ -44,11 +37,7 @@ impl Lab {
     }
 
     fn under(program: &str) -> Self {
-        let stage = Stage::of(ROUTERS, program, &[]);
-        let mut lab =
-            Self { taps: vec![Some(stage.now); ROUTERS], stage, spools: vec![None; ROUTERS] };
-        lab.wait(1);
-        lab
+        Self::of(ROUTERS, program)
     }
 
     /// `r-0` has announced the prefix, 70 s ago.
@@ -80,71 +69,6 @@ impl Lab {
         let (sign, values, next) = (sign(is_up), values(node, path), node + 1);
         self.see(node, &format!("{sign}sent({PREFIX}, r-{next}, 0, {values})"));
         self.see(next, &format!("{sign}heard({PREFIX}, r-{node}, 0, {values})"));
-    }
-
-    /// A tuple, or with `-` its end. It takes 2 ms.
-    fn see(&mut self, node: usize, text: &str) {
-        self.give(node, Stamp { seen: self.stage.now, ..Stamp::default() }, text);
-        self.stage.now = self.stage.now.plus_ms(2);
-    }
-
-    fn find(&mut self, node: usize, text: &str) {
-        self.give(node, Stamp { seen: self.stage.now, is_found: true, ..Stamp::default() }, text);
-    }
-
-    fn give(&mut self, node: usize, stamp: Stamp, text: &str) {
-        let Some(since) = self.taps[node] else { return };
-        if let Some(spool) = &mut self.spools[node] {
-            return spool.push((stamp, text.to_owned()));
-        }
-        self.stage.put(node, &format!("bgp({}, {}, 0)", since.0, stamp.seen.0));
-        if !text.is_empty() {
-            self.log(node, &stamp, text);
-        }
-    }
-
-    fn log(&mut self, node: usize, stamp: &Stamp, text: &str) {
-        let (tuple, present) =
-            (self.stage.tuple(text.trim_start_matches('-')), !text.starts_with('-'));
-        let tuple = if present { tuple } else { tuple.key_only() };
-        let mut who = String::new();
-        stamp.append_to(&mut who);
-        let (event, note) =
-            (Event { tuple, present, cause: Cause::Input }, Note { who, why: String::new() });
-        let position =
-            self.stage.log(node, Entry::Event { event: event.clone(), note: Some(note.into()) });
-        self.stage.nodes[node].engine.restore(position, &event);
-    }
-
-    fn wait(&mut self, seconds: u64) {
-        for _ in 0..seconds {
-            self.stage.now = self.stage.now.plus_ms(990);
-            (0..ROUTERS).for_each(|node| self.see(node, ""));
-            self.stage.close(1);
-        }
-    }
-
-    fn stop_node(&mut self, node: usize) {
-        (self.spools[node], self.stage.nodes[node].is_dead) = (Some(Vec::new()), true);
-    }
-
-    fn start_node(&mut self, node: usize) {
-        self.stage.nodes[node].is_dead = false;
-        for (stamp, text) in self.spools[node].take().unwrap() {
-            self.give(node, stamp, &text);
-        }
-    }
-
-    /// About now, once 7 s more are sealed.
-    fn ask(&mut self, subject: Subject) -> Answer {
-        let now = self.stage.now;
-        self.wait(7);
-        self.ask_about(subject, now, now)
-    }
-
-    fn ask_about(&self, subject: Subject, from: Time, to: Time) -> Answer {
-        let scope = Scope { from, to, lookback_ms: self.stage.lookback_ms };
-        self.stage.walk(Question { subject, scope }).1.answer
     }
 
     fn route_at(&self, node: usize) -> Subject {

@@ -100,7 +100,11 @@ impl<'a> Screen<'a> {
             }
             if is_end(index) || !is_message(vertex) || vertex.status != Status::Verified {
                 let is_timed = vertex.kind != Kind::Absent && vertex.folded.is_none();
-                let cause = rows.last().map(|row| row.vertex);
+                // An observation may rest on a tuple that it did not come from.
+                let led_to = |it: &&Vertex| {
+                    vertex.observed.is_none() || vertex.trigger.as_ref() == Some(&it.id)
+                };
+                let cause = rows.last().map(|row| row.vertex).filter(led_to);
                 let cause =
                     cause.filter(|v| is_timed && !matches!(v.kind, Kind::Absent | Kind::Standing));
                 let waited_ms =

@@ -8,6 +8,7 @@ mod draw;
 mod events;
 mod facts;
 mod model;
+mod observed;
 mod past;
 mod play;
 mod reach;

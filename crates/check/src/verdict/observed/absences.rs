@@ -9,6 +9,7 @@ use inquest_rules::explain::{Branch, Explanation};
 use itertools::Itertools;
 
 use super::Inquiry;
+use super::pending::Update;
 use super::reading::{Sighting, Spell};
 use crate::answer::Outcome;
 use crate::verdict::graph::{Body, Id, Trust};
@@ -149,14 +150,16 @@ impl<'w> Inquiry<'_, 'w> {
         self.check_absence(at);
 
         let (mut obstacles, mut failed) = (Vec::new(), Vec::new());
-        let (mut is_lacking, mut has_grounds) = (false, false);
+        let (mut is_lacking, mut has_grounds, mut begins_here) = (false, false, false);
         for rule in self.grounding(&keys) {
             if rule.is_origin() {
                 let ended = removals.iter().filter(|_| other.is_none());
                 obstacles.extend(ended.filter_map(|&it| self.ended_origin(at, rule, it)));
+                begins_here |= other.is_some() && self.is_origin_here(at, rule, node, pattern);
                 continue;
             }
             let (lacked, mut due, mut blockers) = (is_lacking, None, Vec::new());
+            let mut fails = Vec::new();
             for branch in self.hindrances(rule, node, pattern, Some(at)) {
                 match branch {
                     Branch::Holds { rows, .. } => due = due.or(Some(rows)),
@@ -167,14 +170,19 @@ impl<'w> Inquiry<'_, 'w> {
                     }
                     Branch::Blocked { by } => blockers.extend(by),
                     // Beside a rule that would give the asked value, one that compares with it only picks.
-                    Branch::Fails { on } if !lacked || keys == *pattern => failed.extend(on),
+                    Branch::Fails { on } if !lacked || keys == *pattern => fails.extend(on),
                     Branch::Fails { .. } | Branch::TooLarge => {}
                 }
             }
             if due.is_none() {
+                for update in self.awaited_updates(at, (rule, pattern), &mut fails, &mut blockers) {
+                    is_lacking = true;
+                    obstacles.extend(self.kept_from(at, &update));
+                }
                 is_lacking |= !blockers.is_empty();
                 obstacles.extend(self.in_the_way(at, &blockers, Outcome::Filtered));
             }
+            failed.append(&mut fails);
             // A later rule is another way to the tuple, and says nothing while the first is blocked.
             if let Some(rows) =
                 due.filter(|_| !std::mem::replace(&mut has_grounds, true) && !lacked)
@@ -189,7 +197,11 @@ impl<'w> Inquiry<'_, 'w> {
             return obstacles;
         }
         obstacles.extend(self.turned_down(at, failed, &removals));
-        if !is_lacking && obstacles.is_empty() {
+        if obstacles.is_empty() {
+            let bars = self.unless_older(|this| this.bars_to_origins(at, node, pattern)).flatten();
+            obstacles = self.in_the_way(at, &bars.unwrap_or_default(), Outcome::Filtered);
+        }
+        if (begins_here || !is_lacking) && obstacles.is_empty() {
             let is_origin = other.is_some() || self.grounding(&keys).next().is_none();
             for &removal in removals.iter().filter(|_| is_origin) {
                 obstacles.push((Outcome::Withdrawn, self.cause_of(at, removal)));
@@ -199,6 +211,48 @@ impl<'w> Inquiry<'_, 'w> {
             }
         }
         obstacles
+    }
+
+    /// None unless the tuple can only be an origin, and a `not` is in the way of each rule for that.
+    fn bars_to_origins(
+        &mut self,
+        at: usize,
+        node: NodeId,
+        head: &Pattern,
+    ) -> Option<Vec<Spell<'w>>> {
+        self.grounding(head).all(Explanation::is_origin).then_some(())?;
+        let branches =
+            self.grounding(head).flat_map(|it| self.hindrances(it, node, head, Some(at)));
+        let bars = branches.map(|it| if let Branch::Blocked { by } = it { Some(by) } else { None });
+        Some(bars.collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    /// Whether the `not` of a rule for origins singles this node out.
+    fn is_origin_here(
+        &mut self,
+        at: usize,
+        rule: &Explanation,
+        node: NodeId,
+        head: &Pattern,
+    ) -> bool {
+        let branches = self.unless_older(|this| this.hindrances(rule, node, head, Some(at)));
+        let mut branches = branches.into_iter().flatten();
+        branches.any(|it| matches!(it, Branch::Holds { negated, .. } if !negated.is_empty()))
+    }
+
+    /// Adds the absences that keep an update away, and returns the obstacles to a removal.
+    fn kept_from(&mut self, at: usize, update: &Update<'w>) -> Vec<Obstacle> {
+        let Update { stale, value, blocks, lacks } = update;
+        if let Some(value) = value.as_ref().and_then(|it| self.program.pattern_of(it)) {
+            self.absence(stale.node, &value, Some(at));
+            return Vec::new();
+        }
+        let kept = self.vertex(*stale, Some(at));
+        if blocks.is_empty() && lacks.is_empty() {
+            return vec![(Outcome::Filtered, Some(kept))];
+        }
+        lacks.iter().for_each(|(node, pattern)| _ = self.absence(*node, pattern, Some(at)));
+        self.in_the_way(at, blocks, Outcome::Filtered)
     }
 
     /// None unless a `removal` took away what a rule calls an origin.

@@ -3,12 +3,16 @@
 //! Feeds see related things in either order, so the rules run on all that stood near the
 //! observation, and the nearest match wins.
 
+mod holds;
+
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::explain::{Branch, Claim, Explanation};
 use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
+use self::holds::Release;
 use super::reading::{Around, Lookup, Sighting, Spell};
+use super::trials::Support;
 use super::vacancies::Vacancy;
 use super::{Inquiry, LONGEST_BURST_MS};
 use crate::ChangeKind;
@@ -26,8 +30,9 @@ pub(super) struct Account<'w> {
     pub rule: Option<&'w str>,
     pub grounds: Vec<Sighting<'w>>,
     pub trigger: Option<Sighting<'w>>,
-    /// The last ground to come, if it had to wait for the trigger to end a match of a `not`.
-    pub held: Option<Sighting<'w>>,
+    pub support: Option<Support<'w>>,
+    /// The changes that had to wait for the trigger, latest first.
+    pub held: Vec<Sighting<'w>>,
     /// Whether another change might have been the trigger.
     pub has_rivals: bool,
     /// Other changes of the trigger's key that fit the same rule. Only time speaks for the trigger.
@@ -45,6 +50,7 @@ struct Way<'w> {
     rows: Vec<Spell<'w>>,
     /// One for each `not`.
     vacancies: Vec<Vacancy<'w>>,
+    negated: Vec<Pattern>,
 }
 
 /// What is to be accounted for.
@@ -81,7 +87,8 @@ impl Account<'_> {
             rule: None,
             grounds: Vec::new(),
             trigger: None,
-            held: None,
+            support: None,
+            held: Vec::new(),
             has_rivals: false,
             fellows: Vec::new(),
             is_guess: false,
@@ -90,6 +97,11 @@ impl Account<'_> {
 }
 
 impl<'w> Way<'w> {
+    fn support(&self, tuple: Sighting<'w>) -> Support<'w> {
+        let grounds = self.rows.iter().map(|row| row.start).collect();
+        Support { tuple, rule: self.rule, grounds, negated: self.negated.clone() }
+    }
+
     /// The changes that gave what it rests on.
     fn starts(&self) -> impl Iterator<Item = Sighting<'w>> {
         self.rows.iter().map(|it| it.start).chain(self.vacancies.iter().filter_map(|it| it.start))
@@ -97,6 +109,19 @@ impl<'w> Way<'w> {
 
     fn ends(&self) -> impl Iterator<Item = Sighting<'w>> {
         self.rows.iter().map(|it| it.end).chain(self.vacancies.iter().map(|it| it.end)).flatten()
+    }
+
+    /// Once one of the `others` has taken over, as from a former source, no further end matters.
+    fn ends_beside(&self, others: &[Self]) -> impl Iterator<Item = Sighting<'w>> {
+        let over = self.ends().map(|it| it.it.seen().plus_ms(PROMPT_MS)).min();
+        let over = over.filter(|&at| others.iter().any(|other| other.distance_ms(at, at) == 0));
+        self.ends().filter(move |end| over.is_none_or(|at| end.it.seen() <= at))
+    }
+
+    /// That of the part that is furthest from having held in a span.
+    fn distance_ms(&self, from: Time, to: Time) -> u64 {
+        let rows = self.rows.iter().map(|it| it.distance_ms(from, to));
+        rows.chain(self.vacancies.iter().map(|it| it.distance_ms(from, to))).max().unwrap_or(0)
     }
 
     /// Whether each `not` held in a span. Where it only says when a rule applies, near is not enough.
@@ -313,10 +338,25 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
             rule = rule.filter(|it| !it.is_origin()).or(best.map(|it| it.rule)).or(rule);
             rule = rule.or(old.first().map(|way| way.rule));
         }
-        let held = way.as_ref().zip(trigger).and_then(|(way, trigger)| self.held(way, trigger));
+        let support = way.as_ref().map(|way| way.support(self.change));
+        let opener = trigger.filter(|it| way.iter().flat_map(Way::starts).any(|own| own.is(it)));
+        let opened = support.as_ref().zip(opener);
+        let mut held = opened.map_or_else(Vec::new, |(support, opener)| self.held(support, opener));
+        let may_have_waited = match opened {
+            Some((support, opener)) => !support.is_carried_by(self.inquiry.program, &opener),
+            None => trigger.is_none_or(|it| at.ms_since(it.it.seen()) >= PROMPT_MS),
+        };
+        if let Some(barred) = barred.filter(|_| held.is_empty() && may_have_waited)
+            && let Some(Release { way, ending, lift }) = self.release()
+            && !barred.iter().any(|it| it.is(&lift))
+            && trigger.is_none_or(|it| it.order() <= lift.order())
+        {
+            (trigger, held) = (Some(lift), vec![ending]);
+            (rule, fellows, is_guess) = (rule.or(Some(way.rule)), Vec::new(), false);
+        }
         let is_remote = |it: &Sighting| it.node != self.change.node;
-        let is_matched =
-            grounds.iter().any(is_remote) || !it.present && trigger.as_ref().is_some_and(is_remote);
+        let is_matched = grounds.iter().any(is_remote)
+            || !it.present && trigger.iter().chain(&held).any(is_remote);
         let basis = match trigger {
             _ if is_matched && (trigger.is_some() || !wants_trigger) => Basis::Matched,
             Some(_) => Basis::Explained,
@@ -329,28 +369,12 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
             rule: rule.map(|rule| &*rule.name),
             grounds,
             trigger,
+            support,
             held,
             has_rivals,
             fellows,
             is_guess,
         }
-    }
-
-    /// A ground from before the key's previous change has had its effect, and the tuple only comes back.
-    fn held(&mut self, way: &Way<'w>, trigger: Sighting) -> Option<Sighting<'w>> {
-        way.vacancies.iter().filter_map(|it| it.start).find(|it| it.is(&trigger))?;
-        let last = way.rows.iter().map(|row| row.start).max_by_key(Sighting::order);
-        let last = last.filter(|it| !it.it.stamp.is_found && it.it.seen() < trigger.it.seen())?;
-        let Sighting { node, it } = self.change;
-        let key = self.inquiry.program.pattern_of_key(it.tuple.key())?;
-        let unsearched = self.inquiry.found.unsearched;
-        let (previous, gaps) = self
-            .inquiry
-            .quietly(|this| this.last_before(node, &key, (it.seen(), it.position), None));
-        self.inquiry.found.unsearched = unsearched;
-        let gaps = gaps.into_iter().filter(Gap::retry);
-        self.inquiry.graph.since_checker(5, |graph| graph.gaps.extend(gaps))?;
-        previous.iter().all(|it| it.it.seen() < last.it.seen()).then_some(last)
     }
 
     /// A `changed` atom whose key no rule explains may fit several changes, as it does the edits
@@ -460,8 +484,9 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
             |start: &Sighting| settled.is_some_and(|at| start.it.seen() <= at.plus_ms(PROMPT_MS));
         let starts =
             starts.filter(|(_, start)| !is_spent(start) && (is_since(start) || is_new(start)));
-        let ends =
-            old.iter().flat_map(|way| way.ends().filter(is_since).map(|end| (way.rule, end)));
+        let ends = old
+            .iter()
+            .flat_map(|way| way.ends_beside(old).filter(is_since).map(|end| (way.rule, end)));
         let mut all =
             starts.chain(ends).map(|(rule, change)| Candidate { change, rule }).collect_vec();
         all.retain(|it| self.at.ms_since(it.change.it.seen()) <= it.rule.within_ms);
@@ -529,6 +554,7 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
                     rank,
                     rows: rows.clone(),
                     vacancies,
+                    negated: negated.clone(),
                 }));
             }
         }
@@ -548,9 +574,7 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
 /// The ways that came nearest to holding in a span. Among those that came near, the first rule wins.
 fn nearest(ways: Vec<Way>, from: Time, to: Time) -> Vec<Way> {
     ways.into_iter().min_set_by_key(|way| {
-        let rows = way.rows.iter().map(|it| it.distance_ms(from, to));
-        let vacancies = way.vacancies.iter().map(|it| it.distance_ms(from, to));
-        let distance_ms = rows.chain(vacancies).max().unwrap_or(0);
+        let distance_ms = way.distance_ms(from, to);
         (distance_ms.max(PROMPT_MS), way.rank, distance_ms)
     })
 }

@@ -1,16 +1,20 @@
 //! What an observation went on to cause: the changes whose own trails pass through it.
 
+use foldhash::HashMap;
 use inquest_roster::{NodeId, Time};
-use inquest_rules::explain::{Branch, Claim, Observations};
+use inquest_rules::explain::{Branch, Claim, Explanation, Observations};
 use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use super::Inquiry;
+use super::account::Account;
 use super::reading::{Around, Lookup, Sighting};
 use crate::answer::Basis;
 use crate::observed::AFTER_MS;
-use crate::verdict::gaps::GapReason;
+use crate::verdict::gaps::{Gap, GapReason};
 use crate::verdict::graph::Id;
+
+const TOO_MANY: &str = "it may have led to too many changes to follow; narrow the window";
 
 /// Observations under which every `not` holds.
 struct Unblocked<'a, O>(&'a mut O);
@@ -31,6 +35,7 @@ impl<'w> Inquiry<'_, 'w> {
     pub fn follow_effects(&mut self, change: Sighting<'w>) {
         self.graph.root = Some(self.vertex(change, None));
         let (fleet, mut at) = (self.graph.fleet(), 0);
+        let mut accounts = HashMap::default();
         while at < self.graph.vertices.len() && self.has_room(at) {
             let Some(cause) = self.observation(at) else { break };
             let key = self.program.pattern_of_key(cause.it.tuple.key());
@@ -40,77 +45,119 @@ impl<'w> Inquiry<'_, 'w> {
             self.found
                 .lost
                 .extend(last.filter(|it| !it.it.present && !cause.it.present).map(|_| at));
-            for effect in self.may_follow(at, cause, &fleet) {
+            let soon = self.may_follow_soon(at, cause, &fleet).into_iter().map(|it| (it, true));
+            let later = self.may_follow_a_hold(at, cause, &fleet).into_iter().map(|it| (it, false));
+            let effects = soon.chain(later).sorted_by_key(|it| it.0.order());
+            for (effect, is_near) in effects.dedup_by(|a, b| a.0.is(&b.0)) {
                 if effect.it.stamp.is_found
                     || self.graph.has(&Id::Record(effect.node, effect.it.position))
                 {
                     continue;
                 }
-                let mut account = self.account_for_change(effect, effect.it.seen(), &[effect], at);
-                if account.has_rivals {
-                    account = self.trace(effect, at).swap_remove(0).account;
+                let (account, gaps) = &*accounts
+                    .entry(effect.order())
+                    .or_insert_with(|| self.quietly(|this| this.account_for_effect(at, effect)));
+                let is_possible = account.fellows.iter().any(|fellow| fellow.is(&cause));
+                let follows = is_possible
+                    || account.trigger.iter().chain(&account.held).any(|it| it.is(&cause));
+                let gaps = gaps.iter().map(|gap| Gap { under: Some(at), ..gap.clone() });
+                match is_near || follows {
+                    true => self.graph.gaps.extend(gaps),
+                    false => _ = self.aside(|this| this.graph.gaps.extend(gaps)),
                 }
-                if account.fellows.iter().any(|fellow| fellow.is(&cause)) {
-                    (account.trigger, account.basis) = (Some(cause), Basis::Possible);
-                }
-                if account.trigger.iter().chain(&account.held).any(|it| it.is(&cause)) {
+                if follows {
+                    let basis = if is_possible { Basis::Possible } else { account.basis };
                     let vertex = self.vertex(effect, Some(at));
                     self.graph.vertices[vertex].trigger = Some(at);
                     self.found.guesses.extend(account.is_guess.then_some(vertex));
-                    self.found.bases.insert(vertex, (account.basis, account.rule));
+                    self.found.bases.insert(vertex, (basis, account.rule));
                 }
             }
             at += 1;
         }
     }
 
-    /// The changes that may be linked to `cause`, at once or after a hold.
-    fn may_follow(
+    fn account_for_effect(&mut self, at: usize, effect: Sighting<'w>) -> Account<'w> {
+        let account = self.account_for_change(effect, effect.it.seen(), &[effect], at);
+        if account.has_rivals { self.trace(effect, at).swap_remove(0).account } else { account }
+    }
+
+    /// What a hold delays is the next change of a key. So these are the next changes of the keys
+    /// that `cause` may have waited to reach, and the removals that may have waited for it.
+    fn may_follow_a_hold(
         &mut self,
         at: usize,
         cause: Sighting<'w>,
         fleet: &[NodeId],
     ) -> Vec<Sighting<'w>> {
-        let (mut releases, mut next) = (Vec::new(), 0);
-        let mut changes = self.may_follow_soon(at, cause, fleet, &mut releases);
-        while let Some(&release) = releases.get(next) {
-            changes.extend(self.may_follow_soon(at, release, &[release.node], &mut releases));
-            next += 1;
+        let (program, seen, mut all) = (self.program, cause.it.seen(), Vec::new());
+        // One lookup serves every vertex.
+        let since = self.observation(0).map_or(seen, |root| root.it.seen());
+        let (to, table) = (self.scope.to.max(since), cause.it.tuple.table());
+        let sides = cause.it.before.iter().map(|it| (it, seen.minus_ms(1)));
+        let sides = sides.chain(cause.it.present.then_some((&cause.it.tuple, seen)));
+        for rule in program.explanations().iter().filter(|rule| rule.can_hold_up()) {
+            let Ok(any) = program.pattern(rule.table(), &[]) else { continue };
+            let nodes = fleet.iter().filter(|&&node| rule.reads(table, node != cause.node));
+            for (&node, (side, stood)) in nodes.cartesian_product(sides.clone()) {
+                let holds = |this: &mut Self, is_unblocked| {
+                    this.holds_by(rule, node, (cause.node, side), stood, is_unblocked)
+                };
+                for keys in program.heads_by(rule, node, (cause.node, side)) {
+                    let is_narrow = keys.is_exact() || keys.prefix() != any.prefix();
+                    let may_wait = is_narrow || !holds(self, false) && holds(self, true);
+                    let span = match may_wait {
+                        true => (since, to),
+                        false if node != cause.node => continue,
+                        false => (seen.min(to), seen.plus_ms(rule.within_ms).min(to)),
+                    };
+                    let (changes, mut gaps) =
+                        self.quietly(|this| this.changes(node, &keys, span, span.1, Some(at)));
+                    let later = changes.into_iter().filter(|it| it.it.seen() >= seen);
+                    let next = later.unique_by(|it| it.it.tuple.key());
+                    let next = next.filter(|it| may_wait || !it.it.present).collect_vec();
+                    let is_cut = std::mem::take(&mut self.found.more_changes);
+                    let missed = next.iter().find(|it| it.it.stamp.is_found);
+                    let is_open = !gaps.is_empty() && (next.is_empty() || !keys.is_exact());
+                    if (is_cut || is_open || missed.is_some()) && may_wait && !holds(self, false) {
+                        let reason = GapReason::Limit(TOO_MANY);
+                        gaps.extend(is_cut.then_some(Gap { node, under: Some(at), reason }));
+                        self.unless_older(|this| this.graph.gaps.extend(gaps));
+                        missed.into_iter().for_each(|&it| self.note_found(it, at));
+                    } else {
+                        self.aside(|this| this.graph.gaps.extend(gaps));
+                    }
+                    all.extend(next);
+                }
+            }
         }
-        changes.into_iter().sorted_by_key(Sighting::order).dedup_by(Sighting::is).collect()
+        all
     }
 
-    /// The changes that end the matches which a `not` has at some time.
-    fn releases(
+    /// Whether a rule gave a node anything by one tuple at some time, or would have but for a `not`.
+    fn holds_by(
         &mut self,
-        at: usize,
+        rule: &Explanation,
         node: NodeId,
-        not: &Pattern,
+        tuple: (NodeId, &Tuple),
         time: Time,
-    ) -> Vec<Sighting<'w>> {
-        let (blocks, _) = self.quietly(|this| this.standing(node, &not.keys_only(), time));
-        let (span, mut ends) = ((time, self.scope.to.max(time)), Vec::new());
-        for block in blocks.iter().map(|it| it.start.it).filter(|it| not.matches(&it.tuple)) {
-            let Some(key) = self.program.pattern_of_key(block.tuple.key()) else { continue };
-            let (later, mut gaps) =
-                self.quietly(|this| this.changes(node, &key, span, time, Some(at)));
-            let end = later.into_iter().find(|Sighting { it, .. }| {
-                it.position > block.position && !(it.present && not.matches(&it.tuple))
-            });
-            gaps.retain(|_| end.is_none_or(|end| end.it.stamp.is_found));
-            self.graph.gaps.extend(gaps);
-            ends.extend(end);
-        }
-        ends
+        is_unblocked: bool,
+    ) -> bool {
+        let branches = self.aside(|this| {
+            this.search(node, (time, time), None, |program, seen| match is_unblocked {
+                true => program.explained_by(rule, node, tuple, &mut Unblocked(seen)),
+                false => program.explained_by(rule, node, tuple, seen),
+            })
+        });
+        branches.is_none_or(|all| all.iter().any(|it| matches!(it, Branch::Holds { .. })))
     }
 
-    /// Those that a rule or a citation may link to it at once. Adds the ends of what holds others up.
+    /// The changes that a rule or a citation may link to `cause` at once.
     fn may_follow_soon(
         &mut self,
         at: usize,
         cause: Sighting<'w>,
         fleet: &[NodeId],
-        releases: &mut Vec<Sighting<'w>>,
     ) -> Vec<Sighting<'w>> {
         let (seen, to, table) = (cause.it.seen(), self.scope.to, cause.it.tuple.table());
         let mut places: Vec<(NodeId, Pattern, _)> = Vec::new();
@@ -122,23 +169,14 @@ impl<'w> Inquiry<'_, 'w> {
                 let mut lookups = Vec::new();
                 let around = Around { inquiry: self, span, under: Some(at), lookups: &mut lookups };
                 let branches = around.run(node, |program, around| {
-                    let cause = (cause.node, side);
-                    match rule.can_hold_up() {
-                        true => program.explained_by(rule, node, cause, &mut Unblocked(around)),
-                        false => program.explained_by(rule, node, cause, around),
-                    }
+                    program.explained_by(rule, node, (cause.node, side), around)
                 });
                 for Lookup { node, keys, seen: found, .. } in lookups {
                     self.note_unseen(node, &keys, found, (seen, span.1), Some(at));
                 }
                 for branch in branches {
-                    let Branch::Holds { head, negated, .. } = branch else { continue };
+                    let Branch::Holds { head, .. } = branch else { continue };
                     places.push((node, head.keys_only(), span));
-                    for not in negated.iter().filter(|_| rule.can_hold_up()) {
-                        let mut ends = self.releases(at, node, not, seen);
-                        ends.retain(|end| !releases.iter().any(|it| it.is(end)));
-                        releases.extend(ends);
-                    }
                 }
             }
         }
@@ -162,8 +200,7 @@ impl<'w> Inquiry<'_, 'w> {
             );
         }
         if std::mem::take(&mut self.found.more_changes) {
-            let reason = "it may have led to too many changes to follow; narrow the window";
-            self.graph.gap(cause.node, Some(at), GapReason::Limit(reason));
+            self.graph.gap(cause.node, Some(at), GapReason::Limit(TOO_MANY));
         }
         changes
     }

@@ -56,6 +56,10 @@ impl Sighting<'_> {
         (self.it.seen(), self.node, self.it.position)
     }
 
+    pub fn has_key_of(&self, other: &Self) -> bool {
+        (self.node, self.it.tuple.key()) == (other.node, other.it.tuple.key())
+    }
+
     pub fn is(&self, other: &Self) -> bool {
         (self.node, self.it.position) == (other.node, other.it.position)
     }
@@ -84,6 +88,16 @@ impl<'w> Inquiry<'_, 'w> {
     pub fn quietly<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> (T, Vec<Gap>) {
         let earlier = self.graph.gaps.len();
         (look(self), self.graph.gaps.split_off(earlier))
+    }
+
+    /// For a look at other times than those in question: what a feed missed then is no gap. None if
+    /// an older proof lacks a page for it.
+    pub fn aside<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        let kept = (self.found.unsearched, self.found.more_changes);
+        let (found, mut gaps) = self.quietly(look);
+        (self.found.unsearched, self.found.more_changes) = kept;
+        gaps.retain(|it| it.retry() || it.is_undone_lookup());
+        self.graph.since_checker(5, |graph| graph.gaps.extend(gaps)).map(|()| found)
     }
 
     /// Each key's last change. The time since then that the feed did not see is a gap.
@@ -141,6 +155,12 @@ impl<'w> Inquiry<'_, 'w> {
         let unsearched = seen.unsearched.filter(|_| seen.observations.is_empty()).max(unseen);
         self.found.unsearched = self.found.unsearched.max(unsearched.filter(|&it| it <= to));
         seen.observations.iter().map(|it| Sighting { node, it }).collect()
+    }
+
+    /// The change of the same key before this one, however long ago. None if an older proof does not tell.
+    pub fn previous(&mut self, Sighting { node, it }: Sighting) -> Option<Option<Sighting<'w>>> {
+        let key = self.program.pattern_of_key(it.tuple.key())?;
+        self.aside(|this| this.last_before(node, &key, (it.seen(), it.position), None).pop())
     }
 
     /// The changes in a span. What the feed did not see from `covered` on is a gap.

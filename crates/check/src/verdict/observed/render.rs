@@ -28,11 +28,6 @@ impl<'w> Found<'w> {
             _ => None,
         });
         let bodies = bodies.collect_vec();
-        let held = |at| self.holds.iter().find(|it| it.0 == at).map(|it| it.1);
-        let earlier = |&at: &usize| held(at).or(graph.vertices[at].trigger);
-        let trail = std::iter::successors(graph.root, earlier).take(bodies.len());
-        let trail = trail.map(|at| [Some(at), graph.vertices[at].trigger, held(at)]);
-        let trail = trail.map(|step| step.map(|at| bodies[at?])).collect_vec();
         let mut verdict = graph.into_verdict();
         let answer = &mut verdict.answer;
         for (at, body) in bodies.iter().enumerate() {
@@ -78,16 +73,15 @@ impl<'w> Found<'w> {
                 answer.more_bursts = self.bursts.len() > LISTED_BURSTS;
             }
             Subject::WhyLate { .. } => {
-                let waits = trail.iter().flat_map(|&[later, trigger, held]| {
-                    let (later, trigger) = later.zip(trigger)?;
-                    let hold = held.and_then(|held| words.wait(held, trigger));
-                    let (kind, vertex) = (WaitKind::Held, words.id(later));
-                    let hold = hold.map(|it| Wait { kind, vertex, peer: None, ..it });
-                    Some(words.wait(trigger, later).into_iter().chain(hold))
+                let waits = self.delays.iter().filter_map(|delay| {
+                    let wait = words.wait(bodies[delay.from]?, bodies[delay.to]?)?;
+                    let Some(held) = delay.held else { return Some(wait) };
+                    let (kind, vertex) = (WaitKind::Held, words.id(bodies[held]?));
+                    Some(Wait { kind, vertex, peer: None, ..wait })
                 });
-                let waits = waits.flatten();
                 answer.waits = Some(waits.sorted_by_key(|wait| Reverse(wait.ms)).collect());
-                answer.more_waits = !trail.is_empty() && answer.root_causes.is_empty();
+                answer.more_waits =
+                    self.more_waits || answer.root.is_some() && answer.root_causes.is_empty();
             }
             _ => {}
         }

@@ -9,7 +9,6 @@ use inquest_roster::Time;
 use super::Inquiry;
 use super::account::Account;
 use super::reading::Sighting;
-use crate::Subject;
 use crate::answer::Basis;
 use crate::verdict::gaps::{Gap, GapReason};
 
@@ -73,24 +72,6 @@ impl<'w> Inquiry<'_, 'w> {
         steps
     }
 
-    /// Follows the trail of each ground that was held up. For `why`, it must have come in the window.
-    pub fn follow_holds(&mut self) {
-        let since = match self.graph.question.subject {
-            Subject::WhyLate { .. } => Time(0),
-            Subject::Why { .. } | Subject::Burst { .. } => self.scope.from,
-            _ => return,
-        };
-        let mut next = 0;
-        while let Some(&(_, at)) = self.found.holds.get(next) {
-            next += 1;
-            if let Some(held) = self.observation(at).filter(|held| held.it.seen() >= since) {
-                let held = self.whole(held);
-                let cause = self.follow_trail(at, held);
-                self.found.causes.extend(cause);
-            }
-        }
-    }
-
     /// Gives each condition its own grounds, as of the time at which it was needed. So a path that
     /// was forged long ago is marked once anything rests on it.
     pub fn follow_conditions(&mut self) {
@@ -100,7 +81,9 @@ impl<'w> Inquiry<'_, 'w> {
             let Some(condition) = self.observation(at) else { continue };
             if !self.found.bases.contains_key(&at) && self.has_room(at) {
                 let account = self.account_for_state(condition, stood, at);
-                self.found.causes.extend((account.basis == Basis::Unexplained).then_some(at));
+                let is_cause = account.basis == Basis::Unexplained
+                    && self.aside(|this| this.is_cut_off(at, condition, stood)) != Some(true);
+                self.found.causes.extend(is_cause.then_some(at));
                 self.link(at, account, stood);
             }
         }
@@ -132,9 +115,10 @@ impl<'w> Inquiry<'_, 'w> {
         if let Some(trigger) = account.trigger {
             self.graph.vertices[at].trigger = Some(self.vertex(trigger, Some(at)));
         }
-        if let Some(held) = account.held {
+        self.found.supports.extend(account.support.map(|it| (at, it)));
+        for held in account.held {
             let vertex = self.vertex(held, Some(at));
-            self.found.holds.push((at, vertex));
+            self.found.holds.entry(at).or_default().push(vertex);
         }
         for fellow in account.fellows {
             let vertex = self.vertex(fellow, Some(at));

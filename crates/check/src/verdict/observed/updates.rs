@@ -7,6 +7,7 @@ use inquest_rules::{Pattern, Tuple};
 
 use super::Inquiry;
 use super::reading::{Sighting, Spell};
+use super::trials::filled;
 
 /// The values that some tuples would have had if no update had been missed.
 type Values = HashMap<(NodeId, Tuple), Option<Tuple>>;
@@ -66,9 +67,7 @@ impl<'w> Inquiry<'_, 'w> {
         });
         branches.find_map(|branch| {
             let Branch::Holds { rows, head, .. } = branch else { return None };
-            let columns = program.pattern_values(&head).into_iter();
-            let columns = columns.zip(program.values(&held.it.tuple)).map(|(new, old)| new.or(old));
-            Some((program.tuple(key.table(), &columns.collect::<Option<Vec<_>>>()?).ok()?, rows))
+            Some((filled(program, &head, &held.it.tuple)?, rows))
         })
     }
 }

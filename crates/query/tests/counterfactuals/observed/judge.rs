@@ -1,0 +1,234 @@
+//! Asks every question about the first key of a story, and holds the answers to what the system did.
+
+use std::collections::BTreeSet;
+
+use inquest_check::answer::{Outcome, WaitKind};
+use inquest_check::{Answer, Subject};
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Pattern;
+use itertools::Itertools;
+
+use super::run::{Change, Run, Write};
+use super::story::{MAX_DELAY_MS, Story};
+use super::system::{Cell, KEYS, Kind, VALUES};
+use crate::stage::id;
+use crate::verbs::{Mistake, screen};
+
+type Ruling = Result<(), Mistake>;
+
+impl Story {
+    pub fn judge(&self) -> Vec<Ruling> {
+        let (mut rulings, (from, to)) = (Vec::new(), self.window);
+        for &(node, rule) in &self.system.copies {
+            let cell = &self.system.rules[rule].head.at(node, KEYS[0]);
+            let values = VALUES.map(Some).into_iter().filter(|_| cell.table.0 == Kind::Row);
+            for value in values.chain([None]).filter(|&it| !matches(it, self.run.value(cell))) {
+                let verb = |node, pattern| Subject::WhyNot { node, pattern };
+                rulings.push(self.hear(verb, cell, value, to, |it| self.why_not(cell, value, it)));
+            }
+            let Some(last) = self.run.last(cell) else { continue };
+            let verb = |node, pattern| Subject::Why { node, pattern, change: None };
+            rulings.push(self.hear(verb, cell, None, to, |it| self.why(last, it)));
+            if self.run.changes[last].write >= self.first {
+                let verb = |node, pattern| Subject::Burst { node, pattern };
+                rulings.push(self.hear(verb, cell, None, from, |it| self.why_since(last, it)));
+                let verb = |node, pattern| Subject::WhyLate { node, pattern };
+                rulings.push(self.hear(verb, cell, None, from, |it| self.why_late(last, it)));
+            }
+        }
+        for cell in self.writes[self.system.inputs.len()..].iter().map(|it| &it.0).unique() {
+            let verb = |node, pattern| Subject::Effects { node, pattern: Some(pattern) };
+            rulings.push(self.hear(verb, cell, None, to, |it| self.effects(cell, it)));
+        }
+        rulings
+    }
+
+    fn hear(
+        &self,
+        verb: impl Fn(NodeId, Pattern) -> Subject,
+        cell: &Cell,
+        value: Option<usize>,
+        from: Time,
+        judge: impl Fn(&Answer) -> Ruling,
+    ) -> Ruling {
+        let subject = verb(id(cell.node), self.lab.stage.pattern(&cell.show(value)));
+        let answer = self.lab.ask_about(subject, from, self.window.1);
+        let is_whole = answer.is_clean()
+            && self.numbers(answer.unexplained.iter()).into_iter().all(|it| self.was_frozen(it))
+            && !answer.more_waits;
+        require(is_whole, "an answer is partial").and_then(|()| judge(&answer)).map_err(|it| {
+            Mistake { detail: format!("{}\n{}\n{}", it.detail, self.text(), screen(&answer)), ..it }
+        })
+    }
+
+    fn why(&self, last: usize, answer: &Answer) -> Ruling {
+        let trail = self.run.reach([last], |it| it.trigger);
+        let trigger =
+            |id: &&String| answer.vertices.iter().find(|it| it.id == **id)?.trigger.as_ref();
+        let shown = self.numbers(std::iter::successors(answer.root.as_ref(), trigger));
+        require(shown == trail, "why has another trail")?;
+        require(self.named(answer).iter().eq(trail.first()), "why has another cause")
+    }
+
+    /// It must name each input without whose changes the key would not have got its new value.
+    fn why_since(&self, last: usize, answer: &Answer) -> Ruling {
+        let (Change { cell, value, write, .. }, changes) =
+            (&self.run.changes[last], &self.run.changes);
+        let [start, end] =
+            [self.first, write + 1].map(|count| Run::of(&self.system, &self.writes[..count]));
+        let without = |input: &Cell| {
+            let kept = |(number, it): (usize, &Write)| match number >= self.first && it.0 == *input
+            {
+                true => (input.clone(), start.value(input)),
+                false => it.clone(),
+            };
+            Run::of(
+                &self.system,
+                &self.writes[..=*write].iter().enumerate().map(kept).collect_vec(),
+            )
+        };
+        let (named, read) = (self.named(answer), self.run.reach([last], |it| it.read.clone()));
+        let needed = read.iter().copied().filter(|&it| {
+            let Change { cell: input, trigger, .. } = &changes[it];
+            trigger.is_none()
+                && start.value(cell) != *value
+                && start.value(input) != changes[it].value
+                && without(input).value(cell) != *value
+        });
+        let is_named = |&it: &usize| named.iter().any(|&own| changes[own].cell == changes[it].cell);
+        self.none(needed.filter(|it| !is_named(it)), "why --from omits a cause")?;
+        let course = |run: &Run| {
+            let own = run.changes.iter().filter(|it| it.cell == *cell);
+            own.map(|it| (it.write, it.value)).collect_vec()
+        };
+        let own = changes.iter().positions(|it| it.cell == *cell);
+        let led = self.run.reach(own, |it| it.trigger.into_iter().chain(it.due_by));
+        let is_idle = |&it: &usize| {
+            let is_route = changes[it].cell.table.0 == Kind::Source && read.contains(&it);
+            !led.contains(&it) && !is_route && course(&without(&changes[it].cell)) == course(&end)
+        };
+        self.none(named.iter().copied().filter(is_idle), "why --from names a bystander")
+    }
+
+    /// It must name each gate or limit whose last change alone keeps the tuple away.
+    fn why_not(&self, cell: &Cell, asked: Option<usize>, answer: &Answer) -> Ruling {
+        let (changes, named) = (&self.run.changes, self.named(answer));
+        let undone = |it: usize| {
+            let undoing = (changes[it].cell.clone(), changes[it].before);
+            Run::of(&self.system, self.writes.iter().chain([&undoing]))
+        };
+        let is_cure = |&it: &usize| matches(asked, undone(it).value(cell));
+        // A ban is named with what set it off. All that holds it up is a matter for `--gone`.
+        let shown = self.numbers(answer.vertices.iter().map(|it| &it.id));
+        let upholds_a_ban = |it: usize| {
+            let (kind, run) = (changes[it].cell.table.0, undone(it));
+            let mut bans =
+                shown.iter().map(|&it| &changes[it].cell).filter(|it| it.table.0 == Kind::Mark);
+            (!Kind::GATES.contains(&kind) || kind.is_open(changes[it].value))
+                && bans.any(|ban| self.run.value(ban).is_some() && run.value(ban).is_none())
+        };
+        let settings = self.system.inputs.iter().map(|it| &it.0);
+        let settings = settings.filter(|it| !matches!(it.table.0, Kind::Source));
+        let cures = settings.filter_map(|it| self.run.last(it)).filter(is_cure).collect_vec();
+        let omitted =
+            cures.iter().copied().filter(|&it| !named.contains(&it) && !upholds_a_ban(it));
+        // A change with which the tuple has stood does not keep it away alone.
+        let came = changes.iter().rposition(|it| it.cell == *cell && matches(asked, it.value));
+        self.none(omitted.filter(|&it| Some(it) > came), "why-not omits an obstacle")?;
+        let gates = self
+            .system
+            .inputs
+            .iter()
+            .map(|it| &it.0)
+            .filter(|it| Kind::GATES.contains(&it.table.0));
+        let closed = gates.filter(|it| !it.table.0.is_open(self.run.value(it))).exactly_one();
+        let awaits_last_write =
+            closed.is_ok_and(|gate| cures.iter().any(|&it| changes[it].cell == *gate));
+        let is_idle = |&it: &usize| {
+            let (input, kind) = (&changes[it].cell, changes[it].cell.table.0);
+            let last = changes.iter().filter_map(|it| self.run.last(&it.cell));
+            let has_trace =
+                self.run.reach(last, |it| it.trigger.into_iter().chain(it.due_by)).contains(&it);
+            let is_stale = self.run.last(input) != Some(it) && (!has_trace || awaits_last_write);
+            let took_it = matches(asked, changes[it].before) && !matches(asked, changes[it].value);
+            let is_open = Kind::GATES.contains(&kind) && kind.is_open(self.run.value(input));
+            input.key == Some(KEYS[1]) || is_stale && !took_it || is_open && !self.has_bans()
+        };
+        self.none(named.iter().copied().filter(is_idle), "why-not names a bystander")?;
+        let is_absent = !matches!(answer.outcome, Some(Outcome::Happened | Outcome::Unknown));
+        require(is_absent && !answer.root_causes.is_empty(), "why-not has no outcome")?;
+        require(answer.outcome != Some(Outcome::SentNotReceived), "why-not blames a sound link")
+    }
+
+    /// The waits must reach back to the write that made it due, and no further than one that it read.
+    fn why_late(&self, last: usize, answer: &Answer) -> Ruling {
+        let waits = answer.waits.as_deref().unwrap_or_default();
+        let longest_ms = MAX_DELAY_MS * (KEYS.len() * self.system.copies.len()) as u64;
+        let is_true = waits.iter().all(|it| it.kind == WaitKind::Held || it.ms <= longest_ms + 30);
+        require(is_true, "why-late takes a hold for a delay")?;
+        let began = self.logged[last].0.minus_ms(waits.iter().map(|it| it.ms).sum());
+        let due = self.run.reach([last], |it| it.due_by);
+        let lost =
+            due.iter().copied().filter(|&it| (self.window.0..began).contains(&self.logged[it].0));
+        self.none(lost, "why-late omits a wait")?;
+        let read =
+            self.run.reach([last], |it| it.read.iter().copied().chain(it.due_by).collect_vec());
+        let read = read.into_iter().map(|it| &self.run.changes[it].cell).collect_vec();
+        let mut changes = self.run.changes.iter().zip(&self.logged);
+        let first = changes.find(|(_, logged)| logged.0 == began).map(|it| it.0);
+        let is_write = first.is_some_and(|it| it.trigger.is_none() && read.contains(&&it.cell));
+        require(is_write, "why-late begins with no cause")
+    }
+
+    /// It must list what a write set off or made due, and nothing that does not rest on it.
+    fn effects(&self, input: &Cell, answer: &Answer) -> Ruling {
+        let write = self.run.last(input).unwrap();
+        let listed = self.numbers(answer.vertices.iter().map(|it| &it.id));
+        let follows = |&it: &usize| {
+            self.run.reach([it], |it| it.trigger.into_iter().chain(it.due_by)).contains(&write)
+        };
+        let omitted = (write..self.logged.len()).filter(follows).filter(|it| !listed.contains(it));
+        self.none(omitted, "effects omits a change")?;
+        let links = |it: &Change| it.read.iter().copied().chain(it.due_by).collect_vec();
+        let is_apart = |&it: &usize| !self.run.reach([it], links).contains(&write);
+        self.none(listed.into_iter().filter(is_apart), "effects lists a bystander")
+    }
+
+    /// Whether a copy stood behind a closed gate, so that its rule did not give it.
+    fn was_frozen(&self, copy: usize) -> bool {
+        let Change { cell, .. } = &self.run.changes[copy];
+        let rule = &self.system.rules[cell.table.1];
+        let mut meanwhile = self.run.changes[copy + 1..].iter().take_while(|it| it.cell != *cell);
+        let closes = |Change { cell: gate, value, .. }: &Change| {
+            gate.node == cell.node
+                && rule.gates.contains(&gate.table)
+                && !gate.table.0.is_open(*value)
+        };
+        rule.freezes && meanwhile.any(closes)
+    }
+
+    fn has_bans(&self) -> bool {
+        self.system.rules.iter().any(|it| it.ban.is_some())
+    }
+
+    fn named(&self, answer: &Answer) -> BTreeSet<usize> {
+        self.numbers(answer.root_causes.iter())
+    }
+
+    fn numbers<'a>(&self, ids: impl Iterator<Item = &'a String>) -> BTreeSet<usize> {
+        ids.filter_map(|id| self.logged.iter().position(|it| it.1 == *id)).collect()
+    }
+
+    fn none(&self, changes: impl Iterator<Item = usize>, kind: &'static str) -> Ruling {
+        let detail = changes.map(|it| &self.logged[it].1).join(" ");
+        if detail.is_empty() { Ok(()) } else { Err(Mistake { kind, detail }) }
+    }
+}
+
+fn matches(asked: Option<usize>, value: Option<usize>) -> bool {
+    value.is_some() && (asked.is_none() || asked == value)
+}
+
+fn require(is_so: bool, kind: &'static str) -> Ruling {
+    if is_so { Ok(()) } else { Err(Mistake { kind, detail: String::new() }) }
+}
