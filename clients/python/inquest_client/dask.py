@@ -62,9 +62,15 @@ class Recorder(SchedulerPlugin):
         self._freed: dict[str, str] = {}
         """For each worker, the key of the task that last left it."""
         self._names: set[str] = set()
+        self._name_of: dict[object, str] = {}
         self._rows: dict[object, list[str]] = {}
         self._touched: set[object] = set()
         self._order: dict[object, int] = {}
+        self._stimuli: dict[object, str] = {}
+        """That of each task's last transition."""
+        self._awaited: dict[object, list[Any]] = {}
+        """The inputs that each waiting task may still lack. The table `awaits` has the last."""
+        self._gives_awaits = False
         self._changes = 0
         self._last_worker = ("", "")
         """The stimulus under which a worker last came or went, and its key."""
@@ -112,6 +118,9 @@ class Recorder(SchedulerPlugin):
         task, cites = self._scheduler.tasks.get(key), self._cite(key)
         if start == "processing" and cites:
             self._freed[self._rows[key][2]] = cites[0]
+        # A task that was done, or not needed, has not been waiting since then.
+        is_fresh = start == "released" and self._stimuli.get(key) != stimulus_id
+        cites = [] if start == "memory" or is_fresh else cites
         if finish == "forgotten" or task is None:
             return self._give(key, None, cites)
         row, cites = self._task_row(key), cites if key in self._order else []
@@ -129,6 +138,31 @@ class Recorder(SchedulerPlugin):
             worker = death if self._order.get(key, 0) <= arrival else fact("worker", row[2])
             cites.append(self._freed.get(row[2], worker) if start == "queued" else worker)
         self._give(key, row, cites, task_name((finish == "erred" and task.exception_text) or ""))
+        self._order[key], self._stimuli[key] = self._changes, stimulus_id
+        if self._gives_awaits and not self._feed.lacks("awaits"):
+            self._give_awaited(task)
+            for waiter in task.dependents if finish == "memory" else ():
+                self._give_awaited(waiter)
+
+    def _give_awaited(self, task: Any) -> None:
+        before = self._awaited.get(task.key, [])[-1:]
+        row = self._awaits_row(task)
+        if row and self._awaited[task.key][-1:] != before:
+            self._feed.observe([put(fact("awaits", *row))])
+        elif before and not row:
+            self._feed.observe([drop(fact("awaits", self._name(task.key)))])
+
+    def _awaits_row(self, task: Any) -> list[str] | None:
+        """Names the input that is to run last, so that the row seldom changes."""
+        lacked = (task.state == "waiting" and task.waiting_on) or set()
+        inputs = self._awaited.pop(task.key, [])
+        while inputs and inputs[-1] not in lacked:
+            inputs.pop()
+        if not lacked:
+            return None
+        inputs = inputs or sorted(lacked, key=lambda it: it.priority or ())
+        self._awaited[task.key] = inputs
+        return [self._name(task.key), self._name(inputs[-1].key)]
 
     def _cite(self, key: object) -> list[str]:
         return [fact("task", name) for name in self._rows.get(key, [])[:1]]
@@ -137,12 +171,17 @@ class Recorder(SchedulerPlugin):
         self._touched.discard(key)
         self._changes += 1
         if row:
-            self._rows[key], self._order[key] = row, self._changes
+            self._rows[key] = row
             self._feed.observe([put(fact("task", *row))], why=why, cites=cites)
         elif key in self._rows:
             self._feed.observe(map(drop, self._cite(key)), cites=cites)
-            self._names.discard(self._rows.pop(key)[0])
+            name = self._rows.pop(key)[0]
+            if self._awaited.pop(key, None):
+                self._feed.observe([drop(fact("awaits", name))])
+        if not row:
+            self._names.discard(self._name_of.pop(key, ""))
             self._order.pop(key, None)
+            self._stimuli.pop(key, None)
 
     def _watching(self, method: Callable[..., Any]) -> Callable[..., Any]:
         def watched(task: Any, *rest: Any, **named: Any) -> Any:
@@ -161,7 +200,14 @@ class Recorder(SchedulerPlugin):
             key = self._touched.pop()
             row = self._task_row(key) if key in self._scheduler.tasks else None
             if row != self._rows.get(key):
-                self._give(key, row, self._cite(key))
+                self._give(key, row, self._cites_of_move(key))
+
+    def _cites_of_move(self, key: object) -> list[str]:
+        """A result did not wait for its move, but a task that is taken from a worker did."""
+        _, state, worker = self._rows.get(key, [""] * 3)
+        if state != "memory":
+            return self._cite(key)
+        return [it for it in self._last_worker[1:] if it == fact("worker", worker)]
 
     def _is_registered(self) -> bool:
         """Dask does not tell a plugin that it has been taken off."""
@@ -182,12 +228,18 @@ class Recorder(SchedulerPlugin):
             setattr(self._scheduler, *self._originals.popitem())
 
     def _keep_whole(self) -> None:
-        if not self._feed.is_whole:
+        had_awaits, self._gives_awaits = self._gives_awaits, not self._feed.lacks("awaits")
+        if not self._feed.is_whole or had_awaits != self._gives_awaits:
             self._workers = {it.address: it.nanny for it in self._scheduler.workers.values()}
             self._rows = {key: self._task_row(key) for key in self._scheduler.tasks}
-            self._names = {row[0] for row in self._rows.values()}
+            self._name_of = {key: row[0] for key, row in self._rows.items()}
+            self._names = set(self._name_of.values())
             self._feed.replace("worker", map(self._worker_row, self._workers))
             self._feed.replace("task", self._rows.values())
+            self._awaited.clear()
+            if self._gives_awaits:
+                rows = map(self._awaits_row, self._scheduler.tasks.values())
+                self._feed.replace("awaits", filter(None, rows))
 
     def _worker_row(self, address: str) -> list[str]:
         return [task_name(address), task_name(self._scheduler.workers[address].name)]
@@ -202,9 +254,8 @@ class Recorder(SchedulerPlugin):
 
     def _name(self, key: object) -> str:
         """Of two keys written alike, such as `("a", 0)` and `"a/0"`, one gets a digest."""
-        if key in self._rows:
-            return self._rows[key][0]
-        name = task_name(key)
-        name = _with_digest(name, repr(key)) if name in self._names else name
-        self._names.add(name)
-        return name
+        if key not in self._name_of:
+            name = task_name(key)
+            self._name_of[key] = _with_digest(name, repr(key)) if name in self._names else name
+            self._names.add(self._name_of[key])
+        return self._name_of[key]

@@ -96,6 +96,11 @@ class Feed:
         with self._changed:
             return bool(self._replaced) and self._replaced.issuperset(self._lease.stale)
 
+    def lacks(self, table: str) -> bool:
+        """Whether the node has said that its rules give this feed no such table."""
+        with self._changed:
+            return self._has_connected and table not in (self._tables or ())
+
     def observe(
         self, edits: Iterable[Edit], *, why: str = "", cites: Iterable[str | tuple[str, str]] = ()
     ) -> None:

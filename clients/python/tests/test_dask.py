@@ -5,12 +5,16 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 import unittest
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import datetime, timezone
+from pathlib import Path
+from unittest import mock
 
-from test_feed import OneNode, now
+from test_feed import RULES, OneNode, now
 from test_node import HOST, PATIENCE, free_ports
 
 if not importlib.util.find_spec("distributed"):
@@ -25,7 +29,7 @@ def work(seconds: float, *_: object) -> None:
     time.sleep(seconds)
 
 
-class Dask(OneNode):
+class Recorded(OneNode):
     @contextmanager
     def recorded(self, workers: int) -> Iterator[Client]:
         options = {"n_workers": workers, "threads_per_worker": 1, "host": "127.0.0.1"}
@@ -33,6 +37,24 @@ class Dask(OneNode):
             client.register_plugin(Recorder(self.socket))
             yield client
 
+
+class OlderRules(Recorded):
+    def setUp(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            older = Path(folder, "dask.rules")
+            older.write_text(RULES.read_text().partition("observed awaits")[0])
+            with mock.patch("test_feed.RULES", older):
+                super().setUp()
+
+    def test_rules_without_the_table_awaits_still_get_every_task(self) -> None:
+        with self.recorded(1) as client:
+            self.wait_until(lambda: self.whole("task", now()) == [])
+            load = client.submit(work, 0.2, key="load")
+            wait(_report := client.submit(work, 0, load, key="report"), PATIENCE)
+            self.assertTrue(self.ask("why-late", "s", "report")["complete"])
+
+
+class Dask(Recorded):
     def test_why_late_names_a_killed_dask_worker(self) -> None:
         with self.recorded(2) as client:
             load = client.submit(work, 0, key="load")
@@ -134,15 +156,47 @@ class Dask(OneNode):
                 cause = self.first_cause(self.ask("why-late", "s", str(part.key), "--at", at))
                 self.assertTrue(cause["kind"] == "retract" and worker in cause["tuple"], cause)
 
-    @unittest.expectedFailure
-    def test_known_issue_why_not_shows_the_input_for_which_a_task_waits(self) -> None:
-        with self.recorded(1) as client:
-            gate = Event("gate")
-            _report = client.submit(work, 0, client.submit(gate.wait, key="slow"), key="report")
-            self.wait_until(lambda: len(self.whole("task", now()) or []) == 2)
-            answer = self.ask("why-not", "s", "task(report, memory, _)")
-            gate.set()
-        self.assertIn("slow", str(answer["vertices"]))
+    def test_why_not_shows_the_input_for_which_a_task_waits(self) -> None:
+        with self.recorded(2) as client:
+            inputs = {it: client.submit(Event(it).wait, key=it) for it in ("left", "right")}
+            report = client.submit(work, 0, *inputs.values(), key="report")
+            self.wait_until(lambda: len(self.whole("task", now()) or []) == 3)
+            while inputs:
+                cause = self.first_cause(self.ask("why-not", "s", "task(report, memory, _)"))
+                [name] = [it for it in inputs if cause["tuple"] == f"awaits(report, {it})"]
+                Event(name).set()
+                wait(inputs.pop(name), PATIENCE)
+            wait(report, PATIENCE)
+            self.assertEqual(self.whole("awaits", now()), [])
+
+    def test_why_late_counts_a_lost_attempt_but_not_the_time_that_a_result_stood(self) -> None:
+        def began() -> datetime:
+            answer = self.ask("why-late", "s", "report")
+            first = min([answer["changes"][-1]["time"], *(it["from"] for it in answer["waits"])])
+            return datetime.strptime(first, "%Y-%m-%dT%H:%M:%S.%f%z")
+
+        def once_sealed() -> datetime:
+            self.whole("task", at := now())
+            self.whole("task", now())
+            return datetime.fromtimestamp(int(at) / 1_000, timezone.utc)
+
+        def kill(worker: str) -> None:
+            os.kill(client.run(os.getpid, workers=[worker])[worker], signal.SIGKILL)
+            self.wait_until(lambda: worker not in client.nthreads())
+
+        with self.recorded(3) as client:
+            report = client.submit(Event("gate").wait, key="report")
+            self.wait_until(lambda: "processing" in str(self.whole("task", now())))
+            running = once_sealed()
+            kill(next(it for it, keys in client.processing().items() if keys))
+            Event("gate").set()
+            wait(report, PATIENCE)
+            self.assertLess(began(), running)
+            for lose in (lambda it: client.retire_workers([it]), kill):
+                done = once_sealed()
+                lose(client.who_has([report])["report"][0])
+                self.wait_until(lambda: client.who_has([report])["report"])
+                self.assertGreater(began(), done)
 
     def test_a_failed_input_is_the_cause_and_keys_that_look_alike_stay_apart(self) -> None:
         with self.recorded(1) as client:
