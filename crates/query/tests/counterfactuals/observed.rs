@@ -41,3 +41,12 @@ fn judge_seeds(seeds: Range<u64>) {
     }
     assert!(wrong.is_empty(), "there are wrong answers");
 }
+
+/// `effects` omits what the end of a ban freed during a pause, a trail leads to a source that was
+/// left during a pause, and `why-not` names the end of a pause that brought a failing value.
+#[test]
+fn known_issue_a_change_during_a_pause_can_be_misjudged() {
+    for seed in [1_167, 1_981, 1_726] {
+        assert!(Story::draw(seed).judge().iter().any(Result::is_err), "seed {seed} holds now");
+    }
+}
