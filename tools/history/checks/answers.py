@@ -103,6 +103,9 @@ def verified_is_connected(history: History) -> Findings:
         waiting = [answer.reply["root"], *(b[end] for b in bursts for end in ("first", "last"))]
         sound = (burst for burst in bursts if _has_verified_trail(burst["last"], answer))
         lasts = {burst["last"]: _weighed_until(burst, answer) for burst in sound}
+        flaps = (burst for burst in bursts if burst["before"] == burst["after"])
+        tried = (burst for burst in flaps if _has_verified_trail(burst["first"], answer))
+        lasts = {burst["first"]: seconds(burst["from"]) + QUIET_S for burst in tried} | lasts
         while waiting:
             if vertex := verified.pop(waiting.pop(), None):
                 waiting += vertex.causes

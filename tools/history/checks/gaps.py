@@ -6,6 +6,7 @@ from math import inf
 
 from ..record import QUESTIONS, Call, History, Json, seconds
 from ..timeline import LOSE_A_TAIL, SEALING_S, Timeline
+from ..tuples import topic
 from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
 from .bursts import QUIET_S
@@ -143,7 +144,8 @@ def _earliest_step(call: Call, history: History) -> float:
     """An answer that found no change says how far back it checked that. One with a burst also
     vouches for the quiet time before it.
 
-    `get` and `find` show no steps, but a route's are no older than its prefix.
+    `get` and `find` show no steps, but a route's are no older than its prefix. Nor are those that
+    a vertex has folded.
     """
     times = [seconds(v.time) for v in call.vertices if v.kind != "input"]
     times += [seconds(burst["from"]) - QUIET_S for burst in call.reply.get("bursts", [])]
@@ -153,6 +155,8 @@ def _earliest_step(call: Call, history: History) -> float:
         origin = call.args["tuple"].replace("route", "originate")
         puts = history.of("put") if origin != call.args["tuple"] else []
         times += [put.start for put in puts if origin in put.args["tuples"]]
+    folded = {f"originate({topic(v.tuple)})" for v in call.vertices if v.folded_causes}
+    times += [put.start for put in history.of("put") if folded & {*put.args["tuples"]}]
     return min([seconds(call.args["from"]), *times])
 
 

@@ -62,7 +62,7 @@ def causes_are_the_writes(history: History) -> Findings:
 
     Either may miss a removal if it says that it searched only from a later time.
     """
-    writes = _writes(history)
+    writes, losses = _writes(history), Timeline(history).losses
     for verb in ("why", "why-not"):
         for answer in _complete_at_correct_nodes(history, verb):
             mine, given = writes[answer.args["node"]], answer.args["tuple"]
@@ -84,6 +84,8 @@ def causes_are_the_writes(history: History) -> Findings:
             else:
                 true = _outcome(came, went, start, end, gone=bool(answer.args.get("gone")))
                 said = answer.reply["outcome"]
+                is_lost = put.end < losses.get(answer.args["node"], inf) < start
+                true = "never_held" if is_lost and answer.args.get("gone") else true
                 # A removal in the millisecond at which the search stopped may be on either side.
                 unseen = went < searched or (went == searched and said != true)
                 cut_short = true == "never_originated" or (true == "withdrawn" and unseen)

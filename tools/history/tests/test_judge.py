@@ -214,6 +214,16 @@ class JudgeTest(unittest.TestCase):
         self.calls["why-not"].reply["outcome"] = "withdrawn"
         self.caught_by("causes_are_the_writes")
 
+    def test_what_went_with_a_whole_log_no_longer_stands(self) -> None:
+        asked = self.calls["why-not"]
+        asked.args |= {"gone": True, "from": rfc3339(180), "to": rfc3339(180)}
+        asked.reply["outcome"] = "never_held"
+        self.caught_by("causes_are_the_writes")
+        self.history.faults.append(Fault("total-loss", 150, 170, ["r-0"]))
+        self.assertNotIn("causes_are_the_writes", self.broken())
+        asked.reply["outcome"] = "never_retracted"
+        self.caught_by("causes_are_the_writes")
+
     def test_a_search_that_stopped_short_excuses_only_an_earlier_removal(self) -> None:
         args = {"node": "r-0", "tuples": GIVEN}
         drop = Call("drop", args, "mr-0", 15, 15, 0, {"time": rfc3339(15)})
@@ -309,6 +319,20 @@ class JudgeTest(unittest.TestCase):
         self.assertNotIn("verified_is_connected", self.broken())
         answer.vertices.append(found)
         self.assertIn("verified_is_connected", self.broken())
+
+    def test_a_far_cause_lies_behind_a_first_change_only_in_a_flap(self) -> None:
+        answer = self.calls["bursts"]
+        burst, first = answer.reply["bursts"][0], answer.vertices[0]._replace(id="r-1@9")
+        found = first._replace(
+            id="r-7@9", node="r-7", kind="input", tuple="link(r-3, 1)", causes=[], behind=first.id
+        )
+        answer.vertices.extend([first, found])
+        burst["first"] = first.id
+        self.caught_by("verified_is_connected")
+        burst["before"] = burst["after"]
+        self.assertNotIn("verified_is_connected", self.broken())
+        self.edit("bursts", -1, time=rfc3339(15.1))
+        self.caught_by("verified_is_connected")
 
     def test_a_late_cause_counts_only_for_the_difference_of_a_window_that_has_it(self) -> None:
         answer = self.calls["bursts"]
@@ -922,6 +946,13 @@ class JudgeTest(unittest.TestCase):
         self.assertNotIn("gaps_fill_after_healing", self.broken())
         for index in (0, 1):
             self.edit("partial", index, time=rfc3339(165))
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_folded_causes_reach_back_to_a_lost_tail_only_if_their_prefix_does(self) -> None:
+        self.test_a_hurt_disk_excuses_a_permanent_gap_only_in_the_tail_that_it_lost()
+        self.edit("partial", 0, folded_causes=["r-1@0"])
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        self.calls["put"].start = 164
         self.caught_by("gaps_fill_after_healing")
 
     def test_a_burst_reaches_back_to_a_lost_tail_only_by_its_quiet_time(self) -> None:

@@ -211,6 +211,7 @@ fn bears_on(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> 
 
 /// An unused fallback, or a send that was not taken, leaves no records on the way to the end of a
 /// burst. So nothing shows whether that way passes a false step, and the burst's trail must have none.
+/// Of a burst that ends as it began, each end is explained by itself.
 fn bears_from_afar(
     truth: &Truth,
     scope: Scope,
@@ -221,8 +222,9 @@ fn bears_from_afar(
     let trigger =
         |it: &&Vertex| answer.vertices.iter().find(|v| it.trigger.as_ref() == Some(&v.id));
     let mut trail = std::iter::successors(Some(effect), trigger).take(answer.vertices.len());
-    let is_sound = bursts(answer).any(|burst| burst.last == effect.id)
-        && trail.all(|it| it.status == Status::Verified);
+    let is_its_end =
+        |it: &Burst| it.last == effect.id || it.first == effect.id && it.before == it.after;
+    let is_sound = bursts(answer).any(is_its_end) && trail.all(|it| it.status == Status::Verified);
     let (true, Some((from, position)), Some((node, last))) =
         (is_sound, record_of(truth, &cause.id), record_of(truth, &effect.id))
     else {
