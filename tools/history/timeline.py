@@ -180,12 +180,15 @@ class Timeline:
         return self.nodes_of(target for fault in faults for target in fault.targets)
 
     def has_left_unsealed(self, node: str, instant: float) -> bool:
-        """Whether an outage kept a time from being sealed, until the node went for good."""
+        """Whether outages, its own or the quorum's, kept a time unsealed until it went for good."""
         gone = (f.start for f in self.outages if f.end == inf and node in self.nodes_of(f.targets))
         left = min(gone, default=None)
         if left is None or instant <= self.sealed_until(node, inf):
             return False
-        begun = (backs for fault, backs in self.recoveries if fault.start <= instant + SEALING_S)
+        machine, due = self.setup.machines[node], instant + SEALING_S
+        if not self.has_quorum(machine, due, due):
+            due = min((fault.end for fault in self.during(due, due)), default=due)
+        begun = (backs for fault, backs in self.recoveries if fault.start <= due)
         return any(left <= backs.get(node, -inf) for backs in begun)
 
     @cached_property

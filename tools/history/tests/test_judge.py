@@ -666,6 +666,13 @@ class JudgeTest(unittest.TestCase):
             self.history.faults = faults
             self.caught_by("gaps_fill_after_healing")
 
+    def test_a_lost_quorum_can_keep_a_node_unsealed_until_it_goes(self) -> None:
+        self.test_a_node_that_goes_before_it_is_sealed_again_is_a_gap_from_its_outage_on()
+        own = [Fault("pause", 28, 30, ["r-3"]), Fault("gone", 31, targets=["r-3"])]
+        for stopped, end, is_caught in ((3, 29, 0), (2, 29, 1), (3, 25, 1)):
+            self.history.faults = [Fault("kill", 19, end, NODES[:stopped]), *own]
+            self.assertEqual("gaps_fill_after_healing" in self.broken(), is_caught)
+
     def test_a_partial_answer_that_exits_0(self) -> None:
         self.calls["partial"].code = 0
         self.caught_by("exit_codes_match")
