@@ -13,6 +13,9 @@ from . import Findings
 CONVERGENCE_S = 10
 #: How far a node with a wrong clock may be from the instant of a census.
 SKEW_S = 4
+#: For so long after it has stalled, a node signs heartbeats so far ahead.
+UNSTEADY_S, AHEAD_S = 30, 12
+STALLING = {"pause", "lost-quorum"}
 
 Links = dict[str, dict[str, int]]
 
@@ -42,9 +45,13 @@ def routing_converges(history: History) -> Findings:
         for node, text in _rows(answers.pop(LINKS)):
             if link := Link.parse(text):
                 links[node][link.peer] = link.cost
+        signed_ahead = _signed_ahead(timeline, seconds(instant))
         for answer in answers.values():
             routes = {node: route for node, text in _rows(answer) if (route := Route.parse(text))}
             for node in filter(history.is_correct, side_of):
+                hop = routes[node].hop if node in routes else node
+                if hop in signed_ahead and side_of.get(hop) != side_of[node]:
+                    continue
                 peers = [peer for peer in links[node] if side_of.get(peer) == side_of[node]]
                 problem = _misrouted(node, peers, links, routes, history.is_correct)
                 yield problem and f"[{answer}] {node} {problem}"
@@ -86,6 +93,17 @@ def _sides(timeline: Timeline, instant: float) -> dict[str, int] | None:
         for node in timeline.nodes_of(fault.targets):
             side_of.pop(node, None)
     return side_of
+
+
+def _signed_ahead(timeline: Timeline, instant: float) -> set[str]:
+    """The nodes that had just stalled when an outage began, while their heartbeats may last."""
+    real, nodes = timeline.real_time(instant) or instant, set[str]()
+    for fault in timeline.during(real, real):
+        if real < fault.start + AHEAD_S + CONVERGENCE_S:
+            earlier = timeline.during(fault.start - UNSTEADY_S, fault.start)
+            stalls = [it for it in earlier if it.kind in STALLING and it.end <= fault.start]
+            nodes |= timeline.lost_to("", stalls)
+    return nodes
 
 
 def _rows(answer: Call) -> list[tuple[str, str]]:

@@ -224,6 +224,12 @@ class JudgeTest(unittest.TestCase):
         asked.reply["outcome"] = "never_retracted"
         self.caught_by("causes_are_the_writes")
 
+    def test_only_a_node_that_had_just_stalled_leaves_its_routes_for_longer(self) -> None:
+        for stalled, killed, is_caught in ((40, 54, 0), (20, 54, 1), (40, 47, 1)):
+            pause = Fault("pause", stalled, stalled + 2, ["r-0"])
+            self.history.faults = [pause, Fault("kill", killed, 90, ["r-0"])]
+            self.assertEqual("routing_converges" in self.broken(), is_caught)
+
     def test_a_search_that_stopped_short_excuses_only_an_earlier_removal(self) -> None:
         args = {"node": "r-0", "tuples": GIVEN}
         drop = Call("drop", args, "mr-0", 15, 15, 0, {"time": rfc3339(15)})
