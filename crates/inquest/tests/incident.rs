@@ -4,6 +4,8 @@ mod common;
 
 use common::{Cluster, Ran, eventually, root_causes};
 use inquest_check::answer::{Kind, Outcome};
+use inquest_net::{Dir, read_key};
+use inquest_roster::SecretKey;
 use serde_json::json;
 
 /// `r-3` reaches `r-0` through `r-1` at cost 2, or through `r-2` at cost 10.
@@ -82,6 +84,27 @@ fn after_a_flap_why_not_names_the_last_retraction() {
         let absent = cluster.ask(&["why-not", node, ROUTE, "--at", &end]).ok().answer();
         assert_eq!(root_causes(&absent)[0], ("r-0", Kind::Retract, ORIGIN), "at {node}");
     }
+}
+
+#[test]
+fn a_rotation_that_was_signed_offline_clears_no_liar() {
+    let cluster = routed();
+    cluster.run(&["lab", "lie", "r-2", "false-send", "--about", ROUTE, "--to", "r-3"]).ok();
+    cluster.write("put", "r-3", "link(r-2, 1)");
+    eventually(|| {
+        let faults = cluster.ask(&["faults"]).tried()?;
+        (faults.json()["faults"][0]["node"] == "r-2").then_some(()).ok_or(faults.to_string())
+    });
+    let dir = Dir::new(cluster.dir());
+    let (rosters, root) = (dir.rosters().unwrap(), read_key(&dir.root_key_path()).unwrap());
+    let mut next = rosters.latest().clone();
+    (next.version, next.nodes[2].key) = (next.version + 1, SecretKey::from_seed([7; 32]).public());
+    dir.keep_rosters(&rosters.extended(&root, next).unwrap()).unwrap();
+
+    let push = cluster.run(&["roster", "push"]).exits(1);
+    assert!(push.stderr.contains("r-2 is a proven liar"), "{push}");
+    cluster.run(&["roster", "quarantine", "r-2"]).ok();
+    cluster.await_tuples("r-3", ROUTE, &[NEAR]);
 }
 
 #[test]

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use inquest_net::{Dir, write_key};
-use inquest_query::Asker;
 use inquest_roster::{
     Member, NodeId, Operator, PublicKey, Racks, Roster, Rosters, SecretKey, Standing,
 };
@@ -128,7 +127,6 @@ impl Edit {
         );
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
-        keep_liars_listed(dir, base.latest(), &draft.roster).await?;
         let mut earlier = String::new();
         while let Some(part) =
             retirements::first_part(&survey, &root.key, &draft.roster, &draft.racks).await?
@@ -218,26 +216,6 @@ impl Edit {
         }
         Ok(())
     }
-}
-
-/// Whoever has a replaced key can make evidence against it, so a new key clears a node's record.
-async fn keep_liars_listed(dir: &Dir, base: &Roster, next: &Roster) -> Result<()> {
-    let is_rotated = |node: NodeId| {
-        base.is_active(node)
-            && next.is_active(node)
-            && base.nodes[node.index()].key != next.nodes[node.index()].key
-    };
-    if base.active().any(is_rotated)
-        && let Some(liar) =
-            Asker::open(dir)?.proven_liars().await.into_iter().find(|&it| is_rotated(it))
-    {
-        let name = base.name(liar);
-        bail!(
-            "{name} is a proven liar, and a new key would hide that; run `inquest roster quarantine \
-             {name}`, rebuild its machine, and readmit it"
-        );
-    }
-    Ok(())
 }
 
 impl Draft {

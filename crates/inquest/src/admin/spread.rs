@@ -55,6 +55,7 @@ pub async fn push(
     let (latest, mut since) = (rosters.latest().version, Instant::now());
     check_format(&survey, rosters)?;
     check_era(&survey)?;
+    keep_liars_listed(&survey, rosters).await?;
     let mut reached = 0;
     loop {
         let whole = Step::to(latest, rosters, &survey);
@@ -96,6 +97,26 @@ pub async fn push(
         }
         survey = survey.again().await?;
     }
+}
+
+/// Whoever has a replaced key can make evidence against it, so a new key clears a node's record.
+async fn keep_liars_listed(survey: &Survey, rosters: &Rosters) -> Result<()> {
+    let (in_force, latest) = (survey.in_force(), rosters.latest());
+    let is_rotated = |node: NodeId| {
+        rosters.is_rotated(node, in_force, latest.version)
+            && rosters.versions().skip(in_force as usize).all(|it| it.is_active(node))
+    };
+    if !survey.running.is_empty()
+        && latest.active().any(is_rotated)
+        && let Some(liar) = survey.proven_liars().await?.into_iter().find(|&it| is_rotated(it))
+    {
+        let name = latest.name(liar);
+        bail!(
+            "{name} is a proven liar, and a new key would hide that; run `inquest roster quarantine \
+             {name}`, rebuild its machine, and readmit it"
+        );
+    }
+    Ok(())
 }
 
 /// Whether the latest version has fewer active nodes than the one before.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use inquest_check::Certified;
 use inquest_net::{CallError, Client, Dir, Holdings, Refusal, Request, Response};
+use inquest_query::Asker;
 use inquest_roster::{Format, NodeId, Roster, Rosters, SecretKey};
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
@@ -74,6 +75,13 @@ impl Survey {
     pub fn in_force(&self) -> u32 {
         let in_office = self.in_office();
         self.median(self.roster(in_office), Running::version).max(in_office)
+    }
+
+    /// Under the keys of the version in force.
+    pub async fn proven_liars(&self) -> Result<Vec<NodeId>> {
+        let rosters = self.rosters.up_to(self.in_force()).unwrap_or_else(|| self.rosters.clone());
+        let asker = Asker::with_client(Client::new(rosters, self.key.clone()), self.key.clone())?;
+        Ok(asker.proven_liars().await)
     }
 
     pub fn roster(&self, version: u32) -> &Roster {
