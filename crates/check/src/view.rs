@@ -290,7 +290,7 @@ impl<'a> View<'a> {
         };
         let mut cursor = Cursor { session: span.session, until: span.until };
         // Once a batch has ended, a message that is not logged has been dropped.
-        if span.count > 0 && self.batch_goes_on(peer, before)? {
+        if span.count > 0 && self.next_sender(before)? == Some(peer) {
             let step = self.log.record(before.saturating_sub(1))?.step;
             if step == position {
                 cursor.until = span.from;
@@ -309,11 +309,11 @@ impl<'a> View<'a> {
         remembered(&self.memo.sessions, (peer, at), read)
     }
 
-    /// Whether the next step receives from `peer`.
-    fn batch_goes_on(&self, peer: NodeId, before: Position) -> Read<bool> {
+    /// The peer from which the next step receives.
+    pub(crate) fn next_sender(&self, before: Position) -> Read<Option<NodeId>> {
         let next = self.step_end(before.saturating_sub(1))?;
         let next = (next < self.head.body.end).then(|| self.log.record(next)).transpose()?;
-        Ok(next.as_ref().and_then(message_in).is_some_and(|next| next.tuple.peer() == peer))
+        Ok(next.as_ref().and_then(message_in).map(|next| next.tuple.peer()))
     }
 
     /// A claim that the block of `position` names older rules than the node had taken up.

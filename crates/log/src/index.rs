@@ -140,6 +140,13 @@ impl Index {
         own
     }
 
+    /// See [`Packer::forget`](crate::Packer::forget).
+    pub fn forget(&mut self, position: Position) {
+        for run in self.layers.iter_mut().map(|layer| &mut layer.rows).chain([&mut self.base]) {
+            *run = run.iter().filter(|row| row.position != position).collect();
+        }
+    }
+
     /// Bytes of memory.
     pub fn weight(&self) -> usize {
         self.base.weight() + self.layers.iter().map(|layer| layer.rows.weight()).sum::<usize>()

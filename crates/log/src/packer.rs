@@ -227,6 +227,13 @@ impl Packer {
             .extend(record.entry.key().map(|(key, live)| (Listed::under(&key, live), how)));
     }
 
+    /// Leaves a record of a closed block out of all later merged runs and snapshots. Only a liar has a
+    /// use for this.
+    #[doc(hidden)]
+    pub fn forget(&mut self, position: Position) {
+        self.index.forget(position);
+    }
+
     /// Ends the open block, at the time of the last if that is later than `closed`.
     pub fn close(&mut self, closed: Time, incarnation: Incarnation, roster_version: u32) -> Block {
         let (number, closed) = (self.head.blocks, closed.max(self.head.closed));

@@ -3,7 +3,7 @@
 //! The replay follows the keys that those steps read, each once, and gives one account for each
 //! belief. A cell only acquits. A step that rests on anything in doubt is checked again by itself, so
 //! its status and the evidence are those of its own span. For that, a cell must read all that the checks
-//! of its steps would: each older condition, and each commitment that was held at either end of a step.
+//! of its steps would: each older condition, and each commitment and cursor that was held at either end of a step.
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::{LinkKey, Read, Unread};
@@ -34,7 +34,7 @@ pub(super) enum Reader {
 #[derive(Debug, Default)]
 pub(crate) struct Reads {
     timelines: Vec<Source>,
-    /// The accounts whose ends do not show that their link was up in between.
+    /// The accounts whose ends do not show that their link was up and in order in between.
     unsteady: Vec<usize>,
     /// The accounts from this one on are of single moments, and each speaks for its whole link.
     first_inner: usize,
@@ -100,6 +100,10 @@ impl Replay {
         if let Some(reads) = &mut cell.reads {
             (reads.unsteady, reads.first_inner) =
                 (unsteady(view, &cell.beliefs)?, cell.beliefs.len());
+            if !cell.is_false && !is_older_proof {
+                let peers = out_of_order(view, &cell.beliefs, &moments)?;
+                reads.unsteady.extend(cell.beliefs.iter().positions(|it| peers.contains(&it.peer)));
+            }
         }
         if !cell.is_false && !is_older_proof {
             cell.beliefs.extend(inner_accounts(view, &cell.beliefs, &moments)?);
@@ -186,6 +190,38 @@ fn inner_accounts(view: &View, accounts: &[Beliefs], moments: &[Moment]) -> Read
         }
     }
     Ok(inner)
+}
+
+/// The peers whose cursor at some moment of a cell does not fit the receives around it. In the middle of a
+/// batch, a cursor is only the node's word about the last receive, which may be of any key.
+fn out_of_order(view: &View, accounts: &[Beliefs], moments: &[Moment]) -> Read<HashSet<NodeId>> {
+    let (mut peers, mut known) = (HashSet::default(), HashMap::default());
+    let mut held = |peer, Moment { before, .. }| {
+        let read = || Ok(view.link(peer, before)?.map(|it| (it.position, it.cursor.until)));
+        *known.entry((peer, before)).or_insert_with(read)
+    };
+    let senders = HashSet::from_iter(accounts.iter().map(|it| it.peer));
+    for &[earlier, later] in moments.array_windows().filter(|_| !senders.is_empty()) {
+        if let Some(peer) = view.next_sender(later.before)?.filter(|it| senders.contains(it))
+            && let Some((first, last)) = held(peer, earlier)?.zip(held(peer, later)?)
+        {
+            peers.extend((first.0 == last.0 && first.1 > last.1).then_some(peer));
+        }
+    }
+    for account @ &Beliefs { peer, .. } in accounts {
+        for change in account.changes() {
+            let next = moments.partition_point(|it| it.before <= change.at.before);
+            if let (Ok(message), Some(&[before, after])) =
+                (&change.message, moments.get(next.saturating_sub(1)..=next))
+            {
+                let covers = |(_, until): (Position, Position)| message.sent_at < until;
+                let fits = !held(peer, before)?.is_some_and(covers)
+                    && held(peer, after)?.is_some_and(covers);
+                peers.extend((!fits).then_some(peer));
+            }
+        }
+    }
+    Ok(peers)
 }
 
 /// Whether a link was reset earlier in the same millisecond. An older proof has the pages of each step's

@@ -49,6 +49,8 @@ pub(super) enum GapReason {
         retry: bool,
     },
     LostMessage,
+    /// Trials have run without the inputs that it lost.
+    LostNotes,
     LostBlocks {
         retry: bool,
     },
@@ -77,6 +79,12 @@ impl Gap {
         matches!(self.reason, GapReason::Unserved(_) | GapReason::Cut(_))
     }
 
+    /// Whether an answer at another time may have read what this one lacks.
+    pub fn may_steer_a_search(&self) -> bool {
+        use GapReason::*;
+        self.retry() || matches!(self.reason, LoggedLoss(_) | LostPages(_) | LostNotes)
+    }
+
     /// Whether asking again may fill it.
     pub fn retry(&self) -> bool {
         use GapReason::*;
@@ -89,8 +97,8 @@ impl Gap {
             | LostBlocks { retry }
             | Doubt { retry, .. } => retry,
             Limit(_) | TooManyDisputes(_) | Malformed(_) | LoggedLoss(_) | LostWrites(_)
-            | LostPages(_) | Expired(_) | LostMessage | TooManyLosses | ExcludedWithoutEnd
-            | ReadmittedWithoutEnd => false,
+            | LostPages(_) | Expired(_) | LostMessage | LostNotes | TooManyLosses
+            | ExcludedWithoutEnd | ReadmittedWithoutEnd => false,
         }
     }
 }
@@ -183,6 +191,7 @@ impl fmt::Display for GapReason {
                 "the notaries have sealed two histories, so it may lack writes; run `inquest recover`"
             }
             Self::LostSends { .. } => "it has lost sends that it had signed",
+            Self::LostNotes => "it has lost a part of its log of that time",
             Self::LostMessage => "its log lacks a message that its peer has",
             Self::LostBlocks { .. } => {
                 "its sealed log lacks blocks that it had signed before the notaries were restored"

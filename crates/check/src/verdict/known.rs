@@ -53,11 +53,13 @@ impl<'w> Graph<'w> {
         vertices.chain(listed).chain(self.changes.map(|(node, _)| node)).collect()
     }
 
-    /// One lie for each of `owners` that the answer does not name as a liar anyway.
+    /// One lie for each of `owners`, and of the nodes that it relies on, unless the answer names that liar anyway.
     pub fn known_liars(&self, owners: &HashSet<NodeId>) -> Vec<&'w Arc<KnownLie>> {
         let is_named =
             |node| self.faults.iter().any(|(it, ..)| (it.node, it.kind) == (node, FaultKind::Lied));
-        let is_news = |node| owners.contains(&node) && !is_named(node);
+        let is_relied_on =
+            |node| self.relied_on.contains(&node) && !self.cluster.is_drawn_before(5);
+        let is_news = |node| (owners.contains(&node) || is_relied_on(node)) && !is_named(node);
         let lies = self.known.iter().filter(|lie| lie.fault().kind == FaultKind::Lied);
         let lies = lies.filter(|lie| is_news(lie.fault().node));
         lies.unique_by(|lie| lie.fault().node).collect()

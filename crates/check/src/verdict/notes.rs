@@ -18,7 +18,7 @@ use inquest_rules::Tuple;
 use parking_lot::Mutex;
 
 pub(super) use self::models::{End, Models};
-pub(super) use self::suspects::{MAX_REGIONS, disagree, region};
+pub(super) use self::suspects::{Costs, MAX_REGIONS, disagree, region, with_numbers};
 use super::differences::{Outcomes, Steps};
 use super::gaps::GapReason;
 use super::graph::Graph;
@@ -265,10 +265,7 @@ impl<'w> Graph<'w> {
             Unknown::Unsealed { .. } | Unknown::Unread(Unread::Unsealed) => {
                 return self.unsealed(node, under);
             }
-            Unknown::Lost => GapReason::Doubt {
-                reason: "it has lost a part of its log of that time".to_owned(),
-                retry: false,
-            },
+            Unknown::Lost => GapReason::LostNotes,
             Unknown::Unread(Unread::Malformed(flaw)) => GapReason::Malformed(flaw),
             Unknown::Unread(error) => {
                 let task = Task::Query(LogQuery::Notes(Box::default()));

@@ -237,10 +237,9 @@ fn a_cell_meets_a_lie_just_before_one_of_its_conditions() {
     assert_eq!(stage.why_event(0, stage.held(0, "bought(tea)")).named(), ["r-0 inconsistent"]);
 }
 
-/// A step in the middle of a batch takes its cursor from the receive before it, which its cell does not read.
+/// A step in the middle of a batch takes its cursor from the receive before it.
 #[test]
-#[should_panic(expected = "only the step's own check names the liar")]
-fn known_issue_a_cell_meets_an_altered_receive_of_another_key_in_its_batch() {
+fn a_cell_meets_an_altered_receive_of_another_key_in_its_batch() {
     let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
     stage.put(0, "originate(11.0.0.0/8)");
     stage.wait(1);
@@ -250,17 +249,32 @@ fn known_issue_a_cell_meets_an_altered_receive_of_another_key_in_its_batch() {
     batch.messages[0].sent_at += 1_000;
     stage.now = stage.now.plus_ms(5);
     stage.accept(1, &batch);
-    stage.settle();
-    stage.close(1);
-    let question = stage.question(Subject::Event { node: id(2), position: stage.held(2, ROUTE) });
-    let [alone, in_cells] = [Walk::without_cells, |walk| walk].map(|prepare| {
-        prepare(stage.start(question.clone()))
-            .run(|source, it| stage.reply(source, it))
-            .answer
-            .named()
-    });
-    assert_eq!(alone, ["r-1 bad-batch"]);
-    assert_eq!(in_cells, alone, "only the step's own check names the liar");
+    assert_eq!(ask_at_the_end(&mut stage).named(), ["r-1 bad-batch"]);
+}
+
+/// The stage compares each answer with those under other cells.
+#[test]
+fn no_shift_of_a_receive_and_no_input_inside_a_batch_makes_cells_matter() {
+    for (altered, shift, input_at) in itertools::iproduct!(0..3, [-2, -1, 0, 1, 2, 1_000], 0..4) {
+        let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+        stage.put(0, "originate(12.0.0.0/8)");
+        stage.wait(1);
+        (9..12).for_each(|first| _ = stage.put(0, &format!("originate({first}.0.0.0/8)")));
+        let mut batch = stage.tell(0, 1);
+        let sent_at = &mut batch.messages[altered].sent_at;
+        *sent_at = sent_at.saturating_add_signed(shift);
+        stage.now = stage.now.plus_ms(5);
+        stage.admit(1, &batch);
+        for (index, message) in batch.messages.iter().enumerate() {
+            if index == input_at {
+                stage.put(1, "link(r-0, 2)");
+            }
+            stage.receive(1, message);
+        }
+        let answer = ask_at_the_end(&mut stage);
+        assert!(answer.faults.iter().all(|it| it.node == "r-1"));
+        assert!(answer.is_clean() || shift != 0 || input_at < 3);
+    }
 }
 
 /// Rules change only between blocks, and a cell is part of one.

@@ -16,7 +16,7 @@ use inquest_rules::Engine;
 use crate::bursts::ORIGIN;
 use crate::reruns::detour;
 use crate::rosters::rotate;
-use crate::stage::{ROUTE, Reading, Stage, id, key, operator};
+use crate::stage::{Conduct, ROUTE, Reading, Stage, id, key, operator};
 
 const LOST: &str = "originate(172.16.0.0/16)";
 const LOST_ROUTE: &str = "route(172.16.0.0/16)";
@@ -342,6 +342,30 @@ pub fn lose_blocks(stage: &mut Stage, lost: std::ops::Range<u64>, until: Time) -
     node.pages = left;
     node.lost.push(SealedLoss { kind: LossKind::Blocks, from, until, blocks: (first, lost.end) });
     sign(&node.signer, from, until)
+}
+
+/// `r-1` was not running, so it would have offered `r-0` nothing.
+#[test]
+fn a_loss_does_not_turn_an_idle_reset_into_a_verified_cause() {
+    let mut stage = Stage::new(&[(2, 0, 9), (2, 1, 1), (1, 0, 1)]);
+    stage.put(1, "originate(11.0.0.0/8)");
+    stage.wait(7);
+    stage.nodes[1].conduct = Conduct::Paused(stage.now.plus_ms(60_000));
+    stage.wait(5);
+    [0, 2].into_iter().for_each(|node| stage.reset(node, 1));
+    stage.wait(1);
+    let from = stage.now;
+    let origin = format!("r-2@{}", stage.put(2, "originate(10.0.0.0/8)"));
+    stage.wait(7);
+    let question = stage.question(Subject::Burst { node: id(0), pattern: stage.pattern(ROUTE) });
+    stage.nodes[1].conduct = Conduct::Correct;
+    stage.log(1, Entry::Away { since: stage.head(1).body.closed });
+    stage.close(1);
+    let complete = stage.walk(question.clone()).1.answer;
+    assert!(complete.is_clean() && complete.root_causes == [origin]);
+    admit(&mut stage, from, from.plus_ms(1_000));
+    let partial = stage.walk(question).1.answer;
+    assert_eq!(partial.root_causes, complete.root_causes);
 }
 
 /// `r-0` signs it, and has it sealed if the roster's format allows.

@@ -288,3 +288,20 @@ fn an_address_is_not_verified_as_covered_by_a_prefix_that_a_liar_kept() {
 fn a_send_that_a_rollback_took_is_a_gap_although_its_receiver_forged_the_batch() {
     assert_eq!(run(20_000_000_426, Some(Kind::Random)).violations, []);
 }
+
+#[test]
+fn a_search_that_only_missing_notes_call_for_verifies_nothing() {
+    for seed in [20_000_000_669, 20_000_001_413] {
+        assert_eq!(run(seed, Some(Kind::Random)).violations, []);
+    }
+}
+
+#[test]
+fn a_node_that_is_sealed_late_changes_no_leads_of_a_complete_answer() {
+    assert_eq!(run(20_000_002_085, Some(Kind::Random)).violations, []);
+}
+
+#[test]
+fn a_false_date_past_the_seal_makes_no_gap_in_effects() {
+    assert_eq!(run(20_000_002_701, Some(Kind::Random)).violations, []);
+}

@@ -11,7 +11,7 @@ use crate::cap::Cap;
 use crate::notes::{FleetNotes, Note, Noted, NotesQuery, Unknown};
 use crate::queries::{Finding, LastChange, SMALL_FLEET, floods};
 use crate::verdict::graph::Graph;
-use crate::verdict::notes::{End, MAX_REGIONS, region};
+use crate::verdict::notes::{Costs, End, MAX_REGIONS, region};
 use crate::{LogQuery, Task};
 
 /// Each costs a log.
@@ -165,6 +165,15 @@ impl<'w> Graph<'w> {
 
     /// Both ends of each link that is down between two members with known notes, the latest first.
     pub(super) fn cut_ends(&self, roster: &Roster, notes: [&FleetNotes; 2]) -> Vec<NodeId> {
+        self.cuts(roster, notes).into_iter().flat_map(|it| it.0).unique().collect()
+    }
+
+    /// Those links, each once for every note that cuts it.
+    fn cuts<'n>(
+        &self,
+        roster: &Roster,
+        notes: [&'n FleetNotes; 2],
+    ) -> Vec<([NodeId; 2], &'n Noted)> {
         let names = self.cluster.latest_program();
         let ends = |noted: &Noted| match &noted.what {
             Note::Input { tuple, present, .. }
@@ -179,8 +188,40 @@ impl<'w> Graph<'w> {
         let is_known = |node: &NodeId| {
             roster.is_active(*node) && self.seal.row(*node).is_some() && !unknown.contains(node)
         };
-        let cuts = notes[0].eventful().sorted_by_key(|it| it.time).rev().filter_map(ends);
-        cuts.filter(|it| it.iter().all(is_known)).flatten().unique().collect()
+        let cuts = notes[0].eventful().sorted_by_key(|it| it.time).rev();
+        let cuts = cuts.filter_map(|it| Some((ends(it)?, it)));
+        cuts.filter(|it| it.0.iter().all(is_known)).collect()
+    }
+
+    /// The nodes whose noted costs keep one of the latest cuts from making a difference.
+    fn dear_behind_cuts(
+        &self,
+        actual: &Model,
+        cuts: &[([NodeId; 2], &Noted)],
+    ) -> Option<Vec<NodeId>> {
+        let (root, names) = (self.root?, self.cluster.latest_program());
+        let (asked, keys) = (self.vertices[root].id.node(), self.pattern_of(root)?.keys_only());
+        let (mut costs, mut suspects) = (Costs::new(names, (asked, &keys)), Vec::new());
+        let link = |&[one, other]: &[NodeId; 2]| [one.min(other), one.max(other)];
+        let mut work = self.verifier.max_tried as u64;
+        for ends in cuts.iter().map(|it| link(&it.0)).unique().take(MAX_REGIONS) {
+            let mut trial = actual.clone();
+            for (_, Noted { node, what, .. }) in cuts.iter().filter(|it| link(&it.0) == ends) {
+                match what {
+                    Note::Input { before: Some(tuple), .. } => trial.give(*node, tuple),
+                    Note::Input { tuple, .. } => trial.take(*node, tuple),
+                    Note::Reset { peer, .. } | Note::Opened { peer } => {
+                        trial.set_session(*node, *peer, true)
+                    }
+                }
+            }
+            if costs.is_spent() || trial.settle(&mut work).is_err() {
+                break;
+            } else if trial.select(asked, &keys).eq(actual.select(asked, &keys)) {
+                suspects.extend(costs.deciding(actual, &trial, ends));
+            }
+        }
+        Some(suspects)
     }
 
     /// False notes behind a link that is down can make it seem idle. The beliefs at its ends show that.
@@ -202,7 +243,9 @@ impl<'w> Graph<'w> {
             return Vec::new();
         };
         let ends = CUT_ENDS.take(ends, self.cluster, &mut self.trails.limits);
-        ends.into_iter().flat_map(|node| self.named_in_other_beliefs(&actual, node)).collect()
+        let dear = self.dear_behind_cuts(&actual, &self.cuts(roster, [&notes[0], &notes[1]]));
+        let named = ends.into_iter().flat_map(|node| self.named_in_other_beliefs(&actual, node));
+        named.chain(dear.into_iter().flatten()).collect()
     }
 
     fn named_in_other_beliefs(&mut self, model: &Model, node: NodeId) -> Vec<NodeId> {

@@ -58,6 +58,8 @@ impl Graph<'_> {
     pub fn add_dependents(&mut self) -> Option<()> {
         let until = self.undoable_root()?.1.time.plus_ms(QUIET_MS).min(self.question.scope.to);
         let mut passing = self.add_dependents_at(until, &[])?;
+        // A liar can date the end of a value past any seal.
+        passing.retain(|it| *it.stood.end() <= until);
         passing.sort_by_key(|it| *it.stood.end());
         // Each has stood for a while, so a few moments meet them all.
         let mut untried = passing.iter().collect_vec();

@@ -159,14 +159,18 @@ impl<'w> Undoing<'w> {
         let mut round = self.round(graph, &mut past, End::Last).ok()?;
         let [last, first] = ends(&mut round).ok()?;
         let is_telling = (first == self.change.before || last.is_none()) && first != last;
-        let spans_window = self.change.spans_window;
-        is_telling.then_some(Lawful {
-            round,
-            notes: past.notes().to_vec(),
-            named: self.on_trails,
-            since: past.period.since,
-            spans_window,
-        })
+        let (since, spans_window) = (past.period.since, self.change.spans_window);
+        let notes = past.notes().to_vec();
+        // These trials decide where the search for leads ends, so a later seal must not alter them.
+        if !graph.cluster.is_proof_before(5) {
+            self.doubt_hidden(graph, &mut past, &mut round, |_| true).ok()?;
+            past.finish(graph, Ok(())).ok()?;
+        }
+        is_telling.then_some(Lawful { round, notes, named: self.on_trails, since, spans_window })
+    }
+
+    pub fn has_notes(&self) -> bool {
+        self.begun.is_some()
     }
 
     /// Whether its trials account for the change, and cover every input of the fleet.
@@ -341,6 +345,7 @@ impl<'w> Undoing<'w> {
         // Where logs are read only because some notes are missing, they decide the gaps and nothing else. Under
         // a later seal, which has those notes, they would not be read.
         let mut by_notes: Option<Tried> = None;
+        let is_net = self.change.before != self.change.after;
         loop {
             let mut round = begun.take().map_or_else(|| self.round(graph, past, start), Ok)?;
             let tried = self.compare_ends(graph, past, &mut round).and_then(|()| {
@@ -357,7 +362,8 @@ impl<'w> Undoing<'w> {
             by_notes = tried.as_ref().ok().and_then(|it| it.clone().filter(|it| !is_news(it)));
             let needs_logs = match &tried {
                 Ok(Some(tried)) => is_news(tried) || is_in_doubt(graph, past, &upholders),
-                Ok(None) => false,
+                // A flap is not tried again, so only this can show that it lacks a log.
+                Ok(None) => !is_net && is_in_doubt(graph, past, &upholders),
                 Err(unfit) => *unfit == Unfit::Unlike,
             };
             if needs_logs && past.has_notes() {
@@ -377,7 +383,8 @@ impl<'w> Undoing<'w> {
                     by_notes = None;
                     continue;
                 }
-                self.doubt_hidden(graph, past, &mut round)?;
+                // Trials add no cause to a burst that ended as it began.
+                self.doubt_hidden(graph, past, &mut round, |it| is_net || it.is_unread)?;
                 // Its log may show that the news was held up elsewhere.
                 for sender in upholders.iter().map(|it| it.belief.peer()).unique() {
                     if !tried.untaken.is_empty()
@@ -388,6 +395,9 @@ impl<'w> Undoing<'w> {
                     }
                 }
                 graph.go_ahead();
+            } else if !is_net && matches!(tried, Ok(None) | Err(Unfit::Unlike)) {
+                // Its causes are then sought in the logs, which a later seal may make needless.
+                self.doubt_hidden(graph, past, &mut round, |it| !it.is_unread)?;
             }
             let has_other_start = start == End::Last && !is_unique && !past.is_layered(&asked.1);
             match tried {
@@ -460,15 +470,14 @@ impl<'w> Undoing<'w> {
         past.check_notes(graph, &suspects)
     }
 
-    /// Makes a gap of each hidden node that could alter the trials, by itself or with the others.
+    /// Makes a gap of each hidden node that `counts` and could alter the trials, by itself or with the others.
     fn doubt_hidden(
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
         round: &mut Round<'w>,
+        counts: impl Fn(&Hidden<'w>) -> bool,
     ) -> Result<(), Unfit> {
-        // Trials add no cause to a burst that ended as it began.
-        let is_net = self.change.before != self.change.after;
         let (all, mut rest) = (past.hidden(graph), Hidden::default());
         let mut is_gap = |hidden: &Hidden<'w>| {
             // What there is no work left to rule out stays possible.
@@ -485,7 +494,7 @@ impl<'w> Undoing<'w> {
             }
             Ok::<_, Unfit>(is_gap)
         };
-        for hidden in all.into_iter().filter(|it| is_net || it.is_unread) {
+        for hidden in all.into_iter().filter(counts) {
             if !is_gap(&hidden)? {
                 rest.join(hidden);
             }

@@ -9,24 +9,101 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use inquest_log::Unread;
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Model, Pattern, Program, Tuple};
+use inquest_rules::{Model, Pattern, Program, Tuple, Type, Value};
 use itertools::Itertools;
 
 use super::difference;
 use crate::LogQuery;
 use crate::cap::Cap;
 use crate::notes::{FleetNotes, NotesQuery, Unknown, mirror_image};
+use crate::verdict::MAX_TRIED;
 use crate::verdict::graph::Graph;
 
 /// How much of a region is checked, from its edits outwards.
 const MAX_REGION: usize = 32;
 /// Around how many of the latest inputs that are for the asked key alone.
 pub(in crate::verdict) const MAX_REGIONS: usize = 8;
+/// How many links of those regions are tried at no cost. Each takes a trial.
+const MAX_COSTS: usize = 64;
 /// Each costs a log.
 const SUSPECTS: Cap = Cap::new(
     256,
     "only {} of the nodes whose notes could hide a cause were held against their logs",
 );
+
+/// Finds the nodes whose noted cost for a link, or a noted reset, is all that makes a change seem idle.
+pub(in crate::verdict) struct Costs<'a> {
+    names: &'a Program,
+    asked: (NodeId, &'a Pattern),
+    links_left: usize,
+    work_left: u64,
+}
+
+impl<'a> Costs<'a> {
+    pub fn new(names: &'a Program, asked: (NodeId, &'a Pattern)) -> Self {
+        Self { names, asked, links_left: MAX_COSTS, work_left: (MAX_TRIED / 16) as u64 }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.links_left == 0 || self.work_left == 0
+    }
+
+    /// Those in the region of a `trial` that undoes a change of the link between two nodes.
+    pub fn deciding(
+        &mut self,
+        actual: &Model,
+        trial: &Model,
+        [one, other]: [NodeId; 2],
+    ) -> Vec<NodeId> {
+        let near = region(actual, trial, &[(one, Some(other)), (other, Some(one))]).into_iter();
+        let links = near.filter_map(|(node, sender)| Some([node, sender?])).unique();
+        let is_heard = |&[node, sender]: &[NodeId; 2]| {
+            let mut messages = trial.slice().messages().into_iter();
+            messages
+                .any(|it| trial.select(sender, &it.with_peer(sender).mirrored(node)).count() > 0)
+        };
+        let mut links = links.filter(is_heard).take(self.links_left).collect_vec();
+        self.links_left -= links.len();
+        links.retain(|&link| {
+            let (value, (node, keys)) = (self.value_at_no_cost(trial, link), self.asked);
+            value.as_ref().is_some_and(|it| it.iter().ne(actual.select(node, keys)))
+                && value != self.value_at_no_cost(actual, link)
+        });
+        links.into_iter().map(|[node, _]| node).collect()
+    }
+
+    fn value_at_no_cost(
+        &mut self,
+        model: &Model,
+        [node, sender]: [NodeId; 2],
+    ) -> Option<Vec<Tuple>> {
+        let (mut opened, (asked, keys)) = (model.clone(), self.asked);
+        opened.commit();
+        opened.set_session(node, sender, true);
+        for table in model.slice().given().iter().filter(|it| it.is_whole_table()) {
+            let links = model.select(node, table);
+            let links = links.filter(|it| self.names.nodes_named(it).contains(&sender));
+            let free = links.filter_map(|it| with_numbers(self.names, it, Some(0)));
+            free.for_each(|it| opened.give(node, &it));
+        }
+        let only = (!keys.is_message()).then_some(asked);
+        opened.settle_as_far_as(only, &mut self.work_left).ok()?;
+        Some(opened.select(asked, keys).cloned().collect())
+    }
+}
+
+/// A tuple or key with this number in each value column that takes one. None if a column stays open.
+pub(in crate::verdict) fn with_numbers(
+    names: &Program,
+    tuple: &Tuple,
+    number: Option<u64>,
+) -> Option<Tuple> {
+    let columns = names.table(tuple.table())?.columns.iter().zip(names.values(tuple));
+    let values = columns.map(|(column, value)| {
+        number.filter(|_| !column.is_key && column.ty == Type::Int).map(Value::Int).or(value)
+    });
+    names.tuple(tuple.table(), &values.collect::<Option<Vec<_>>>()?).ok()
+}
 
 /// Where a trial has other messages than the `actual` run: each node with the sender through which that
 /// reached it. The `edited` nodes come first.

@@ -136,6 +136,7 @@ impl<'w> Graph<'w> {
             let Some(Ok(Finding::Replay(replay))) = self.find(node, &own) else { continue };
             for account in replay.beliefs.iter().filter(|it| !it.records.is_empty()) {
                 let (peer, keys) = (account.peer, account.keys.mirrored(node));
+                self.relied_on.insert(peer);
                 if !self.has_lied(peer) && self.sealed_until(peer) >= Some(span.to) {
                     let window = Box::new(Window { keys, from: span.from, to: span.to });
                     self.seek_offence(peer, LogQuery::OffenceIn(window), Some(at));

@@ -216,6 +216,7 @@ impl Graph<'_> {
             due.push((node, grounds, cited_at));
         }
         while let Some((node, grounds, cited_at)) = due.pop() {
+            self.relied_on.insert(node);
             flaws.extend(grounds.baseless.iter().map(|&position| (node, position)));
             let choices = grounds.choices.iter().filter(|&&it| trace.seen.insert((node, it)));
             trace.choices.extend(choices.map(|&it| Unshown::at(node, it, under)));

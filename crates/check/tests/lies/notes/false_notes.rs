@@ -70,20 +70,31 @@ fn a_false_cost_in_notes_hides_no_cut_from_why() {
     assert_names(&burst(&stage, 4, ROUTE), &cut);
 }
 
+/// `r-0` notes the cost that its peer has for their link. Also gives a cut at `r-6`, some `hops` before that.
+fn cut_before_a_lopsided_link(lie: fn(&mut Body), hops: usize) -> (Stage, String) {
+    let way = [6].into_iter().chain(7..7 + hops).chain([5, 0, 1, 4]).tuple_windows();
+    let links = way.map(|(one, other)| (one, other, 1)).chain([(6, 2, 20), (2, 4, 20)]);
+    let mut stage = misnoted(&links.collect_vec(), 0, lie);
+    stage.put(5, "link(r-0, 99)");
+    stage.wait(70);
+    stage.put(6, ORIGIN);
+    let cut = stage.retract(6, &format!("link(r-{}, 1)", if hops == 0 { 5 } else { 7 }));
+    stage.wait(2);
+    (stage, format!("r-6@{cut}"))
+}
+
 #[test]
-#[should_panic(expected = "the cause is left out")]
-fn known_issue_a_noted_cost_that_matches_the_peers_hides_no_cut() {
-    let [truthful, lying] = [|_: &mut Body| {}, note_a_dear_link].map(|lie| {
-        let mut stage = misnoted(&DETOUR, 0, lie);
-        stage.put(5, "link(r-0, 99)");
-        stage.wait(70);
-        stage.put(6, ORIGIN);
-        let cut = format!("r-6@{}", stage.retract(6, "link(r-5, 1)"));
-        stage.wait(2);
-        (burst(&stage, 4, ROUTE), cut)
-    });
-    assert!(truthful.0.root_causes.contains(&truthful.1));
-    assert_names(&lying.0, &lying.1);
+fn a_noted_cost_that_matches_the_peers_hides_no_cut() {
+    let lies = [(|_: &mut Body| {}) as fn(&mut Body), note_a_dear_link];
+    for ((lie, named), hops) in lies.into_iter().zip([0, 1]).cartesian_product([0, 1, 20]) {
+        let (mut stage, cut) = cut_before_a_lopsided_link(lie, hops);
+        let why = burst(&stage, 4, ROUTE);
+        stage.wait(7);
+        for answer in [why, stage.why_not(4, &format!("route({PREFIX}, r-1)"))] {
+            assert_names(&answer, &cut);
+            assert_eq!(answer.named(), ["r-0 misnoted"][..named]);
+        }
+    }
 }
 
 #[test]

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Pattern, Program, Tuple, Type, Value};
+use inquest_rules::{Pattern, Program, Tuple, Type};
 use itertools::Itertools;
 
 use super::{Keys, Past};
 use crate::notes::{Note, Noted, Unknown, mirror_image};
 use crate::verdict::differences::trials::Edit;
 use crate::verdict::graph::Graph;
+use crate::verdict::notes::with_numbers;
 
 /// The numbers that a hidden input is tried with. A few of the larger can be added without an overflow.
 const EXTREMES: [u64; 2] = [0, 1 << 60];
@@ -190,13 +191,4 @@ impl<'w> Past<'w> {
         });
         last.is_some_and(|it| it.time <= by && matches!(it.what, Note::Reset { .. }))
     }
-}
-
-/// A tuple or key with this number in each value column that takes one. None if a column stays open.
-fn with_numbers(names: &Program, tuple: &Tuple, number: Option<u64>) -> Option<Tuple> {
-    let columns = names.table(tuple.table())?.columns.iter().zip(names.values(tuple));
-    let values = columns.map(|(column, value)| {
-        number.filter(|_| !column.is_key && column.ty == Type::Int).map(Value::Int).or(value)
-    });
-    names.tuple(tuple.table(), &values.collect::<Option<Vec<_>>>()?).ok()
 }

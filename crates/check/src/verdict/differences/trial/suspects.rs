@@ -10,7 +10,7 @@ use super::Trial;
 use crate::verdict::differences::past::{Past, Unfit};
 use crate::verdict::differences::search::Place;
 use crate::verdict::differences::trials::Edit;
-use crate::verdict::notes::{MAX_REGIONS, disagree, region};
+use crate::verdict::notes::{Costs, MAX_REGIONS, disagree, region};
 
 /// Each costs a log.
 const MAX_ENDS: usize = 256;
@@ -29,8 +29,8 @@ pub(in crate::verdict::differences) struct Suspects {
 
 impl Trial<'_> {
     /// Those around each lasting change that is not among the `causes`. Links change all the time, so around a
-    /// change of one only those count that disagree with a peer about their link. Anywhere else, a node counts
-    /// if it notes a filter that is no cause, or another value for a link than its peer.
+    /// change of one only those count whose cost decides, or that disagree with a peer about their link. Anywhere
+    /// else, a node counts if it notes a filter that is no cause, or another value for a link than its peer.
     pub fn suspects(&mut self, past: &Past, causes: &BTreeSet<Place>) -> Result<Suspects, Unfit> {
         let (mut suspects, is_cause) = (Suspects::default(), |place| causes.contains(&place));
         let rejected = self.those(|it| !it.is_undoing && it.place().is_some());
@@ -70,9 +70,21 @@ impl Trial<'_> {
             let near = self.trials.without(&all, |it, _| region(&actual, it, &[(node, None)]))?;
             suspects.regions.push((node, beliefs(node), near.iter().map(|it| it.0).collect()));
         }
+        links.retain(|(ends, _)| ends.iter().all(|&it| !past.is_unknown(it)));
+        let mut costs = Costs::new(self.names, (self.node, &self.change.keys));
+        for ends in links.iter().map(|it| it.0).unique().take(MAX_REGIONS) {
+            if costs.is_spent() || self.trials.is_half_spent() {
+                break;
+            }
+            let both = links.iter().filter(|it| it.0 == ends);
+            let all = both.fold(self.trials.none(), |all, it| &all | &it.1);
+            suspects
+                .others
+                .extend(self.trials.without(&all, |it, _| costs.deciding(&actual, it, ends))?);
+        }
         let pairs = past.notes().first().map(|it| it.pairs(self.names));
         let is_lopsided = pairs.is_some_and(|it| it.is_lopsided);
-        links.retain(|(ends, _)| is_lopsided && ends.iter().all(|&it| !past.is_unknown(it)));
+        links.retain(|_| is_lopsided);
         links.sort_by_key(|it| it.0);
         for changes in links.chunk_by(|one, other| one.0 == other.0) {
             let [one, other] = changes[0].0;
