@@ -99,7 +99,8 @@ impl Site {
             && (is_active || is_retained)
         {
             // A node that is gone cannot give a write again, so it is enough that its time shows it.
-            let may_be_past = !is_active || self.may_be_overwritten(*node, time);
+            let may_be_past =
+                !is_active || confirmed.was_out_of_reach && self.may_be_overwritten(*node, time);
             demand(shows(&now) || may_be_past && shows(&then), WRITE_STAYS, detail)?;
         }
         let asked = [(is_retained, &then), (is_retained || is_active, &now)];
