@@ -48,10 +48,10 @@ impl Hearing<'_> {
             let kind = "calls unreachable what would not help";
             return require(!cures.survive(&removals), kind, self.causes[0].show());
         } else if let edits @ [edit, ..] = &cures.of_one_edit()[..] {
-            let remedies = self.all_remedies();
+            let mut numbered = self.causes.iter().flat_map(|it| self.with_other_numbers(it));
             let is_named = self.names_a_path_loop()
-                || cures.is_among(&remedies)
-                || self.with_other_numbers(&remedies).iter().any(|edit| cures.is_cure([edit]));
+                || cures.is_among(&self.all_remedies())
+                || numbered.any(|edit| cures.is_cure([&edit]));
             require(is_named, "names no cure, though one edit would do", show(edit))?;
             // With no change to blame and no choice awaited, the values that stand are the obstacle.
             let is_new_value =
@@ -205,7 +205,9 @@ impl Hearing<'_> {
                 && goals.iter().all(|it| it.do_without(&own, &likely))
                 && !goals.iter().any(|it| it.has_one_among(&own, &groups))
                 && !goals.iter().any(|it| it.has_a_cut_with(&own))
-                && !goals.iter().any(|it| it.has_short_one(&self.with_other_numbers(&own), &likely))
+                && !goals
+                    .iter()
+                    .any(|it| it.has_short_one(&self.with_other_numbers(cause), &likely))
                 && !goals.iter().any(|it| it.has_a_wider_one(&own, &likely))
                 && goals.iter().all(|it| it.at_length().do_without(&own, &likely))
         });
@@ -238,8 +240,10 @@ impl Hearing<'_> {
         universe.edits(&change.key).into_iter().filter(|edit| *edit != change.done()).collect()
     }
 
-    /// Some edits of inputs, with each number that the rules have worked out and with those beside it.
-    fn with_other_numbers(&self, edits: &[Edit]) -> Vec<Edit> {
+    /// The remedies of an input, with each number that the rules have worked out and with those beside it.
+    /// An absence that names its number has no other.
+    fn with_other_numbers(&self, cause: &Cause) -> Vec<Edit> {
+        let (edits, lacking) = (self.remedies(cause), self.lacking(cause));
         let (past, held) = (self.past, self.past.model.results(&self.past.at(self.past.end())));
         let numbers = held.values().flat_map(|row| row.iter()).filter_map(|value| match *value {
             Value::Int(number) => Some(number.max(1) - 1..=number + 1),
@@ -252,7 +256,8 @@ impl Hearing<'_> {
                     (row.as_ref()?.to_vec(), past.model.program.table(&key.table).keys);
                 *row[keys..].iter_mut().find(|it| matches!(it, Value::Int(_)))? =
                     Value::Int(number);
-                Some((key.clone(), Some(row.into())))
+                let is_meant = lacking.as_ref().is_none_or(|it| it.matches(&row));
+                is_meant.then(|| (key.clone(), Some(row.into())))
             });
         edits.unique().collect()
     }
