@@ -17,7 +17,7 @@ It saves the last row of each log's last three incarnations, and `recover` asks 
 | The owner sends its row to its witnesses | It has another certificate, which costs 265 signatures to check on 2,400 nodes. And the owner may be the thief. |
 | Believe more witnesses than may lie | That is 121 on 2,400 nodes. |
 
-**Tests.** `a_key_that_ends_between_a_restore_and_its_recovery_costs_no_write`, which was a known issue, and `a_replaced_witness_keeps_the_proof_of_its_copy`. Both failed before.
+**Tests.** `a_key_that_ends_between_a_restore_and_its_recovery_costs_no_write`, which was a known issue, and `a_witness_has_the_proof_of_the_blocks_that_it_took_while_it_was_replaced`. Both failed before.
 The random runs and four scenes in `sim/losses` no longer use `--trust-tail`.
 
 **Cost.** By estimate 2 KB more for each seal that a node sees, sent and saved, and one pass over the table at the notary. Release 0.4.0 drops the message.

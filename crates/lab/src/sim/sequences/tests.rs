@@ -83,6 +83,7 @@ fn it_is_not_enough_to_name_a_node_that_lacks_its_sealed_log() {
 fn a_witness_has_the_proof_of_the_blocks_that_it_took_while_it_was_replaced() {
     assert_holds("1256 racks:1 rebuild:9 restore-beside-late-disk:9");
     assert_holds("926 rebuild:8 add:7 accept-loss:9 restore-most:7 rotate:8");
+    assert_holds("936 kill:1 restore-beside-late-disk:9 start:9 rebuild:9 restore-most:9");
     assert_holds("700541 racks:5 recover-with-times:3 restore-most:4 quarantine:3");
 }
 
@@ -111,11 +112,6 @@ fn a_node_that_is_retired_after_the_restore_is_in_doubt() {
 fn a_late_keepers_writes_return_within_seconds_of_the_recovery() {
     assert_holds("3220 racks:4 restore-most:2 racks:2");
     assert_holds("1036 restore-one:1 racks:1 restore-beside-late-disk:1");
-}
-
-#[test]
-fn a_replaced_witness_keeps_the_proof_of_its_copy() {
-    assert_holds("936 kill:1 restore-beside-late-disk:9 start:9 rebuild:9 restore-most:9");
 }
 
 #[test]
@@ -155,6 +151,12 @@ fn keepers_that_refill_from_a_retired_owner_get_ready_beside_a_hole() {
 #[test]
 fn a_part_of_a_lost_log_that_comes_back_from_a_backup_is_read() {
     assert_holds("1616 wipe-keepers:6 accept-loss:6 restore-notaries:9");
+}
+
+#[test]
+fn an_accepted_loss_keeps_the_writes_that_a_running_keeper_has() {
+    assert_holds("2 wipe-keepers:3 restore-one:4 accept-loss:3");
+    assert_holds("3 wipe-keepers:0 restore-one:1");
 }
 
 #[test]
