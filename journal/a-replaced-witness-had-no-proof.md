@@ -5,7 +5,7 @@ the owner's key had ended, and the confirmed writes in those blocks needed `--tr
 
 **Cause.** The notaries give a witness only [the rows that name it](a-key-ended-before-recover.md) among the first three holders. They cannot know what any other has.
 
-**Fix.** The owner does know. It sends its own certified row to each witness that keeps up and is not named. A released witness gets the next row too, after the few blocks that lead to it,
+**Fix.** The owner does know. It sends its own certified row to each witness that answers and is not named. A released witness gets the next row too, after the few blocks that lead to it,
 since no seal need have the block with which its copy ends. The witness checks the certificate, so a thief of the owner's key gains nothing, and saves the row for the survey.
 
 | not taken | why |
@@ -15,5 +15,5 @@ since no seal need have the block with which its copy ends. The witness checks t
 
 **Test.** `a_witness_has_the_proof_of_the_blocks_that_it_took_while_it_was_replaced`, which was expected to fail before.
 
-**Cost.** One certificate is checked and one file saved for each seal while a log has more than three witnesses that keep up. Release 0.4.0 drops the message.
-A witness that was released while it lagged gets no row.
+**Cost.** One certificate is checked and one file saved for each seal while a log has more than three witnesses. Release 0.4.0 drops the message.
+A spare that is shed under overload gets no further row.

@@ -91,8 +91,8 @@ pub enum Input {
     Announced(inquest_roster::Incarnation),
     /// From the notary, for the owner: the log has left a branch of this time that the node saw sealed.
     RolledBack(LostSpan),
-    /// From the notary of a retired node, for the witness: the node's row in a seal that it has seen.
-    OwnRow(Arc<inquest_check::seal::Excerpt>),
+    /// From the notary, for the witness: each row that the node starts with, and its own once it is retired.
+    SavedRow(Arc<inquest_check::seal::Excerpt>),
     /// From the witness, for the auditor.
     Grown(Grown),
 }
@@ -104,7 +104,7 @@ impl Input {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
             Self::AcceptLoss(..) | Self::RolledBack(_) | Self::Connected(_) => &[Role::Owner],
-            Self::Seal(_) | Self::OwnRow(_) => &[Role::Witness],
+            Self::Seal(_) | Self::SavedRow(_) => &[Role::Witness],
             Self::Announced(_) => &[Role::Witness, Role::Notary],
             Self::Grown(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),

@@ -34,6 +34,7 @@ impl Message {
                 | Self::Copy(CopyMessage::Adopt(_) | CopyMessage::Fetched(..))
                 | Self::Copy(CopyMessage::Lacking(..) | CopyMessage::Pages(..))
                 | Self::Copy(CopyMessage::Tail(Some(_)) | CopyMessage::Stray(_))
+                | Self::Copy(CopyMessage::SealedStray(_))
         )
     }
 

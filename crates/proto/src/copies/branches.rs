@@ -4,7 +4,7 @@ use std::iter::successors;
 use std::ops::Range;
 
 use inquest_log::Head;
-use inquest_roster::{NotedHead, Rosters, Signed, Time};
+use inquest_roster::{NotedHead, Rosters, Signed, Time, encode};
 use inquest_store::LogStore;
 
 /// How many runs of blocks below a gap are looked at.
@@ -44,6 +44,7 @@ pub(crate) fn noted_heads(store: &LogStore, rosters: &Rosters) -> Vec<Signed<Hea
 pub(crate) fn is_noted(rosters: &Rosters, head: &Signed<Head>) -> bool {
     let mut notes = rosters.noted_heads(head.signer);
     notes.any(|(noted, closed)| closed == head.body.closed && noted == NotedHead::of(head))
+        || rosters.left_branches(head.signer).any(|it| it.head == encode(head))
 }
 
 /// The first of the block `numbers` that is not `is_before`, which must hold for a prefix of them.

@@ -15,8 +15,10 @@ pub(crate) fn extension(store: &LogStore, head: &Head, sealed: u64) -> Read<Exte
 
 /// Whether the `pages` show that the log of `later` begins with that of `earlier`.
 pub(crate) fn leads_to(earlier: &Head, later: &Head, pages: &dyn Pages) -> bool {
-    let extension = Log::new(later, pages).extension(earlier.blocks);
-    extension.is_ok_and(|it| it.proves(Some(earlier), later))
+    let log = Log::new(later, pages);
+    // Release 0.4.0 gives and takes only an extension, which needs a page of each recent block.
+    log.extension(earlier.blocks).is_ok_and(|it| it.proves(Some(earlier), later))
+        || log.begins_with(earlier) == Ok(true)
 }
 
 /// Proves the notes of `head` against `row`. Without that the head is sealed all the same.

@@ -34,7 +34,9 @@ impl Fetch {
         rosters: &Rosters,
         sealed: Option<Head>,
     ) -> Option<Vec<SignedBlock>> {
-        let label = store.label(store.last_before(self.head.blocks.checked_sub(1)?)?)?;
+        let aside = store.label_of(&self.head).filter(|_| !store.has(&self.head));
+        let stored = || store.label(store.last_before(self.head.blocks.checked_sub(1)?)?);
+        let label = aside.and_then(|it| store.label_of(&it.previous)).or_else(stored)?;
         let last = SignedBlock { label, pages: Vec::new() };
         if rosters.later_keys(self.owner, last.label.head.roster_version).is_empty() {
             return Some(vec![last]);

@@ -82,8 +82,11 @@ pub enum CopyMessage {
     FetchPages(Fetch, Vec<PageRef>),
     /// The first of those that were asked for, and what the sender has of it and of the next few.
     Pages(Fetch, Option<PageRef>, Vec<Option<Packed>>),
-    /// "You are no longer among my first holders, and this seals what you have." Release 0.4.0 drops it.
+    /// "This may seal what you have." For a witness that is being replaced, and for a keeper beside a hole.
+    /// Release 0.4.0 drops it.
     Sealed(Arc<Excerpt>),
+    /// "I keep blocks under a former key of yours, and this seals one." That release drops this too.
+    SealedStray(Arc<Excerpt>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,7 +141,7 @@ impl CopyMessage {
     pub fn is_for_owner(&self) -> bool {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
-            Self::Claimed(..) | Self::Stray(_) => true,
+            Self::Claimed(..) | Self::Stray(_) | Self::SealedStray(_) => true,
             Self::Fetched(fetch, _) | Self::Pages(fetch, ..) => fetch.recovering,
             _ => false,
         }

@@ -353,7 +353,7 @@ impl Replicator {
                 candidate.enlist(now, self.head.blocks);
                 spares_from = self.spares_from(now);
             } else if surplus && !self.promise.names(candidate.node) {
-                if candidate.keeps_up() && self.head.blocks > self.sealed.blocks {
+                if !candidate.is_long_silent() && self.head.blocks > self.sealed.blocks {
                     self.parting.insert(candidate.node, self.head.blocks);
                 }
                 candidate.release(now);

@@ -190,8 +190,8 @@ impl Witness {
                 return self.with_replica(from, now, out, Replica::released);
             }
             CopyMessage::Sealed(excerpt) => {
-                return self.with_replica(from, now, out, |replica, context| {
-                    replica.sealed(&excerpt, context);
+                return self.with_replica(excerpt.node, now, out, |replica, context| {
+                    replica.sealed(excerpt, context);
                 });
             }
             CopyMessage::Fetched(fetch, blocks) => {
@@ -303,10 +303,15 @@ impl Witness {
         (self.next_upkeep, self.next_seal_request) = (Time(0), Time(0));
     }
 
-    pub(crate) fn note_own_row(&mut self, excerpt: Arc<Excerpt>) {
-        if let Some(replica) = self.replicas.get_mut(&self.me) {
-            replica.note_own_row(excerpt);
-        }
+    pub(crate) fn note_saved_row(
+        &mut self,
+        now: Time,
+        excerpt: Arc<Excerpt>,
+        out: &mut Vec<WitnessOutput>,
+    ) {
+        self.with_replica(excerpt.node, now, out, |replica, context| {
+            replica.note_saved_row(excerpt, context)
+        });
     }
 
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
@@ -395,6 +400,9 @@ impl Witness {
             if shown.is_some() && !may_show {
                 return;
             }
+            let held =
+                self.replicas.get(&fetch.owner).and_then(Replica::held_row).filter(|_| may_show);
+            out.extend(held.map(|it| WitnessOutput::Send(from, CopyMessage::Sealed(it))));
             out.push(WitnessOutput::Send(from, CopyMessage::Lacking(fetch, shown.map(Box::new))));
         }
         let goes_on =

@@ -147,8 +147,8 @@ impl Life {
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage) {
         let Keeper { replicator, signer, outbox, .. } = &mut self.keeper;
         match message {
-            CopyMessage::Stray(_) if self.unannounced > 0 => {}
-            CopyMessage::Stray(_) | CopyMessage::Fetched(..) => {
+            CopyMessage::Stray(_) | CopyMessage::SealedStray(_) if self.unannounced > 0 => {}
+            CopyMessage::Stray(_) | CopyMessage::SealedStray(_) | CopyMessage::Fetched(..) => {
                 self.salvage.receive(now, from, message, signer)
             }
             _ => replicator.receive(now, from, message, outbox),

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
+use inquest_check::seal::Excerpt;
 use inquest_check::{Cluster, Evidence, Seal};
 use inquest_roster::{Hash, Time};
 use inquest_seal::{Notary, NotaryOutput, Save, Saved, Sealing};
@@ -104,6 +105,8 @@ impl NotaryMachine {
             None if now.steady < self.start_at => return Ok(()),
             None => {
                 let running = self.start(now)?;
+                let witnessed = running.notary.sealing().witnessed;
+                out.extend(witnessed.iter().chain(running.notary.seen()).map(saved_row));
                 self.running.insert(running)
             }
         };
@@ -113,9 +116,7 @@ impl NotaryMachine {
         if self.credentials.cluster.roster().is_retired(self.credentials.me)
             && !std::mem::replace(&mut self.has_told_own_row, true)
         {
-            out.extend(
-                running.notary.seen().map(|seen| Output::Local(Input::OwnRow(seen.clone()))),
-            );
+            out.extend(running.notary.seen().map(saved_row));
         }
         let mut said = NotaryOutput::default();
         match input {
@@ -283,4 +284,8 @@ fn remembering(cluster: &Cluster) -> Arc<Cluster> {
 
 fn journal_base(base: &[u8]) -> Hash {
     Hash::of("notary base", base)
+}
+
+fn saved_row(seen: &Arc<Excerpt>) -> Output {
+    Output::Local(Input::SavedRow(seen.clone()))
 }

@@ -249,7 +249,7 @@ impl Owner {
                 }
             }
             Input::WantSeal => self.reporter.fetch_seal(now.steady, &mut self.reporter_outputs),
-            Input::Seal(_) | Input::Announced(_) | Input::OwnRow(_) | Input::Grown(_) => {}
+            Input::Seal(_) | Input::Announced(_) | Input::SavedRow(_) | Input::Grown(_) => {}
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ impl Machine for Witness {
             }
             Input::Seal(seal) => self.seal(now.steady, seal, &mut outputs),
             Input::Announced(incarnation) => self.note_announced(incarnation),
-            Input::OwnRow(excerpt) => self.note_own_row(excerpt),
+            Input::SavedRow(excerpt) => self.note_saved_row(now.steady, excerpt, &mut outputs),
             Input::Cluster(cluster) => self.set_cluster(cluster),
             _ => {}
         }

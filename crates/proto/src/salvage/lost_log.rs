@@ -10,7 +10,6 @@ use inquest_log::{Head, Log, Read, Unread};
 use inquest_roster::{NodeId, Rosters, Signed, Time, decode};
 use inquest_store::LogStore;
 
-use super::branch::is_genuine;
 use crate::NEVER;
 use crate::copies::{CopyMessage, Fetch, Outbox};
 
@@ -77,6 +76,7 @@ impl LostLog {
         &mut self,
         keeper: NodeId,
         head: &Signed<Head>,
+        is_genuine: impl FnOnce() -> bool,
         store: &LogStore,
         rosters: &Rosters,
     ) {
@@ -89,9 +89,10 @@ impl LostLog {
             && retained.contains(&head.body.closed)
             && listed.all(|it: Signed<Head>| it.body.closed < head.body.closed)
             && Log::new(&end, &store.in_passing()).begins_with(&head.body).is_err()
-            && is_genuine(rosters, store.owner(), head)
-            && self.unlisted.replace(keeper).is_none()
+            && self.unlisted.is_none()
+            && is_genuine()
         {
+            self.unlisted = Some(keeper);
             let name = rosters.latest().name(keeper);
             tracing::warn!(
                 "{name} has a part of this node's lost log; to keep it, run `inquest recover --restored`"

@@ -120,7 +120,17 @@ impl Salvage {
                 self.branches.insert(from, Branch::new(head.body, self.was_own(from, &head), now));
             }
             CopyMessage::Stray(head) => {
-                self.lost_log.shown(from, &head, &self.store, &self.rosters)
+                let is_genuine = || branch::is_genuine(&self.rosters, self.store.owner(), &head);
+                self.lost_log.shown(from, &head, is_genuine, &self.store, &self.rosters)
+            }
+            CopyMessage::SealedStray(excerpt) => {
+                let Self { rosters, store, .. } = self;
+                let is_vouched =
+                    || excerpt.has_correct_signer(rosters) && excerpt.verify(rosters).is_ok();
+                if let Some(row) = excerpt.row.as_ref().filter(|it| it.head.signer == store.owner())
+                {
+                    self.lost_log.shown(from, &row.head, is_vouched, store, rosters);
+                }
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 let given = blocks.first().map(|block| *block.head());

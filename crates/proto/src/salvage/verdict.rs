@@ -96,7 +96,7 @@ impl<'a> Since<'a> {
     /// None if the whole log has been lost since, so that nothing tells which keys were written again.
     pub fn read(log: Log<'a>, branch: &'a Branch) -> Read<Option<Self>> {
         let head = *log.head();
-        let whole_from = branch.start().plus_ms(u64::from(branch.is_lost_log));
+        let whole_from = branch.start().plus_ms(u64::from(branch.left_at().is_some()));
         if log.loss_before(head.closed)? >= Some(whole_from) {
             return Ok(None);
         }

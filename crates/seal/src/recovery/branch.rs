@@ -111,7 +111,13 @@ impl<'a> Branch<'a> {
 
     /// The latest head of a copy that is known to be its owner's, although the key may be a thief's now.
     pub fn vouched_in(&self, copy: &'a KnownCopy) -> Option<&'a Signed<Head>> {
-        let tail = self.orders.trusted_tails.contains(&self.log.node).then_some(&copy.tail);
+        let is_under_a_seal = |other: &KnownCopy| {
+            other.has(&copy.tail.body) == Some(true)
+                && self.sealed_in(other).any(|it| it.body.blocks > copy.tail.body.blocks)
+        };
+        let is_trusted = self.orders.trusted_tails.contains(&self.log.node);
+        let tail =
+            (is_trusted || self.log.copies.iter().any(is_under_a_seal)).then_some(&copy.tail);
         tail.or_else(|| self.sealed_in(copy).max_by_key(|head| head.body.blocks))
     }
 

@@ -66,7 +66,15 @@ impl History<'_> {
     pub fn left_branches(&self, branch: &Branch) -> Vec<LeftBranch> {
         let (rosters, node, copies) = (&self.survey.rosters, branch.log.node, &branch.log.copies);
         let left = |copy| {
-            let LostSpan { from, until } = self.other_branch(branch, copy)?;
+            // Above a hole, nothing may show whether sealed blocks follow the log or part from it.
+            let beyond = || {
+                let head =
+                    branch.vouched_in(copy).filter(|it| it.body.blocks > branch.head().blocks)?;
+                let is_unlinked = copy.has(&branch.head()).is_none();
+                is_unlinked
+                    .then(|| LostSpan { from: branch.head().closed, until: head.body.closed })
+            };
+            let LostSpan { from, until } = self.other_branch(branch, copy).or_else(beyond)?;
             let is_own = |it: &&Signed<Head>| branch.is_listed(it) && it.body.closed == until;
             let head = Some(&copy.tail).filter(is_own).or(branch.vouched_in(copy))?;
             let keepers = copies.iter().filter(|it| it.has(&head.body) == Some(true));

@@ -73,9 +73,12 @@ impl LogStore {
         own.or_else(|| self.branches().find_map(|branch| branch.stored_of(head)))
     }
 
-    pub(super) fn label_of(&self, head: &Head) -> Option<Label> {
+    /// Of the block that ends in `head`, be it stored or aside.
+    pub fn label_of(&self, head: &Head) -> Option<Label> {
         let number = head.blocks.checked_sub(1)?;
-        let mut rivals = self.label(number).into_iter().chain(self.labels_aside_at(number));
+        let frames = self.frames_aside(number..=number).into_iter();
+        let aside = frames.filter_map(|frame| self.read(number, |it| it.label_at(frame, number)));
+        let mut rivals = self.label(number).into_iter().chain(aside);
         rivals.find(|label| label.head.body.root == head.root)
     }
 

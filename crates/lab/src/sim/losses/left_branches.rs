@@ -197,8 +197,15 @@ fn an_owners_newer_disk_that_is_put_back_leaves_the_earlier_past_whole() {
 
     trial.world.host(owner).backup = Some(newer);
     trial.world.act(Action::Stop(owner, Stop::Restore));
+    trial.world.meddler = Box::new(move |_, to, message| match message {
+        Message::Copy(CopyMessage::Fetched(fetch, _)) if to == owner && !fetch.recovering => None,
+        other => Some(other),
+    });
     trial.world.start(owner);
-    trial.run(20_000);
+    trial.run(5_000);
+    assert!(!copy(&trial.world, owner, owner).unwrap().is_complete());
+    trial.world.meddler = Box::new(|_, _, message| Some(message));
+    trial.run(40_000);
     assert!(trial.answers(written, &[])[0].complete, "{:?}", trial.admitted_spans(owner));
     trial.assert_nothing_is_lost();
 }

@@ -131,6 +131,42 @@ fn the_lost_log_of_a_retired_node_is_a_permanent_gap() {
 }
 
 #[test]
+fn a_sealed_part_of_a_lost_log_is_read_although_its_key_has_ended() {
+    assert_holds("2405 retire:8 wipe-keepers:6 rotate:6");
+    assert_holds("7735 wipe-keepers:3 restore-one:3 retire:3");
+    assert_holds("510006 wipe-keepers:8 quarantine:8 restore-one:9");
+    assert_holds("510153 wipe-keepers:9 restore-one:1 rebuild:9");
+}
+
+#[test]
+fn the_proof_of_a_copy_outlasts_that_copy() {
+    assert_holds("711701 add:7 restore-most:7 quarantine:7 kill:7");
+}
+
+#[test]
+fn a_hole_under_a_former_key_costs_no_sealed_block_beside_it() {
+    assert_holds("2637 recover-with-times:7 damage:0 restore-beside-stale-disks:9 rebuild:0");
+    assert_holds(
+        "700228 recover-naming-one:2 quarantine:4 restore-beside-late-disk:2 quarantine:2",
+    );
+    assert_holds("714850 quarantine:8 restore-notaries:5 quarantine:5 compact:8 replace-disks:5");
+}
+
+#[test]
+fn the_writes_below_a_damaged_block_that_is_aside_return() {
+    assert_holds(
+        "700443 expire:4 racks:4 damage:4 quarantine:6 restore-leaving-it-down:3 expire:5",
+    );
+}
+
+#[test]
+fn a_branch_that_goes_on_from_the_end_of_a_lost_log_returns() {
+    assert_holds(
+        "704647 restore-beside-late-disk:0 recover-forgetting:2 wipe-keepers:9 accept-loss:9",
+    );
+}
+
+#[test]
 fn keepers_look_for_a_log_whose_row_an_era_brings_back() {
     assert_holds("700033 restore-notaries:1 wipe:3 retire:3 quarantine:1 wipe-keepers:4");
 }

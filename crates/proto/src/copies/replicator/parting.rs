@@ -14,7 +14,7 @@ use crate::copies::{CopyMessage, Outbox};
 
 const MAX_FURTHER_BLOCKS: usize = 4;
 
-/// For each witness that was released while it kept up, the length of the log at that time.
+/// For each witness that was released, the length of the log at that time.
 pub(super) type Parting = BTreeMap<NodeId, u64>;
 
 impl Replicator {
@@ -25,7 +25,7 @@ impl Replicator {
         if std::mem::replace(&mut self.proven, head.blocks) == head.blocks {
             return;
         }
-        let enlisted = self.candidates.iter().filter(|it| it.keeps_up());
+        let enlisted = self.candidates.iter().filter(|it| it.is_enlisted() && !it.is_long_silent());
         let mut lengths = self.parting.clone();
         lengths.extend(enlisted.map(|it| (it.node, head.blocks)));
         row.holders.iter().take(COPIES).for_each(|named| _ = lengths.remove(named));

@@ -1,6 +1,7 @@
-//! Keeps the last certified row that an owner has given to a witness which the row does not name.
+//! Keeps a certified row whose head this copy has, where the rows that the notaries give would not do.
 //!
-//! After a rollback, it shows the [survey](crate::survey) that the copy was sealed.
+//! Those name a replaced witness no longer, and they run ahead of a disk from a backup. After a rollback
+//! or a loss, this one shows the [survey](crate::survey) that the copy was sealed.
 
 use std::sync::Arc;
 
@@ -12,30 +13,62 @@ use super::Context;
 
 /// The pause after one that fails, since each costs the check of a certificate.
 const DISTRUST_MS: u64 = 500;
+/// Most copies catch up this soon after a start, and then no write is needed.
+const CATCH_UP_MS: u64 = 3_000;
 
-#[derive(Default)]
 pub(crate) struct HeldRow {
-    /// The time of the last seal that this process has saved.
-    sealed_at: Time,
+    pub excerpt: Option<Arc<Excerpt>>,
+    /// One that the node started with, when that was, and how many blocks the copy had then.
+    at_start: Option<(Arc<Excerpt>, Time, u64)>,
     distrusted_until: Time,
 }
 
 impl HeldRow {
-    pub fn load(store: &LogStore) -> Option<Arc<Excerpt>> {
-        decode(&store.held_row().inspect_err(|error| tracing::error!("{error}")).ok()??).ok()
+    pub fn load(store: &LogStore) -> Self {
+        let bytes = store.held_row().inspect_err(|error| tracing::error!("{error}"));
+        let excerpt = bytes.ok().flatten().and_then(|bytes| decode(&bytes).ok());
+        Self { excerpt, at_start: None, distrusted_until: Time(0) }
     }
 
-    pub(super) fn keep(&mut self, excerpt: &Excerpt, store: &LogStore, context: &Context) {
-        let is_news = excerpt.header.time > self.sealed_at && context.now >= self.distrusted_until;
-        if !is_news || excerpt.row.as_ref().is_none_or(|row| !store.has(&row.head.body)) {
+    pub(super) fn start_with(&mut self, excerpt: Arc<Excerpt>, store: &LogStore, now: Time) {
+        if is_held(&excerpt, store) {
+            self.at_start = Some((excerpt, now, blocks(store)));
+        }
+    }
+
+    /// Call it about once a second.
+    pub(super) fn tend(&mut self, store: &LogStore, context: &Context) {
+        self.at_start.take_if(|(.., then)| {
+            *then != blocks(store) && store.is_complete() && store.given_up().is_empty()
+        });
+        let row = context.last_seal().and_then(|seal| seal.row(store.owner()));
+        let is_behind = |(_, since, then): &mut (_, Time, u64)| {
+            context.now.ms_since(*since) >= CATCH_UP_MS
+                && row.is_some_and(|it| it.head.body.blocks > *then)
+        };
+        if let Some((excerpt, ..)) = self.at_start.take_if(is_behind) {
+            self.keep(excerpt, store, context);
+        }
+    }
+
+    pub(super) fn keep(&mut self, excerpt: Arc<Excerpt>, store: &LogStore, context: &Context) {
+        let is_news = self.excerpt.as_ref().is_none_or(|it| it.header.time < excerpt.header.time);
+        if !is_news || context.now < self.distrusted_until || !is_held(&excerpt, store) {
             return;
         }
         if excerpt.verify(context.cluster.rosters()).is_err() {
             return self.distrusted_until = context.now.plus_ms(DISTRUST_MS);
         }
-        self.sealed_at = excerpt.header.time;
-        if let Err(error) = store.keep_held_row(&encode(excerpt)) {
+        if let Err(error) = store.keep_held_row(&encode(self.excerpt.insert(excerpt))) {
             tracing::error!("{error}");
         }
     }
+}
+
+fn is_held(excerpt: &Excerpt, store: &LogStore) -> bool {
+    excerpt.row.as_ref().is_some_and(|row| store.has(&row.head.body))
+}
+
+fn blocks(store: &LogStore) -> u64 {
+    store.head().map_or(0, |tail| tail.body.blocks)
 }

@@ -70,7 +70,9 @@ pub(super) fn fill(
     let tail = store.head().ok_or(Refusal::NotGenuine)?.body;
     let above = store.label(fetch.head.blocks).map_or(tail, |next| next.previous);
     let is_extended = above.root == fetch.head.root;
-    if !is_extended && is_under(store, &tail, first) == Some(false) {
+    let may_be_under =
+        || fetch.head.blocks < tail.blocks && is_under(store, &tail, first) != Some(false);
+    if !is_extended && !may_be_under() {
         return Err(Refusal::NotGenuine);
     }
     let replaced = blocks.iter().filter(|block| disagrees(store, block.head()));

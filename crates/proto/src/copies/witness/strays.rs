@@ -3,6 +3,9 @@
 //! Only the owner can tell what is abandoned, and it may be down or be rolled back again. So it is
 //! shown them ever more seldom, for as long as they are kept.
 
+use std::sync::Arc;
+
+use inquest_check::seal::Excerpt;
 use inquest_log::Head;
 use inquest_roster::{Signed, Time};
 use inquest_store::LogStore;
@@ -31,7 +34,13 @@ pub(super) struct Strays {
 impl Strays {
     /// The tail and its incarnation's earlier runs may be strays too, unless the owner's latest known
     /// incarnation `is_extending` it.
-    pub fn show(&mut self, store: &LogStore, is_extending: bool, context: &mut Context) {
+    pub fn show(
+        &mut self,
+        store: &LogStore,
+        is_extending: bool,
+        held: Option<&Arc<Excerpt>>,
+        context: &mut Context,
+    ) {
         if self.aside.0 != store.count_aside() {
             self.aside = (store.count_aside(), store.ends_aside());
         }
@@ -44,17 +53,24 @@ impl Strays {
         // Under a former key, the owner takes no other head.
         let rosters = context.cluster.rosters();
         let version = rosters.latest().version;
-        if heads.iter().any(|head| rosters.is_rotated(head.signer, head.roster_version, version)) {
+        let has_former_key =
+            heads.iter().any(|head| rosters.is_rotated(head.signer, head.roster_version, version));
+        if has_former_key {
             if self.noted.0 != version {
                 self.noted = (version, noted_heads(store, rosters));
             }
             heads.extend(self.noted.1.iter().rev().take(MAX_SHOWN).cloned());
         }
+        let held = held.filter(|it| has_former_key && is_cut_off(it, store));
         let heads = (rosters.era_of(version), heads);
         if heads != self.shown {
             (self.shown, self.pause_ms) = (heads, FIRST_PAUSE_MS);
         } else if context.now >= self.next_showing {
-            self.pause_ms = (2 * self.pause_ms).min(MAX_PAUSE_MS);
+            self.pause_ms = (2 * self.pause_ms).min(if held.is_some() {
+                MAX_PAUSE_MS / 4
+            } else {
+                MAX_PAUSE_MS
+            });
         } else {
             return;
         }
@@ -62,5 +78,15 @@ impl Strays {
         for head in &self.shown.1 {
             context.send(store.owner(), CopyMessage::Stray(head.clone()));
         }
+        if let Some(held) = held {
+            context.send(store.owner(), CopyMessage::SealedStray(held.clone()));
+        }
     }
+}
+
+/// Whether no block of a later incarnation follows the row's head without a gap.
+fn is_cut_off(held: &Excerpt, store: &LogStore) -> bool {
+    held.row.as_ref().zip(store.head()).is_some_and(|(row, tail)| {
+        row.head.incarnation == tail.incarnation || row.head.body.blocks < store.whole_from()
+    })
 }
