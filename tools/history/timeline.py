@@ -188,8 +188,12 @@ class Timeline:
         machine, due = self.setup.machines[node], instant + SEALING_S
         if not self.has_quorum(machine, due, due):
             due = min((fault.end for fault in self.during(due, due)), default=due)
-        begun = (backs for fault, backs in self.recoveries if fault.start <= due)
-        return any(left <= backs.get(node, -inf) for backs in begun)
+        return any(
+            node in self.nodes_of(fault.targets)
+            or not self.has_quorum(machine, fault.start, fault.end)
+            for fault, backs in self.recoveries
+            if fault.start <= due and left <= backs.get(node, -inf)
+        )
 
     @cached_property
     def losses(self) -> dict[str, float]:
