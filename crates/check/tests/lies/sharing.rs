@@ -1,6 +1,6 @@
 //! A walk that takes over the findings of others still gives the answer that its proof gives.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 
 use inquest_check::seal::{LossKind, SealedLoss};
@@ -113,7 +113,7 @@ fn a_verdict_that_waits_for_what_it_lacks_gives_the_same_answer() {
 }
 
 #[derive(Default)]
-struct PagesOnly(Mutex<HashMap<(NodeId, PageId), Hashed>>);
+struct PagesOnly(Mutex<HashMap<(NodeId, PageId), Hashed>>, Mutex<HashSet<Hash>>);
 
 impl Cache for PagesOnly {
     fn page(&self, log: NodeId, id: PageId) -> Option<Hashed> {
@@ -124,8 +124,8 @@ impl Cache for PagesOnly {
         self.0.lock().unwrap().extend(pages.iter().map(|it| ((log, it.packed().id), it.clone())));
     }
 
-    fn is_new(&self, _: Hash) -> bool {
-        true
+    fn is_new(&self, what: Hash) -> bool {
+        self.1.lock().unwrap().insert(what)
     }
 
     fn get(&self, _: Basis, _: &Task) -> Option<Kept> {
