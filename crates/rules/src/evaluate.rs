@@ -46,6 +46,12 @@ pub trait Facts {
     fn too_costly(&self) -> Option<Self::Error> {
         None
     }
+
+    /// Whether a key such as `N + 1` may be solved for `N`, in place of trying every row. That gives the same
+    /// candidates by other lookups, for which evidence and older proofs may lack the pages.
+    fn solves_sums(&self) -> bool {
+        false
+    }
 }
 
 impl Program {
@@ -104,8 +110,13 @@ impl Program {
             else {
                 continue;
             };
-            let own_plan =
-                (!pattern.is_exact()).then(|| rule.body.plan(bound, Start::Anywhere, Goal::Log));
+            let solved = match source.solves_sums() {
+                true => rule.body.solve_sums(bound, &mut solver.scratch.env),
+                false => Some(bound),
+            };
+            let Some(solved) = solved else { continue };
+            let own_plan = (!pattern.is_exact() || solved != bound)
+                .then(|| rule.body.plan(solved, Start::Anywhere, Goal::Log));
             let plan = own_plan.as_ref().unwrap_or(&rule.by_key_in_log);
             solver.solve(plan, |solver| candidates.push(solver.derivation()));
         }
@@ -213,6 +224,10 @@ impl<F: Facts> Source for Reader<'_, F> {
             let end = if self.spend(listing.len()) { listing.len() } else { 0 };
             Listed { unread: 0..end, listing }
         })
+    }
+
+    fn solves_sums(&self) -> bool {
+        self.facts.borrow().as_ref().is_ok_and(|facts| facts.solves_sums())
     }
 
     fn expect(&self, rows: &Probe, has: &Probe, rule: &Rule, env: &Env) {

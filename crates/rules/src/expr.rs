@@ -210,6 +210,26 @@ impl Expr {
         env.settle(slot, path, true).then_some(1 << slot)
     }
 
+    /// If it adds a known number to an open slot or takes one from it, binds that so that it gives the number in
+    /// `whole`. Returns what it has bound, or None if it cannot give that number.
+    pub fn solve_sum(&self, whole: Slot, bound: Slots, env: &mut Env) -> Option<Slots> {
+        let Self::Apply(function @ (Function::Add | Function::Subtract), parts) = self else {
+            return Some(0);
+        };
+        let is_sum = *function == Function::Add;
+        let (open, known) = match &parts[..] {
+            [open, known] if known.slots() & !bound == 0 => (open, known),
+            [known, open] if is_sum && known.slots() & !bound == 0 => (open, known),
+            _ => return Some(0),
+        };
+        let Some(slot) = open.open_slot(bound) else { return Some(0) };
+        let known = known.eval(env)?;
+        let (whole, known) = (read_int(env.get(whole)), read_int(env.at(known)));
+        let value =
+            env.push_int(if is_sum { whole.checked_sub(known) } else { whole.checked_add(known) }?);
+        env.settle(slot, value, true).then_some(1 << slot)
+    }
+
     pub fn slots(&self) -> Slots {
         match self {
             Self::Slot(slot) => 1 << slot,

@@ -106,6 +106,16 @@ impl Body {
             .any(|filter| matches!(filter.check, Check::Count { .. } | Check::Every { .. }))
     }
 
+    /// Adds to the `bound` slots those that follow from a sum or a difference among them. None if no value fits.
+    pub fn solve_sums(&self, bound: Slots, env: &mut Env) -> Option<Slots> {
+        self.filters.iter().try_rfold(bound, |bound, filter| match &filter.check {
+            Check::Let { slot, value } if bound >> slot & 1 == 1 => {
+                Some(bound | value.solve_sum(*slot, bound, env)?)
+            }
+            _ => Some(bound),
+        })
+    }
+
     /// Every atom, plain or not.
     pub fn reads(&self) -> impl Iterator<Item = (Role, &Atom)> {
         let plain = self.atoms.iter().enumerate().map(|(index, atom)| (Role::Plain(index), atom));

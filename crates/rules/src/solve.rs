@@ -21,6 +21,11 @@ pub(crate) trait Source {
 
     /// Says that `has` is about to be looked up for each of `rows`.
     fn expect(&self, _rows: &Probe, _has: &Probe, _rule: &Rule, _env: &Env) {}
+
+    /// See [`crate::Facts::solves_sums`].
+    fn solves_sums(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) trait Rows {

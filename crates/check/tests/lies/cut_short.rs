@@ -174,12 +174,18 @@ fn a_verdict_stops_comparing_at_its_limit_and_at_the_same_place_on_any_number_of
     }
 }
 
-/// The key of a send is computed, so each step lists every message before it.
+/// The key of a send cannot be solved for `N`, so each step lists every message before it.
 fn pings(steps: usize) -> (Stage, Question) {
-    let rules = "input start(peer: node). input peer(peer: node -> limit: int).
+    pings_with("max(N + 1, 1)", steps)
+}
+
+fn pings_with(next: &str, steps: usize) -> (Stage, Question) {
+    let rules = &format!(
+        "input start(peer: node). input peer(peer: node -> limit: int).
         message ping(peer: node, n: int).
         rule first: ping(Peer, 0) :- start(Peer).
-        rule next: ping(Peer, N + 1) :- ping(Peer, N), peer(Peer, Limit), N < Limit.";
+        rule next: ping(Peer, {next}) :- ping(Peer, N), peer(Peer, Limit), N < Limit."
+    );
     let mut stage = Stage::of(2, rules, &[]);
     for (node, peer) in [(0, 1), (1, 0)] {
         stage.put(node, &format!("peer(r-{peer}, {steps})"));
@@ -218,6 +224,14 @@ fn a_question_whose_findings_grow_with_its_square_ends_in_a_gap() {
     let answer = limited(&stage, &question, |job| job.list_at_most(5 * STEPS));
     assert!(!answer.complete && answer.vertices.len() > 4);
     assert_only_lacks_what_is_too_large(&answer);
+}
+
+#[test]
+fn a_step_that_counts_on_lists_only_the_message_before_it() {
+    for next in ["N + 1", "1 + N"] {
+        let (stage, question) = pings_with(next, 40);
+        assert!(limited(&stage, &question, |job| job.list_at_most(5 * 40)).is_clean());
+    }
 }
 
 #[test]

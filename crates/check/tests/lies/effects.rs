@@ -151,7 +151,7 @@ fn a_long_chain_is_checked_whole_with_work_in_step_with_it() {
     assert!(long < 6 * short, "{short} and {long}");
 }
 
-/// To check a send, the replay tries each earlier receive, since it cannot solve `M = N + 1` for `N`.
+/// Four times the chain takes 5.6 times the work. Each receive still searches the index of all sends.
 #[test]
 #[should_panic(expected = "the work grows faster")]
 fn known_issue_the_work_for_a_counting_chain_grows_in_step_with_it() {

@@ -123,6 +123,10 @@ impl At<'_> {
 }
 
 impl Source for At<'_> {
+    fn solves_sums(&self) -> bool {
+        true
+    }
+
     type Rows<'a>
         = Listed<'a>
     where

@@ -158,6 +158,10 @@ impl Swap {
 impl Facts for Swapped<'_, '_> {
     type Error = Unread;
 
+    fn solves_sums(&self) -> bool {
+        !self.state.view.cluster.is_proof_before(5)
+    }
+
     fn matching(&mut self, pattern: &Pattern) -> Read<Rows> {
         let others = &self.others;
         let kept = self.state.rows(pattern)?.iter().filter(|row| !others.contains_key(row.1.key()));
