@@ -256,3 +256,35 @@ fn a_route_that_was_replaced_during_a_hold_is_no_cause_of_the_send() {
     assert!(answer.vertices.iter().any(|it| it.id == replaced));
     assert!(!answer.vertex(1, Kind::Send).causes.contains(&replaced));
 }
+
+#[test]
+fn a_value_that_a_pin_kept_out_was_held_up() {
+    let rules = "
+        input want(repo: text -> sha: int). input pin(repo: text -> sha: int). derived live(repo: text -> sha: int).
+        rule free: live(R, S) :- want(R, S), not pin(R, _). rule pinned: live(R, S) :- pin(R, S).";
+    let mut stage = Stage::of(2, rules, &[]);
+    for input in ["want(web, 1)", "pin(web, 1)", "want(web, 2)"] {
+        stage.put(0, input);
+        stage.wait(8);
+    }
+    stage.retract(0, "pin(web, 1)");
+    stage.wait(1);
+    assert_eq!(longest(&stage, 0, "live(web)"), ("r-0".into(), WaitKind::Held, 8));
+}
+
+#[test]
+fn what_arrived_with_a_value_of_no_use_was_held_up_until_the_next() {
+    let rules = "
+        input cert(-> until: int). input site(name: text). input client(peer: node). input clock(-> now: int).
+        message hello(peer: node, site: text -> until: int). derived secure(site: text).
+        rule greet: hello(C, S, U) :- client(C), site(S), cert(U).
+        rule trust: secure(S) :- hello(_, S, U), clock(T), T < U.";
+    let mut stage = Stage::of(2, rules, &[]);
+    for (node, input) in
+        [(0, "client(r-1)"), (1, "clock(6)"), (0, "cert(5)"), (0, "site(new)"), (0, "cert(9)")]
+    {
+        stage.put(node, input);
+        stage.wait(4);
+    }
+    assert_eq!(longest(&stage, 1, "secure(new)"), ("r-0".into(), WaitKind::Held, 4));
+}

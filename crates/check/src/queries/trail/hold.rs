@@ -51,6 +51,8 @@ struct Rewind<'a> {
     view: &'a View<'a>,
     state: WhatIf<'a>,
     is_choice: bool,
+    /// Set if no other will do.
+    value: Option<Tuple>,
     /// The keys of the conditions on topic, but for those that were not ready in time.
     on_topic: BTreeSet<Key>,
     swaps: BTreeMap<Key, Swap>,
@@ -59,14 +61,17 @@ struct Rewind<'a> {
 }
 
 impl HoldQuery {
-    pub(super) fn read(&self, view: &View) -> Read<Option<Hold>> {
+    /// If a later step `has_refused` the value that this one replaced, that was as good as none.
+    pub(super) fn read(&self, view: &View, has_refused: bool) -> Read<Option<Hold>> {
         let (record, position) = (view.cause(self.position)?, self.position);
         let event = record.entry.event().filter(|event| event.present && position >= view.floor);
         let Some(event @ Event { tuple, cause, .. }) = event else { return Ok(None) };
         let (Cause::Rule { support, .. } | Cause::Choice { support, .. }) = cause else {
             return Ok(None);
         };
-        if self.topic.is_some() && !can_be_held_up(view, &record, event)? {
+        let needs_value =
+            self.topic.is_some() && !has_refused && !can_be_held_up(view, &record, event)?;
+        if needs_value && !view.cluster.since_checker(5, was_forbidden(view, &record, event))? {
             return Ok(None);
         }
         let end = view.search_start(self.until.minus_ms(1).min(record.time), record.time)?;
@@ -75,12 +80,18 @@ impl HoldQuery {
         let program = view.program_at(position)?;
         let keys =
             if is_choice { program.pattern_of(tuple) } else { program.pattern_of_key(tuple.key()) };
-        let on_topic = self.on_topic(view, support)?;
+        let mut on_topic = self.on_topic(view, support)?;
+        if let (true, &Cause::Rule { trigger, .. }) = (has_refused, cause)
+            && let Some(awaited) = tuple_in(&view.cause(trigger.min(position))?)
+        {
+            on_topic.remove(awaited.key());
+        }
         let Some(keys) = keys.filter(|_| !on_topic.is_empty()) else { return Ok(None) };
         let rewind = Rewind {
             view,
             state: WhatIf::new(view, program, keys, position),
             is_choice,
+            value: needs_value.then(|| tuple.clone()),
             on_topic,
             swaps: BTreeMap::new(),
             due: support.iter().copied().filter(|&cited| cited < position).collect(),
@@ -102,6 +113,9 @@ impl HoldQuery {
         };
         if self.topic.is_none() {
             return Ok(Some(hold));
+        }
+        if has_refused {
+            return Ok((self.until.ms_since(hold.since) >= RACE_MS).then_some(hold));
         }
         let reach = Reach { whole_key: true, only_last: true, snapshots: SNAPSHOTS_FOR_WHY };
         let span = hold.ready.position.max(view.floor)..position;
@@ -155,6 +169,24 @@ fn can_be_held_up(view: &View, record: &Record, event: &Event) -> Read<bool> {
     Ok(!support.contains(&trigger)
         && program.table(event.tuple.table()).is_some_and(|it| it.selects())
         && tuple_in(&old).is_some_and(|old| is_better(program, &event.tuple, old)))
+}
+
+/// Whether a value that replaced another was no candidate until a match of a `not` went.
+fn was_forbidden(view: &View, record: &Record, event: &Event) -> Read<bool> {
+    let Cause::Rule { trigger, ref support, replaces: Some(_), .. } = event.cause else {
+        return Ok(false);
+    };
+    let program = view.program_at(record.position)?;
+    let trigger =
+        view.cause(real_trigger(view, record)?.unwrap_or(trigger).min(record.position))?;
+    let ends_a_block = !support.contains(&trigger.position)
+        && trigger.step >= view.floor
+        && trigger.entry.event().is_some_and(|it| program.is_negated(it.tuple.table()));
+    let Some(keys) = program.pattern_of_key(event.tuple.key()).filter(|_| ends_a_block) else {
+        return Ok(false);
+    };
+    let candidates = program.evaluate(view.node(), &keys, &mut view.facts(trigger.step))?;
+    Ok(candidates.iter().all(|it| it.tuple != event.tuple))
 }
 
 impl Rewind<'_> {
@@ -218,7 +250,12 @@ impl Rewind<'_> {
         let all = self.swaps.values().chain(&swaps);
         let cited = match self.is_choice {
             true => self.state.is_allowed(all)?.then(Default::default),
-            false => self.state.winner(all)?.map(|it| it.support),
+            false => {
+                let winner = self.state.winner(all)?;
+                winner
+                    .filter(|it| self.value.iter().all(|value| it.tuple == *value))
+                    .map(|it| it.support)
+            }
         };
         let Some(cited) = cited else { return Ok(false) };
         self.view.pages.spend(cited.len() + self.swaps.len())?;

@@ -8,9 +8,12 @@ use itertools::Itertools;
 use super::Wait;
 use crate::TrailQuery;
 use crate::answer::WaitKind;
-use crate::queries::{Ban, Hold, HoldQuery, Period, RACE_MS, TrailFinding, is_better};
+use crate::queries::{
+    Ban, Hold, HoldQuery, Period, RACE_MS, Step, TrailFinding, is_appearance, is_better,
+};
 use crate::verdict::graph::Graph;
 use crate::verdict::trails::Trail;
+use crate::view::message_in;
 
 const HELD_BY_ANOTHER: &str = "the hold was lifted for a while, but something else was in the way; the time up to then is left out";
 
@@ -44,6 +47,12 @@ impl<'w> Graph<'w> {
             let is_own = index >= known;
             let was_blocked = is_lifted || is_own && self.was_unblocked(vertex);
             is_lifted = self.lifts_a_block(vertex, was_blocked) == Some(true);
+            if let Some(held) = is_own
+                .then(|| self.since_checker(5, |it| it.refused(wait, &above[..index]))?)
+                .flatten()
+            {
+                return Some((index, held));
+            }
             let held = match self.is_choice(vertex) {
                 true => is_own.then(|| self.banned(wait)).flatten(),
                 // Every tuple needs some input that came last. Only a window says that this one was awaited.
@@ -172,7 +181,9 @@ impl<'w> Graph<'w> {
         };
         let steps = trail.iter().copied().enumerate().rev().take_while(is_plain).skip(1);
         let steps = steps.collect_vec().into_iter();
-        let holds = steps.filter_map(|(index, at)| Some((index, self.hold(at, until, false)?)));
+        let holds = steps.filter_map(|(index, at)| {
+            Some((index, self.hold(at, until, false, TrailQuery::Hold)?))
+        });
         holds.filter(|it| it.1.since > since).max_by_key(|it| it.1.since)
     }
 
@@ -210,7 +221,7 @@ impl<'w> Graph<'w> {
 
     fn blocked(&mut self, wait: Wait<'w>) -> Option<Held<'w>> {
         let hold @ &Hold { ref ready, had_effect, since, ref bans, .. } =
-            self.hold(wait.vertex, wait.to, true)?;
+            self.hold(wait.vertex, wait.to, true, TrailQuery::Hold)?;
         let bans = &bans[bans.partition_point(|ban| ban.since > wait.to)..];
         let waits = self.waits_between(bans, since, wait, wait.vertex);
         let waits = waits.unwrap_or_else(|| vec![Wait { from: since, ..wait }]);
@@ -219,10 +230,35 @@ impl<'w> Graph<'w> {
         is_late.then_some(Held { ready, had_effect, waits, hold: Some(hold) })
     }
 
-    fn hold(&mut self, at: usize, until: Time, needs_topic: bool) -> Option<&'w Hold> {
+    /// For a step that replaced a value which had got no further than one of the steps `above` it.
+    fn refused(&mut self, wait: Wait<'w>, above: &[usize]) -> Option<Held<'w>> {
+        self.step_at(wait.vertex).filter(|it| it.is_flip && !self.was_unblocked(wait.vertex))?;
+        let passes_on = |it: &Step| it.is_flip || message_in(&it.record).is_some();
+        let &first = above
+            .iter()
+            .rfind(|&&at| self.is_choice(at) || !self.step_at(at).is_some_and(passes_on))?;
+        self.step_at(first)?.record.entry.event().filter(|it| is_appearance(it))?;
+        let hold = self.hold(wait.vertex, wait.to, true, TrailQuery::HoldOfValue)?;
+        let has_waited = self.earlier(first).iter().all(|it| it.time < hold.since);
+        let waits = vec![Wait { from: hold.since, ..wait }];
+        (has_waited && self.had_arrived_until() < Some(hold.since)).then_some(Held {
+            ready: &hold.ready,
+            had_effect: false,
+            waits,
+            hold: Some(hold),
+        })
+    }
+
+    fn hold(
+        &mut self,
+        at: usize,
+        until: Time,
+        needs_topic: bool,
+        query: fn(Box<HoldQuery>) -> TrailQuery,
+    ) -> Option<&'w Hold> {
         let position = self.step_at(at).filter(|step| step.rule.is_some())?.record.position;
         let topic = Some(self.step_at(self.root?)?.record.entry.key()?.0).filter(|_| needs_topic);
-        let query = TrailQuery::Hold(HoldQuery { position, until, topic }.into());
+        let query = query(HoldQuery { position, until, topic }.into());
         match self.trail_query(self.vertices[at].id.node(), query, Some(at))? {
             TrailFinding::Hold(hold) => hold.as_deref(),
             _ => None,
