@@ -91,6 +91,15 @@ impl<'w> Graph<'w> {
         self.was_mended(change, reset)?.then_some(reset)
     }
 
+    /// The same for the reset that set off its last change, if no application can have acted on that.
+    pub fn mended_reset(&mut self, change: &Transition, trail: &[usize]) -> Option<usize> {
+        let reset = self.direct_cause(trail).filter(|at| trail.last() == Some(at))?;
+        let is_plain = matches!(self.step_at(reset)?.record.entry, Entry::Reset { .. })
+            && self.first_doubt(trail).is_none();
+        let is_mended = |it: &mut Self| is_plain && it.was_mended(change, reset) == Some(true);
+        self.since_checker(5, is_mended)?.then_some(reset)
+    }
+
     /// The input at which a window's net change began, if that was undone before the change was over. While a key
     /// flaps, news is on its way at both ends, and trials rule nothing out.
     pub fn passing_input(&mut self, change: &Transition, trails: &[Trail]) -> Option<usize> {

@@ -1,5 +1,7 @@
 //! Questions about a window: how its ends differ, what was held up in it, and what is still lost.
 
+use std::collections::BTreeSet;
+
 use inquest_check::answer::{Kind, WaitKind};
 use inquest_check::{Answer, Subject};
 use inquest_roster::Time;
@@ -342,4 +344,30 @@ fn the_withdrawal_of_a_longer_prefix_that_would_have_come_is_a_cause() {
         causes(&since(&stage, subject, from)),
         [("r-1", Kind::Input, "link(r-0, 1)"), withdrawal]
     );
+}
+
+#[test]
+fn each_change_of_the_window_that_allowed_a_choice_is_a_cause() {
+    let rules = "
+        input commit(repo: text -> sha: int). input approve(repo: text, who: text -> sha: int). input freeze().
+        derived release(repo: text -> sha: int). choice rollout(repo: text -> sha: int). derived live(repo: text -> sha: int).
+        rule ready: release(R, S) :- commit(R, S), N = count approve(R, _, S), N >= 2.
+        allow roll: rollout(R, S) :- release(R, S), not freeze(). rule serve: live(R, S) :- rollout(R, S).";
+    let mut stage = Stage::of(2, rules, &[]);
+    stage.wait(1);
+    let from = stage.now;
+    let needed = ["approve(web, ann, 2)", "commit(web, 2)", "approve(web, bob, 2)"];
+    for input in needed.into_iter().chain(["freeze()", "approve(web, eve, 2)"]) {
+        stage.put(0, input);
+        stage.wait(6);
+    }
+    stage.retract(0, "freeze()");
+    stage.put(0, "rollout(web, 2)");
+    stage.wait(1);
+    for asked in ["live(web)", "rollout(web)"] {
+        let answer =
+            since(&stage, Subject::Burst { node: id(0), pattern: stage.pattern(asked) }, from);
+        let found = BTreeSet::from_iter(causes(&answer).into_iter().map(|it| it.2));
+        assert_eq!(found, needed.into_iter().chain(["freeze()", "rollout(web, 2)"]).collect());
+    }
 }

@@ -55,6 +55,7 @@ impl Played {
                     played.settle();
                     // A node that wakes ends its overdue block at once.
                     played.stage.close(0);
+                    played.renew_links();
                 }
                 Step::Wait(ms) => {
                     played.settle();
@@ -277,6 +278,15 @@ impl Played {
         if self.stage.has_sends_due(node) {
             self.stage.flush(node);
             peers.into_iter().for_each(|peer| self.stage.deliver(node, peer.index()));
+        }
+    }
+
+    /// Pauses in a row would otherwise outlast the hold time, and nothing here resets a link by itself.
+    fn renew_links(&mut self) {
+        for (from, to) in (0..self.case.nodes).cartesian_product(0..self.case.nodes) {
+            if self.stage.nodes[from].outgoing[to].is_some() {
+                self.stage.deliver(from, to);
+            }
         }
     }
 

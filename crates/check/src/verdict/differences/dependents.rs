@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::past::{Keys, Past, Unfit};
 use super::search::Place;
-use super::trials::End;
+use super::trials::{Change, End};
 use crate::queries::{Course, Period, QUIET_MS, RACE_MS, SETTLED_MS};
 use crate::verdict::graph::{Graph, Id};
 
@@ -152,7 +152,7 @@ impl Spread<'_, '_> {
         let (node, input) = self.input;
         let (place, tuple) =
             ((node, input.position), &input.entry.event().ok_or(Unfit::Unlike)?.tuple);
-        let (changed, is_undoing) = self.changed(place)?;
+        let (changed, is_undoing, began) = self.changed(place)?;
         let mut queue: VecDeque<_> =
             self.readers(node, tuple)?.into_iter().map(|it| (it, place, false)).collect();
         let (mut found, mut seen) = (Found::default(), HashSet::default());
@@ -193,7 +193,11 @@ impl Spread<'_, '_> {
                 };
                 let last = courses.get(key.key()).and_then(|course| {
                     let is_new = !is_undoing && course.last() != course.first.as_ref();
-                    course.turns.last().filter(|turn| is_new || turn.time >= input.time)
+                    course.turns.last().filter(|turn| {
+                        is_new
+                            || turn.time >= input.time
+                            || turn.time >= began && turn.tuple.is_none()
+                    })
                 });
                 // The same value can stand from a send that its sender has lost.
                 if last.is_some_and(|turn| turn.sent_at.is_some() && turn.time < input.time)
@@ -254,8 +258,9 @@ impl Spread<'_, '_> {
         Some(made.map(|it| (node, it.position)).collect())
     }
 
-    /// The keys that would have other values without the input, and whether that only undid a change.
-    fn changed(&mut self, input: Place) -> Result<(Changed, bool), Unfit> {
+    /// The keys that would have other values without the input, and whether that only undid a change. Also
+    /// the time of the first change to its own key that it raced, which may have made its removals for it.
+    fn changed(&mut self, input: Place) -> Result<(Changed, bool, Time), Unfit> {
         let mut trials = self.past.trials(self.graph, End::Last, usize::MAX)?;
         let Some(own) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
             return Ok(Default::default());
@@ -263,7 +268,13 @@ impl Spread<'_, '_> {
         let changed = trials.differences(&trials.set_of([own]));
         self.graph.spend(input.0, trials.spent() as usize);
         let changed = changed?.into_iter().map(|(node, key)| ((node, key.key().to_vec()), key));
-        Ok((changed.collect(), trials.changes()[own].is_undoing))
+        let Change { time, is_undoing, .. } = trials.changes()[own];
+        let mut times = trials.of_its_key(own).map(|it| trials.changes()[it].time);
+        Ok((
+            changed.collect(),
+            is_undoing,
+            times.find(|&it| time.ms_since(it) < RACE_MS).unwrap_or(time),
+        ))
     }
 
     /// Whether the last trial had these keys. If not, the next has them, and with an exact one what

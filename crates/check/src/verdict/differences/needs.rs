@@ -10,7 +10,7 @@ use inquest_roster::NodeId;
 use inquest_rules::{Cause, Model, Tuple};
 use itertools::Itertools;
 
-use super::past::{Past, Unfit};
+use super::past::{Keys, Past, Unfit};
 use super::search::Place;
 use super::trials::{End, Set, Trials, fingerprint};
 use crate::cap::Cap;
@@ -95,28 +95,34 @@ impl<'w> Graph<'w> {
         let program = self.program_at(node, input.time, Some(root))?;
         let records = records.iter().map(|&(_, node, it)| (node, it));
         let records = records.unique_by(|(node, it)| (*node, it.position)).collect_vec();
+        let keys = self.keys_for_trials(&records, root)?;
+        let period = Period { since: input.time.minus_ms(1), until: self.question.scope.to };
+        let asked = keys.iter().map(|(_, keys)| keys.clone()).unique().collect();
+        let mut past = Past::new(self, root, program, asked, period);
+        let unmoved =
+            past.read_all(self, keys).and_then(|()| self.try_once(&mut past, node, &records));
+        past.finish(self, unmoved).map_err(|_| self.could_not_rerun()).ok()?
+    }
+
+    /// The key of each record or, for a choice, what allows it.
+    pub(super) fn keys_for_trials(
+        &mut self,
+        records: &[(NodeId, &Record)],
+        under: usize,
+    ) -> Option<Vec<Keys>> {
         let mut keys = Vec::new();
-        for &(node, record) in &records {
+        for &(node, record) in records {
             let tuple = &record.entry.event()?.tuple;
             let read = match held(node, record) {
                 Some(_) => vec![self.cluster.latest_program().pattern_of_key(tuple.key())?],
                 None => {
-                    let program = self.program_at(node, record.time, Some(root))?;
+                    let program = self.program_at(node, record.time, Some(under))?;
                     program.read_for(node, &program.pattern_of_key(tuple.key())?)
                 }
             };
             keys.extend(read.into_iter().map(|keys| (node, keys)));
         }
-        let period = Period { since: input.time.minus_ms(1), until: self.question.scope.to };
-        let asked = keys.iter().map(|(_, keys)| keys.clone()).unique().collect();
-        let mut past = Past::new(self, root, program, asked, period);
-        let unmoved = past.take_notes(self).and_then(|_| {
-            keys.into_iter()
-                .map(|keys| past.read_upstream(self, keys))
-                .fold(Ok(()), Result::and)?;
-            self.try_once(&mut past, node, &records)
-        });
-        past.finish(self, unmoved).map_err(|_| self.could_not_rerun()).ok()?
+        Some(keys)
     }
 
     /// Each try at the verdict comes to the trials of the one before.
@@ -126,9 +132,6 @@ impl<'w> Graph<'w> {
         asked: NodeId,
         records: &[(NodeId, &'w Record)],
     ) -> Result<Unmoved, Unfit> {
-        if !self.wanted.is_empty() {
-            return Err(Unfit::Unread);
-        }
         past.take_stock(self);
         let places = records.iter().map(|(node, it)| (*node, it.position)).collect_vec();
         let sources =
@@ -199,19 +202,9 @@ impl<'w> Graph<'w> {
 impl<'w> Comparison<'w> {
     /// Whether the rules would have allowed a choice without the sources.
     fn allows_anyway(&mut self, node: NodeId, choice: &Record) -> Result<bool, Unfit> {
-        let tuple = &choice.entry.event().ok_or(Unfit::Unlike)?.tuple;
-        let later = self.trials.changes().iter().positions(|it| match it.place() {
-            Some((at, position)) if at == node => position >= choice.position,
-            _ => it.time > choice.time,
-        });
-        let later = self.trials.set_of(later);
+        let later = self.trials.since_record(node, choice);
         for undone in self.sources.iter().map(|it| it | &later).chain([later.clone()]) {
-            let mut left = self.trials.work_left();
-            let allowed = left;
-            let allows =
-                self.trials.without(&undone, |model, _| model.allows(node, tuple, &mut left))?;
-            self.trials.spend((allowed - left) as usize)?;
-            if !allows.map_err(|_| Unfit::TooLarge)? {
+            if !self.trials.allows(&undone, node, choice)? {
                 return Ok(false);
             }
         }

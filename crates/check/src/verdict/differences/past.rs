@@ -270,6 +270,13 @@ impl<'w> Past<'w> {
         Ok(())
     }
 
+    /// The same for several keys, after the notes. It fails while any finding is wanted.
+    pub fn read_all(&mut self, graph: &mut Graph<'w>, keys: Vec<Keys>) -> Result<(), Unfit> {
+        self.take_notes(graph)?;
+        keys.into_iter().map(|keys| self.read_upstream(graph, keys)).fold(Ok(()), Result::and)?;
+        graph.wanted.is_empty().then_some(()).ok_or(Unfit::Unread)
+    }
+
     pub fn courses(&mut self, graph: &mut Graph<'w>, keys: &Keys) -> Result<&'w Courses, Unfit> {
         self.courses_in(graph, keys, self.period)
     }

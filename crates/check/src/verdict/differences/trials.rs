@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
+use inquest_log::Record;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Changed, Checkpoint, Model, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
@@ -450,6 +451,23 @@ impl<'w> Trials<'w> {
         read: impl FnOnce(&Model<'w>, Checkpoint) -> T,
     ) -> Result<T, Unfit> {
         self.with_edits(undone, &[], read)
+    }
+
+    /// The changes from a record of some node on.
+    pub fn since_record(&self, node: NodeId, record: &Record) -> Set {
+        self.set_of(self.changes().iter().positions(|it| match it.place() {
+            Some((at, position)) if at == node => position >= record.position,
+            _ => it.time > record.time,
+        }))
+    }
+
+    /// Whether the rules would allow a choice without some changes.
+    pub fn allows(&mut self, undone: &Set, node: NodeId, choice: &Record) -> Result<bool, Unfit> {
+        let (tuple, allowed) = (&choice.entry.event().ok_or(Unfit::Unlike)?.tuple, self.work_left);
+        let mut left = allowed;
+        let allows = self.without(undone, |model, _| model.allows(node, tuple, &mut left))?;
+        self.spend((allowed - left) as usize)?;
+        allows.map_err(|_| Unfit::TooLarge)
     }
 
     /// The keys that would have other values without some changes.

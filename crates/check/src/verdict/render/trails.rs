@@ -66,10 +66,13 @@ impl Graph<'_> {
 
     fn with_other_prefixes(&self, paths: Vec<usize>) -> Vec<usize> {
         let beside = self.trails.bursts.iter().flat_map(|it| &it.beside);
-        let mut both = [paths, beside.flat_map(|it| self.paths_of(it)).collect()];
-        // A prefix that only flapped made no difference.
+        let mut both = [paths, beside.clone().flat_map(|it| self.paths_of(it)).collect()];
+        // A prefix that only flapped, or came and went in the window, made no difference.
         let own = self.trails.bursts.and_then(|it| it.main()?.transition.as_ref());
-        both.rotate_left(own.is_some_and(|it| it.before == it.after).into());
+        let has_lasted = beside.flat_map(|it| &it.transition).any(|it| it.spans_window);
+        let is_passing =
+            own.is_some_and(|it| it.before == it.after || has_lasted && !it.spans_window);
+        both.rotate_left(is_passing.into());
         both.into_iter().flatten().unique().collect()
     }
 

@@ -1,5 +1,6 @@
 //! `why` names each change without which the new value would not hold, and no other.
 
+use inquest_roster::Time;
 use itertools::Itertools;
 
 use super::{Hearing, Ruling, forbid, require, row, time};
@@ -59,6 +60,15 @@ impl Hearing<'_> {
                 == past.at(episode.start).select(own).pop()
                 && self.played.ids_since(own, began).contains(&burst.first);
             require(is_first, "begins a burst elsewhere", format!("{asked} at {}", burst.first))?;
+        }
+        if self.question.pattern.address().is_some() {
+            let shown = self.played.ids_since(&self.question.pattern, Time(0));
+            let mut bursts = self.answer.bursts.iter().flatten();
+            let hidden = bursts.find(|it| !shown.contains(&it.last));
+            forbid(
+                "has a burst of a prefix that a longer one hid",
+                hidden.map(|it| it.last.clone()),
+            )?;
         }
         let is_down_to_a_match = |prefix: &Pattern, span: &Span| {
             let length = |row: &[Value]| row[0].covering(self.question.pattern.address()?);

@@ -30,7 +30,8 @@ impl Bursts {
         if !has_fallen_back && view.cluster.may_lack_pages(5) {
             return Ok(Vec::new());
         }
-        let spans_window = main.transition.as_ref().is_some_and(|it| it.spans_window);
+        let spans_window = main.transition.as_ref().is_some_and(|it| it.spans_window)
+            || view.cluster.since_checker(5, has_another_match(view, scope, pattern))?;
         let (from, to) = match spans_window {
             true => (scope.from, scope.to),
             false => (main.from.minus_ms(QUIET_MS), main.to),
@@ -77,6 +78,20 @@ impl Bursts {
         };
         Some(longer.filter(|it| !is_explained(it)).map(unchanged).collect())
     }
+}
+
+/// Whether an address ends a window with another prefix than it began with.
+fn has_another_match(view: &View, scope: &Scope, address: &Pattern) -> Read<bool> {
+    if scope.is_instant()
+        || address.keys_only() != *address
+        || scope.from <= scope.cutoff()
+        || Loss::during(view, scope.from, scope.to)?.is_some()
+    {
+        return Ok(false);
+    }
+    let start = view.search_start(scope.from.minus_ms(1), scope.to)?;
+    Ok(longest_match(view, address, start)?
+        != longest_match(view, address, view.position_after(scope.to)?)?)
 }
 
 /// Whether a burst's prefix is the address's match at one end of a window, and has kept the value that the burst

@@ -27,7 +27,11 @@ impl Trial<'_> {
         }
         let keys = self.by_key(&records).into_iter().map(|(_, all)| all);
         let (mut undone, keys) = (none.clone(), keys.collect_vec());
-        for all in keys.iter().filter(|all| !all.is_subset(&late)) {
+        for all in keys
+            .iter()
+            .filter(|all| !all.is_subset(&late))
+            .sorted_by_key(|all| all.is_disjoint(causes))
+        {
             if self.without(&(&undone | all))? == *after {
                 undone |= all;
             }
