@@ -119,8 +119,8 @@ fn a_local_pref_and_a_shut_session_are_first_causes() {
 
     // So is one of an included file, and the return to what was loaded before.
     let including = std::fs::read_to_string(&file).unwrap() + "include \"*.conf\";\n";
-    let edits =
-        [("config", &*including, "+ include"), ("a.conf", "define A = 7;", "+ define A = 7;")];
+    let constant = "define A = 7;\nfilter with_a { bgp_med = A; accept; }";
+    let edits = [("config", &*including, "+ include"), ("a.conf", constant, "+ define A = 7;")];
     let is_logged =
         |words| anyhow::Ok(lab.ask(&["why", "r3", "config", "--last", "--json"])?.contains(words));
     for (name, text, words) in edits {
