@@ -110,7 +110,7 @@ fn every_verb(stage: &Stage, node: usize) -> [Subject; 9] {
 
 #[test]
 fn no_later_seal_member_key_or_rule_changes_a_complete_answer_of_any_verb() {
-    (0..4).for_each(assert_outlasts_all);
+    (0..8).for_each(assert_outlasts_all);
 }
 
 fn assert_outlasts_all(seed: u64) {
