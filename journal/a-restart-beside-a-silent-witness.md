@@ -58,3 +58,11 @@ A notary forgot seals after 18 hours. It now keeps the 128 around the last move 
 ## What is left
 
 A fleet of four needs three answers, and has only two beside the node and its silent witness. Witnesses that restart while the owner is down forget its milestone.
+
+Three waits stay, since the node sees the same bytes in a history where going on loses a confirmed write.
+
+| wait | the other history |
+|---|---|
+| An empty disk with a new key, for a silent witness | After a rollback, a thief of the former key deposited that milestone. The roster's noted head is no help: `rotate` took it from the same notaries. |
+| A restored node, for a keeper that showed its log and does not give it | The keeper is slow, and has the only copy. |
+| A restarted witness at 503, for an owner that withholds its log (found by an independent test with liars) | The owner cannot reach it, and its spare has only recent blocks. With 200, the next disks would be replaced. |

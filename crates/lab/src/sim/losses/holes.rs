@@ -62,6 +62,20 @@ fn the_writes_of_an_accepted_hole_return_from_a_late_keeper() {
     assert_eq!(trial.shown(&writes, now), ([true; 3], true));
 }
 
+/// The write would have been kept, had that keeper been running when the loss was accepted.
+#[test]
+#[should_panic(expected = "the write has not returned")]
+fn known_issue_a_late_keepers_writes_below_an_accepted_hole_return() {
+    let (mut trial, writes, number) = Trial::with_three_writes(5);
+    let (late, owner) = (trial.plain_witness(), trial.owner);
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.run(3_000);
+    trial.keep_blocks_at(late, |kept| kept < number - 1);
+    trial.accept_without(late, |trial, it| drop(trial.keep_blocks_at(it, |kept| kept > number)));
+    let now = trial.world.history.latest_seal().unwrap().horizon();
+    assert_eq!(trial.shown(&writes, now).0, [true, false, true], "the write has not returned");
+}
+
 #[test]
 fn a_lost_log_returns_from_a_late_keeper_although_it_had_an_accepted_hole() {
     let mut trial = Trial::of_plain_node(5);

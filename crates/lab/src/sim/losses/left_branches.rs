@@ -185,7 +185,7 @@ fn an_owners_newer_disk_that_is_put_back_leaves_the_earlier_past_whole() {
     let (written, owner) = (trial.world.history.confirmed.last().unwrap().1, trial.owner);
     trial.run(6_000);
     trial.back_up_all();
-    trial.confirm_writes();
+    (0..60).for_each(|_| _ = trial.confirm_writes());
     trial.run(2_000);
     let newer = trial.world.host(owner).disk.backup();
     trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Restore)));

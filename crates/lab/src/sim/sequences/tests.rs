@@ -136,6 +136,7 @@ fn a_sealed_part_of_a_lost_log_is_read_although_its_key_has_ended() {
     assert_holds("7735 wipe-keepers:3 restore-one:3 retire:3");
     assert_holds("510006 wipe-keepers:8 quarantine:8 restore-one:9");
     assert_holds("510153 wipe-keepers:9 restore-one:1 rebuild:9");
+    assert_holds("714149 expire:6 quarantine:5 rebuild:4 wipe-keepers:4");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::seal::Excerpt;
+use inquest_check::seal::{Excerpt, Row};
 use inquest_roster::{Time, decode, encode};
 use inquest_store::LogStore;
 
@@ -52,11 +52,25 @@ impl HeldRow {
     }
 
     pub(super) fn keep(&mut self, excerpt: Arc<Excerpt>, store: &LogStore, context: &Context) {
-        let is_news = self.excerpt.as_ref().is_none_or(|it| it.header.time < excerpt.header.time);
+        if let Some((first, ..)) = self.at_start.take() {
+            self.keep(first, store, context);
+        }
+        let rosters = context.cluster.rosters();
+        let version = excerpt.row.as_ref().map_or(0, |it| it.head.roster_version);
+        // No later row proves blocks below a gap, and under a former key nothing else does.
+        let is_needed = |Row { head, .. }: &Row| {
+            rosters.is_rotated(head.signer, head.roster_version, version.max(head.roster_version))
+                && head.body.blocks < store.whole_from()
+                && store.has(&head.body)
+        };
+        let is_news = self
+            .excerpt
+            .as_ref()
+            .is_none_or(|it| it.header.time < excerpt.header.time && !it.row.iter().any(is_needed));
         if !is_news || context.now < self.distrusted_until || !is_held(&excerpt, store) {
             return;
         }
-        if excerpt.verify(context.cluster.rosters()).is_err() {
+        if excerpt.verify(rosters).is_err() {
             return self.distrusted_until = context.now.plus_ms(DISTRUST_MS);
         }
         if let Err(error) = store.keep_held_row(&encode(self.excerpt.insert(excerpt))) {
