@@ -217,7 +217,7 @@ pub fn plan(survey: &Survey, orders: &Orders) -> Result<Plan, PlanError> {
         unnamed,
         maybe_later,
         may_begin_later,
-        doubted_until: Some(history.until).filter(|&it| it > history.now),
+        doubted_until: Some(history.until).filter(|it| it.ms_since(history.now) > history.grace_ms),
         logs,
     })
 }

@@ -52,6 +52,7 @@ impl History<'_> {
         let tail = LostSpan { from: branch.head().closed, until: self.until };
         let mut spans = Vec::from_iter((!self.is_last(branch)).then_some(tail));
         spans.extend(self.restores(branch));
+        spans.extend(self.erased_branch(branch, &spans));
         spans.extend(self.before_exclusion(branch));
         spans.extend(self.missed_by_last_era(branch));
         spans.extend(branch.log.copies.iter().filter_map(|copy| self.other_branch(branch, copy)));
@@ -173,6 +174,16 @@ impl History<'_> {
             });
         let from = end.max(outage?.from.minus_ms(self.grace_ms));
         Some(LostSpan { from, until: self.until })
+    }
+
+    /// With clocks behind, a second history has dates at which a keeper still has the first. A second restore
+    /// may have left no copy of it.
+    fn erased_branch(&self, branch: &Branch, doubted: &[LostSpan]) -> Option<LostSpan> {
+        let from = self.resumed?.max(self.backup?);
+        let later = doubted.iter().filter(|it| it.until > from);
+        let until = later.map(|it| it.from).min()?;
+        let has_one_branch = branch.log.copies.iter().all(|it| branch.fork_with(it).is_none());
+        (has_one_branch && !self.has_survived(branch.log.node)).then_some(LostSpan { from, until })
     }
 
     fn has_survived(&self, node: NodeId) -> bool {
@@ -332,7 +343,9 @@ impl History<'_> {
             true => {
                 let (starts, restarts): (Vec<&LostSpan>, _) = breaks
                     .iter()
-                    .filter(|it| it.from >= doubt.from)
+                    .filter(|it| {
+                        it.from >= doubt.from || it.from > Time(0) && it.until > doubt.from
+                    })
                     .partition(|it| it.from == Time(0));
                 let others = rosters.doubts().iter();
                 let is_at_backup = |it: &LostSpan| {
@@ -349,7 +362,10 @@ impl History<'_> {
                         .any(|copy| self.survey.logs[copy.keeper.index()].runs_through(it))
                 };
                 let restores = restores.filter(|it| !is_witnessed(it));
-                let from = restores.map(|it| it.from).fold(branch.head().closed, Time::min);
+                let from = restores
+                    .map(|it| it.from)
+                    .fold(branch.head().closed, Time::min)
+                    .max(doubt.from);
                 let starts = starts.iter().map(|it| Doubt { until: it.until, ..*doubt });
                 starts.filter(|_| may_be_refounded).chain([Doubt { from, ..*doubt }]).collect()
             }

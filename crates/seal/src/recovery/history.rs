@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use inquest_check::LostSpan;
 use inquest_check::seal::Header;
 use inquest_roster::{NodeId, Time};
+use itertools::Itertools;
 
 use super::outages::{OPEN, Outages};
 use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
@@ -61,6 +62,8 @@ pub(super) struct History<'a> {
     pub has_forked: bool,
     /// Whether seals or logs show that they have.
     pub has_parted: bool,
+    /// The earliest date of a second history, by the logs that have two branches.
+    pub resumed: Option<Time>,
     /// Seals of the first history.
     pub lost: Vec<&'a KnownSeal>,
     /// The last seal before the present era on a disk that its survey missed.
@@ -168,6 +171,9 @@ impl<'a> History<'a> {
             Some(stopped) if is_behind(&clock) || stopped < clock => stopped,
             _ => clock,
         });
+        // Clocks that nearly agree count as one.
+        let until =
+            until.filter(|&it| Some(it) == orders.stopped || it.ms_since(now) > outages.margin_ms);
         let undated = clock.filter(|it| match orders.stopped {
             Some(stopped) => is_behind(it) && stopped > *likely.end(),
             None => !likely.contains(it),
@@ -186,7 +192,7 @@ impl<'a> History<'a> {
             orders,
             grace_ms,
             now,
-            until: until.filter(|it| it.ms_since(now) > outages.margin_ms).unwrap_or(now),
+            until: until.unwrap_or(now).max(now),
             height: latest(survey, |it| it.height).max(era.map(|it| it.height)).unwrap_or(0),
             horizon: latest(survey, |it| it.horizon)
                 .max(era.map(|it| it.horizon))
@@ -209,6 +215,7 @@ impl<'a> History<'a> {
                 && last.is_some_and(|it| it.ledger.is_some()),
             has_forked,
             has_parted,
+            resumed: survey.logs.iter().filter_map(|it| second_start(it, survey)).min(),
             late: late.map(|seal| &seal.header),
             lost,
         }
@@ -336,4 +343,17 @@ fn has_two_branches(log: &KnownLog, survey: &Survey, orders: &Orders) -> bool {
             };
             kept.clone().any(|one| of(one.keeper).all(parts))
         })
+}
+
+/// When a node was back on a branch that parts from another at that restart, unless the roster has that in doubt.
+fn second_start(log: &KnownLog, survey: &Survey) -> Option<Time> {
+    let block_ms = survey.rosters.latest().timing.block_ms;
+    let starts = log.copies.iter().cartesian_product(&log.copies).filter_map(|(one, other)| {
+        let first = one.head_at(one.parts_from(other)?)?;
+        let restart =
+            one.restarts.iter().find(|it| (it.from..=it.until).contains(&first.closed))?;
+        (!survey.is_doubted(log.node, &first))
+            .then(|| restart.until.minus_ms(block_ms).max(restart.from))
+    });
+    starts.min()
 }

@@ -76,12 +76,13 @@ impl Outages {
         };
         // Logs that are put back to before the era join the outage of that restore to the era's own.
         let named = duties.notaries().iter().filter(|it| orders.restored.contains(it));
-        let hidden = spans.last().copied().filter(|last| {
-            Some(last.until) > era
+        let hidden = spans.iter().copied().find(|one| {
+            Some(one.until) > era
                 && named.clone().count() + duties.quorum() > duties.notaries().len()
                 && named
+                    .clone()
                     .flat_map(|it| &breaks[it])
-                    .any(|it| Some(it.from) > era && overlap(it, last))
+                    .any(|it| Some(it.from) > era && overlap(it, one))
         });
         spans.retain(|it| {
             Some(it.from) >= era || it.until == OPEN || is_overlooked(it) || Some(*it) == hidden
@@ -126,8 +127,12 @@ impl Outages {
         let outages = self.spans.iter().filter(|it| it.from > Time(0) || it.until == OPEN);
         let is_in_one = |it: &LostSpan| {
             let span = LostSpan { until: it.until.plus_ms(self.margin_ms), ..*it };
-            it.from > Time(0)
-                && outages.clone().any(|one| one.until >= since && overlap(&span, one))
+            // A node that joined after the backup begins anew.
+            let mut recent = outages.clone().filter(|one| one.until >= since);
+            recent.any(|one| match it.from {
+                Time(0) => Time(0) < one.from && one.from < it.until,
+                _ => overlap(&span, one),
+            })
         };
         breaks.iter().copied().filter(is_in_one).collect()
     }

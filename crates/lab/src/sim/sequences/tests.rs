@@ -53,7 +53,32 @@ fn a_second_restore_hides_no_forgotten_node_of_the_first() {
 #[test]
 fn a_backup_from_before_the_last_era_hides_no_outage() {
     assert_holds(
+        "714476 restore-behind:3 recover-with-times:0 kill:0 restore-beside-stale-disks:1 rotate:0",
+    );
+    assert_holds(
         "701940 restore-beside-late-disk:5 recover-naming-one:5 backup-one:5 restore-behind:7 restore-one:4",
+    );
+}
+
+#[test]
+fn a_doubt_reaches_the_stop_although_clocks_are_only_a_little_behind_it() {
+    assert_holds("712878 racks:1 restore-behind:2 recover-with-times:0");
+}
+
+#[test]
+fn a_second_history_with_early_dates_is_in_doubt_although_no_copy_of_it_is_left() {
+    assert_holds("16215 retire:3 restore-behind:3 restore-notaries:3");
+}
+
+#[test]
+fn a_forgotten_node_that_joined_after_the_backup_is_doubted() {
+    assert_holds("711419 add:4 restore-leaving-it-down:4 spare:4 recover-naming-one:5");
+}
+
+#[test]
+fn damage_to_the_last_block_before_a_doubt_does_not_shrink_it() {
+    assert_holds(
+        "711209 restore-beside-late-disk:9 damage:9 recover-forgetting:8 quarantine:8 restore-behind:1 restart:8 damage:8",
     );
 }
 
