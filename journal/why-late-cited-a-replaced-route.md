@@ -7,6 +7,7 @@
 **Cause.** A hold begins when the key first had a value that would do. The record of that value got an edge from the step, whether or not the step rests on it.
 
 **Fix.** It gets an edge only if the step cites that tuple. Otherwise it lies `behind` the step. The waits are the same.
+At first that made its trail a root cause, as other trails behind a step are. The judge of random rules caught it (seed 44000000821), and such a trail is now left out of the causes.
 
 **Test.** `a_route_that_was_replaced_during_a_hold_is_no_cause_of_the_send`.
 

@@ -4,7 +4,7 @@ use inquest_check::answer::{Kind, WaitKind};
 use inquest_check::{Answer, Subject};
 use inquest_roster::Standing;
 
-use crate::bursts::{LINE, ORIGIN};
+use crate::bursts::{LINE, ORIGIN, causes};
 use crate::stage::{ROUTE, Reading, Stage, id};
 
 #[test]
@@ -255,6 +255,7 @@ fn a_route_that_was_replaced_during_a_hold_is_no_cause_of_the_send() {
     let answer = late(&stage, 2, ROUTE);
     assert!(answer.vertices.iter().any(|it| it.id == replaced));
     assert!(!answer.vertex(1, Kind::Send).causes.contains(&replaced));
+    assert_eq!(causes(&answer), [("r-1", Kind::Retract, filter)]);
 }
 
 #[test]

@@ -93,7 +93,9 @@ impl<'w> Graph<'w> {
         waits.extend(held.waits.into_iter().map(clipped));
         above.truncate(index + 1);
         let ready = match held.hold.is_some_and(|it| it.was_replaced) {
-            true => self.add_behind(above[index], held.ready),
+            true => self
+                .add_behind(above[index], held.ready)
+                .inspect(|&it| self.trails.replaced.push(it)),
             false => self.add_condition(above[index], held.ready),
         };
         ready.filter(|_| !is_cut && !held.had_effect)
