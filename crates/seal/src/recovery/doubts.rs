@@ -212,7 +212,9 @@ impl History<'_> {
         let end = branch.head().closed.plus_ms(2 * self.grace_ms);
         let has_gone_on = foundings.iter().all(|it| end >= it.until.min(self.horizon));
         let last = breaks.last().filter(|_| outages.is_empty() && has_gone_on);
-        let is_refounded = self.has_forked && foundings.iter().any(|it| it.until != OPEN);
+        let is_refounded = self.has_forked
+            && (foundings.iter().any(|it| it.until != OPEN)
+                || self.until > self.now && self.survey.has_started(branch.log.node));
         let dates = first.or(last).and_then(|&LostSpan { from, .. }| {
             // Until empty notaries have sealed again, all blocks are of the first history.
             let is_start = first.is_none() && from == Time(0) && !is_refounded;

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use inquest_check::LostSpan;
 use inquest_check::seal::Header;
 use inquest_roster::{NodeId, Time};
-use itertools::Itertools;
 
 use super::outages::{OPEN, Outages};
 use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
@@ -62,7 +61,7 @@ pub(super) struct History<'a> {
     pub has_forked: bool,
     /// Whether seals or logs show that they have.
     pub has_parted: bool,
-    /// The earliest date of a second history, by the logs that have two branches.
+    /// The earliest date of a second history, if seals or logs show one.
     pub resumed: Option<Time>,
     /// Seals of the first history.
     pub lost: Vec<&'a KnownSeal>,
@@ -215,7 +214,7 @@ impl<'a> History<'a> {
                 && last.is_some_and(|it| it.ledger.is_some()),
             has_forked,
             has_parted,
-            resumed: survey.logs.iter().filter_map(|it| second_start(it, survey)).min(),
+            resumed: second_start(survey, &outages).filter(|_| has_parted),
             late: late.map(|seal| &seal.header),
             lost,
         }
@@ -345,15 +344,15 @@ fn has_two_branches(log: &KnownLog, survey: &Survey, orders: &Orders) -> bool {
         })
 }
 
-/// When a node was back on a branch that parts from another at that restart, unless the roster has that in doubt.
-fn second_start(log: &KnownLog, survey: &Survey) -> Option<Time> {
+/// When the first node went on from the backup, unless the roster has that restart in doubt.
+fn second_start(survey: &Survey, outages: &Outages) -> Option<Time> {
     let block_ms = survey.rosters.latest().timing.block_ms;
-    let starts = log.copies.iter().cartesian_product(&log.copies).filter_map(|(one, other)| {
-        let first = one.head_at(one.parts_from(other)?)?;
-        let restart =
-            one.restarts.iter().find(|it| (it.from..=it.until).contains(&first.closed))?;
-        (!survey.is_doubted(log.node, &first))
-            .then(|| restart.until.minus_ms(block_ms).max(restart.from))
+    let starts = survey.logs.iter().flat_map(|log| {
+        log.copies.iter().flat_map(|it| &it.restarts).filter(move |it| {
+            (it.from.minus_ms(block_ms)..it.until.min(it.from.plus_ms(outages.margin_ms)))
+                .contains(&outages.restored_until)
+                && survey.rosters.doubt_about(log.node, it.from.plus_ms(1)).is_none()
+        })
     });
-    starts.min()
+    starts.map(|it| it.until.minus_ms(block_ms).max(it.from)).min()
 }

@@ -68,6 +68,7 @@ fn a_doubt_reaches_the_stop_although_clocks_are_only_a_little_behind_it() {
 #[test]
 fn a_second_history_with_early_dates_is_in_doubt_although_no_copy_of_it_is_left() {
     assert_holds("16215 retire:3 restore-behind:3 restore-notaries:3");
+    assert_holds("810579 retire:9 restore-behind:1 restore-most:0");
 }
 
 #[test]
@@ -80,6 +81,11 @@ fn damage_to_the_last_block_before_a_doubt_does_not_shrink_it() {
     assert_holds(
         "711209 restore-beside-late-disk:9 damage:9 recover-forgetting:8 quarantine:8 restore-behind:1 restart:8 damage:8",
     );
+}
+
+#[test]
+fn a_log_that_began_anew_with_early_dates_is_in_doubt_while_the_notaries_still_wait() {
+    assert_holds("810800 backup:2 backup-one:1 racks:2 add:0 restore-behind:2 wipe-keepers:0");
 }
 
 #[test]
