@@ -29,7 +29,7 @@ CPU for a question rose in all five pairs of `incident`. By how much is uncertai
 ## Again, at `7a236208`
 
 `e4dd3a00` (0.4.0) and `7a236208` took turns on a machine of 32 cores, with seeds 831461 to 831463, one for each pair.
-[The figures](../../docs/figures.md#the-cost-of-the-fixes-in-050) now have these runs, in place of those of `be361929`.
+On 300 nodes, p50 was 104, 62 and 50 ms under 0.4.0, and 117 and 1,920 ms under the new build. On 64 it was 61 and 26 ms, against 40 and 32.
 
 ```sh
 inquest lab bench record --nodes 8 --rate 20000 --seconds 12 --seed $S                          # 8 cores, at most 90 s
@@ -50,3 +50,14 @@ under both builds, though the new one had printed its figures. Allow 120 s and 1
   These runs cannot tell a regression from the busy host. That seed needs a run on a quiet one.
 - With seed 831461 on 300 nodes, 2 answers of 0.4.0 were judged wrong, at least one of them to a `why-not`. The answers were not kept, and the cause was not traced.
 - `wide` (two pairs, none wrong) and `record` (one pair) showed no cost.
+
+## Seed 831462 again, at `a59c6cc9`
+
+`incident` on 300 nodes ran alone, as above, three times for each build in turns. The cores waited for the host for 2, 11 and 3 s under 0.4.0, and for 25, 3 and 37 s under the new build.
+
+| figure | 0.4.0 | `a59c6cc9` |
+|---|---|---|
+| p50, ms | 69, 84, 63 | 323, 139, 142 |
+| p99, ms | 466, 302, 279 | 4,518, 1,473, 1,678 |
+
+No question was refused or wrong, so the refusals took the busy host. The cost itself is real. The slowest are why-nots after a withdrawal, a rise of a cost or a dropped filter, and were not profiled.
