@@ -51,7 +51,8 @@ class Recorder(SchedulerPlugin):
             earlier._detach()
             earlier._feed.close(0)
         _recorders[self._socket] = self
-        self._scheduler, self._feed = scheduler, Feed(self._socket, "dask", renews=False)
+        self._scheduler = scheduler
+        self._feed = Feed(self._socket, "dask", renews=False, optional=["awaits"])
         self._loop = asyncio.get_running_loop()
         self._workers: dict[str, str | None] = {}
         """The nanny of each."""

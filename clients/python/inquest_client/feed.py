@@ -57,10 +57,17 @@ class Feed:
 
     It vouches for the tables while this process runs. With `renews` false, it does so only up to
     the last call of `observe`, `replace` or `renew`: use that if the source can change unseen.
+    Batches of an `optional` table are left out while the rules lack it.
     """
 
     def __init__(
-        self, path: str | os.PathLike[str], name: str, *, limit: int = 1 << 20, renews: bool = True
+        self,
+        path: str | os.PathLike[str],
+        name: str,
+        *,
+        limit: int = 1 << 20,
+        renews: bool = True,
+        optional: Iterable[str] = (),
     ) -> None:
         self._path, self._name, self._limit, self._renews = os.fspath(path), name, limit, renews
         self._changed = threading.Condition()
@@ -79,6 +86,8 @@ class Feed:
         self._unlisted: set[str] = set()
         """The tables that lack a change, and that only later rules can give to this feed."""
         self._listed_at = 0
+        self._optional = set(optional)
+        self._lacking: set[str] = set()
         self._other: int | None = None
         """The sequence of another feed, while that one is the last to have written."""
         self._given: set[str] = set()
@@ -97,9 +106,9 @@ class Feed:
             return bool(self._replaced) and self._replaced.issuperset(self._lease.stale)
 
     def lacks(self, table: str) -> bool:
-        """Whether the node has said that its rules give this feed no such table."""
+        """Whether the node has said that its rules lack that optional table."""
         with self._changed:
-            return self._has_connected and table not in (self._tables or ())
+            return table in self._lacking
 
     def observe(
         self, edits: Iterable[Edit], *, why: str = "", cites: Iterable[str | tuple[str, str]] = ()
@@ -236,15 +245,19 @@ class Feed:
 
     def _resume(self, tables: list[str] | None) -> None:
         """Goes on after what the node has."""
-        since, until, logged = next(iter(self._state(self._name)), (0, 0, 0))
-        is_ours = self._first - 1 <= logged <= self._last
+        since, until, logged = self._last_lease()
+        is_ours = self._is_ours(logged)
+        lacking = {table for table in self._optional if not self._is_in_rules(table)}
         other = logged if logged and not is_ours else None
         is_first = self._tables is None
-        has_rival = self._has_connected and other not in (None, self._other)
+        can_tell = self._has_connected and bool(tables or self._last_since)
+        has_rival = can_tell and other not in (None, self._other)
         left = [table for table in tables or () if (is_first or has_rival) and self._state(table)]
         with self._changed:
             self._other, self._has_connected = other, True
+            self._lacking = lacking
             if tables:
+                self._unlisted |= lacking
                 stale = dict.fromkeys(left, 0) | self._lease.stale
                 self._lease.stale = {table: stale[table] for table in tables if table in stale}
                 self._tables = set(tables)
@@ -267,6 +280,21 @@ class Feed:
                 partial = self._unconfirmed.pop()
                 self._lose([partial], partial.refusal or "the node rejected a change")
 
+    def _last_lease(self) -> list[int]:
+        return next(iter(self._state(self._name)), [0, 0, 0])
+
+    def _is_ours(self, sequence: int) -> bool:
+        return self._first - 1 <= sequence <= self._last
+
+    def _is_in_rules(self, table: str) -> bool:
+        self._ask({"id": 0, "changes": []})
+        try:
+            return bool(self._ask({"watch": [table]}, "state"))
+        except _RefusedError:
+            # A node that is stopping refuses this too.
+            self._ask({"id": 0, "changes": []})
+            return False
+
     def _can_send(self) -> bool:
         """A whole table is compared with the node's, so all before it must be logged."""
         is_logged = not self._unconfirmed or self._unconfirmed[-1].sequence <= self._logged
@@ -276,12 +304,10 @@ class Feed:
         step = self._clock.step()
         if self._unlisted and batch.seen >= self._listed_at:
             self._take_new_tables(batch)
-        if self._other and (batch.whole or batch.edits):
-            # This ends the other feed's run, before it can vouch for a change of this one.
-            claim = {"feed": self._name, "since": None, "sequence": batch.sequence - 1}
-            if connection.feeds:
-                self._ask({"id": 0, "changes": [], "seen": batch.seen + step, "lease": claim})
-            self._other = None
+        if batch.tables() and batch.tables() <= self._lacking:
+            batch.edits, batch.whole, batch.cites = [], None, []
+        if self._other and (batch.whole or batch.edits or batch.sequence == self._first):
+            self._take_over(batch, batch.seen + step)
         if batch.whole:
             self._send_whole(*batch.whole, batch.seen + step)
         with self._changed:
@@ -300,8 +326,27 @@ class Feed:
             line["lease"] = {"feed": self._name, "since": since, "sequence": batch.sequence}
         if since != self._last_since:
             self._wait_for_earlier(batch)
+            # On a node that does not list its feeds, only the first lease takes over.
+            if connection.feeds or self._last_since:
+                self._notice_a_rival()
         self._last_since = since
         connection.send(_checked(line))
+
+    def _take_over(self, batch: _Batch, seen: int) -> None:
+        """Ends the other feed's run, before it can vouch for a change of this one."""
+        if self._tables:
+            claim = {"feed": self._name, "since": None, "sequence": batch.sequence - 1}
+            self._ask({"id": 0, "changes": [], "seen": seen, "lease": claim})
+            if left := [it for it in self._tables - self._lease.stale.keys() if self._state(it)]:
+                with self._changed:
+                    self._lease.end(batch.sequence - 1, batch.seen - 1, left)
+        self._other = None
+
+    def _notice_a_rival(self) -> None:
+        """The node takes a new run whoever wrote last. The next connection deals with the rival."""
+        logged = self._last_lease()[2]
+        if logged not in (0, self._other) and not self._is_ours(logged):
+            raise InquestError("another feed has written")
 
     def _take_new_tables(self, batch: _Batch) -> None:
         asked_at, tables = self._clock.now(), self._listed()
@@ -309,6 +354,7 @@ class Feed:
             self._listed_at, self._tables = asked_at, tables
             if new := self._unlisted & tables:
                 self._unlisted -= new
+                self._lacking -= new
                 before = _Batch(batch.sequence - 1, batch.seen - 1, False)
                 self._lose([before], "a table was given before the rules had it", new)
 

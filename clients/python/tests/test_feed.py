@@ -1,5 +1,6 @@
 """Feeds and the Dask plugin against a real node. INQUEST names the binary."""
 
+import functools
 import json
 import os
 import select
@@ -211,6 +212,45 @@ class Feeds(OneNode):
             first.replace("worker", [["w", "first"]])
             tables = [self.whole("worker", at) for at in (stale, now())]
         self.assertEqual(tables, [None, ["worker(w, first)"]])
+
+    def test_a_feed_that_stood_still_notices_a_rival_that_came_and_went(self) -> None:
+        with Feed(self.socket, "dask") as first, self.assertLogs("inquest_client.feed"):
+            first.replace("worker", [["w", "first"]])
+            self.whole("worker", now())
+            with first._changed:
+                with Feed(self.socket, "dask") as second:
+                    second.replace("worker", [])
+                first._seen -= 2 * STALL_MS
+                first.renew()
+            self.wait_until(lambda: not first.is_whole)
+
+    def test_a_feed_takes_over_with_its_first_call_and_the_rows_that_stand_then(self) -> None:
+        for rows, table in (([], []), ([["w", "old"]], None)):
+            with Feed(self.socket, "dask") as old:
+                old.replace("worker", [])
+                self.whole("worker", now())
+                new = Feed(self.socket, "dask")
+                self.wait_until(functools.partial(getattr, new, "_has_connected"))
+                old.replace("worker", rows)
+            with new:
+                new.observe([])
+                between = now()
+                new.replace("worker", [])
+                self.assertEqual(self.whole("worker", between), table)
+
+    def test_an_optional_table_that_the_rules_lack_costs_no_gap(self) -> None:
+        def unlisting(it: Connection, path: str, init: Any = Connection.__init__) -> None:
+            init(it, path)
+            it.feeds = {}
+
+        for init in (Connection.__init__, unlisting):
+            with (
+                unittest.mock.patch.object(Connection, "__init__", init),
+                Feed(self.socket, "dask", optional=["pool"]) as feed,
+            ):
+                feed.replace("worker", [])
+                feed.replace("pool", [["p"]])
+                self.assertEqual((self.whole("worker", now()), feed.error), ([], None))
 
     def test_a_table_that_was_given_before_its_rules_is_a_gap_until_it_is_replaced(self) -> None:
         rules = self.socket.parents[1] / "new.rules"

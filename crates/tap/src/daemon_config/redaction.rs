@@ -18,8 +18,18 @@ static KEYWORDS: LazyLock<BTreeSet<&str>> =
     LazyLock::new(|| include_str!("keywords.txt").split_whitespace().collect());
 /// In a hidden part, the first word of each list is shown, to say what kind of thing is hidden.
 const TEXT_LABELS: [&str; 5] = ["description", "hostname", "include", "message", "remark"];
-const SECRET_LABELS: [&str; 8] =
-    ["auth", "authentication", "key", "md5", "password", "pin", "secret", "token"];
+const SECRET_LABELS: [&str; 10] = [
+    "auth",
+    "authentication",
+    "key",
+    "md5",
+    "passphrase",
+    "passwd",
+    "password",
+    "pin",
+    "secret",
+    "token",
+];
 /// The word after one of these is a name. `*` is any keyword.
 const NAMING: [[&str; 2]; 24] = [
     ["*", "access-list"],
@@ -123,7 +133,9 @@ impl<'a> Redactor<'a> {
         let is_first = self.before[1].is_empty();
         if self.before[1] != "define" {
             self.used.insert(word);
-        } else if self.ever_used.as_ref().is_some_and(|it| !it.contains(word)) {
+        } else if self.ever_used.as_ref().is_some_and(|it| !it.contains(word))
+            || word.split(['-', '_']).any(is_secret_label)
+        {
             return false;
         }
         if is_made_of(word, |part| KEYWORDS.contains(part))

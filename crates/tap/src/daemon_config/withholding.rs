@@ -56,7 +56,8 @@ pub fn withholding(text: &[u8]) -> Sighting {
 fn bird_may_add_no_advertise(text: &str) -> bool {
     const PAIR: [&str; 3] = ["65535", ",", "65282"];
     let is_pair = |it: &[&str]| matches!(it, ["65535" | "0xffff", ",", "65282" | "0xff02"]);
-    let text = text.replace(',', " , ").replace('~', " ~ ");
+    let code = text.split("*/").filter_map(|it| it.split("/*").next()).join(" ");
+    let text = code.replace(',', " , ").replace('~', " ~ ");
     let mut constants = BTreeMap::<&str, Vec<&str>>::new();
     text.split([';', '{', '}']).any(|statement| {
         let words = statement.split(|c: char| !c.is_alphanumeric() && !"_,~".contains(c));
@@ -85,6 +86,7 @@ mod tests {
         let map = "route-map M permit 10\n set community no-advertise additive\nexit\n";
         let named = "define QUIET = (65535, 65282);";
         let cases = [
+            (format!("/* RFC 1997 */ {named}"), 0, false),
             (format!("{named} filter f {{ bgp_community.add(QUIET); }}"), 0, true),
             (format!("{named} filter f {{ if net ~ OURS then tag(QUIET); }}"), 0, true),
             (format!("{named} filter f {{ if QUIET ~ bgp_community then reject; }}"), 0, false),

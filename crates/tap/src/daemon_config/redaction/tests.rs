@@ -1,7 +1,7 @@
 use super::{HIDDEN, redact};
 
 /// Where a daemon takes a secret or free text, at `@`.
-const PLACES: [&str; 66] = [
+const PLACES: [&str; 67] = [
     // FRR.
     "password @",
     "password 8 @",
@@ -61,6 +61,7 @@ const PLACES: [&str; 66] = [
     "define noc_token = @;",
     "define apiToken = @; # apiToken is the portal's",
     "define local = @;",
+    "define noc_password = @;\nrouter id noc_password;",
     "filter a { print \"\\\"; /* the PIN\nis; @ */ }",
     // GoBGP.
     "auth-password = \"@\"",
