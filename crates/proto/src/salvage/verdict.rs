@@ -111,14 +111,14 @@ impl<'a> Since<'a> {
         Ok(Some(Self { log, branch, stretches, left_at }))
     }
 
-    /// The log's own branch is the later one, whatever the clocks said, unless the other began with
-    /// a start and ran wholly while the log has its node down. Then that came from an older backup,
+    /// The log's own branch is the later one, whatever the clocks said, unless it alone ran on through
+    /// the fork, and has its node down for all of the other. Then that came from an older backup,
     /// and the log from a newer one. Gives the block with which the log goes on after it.
     fn restart_after(log: &Log, branch: &Branch, fork: &Head) -> Option<u64> {
         let writer = |number| log.block(number).ok().map(|it| it.incarnation);
-        let at_fork = fork.blocks.checked_sub(1).and_then(writer);
-        let ran_on = at_fork.is_some_and(|it| branch.incarnations.contains(&it));
-        if ran_on || branch.is_lost_log || branch.end.closed > log.head().closed {
+        let at_fork = writer(fork.blocks.checked_sub(1)?)?;
+        let came_first = writer(fork.blocks)? == at_fork && !branch.incarnations.contains(&at_fork);
+        if !came_first || branch.is_lost_log || branch.end.closed > log.head().closed {
             return None;
         }
         let after = log.block_by_time(branch.earliest[1]).ok()?;

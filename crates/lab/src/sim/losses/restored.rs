@@ -57,32 +57,48 @@ fn restored_writes_are_marked_and_the_time_without_them_is_a_gap() {
 
 #[test]
 fn writes_between_two_restores_win_over_those_of_the_newer_backup() {
-    for seed in 7..10 {
-        let mut trial = Trial::of_plain_node(seed);
-        let keeper = trial.plain_witness();
-        trial.back_up_all();
-        trial.run(2_000);
-        let older = trial.confirm_writes();
-        let newer = Vec::from_iter(trial.world.hosts.iter().map(|it| it.disk.backup()));
-        trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Restore)));
-        trial.run(1_000);
-        trial.world.history.seals.clear();
-        trial.world.nodes().for_each(|node| trial.world.start(node));
-        trial.wait(|world| world.nodes().all(|node| world.is_recording(node)));
-        older.into_iter().for_each(|text| trial.drop_write(text));
-        trial.run(2_000);
-        trial.world.hosts.iter_mut().zip(newer).for_each(|(host, disk)| host.backup = Some(disk));
-        trial.restore_all_but(keeper);
-        trial.recover();
-        trial.assert_nothing_is_lost();
-    }
+    (7..10).for_each(|seed| write_between_two_restores(seed, Trial::back_up_all));
+}
+
+/// Slow clocks after one restore leave the same blocks.
+#[test]
+#[should_panic(expected = "lost a write")]
+fn known_issue_writes_between_two_restores_win_if_the_older_backup_was_cold() {
+    write_between_two_restores(7, back_up_cold);
+}
+
+fn back_up_cold(trial: &mut Trial) {
+    trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Kill)));
+    trial.back_up_all();
+    trial.run(60_000);
+    trial.world.nodes().for_each(|node| trial.world.start(node));
+    trial.wait(|world| world.nodes().all(|node| world.is_recording(node)));
+}
+
+fn write_between_two_restores(seed: u64, back_up: fn(&mut Trial)) {
+    let mut trial = Trial::of_plain_node(seed);
+    let keeper = trial.plain_witness();
+    back_up(&mut trial);
+    trial.run(2_000);
+    let older = trial.confirm_writes();
+    let newer = Vec::from_iter(trial.world.hosts.iter().map(|it| it.disk.backup()));
+    trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Restore)));
+    trial.run(1_000);
+    trial.world.history.seals.clear();
+    trial.world.nodes().for_each(|node| trial.world.start(node));
+    trial.wait(|world| world.nodes().all(|node| world.is_recording(node)));
+    older.into_iter().for_each(|text| trial.drop_write(text));
+    trial.run(2_000);
+    trial.world.hosts.iter_mut().zip(newer).for_each(|(host, disk)| host.backup = Some(disk));
+    trial.restore_all_but(keeper);
+    trial.recover();
+    trial.assert_nothing_is_lost();
 }
 
 #[test]
 fn a_drop_under_slow_clocks_wins_over_a_branch_that_began_with_a_start() {
     let mut trial = Trial::of_plain_node(7);
-    trial.back_up_all();
-    trial.restart_owner(Stop::Kill);
+    back_up_cold(&mut trial);
     let keeper = trial.take_on_a_spare();
     trial.run(30_000);
     let older = trial.confirm_writes();
