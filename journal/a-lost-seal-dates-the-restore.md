@@ -19,7 +19,7 @@ A node that has recorded in its present run is no longer taken for one that is s
 **Wrong guesses.** Comparing a restart's end with the lost seal's time failed, since a restart ends at its second block, up to a second after it was sealed.
 Counting the signers in one certificate is not enough, since four wiped disks then pass for a restore.
 
-**Tests.** `a_restart_before_the_restore_brings_a_survivor_no_doubt` has five of the six seeds, and `sequences/tests.rs` the sequences. All but one sequence failed before. `sweep_of_doubts` plays 1,000 seeds in a few minutes of one core.
+**Tests.** `a_restart_before_the_restore_brings_a_survivor_no_doubt` has five of the six seeds, and `sequences/tests.rs` the sequences. All but one sequence failed before. `doubts_sweep` plays 1,000 seeds in a few minutes of one core.
 
 **Cost.** If the whole fleet was stopped for the backup, survivors get a gap unless `--backup` is later. If the restored notaries restart before `recover`, or run 0.4.0, the proof may be gone,
 and a survivor's restart since the backup is then in doubt.

@@ -23,7 +23,7 @@ fn answers_about_observed_tables_are_true_in_any_system() {
 
 #[test]
 #[ignore = "takes minutes, and draws fresh seeds"]
-fn fresh_systems() {
+fn sweep() {
     let number = |name| env::var(name).ok().map(|it| it.parse::<u64>().expect(name));
     let first = number("INQUEST_SEED").unwrap_or_else(|| rand::random::<u32>().into());
     judge_seeds(first..first + number("INQUEST_SYSTEMS").unwrap_or(2_000));

@@ -40,8 +40,14 @@ fn a_restart_before_the_restore_brings_a_survivor_no_doubt() {
 }
 
 #[test]
+#[should_panic(expected = "(20000000202, 2)")]
+fn known_issue_no_random_restore_leaves_a_sound_log_in_doubt() {
+    assert_no_sound_log_is_doubted(&[20_000_000_202]);
+}
+
+#[test]
 #[ignore = "takes minutes"]
-fn sweep_of_doubts() {
+fn doubts_sweep() {
     let seeds = losses::seeds("INQUEST_SEEDS", 20_000_000_000..20_000_002_000);
     assert_no_sound_log_is_doubted(&Vec::from_iter(seeds));
 }
