@@ -214,6 +214,7 @@ impl Observer {
                 });
                 self.open(now, ends, is_found);
             }
+            Happening::HeardMixed(path) => self.best.expect_mixed(&path, &mut self.sightings),
             Happening::Needs(need) => self.best.expect(need, &mut self.sightings),
             Happening::Seen(sighting) => {
                 self.sightings.extend((current == Some(ends)).then_some(sighting))

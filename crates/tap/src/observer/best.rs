@@ -27,6 +27,11 @@ pub struct Best {
     offered: Option<BTreeSet<Need>>,
     /// What the routes of the daemon's other sessions have called for.
     expected: BTreeSet<Need>,
+    own_as: Option<u32>,
+    /// Whether a route of mixed families has come back with the daemon's own AS in its path.
+    has_mixed_loop: bool,
+    /// Whether any best path has had that AS. Most daemons refuse such paths.
+    selects_loops: bool,
 }
 
 struct Loading {
@@ -51,6 +56,7 @@ impl Best {
             match decode(kind, body, self.encoding.as_ref()) {
                 Some(Message::Open(open)) => {
                     self.encoding = Some(Encoding::between(&open, &monitor::capabilities()));
+                    self.own_as = Some(open.asn);
                     let families = open.families.iter().copied().map(Need::Family);
                     let mixed = open.mixes_families.then_some(Need::MixedFamilies);
                     self.offer(families.chain(mixed).collect(), out);
@@ -74,6 +80,11 @@ impl Best {
                     if let Some(loading) = &mut self.loading {
                         loading.families.retain(|&family| Some(family) != update.end_of_rib);
                         (loading.last_news, loading.has_begun) = (Some(now), true);
+                    }
+                    self.selects_loops |=
+                        update.announced.iter().any(|it| self.is_loop(&it.1.path));
+                    if self.selects_loops && self.has_mixed_loop {
+                        self.expect(Need::MixedFamilies, out);
                     }
                     out.extend(sightings(Rib::Best, update, false));
                     self.tick(now, out);
@@ -110,6 +121,17 @@ impl Best {
         }
     }
 
+    pub fn expect_mixed(&mut self, path: &[u32], out: &mut Vec<Sighting>) {
+        match self.is_loop(path) && !self.selects_loops {
+            true => self.has_mixed_loop = true,
+            false => self.expect(Need::MixedFamilies, out),
+        }
+    }
+
+    fn is_loop(&self, path: &[u32]) -> bool {
+        self.own_as.is_some_and(|it| path.contains(&it))
+    }
+
     /// A need that an earlier run has seen stands until it is met.
     fn offer(&mut self, offered: BTreeSet<Need>, out: &mut Vec<Sighting>) {
         let all = self.expected.union(&offered);
@@ -118,7 +140,8 @@ impl Best {
     }
 
     pub fn lose(&mut self, reason: String, out: &mut Vec<Sighting>) {
-        *self = Self { expected: std::mem::take(&mut self.expected), ..Self::default() };
+        let expected = std::mem::take(&mut self.expected);
+        *self = Self { expected, has_mixed_loop: self.has_mixed_loop, ..Self::default() };
         out.push(Sighting::Blind(Rib::Best, Some(reason)));
     }
 }

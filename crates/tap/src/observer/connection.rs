@@ -36,6 +36,8 @@ pub enum Happening {
     },
     /// It has a route that only such a session can pass on to the tap.
     Needs(Need),
+    /// It has heard an IPv4 route with an IPv6 next hop, and this AS path.
+    HeardMixed(Vec<u32>),
     Seen(Sighting),
 }
 
@@ -212,11 +214,12 @@ impl Connection {
                 let families =
                     Family::ALL.into_iter().filter(|it| prefixes().any(|first| it.has(&first.0)));
                 out.extend(families.clone().map(Need::Family).map(Happening::Needs));
-                let is_mixed = update.announced.iter().any(|(list, attributes)| {
-                    attributes.next_hop.is_ipv6() && list.iter().any(|it| Family::V4.has(&it.0))
+                let mixed = update.announced.iter().filter(|(list, attributes)| {
+                    side == Side::Peer
+                        && attributes.next_hop.is_ipv6()
+                        && list.iter().any(|it| Family::V4.has(&it.0))
                 });
-                let needs_next_hops = is_mixed && side == Side::Peer;
-                out.extend(needs_next_hops.then_some(Happening::Needs(Need::MixedFamilies)));
+                out.extend(mixed.map(|(_, it)| Happening::HeardMixed(it.path.clone())));
                 direction
                     .unrefreshed
                     .extend(families.filter(|it| !direction.refreshed.contains(it)));

@@ -115,6 +115,21 @@ fn ipv4_best_paths_are_blind_until_the_taps_session_takes_their_ipv6_next_hops()
     }
 }
 
+#[test]
+fn a_route_that_has_come_back_needs_ipv6_next_hops_only_if_the_daemon_selects_loops() {
+    let mut wire = Wire::established(&captured(GOBGP_OPEN));
+    wire.give(Input::Best(captured(FRR_OPEN)));
+    let reach = "900e001a0001011020010db8000000000000000000000001002020010db8";
+    let attributes = format!("{reach}4001010040020602010000fde9");
+    let body = format!("0000{:04x}{attributes}", attributes.len() / 2);
+    let looped = encode(2, &hex::decode(body).unwrap());
+    wire.send(true, &looped);
+    let changes = wire.take();
+    assert!(has(&changes, "heard(") && !has(&changes, r#"blind("route","IPv4 via"#), "{changes:?}");
+    wire.give(Input::Best(looped));
+    assert!(has(&wire.take(), r#"blind("route","IPv4 via"#));
+}
+
 /// The daemon selects a path and sends it on, but not to the tap, as GoBGP does with its own AS in it.
 #[test]
 fn a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
