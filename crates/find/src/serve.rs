@@ -100,7 +100,6 @@ pub fn serve_until(
     let bytes = AtomicUsize::new(0);
     let touched = ToSend { pages, have, bytes: &bytes, listed: Mutex::default() };
     let [pages, sent] = [pages, &touched].map(|pages| Limited { pages, bytes: &bytes, is_enough });
-    let is_owner = signer.node == head.signer;
     let view = || View::new(cluster, head, &sent);
     let mut tasks = tasks.clone();
     for family in families.iter().take(MAX_FAMILIES) {
@@ -110,6 +109,8 @@ pub fn serve_until(
     // What is read only to make guesses is not sent.
     let aside = View::new(cluster, head, &pages);
     tasks.truncate(MAX_REQUEST_TASKS);
+    // Another branch has other pages under the same ids, and to sign for those would be a lie.
+    let signs = signer.node == head.signer && tasks.iter().all(|it| it.stays_in(&aside.log));
     // In any other order, a long job's confirmations push one another's pages out of the cache.
     tasks.sort_by_key(window_end);
     // Confirmations come last, so no later task needs more of their blocks.
@@ -137,7 +138,7 @@ pub fn serve_until(
         pages.forget_hashes();
     }
     let mut reply = Reply { pages, hops: next_hops, ..Reply::default() };
-    if is_owner && !listed.is_empty() {
+    if signs && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }
     reply

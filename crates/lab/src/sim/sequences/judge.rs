@@ -82,7 +82,8 @@ impl Site {
             )
         };
         let mut faults = then.faults.iter().chain(&now.faults);
-        demand(faults.all(|it| it.kind != FaultKind::Lied), NOBODY_IS_ACCUSED, detail)?;
+        let accusations = || format!("{}; {:?} {:?}", detail(), then.faults, now.faults);
+        demand(faults.all(|it| it.kind != FaultKind::Lied), NOBODY_IS_ACCUSED, accusations)?;
 
         let is_retained = time >= self.expired_until;
         if is_retained && !shows(&then) {

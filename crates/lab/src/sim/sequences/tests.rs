@@ -199,6 +199,11 @@ fn a_branch_that_goes_on_from_the_end_of_a_lost_log_returns() {
 }
 
 #[test]
+fn an_owner_that_serves_two_branches_is_no_liar() {
+    assert_holds("720389 compact:6 rebuild:6 quarantine:7 restore-leaving-it-down:7");
+}
+
+#[test]
 fn keepers_look_for_a_log_whose_row_an_era_brings_back() {
     assert_holds("700033 restore-notaries:1 wipe:3 retire:3 quarantine:1 wipe-keepers:4");
 }
