@@ -2,48 +2,49 @@
 
 [Known issues](../docs/known-issues.md) has the bugs that were shown. This has their seeds, and all that is only suspected or was not tried.
 `sim S` is `inquest lab simulate --trace --runs 1 --seed S`. `rr S` is the judge of random rules with `INQUEST_SEED=S INQUEST_QUESTIONS=1`, and `rr16` adds `INQUEST_IDLE=16`.
+`history` is `tools.history run --nodes 10 --seconds 100`, with 24 nodes for the seeds from 7320000.
 
 ## Seeds
 
 | seeds | what breaks |
 |---|---|
-| `sim` 20000002444, 20000002526, 20000002548, 20000002692, 20000002712, 20000002742 | `recover` doubts a sound log, in 8 of 446 runs. Untraced; probably the survivor that was down during the restore. |
-| `sim` 20000001461 with `--lie random` | A large answer misses a liar that a small one names. |
-| `sim` 20000000669, 20000001413, 20000002085, 20000000581 with `--lie random` | A partial answer verifies too much; leads differ; a verified reset that the judge cannot link. Untraced. |
-| `sim` 20000002028, 20000000222, 12000002272; 20000002701 with `--lie random` | A gap with no cause. Untraced. Seed 21000 of the test of every verb showed the last kind once. |
-| `sim` 12000001894, 20000000248 | The gap "readmission notes no end". Probably the judge lacks that cause. |
-| `sim` 6600000152, 6600000272, 6651200028, 6651200052, 20000002579, 20000002831 | Did not end on busy cores. |
-| `rr` 96000961, 97000967, 25000000395, 25000000986; `rr16` 612010228 | `why-not` has a wrong outcome, a bystander or too few causes. |
-| `rr` 25000000662, 25000000941, 5120000087; `rr16` 24000000769 | `why-not` has a bystander. In no test. |
+| sequence `1 backup-one:2 restore-all:2 backup:0 restore-most:9 recover-forgetting:2` | A silent loss, with the same bytes as a power cut. |
+| sequences 2637, 810316, 810655, `510147 wipe-keepers:6 restore-one:6 retire:6` | A write needs `--trust-tail`. |
+| sequences 710480, `811106 compact:7 retire:9 rebuild:6 expire:9 wipe-keepers:6`, `510170 wipe-keepers:5 accept-loss:5 restore-one:6 quarantine:5` | A write with a copy is a gap. Untraced. |
+| `sim` 20000000202, 20000000470, 20000000484, 20000002742, 20000010294, 20047000104, 31000001844, 31000001886 | `recover` doubts a sound log. `doubts_sweep` found 17 in the 2,000 seeds from 20000000000, and 8 in those from 20000010000. |
+| `sim` 31000001857 with `--lie random` | A later complete answer omits a liar's offence. Untraced. |
+| `sim` 20000002579 | It takes 300 s of CPU. |
+| `rr` 96000961, 97000967 | `why-not` has a wrong outcome or a bystander. |
+| `rr` 606, 25000000662, 25000000941, 5120000087; `rr16` 24000000769, 25000000371 | The same, in no test. |
 | `rr` 97000260, 20008002434, and the cases in `counterfactuals/known_issues` | Other verbs have a bystander or omit a change. |
-| sequence `2578 wipe-keepers:3 restore-behind:2 damage:2 rotate:2 recover-naming-one:2` | A silent loss. |
-| sequences `2177 quarantine:9 restart:1 retire:9 restore-notaries:9 damage:9`, `3065 quarantine:2 restore-behind:4 damage:2`, `3128 quarantine:5 restore-beside-stale-disks:7 restore-beside-late-disk:8 damage:5`, `47140 damage:3 restore-beside-late-disk:4 retire:3`, `47175 damage:3 restart:3 restore-beside-late-disk:4` | A gap that cannot fill says `retry`. |
-| sequences `2405 retire:8 wipe-keepers:6 rotate:6`, `2637 recover-with-times:7 damage:0 restore-beside-stale-disks:9 rebuild:0`, `413 rotate:0 restart:3 rebuild:2 restore-beside-late-disk:0 wipe-keepers:0 rotate:0` | A write needs `--trust-tail`. |
-| sequences `2442 wipe-keepers:6 retire:6 restore-beside-stale-disks:7 quarantine:5 wipe-keepers:4`, `47427 wipe-keepers:0 restore-one:1 replace-disks:0 racks:0` | The manual leads to no ready fleet. Untraced. |
-| `tools.history run --nodes 10 --seconds 100`: 5120013, 5120004 | `get` at a liar has a gap for an earlier loss, untraced; a gateway's false gap after a total loss. |
-| the same: 88200, 88212, 88202, 88204, 88100, 5120001, 5120012 | Probably mended, and not rerun. |
-| `lab bench incident` on 300 nodes, 831462 | On a busy host, 15 of 200 questions were refused and the median was 1.9 s, against 62 ms under 0.4.0. Perhaps a regression. |
-| promise check 510737871 | Not rerun: a false cost with no liar named after a backup, and a horizon 20 s behind after all notaries are restored. |
-| promise check 771203 | The horizon stood for 46 s. Probably mended in `congestion.rs`, and not rerun. |
+| `observed::sweep` 1167, 1726, 1981; in no test, 1819651342, 1819651504, 1819651883, 1819652841 | A wrong answer about observed tables. |
+| `history` 7310057, 7310062, 7310095, 7310096, 7320003 | The horizon goes back at an era's first seal. |
+| `history` 7310033, 7310063, 7310088, 7320003 | `effects` of an origin runs out of time on a busy host, mostly in the trials under `add_dependents`. In the first, three links also lasted 18 s. |
+| `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
+| `history` 7310083 | `check` rejects a true partial `effects`. Probably `is_last_removal` reads what only a prefetch fetched. |
+| `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
+| `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
+| `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
 
 ## Read or seen once, and not attempted
 
-- Data: the era for a running node's lost end may hide an earlier restore. A forgotten later backup may stay hidden if a second restore follows. Idle nodes wrote 40% more bytes than at 3682a922, once.
+- Data: a loss may stay silent after a new founding and one name of a node that lacks its log, or after a second history under slow clocks that are corrected before `recover`.
+  After two restores, one history can get no `BRANCH`, and `recover` with one name left a node waiting. `roster add` before `recover` exits 1, and lists the node.
   `audit` reads nothing if its window begins in expired time. An emptied notary reports a false margin.
-- Answers: a false tick and lies behind leads go unnamed. An expired signature turns an answer partial. An offline `rotate` still clears a liar. A later retirement stops a why-not from checking that peer,
-  and trials outside why-not still take in later rules. `why` gives no lead to a withdrawal at a silent node. `effects` stays partial beside a retired neighbour. `why-not` of a stale choice lists healthy replicas after the true cause.
-- Availability: a lying keeper holds up a restored node, and a lying leader can leave out the notes of a few nodes. A check of a time that may be real or the cluster's takes a refusal for ambiguity.
-  `status` can give a horizon 0.3 s earlier than the call before.
-- Feeds: `get` shows a cut AS path with no mark. A late tap guesses a session's families. BIRD's `configure` with another file is not seen. A route that arrives with 65535:6 was missing from `route`,
-  and under FRR's `graceful-shutdown` one had local-pref 0. Dask's `why-late` counted a later move of a result as a wait. nginx's default limit of 1 MB breaks the page's export of a large answer.
-- Judges: none checks that a burst about an address was ever its longest match. The test of damaged lines takes a lease's `since` from the parser. Three that accept more have had no second reader:
-  `has_left_unsealed` in `tools/history`, `may_be_overwritten` in the sequences, and "names no cure" for random rules.
+- Answers: `why-not` omits a missing input that alone cures, if another rule fails a comparison. The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
+  In a partition, a node's past was a gap although its usual witnesses were in reach. A `LIMIT` line of `why-late` said that a hold was lifted, which it was not. `self_reported` in `changes` differs through a gateway.
+  Nothing proves that the exit code is as stable as the digest.
+- Availability: a lying keeper holds up a restored node, and a lying leader can leave out the notes of a few nodes. The horizon was 20 s behind after all notaries were restored.
+  A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.
+- Feeds: a route that arrives with 65535:6 was missing from `route`, and under FRR's `graceful-shutdown` one had local-pref 0. A path of over 127 distinct numbers is `UNEXPLAINED` in transit.
+  `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
+- Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.
 
 ## Sweeps that are owed
 
-| sweep | run so far, on changing builds |
+| sweep | run since `a59c6cc9`, on changing builds |
 |---|---|
-| All sequences of four steps, and 5,000 seeds | All of two steps, 3,900 of 29,791 of three, and 2,900 seeds |
-| 20,000 simulator seeds | 9,169, of which 43 broke |
-| 200,000 random questions, with observed tables | 110,000 without those, of which 31 were wrong |
-| 50 history runs in a row | 14, of which 7 failed |
+| All sequences of four steps, and 5,000 seeds | 12,000 of the 29,791 of three steps, of which 5 failed, and 5,000 seeds, of which 32 failed. Most are mended. All of four steps would take about 180 core-hours. |
+| 20,000 simulator seeds | 1,452, of which 18 broke, 16 by a needless doubt |
+| 200,000 random questions | About 46,000 on derived tables, of which 34 were wrong, and 68,700 on observed ones, of which 12 were |
+| 50 history runs in a row, and 10 on 24 nodes | 107 on a busy host, of which 20 failed, and 4, of which 2 failed |
