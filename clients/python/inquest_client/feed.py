@@ -130,7 +130,8 @@ class Feed:
         """Says that every change up to now has been reported."""
         with self._changed:
             last = self._unsent[-1] if self._unsent else None
-            if last and not (last.edits or last.whole or last.follows_stall):
+            is_renewal = last and last.sequence != self._first and not (last.edits or last.whole)
+            if last and is_renewal and not last.follows_stall:
                 self._unsent.pop()
             if self._has_begun:
                 self._add()

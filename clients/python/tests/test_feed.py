@@ -233,7 +233,9 @@ class Feeds(OneNode):
                 self.wait_until(functools.partial(getattr, new, "_has_connected"))
                 old.replace("worker", rows)
             with new:
-                new.observe([])
+                with new._changed:
+                    new.observe([])
+                    new.renew()
                 between = now()
                 new.replace("worker", [])
                 self.assertEqual(self.whole("worker", between), table)

@@ -25,7 +25,7 @@ pub fn withholding(text: &[u8]) -> Sighting {
             applied.extend(uses.map(|it| it[1]));
         }
     }
-    let mut setting = bird_may_add_no_advertise(&lines().join(" ")).then_some(SETTINGS[0].0);
+    let mut setting = bird_may_add_no_advertise(&code_of(&text)).then_some(SETTINGS[0].0);
     let (mut aggregates, mut is_for_export) = (Vec::new(), false);
     for line in lines() {
         match words(line)[..] {
@@ -56,8 +56,7 @@ pub fn withholding(text: &[u8]) -> Sighting {
 fn bird_may_add_no_advertise(text: &str) -> bool {
     const PAIR: [&str; 3] = ["65535", ",", "65282"];
     let is_pair = |it: &[&str]| matches!(it, ["65535" | "0xffff", ",", "65282" | "0xff02"]);
-    let code = text.split("*/").filter_map(|it| it.split("/*").next()).join(" ");
-    let text = code.replace(',', " , ").replace('~', " ~ ");
+    let text = text.replace(',', " , ").replace('~', " ~ ");
     let mut constants = BTreeMap::<&str, Vec<&str>>::new();
     text.split([';', '{', '}']).any(|statement| {
         let words = statement.split(|c: char| !c.is_alphanumeric() && !"_,~".contains(c));
@@ -77,6 +76,20 @@ fn bird_may_add_no_advertise(text: &str) -> bool {
     })
 }
 
+/// Without BIRD's comments and quoted texts.
+fn code_of(mut text: &str) -> String {
+    const SKIPPED: [(&str, &str); 3] = [("#", "\n"), ("/*", "*/"), ("\"", "\"")];
+    let mut code = String::new();
+    while let Some(first) = text.chars().next() {
+        let after = SKIPPED.iter().find_map(|(open, close)| {
+            Some(text.strip_prefix(open)?.split_once(close).unwrap_or_default().1)
+        });
+        code.push(if after.is_some() { ' ' } else { first });
+        text = after.unwrap_or(&text[first.len_utf8()..]);
+    }
+    code
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -86,6 +99,7 @@ mod tests {
         let map = "route-map M permit 10\n set community no-advertise additive\nexit\n";
         let named = "define QUIET = (65535, 65282);";
         let cases = [
+            (format!("{named} include \"a/*.conf\"; bgp_community.add(QUIET); /* */"), 0, true),
             (format!("/* RFC 1997 */ {named}"), 0, false),
             (format!("{named} filter f {{ bgp_community.add(QUIET); }}"), 0, true),
             (format!("{named} filter f {{ if net ~ OURS then tag(QUIET); }}"), 0, true),
