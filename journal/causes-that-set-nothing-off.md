@@ -14,4 +14,7 @@ Nor is one in a block of roster formats 1 and 2, whose questions must keep the c
 
 **Tests.** `a_link_that_came_back_before_the_news_is_a_cause` and `the_withdrawal_of_a_longer_prefix_that_would_have_come_is_a_cause`, which were known issues.
 
+An independent test of the fix then found that two filters, each enough, were both left out if the longer prefix was also new in the window. Undoing all changes undid its origination too.
+Removals, resets and new matches of a `not` are now tried together first (`the_first_of_two_filters_that_each_keep_a_longer_prefix_away_is_a_cause`).
+
 **Cost.** One more trial if a link came back. Without a loop, one more lookup at each receiver, in a wave that is sent anyway. For an address, one more pass over the notes.

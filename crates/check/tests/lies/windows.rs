@@ -371,3 +371,21 @@ fn each_change_of_the_window_that_allowed_a_choice_is_a_cause() {
         assert_eq!(found, needed.into_iter().chain(["freeze()", "rollout(web, 2)"]).collect());
     }
 }
+
+#[test]
+fn the_first_of_two_filters_that_each_keep_a_longer_prefix_away_is_a_cause() {
+    let mut stage = Stage::new(&LINE);
+    stage.wait(7);
+    let (from, first) = (stage.now, "deny(r-1, 10.4.0.0/16)");
+    let inputs =
+        [(0, first), (1, "deny(r-2, 10.4.0.0/16)"), (0, "originate(10.4.0.0/16)"), (0, ORIGIN)];
+    for (node, input) in inputs {
+        stage.put(node, input);
+        stage.wait(1);
+    }
+    let subject = Subject::Burst { node: id(2), pattern: stage.pattern("route(10.4.1.1)") };
+    assert_eq!(
+        causes(&since(&stage, subject, from)),
+        [ORIGIN, first].map(|it| ("r-0", Kind::Input, it))
+    );
+}
