@@ -8,8 +8,10 @@
 
 | seeds | what breaks |
 |---|---|
+| sequence `721547 retire:6 restore-behind:5 racks:8 restore-beside-stale-disks:7` | A silent loss. Untraced, and in no test. |
 | sequence `1 backup-one:2 restore-all:2 backup:0 restore-most:9 recover-forgetting:2` | A silent loss, with the same bytes as a power cut. |
-| sequences 2637, 810316, 810655, `510147 wipe-keepers:6 restore-one:6 retire:6` | A write needs `--trust-tail`. |
+| sequences 810316, 810655, `510147 wipe-keepers:6 restore-one:6 retire:6`, `721997 accept-loss:0 kill:0 damage:0 retire:0 restore-behind:2` | A write needs `--trust-tail`. |
+| sequences `700226 restore-behind:8 spare:1 backup-one:0 quarantine:0 wipe-keepers:9`, 704467 | A late keeper's writes below an accepted hole do not return. |
 | sequences 710480, `811106 compact:7 retire:9 rebuild:6 expire:9 wipe-keepers:6`, `510170 wipe-keepers:5 accept-loss:5 restore-one:6 quarantine:5` | A write with a copy is a gap. Untraced. |
 | `sim` 20000000202, 20000000470, 20000000484, 20000002742, 20000010294, 20047000104, 31000001844, 31000001886 | `recover` doubts a sound log. `doubts_sweep` found 17 in the 2,000 seeds from 20000000000, and 8 in those from 20000010000. |
 | `sim` 31000001857 with `--lie random` | A later complete answer omits a liar's offence. Untraced. |
@@ -44,7 +46,7 @@
 
 | sweep | run since `a59c6cc9`, on changing builds |
 |---|---|
-| All sequences of four steps, and 5,000 seeds | 12,000 of the 29,791 of three steps, of which 5 failed, and 5,000 seeds, of which 32 failed. Most are mended. All of four steps would take about 180 core-hours. |
+| All sequences of four steps, and 5,000 seeds | All 29,791 of three steps, of which 8 failed; 1,000 of four, of which 1 did; 12,500 seeds, of which 64 did. Most are mended. All of four steps would take about 180 core-hours. |
 | 20,000 simulator seeds | 1,452, of which 18 broke, 16 by a needless doubt |
-| 200,000 random questions | About 46,000 on derived tables, of which 34 were wrong, and 68,700 on observed ones, of which 12 were |
+| 200,000 random questions | About 56,500 on derived tables, of which 39 were wrong, and 68,700 on observed ones, of which 12 were |
 | 50 history runs in a row, and 10 on 24 nodes | 107 on a busy host, of which 20 failed, and 4, of which 2 failed |

@@ -134,7 +134,7 @@ impl<'a> Redactor<'a> {
         if self.before[1] != "define" {
             self.used.insert(word);
         } else if self.ever_used.as_ref().is_some_and(|it| !it.contains(word))
-            || word.split(['-', '_']).any(is_secret_label)
+            || SECRET_LABELS.iter().any(|label| word.to_ascii_lowercase().contains(label))
         {
             return false;
         }

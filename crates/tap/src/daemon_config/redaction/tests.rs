@@ -61,7 +61,7 @@ const PLACES: [&str; 67] = [
     "define noc_token = @;",
     "define apiToken = @; # apiToken is the portal's",
     "define local = @;",
-    "define noc_password = @;\nrouter id noc_password;",
+    "define nocPassword2 = @;\nrouter id nocPassword2;",
     "filter a { print \"\\\"; /* the PIN\nis; @ */ }",
     // GoBGP.
     "auth-password = \"@\"",
