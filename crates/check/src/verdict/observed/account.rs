@@ -78,6 +78,8 @@ struct Search<'a, 'g, 'w> {
     after_ms: Option<u64>,
     under: usize,
     lookups: Vec<Lookup<'w>>,
+    /// Whether it serves another search, and so starts none itself.
+    is_nested: bool,
 }
 
 impl Account<'_> {
@@ -174,8 +176,9 @@ impl<'w> Inquiry<'_, 'w> {
         let mut after_ms = (!matches!(matter, Matter::Instant)).then_some(AFTER_MS);
         loop {
             let ((mut account, lookups), mut gaps) = self.quietly(|inquiry| {
+                let (lookups, is_nested) = (Vec::new(), false);
                 let mut search =
-                    Search { inquiry, change, at, after_ms, under, lookups: Vec::new() };
+                    Search { inquiry, change, at, after_ms, under, lookups, is_nested };
                 (search.run(barred), search.lookups)
             });
             if self.graph.wanted.len() > wanted {
@@ -318,7 +321,7 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
             }
             candidates.retain(|it| !it.rule.in_order || it.change.it.seen() <= at);
             candidates.retain(|it| !barred.iter().any(|barred| barred.is(&it.change)));
-            let best = candidates.iter().min_by_key(|it| self.cost(it));
+            let best = self.likeliest(&candidates, barred);
             trigger = best.map(|best| best.change);
             if let Some(best) = best {
                 fellows = self.fellows(best, &candidates, previous);
@@ -375,6 +378,39 @@ impl<'g, 'w> Search<'_, 'g, 'w> {
             fellows,
             is_guess,
         }
+    }
+
+    /// The nearest candidate. If only time speaks for that, one that was merely seen late wins.
+    fn likeliest<'c>(
+        &mut self,
+        all: &'c [Candidate<'w>],
+        barred: &[Sighting],
+    ) -> Option<&'c Candidate<'w>> {
+        let nearest = all.iter().min_by_key(|it| self.cost(it))?;
+        if self.is_nested || !self.is_by_time_alone(nearest) {
+            return Some(nearest);
+        }
+        let later = all.iter().filter(|candidate| {
+            let Sighting { node, it } = candidate.change;
+            let is_seen_later = it.seen() > self.at && !it.stamp.is_found;
+            node == self.change.node && is_seen_later && !self.is_by_time_alone(candidate)
+        });
+        let later = later.min_by_key(|it| self.cost(it));
+        later.filter(|it| self.was_under_way(it.change, barred)).or(Some(nearest))
+    }
+
+    /// Whether a change that was seen after this observation had been set off by then.
+    fn was_under_way(&mut self, change: Sighting<'w>, barred: &[Sighting]) -> bool {
+        let mut search = Search {
+            inquiry: self.inquiry,
+            change,
+            at: change.it.seen(),
+            lookups: Vec::new(),
+            is_nested: true,
+            ..*self
+        };
+        let trigger = search.run(Some(barred)).trigger;
+        trigger.is_some_and(|it| it.it.seen() <= self.at && !it.is(&self.change))
     }
 
     /// A `changed` atom whose key no rule explains may fit several changes, as it does the edits
