@@ -1,5 +1,8 @@
 //! Reads the wire, the kernel's sockets and the best paths, in an order that puts causes first.
 
+#[cfg(test)]
+mod tests;
+
 use std::io::{self, IoSliceMut};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::mpsc::SyncSender;
@@ -25,7 +28,8 @@ const BUFFER_BYTES: usize = 32 << 20;
 /// With offloads, a captured segment is far longer than a frame.
 const MAX_PACKET_BYTES: usize = 1 << 19;
 /// How often the sockets are read, and so the lease renewed, when no best path changes.
-const IDLE: Duration = Duration::from_millis(250);
+const IDLE_MS: u64 = 250;
+const IDLE: Duration = Duration::from_millis(IDLE_MS);
 /// The least time between two such reads. Best paths wait for the next.
 const BUSY: Duration = Duration::from_millis(20);
 const REDIAL: Duration = Duration::from_millis(500);
@@ -44,6 +48,8 @@ struct Listener<'a> {
     dropped: u32,
     /// Of best paths, since the sockets were last read.
     late_bytes: usize,
+    /// Best paths that wait for the list of sockets, and when they were read.
+    held: Option<(Time, Vec<u8>)>,
 }
 
 /// A socket that gets a copy of each TCP packet to or from `port`, from its IP header on.
@@ -73,26 +79,29 @@ pub fn listen(config: &Config, packets: &Socket, inputs: &SyncSender<(Time, Inpu
             "a burst of routes may overflow the capture buffer; raise net.core.rmem_max to {BUFFER_BYTES}"
         );
     }
-    let (monitor, trouble, established, dropped, late_bytes) = Default::default();
-    let (buffer, dial_at) = (vec![0; MAX_PACKET_BYTES], Instant::now());
-    let mut listener = Listener {
-        config,
-        packets,
-        inputs,
-        buffer,
-        monitor,
-        dial_at,
-        trouble,
-        established,
-        dropped,
-        late_bytes,
-    };
+    let mut listener = Listener::new(config, packets, inputs);
     let Err(error) = listener.run();
     let is_heard = inputs.send((Time::now(), Input::Failed)).is_ok();
     if is_heard { Err(error).context("capture failed") } else { Ok(()) }
 }
 
-impl Listener<'_> {
+impl<'a> Listener<'a> {
+    fn new(config: &'a Config, packets: &'a Socket, inputs: &'a SyncSender<(Time, Input)>) -> Self {
+        Self {
+            config,
+            packets,
+            inputs,
+            buffer: vec![0; MAX_PACKET_BYTES],
+            monitor: None,
+            dial_at: Instant::now(),
+            trouble: String::new(),
+            established: Established::new(),
+            dropped: 0,
+            late_bytes: 0,
+            held: None,
+        }
+    }
+
     fn run(&mut self) -> io::Result<std::convert::Infallible> {
         self.read_sockets(false)?;
         loop {
@@ -109,26 +118,25 @@ impl Listener<'_> {
             }
             let caught_up = Time::now();
             self.read_packets(caught_up)?;
-            let (best, lost) = self.read_best();
-            // Best paths keep their order, so none is read with these packets.
-            let monitor = self.monitor.take_if(|_| !best.is_empty());
-            let read_at = self.read_sockets(true)?;
-            self.monitor = self.monitor.take().or(monitor);
-            // With that much unread, the daemon may have had to wait.
-            let was_full =
-                std::mem::take(&mut self.late_bytes) > self.packets.recv_buffer_size()? / 8;
-            // In a stall up to here, the packets that date further best paths have been passed over.
-            if was_full || !best.is_empty() && Time::now().ms_since(caught_up) > STALL_MS {
-                self.give(read_at, Input::Late)?;
-            }
-            for input in (!best.is_empty())
-                .then_some(Input::Best(best))
-                .into_iter()
-                .chain(lost.map(Input::BestLost))
-            {
-                self.give(read_at, input)?;
-            }
+            self.end_round(caught_up)?;
         }
+    }
+
+    /// Gives the sockets, and then the best paths. The packets up to `caught_up` have been given.
+    fn end_round(&mut self, caught_up: Time) -> io::Result<()> {
+        self.give_best(caught_up.minus_ms(IDLE_MS))?;
+        let ((best, lost), now) = (self.read_best(is_late(caught_up)), Time::now());
+        self.held = (!best.is_empty()).then_some((now, best));
+        if self.held.is_some() && now.ms_since(caught_up) > STALL_MS {
+            self.give(now, Input::Late)?;
+        }
+        let read_at = self.read_sockets(true)?;
+        // With that much unread, the daemon may have had to wait.
+        if std::mem::take(&mut self.late_bytes) > self.packets.recv_buffer_size()? / 8 {
+            self.give(read_at, Input::Late)?;
+        }
+        let best = self.held.take().map(|(_, best)| Input::Best(best));
+        best.into_iter().chain(lost.map(Input::BestLost)).try_for_each(|it| self.give(read_at, it))
     }
 
     /// Until a packet comes. Returns whether best paths have.
@@ -143,10 +151,10 @@ impl Listener<'_> {
     }
 
     /// What has come, and why the session is down if that is news.
-    fn read_best(&mut self) -> (Vec<u8>, Option<String>) {
+    fn read_best(&mut self, is_behind: bool) -> (Vec<u8>, Option<String>) {
         let mut bytes = Vec::new();
         let outcome = match &mut self.monitor {
-            Some(monitor) => monitor.read(&mut bytes),
+            Some(monitor) => monitor.read(&mut bytes, is_behind),
             None if Instant::now() < self.dial_at => Ok(()),
             None => Monitor::connect(self.config).map(|monitor| self.monitor = Some(monitor)),
         };
@@ -168,6 +176,7 @@ impl Listener<'_> {
         if after_packets {
             self.read_packets(Time::now())?;
         }
+        self.give_best(read_at.minus_ms(IDLE_MS))?;
         self.give(
             read_at,
             Input::Sockets { read_at, addresses, established: self.established.clone() },
@@ -200,15 +209,14 @@ impl Listener<'_> {
                 Err(Errno::EINTR | Errno::ENETDOWN) => continue,
                 Err(error) => return Err(error.into()),
             };
+            self.give_best(time.minus_ms(IDLE_MS))?;
             if std::mem::replace(&mut self.dropped, dropped) != dropped {
                 self.give(time, Input::Dropped)?;
             }
             let packet = self.buffer[..length].to_vec();
-            let is_late = u128::from(Time::now().ms_since(time)) > IDLE.as_millis();
-            if let Some(best) = self.monitor.as_mut().and_then(|it| it.read_until(&packet, is_late))
-            {
-                self.late_bytes += best.len();
-                self.give(time, Input::Best(best))?;
+            self.monitor.iter_mut().for_each(|it| it.note(time, &packet));
+            if is_late(time) {
+                self.give_best(time)?;
             }
             self.give(time, if is_sent { Input::Sent(packet) } else { Input::Received(packet) })?;
             if time > until {
@@ -217,9 +225,22 @@ impl Listener<'_> {
         }
     }
 
+    /// Gives the best paths that had come `by` then with their own times, before a later input
+    /// moves the lease past them.
+    fn give_best(&mut self, by: Time) -> io::Result<()> {
+        let captured = self.monitor.as_mut().and_then(|it| it.read_captured(by));
+        self.late_bytes += captured.as_ref().map_or(0, |it| it.1.len());
+        let held = self.held.take_if(|it| it.0 <= by || captured.is_some());
+        held.into_iter().chain(captured).try_for_each(|(at, it)| self.give(at, Input::Best(it)))
+    }
+
     fn give(&self, time: Time, input: Input) -> io::Result<()> {
         self.inputs.send((time, input)).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
+}
+
+fn is_late(time: Time) -> bool {
+    Time::now().ms_since(time) > IDLE_MS
 }
 
 fn captured_at(message: ControlMessageOwned) -> Option<Time> {

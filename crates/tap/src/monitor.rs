@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
+use inquest_roster::Time;
 use socket2::{Domain, Socket, Type};
 
 use crate::bgp::{KEEPALIVE, Message, OPEN, Open, decode, encode};
@@ -29,9 +30,11 @@ pub struct Monitor {
     opening: Option<Framer>,
     last_sent: Instant,
     local: SocketAddr,
-    /// The sequence number of the daemon's SYN, once that is captured.
+    /// The sequence number of the daemon's SYN, from its capture to that of the session's end.
     first: Option<u32>,
     read_bytes: u32,
+    /// When the first unread byte was captured, and how many were captured in all.
+    unread: Option<(Time, u32)>,
 }
 
 /// What the tap's OPEN says, apart from its AS and its families.
@@ -57,35 +60,56 @@ impl Monitor {
             local: socket.local_addr()?,
             first: None,
             read_bytes: 0,
+            unread: None,
             socket,
             opening: Some(Framer::default()),
             last_sent: Instant::now(),
         })
     }
 
-    /// What the daemon had sent by a captured packet, if that is of this session and `is_late`.
-    pub fn read_until(&mut self, packet: &[u8], is_late: bool) -> Option<Vec<u8>> {
-        let Packet { segment, .. } = Packet::parse(packet).filter(|it| it.to == self.local)?;
+    /// Whether captured packets say when the daemon sent what is unread.
+    fn is_dated(&self) -> bool {
+        self.first.is_some() && self.opening.is_none()
+    }
+
+    /// Takes note of a captured packet, if it is of this session.
+    pub fn note(&mut self, time: Time, packet: &[u8]) {
+        let Some(Packet { segment, .. }) = Packet::parse(packet).filter(|it| it.to == self.local)
+        else {
+            return;
+        };
         self.first = self.first.or(segment.syn().then_some(segment.sequence_number()));
-        let next = self.first?.wrapping_add(1).wrapping_add(self.read_bytes);
+        let Some(first) = self.first else { return };
         let end = segment.sequence_number().wrapping_add(segment.payload().len() as u32);
-        let unread = u64::try_from(end.wrapping_sub(next) as i32).ok();
-        let (unread, mut bytes) =
-            (unread.filter(|_| is_late && self.opening.is_none())?, Vec::new());
-        let _next_read_fails_too = self.append(unread, &mut bytes);
-        Some(bytes).filter(|it| !it.is_empty())
+        let count = end.wrapping_sub(first).wrapping_sub(1);
+        let (since, known) = self.unread.unwrap_or((time, self.read_bytes));
+        if excess(count, known) > 0 {
+            self.unread = Some((since, count));
+        }
+        self.first.take_if(|_| segment.fin() || segment.rst());
+    }
+
+    /// All that was captured and is unread, with the time at which that began, if it did `by` then.
+    pub fn read_captured(&mut self, by: Time) -> Option<(Time, Vec<u8>)> {
+        let (since, count) = self.unread.take_if(|it| it.0 <= by && self.opening.is_none())?;
+        let mut bytes = Vec::new();
+        let _next_read_fails_too = self.append(excess(count, self.read_bytes), &mut bytes);
+        (!bytes.is_empty()).then_some((since, bytes))
     }
 
     fn append(&mut self, most: u64, into: &mut Vec<u8>) -> io::Result<usize> {
         let (before, outcome) = (into.len(), (&self.socket).take(most).read_to_end(into));
         self.read_bytes = self.read_bytes.wrapping_add((into.len() - before) as u32);
+        self.unread.take_if(|it| excess(it.1, self.read_bytes) == 0);
         outcome
     }
 
-    /// Appends what the daemon has sent, and keeps the session up.
-    pub fn read(&mut self, into: &mut Vec<u8>) -> io::Result<()> {
-        match self.append(MAX_READ_BYTES, into) {
-            Ok(length) if (length as u64) < MAX_READ_BYTES => {
+    /// Appends what the daemon has sent, and keeps the session up. A tap that `is_behind` leaves
+    /// what packets will date.
+    pub fn read(&mut self, into: &mut Vec<u8>, is_behind: bool) -> io::Result<()> {
+        let most = if is_behind && self.is_dated() { 0 } else { MAX_READ_BYTES };
+        match self.append(most, into) {
+            Ok(length) if (length as u64) < most => {
                 return Err(io::Error::other("the daemon closed the session"));
             }
             Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
@@ -105,6 +129,11 @@ impl Monitor {
         (self.opening, self.last_sent) = (None, Instant::now());
         self.socket.write_all(&encode(KEEPALIVE, &[]))
     }
+}
+
+/// Counts of bytes wrap, as sequence numbers do.
+fn excess(count: u32, over: u32) -> u64 {
+    u64::try_from(count.wrapping_sub(over) as i32).unwrap_or(0)
 }
 
 /// An OPEN in the daemon's own AS. It offers both families, graceful restart for the End-of-RIB, and
