@@ -9,6 +9,6 @@ Reading showed the opposite mistake too: after a pause between a packet and the 
 
 **Fix.** The tap notes since when captured best paths are unread. Before it gives an input that is over 250 ms later, it gives them with their own time. While it is behind, it reads only what packets date.
 
-**Tests.** `crates/tap/src/capture/tests.rs`, and that router test under load.
+**Tests.** `crates/tap/src/capture/tests.rs`, and that router test, which then passed 17 times of 17 with two tests on each core.
 
 **Cost.** None was seen.

@@ -59,10 +59,21 @@ fn vertex<'a>(answer: &'a Answer, id: &str) -> &'a Vertex {
 
 #[track_caller]
 fn assert_first_cause(answer: &Answer, node: &str, words: &str) {
-    let cause = vertex(answer, answer.root_causes.first().unwrap_or_else(|| panic!("{answer:#?}")));
+    let first = answer.root_causes.first();
+    let cause = vertex(answer, first.unwrap_or_else(|| panic!("{}\nno cause", outline(answer))));
     let said = format!("{} {}", cause.tuple, cause.note.as_deref().unwrap_or_default());
-    assert!(cause.node == node && said.contains(words), "{cause:#?} in {answer:#?}");
-    assert!(answer.is_clean() && answer.unexplained.is_empty(), "{answer:#?}");
+    let is_right = cause.node == node && said.contains(words);
+    assert!(is_right, "{}\nthe cause is {} {said}, not {node} {words}", outline(answer), cause.id);
+    assert!(answer.is_clean() && answer.unexplained.is_empty(), "{}\nnot clean", outline(answer));
+}
+
+/// A line for each vertex, and then what is amiss. CI keeps only parts of a long output.
+fn outline(Answer { vertices, unexplained, faults, missing, .. }: &Answer) -> String {
+    let line = |Vertex { time, id, kind, tuple, status, trigger, observed, .. }: &Vertex| {
+        format!("{time} {id} {kind:?} {tuple} {status:?} after {trigger:?} {observed:?}\n")
+    };
+    let lines = String::from_iter(vertices.iter().map(line));
+    format!("{lines}unexplained: {unexplained:?}\nfaults: {faults:?}\nmissing: {missing:?}")
 }
 
 /// What `get` says of a router's best paths, beside what the daemon says.
