@@ -257,8 +257,8 @@ class Feed:
         with self._changed:
             self._other, self._has_connected = other, True
             self._lacking = lacking
+            self._unlisted |= lacking
             if tables:
-                self._unlisted |= lacking
                 stale = dict.fromkeys(left, 0) | self._lease.stale
                 self._lease.stale = {table: stale[table] for table in tables if table in stale}
                 self._tables = set(tables)
@@ -350,10 +350,12 @@ class Feed:
             raise InquestError("another feed has written")
 
     def _take_new_tables(self, batch: _Batch) -> None:
-        asked_at, tables = self._clock.now(), self._listed()
+        asked_at, tables = self._clock.now(), None if self._tables is None else self._listed()
+        # A node that does not list its feeds is asked about each table.
+        known = set(filter(self._is_in_rules, self._optional)) if tables is None else tables
         with self._changed:
             self._listed_at, self._tables = asked_at, tables
-            if new := self._unlisted & tables:
+            if new := self._unlisted & known:
                 self._unlisted -= new
                 self._lacking -= new
                 before = _Batch(batch.sequence - 1, batch.seen - 1, False)

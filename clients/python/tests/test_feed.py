@@ -34,6 +34,12 @@ def now() -> str:
     return str(at)
 
 
+def unlisting(it: Connection, path: str, init: Any = Connection.__init__) -> None:
+    """Connects as to a node of 0.4.0, which does not list its feeds."""
+    init(it, path)
+    it.feeds = {}
+
+
 class OneNode(unittest.TestCase):
     def setUp(self) -> None:
         folder = tempfile.TemporaryDirectory()
@@ -241,10 +247,6 @@ class Feeds(OneNode):
                 self.assertEqual(self.whole("worker", between), table)
 
     def test_an_optional_table_that_the_rules_lack_costs_no_gap(self) -> None:
-        def unlisting(it: Connection, path: str, init: Any = Connection.__init__) -> None:
-            init(it, path)
-            it.feeds = {}
-
         for init in (Connection.__init__, unlisting):
             with (
                 unittest.mock.patch.object(Connection, "__init__", init),
@@ -253,6 +255,23 @@ class Feeds(OneNode):
                 feed.replace("worker", [])
                 feed.replace("pool", [["p"]])
                 self.assertEqual((self.whole("worker", now()), feed.error), ([], None))
+
+    def test_an_optional_table_in_new_rules_is_a_gap_beside_an_older_node_too(self) -> None:
+        rules = self.socket.parents[1] / "new.rules"
+        rules.write_text(RULES.read_text() + "observed pool(name: text) from dask.\n")
+        with (
+            unittest.mock.patch.object(Connection, "__init__", unlisting),
+            Feed(self.socket, "dask", optional=["pool"]) as feed,
+            self.assertLogs("inquest_client.feed"),
+        ):
+            feed.replace("pool", [["p"]])
+            self.wait_until(lambda: feed._confirmed)
+            self.output("roster", "rules", str(rules))
+            self.wait_until(lambda: feed._is_in_rules("pool"))
+            stale = now()
+            feed.replace("pool", [["p"]])
+            tables = [self.whole("pool", at) for at in (stale, now())]
+            self.assertEqual(tables, [None, ["pool(p)"]])
 
     def test_a_table_that_was_given_before_its_rules_is_a_gap_until_it_is_replaced(self) -> None:
         rules = self.socket.parents[1] / "new.rules"
