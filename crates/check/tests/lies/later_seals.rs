@@ -130,3 +130,27 @@ fn only_fills_in(seeds: impl IntoIterator<Item = u64>, is_paused: bool) -> usize
     }
     compared
 }
+
+/// The receive is true, so its batch is looked at only until its send is sealed.
+#[test]
+fn a_lie_that_shows_only_while_a_sender_is_unsealed_leaves_that_sender_a_gap() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let from = stage.now;
+    stage.wait(1);
+    stage.nodes[0].is_dead = true;
+    stage.now = stage.now.plus_ms(100);
+    stage.retract(0, ORIGIN);
+    let mut withdrawal = stage.tell(0, 1);
+    withdrawal.commitment.body.time = Time(1);
+    stage.accept(1, &withdrawal);
+    stage.wait(1);
+    let mut question =
+        stage.question(Subject::History { node: id(1), pattern: stage.pattern(ROUTE) });
+    question.scope.from = from;
+    let early = stage.walk(question.clone()).1.answer;
+    assert!(early.names_a_liar());
+    assert!(early.missing.iter().any(|gap| gap.node == "r-0" && gap.retry), "no gap");
+    stage.nodes[0].is_dead = false;
+    stage.wait(1);
+    assert!(stage.walk(question).1.answer.complete);
+}

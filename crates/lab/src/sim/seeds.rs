@@ -305,3 +305,8 @@ fn a_node_that_is_sealed_late_changes_no_leads_of_a_complete_answer() {
 fn a_false_date_past_the_seal_makes_no_gap_in_effects() {
     assert_eq!(run(20_000_002_701, Some(Kind::Random)).violations, []);
 }
+
+#[test]
+fn a_forged_date_is_named_by_every_complete_answer_or_by_none() {
+    assert_eq!(run(31_000_001_857, Some(Kind::Random)).violations, []);
+}
