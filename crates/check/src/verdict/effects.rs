@@ -49,6 +49,8 @@ pub(super) struct Onward<'w> {
     first_tried: Option<usize>,
     /// The vertices whose tuples have been given other causes since.
     pub superseded: HashSet<usize>,
+    /// The removals whose keys have had no value since, as far as their logs count.
+    last_removals: HashSet<usize>,
     /// Whether some records are listed because their trial could not be run.
     pub has_untried: bool,
     /// The edges and links that rest on trials.
@@ -68,6 +70,9 @@ impl<'w> Graph<'w> {
         {
             self.vertices[at].live = Some(effects.live);
             self.trails.onward.superseded.extend(effects.is_renewed.then_some(at));
+            if effects.is_lost && self.sealed_until(node) >= Some(self.question.scope.to) {
+                self.trails.onward.last_removals.insert(at);
+            }
             self.trails.limits.extend(effects.limits.iter().cloned());
             // What a liar has tainted does not go through these.
             let has_root = self.question.subject.about().1.is_some();
@@ -305,11 +310,7 @@ impl<'w> Graph<'w> {
     }
 
     pub fn is_last_removal(&self, at: usize) -> bool {
-        let Id::Record(node, position) = self.vertices[at].id else { return false };
-        let found = || self.peek(node, &Task::Query(LogQuery::Effects { position }));
-        self.vertices[at].live == Some(false)
-            && matches!(found(), Some(Finding::Effects(effects)) if effects.is_lost)
-            && self.seal.row(node).is_some_and(|row| row.head.body.closed >= self.question.scope.to)
+        self.trails.onward.last_removals.contains(&at)
     }
 
     /// `effect` gives a value, and cites the vertex.

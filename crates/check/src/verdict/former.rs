@@ -5,8 +5,7 @@ use itertools::Itertools;
 
 use super::gaps::Gap;
 use super::graph::{Graph, Id};
-use crate::queries::{Finding, WhyNotFinding};
-use crate::{FaultKind, Subject, Task, WhyNotQuery};
+use crate::{FaultKind, Subject};
 
 /// For how long before the tuple went.
 const COMPARED_MS: u64 = 10_000;
@@ -14,11 +13,8 @@ const COMPARED_MS: u64 = 10_000;
 impl Graph<'_> {
     /// No vertex rests on that time, so only a lie counts, or a page that may show one.
     pub fn compare_former_beliefs(&mut self) -> Option<()> {
-        let &Subject::WhyNot { node, ref pattern } = &self.question.subject else { return None };
-        let outset = Task::Query(WhyNotQuery::Outset(Box::new(pattern.clone())).into());
-        let Finding::WhyNot(WhyNotFinding::Outset(outset)) = self.peek(node, &outset)? else {
-            return None;
-        };
+        let is_why_not = matches!(self.question.subject, Subject::WhyNot { .. });
+        let outset = self.why_not.outset.filter(|_| is_why_not)?;
         let (scope, to) = (self.question.scope, outset.stood.and(outset.ended)?);
         let from = Some(to.minus_ms(COMPARED_MS).max(scope.cutoff()));
         let from = from.filter(|&from| from < to.min(scope.from) && to <= scope.to)?;

@@ -71,23 +71,30 @@ impl<'w> Graph<'w> {
 
     /// None if it has yet to be read. Its own checks are asked for only if it is the send.
     pub fn named_send(&mut self, received: &Received) -> Option<Result<Named<'w>, Unread>> {
-        let Message { tuple, sent_at, .. } = &received.message;
-        let (peer, step) = (tuple.peer(), Task::Query(LogQuery::step(*sent_at)));
-        if let Some(Finding::Step(send)) = self.at_hand(peer, &step)
-            && received.was_sent_by(&send.record)
-        {
-            return Some(Ok(Named::Send(send)));
-        }
-        let source = Task::Query(LogQuery::Source(Box::new(received.clone())));
-        let found = match self.find(peer, &source)? {
-            Ok(Finding::Source(Source { is_the_send: true, .. })) => self.find(peer, &step)?,
-            other => other,
-        };
-        Some(found.and_then(|found| match found {
+        Some(self.named_record(received)?.and_then(|found| match found {
             Finding::Step(send) => Ok(Named::Send(send)),
             Finding::Source(other) => Ok(Named::Other(other.time)),
             _ => Err(Unread::Unsealed),
         }))
+    }
+
+    fn named_record(&mut self, received: &Received) -> Option<Result<&'w Finding, Unread>> {
+        let Message { tuple, sent_at, .. } = &received.message;
+        let (peer, step) = (tuple.peer(), Task::Query(LogQuery::step(*sent_at)));
+        let is_send =
+            |it: &&Finding| matches!(it, Finding::Step(send) if received.was_sent_by(&send.record));
+        if let Some(send) = self.at_hand(peer, &step).filter(is_send) {
+            return Some(Ok(send));
+        }
+        let source = Task::Query(LogQuery::Source(Box::new(received.clone())));
+        match self.find(peer, &source)? {
+            Ok(Finding::Source(Source { is_the_send: true, .. })) => self.find(peer, &step),
+            // A step that was read before the cut counts, whether or not this try has it at hand.
+            Err(Unread::TooLarge) if self.cut_before(peer, &source).is_some() => {
+                Some(self.find(peer, &step)?.ok().filter(is_send).ok_or(Unread::TooLarge))
+            }
+            other => Some(other),
+        }
     }
 
     /// "Matches": the vertex of the send that a receive logs.
@@ -135,12 +142,9 @@ impl<'w> Graph<'w> {
         let is_past_end =
             head.map_or(forged, |head| head.closed >= receive.record.time && sent_at >= head.end);
         if let Some(error) = logged.err().filter(|_| !is_past_end) {
-            let source = Task::Query(LogQuery::Source(Box::new(received.clone())));
-            let step = Task::Query(LogQuery::step(sent_at));
-            let found = [&source, &step].map(|task| self.peek(peer, task));
-            match found.into_iter().flatten().find(|found| matches!(found, Finding::Lost(_))) {
-                Some(Finding::Lost(loss)) => self.gap(peer, under, GapReason::LoggedLoss(*loss)),
-                _ => self.unread(peer, step, error, under),
+            match self.named_record(&received)? {
+                Ok(Finding::Lost(loss)) => self.gap(peer, under, GapReason::LoggedLoss(*loss)),
+                _ => self.unread(peer, Task::Query(LogQuery::step(sent_at)), error, under),
             }
         }
         // A sender that has lost that time may have had the send, whatever the receiver can show.

@@ -138,6 +138,34 @@ fn a_walk_that_runs_out_of_time_has_its_verdict_at_the_next_try_and_may_be_asked
     }
 }
 
+/// A deep walk prefetches the sends of a chain before it has come to their receives.
+#[test]
+fn a_chain_that_is_cut_after_any_job_has_the_answer_that_its_proof_gives() {
+    let rules = "input start(peer: node, job: text). input peer(peer: node).
+        message ping(peer: node, job: text, n: int).
+        rule first: ping(Peer, Job, 0) :- start(Peer, Job).
+        rule next: ping(Peer, Job, N + 1) :- ping(Peer, Job, N), peer(Peer), N < 40.";
+    let mut stage = Stage::of(2, rules, &[]);
+    for (node, input) in [(0, "peer(r-1)"), (1, "peer(r-0)"), (0, "start(r-1, j)")] {
+        stage.put(node, input);
+    }
+    for step in 0..=40 {
+        stage.flush(step % 2);
+        stage.close(100);
+        stage.deliver(step % 2, 1 - step % 2);
+    }
+    stage.wait(1);
+    let pattern = stage.pattern("ping(r-0, j, 40)");
+    let question = stage.question(Subject::Why { node: id(1), pattern, change: None });
+    for jobs in 0..30 {
+        let done = AtomicUsize::new(0);
+        limited(&stage, &question, |job| {
+            let is_late = done.fetch_add(1, Relaxed) >= jobs;
+            job.limit(move || is_late.then_some(Cut::OutOfTime));
+        });
+    }
+}
+
 #[test]
 fn a_verdict_stops_comparing_at_its_limit_and_at_the_same_place_on_any_number_of_cores() {
     let stage = ring();

@@ -561,6 +561,18 @@ fn a_readmission_fills_no_gap_of_the_quarantine() {
     }
 }
 
+#[test]
+fn what_a_node_lost_before_its_quarantine_is_not_known_to_have_stayed_lost() {
+    let mut stage = withdrawn_at(0, &LINE);
+    exclude(&mut stage, 3, Standing::Quarantined);
+    let question =
+        stage.question(Subject::Effects { node: id(0), pattern: Some(stage.pattern(ORIGIN)) });
+    let before = answer(&stage, &question);
+    assert!(!before.lost.is_empty() && !before.lost.iter().any(|it| it.starts_with("r-3@")));
+    readmit(&mut stage, 3);
+    assert_eq!(answer(&stage, &question).lost, before.lost);
+}
+
 /// The fleet has taken it in again, and it has yet to start.
 #[test]
 fn but_it_fills_one_of_the_time_since() {

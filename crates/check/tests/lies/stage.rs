@@ -25,6 +25,8 @@ const START: Time = Time(1_800_000_000_000);
 
 /// A test's questions are asked again with other cells, until they have taken this many tasks.
 const MAX_REGROUPED: usize = 20_000;
+/// Without looking ahead, a question of more tasks takes too many tries.
+const MAX_UNFORESEEN: usize = 1_000;
 
 thread_local!(static REGROUPED: Cell<usize> = const { Cell::new(0) });
 
@@ -499,13 +501,15 @@ impl Stage {
         Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap()
     }
 
-    /// Where every page is served, the answer must not depend on which steps share a cell.
+    /// Where every page is served, the answer must not depend on which steps share a cell, or on
+    /// what was looked up ahead of the verdict.
     pub fn walk(&self, question: Question) -> (Walk, Verdict) {
         let (walk, verdict) = self.finish(self.start(question.clone()));
         REGROUPED.set(REGROUPED.get() + walk.progress());
         let is_served = !verdict.answer.missing.iter().any(|gap| gap.reason.contains("served"));
         if is_served && REGROUPED.get() <= MAX_REGROUPED {
-            for prepare in [Walk::as_if_large, Walk::without_cells] {
+            let ways = [Walk::as_if_large, Walk::without_cells, Walk::without_looking_ahead];
+            for prepare in &ways[..2 + usize::from(walk.progress() <= MAX_UNFORESEEN)] {
                 let mut walk = prepare(self.start(question.clone()));
                 let other = walk.run(|source, request| self.reply(source, request)).answer;
                 assert_eq!(Answer { stats: verdict.answer.stats, ..other }, verdict.answer);

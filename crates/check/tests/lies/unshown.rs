@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::{Claim, Evidence, KnownLie, Subject};
+use inquest_rules::STANDARD;
 
 use crate::bursts::ORIGIN;
 use crate::stage::{ROUTE, Stage, id};
@@ -39,4 +40,16 @@ fn a_liar_upstream_is_listed_however_old_its_lie_and_one_beside_the_way_is_not()
         assert!(answer.is_clean() && answer.vertices.iter().all(|it| it.node != "r-1"));
         assert_eq!(listed, ["r-1"], "{}", answer.question.verb);
     }
+}
+
+/// Its witnesses have had its log, and the notaries no head of it.
+#[test]
+fn a_proof_has_the_evidence_against_a_liar_that_has_sealed_nothing() {
+    let mut stage = Stage::of(7, STANDARD, &[(0, 6, 1)]);
+    let lie = lie(&mut stage, 6);
+    stage.nodes.pop();
+    let subject = Subject::Get { node: id(6), pattern: stage.pattern(ROUTE) };
+    let mut walk = stage.start(stage.question(subject));
+    assert!(walk.know(lie));
+    assert_eq!(stage.finish(walk).1.answer.known_liars.unwrap().len(), 1);
 }

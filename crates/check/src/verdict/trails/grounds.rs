@@ -5,13 +5,13 @@
 
 use foldhash::HashSet;
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Cause, Pattern};
+use inquest_rules::Cause;
 
+use crate::TrailQuery;
 use crate::cap::{Cap, Limits};
-use crate::queries::{Finding, TrailFinding};
+use crate::queries::TrailFinding;
 use crate::verdict::gaps::Gap;
 use crate::verdict::graph::{Body, Graph, Id, Vertex};
-use crate::{LogQuery, Task, TrailQuery};
 
 const CHOICES: Cap = Cap::new(
     64,
@@ -94,13 +94,7 @@ impl Graph<'_> {
         if !send.is_outgoing() || !self.trails.dead_ends.contains(&at) {
             return Some(false);
         }
-        let is_false = |(node, keys, time): &(NodeId, Pattern, Time)| match self
-            .peek(*node, &Task::Query(LogQuery::interval(keys, *time, *time)))?
-        {
-            Finding::Replay(replay) => Some(replay.offence.is_some()),
-            _ => None,
-        };
-        self.upstream.keys().filter(|it| it.0 == send.peer()).filter_map(is_false).max()
+        self.has_false_state.get(&send.peer()).copied()
     }
 
     /// Adds a record whose own checks will name a node, or list a gap.
