@@ -94,3 +94,19 @@ fn an_input_that_only_its_own_directory_lists_names_its_liar() {
         }
     }
 }
+
+/// Only a question about the input itself looks it up without the directories.
+#[test]
+#[should_panic(expected = "the liar is not named")]
+fn known_issue_a_question_that_rests_on_a_hidden_input_names_its_liar() {
+    let mut stage = hiding_an_offer_from_later_blocks();
+    let offers = stage.ask(Subject::Get { node: id(1), pattern: stage.pattern("offer(nut, a)") });
+    assert!(offers.is_clean() && offers.tuples.len() == 1);
+    // With the first, this offer would give `rivals(nut)`.
+    let tuple = stage.tuple("offer(nut, b)");
+    stage.forge(1, Event { tuple, present: true, cause: Cause::Input });
+    stage.close(1_000);
+    let rivals = stage.ask(Subject::Get { node: id(1), pattern: stage.pattern("rivals(nut)") });
+    assert!(rivals.complete && rivals.tuples.is_empty());
+    assert!(rivals.names_a_liar(), "the liar is not named");
+}

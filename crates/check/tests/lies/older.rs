@@ -189,40 +189,50 @@ fn an_older_label_passes_no_why_late_that_lacks_an_edge() {
     }
 }
 
-/// Like 0.4.0, the saver has not traced the route that `r-2` fell back on.
 #[test]
 fn the_cluster_tells_a_true_older_answer_from_one_with_a_liar_beyond_its_pages() {
     for is_false in [false, true] {
-        let mut stage = with_a_fallback(is_false);
-        let subject = Subject::History { node: id(4), pattern: stage.pattern(ROUTE) };
-        let from = stage.now;
-        for write in [Stage::retract, Stage::put] {
-            write(&mut stage, 2, ORIGIN);
-            stage.wait(7);
-        }
-        let mut question = stage.question(subject);
-        question.scope.from = from;
-        let (walk, Verdict { mut answer, .. }) = stage.walk(question);
-        answer.faults.clear();
-        let check_without = |withheld: &[_]| {
-            let proof = walk
-                .edited_proof(|node, it| it.pages.retain(|it| !withheld.contains(&(node, it.id))));
-            checked_as_older(&stage, &answer, &proof)
-        };
-        let (mut pages, mut withheld) = (Vec::new(), Vec::new());
-        walk.edited_proof(|node, it| pages.extend(it.pages.iter().map(|page| (node, page.id))));
-        for page in pages {
-            withheld.push(page);
-            let content = check_without(&withheld).content;
-            withheld
-                .pop_if(|_| matches!(content, Content::Answer { answer, .. } if !answer.complete));
-        }
-        let mut checked = check_without(&withheld);
+        let (mut stage, mut checked) = untraced_fallback(is_false);
         assert_eq!(checked.matches, Match::Unsearched);
         stage.ask_again(&mut checked);
         assert_eq!(checked.matches, if is_false { Match::Refuted } else { Match::Repeated });
         assert_eq!(checked.is_confirmed(), !is_false);
     }
+}
+
+#[test]
+#[should_panic(expected = "a wrong answer passes")]
+fn known_issue_an_older_answer_with_a_liar_beyond_its_pages_fails_offline() {
+    assert!(!untraced_fallback(true).1.is_confirmed(), "a wrong answer passes");
+}
+
+/// Like 0.4.0, the saver has not traced the route that `r-2` fell back on.
+fn untraced_fallback(is_false: bool) -> (Stage, Checked) {
+    let mut stage = with_a_fallback(is_false);
+    let subject = Subject::History { node: id(4), pattern: stage.pattern(ROUTE) };
+    let from = stage.now;
+    for write in [Stage::retract, Stage::put] {
+        write(&mut stage, 2, ORIGIN);
+        stage.wait(7);
+    }
+    let mut question = stage.question(subject);
+    question.scope.from = from;
+    let (walk, Verdict { mut answer, .. }) = stage.walk(question);
+    answer.faults.clear();
+    let check_without = |withheld: &[_]| {
+        let proof =
+            walk.edited_proof(|node, it| it.pages.retain(|it| !withheld.contains(&(node, it.id))));
+        checked_as_older(&stage, &answer, &proof)
+    };
+    let (mut pages, mut withheld) = (Vec::new(), Vec::new());
+    walk.edited_proof(|node, it| pages.extend(it.pages.iter().map(|page| (node, page.id))));
+    for page in pages {
+        withheld.push(page);
+        let content = check_without(&withheld).content;
+        withheld.pop_if(|_| matches!(content, Content::Answer { answer, .. } if !answer.complete));
+    }
+    let checked = check_without(&withheld);
+    (stage, checked)
 }
 
 impl Stage {

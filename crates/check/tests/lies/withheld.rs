@@ -3,9 +3,11 @@
 use inquest_check::{Answer, Cluster, Damaged, Excerpt, Proof, Question, Subject, Verifier};
 use inquest_find::Reply;
 use inquest_log::{Packed, Page, PageSet};
+use inquest_roster::Standing;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::departures::exclude;
 use crate::sources::random_run;
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
@@ -148,4 +150,20 @@ fn a_long_account_of_a_sender_that_is_not_served_has_no_permanent_gap() {
         assert!(!missing.is_empty() && missing.iter().all(|gap| gap.retry), "{missing:?}");
         assert_eq!(missing.iter().any(|gap| gap.reason.contains("compare")), most == 50_000);
     }
+}
+
+/// A head is sealed on its owner's word that witnesses have the log.
+#[test]
+#[should_panic(expected = "the answer has become partial")]
+fn known_issue_a_complete_answer_outlasts_a_liar_that_gave_its_log_to_no_witness() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let subject = Subject::Burst { node: id(1), pattern: stage.pattern(ROUTE) };
+    let question = stage.question(subject);
+    stage.meddle = Box::new(|signer, request, reply| {
+        (request.head.signer != id(0) || signer.node == id(0)).then_some(reply)
+    });
+    assert!(stage.walk(question.clone()).1.answer.complete);
+    exclude(&mut stage, 0, Standing::Retired);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
+    assert!(stage.walk(question).1.answer.complete, "the answer has become partial");
 }

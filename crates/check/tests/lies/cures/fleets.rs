@@ -191,9 +191,9 @@ fn a_liar_that_made_up_the_old_cost_is_named_beside_the_withdrawal() {
     assert_eq!(answer.root_causes, [withdrawal]);
 }
 
-#[test]
-fn a_dead_path_that_a_condition_refuses_is_not_followed() {
-    // `r-3` goes deaf, and keeps the route alive along a line that is one hop too long for `r-129`.
+/// `r-3` goes deaf, and keeps the route alive along a line that is one hop too long for `r-129`.
+/// Gives the why-not there, and the withdrawal.
+fn beside_a_dead_path() -> (Answer, String) {
     let line = (3..130).map(|node| (node, node + 1, 1));
     let links = line.chain([(0, 1, 1), (1, 3, 1), (0, 2, 1), (2, 130, 500)]).collect_vec();
     let (mut stage, origin) = (Stage::of(131, STANDARD, &links), format!("originate({PREFIX})"));
@@ -202,7 +202,18 @@ fn a_dead_path_that_a_condition_refuses_is_not_followed() {
     stage.nodes[3].conduct = Conduct::Deaf;
     let withdrawal = format!("r-0@{}", stage.retract(0, &origin));
     stage.wait(3);
-    let answer = stage.why_not(129, ROUTE);
+    (stage.why_not(129, ROUTE), withdrawal)
+}
+
+#[test]
+#[should_panic(expected = "the liar is not named")]
+fn known_issue_the_liar_that_keeps_a_dead_path_beside_a_why_not_is_named() {
+    assert!(beside_a_dead_path().0.names_a_liar(), "the liar is not named");
+}
+
+#[test]
+fn a_dead_path_that_a_condition_refuses_is_not_followed() {
+    let (answer, withdrawal) = beside_a_dead_path();
     assert!(answer.vertices[0].note.as_ref().is_some_and(|it| it.contains("len(Path) < 128")));
     assert_eq!(answer.root_causes, [withdrawal]);
     assert!(answer.is_clean() && answer.stats.nodes < 10, "{:?}", answer.stats);

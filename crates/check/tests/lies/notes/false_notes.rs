@@ -98,6 +98,17 @@ fn a_noted_cost_that_matches_the_peers_hides_no_cut() {
 }
 
 #[test]
+#[should_panic(expected = "the cause is left out")]
+fn known_issue_a_false_cost_in_notes_hides_no_cut_beyond_the_region_that_is_tried() {
+    let (stage, cut) = cut_before_a_lopsided_link(|_| {}, 34);
+    assert!(burst(&stage, 4, ROUTE).root_causes.contains(&cut));
+    let (stage, cut) = cut_before_a_lopsided_link(note_a_dear_link, 34);
+    let answer = burst(&stage, 4, ROUTE);
+    assert!(answer.complete);
+    assert_names(&answer, &cut);
+}
+
+#[test]
 fn an_invented_filter_in_notes_hides_no_filter_from_why() {
     let mut stage = with_invented_filter(&DETOUR);
     take_detour(&mut stage);
