@@ -194,6 +194,7 @@ A patch beside an entry has the code that it discusses.
 - [A closed connection's backlog undid a later, confirmed write](closed-connection-undid-a-write.md)
 - [A complete `why` gained vertices once a cut-off neighbour was sealed again](cut-off-neighbour-changed-an-answer.md)
 - [A confirmed write was not what had been typed](written-elsewhere-than-typed.md)
+- [A conviction hid the gap of an unsealed sender](a-conviction-hid-an-unsealed-sender.md)
 - [A corrected clock misdated or stopped a feed](a-corrected-clock-misdated-a-feed.md)
 - [A cut AS path had no mark](cut-paths-had-no-mark.md)
 - [A cut of 4 s reset links](a-short-cut-reset-links.md)
@@ -433,6 +434,7 @@ A patch beside an entry has the code that it discusses.
 - [An address in a value column, or a second address, meant a host route](address-in-a-value.md)
 - [An address was verified as never gone, on a liar's stale prefix](an-address-was-covered-by-a-lie.md)
 - [An allowance of nothing stopped a correct source](allowance-of-nothing.md)
+- [An answer rested on a prefetch, and its own proof rejected it](an-answer-rested-on-a-prefetch.md)
 - [An attestation passed what signatures convict](attestations-passed-lies.md)
 - [An edited answer passed under an older label](an-edited-older-answer-passed.md)
 - [An exclusion was a cause by rules that no longer held](exclusion-before-a-rule-change.md)
@@ -527,6 +529,7 @@ A patch beside an entry has the code that it discusses.
 - [Later rosters opened and closed gaps in the past](members-of-the-wrong-time.md)
 - [Leaders kept failing over a retired node's head](disputed-heads.md)
 - [Leads that went missing](leads-that-went-missing.md)
+- [Liars that answers still miss](liars-that-answers-still-miss.md)
 - [Lost spans could make `check` refuse a true proof](lost-spans-failed-a-true-proof.md)
 - [Lowering the hold time reset healthy links](shorter-hold-reset-idle-links.md)
 - [Many watchers stalled a node](watchers-stalled-a-node.md)

@@ -14,7 +14,6 @@
 | sequences `700226 restore-behind:8 spare:1 backup-one:0 quarantine:0 wipe-keepers:9`, 704467 | A late keeper's writes below an accepted hole do not return. |
 | sequences 710480, `811106 compact:7 retire:9 rebuild:6 expire:9 wipe-keepers:6`, `510170 wipe-keepers:5 accept-loss:5 restore-one:6 quarantine:5` | A write with a copy is a gap. Untraced. |
 | `sim` 20000000202, 20000000470, 20000000484, 20000002742, 20000010294, 20047000104, 31000001844, 31000001886 | `recover` doubts a sound log. `doubts_sweep` found 17 in the 2,000 seeds from 20000000000, and 8 in those from 20000010000. |
-| `sim` 31000001857 with `--lie random` | A later complete answer omits a liar's offence. Untraced. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
 | `rr` 96000961, 97000967 | `why-not` has a wrong outcome or a bystander. |
 | `rr` 606, 25000000662, 25000000941, 5120000087; `rr16` 24000000769, 25000000371 | The same, in no test. |
@@ -23,7 +22,6 @@
 | `history` 7310057, 7310062, 7310095, 7310096, 7320003 | The horizon goes back at an era's first seal. |
 | `history` 7310033, 7310063, 7310088, 7320003 | `effects` of an origin runs out of time on a busy host, mostly in the trials under `add_dependents`. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
-| `history` 7310083 | `check` rejects a true partial `effects`. Probably `is_last_removal` reads what only a prefetch fetched. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
