@@ -14,6 +14,10 @@
 | sequences `700226 restore-behind:8 spare:1 backup-one:0 quarantine:0 wipe-keepers:9`, 704467 | A late keeper's writes below an accepted hole do not return. |
 | sequences 710480, `811106 compact:7 retire:9 rebuild:6 expire:9 wipe-keepers:6`, `510170 wipe-keepers:5 accept-loss:5 restore-one:6 quarantine:5` | A write with a copy is a gap. Untraced. |
 | `sim` 20000000202, 20000000470, 20000000484, 20000002742, 20000010294, 20047000104, 31000001844, 31000001886 | `recover` doubts a sound log. `doubts_sweep` found 17 in the 2,000 seeds from 20000000000, and 8 in those from 20000010000. |
+| `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
+| `sim` 47000000816 with `--lie random` | A partial `why-not` gives the true withdrawal as a lead, but shows no trail from it to the gap. The lead's node lacks later writes. |
+| `sim` 47000001161 | An equivocator's untaken send is verified in one complete `why`, and faulty under a later seal. Both name the liar for the same offence, so the judge sees no new evidence. Probably its batch was sealed in between. In no test. |
+| `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
 | `rr` 96000961, 97000967 | `why-not` has a wrong outcome or a bystander. |
 | `rr` 606, 25000000662, 25000000941, 5120000087; `rr16` 24000000769, 25000000371 | The same, in no test. |
