@@ -2,7 +2,9 @@
 
 use inquest_check::answer::{Kind, Status};
 use inquest_check::{Answer, Subject};
+use inquest_rules::STANDARD;
 
+use crate::bursts::ORIGIN;
 use crate::partial::withhold;
 use crate::stage::{Conduct, Reading, Stage, id};
 
@@ -166,12 +168,64 @@ fn known_issue_the_work_for_a_counting_chain_grows_in_step_with_it() {
         stage.put(0, "start(r-1)");
         pass_on(&mut stage, hops + 1);
         stage.wait(1);
-        let subject = Subject::Effects { node: id(0), pattern: Some(stage.pattern("start(r-1)")) };
-        let mut walk = stage.start(stage.question(subject));
-        assert!(walk.run(|source, request| stage.reply(source, request)).answer.is_clean());
-        walk.work()
+        work_for_effects(&stage, "start(r-1)")
     });
     assert!(long < 5 * short, "the work grows faster: {short} and {long}");
+}
+
+#[test]
+#[should_panic(expected = "the work grows faster")]
+fn known_issue_the_work_for_a_chain_from_a_tuple_grows_in_step_with_it() {
+    let [short, long] = [50, 200].map(|hops| {
+        let mut stage = chain(hops);
+        pass_on(&mut stage, hops + 1);
+        stage.wait(1);
+        work_for_effects(&stage, "start(r-1)")
+    });
+    assert!(long < 5 * short, "the work grows faster: {short} and {long}");
+}
+
+#[test]
+#[should_panic(expected = "the work grows faster")]
+fn known_issue_the_work_for_a_link_grows_in_step_with_its_prefixes() {
+    let [few, many] = [200, 800].map(|prefixes| {
+        let mut stage = Stage::new(&[(1, 2, 1), (2, 3, 1), (1, 3, 3), (3, 4, 1), (2, 4, 1)]);
+        stage.put(1, "link(r-0, 1)");
+        (0..prefixes).for_each(|it| {
+            _ = stage.put(0, &format!("originate(10.{}.{}.0/24)", it / 256, it % 256))
+        });
+        stage.wait(7);
+        stage.put(0, "link(r-1, 1)");
+        stage.wait(1);
+        work_for_effects(&stage, "link(r-1)")
+    });
+    assert!(many < 5 * few, "the work grows faster: {few} and {many}");
+}
+
+fn work_for_effects(stage: &Stage, input: &str) -> u64 {
+    let subject = Subject::Effects { node: id(0), pattern: Some(stage.pattern(input)) };
+    let mut walk = stage.start(stage.question(subject));
+    let answer = walk.run(|source, request| stage.reply(source, request)).answer;
+    assert!(answer.is_clean() && answer.limits.is_empty(), "{:?}", answer.limits);
+    walk.work()
+}
+
+/// Without the origin, an offer whose withdrawal is on its way would come and go for ever.
+#[test]
+fn the_trial_of_an_origin_settles_beside_withdrawals_in_flight() {
+    let mut stage =
+        Stage::of(5, STANDARD, &[(2, 0, 4), (3, 0, 8), (3, 2, 3), (4, 0, 7), (4, 1, 4)]);
+    for node in [1, 0] {
+        stage.put(node, ORIGIN);
+        stage.flush(node);
+    }
+    for (from, to) in [(1, 4), (0, 2), (0, 3), (3, 2), (4, 0), (0, 4), (2, 3)] {
+        stage.deliver(from, to);
+        stage.flush(to);
+    }
+    stage.close(100);
+    let work = work_for_effects(&stage, ORIGIN);
+    assert!(work < 1_000_000, "{work}");
 }
 
 #[test]

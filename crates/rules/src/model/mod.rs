@@ -56,6 +56,8 @@ pub struct Model<'p> {
     offers: HashMap<(NodeId, Tuple), Offer>,
     /// The offers, best first, among some that have been replaced.
     turns: BinaryHeap<Reverse<(Rank, NodeId, Tuple)>>,
+    /// By node and key: how often each [`Pin::While`] has begun to hold since the model was last settled.
+    returns: HashMap<(NodeId, Tuple), u32>,
     /// From the first checkpoint on.
     journal: Option<Vec<Undo>>,
     scratch: Scratch,
@@ -82,8 +84,7 @@ pub struct Settled {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Pin {
     Always(Option<Tuple>),
-    /// Only while the sender gives `sent`. Under shortest paths, one that would come and go for ever is
-    /// released.
+    /// Only while the sender gives `sent`. One that would come and go for ever is released.
     While {
         sent: Option<Tuple>,
         believed: Option<Tuple>,
@@ -175,6 +176,7 @@ impl<'p> Model<'p> {
             is_new: true,
             offers: HashMap::default(),
             turns: BinaryHeap::new(),
+            returns: HashMap::default(),
             journal: None,
             scratch: Scratch::default(),
             taken: Vec::new(),
@@ -365,6 +367,7 @@ impl<'p> Model<'p> {
         }
         self.offers.clear();
         self.turns.clear();
+        self.returns.clear();
         self.edited.clear();
         self.messages.clear();
         self.tables.work_left.set(WORK_IN_EDITS);

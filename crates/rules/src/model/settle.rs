@@ -11,13 +11,15 @@ use inquest_roster::NodeId;
 use inquest_roster::short::{order, same};
 
 use super::tables::At;
-use super::{KeySet, Model, Undo, Unsettled};
+use super::{KeySet, Model, Pin, Undo, Unsettled};
 use crate::rule::{Role, Rule};
 use crate::solve::Solver;
 use crate::{Table, Tuple};
 
 /// What a change costs besides the rows that it has the rules read.
 const WORK_PER_CHANGE: u64 = 4;
+/// How often a [`Pin::While`] may begin to hold before the model has settled.
+const MAX_RETURNS: u32 = 64;
 
 /// News about the candidates for a key.
 #[derive(Clone)]
@@ -76,6 +78,7 @@ impl Model<'_> {
                 break;
             } else if self.edited.is_empty() {
                 *work_left = self.tables.work_left.replace(super::WORK_IN_EDITS);
+                self.returns.clear();
                 return Ok(());
             }
         }
@@ -114,10 +117,27 @@ impl Model<'_> {
     /// Has a node believe what its sender gives for a key, unless a pin or a reset is in the way.
     pub(super) fn deliver(&mut self, node: NodeId, sent: Tuple, is_present: bool) {
         let Some(state) = self.nodes.get(node) else { return };
-        match state.belief(sent.peer(), || sent.key_only(), is_present.then_some(&sent)) {
+        if !state.pins.is_empty() && self.is_pin_flapping(node, &sent, is_present) {
+            return self.pin(node, &sent, None);
+        }
+        match self.nodes[node].belief(sent.peer(), || sent.key_only(), is_present.then_some(&sent))
+        {
             Some(believed) if std::ptr::eq(believed, &sent) => self.set(node, sent, true),
             Some(believed) => self.set(node, believed.clone(), true),
             None => self.set(node, sent, false),
+        }
+    }
+
+    /// Counts a delivery. A stale belief can come round a loop, and end the very state that it is pinned for.
+    fn is_pin_flapping(&mut self, node: NodeId, sent: &Tuple, is_present: bool) -> bool {
+        let (key, sent) = (sent.key_only(), is_present.then_some(sent));
+        match self.nodes[node].pins.get(&key) {
+            Some(Pin::While { sent: usual, .. }) if usual.as_ref() == sent => {
+                let count = self.returns.entry((node, key)).or_default();
+                *count += 1;
+                *count > MAX_RETURNS
+            }
+            _ => false,
         }
     }
 
