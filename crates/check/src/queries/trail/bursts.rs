@@ -124,8 +124,7 @@ impl Bursts {
         {
             bursts.compare_ends(view, scope, pattern)?;
         }
-        bursts.beside = bursts.of_other_prefixes(view, scope, pattern)?;
-        bursts.unseen = bursts.unseen_prefixes(pattern).unwrap_or_default();
+        bursts.add_other_prefixes(view, scope, pattern)?;
         let lasts = bursts.explained().map(|burst| burst.last).collect_vec();
         let all = bursts.latest.iter_mut().chain(&mut bursts.beside);
         for burst in all.filter(|burst| lasts.contains(&burst.last)) {

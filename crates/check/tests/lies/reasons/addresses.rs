@@ -3,7 +3,8 @@
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Scope, Subject};
 use inquest_roster::Time;
-use inquest_rules::Pattern;
+use inquest_rules::{Pattern, STANDARD};
+use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -248,5 +249,56 @@ fn each_withdrawn_prefix_that_would_carry_an_address_is_a_cause() {
                 assert_eq!(named, [WIDE, NARROW].map(|it| format!("r-0 Retract {it}")));
             }
         }
+    }
+}
+
+/// The sorted causes of the address's value at `r-3`, over a window with some steps that are 7 s apart.
+/// `r-0` has the /16, and a dearer way to `r-2` over `r-1`. A write that begins with `-` is a drop.
+fn causes_over(nodes: usize, earlier: Option<&str>, steps: &[&[(usize, &str)]]) -> Vec<String> {
+    let mut stage = Stage::of(nodes, STANDARD, &[(0, 2, 1), (0, 1, 5), (1, 2, 5), (2, 3, 1)]);
+    earlier.into_iter().chain([WIDE]).for_each(|it| _ = stage.put(0, it));
+    stage.wait(8);
+    let from = stage.now;
+    stage.wait(1);
+    for writes in steps {
+        for &(node, tuple) in *writes {
+            match tuple.strip_prefix('-') {
+                Some(tuple) => stage.retract(node, tuple),
+                None => stage.put(node, tuple),
+            };
+            stage.settle();
+        }
+        stage.wait(7);
+    }
+    let answer = since(&stage, from, |pattern| Subject::Burst { node: id(3), pattern });
+    assert!(answer.is_clean() && answer.limits.is_empty(), "{answer:#?}");
+    causes(&answer).into_iter().sorted().collect()
+}
+
+#[test]
+fn a_change_beneath_a_longer_prefix_that_came_and_went_is_a_cause() {
+    let (comes, goes) = ((1, NARROW), (1, &*format!("-{NARROW}")));
+    let (filter, backup) = ("deny(r-2, 10.4.0.0/16)", "deny(r-1, 10.4.0.0/16)");
+    let (filtered, gone) = (format!("r-0 Input {filter}"), format!("r-1 Retract {NARROW}"));
+    for nodes in [4, 20] {
+        let causes = causes_over(nodes, None, &[&[comes], &[(0, filter)], &[goes]]);
+        assert_eq!(causes, [&*filtered, &gone]);
+        let causes = causes_over(nodes, None, &[&[comes], &[(2, WIDE)], &[goes]]);
+        assert_eq!(causes, [&*gone, &format!("r-2 Input {WIDE}")]);
+        let unblocked = (0, &*format!("-{backup}"));
+        let causes =
+            causes_over(nodes, Some(backup), &[&[unblocked, comes], &[], &[(0, filter), goes]]);
+        assert_eq!(causes, [&*filtered, &format!("r-0 Retract {backup}"), &gone]);
+    }
+}
+
+#[test]
+fn each_filter_on_a_longer_prefix_that_came_and_went_is_a_cause() {
+    let (comes, goes) = ((0, NARROW), (0, &*format!("-{WIDE}")));
+    let [backup, best] = ["deny(r-1, 10.4.0.0/22)", "deny(r-2, 10.4.0.0/22)"];
+    for (nodes, first) in [4, 20].into_iter().cartesian_product([[comes, goes], [goes, comes]]) {
+        let causes = causes_over(nodes, None, &[&first, &[(0, backup)], &[(0, best)]]);
+        let [backup, best] = [backup, best].map(|it| format!("r-0 Input {it}"));
+        assert_eq!(causes, [backup, best, format!("r-0 Retract {WIDE}")], "{nodes}, {first:?}");
     }
 }

@@ -17,24 +17,75 @@ impl Bursts {
         self.net_change.as_deref().or(self.latest.first())
     }
 
+    pub(super) fn add_other_prefixes(
+        &mut self,
+        view: &View,
+        scope: &Scope,
+        pattern: &Pattern,
+    ) -> Read<()> {
+        let Some(main) = self.main().filter(|_| is_in_key(pattern)) else { return Ok(()) };
+        let spans_window = main.spans_window()
+            || view.cluster.since_checker(5, has_another_value(view, scope, pattern))?;
+        let beside = main.of_other_prefixes(view, scope, pattern, spans_window)?;
+        let mut unseen = Vec::new();
+        if spans_window || main.before != main.after {
+            let address = pattern.keys_only();
+            let is_after = |keys: &Pattern| main.after.iter().any(|it| keys.matches_key(it.key()));
+            let at_end = || longest_match(view, &address, view.position_after(scope.to)?);
+            let in_force = view.cluster.since_checker(5, spans_window.then(at_end).transpose())?;
+            let in_force =
+                in_force.unwrap_or_else(|| address.covering().into_iter().find(is_after));
+            let explained =
+                beside.iter().chain((main.spans_window() == spans_window).then_some(main));
+            let longer =
+                address.covering().into_iter().take_while(|it| Some(it) != in_force.as_ref());
+            let longer = longer.filter(|keys| explained.clone().all(|it| it.span.keys != *keys));
+            unseen.extend(longer.filter_map(|keys| self.absent_at_both_ends(keys, spans_window)));
+        }
+        (self.beside, self.unseen) = (beside, unseen);
+        Ok(())
+    }
+
+    /// It has the times of the main burst, or lasts until those keys last went.
+    fn absent_at_both_ends(&self, keys: Pattern, spans_window: bool) -> Option<Transition> {
+        let main = self.main()?.transition.as_ref()?;
+        let own = self.latest.iter().find(|it| it.span.keys == keys);
+        let to = own.map_or(main.to, |it| it.to.max(main.to));
+        let (old, before, after) = Default::default();
+        Some(Transition {
+            old,
+            new: main.new.clone(),
+            keys,
+            before,
+            after,
+            to,
+            spans_window,
+            ..*main
+        })
+    }
+}
+
+impl Burst {
+    fn spans_window(&self) -> bool {
+        self.transition.as_ref().is_some_and(|it| it.spans_window)
+    }
+
     /// The net change of each other prefix down to the one in force.
-    pub(super) fn of_other_prefixes(
+    fn of_other_prefixes(
         &self,
         view: &View,
         scope: &Scope,
         pattern: &Pattern,
-    ) -> Read<Vec<Burst>> {
-        let Some(main) = self.main().filter(|_| is_in_key(pattern)) else { return Ok(Vec::new()) };
+        spans_window: bool,
+    ) -> Read<Vec<Self>> {
         // Earlier checkers looked only if the main burst's prefix had gone.
-        let has_fallen_back = main.is_gone && main.before != main.after;
+        let has_fallen_back = self.is_gone && self.before != self.after;
         if !has_fallen_back && view.cluster.may_lack_pages(5) {
             return Ok(Vec::new());
         }
-        let spans_window = main.transition.as_ref().is_some_and(|it| it.spans_window)
-            || view.cluster.since_checker(5, has_another_match(view, scope, pattern))?;
         let (from, to) = match spans_window {
             true => (scope.from, scope.to),
-            false => (main.from.minus_ms(QUIET_MS), main.to),
+            false => (self.from.minus_ms(QUIET_MS), self.to),
         };
         let (period, address) = (Scope { from, to, ..*scope }, pattern.keys_only());
         if from <= scope.cutoff() || Loss::during(view, from, to)?.is_some() {
@@ -43,7 +94,7 @@ impl Bursts {
         let (start, end) = (view.search_start(from.minus_ms(1), to)?, view.position_after(to)?);
         let (in_force, mut found) = (longest_match(view, &address, end)?, Vec::new());
         for keys in address.covering() {
-            if keys != main.span.keys && !versions(view, &keys, start..end, 1)?.0.is_empty() {
+            if keys != self.span.keys && !versions(view, &keys, start..end, 1)?.0.is_empty() {
                 let changes = Changes::read(view, &period, &keys, None, 1)?;
                 for last in changes.latest.iter().filter(|it| Some(it.position) == changes.lead) {
                     let burst = Burst::read(view, scope, keys.clone(), last)?;
@@ -60,28 +111,10 @@ impl Bursts {
         }
         Ok(found)
     }
-
-    pub(super) fn unseen_prefixes(&self, pattern: &Pattern) -> Option<Vec<Transition>> {
-        let main = self.main().filter(|it| is_in_key(pattern) && it.before != it.after)?;
-        let own = main.transition.as_ref()?;
-        let is_in_force = |keys: &Pattern| main.after.iter().any(|it| keys.matches_key(it.key()));
-        let is_explained =
-            |keys: &Pattern| self.beside.iter().chain([main]).any(|it| it.span.keys == *keys);
-        let longer = pattern.keys_only().covering().into_iter().take_while(|it| !is_in_force(it));
-        let unchanged = |keys| Transition {
-            old: None,
-            new: own.new.clone(),
-            keys,
-            before: None,
-            after: None,
-            ..*own
-        };
-        Some(longer.filter(|it| !is_explained(it)).map(unchanged).collect())
-    }
 }
 
-/// Whether an address ends a window with another prefix than it began with.
-fn has_another_match(view: &View, scope: &Scope, address: &Pattern) -> Read<bool> {
+/// Whether an address ends a window with another tuple than it began with.
+fn has_another_value(view: &View, scope: &Scope, address: &Pattern) -> Read<bool> {
     if scope.is_instant()
         || address.keys_only() != *address
         || scope.from <= scope.cutoff()
@@ -90,8 +123,13 @@ fn has_another_match(view: &View, scope: &Scope, address: &Pattern) -> Read<bool
         return Ok(false);
     }
     let start = view.search_start(scope.from.minus_ms(1), scope.to)?;
-    Ok(longest_match(view, address, start)?
-        != longest_match(view, address, view.position_after(scope.to)?)?)
+    let value_at = |before| {
+        let keys = longest_match(view, address, before)?;
+        let key = keys.as_ref().and_then(Pattern::exact_key);
+        let held = key.map(|key| held(view, key, before)).transpose()?.flatten();
+        Read::Ok((tuple_of(&held).cloned(), keys))
+    };
+    Ok(value_at(start)? != value_at(view.position_after(scope.to)?)?)
 }
 
 /// Whether a burst's prefix is the address's match at one end of a window, and has kept the value that the burst
