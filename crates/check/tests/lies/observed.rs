@@ -3,6 +3,7 @@
 mod doubts;
 mod edits;
 mod holds;
+mod known_issues;
 mod lab;
 mod meanings;
 

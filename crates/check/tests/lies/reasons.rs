@@ -46,7 +46,7 @@ fn chain(nodes: usize) -> Vec<(usize, usize, u32)> {
 }
 
 /// Each node is linked to the next, and to two that are further on.
-fn mesh(nodes: usize) -> Vec<(usize, usize, u32)> {
+pub fn mesh(nodes: usize) -> Vec<(usize, usize, u32)> {
     let links =
         |node: usize| [1, 5, 12].map(|on| (node, (node + on) % nodes, 1 + (node * on % 7) as u32));
     (0..nodes).flat_map(links).collect()

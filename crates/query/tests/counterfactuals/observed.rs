@@ -46,7 +46,18 @@ fn judge_seeds(seeds: Range<u64>) {
 /// left during a pause, and `why-not` names the end of a pause that brought a failing value.
 #[test]
 fn known_issue_a_change_during_a_pause_can_be_misjudged() {
-    for seed in [1_167, 1_981, 1_726] {
+    assert_wrong(&[1_167, 1_981, 1_726]);
+}
+
+/// A limit changes during a pause, or just after a source. `why-late` omits a wait, `why` omits the source,
+/// `why` names the second of two limits, and `effects` omits what the limit freed.
+#[test]
+fn known_issue_a_new_limit_beside_a_pause_can_be_misjudged() {
+    assert_wrong(&[1_819_651_342, 1_819_651_504, 1_819_651_883, 1_819_652_841]);
+}
+
+fn assert_wrong(seeds: &[u64]) {
+    for &seed in seeds {
         assert!(Story::draw(seed).judge().iter().any(Result::is_err), "seed {seed} holds now");
     }
 }

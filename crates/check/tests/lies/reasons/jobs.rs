@@ -372,3 +372,24 @@ fn what_holds_up_the_end_of_a_chain_takes_work_in_proportion_to_its_length() {
     });
     assert!(long < 8 * short, "{short} for 20 tasks, and {long} for 80");
 }
+
+#[test]
+#[should_panic(expected = "the earlier change is not named")]
+fn known_issue_each_change_of_the_window_that_allowed_a_task_is_a_cause() {
+    let (mut stage, blocks) = (Stage::new(&[]), ["evict(j, t0)", "disk_failed()"]);
+    blocks.iter().for_each(|it| _ = stage.put(1, it));
+    submit(&mut stage, &[Vec::new()], 1);
+    stage.wait(7);
+    let from = stage.now;
+    let [earlier, last] = blocks.map(|block| {
+        stage.wait(7);
+        format!("r-1@{}", stage.retract(1, block))
+    });
+    work(&mut stage, None);
+    let mut question =
+        stage.question(Subject::Burst { node: id(1), pattern: stage.pattern("finish(j, t0)") });
+    question.scope.from = from;
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean() && answer.root_causes.contains(&last), "{answer:#?}");
+    assert!(answer.root_causes.contains(&earlier), "the earlier change is not named");
+}

@@ -292,7 +292,39 @@ fn an_input_that_is_added_to_a_count_is_a_cure() {
 
 #[test]
 fn known_issue_some_why_nots_lack_a_cure_or_have_a_wrong_one() {
-    for (seed, idle) in [(96_000_961, 0), (97_000_967, 0)] {
+    assert_wrong(&[(96_000_961, 0), (97_000_967, 0)]);
+}
+
+/// The judge takes up to half a minute to show that no cure needs one of these, so they are listed.
+#[test]
+fn known_issue_a_bystander_is_named_where_a_cure_is_long_or_none_is_found() {
+    for (seed, idle, question, bystander) in [
+        (606, 0, "why-not r-1 fact13(b, 0)", "r-2 part3(b, 1)"),
+        (5_120_000_087, 0, "why-not r-2 take6(a, 3) --from", "r-0 level1(a)"),
+        (24_000_000_769, 16, "why-not r-1 take7(a, 1)", "r-2 take7(a, 0)"),
+        (25_000_000_662, 0, "why-not r-2 pick12(b, 3) --from", "r-2 level1(b, 1)"),
+        (25_000_000_941, 0, "why-not r-2 take9(b)", "r-2 part3(b, 0)"),
+    ] {
+        let case = crate::case::Case { idle, ..crate::draw::case(seed) };
+        let is_meant =
+            |it: &&crate::case::Question| it.to_string().replace(", _)", ")") == question;
+        let question = case.questions.iter().find(is_meant).expect(question);
+        let answer = crate::play::Played::new(&case).unwrap().ask_live(question);
+        let mut causes = answer.vertices.iter().filter(|it| answer.root_causes.contains(&it.id));
+        let is_named = causes.any(|it| format!("{} {}", it.node, it.tuple) == bystander);
+        assert!(is_named, "seed {seed} may be answered rightly now");
+    }
+}
+
+/// Another rule waits for a choice that is allowed.
+#[test]
+fn known_issue_what_a_short_count_holds_back_is_called_never_originated() {
+    assert_wrong(&[(25_000_000_371, 16)]);
+}
+
+/// Each seed comes with a number of idle nodes.
+fn assert_wrong(seeds: &[(u64, usize)]) {
+    for &(seed, idle) in seeds {
         let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
         assert!(!sweep.finds.is_empty(), "seed {seed} is answered rightly now");
     }
