@@ -11,6 +11,7 @@ mod bridges;
 mod compile;
 mod components;
 mod engine;
+mod equated;
 mod evaluate;
 mod event;
 pub mod explain;

@@ -130,7 +130,9 @@ impl Program {
         }
         for way in ways {
             let is_given = |missing: &Pattern| is_given(self.table_at(missing.space()));
-            if way.missing().any(is_given) && self.has_subject(me, pattern, reader, way) {
+            if way.missing().any(is_given)
+                && self.about_subject(me, pattern, way).any(|it| !reader.list(it).is_empty())
+            {
                 for obstacle in &mut way.obstacles {
                     if let Obstacle::Missing(missing) = obstacle
                         && is_given(missing)
@@ -172,19 +174,18 @@ impl Program {
         ways.retain(|way| !refused.contains_key(&way.rule));
     }
 
-    /// Whether a way's rule has a tuple about the pattern's subject, in whichever atom.
-    fn has_subject<F: Facts>(
+    /// What each plain atom of a way's rule wants, if that is about the pattern's subject.
+    pub fn about_subject(
         &self,
         me: NodeId,
         pattern: &Pattern,
-        reader: &Reader<F>,
         way: &Way,
-    ) -> bool {
-        let Some(rule) = self.rule(way.rule) else { return false };
+    ) -> impl Iterator<Item = Pattern> {
+        let rule = &self.rules[usize::from(way.rule.0)];
         let (subject, peer) = subject_and_peer(rule, self.table_at(pattern.space()), way.bound);
-        let is_about = |slots| if subject == 0 { slots & peer == 0 } else { slots & subject != 0 };
-        let mut about = self.atoms(me, pattern, way).filter(|&(slots, _)| is_about(slots));
-        about.any(|(_, wanted)| !reader.list(wanted).is_empty())
+        let is_about =
+            move |slots| if subject == 0 { slots & peer == 0 } else { slots & subject != 0 };
+        self.atoms(me, pattern, way).filter(move |it| is_about(it.0)).map(|it| it.1)
     }
 
     /// The plain atoms of a way's rule: their variables, and as much as the question gives.

@@ -31,6 +31,8 @@ pub(crate) struct Way {
     pub is_guess: bool,
     /// The tuple has stood beside its hindrance, or has never stood, so other causes come first.
     pub is_aside: bool,
+    /// Its rule has the thing that is asked about, and lacks just one tuple.
+    pub is_nearly_met: bool,
     /// If only conditions fail: the keys that might pass with other values from upstream.
     pub tested: Vec<Pattern>,
     /// In a large fleet: the tuple that a condition refuses, if the way is to another value in its place.
@@ -476,6 +478,13 @@ impl<'a, 'i> Ways<'a, 'i> {
             [key] => self.refused_under(key)?,
             _ => None,
         };
+        let about = || self.state.program.about_subject(self.view.node(), self.pattern, way);
+        let is_nearly_met = lacking.is_empty()
+            && match &way.obstacles[..] {
+                [Obstacle::Unmet(_)] => true,
+                [Obstacle::Missing(missing)] => about().any(|it| it.table() != missing.table()),
+                _ => false,
+            };
         let with = |more: Option<&Pattern>| Way {
             hindrances: hindrances
                 .iter()
@@ -484,6 +493,7 @@ impl<'a, 'i> Ways<'a, 'i> {
                 .collect(),
             is_guess: way.is_guess,
             is_aside: false,
+            is_nearly_met,
             tested: tested.clone(),
             refused: refused.clone(),
         };

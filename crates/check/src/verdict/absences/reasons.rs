@@ -257,6 +257,7 @@ impl Graph<'_> {
         confirmed.take_if(|it| it.is_empty() && self.why_not.is_made_up);
         if let Some(confirmed) = confirmed.filter(|_| !self.is_about_staying()) {
             leaves = self.confirm(root, leaves, &confirmed, &ways);
+            leaves.extend(self.lacked_by_other_rules(root, &leaves, &ways).unwrap_or_default());
         }
         self.why_not.sources = self.sources_among(&leaves, root, &ways);
         leaves = match self.is_about_staying() {

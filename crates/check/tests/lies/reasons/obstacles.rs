@@ -211,3 +211,69 @@ fn a_question_about_any_prefix_takes_work_in_proportion_to_their_number() {
     });
     assert!(many < 8 * few, "{few} for 40 prefixes, and {many} for 160");
 }
+
+#[test]
+fn an_input_is_in_the_way_whichever_of_many_values_would_do() {
+    for condition in ["host(H, Zone)", "host(H, Other), Other == Zone", "placed(H, Zone)"] {
+        let rules = format!(
+            "input want(pod: text -> zone: text). input host(name: text -> at: text). input healthy(name: text).
+            derived placed(name: text, area: text). rule place: placed(H, Area) :- host(H, Area).
+            derived fits(pod: text). rule fit: fits(Pod) :- want(Pod, Zone), {condition}, healthy(H)."
+        );
+        for healthy in [0, 9] {
+            let mut stage = Stage::of(1, &rules, &[]);
+            give(&mut stage, 0, (0..10).map(|n| format!("host(h{n}, z{n})")));
+            give(&mut stage, 0, ["want(web, west)", &format!("healthy(h{healthy})")]);
+            let host = format!("r-0 Input host(h{healthy}, z{healthy})");
+            let causes = sorted_causes(&stage.why_not(0, "fits(web)"));
+            assert!(causes.ends_with(&[host, "r-0 Input want(web, west)".into()]), "{causes:?}");
+            assert_eq!(sorted_causes(&stage.why_not(0, "fits(db)")), ["r-0 Absent want(db)"]);
+        }
+    }
+}
+
+#[test]
+fn a_block_or_a_missing_input_that_is_not_known_to_be_enough_has_a_limit() {
+    for (condition, cause) in
+        [("not frozen(J)", "Input frozen(a)"), ("owner(J)", "Absent owner(a)")]
+    {
+        let [few, many] = [2, 200].map(|least| {
+            let rules = format!(
+                "input job(name: text). input frozen(job: text). input owner(job: text). input part(job: text, n: int).
+                derived size(job: text -> parts: int). rule sum_up: size(J, N) :- job(J), {condition}, N = count part(J, _).
+                derived full(job: text). rule fill: full(J) :- size(J, N), N >= {least}."
+            );
+            let mut stage = Stage::of(1, &rules, &[]);
+            give(&mut stage, 0, ["frozen(a)", "job(a)"]);
+            stage.why_not(0, "full(a)")
+        });
+        let cause = format!("r-0 {cause}");
+        let both = [&cause, "r-0 Absent part(a, _)"].into_iter().sorted().collect_vec();
+        assert_eq!(sorted_causes(&few), both);
+        assert_eq!(causes(&many), [cause]);
+        assert!(many.limits.iter().any(|it| it.starts_with("no whole cure was found")));
+    }
+}
+
+#[test]
+fn what_one_rule_lacks_is_named_beside_the_comparison_that_fails_in_another() {
+    let tables = "input request(job: text -> size: int). input approval(job: text). input signed(job: text, by: text).
+        derived approved(job: text). rule approve: approved(J) :- approval(J).
+        derived granted(job: text). rule small: granted(J) :- request(J, Size), Size <= 2.
+        derived started(job: text). rule start: started(J) :- granted(J).";
+    let (request, approval) = ("r-0 Input request(a, 4)", "r-0 Absent approval(a)");
+    for (body, expected) in [
+        ("request(J, _), approval(J)", &[request, approval][..]),
+        ("approved(J), request(J, _)", &[request, approval]),
+        ("request(J, _), signed(J, _)", &[request, "r-0 Absent signed(a, _)"]),
+        ("approval(J)", &[request]),
+    ] {
+        let mut stage = Stage::of(1, &format!("{tables} rule large: granted(J) :- {body}."), &[]);
+        give(&mut stage, 0, ["request(a, 4)"]);
+        for asked in ["granted(a)", "started(a)"] {
+            let answer = stage.why_not(0, asked);
+            assert_reason(&answer, Outcome::Filtered, request);
+            assert_eq!(causes(&answer), expected, "{body}");
+        }
+    }
+}

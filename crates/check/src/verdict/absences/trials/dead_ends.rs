@@ -165,7 +165,10 @@ impl<'w> Graph<'w> {
             let effects = suspect.edits.iter().filter_map(|edit| end.effect_of(edit));
             let (effect, path) = effects.min_by_key(|it| it.0).filter(|it| it.0 <= weakest)?;
             let is_remote = effect == Effect::Preempts && change.0 != node;
-            Some(((effect, is_remote || is_loop && !is_change), Suspect { path, ..suspect }))
+            Some((
+                (effect, is_remote || is_loop && !is_change),
+                Suspect { path, is_open: effect > Effect::Lifts, ..suspect },
+            ))
         });
         let mut tried = tried.min_set_by_key(|it| it.0);
         // What a count lacks says more than the members that it has.
@@ -196,9 +199,12 @@ impl<'w> Graph<'w> {
         for (obstacle, end) in obstacles.iter().zip(self.follow_paths(at, obstacles)) {
             let Some(end) = end else { continue };
             if obstacle.change.is_some() {
+                self.why_not.stand_ins.extend(obstacle.is_open.then_some(end));
                 standing.push((Reason::Blocked, None, end));
                 continue;
             }
+            let is_input = obstacle.vacancy.as_ref().is_some_and(|it| !self.is_choice_table(it));
+            self.why_not.stand_ins.extend(is_input.then_some(end));
             let ways: &Vec<_> = all_ways.get_or_insert_with(|| self.with_new_ways(ways));
             let cures = Search::new(ways).cheapest(Goal::Vertex(end), &HashSet::default());
             leaves.extend(cures.into_iter().flat_map(|it| it.leaves));

@@ -9,8 +9,9 @@ use itertools::Itertools;
 
 use self::planner::{Place, Planner, is_rival};
 use super::super::Reason;
-use super::super::cures::{Leaf, Way};
+use super::super::cures::{Goal, Leaf, Search, Way};
 use super::super::runner::{Edit, Runner, Stop};
+use super::equated::equated;
 use super::{MAX_TOGETHER, Suspect, reason_of};
 use crate::cap::{Cap, Limits};
 use crate::verdict::graph::Graph;
@@ -30,6 +31,8 @@ const DOUBTED: Cap = Cap::new(
     MAX_TOGETHER,
     "no whole cure is sought around over {} changes, so one of them may not matter",
 );
+const OTHER_RULES: Cap =
+    Cap::new(256, "only {} of the inputs that other rules lack were tried, so one may be missing");
 const SOURCES: Cap = Cap::new(
     MAX_TOGETHER,
     "over {} other nodes have had such an input, and none was tried for whether it would help",
@@ -70,6 +73,42 @@ impl<'w> Graph<'w> {
             causes.retain(|it| !idle.contains(&it.2));
         }
         [causes, more].concat()
+    }
+
+    /// Where a condition has always refused the thing, another rule may have taken it up too, and lack only
+    /// an input, such as an approval. These are those inputs, if each is a cure alone.
+    pub(in super::super) fn lacked_by_other_rules(
+        &mut self,
+        root: usize,
+        causes: &[Leaf],
+        ways: &[Way],
+    ) -> Option<Vec<Leaf>> {
+        let is_tried = self.ended().is_none() && !self.cluster.may_lack_pages(5);
+        (is_tried && self.wanted.is_empty()).then_some(())?;
+        let refused: HashSet<_> = self.why_not.refusals.iter().map(|it| it.0).collect();
+        let (search, none) = (Search::new(ways), HashSet::default());
+        let lacks = self.why_not.sole_lacks.iter().filter(|it| refused.contains(&it.0));
+        let lacks = lacks.map(|it| it.1).unique();
+        let cures = OTHER_RULES.take(lacks, self.cluster, &mut self.trails.limits).into_iter();
+        let cures = cures.filter_map(|at| search.cheapest(Goal::Vertex(at), &none));
+        let inputs = cures.filter(|it| it.leaves_of_one.len() == 1).flat_map(|it| it.leaves);
+        let inputs = inputs.filter(|&(reason, _, at)| {
+            matches!(reason, Reason::NeverGiven | Reason::NeverWired)
+                && causes.iter().all(|it| it.2 != at)
+        });
+        let inputs = inputs.filter_map(|it| Some((it.2, self.given_keys(it.2)?))).collect_vec();
+        inputs.first()?;
+        let (unsearched, mut found) = (self.unsearched, Vec::new());
+        let mut planner = self.planner(root, inputs.iter().map(|it| it.1.0).collect())?;
+        for (at, keys) in &inputs {
+            let mut own = planner.edits_of(keys);
+            own.retain(|edit| is_within(edit, keys));
+            if planner.has_short_cure(&own) == Ok(true) {
+                found.push((Reason::NeverWired, None, *at));
+            }
+        }
+        self.unsearched = unsearched;
+        Some(found)
     }
 
     /// Leaves out of some inputs that were `found` at other nodes those that would not help, even with
@@ -188,9 +227,21 @@ impl<'w> Graph<'w> {
         }
         let (mut rest, mut longest) = (Vec::new(), usize::MAX);
         if confirmed.is_empty() {
-            // Other causes only say what is in the way, and often nothing could give the tuple.
-            let seems_enough = |it: &Leaf| matches!(it.0, Reason::NotChosen | Reason::Withdrawn);
-            let is_expected = !causes.is_empty() && causes.iter().all(seems_enough);
+            // A dead end does not claim to be enough, nor does an input that only stands for one.
+            let stand_ins = &planner.runner.graph.why_not.stand_ins;
+            let seems_enough = |&(reason, _, at): &Leaf| {
+                !matches!(reason, Reason::Condition | Reason::Cycle) && !stand_ins.contains(&at)
+            };
+            // Nor is anything sought where no value can be guessed.
+            let is_expected = !causes.is_empty()
+                && causes.iter().all(seems_enough)
+                && planner.likely.iter().all(|edits| !edits.is_empty());
+            if planner.cures.iter().all(|it| !unnamed(it).is_empty())
+                && !planner.runner.graph.cluster.may_lack_pages(5)
+                && planner.seek_equated(&named) == Err(Stop::Unread)
+            {
+                return None;
+            }
             let limits = planner.seek_any(is_expected, |cure| unnamed(cure).is_empty())?;
             planner.runner.graph.trails.limits.extend(limits);
             planner.seek_past_bypasses(|cure| unnamed(cure).len() < cure.len())?;
@@ -296,6 +347,38 @@ impl Planner<'_, '_> {
             Ok(())
         };
         (seek() != Err(Stop::Unread)).then_some(limits)
+    }
+
+    /// Looks for cures among the `named` causes in which one takes a value of a column that it is equated with.
+    fn seek_equated(&mut self, named: &[Place]) -> Result<(), Stop> {
+        let firsts = named.iter().filter_map(|keys| self.edits_of(keys).into_iter().next());
+        let firsts = firsts.collect_vec();
+        // The rules may get as far as those columns only with these.
+        self.is_cure(&firsts)?;
+        let (program, rows) = (self.runner.program(), self.runner.tuples());
+        for (node, keys) in named {
+            let given = program.pattern_values(keys);
+            let narrowed = given.iter().positions(Option::is_none).flat_map(|place| {
+                let mut given = given.clone();
+                equated(program, &rows, (keys.table(), place)).into_iter().filter_map(move |it| {
+                    given[place] = Some(it);
+                    program.pattern(keys.table(), &given).ok()
+                })
+            });
+            for keys in narrowed {
+                let Some(edit) = self.values.fills(*node, &keys).next() else { continue };
+                let others = firsts.iter().filter(|it| !is_rival(it, &edit));
+                let cure = [&edit].into_iter().chain(others).cloned().collect_vec();
+                if !self.has_work() {
+                    return Ok(());
+                } else if self.is_cure(&cure)? {
+                    let cure = self.pared(cure)?;
+                    self.cures.push(cure);
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A new input may give the tuple by a rule of its own, as a manual override does. That says nothing about

@@ -26,7 +26,7 @@ pub(super) type Place = (NodeId, Pattern);
 
 pub(super) struct Planner<'g, 'w> {
     pub runner: Runner<'g, 'w>,
-    values: Values<'w>,
+    pub values: Values<'w>,
     asked: Place,
     /// The edits that every trial begins with.
     pub granted: Vec<Edit>,
@@ -180,7 +180,7 @@ impl<'g, 'w> Planner<'g, 'w> {
     }
 
     /// Its first edit goes only when no other can.
-    fn pared(&mut self, mut cure: Vec<Edit>) -> Result<Vec<Edit>, Stop> {
+    pub fn pared(&mut self, mut cure: Vec<Edit>) -> Result<Vec<Edit>, Stop> {
         let mut at = cure.len();
         while let Some(spared) = at.checked_sub(1) {
             let rest = [&cure[..spared], &cure[spared + 1..]].concat();
