@@ -206,6 +206,7 @@ A patch beside an entry has the code that it discusses.
 - [A downgrade began the seals again](a-downgrade-began-the-seals-again.md)
 - [A drop that a loss took was denied](lost-drop-was-denied.md)
 - [A dropped message that its sender had lost](an-absence-beside-a-lost-send.md)
+- [A failed comparison hid the input that another rule lacked](a-failed-comparison-hid-a-missing-input.md)
 - [A failed Dask input was not named](a-failed-dask-input-was-not-named.md)
 - [A failed read taken for a torn block](failed-reads.md)
 - [A fallback lost its conditions](a-fallback-lost-its-conditions.md)
@@ -264,6 +265,7 @@ A patch beside an entry has the code that it discusses.
 - [A long hold time stopped a healthy node's log](long-hold-stopped-logging.md)
 - [A long reason was cut in silence](reasons-cut-in-silence.md)
 - [A long-lived stale route was denied](stale-best-paths-were-denied.md)
+- [A longer prefix that came and went hid the cause of a window's difference](a-passing-prefix-hid-a-windows-cause.md)
 - [A longer retention left short copies](longer-retention-left-short-copies.md)
 - [A lookback that began in lost blocks kept sound pages from being served](lookback-in-lost-blocks-starves-other-tasks.md)
 - [A loss before a log's first record left no gap](loss-before-the-first-record.md)
@@ -492,6 +494,7 @@ A patch beside an entry has the code that it discusses.
 - [`effects` and `why-late` of an old change found nothing, and did not say why](nothing-before-the-lookback.md)
 - [`effects` dropped a renewal in the middle of a chain](effects-dropped-a-renewal.md)
 - [`effects` left out the choice that a change had unblocked](effects-left-out-an-unblocked-choice.md)
+- [`effects` of one origination ran out of time in its trials](effects-ran-out-in-its-trials.md)
 - [`effects` passed a liar](effects-passed-a-liar.md)
 - [Effects under later rules](effects-under-later-rules.md)
 - [Every verb traces what it rests on](every-verb-traces-what-it-rests-on.md)
@@ -676,6 +679,7 @@ A patch beside an entry has the code that it discusses.
 - [`why-not` never named a change of rules](why-not-omitted-a-change-of-rules.md)
 - [`why-not` omitted what kept a choice at its old value](a-block-on-a-stale-choice.md)
 - [`why-not` skipped trials in a fleet of over 16](the-same-trials-in-any-fleet.md)
+- [`why-not` stopped guessing in silence](why-not-stopped-guessing-in-silence.md)
 - [Witnesses under overload](witnesses-under-overload.md)
 - [Writes below many holes did not come back](writes-below-many-holes.md)
 - [Writes came back up to 16 s after `recover`](late-writes-waited-for-a-pause.md)

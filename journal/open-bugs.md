@@ -20,11 +20,11 @@
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
 | `rr` 96000961, 97000967 | `why-not` has a wrong outcome or a bystander. |
-| `rr` 606, 25000000662, 25000000941, 5120000087; `rr16` 24000000769, 25000000371 | The same, in no test. |
+| `rr` 606, 25000000662, 25000000941, 5120000087; `rr16` 24000000769, 25000000371 | The same. Most need a chain of choices that allow one another. |
 | `rr` 97000260, 20008002434, and the cases in `counterfactuals/known_issues` | Other verbs have a bystander or omit a change. |
-| `observed::sweep` 1167, 1726, 1981; in no test, 1819651342, 1819651504, 1819651883, 1819652841 | A wrong answer about observed tables. |
+| `observed::sweep` 1167, 1726, 1981, 1819651342, 1819651504, 1819651883, 1819652841 | A wrong answer about observed tables. |
 | `history` 7310057, 7310062, 7310095, 7310096, 7320003 | The horizon goes back at an era's first seal. |
-| `history` 7310033, 7310063, 7310088, 7320003 | `effects` of an origin runs out of time on a busy host, mostly in the trials under `add_dependents`. In the first, three links also lasted 18 s. |
+| `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
@@ -35,7 +35,7 @@
 - Data: a loss may stay silent after a new founding and one name of a node that lacks its log, or after a second history under slow clocks that are corrected before `recover`.
   After two restores, one history can get no `BRANCH`, and `recover` with one name left a node waiting. `roster add` before `recover` exits 1, and lists the node.
   `audit` reads nothing if its window begins in expired time. An emptied notary reports a false margin.
-- Answers: `why-not` omits a missing input that alone cures, if another rule fails a comparison. The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
+- Answers: The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
   In a partition, a node's past was a gap although its usual witnesses were in reach. A `LIMIT` line of `why-late` said that a hold was lifted, which it was not. `self_reported` in `changes` differs through a gateway.
   Nothing proves that the exit code is as stable as the digest.
 - Availability: a lying keeper holds up a restored node, and a lying leader can leave out the notes of a few nodes. The horizon was 20 s behind after all notaries were restored.
