@@ -295,25 +295,24 @@ fn known_issue_some_why_nots_lack_a_cure_or_have_a_wrong_one() {
     assert_wrong(&[(96_000_961, 0), (97_000_967, 0)]);
 }
 
-/// The judge takes up to half a minute to show that no cure needs one of these, so they are listed.
 #[test]
-fn known_issue_a_bystander_is_named_where_a_cure_is_long_or_none_is_found() {
-    for (seed, idle, question, bystander) in [
-        (606, 0, "why-not r-1 fact13(b, 0)", "r-2 part3(b, 1)"),
-        (5_120_000_087, 0, "why-not r-2 take6(a, 3) --from", "r-0 level1(a)"),
-        (24_000_000_769, 16, "why-not r-1 take7(a, 1)", "r-2 take7(a, 0)"),
-        (25_000_000_662, 0, "why-not r-2 pick12(b, 3) --from", "r-2 level1(b, 1)"),
-        (25_000_000_941, 0, "why-not r-2 take9(b)", "r-2 part3(b, 0)"),
-    ] {
-        let case = crate::case::Case { idle, ..crate::draw::case(seed) };
-        let is_meant =
-            |it: &&crate::case::Question| it.to_string().replace(", _)", ")") == question;
-        let question = case.questions.iter().find(is_meant).expect(question);
-        let answer = crate::play::Played::new(&case).unwrap().ask_live(question);
-        let mut causes = answer.vertices.iter().filter(|it| answer.root_causes.contains(&it.id));
-        let is_named = causes.any(|it| format!("{} {}", it.node, it.tuple) == bystander);
-        assert!(is_named, "seed {seed} may be answered rightly now");
-    }
+fn known_issue_a_bystander_is_named_beside_choices_that_allow_one_another() {
+    assert_wrong(&[(5_120_000_087, 0)]);
+}
+
+#[test]
+fn known_issue_a_dropped_choice_is_named_as_a_bystander_in_a_large_fleet() {
+    assert_wrong(&[(24_000_000_769, 16)]);
+}
+
+#[test]
+fn known_issue_a_bystander_is_named_beside_a_choice_that_must_outlast_its_grounds() {
+    assert_wrong(&[(25_000_000_662, 0)]);
+}
+
+#[test]
+fn known_issue_a_bystander_is_named_where_the_trials_run_out_of_work() {
+    assert_wrong(&[(606, 0), (25_000_000_941, 0)]);
 }
 
 /// Another rule waits for a choice that is allowed.
