@@ -182,6 +182,10 @@ A patch beside an entry has the code that it discusses.
 - [A belief kept over a reset, at a position that its sender used again](a-belief-kept-over-a-reset-at-a-reused-position.md)
 - [A block that no witness takes](blocks-too-large-to-copy.md)
 - [A branch that a recovery had left stayed on one disk](left-branch-had-one-copy.md)
+- [A branch that was set aside hid the sealed log's past](a-branch-aside-had-no-restarts.md)
+- [A history that a second restore erased had no gap](an-erased-history-had-no-gap.md)
+- [A restore that had cost sealed blocks passed for a power cut](a-restore-passed-for-a-power-cut.md)
+- [Keepers fetched one block of a left branch again and again](a-left-branch-was-fetched-for-good.md)
 - [A busy gateway blamed the question](a-busy-gateway-blamed-the-question.md)
 - [A cause after its effect](a-cause-after-its-effect.md)
 - [A cell read less than its steps](a-cell-read-less-than-its-steps.md)

@@ -61,8 +61,7 @@ pub fn inventory(
             let whole_from = unexpired(store.branch_start(&tail.body));
             let has_snapshot = reaches_snapshot(&store, &tail.body, whole_from);
             let (rows, noted) = Default::default();
-            let restarts = all_restarts.iter().filter(|it| it.until <= tail.body.closed);
-            let restarts = restarts.copied().collect();
+            let restarts = restarts_up_to(&store, &tail.body, &all_restarts);
             LogCopy { tail, whole_from, has_snapshot, rows, noted, restarts }
         };
         let (below_tail, mut ends) = ends_below_gaps(&store);
@@ -124,7 +123,8 @@ pub(crate) fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
             before(number + 1).is_none_or(|it| it.head.incarnation != last.head.incarnation)
         });
         let Some(earlier) = before(first) else { break };
-        let until = caught_up(store, store.label(first).unwrap_or(last));
+        let start = store.label(first).unwrap_or(last);
+        let until = caught_up(&start, (start.number() + 1..).map_while(|it| store.label(it)));
         if spans.len() + 1 == LogCopy::MAX_RESTARTS {
             spans.push(LostSpan { from: Time(1), until });
             break;
@@ -136,11 +136,26 @@ pub(crate) fn restarts(store: &LogStore, tail: &Label) -> Vec<LostSpan> {
     spans
 }
 
+/// Those of the branch that ends in `end`. It shares the `stored` ones only up to its blocks that are aside.
+fn restarts_up_to(store: &LogStore, end: &Head, stored: &[LostSpan]) -> Vec<LostSpan> {
+    let mut labels = Vec::from_iter(store.branch_aside(end));
+    let fork = labels.last().map_or(*end, |first| first.previous);
+    labels.extend(store.label_of(&fork));
+    labels.reverse();
+    let starts = (1..labels.len())
+        .filter(|&at| labels[at - 1].head.incarnation != labels[at].head.incarnation);
+    let own = starts.map(|at| LostSpan {
+        from: labels[at].previous.closed,
+        until: caught_up(&labels[at], labels[at + 1..].iter().cloned()),
+    });
+    stored.iter().copied().filter(|it| it.until <= fork.closed).chain(own).collect()
+}
+
 /// A node that resumes its links keeps its log time where it was for its first block, and for each
 /// that it closes to move to another roster version. So only the next one shows when it was back.
-fn caught_up(store: &LogStore, start: Label) -> Time {
-    let mut later = (start.number() + 1..).take(MAX_MOVES).map_while(|number| store.label(number));
-    let mut last = later.next().unwrap_or(start).head;
+fn caught_up(start: &Label, later: impl Iterator<Item = Label>) -> Time {
+    let mut later = later.take(MAX_MOVES);
+    let mut last = later.next().map_or_else(|| start.head.clone(), |it| it.head);
     for Label { head, .. } in later {
         if head.roster_version == last.roster_version {
             break;

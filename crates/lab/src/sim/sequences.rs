@@ -3,6 +3,7 @@
 //! Every node confirms writes after each step, so one run tries a step on an owner, on a witness and on
 //! a bystander. In the end the operator follows the manual, and each write is asked for.
 
+mod histories;
 mod judge;
 mod operator;
 mod roster;

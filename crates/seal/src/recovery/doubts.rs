@@ -179,9 +179,10 @@ impl History<'_> {
     /// With clocks behind, a second history has dates at which a keeper still has the first. A second restore
     /// may have left no copy of it.
     fn erased_branch(&self, branch: &Branch, doubted: &[LostSpan]) -> Option<LostSpan> {
-        let from = self.resumed?.max(self.backup?);
-        let later = doubted.iter().filter(|it| it.until > from);
-        let until = later.map(|it| it.from).min()?;
+        // A named node may have been put on an older backup than the one that shows last.
+        let is_named = self.orders.restored.contains(&branch.log.node);
+        let from = if is_named { self.resumed? } else { self.last_resumed?.max(self.backup?) };
+        let until = doubted.iter().map(|it| it.from).max()?;
         let has_one_branch = branch.log.copies.iter().all(|it| branch.fork_with(it).is_none());
         (has_one_branch && !self.has_survived(branch.log.node)).then_some(LostSpan { from, until })
     }

@@ -6,7 +6,7 @@ use inquest_check::LostSpan;
 use inquest_check::seal::Header;
 use inquest_roster::{NodeId, Time};
 
-use super::outages::{OPEN, Outages};
+use super::outages::{OPEN, Outages, overlap};
 use super::survey::{KnownCopy, KnownLog, KnownSeal, Survey};
 use super::suspects::Suspects;
 use super::{Orders, PlanError};
@@ -61,8 +61,10 @@ pub(super) struct History<'a> {
     pub has_forked: bool,
     /// Whether seals or logs show that they have.
     pub has_parted: bool,
-    /// The earliest date of a second history, if seals or logs show one.
+    /// The earliest date of a second history, if seals or logs show one, or the clocks are behind.
     pub resumed: Option<Time>,
+    /// That of one which is shown to have gone on from the latest backup.
+    pub last_resumed: Option<Time>,
     /// Seals of the first history.
     pub lost: Vec<&'a KnownSeal>,
     /// The last seal before the present era on a disk that its survey missed.
@@ -85,6 +87,7 @@ impl<'a> History<'a> {
         let went_back = survey.replies.iter().map(|(&node, reply)| (node, reply.went_back));
         let has_parted = survey.backed(went_back) == Some(true)
             || !conflicts.is_empty()
+            || survey.logs.iter().any(|it| was_sealed_twice(it, survey))
             || survey.logs.iter().any(|it| has_two_branches(it, survey, orders));
         let lost =
             conflicts.iter().map(|&[earlier, later]| match is_reached(later, survey, orders) {
@@ -186,6 +189,16 @@ impl<'a> History<'a> {
             .or(sealed_later.map(PlanError::SealedLater))
             .or(undated.map(|clock| PlanError::Undated { clock, cluster: now }))
             .or(refusal);
+        let start = |backups, rollbacks| {
+            second_start(survey, orders, &backups, rollbacks, outages.margin_ms)
+        };
+        let last_resumed = start([outages.restored_until].into(), &[]).filter(|_| has_parted);
+        // A named node that has restarted since shows a later seal than its backup had.
+        let resumed = start(restored.map(|(_, it)| it.started_with).collect(), &rollbacks);
+        // Clocks that are behind would have dated one from the backup on, and it may have left no trace.
+        let backups = rollbacks.iter().map(|it| it.from).filter(|&it| it > Time(0));
+        let backups = backups.filter(|_| until > Some(now.plus_ms(grace_ms)));
+        let resumed = backups.chain(resumed.filter(|_| has_parted)).min();
         Self {
             survey,
             orders,
@@ -214,7 +227,8 @@ impl<'a> History<'a> {
                 && last.is_some_and(|it| it.ledger.is_some()),
             has_forked,
             has_parted,
-            resumed: second_start(survey, &outages).filter(|_| has_parted),
+            resumed,
+            last_resumed,
             late: late.map(|seal| &seal.header),
             lost,
         }
@@ -325,6 +339,20 @@ fn is_reached(seal: &KnownSeal, survey: &Survey, orders: &Orders) -> bool {
     2 * beyond.count() >= seen.count()
 }
 
+/// Whether seals of this era have heads on two branches of the log. With clocks behind, their headers may fit one history.
+fn was_sealed_twice(log: &KnownLog, survey: &Survey) -> bool {
+    let heads = log.rows.iter().filter_map(|(seal, row)| {
+        let seal = &survey.seals[seal];
+        let counts = survey.is_true(seal) && !seal.header.is_superseded(&survey.rosters);
+        Some(&row.as_ref().filter(|_| counts)?.head.body)
+    });
+    log.copies.iter().any(|copy| {
+        let held = heads.clone().filter(|it| copy.has(it) == Some(true));
+        let reach = held.map(|it| it.blocks).max().unwrap_or(0);
+        heads.clone().any(|it| it.blocks <= reach && copy.has(it) == Some(false))
+    })
+}
+
 /// Whether a restored node has a branch of its log that parts from all that some other disk has kept.
 /// That is all that shows of a second history whose clocks are still behind the first.
 fn has_two_branches(log: &KnownLog, survey: &Survey, orders: &Orders) -> bool {
@@ -344,15 +372,30 @@ fn has_two_branches(log: &KnownLog, survey: &Survey, orders: &Orders) -> bool {
         })
 }
 
-/// When the first node went on from the backup, unless the roster has that restart in doubt.
-fn second_start(survey: &Survey, outages: &Outages) -> Option<Time> {
+/// When the first node went on from one of the `backups`, or in one of the `rollbacks`, unless the roster has that
+/// restart in doubt.
+fn second_start(
+    survey: &Survey,
+    orders: &Orders,
+    backups: &BTreeSet<Time>,
+    rollbacks: &[LostSpan],
+    margin_ms: u64,
+) -> Option<Time> {
     let block_ms = survey.rosters.latest().timing.block_ms;
+    let may_be_restore = |it: &LostSpan| {
+        let backup = backups.range(it.from.minus_ms(block_ms)..).next();
+        backup.is_some_and(|&time| time < it.until.min(it.from.plus_ms(margin_ms)))
+            || rollbacks.iter().any(|outage| overlap(it, outage))
+    };
     let starts = survey.logs.iter().flat_map(|log| {
-        log.copies.iter().flat_map(|it| &it.restarts).filter(move |it| {
-            (it.from.minus_ms(block_ms)..it.until.min(it.from.plus_ms(outages.margin_ms)))
-                .contains(&outages.restored_until)
-                && survey.rosters.doubt_about(log.node, it.from.plus_ms(1)).is_none()
+        log.copies.iter().flat_map(|it| &it.restarts).filter(|it| {
+            may_be_restore(it) && survey.rosters.doubt_about(log.node, it.from.plus_ms(1)).is_none()
         })
     });
-    starts.map(|it| it.until.minus_ms(block_ms).max(it.from)).min()
+    starts.map(|it| it.until.minus_ms(block_ms).max(it.from)).min().or_else(|| {
+        // Seals can outlast the notaries' logs, which would have shown where two histories part.
+        let earliest = orders.backup.or(survey.rosters.era().map(|(_, era)| era.time));
+        let are_logs_gone = rollbacks.contains(&LostSpan { from: Time(0), until: OPEN });
+        are_logs_gone.then_some(earliest.unwrap_or_default())
+    })
 }

@@ -20,6 +20,8 @@ pub(super) struct Suspects<'a> {
     lost: &'a [&'a KnownSeal],
     has_parted: bool,
     forgotten: ForgottenSeals<'a>,
+    /// See [`loss_before_backup`].
+    earlier_losses: Vec<LostSpan>,
 }
 
 impl<'a> Suspects<'a> {
@@ -31,7 +33,9 @@ impl<'a> Suspects<'a> {
         has_parted: bool,
     ) -> Self {
         let forgotten = ForgottenSeals::of(survey, orders, lost, has_parted);
-        Self { survey, orders, outages, lost, has_parted, forgotten }
+        let earlier_losses =
+            orders.restored.iter().filter_map(|&it| loss_before_backup(survey, it)).collect();
+        Self { survey, orders, outages, lost, has_parted, forgotten, earlier_losses }
     }
 
     /// Those whose disks are no newer than the restored ones.
@@ -91,8 +95,8 @@ impl<'a> Suspects<'a> {
         joined(restarts.filter(|it| Some(it.from) >= reach).chain(tail))
     }
 
-    /// The restarts for which the whole fleet was down, from just where a restored disk ends. It may have been
-    /// put on that backup once before, with no recovery since.
+    /// The restarts for which the whole fleet was down, from just where a restored disk ends or with a loss of
+    /// sealed blocks. It may have been put on a backup once before, with no recovery since.
     fn starts_on_a_backup(&self, node: NodeId) -> Vec<LostSpan> {
         let &Self { survey, orders, outages, .. } = self;
         let block_ms = survey.rosters.latest().timing.block_ms;
@@ -103,7 +107,9 @@ impl<'a> Suspects<'a> {
         restarts.retain(|it| {
             let near = it.from.minus_ms(block_ms).max(Time(1))..=it.from.plus_ms(outages.margin_ms);
             let mut named = orders.restored.iter().filter_map(|it| survey.replies.get(it));
-            named.any(|it| near.contains(&it.started_with))
+            let has_cost_blocks = |loss: &LostSpan| loss.from <= it.until && it.until <= loss.until;
+            (named.any(|it| near.contains(&it.started_with))
+                || self.earlier_losses.iter().any(has_cost_blocks))
                 && !survey.has_a_log_through(it)
                 && survey.rosters.doubt_about(node, it.from.plus_ms(1)).is_none()
         });
@@ -126,4 +132,14 @@ impl<'a> Suspects<'a> {
         let nodes = nodes.filter(|it| !self.orders.restored.contains(it));
         nodes.map(|node| (node, breaks(node))).filter(|(_, it)| !it.is_empty()).collect()
     }
+}
+
+/// From the end of a node's log to the last seal on its disk, if the log lacks blocks that were sealed before
+/// that. So it had lost them when the backup was taken, which no power cut explains.
+fn loss_before_backup(survey: &Survey, node: NodeId) -> Option<LostSpan> {
+    let (log, until) = (&survey.logs[node.index()], survey.replies.get(&node)?.started_with);
+    let from = log.own_copy().map_or(Time(0), |it| it.tail.body.closed);
+    let rows = log.rows.iter().filter(|(seal, _)| survey.is_true(&survey.seals[seal]));
+    let sealed = rows.flat_map(|(_, row)| row).map(|it| it.head.body.closed).max()?;
+    (from < sealed && sealed < until).then_some(LostSpan { from, until })
 }

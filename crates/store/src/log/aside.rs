@@ -116,14 +116,24 @@ impl LogStore {
 
     /// Every block of the log of `end` is stored or aside, from this one on.
     pub fn branch_start(&self, end: &Head) -> u64 {
-        let step =
-            |head: Head, label: Label| if label.head.body == head { label.previous } else { head };
-        let fork = self.labels_aside().fold(*end, step);
+        let fork = self.branch_aside(end).last().map_or(*end, |first| first.previous);
         if !self.has(&fork) {
             return fork.blocks;
         }
         let lower = |&start: &u64| Some(self.run_start(start)).filter(|&lower| lower < start);
         std::iter::successors(Some(fork.blocks), lower).last().unwrap_or(fork.blocks)
+    }
+
+    /// The labels of the blocks aside that lead to `end`, the last first.
+    pub fn branch_aside(&self, end: &Head) -> impl Iterator<Item = Label> {
+        let mut wanted = *end;
+        self.labels_aside().filter(move |label| {
+            let is_next = label.head.body == wanted;
+            if is_next {
+                wanted = label.previous;
+            }
+            is_next
+        })
     }
 
     fn labels_aside(&self) -> impl Iterator<Item = Label> {

@@ -72,6 +72,33 @@ fn a_second_history_with_early_dates_is_in_doubt_although_no_copy_of_it_is_left(
 }
 
 #[test]
+fn a_named_node_that_has_restarted_since_its_restore_hides_no_second_history() {
+    assert_holds("721547 retire:6 restore-behind:5 racks:8 restore-beside-stale-disks:7");
+    assert_holds("721547 retire:6 restore-behind:5 racks:8 restore-beside-stale-disks:7 restart:0");
+}
+
+#[test]
+fn a_log_that_was_sealed_on_two_branches_shows_a_second_history() {
+    assert_holds("9200187 retire:5 restore-behind:5 restart:1 restore-most:6 wipe-keepers:7");
+}
+
+#[test]
+fn a_second_history_is_in_doubt_although_only_its_seals_are_left() {
+    assert_holds("9200259 retire:9 restore-behind:7 racks:3 wipe-keepers:7 wipe-keepers:5");
+}
+
+#[test]
+fn with_clocks_behind_a_doubt_begins_at_the_backup_although_a_keeper_has_more() {
+    assert_holds("9201438 retire:3 restore-behind:0 restore-most:7 restart:5");
+    assert_holds("9201911 retire:9 restore-behind:4 restart:4 restore-notaries:0 wipe-keepers:5");
+}
+
+#[test]
+fn an_outage_that_cost_sealed_blocks_does_not_pass_for_a_power_cut() {
+    assert_holds("1 backup-one:2 restore-all:2 backup:0 restore-most:9 recover-forgetting:2");
+}
+
+#[test]
 fn a_forgotten_node_that_joined_after_the_backup_is_doubted() {
     assert_holds("711419 add:4 restore-leaving-it-down:4 spare:4 recover-naming-one:5");
 }
@@ -217,6 +244,11 @@ fn a_damaged_block_of_a_left_branch_is_a_permanent_gap() {
 }
 
 #[test]
+fn keepers_get_ready_although_all_that_a_left_branch_needs_is_damaged() {
+    assert_holds("9100669 compact:6 damage:4 quarantine:5 backup-one:4 restore-all:4");
+}
+
+#[test]
 fn keepers_that_refill_from_a_retired_owner_get_ready_beside_a_hole() {
     assert_holds("46047 damage:1 retire:1 compact:1 wipe-keepers:1");
 }
@@ -246,6 +278,31 @@ fn damage_to_the_last_sealed_block_costs_only_that_block() {
         lost.iter().map(|it| it.from.0).min() > Some(0),
         "the time before the damaged block is lost too"
     );
+}
+
+/// Under slow clocks, both histories bear the same dates. The recovery goes on with the earlier one.
+#[test]
+#[should_panic(expected = "a write with a copy is answered")]
+fn known_issue_a_drop_wins_over_a_put_of_an_earlier_history_with_the_same_dates() {
+    assert_eq!(Sequence::drawn(710480).run(), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "a write with a copy is answered")]
+fn known_issue_a_readmitted_keepers_writes_below_an_accepted_hole_return() {
+    assert_holds("700226 restore-behind:8 spare:1 backup-one:0 quarantine:0 wipe-keepers:9");
+}
+
+#[test]
+#[should_panic(expected = "no write needs --trust-tail")]
+fn known_issue_a_write_under_a_former_key_returns_although_the_next_block_is_damaged() {
+    assert_holds("721997 accept-loss:0 kill:0 damage:0 retire:0 restore-behind:2");
+}
+
+#[test]
+#[should_panic(expected = "no write needs --trust-tail")]
+fn known_issue_a_write_under_a_former_key_returns_although_most_signers_of_its_seal_are_gone() {
+    assert_holds("810655 retire:2 retire:0 restore-behind:2 rotate:1");
 }
 
 #[test]

@@ -73,8 +73,11 @@ impl BranchCopy {
     }
 
     /// The copy goes back to the snapshot before the fork, which may expire sooner in the sealed log.
+    /// If all blocks since are lost, the last one before them stays, or it would be fetched again and again.
     fn find_start(&self) {
-        if let Ok(first) = Log::new(&self.head, &self.store.in_passing()).oldest_needed(self.from)
+        let needed = Log::new(&self.head, &self.store.in_passing()).oldest_needed(self.from);
+        let last = self.store.tail().map_or(u64::MAX, |tail| tail.number());
+        if let Ok(first) = needed.map(|it| it.min(last))
             && first > self.store.floor()
             && let Err(error) = self.store.expire(first)
         {

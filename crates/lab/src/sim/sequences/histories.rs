@@ -1,0 +1,123 @@
+//! What questions show of a log that has had several histories.
+
+use inquest_check::{Answer, Subject};
+use inquest_roster::NodeId;
+
+use super::{Kind, NODES, Sequence, Site, Step};
+use crate::sim::plan::Action;
+
+const OWNER: NodeId = NodeId(3);
+
+/// The fleet goes back to an older backup, and then to a newer one. The owner's disk is from in between.
+#[test]
+fn a_branch_that_its_owner_has_set_aside_is_not_read_for_the_time_before_it_began() {
+    let mut site = Site::new(1, NODES);
+    site.run(5_000);
+    let sealed = site.put_at(OWNER);
+    site.run(3_000);
+    let older = std::mem::take(&mut site.backups);
+    site.back_up();
+    let newer = std::mem::replace(&mut site.backups, older);
+    site.play("restore-all:3");
+    let left = site.put_at(OWNER);
+    site.run(5_000);
+    site.back_up();
+    let between = std::mem::replace(&mut site.backups, newer);
+    site.play("restore-all:3");
+    site.backups = between;
+    site.play("restore-one:3");
+    site.follow_the_manual();
+
+    assert_eq!(site.get(left).tuples.len(), 1);
+    assert_eq!(site.get(sealed).tuples.len(), 1, "the sealed write is hidden");
+    assert_eq!(site.judge(), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "the sealed write is hidden")]
+fn known_issue_get_shows_both_histories_of_one_date() {
+    let mut site = Site::new(1, NODES);
+    site.run(20_000);
+    let left = site.put_at(OWNER);
+    site.play("retire:4 restore-behind:3");
+    let sealed = site.put_at(OWNER);
+    site.follow_the_manual();
+
+    assert_eq!(site.get(left).tuples.len(), 1);
+    assert!(site.history_has(sealed));
+    assert_eq!(site.get(sealed).tuples.len(), 1, "the sealed write is hidden");
+}
+
+#[test]
+#[should_panic(expected = "only `get` reads the branch")]
+fn known_issue_history_reads_a_left_branch() {
+    let mut site = Site::new(1, NODES);
+    let left = site.put_at(OWNER);
+    site.play("retire:4 restore-all:3");
+    let sealed = site.put_at(OWNER);
+    site.follow_the_manual();
+
+    assert_eq!(site.get(left).tuples.len(), 1);
+    assert!(site.history_has(sealed));
+    assert!(site.history_has(left), "only `get` reads the branch");
+}
+
+/// No disk has a trace of the second history, so it all looks like one restore.
+#[test]
+#[should_panic(expected = "no loss is silent")]
+fn known_issue_a_history_under_slow_clocks_is_in_doubt_although_a_restore_has_erased_it() {
+    let mut site = Site::new(1, NODES);
+    site.run(20_000);
+    site.play("retire:4 restore-behind:3");
+    site.world.act(Action::StepEveryClock(0));
+    site.start(&[NodeId(4)]);
+    site.take(Step { kind: Kind::RestoreAll, node: OWNER });
+    site.follow_the_manual();
+    assert_eq!(site.judge(), Ok(()));
+}
+
+/// The twin of the next test. The disks show the same outages, and the operator names the same nodes.
+#[test]
+fn a_power_cut_before_the_backup_brings_a_survivor_no_doubt() {
+    let mut site = Site::new(1, NODES);
+    site.play("restart:2 add:0 backup:0 restore-most:9 recover-forgetting:2");
+    let is_doubted = |node| site.world.cluster.rosters().doubts().iter().any(|it| it.node == node);
+    assert!(is_doubted(OWNER) && !is_doubted(NodeId(2)));
+}
+
+#[test]
+#[should_panic(expected = "no loss is silent")]
+fn known_issue_a_forgotten_node_of_a_restore_before_the_backup_is_doubted() {
+    let steps = "1 restore-all:2 add:0 backup:0 restore-most:9 recover-forgetting:2";
+    assert_eq!(Sequence::parse(steps).run(), Ok(()));
+}
+
+impl Site {
+    fn play(&mut self, steps: &str) {
+        for step in steps.split_whitespace().map(Step::parse) {
+            self.take(step);
+            self.write_everywhere();
+        }
+    }
+
+    /// Gives the index of the write.
+    fn put_at(&mut self, node: NodeId) -> usize {
+        let first = self.writes.len();
+        self.write_everywhere();
+        first + self.writes[first..].iter().rposition(|it| it.node == node).unwrap()
+    }
+
+    /// About the time of a write.
+    fn get(&self, index: usize) -> Answer {
+        let write = &self.writes[index];
+        let time = write.confirmed.as_ref().unwrap().time;
+        self.ask(Subject::Get { node: write.node, pattern: self.pattern(&write.text) }, time, time)
+    }
+
+    fn history_has(&self, index: usize) -> bool {
+        let write = &self.writes[index];
+        let time = write.confirmed.as_ref().unwrap().time;
+        let subject = Subject::History { node: write.node, pattern: self.pattern(&write.text) };
+        !self.ask(subject, time.minus_ms(500), time.plus_ms(500)).changes.is_empty()
+    }
+}
