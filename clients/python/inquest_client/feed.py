@@ -177,6 +177,9 @@ class Feed:
     def _lose(self, batches: list[_Batch], reason: str, others: Iterable[str] = ()) -> None:
         tables = {table for batch in batches for table in batch.tables()}.union(others)
         if self._tables is not None:
+            # The node takes a table's name in any case.
+            spelled = {it.lower(): it for it in self._tables}
+            tables = {it if it in self._tables else spelled.get(it.lower(), it) for it in tables}
             self._unlisted |= tables - self._tables
             tables &= self._tables
         log.warning(

@@ -196,6 +196,16 @@ class Feeds(OneNode):
             whole = self.ask("get", "s", "worker")
         self.assertEqual((whole["complete"], whole["tuples"]), (True, ["worker(lost, w)"]))
 
+    def test_a_refused_change_is_a_gap_in_whatever_case_its_table_is_written(self) -> None:
+        with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
+            feed.replace("worker", [])
+            feed.observe([put("Worker(lost, w)"), put("Worker(no tuple")])
+            self.wait_until(lambda: feed.error)
+            lacking = now()
+            feed.replace("worker", [["lost", "w"]])
+            self.assertEqual(self.whole("worker", now()), ["worker(lost, w)"])
+            self.assertIsNone(self.whole("worker", lacking))
+
     def test_a_new_feed_vouches_for_no_table_until_it_has_replaced_all_the_old_ones(self) -> None:
         with Feed(self.socket, "dask") as feed:
             feed.observe([put("worker(w, old)"), put("task(a, old, w)")])

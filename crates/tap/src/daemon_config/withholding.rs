@@ -8,10 +8,11 @@ use itertools::Itertools;
 use crate::sighting::Sighting;
 
 /// FRR's and GoBGP's words for each, in lower case and without spaces.
-const SETTINGS: [(&str, &[&str]); 3] = [
+const SETTINGS: [(&str, &[&str]); 4] = [
     ("NO_ADVERTISE", &["no-advertise", "65535:65282"]),
     ("no client-to-client reflection", &["nobgpclient-to-clientreflection"]),
     ("allow-own-as", &["allow_own_as"]),
+    ("suppress-fib-pending", &["suppress-fib-pending"]),
 ];
 
 pub fn withholding(text: &[u8]) -> Sighting {
@@ -20,7 +21,7 @@ pub fn withholding(text: &[u8]) -> Sighting {
     let words = |line| Vec::from_iter(str::split_whitespace(line));
     let mut applied = BTreeSet::new();
     for words in lines().map(words) {
-        if !matches!(words[..], ["route-map", ..] | [.., "out"]) {
+        if !matches!(words[..], ["route-map", ..] | ["neighbor", _, "route-map", _, "out"]) {
             let uses = words.windows(2).filter(|it| matches!(it[0], "route-map" | "call"));
             applied.extend(uses.map(|it| it[1]));
         }
@@ -115,6 +116,10 @@ mod tests {
             ("# bgp_community.add((65535, 65282));".into(), 0, false),
             (" neighbor 192.0.2.2 remote-as 65282".into(), 0, false),
             (" neighbor 192.0.2.2 description gets no-advertise".into(), 0, false),
+            (format!("route-map IN permit 10\n call M\n{map}").replace('M', "OUT"), 0, true),
+            (format!(" redistribute static route-map M\n{map}").replace('M', "OUT"), 0, true),
+            (format!(" neighbor 192.0.2.2 route-map M out\n{map}").replace('M', "OUT"), 0, false),
+            (" bgp suppress-fib-pending".into(), 0, true),
             ("\"allow_own_as\":1".into(), 0, true),
             ("  aggregate-address 10.0.0.0/8 as-set summary-only".into(), 2, false),
             ("  aggregate-address 10.0.0.0/8".into(), 0, false),

@@ -150,6 +150,19 @@ fn a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
 }
 
 #[test]
+#[should_panic(expected = "neither a route nor a gap")]
+fn known_issue_a_best_path_that_is_withdrawn_from_the_tap_alone_is_a_gap() {
+    let mut wire = Wire::established(&captured(BIRD_OPEN));
+    let start = [FRR_OPEN, KEEPALIVE, ENDS_OF_RIB[0], ENDS_OF_RIB[1]].map(captured).concat();
+    wire.give(Input::Best([start, update("", "100a01")].concat()));
+    wire.send(false, &update("", "100a01"));
+    wire.take();
+    wire.give(Input::Best(update("100a01", "")));
+    let changes = Vec::from_iter((0..600).flat_map(|_| list(&mut wire, &[40_000], true)));
+    assert!(has(&changes, "blind(\"selected"), "neither a route nor a gap");
+}
+
+#[test]
 fn a_stale_announcement_of_a_blind_session_shows_nothing_kept_from_the_tap() {
     let mut wire = Wire::new(true);
     wire.mirror = Mirror::default();

@@ -54,3 +54,12 @@ fn a_daemon_that_keeps_paths_back_puts_in_doubt_what_is_heard_and_has_no_route()
     lab.see(3, "-blind(selected, here, setting)");
     assert_eq!(completes(&mut lab, routes), [true; 4]);
 }
+
+/// The daemon has `network 172.16.0.0/16` with a map that sets NO_ADVERTISE.
+#[test]
+#[should_panic(expected = "neither a route nor a gap")]
+fn known_issue_a_withheld_prefix_of_the_routers_own_is_in_doubt() {
+    let mut lab = Lab::converged();
+    lab.see(3, "blind(selected, here, setting)");
+    assert_eq!(completes(&mut lab, ["172.16.0.0/16"]), [false], "neither a route nor a gap");
+}
