@@ -37,3 +37,12 @@ History seeds 5120004 and 88100 showed seven copies for over a minute after such
 Cut three witnesses off from their owner and a quorum. The owner must go on confirming writes (P29), and a write needs three witnesses, so three more disks get a copy.
 The first three cannot tell the cut from the death of all others, in which case theirs are the only copies, so they must keep them (P2). With the owner's that is seven, in any design.
 Each further cut that takes a witness adds one. Full disks can be reached, but may delete nothing until three others hold all of the log, which again makes seven for that time.
+
+## Later runs
+
+History seed 7310064 is that case. A fault killed two witnesses and a spare together, and started the notaries again before them. The seventh copy went 2 s after their return.
+The judge knows the case only in a record with an overload or a quarantine, and was left so. Seed 7310082 passed when it was run again.
+
+Random outages in memory found another case, with messages delayed by up to 150 ms. Two nodes at a time go down, and a log gets a seventh copy although three of its keepers run.
+It is not traced. By reading, an owner gives a former spare only 200 ms to answer, asks a dismissed one ever more seldom, and forgets its spares when it restarts.
+`known_issue_outages_of_two_nodes_at_a_time_leave_at_most_six_copies` shows it.

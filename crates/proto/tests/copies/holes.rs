@@ -177,6 +177,17 @@ fn a_keeper_that_lacks_only_the_denied_block_is_ready_beside_an_earlier_release(
 }
 
 #[test]
+#[should_panic(expected = "it waits for blocks that nobody has")]
+fn known_issue_an_empty_disk_is_ready_beside_a_hole_of_several_blocks_and_an_earlier_release() {
+    let mut fleet = with_some_history();
+    (0..4).for_each(|keeper| (40..45).for_each(|number| damage(&mut fleet, keeper, number)));
+    answer_as_before(&mut fleet, 2);
+    fleet.restart_on(1, MemoryDisk::new(1));
+    fleet.run(60_000);
+    assert!(is_ready(&fleet, 1), "it waits for blocks that nobody has");
+}
+
+#[test]
 fn each_keeper_is_ready_after_an_upgrade_on_its_own_disk_beside_a_hole_of_several_blocks() {
     let mut fleet = with_some_history();
     answer_as_before(&mut fleet, 0);

@@ -416,3 +416,22 @@ fn spares_that_stay_full_do_not_keep_taking_the_turn_of_one_with_room() {
         fleet.run_until(8_000, |fleet| fleet.holders(0).iter().all(|&it| it > 18));
     }
 }
+
+/// Three of any five keepers run throughout, so no sixth is needed.
+#[test]
+#[should_panic(expected = "7 copies of one log")]
+fn known_issue_outages_of_two_nodes_at_a_time_leave_at_most_six_copies() {
+    for seed in 0..8 {
+        let (mut fleet, mut random) = (running(10, seed), ChaCha8Rng::seed_from_u64(seed));
+        // Messages are delayed, and none is lost.
+        fleet.loss = f64::MIN_POSITIVE;
+        for _ in 0..8 {
+            let away = Vec::from_iter([1, 2, 3, 4, 5].choose_multiple(&mut random, 2).copied());
+            away.iter().for_each(|&node| fleet.kill(node));
+            fleet.run(12_000);
+            away.iter().for_each(|&node| fleet.start(node));
+            fleet.run(5_000);
+            assert!(most_copies(&fleet) <= 6, "{} copies of one log", most_copies(&fleet));
+        }
+    }
+}
