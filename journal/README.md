@@ -690,3 +690,67 @@ A patch beside an entry has the code that it discusses.
 - [Writes dated ten seconds early](writes-dated-early.md)
 - [Writes from before a rotation were not restored](restored-across-a-rotation.md)
 - [Writes were confirmed with every copy in one rack](all-copies-in-one-rack.md)
+- [`effects` of a counting chain took quadratic work](a-counting-chain.md)
+- [A false cursor inside a cell](a-cursor-inside-a-cell.md)
+- [`get` showed a cut AS path with no mark](a-cut-path-in-get.md)
+- [A false date ran `effects` past the seal](a-false-date-ran-effects-past-the-seal.md)
+- [A gateway remembered a lost log](a-gateway-remembered-a-lost-log.md)
+- [A judge for observed tables, and what it found](a-judge-for-observed-tables.md)
+- [No lead to a withdrawal in a log that nobody serves](a-lead-from-the-notes.md)
+- [A left branch hid the sealed log's past](a-left-branch-hid-the-sealed-past.md)
+- [A left branch without its last block said `retry` for good](a-left-branch-without-its-last-block.md)
+- [A lost seal dates the restore](a-lost-seal-dates-the-restore.md)
+- [A noted cost hid a cut](a-noted-cost-hid-a-cut.md)
+- [A record that merged runs and snapshots leave out](a-record-left-out-of-a-merged-run.md)
+- [A refused batch left no gap if its table was written in another case](a-refusal-in-another-case-left-no-gap.md)
+- [A replaced witness had no proof of its last blocks](a-replaced-witness-had-no-proof.md)
+- [An owner's returned disk made its whole past a gap](a-returned-disk-took-the-whole-past.md)
+- [A seal spoke for the time of a later era](a-seal-spoke-for-a-later-era.md)
+- [A silent spare slowed a start by a second](a-silent-spare-slowed-a-start.md)
+- [A table that came before its rules was vouched for](a-table-before-its-rules.md)
+- [A tap that fell behind left a needless gap](a-tap-that-fell-behind.md)
+- [A withdrawal after a reset counted as a second loss](a-withdrawal-after-a-reset-counted-twice.md)
+- [A wrong answer that 0.4.0 saved exited 0](a-wrong-older-answer-exited-0.md)
+- [`why` named only the last change that allowed a choice](all-that-allowed-a-choice.md)
+- [The time of an earlier stop hid the restore](an-earlier-stop-hid-the-restore.md)
+- [A router's own route blinded its tap](an-echo-blinded-the-tap.md)
+- [An unrelated edit was named as the cause of a route](an-edit-beside-a-routing-event.md)
+- [Keepers missed a row that an era brought back](an-era-brought-back-a-row.md)
+- [A new era dropped some doubts, and stretched others](an-era-changed-earlier-doubts.md)
+- [An era's first seal moved the horizon back](an-era-moved-the-horizon-back.md)
+- [Open: an input has `before` only where it is the root](an-inputs-old-value.md)
+- [An offline rotation cleared a liar](an-offline-rotation-cleared-a-liar.md)
+- [An optional table was vouched for as empty](an-optional-table-beside-an-older-node.md)
+- [A correct owner was called a liar for a page of its other branch](an-owner-signed-for-another-branch.md)
+- [Two complete answers differed beside a node that ran on unsealed](an-unsealed-node-ran-on.md)
+- [An upgrade stalled beside a hole of several blocks](an-upgrade-stalled-beside-a-hole.md)
+- [Sound blocks went with their disks, if only a missing block proved them](blocks-that-nothing-proves.md)
+- [Two causes that set nothing off](causes-that-set-nothing-off.md)
+- [Dask: a lost attempt was not counted, a move was, and a hanging input was not named](dask-waits-were-lost-or-made-up.md)
+- [Doubts that fell short of a lost write](doubts-that-fell-short.md)
+- [Four rare wrong answers under random rules](four-rare-finds-of-the-judge.md)
+- [`why-late` lost a hold if the key had another value meanwhile](holds-behind-another-value.md)
+- [Idle nodes write 40% more bytes than at 3682a922](idle-writes.md)
+- [Proven liars upstream were not listed](liars-upstream-were-not-listed.md)
+- [Needless permanent gaps in `effects`](needless-gaps-in-effects.md)
+- [BIRD added NO_ADVERTISE through a constant](no-advertise-by-another-name.md)
+- [A held removal, or a hold by a plain atom, was not seen in observed tables](observed-removals-and-switches-hid-holds.md)
+- [`why-not` blamed an overwritten write, and not the pause that kept the new one away](observed-why-not-blamed-a-stale-copy.md)
+- [A refresh of one family ended a session's blindness](one-family-ended-all-blindness.md)
+- [Naming only a node that lacked its log hid a restore](one-name-hid-a-restore.md)
+- [What a feed cannot tell apart](open-what-a-feed-cannot-see.md)
+- [Sealed blocks beside a loss, which no answer showed](sealed-blocks-beside-a-loss.md)
+- [The tap missed two settings that keep best paths from it](settings-that-withhold-were-missed.md)
+- [The Dask plugin had no lease on a node of 0.4.0](the-new-plugin-on-an-old-node.md)
+- [Trials that lacked some notes decided what was verified](trials-without-all-notes.md)
+- [A feed vouched for the rows of another](two-feeds-of-one-name.md)
+- [After two restores, an older write won](two-restores-and-the-older-write.md)
+- [A number in one of BIRD's constants was logged](unused-constants-were-logged.md)
+- [What a retirement left unchecked](what-a-retirement-left-unchecked.md)
+- [`why-late` gave a replaced route as the cause of a send](why-late-cited-a-replaced-route.md)
+- [`why-not` blamed an override that nobody used](why-not-blamed-an-unused-override.md)
+- [`why-not` omitted a choice that had only to catch up](why-not-omitted-a-choice-that-lags.md)
+- [`why-not` named the clock, and not the expired certificate](why-not-omitted-an-expired-certificate.md)
+- [`why-not` omitted half of a cure](why-not-omitted-half-of-a-cure.md)
+- [`why-not` ran out of work in silence](why-not-ran-out-of-work-in-silence.md)
+- [`recover` took back a write that was confirmed while it ran](writes-confirmed-during-recover.md)

@@ -30,6 +30,24 @@
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
 
+## Shown on real processes, and not fixed
+
+Independent tests of `d22b1fee` repeated each with a control. The causes were read, not proven.
+
+| bug | likely cause |
+|---|---|
+| `accept-loss` drops a readable write, after one bit is flipped in a block's last page in all four copies. | `Remnants::read` takes only whole blocks. |
+| False notes hide a liar's filter: a line of four nodes, and a dear link between its ends. | `Undoing::run` checks the notes of a pinned belief's direct sender only. |
+| `why` does not name a liar that suppresses a backup's advert. | `past/fit.rs` pins the belief, and nobody tests its sender. |
+| `doubt` rules are ignored for grounds, blockers and citations. | `search` in `observed/reading.rs` never calls `doubt`. |
+| A clock's tick takes the blame. | In `candidates`, any change of a ground competes by time. |
+| A cause that is reported 50 ms late, or in a feed's downtime, is missed. | `cited` looks no further than the citer's time, and heeds only gaps with `retry`. |
+| `why-late` gives 9 s for a Dask task that took 16. | `earlier_attempt` goes back by one citation only. |
+| A best path is withdrawn from the tap alone. | It looks like a withdrawal that has yet to reach the peers. |
+| A router's own `no-advertise` route has no gap. | Each `withheld_…` rule needs a `heard` or a `sent`. |
+| A rolling upgrade of five nodes counts as an outage. | `Outages::of` pads each break. |
+| `roster apply` takes a node without a rack (shown once). | Only `Edit::Add` checks it. |
+
 ## Read or seen once, and not attempted
 
 - Data: a loss may stay silent after a new founding and one name of a node that lacks its log, or after a second history under slow clocks that are corrected before `recover`.
@@ -42,6 +60,10 @@
   A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.
 - Feeds: a route that arrives with 65535:6 was missing from `route`, and under FRR's `graceful-shutdown` one had local-pref 0. A path of over 127 distinct numbers is `UNEXPLAINED` in transit.
   `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
+- Recovery: a true `--stopped` may hide a loss under slow clocks, once they have passed it (try sequences 9201438 and 9201911). `erased_branch` may cover sound time between two doubts.
+  `/ready` gave 200 beside a compacted block that was damaged in all copies. The horizon lagged by 11 and 21 s in the act `old-notaries`, with seeds 2016341 and 2016542, which held when run again.
+- More answers: the manual's election, pasted at once, names voters and omits `stand`. A running Dask task is called `filtered`. On 40 starved nodes, two `effects` exited 1 after 110 s.
+- Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.
 
 ## Sweeps that are owed

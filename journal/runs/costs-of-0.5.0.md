@@ -61,3 +61,7 @@ under both builds, though the new one had printed its figures. Allow 120 s and 1
 | p99, ms | 466, 302, 279 | 4,518, 1,473, 1,678 |
 
 No question was refused or wrong, so the refusals took the busy host. The cost itself is real. The slowest are why-nots after a withdrawal, a rise of a cost or a dropped filter, and were not profiled.
+
+## The small fleets again, at `d22b1fee`
+
+The first three commands above ran side by side with seed 904117 and a limit of 130 s, three times for each build in turns. The cores waited for the host for under 1 s in each run. [Figures](../../docs/figures.md) has the results.
