@@ -28,6 +28,7 @@ pub(super) fn is_proven_by(saved: &Answer, proven: &Answer) -> bool {
         })
     };
     conclusions(saved, &saved_ids) == conclusions(proven, &new)
+        && saved.limits.iter().all(|it| proven.limits.contains(it))
         && saved_ids.len() == saved.vertices.len()
         && saved.digested <= Some(saved.vertices.len())
         && saved.digest == saved.digest().to_string()
@@ -43,12 +44,12 @@ pub(super) fn take_graph(mut saved: Answer, proven: &mut Answer) {
         (saved.vertices, saved.digest, saved.digested);
 }
 
-/// All but the graph.
+/// All but the graph, and the limits that its searches met.
 fn conclusions(answer: &Answer, vertices: &HashMap<&String, &Vertex>) -> Answer {
-    let (digest, digested) = Default::default();
-    let mut rest = Answer { vertices: Vec::new(), digest, digested, ..answer.clone() };
+    let (digest, digested, limits) = Default::default();
+    let mut rest = Answer { vertices: Vec::new(), digest, digested, limits, ..answer.clone() };
     let bursts = rest.bursts.iter_mut().flatten().chain(&mut rest.net_change);
-    let lists = [&mut rest.root_causes, &mut rest.lost, &mut rest.unexplained, &mut rest.limits];
+    let lists = [&mut rest.root_causes, &mut rest.lost, &mut rest.unexplained];
     let lists = lists.into_iter().chain(&mut rest.leads).chain(&mut rest.tainted);
     lists.chain(bursts.map(|it| &mut it.causes)).for_each(|ids| ids.sort());
     // Of two messages that came together, either may stand for their wait.

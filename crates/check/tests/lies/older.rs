@@ -222,7 +222,7 @@ fn untraced_fallback(is_false: bool) -> (Stage, Checked) {
     let check_without = |withheld: &[_]| {
         let proof =
             walk.edited_proof(|node, it| it.pages.retain(|it| !withheld.contains(&(node, it.id))));
-        checked_as_older(&stage, &answer, &proof)
+        checked_as(4, &stage, &answer, &proof)
     };
     let (mut pages, mut withheld) = (Vec::new(), Vec::new());
     walk.edited_proof(|node, it| pages.extend(it.pages.iter().map(|page| (node, page.id))));
@@ -245,12 +245,12 @@ impl Stage {
 }
 
 fn as_older(stage: &Stage, answer: &Answer, proof: &Proof) -> Match {
-    checked_as_older(stage, answer, proof).matches
+    checked_as(CHECKER - 1, stage, answer, proof).matches
 }
 
-fn checked_as_older(stage: &Stage, answer: &Answer, proof: &Proof) -> Checked {
+fn checked_as(checker: u32, stage: &Stage, answer: &Answer, proof: &Proof) -> Checked {
     let label = |number| format!(r#""checker":{number}"#);
     let text = save_answer(answer, proof, stage.cluster.rosters(), &operator());
-    let text = resaved(&text, &label(CHECKER), &label(CHECKER - 1));
+    let text = resaved(&text, &label(CHECKER), &label(checker));
     check_file(text.as_bytes(), &stage.cluster).unwrap()
 }
