@@ -2,6 +2,7 @@
 
 mod trails;
 
+use foldhash::HashSet;
 use inquest_roster::{Hash, NodeId, Position, Roster};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -166,6 +167,9 @@ pub struct Vertex {
     pub status: Status,
     pub reason: Option<String>,
     pub self_reported: bool,
+    /// Whether it passed the test of docs/causes.md. Only causes have this, and what `effects` lists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tested: Option<bool>,
     pub trigger: Option<String>,
     pub causes: Vec<String>,
     /// A send, receive or message in flight that takes its tuple back.
@@ -321,6 +325,11 @@ impl Vertex {
     pub fn is_renewal(&self) -> bool {
         self.kind == Kind::Replace && self.before.as_ref() == Some(&self.tuple)
     }
+
+    /// Whether it is named as a cause or an effect, and failed its test or could not be tested.
+    pub fn is_untested(&self) -> bool {
+        self.tested == Some(false)
+    }
 }
 
 impl Answer {
@@ -332,6 +341,21 @@ impl Answer {
     pub fn is_clean(&self) -> bool {
         let verified = self.vertices.iter().all(|vertex| vertex.status == Status::Verified);
         self.complete && verified && self.faults.is_empty()
+    }
+
+    /// Gives `tested` to each cause and each effect. `passed` is in the order of the vertices.
+    pub(crate) fn mark_tests(&mut self, passed: &[bool]) {
+        let bursts = self.bursts.iter().flatten().chain(&self.net_change);
+        let causes: HashSet<_> =
+            bursts.flat_map(|it| &it.causes).chain(&self.root_causes).collect();
+        let lists_effects = self.question.verb == "effects";
+        for (vertex, &passed) in self.vertices.iter_mut().zip(passed) {
+            vertex.tested = match lists_effects {
+                // The change that is asked about is given, so there is nothing to test.
+                true => Some(passed || self.root.as_ref() == Some(&vertex.id)),
+                false => causes.contains(&vertex.id).then_some(passed),
+            };
+        }
     }
 
     /// Covers the question and what was found, but not how far it is trusted.

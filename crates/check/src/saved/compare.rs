@@ -46,6 +46,10 @@ pub(super) fn answers(
 ) -> Result<Match, Rejected> {
     // What the walk cost is the asker's own word.
     proven.stats = saved.stats;
+    // A file of an earlier release does not say which causes were tested.
+    if saved.vertices.iter().all(|it| it.tested.is_none()) {
+        proven.vertices.iter_mut().for_each(|it| it.tested = None);
+    }
     let Some((_, in_words)) = difference(&mut saved, proven) else {
         // Freeing a large answer takes a while, and nobody need wait for that.
         rayon::spawn(move || drop(saved));

@@ -156,7 +156,8 @@ impl<'a> Screen<'a> {
                     None => "longest absence",
                     Some(_) => "longest loss of a longer prefix",
                 };
-                self.line("", format!("  the {what}, as {} {}", cause.node, deed(cause)));
+                let mark = words::test_mark(cause);
+                self.line("", format!("  the {what}, as {} {}{mark}", cause.node, deed(cause)));
             }
         }
     }

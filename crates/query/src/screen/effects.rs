@@ -7,7 +7,7 @@ use inquest_check::answer::{Kind, Status, Vertex};
 use itertools::Itertools;
 
 use super::trail::Row;
-use super::{LISTED, NAMED, Screen, UNFOLDED, deed};
+use super::{LISTED, NAMED, Screen, UNFOLDED, deed, words};
 
 impl<'a> Screen<'a> {
     pub(super) fn effects(&mut self) {
@@ -110,7 +110,8 @@ impl<'a> Screen<'a> {
 
     /// For the page, which has no rows.
     fn name(&mut self, vertices: &[&Vertex]) {
-        let mut said = vertices.iter().map(|it| ("", format!("{} {}", it.node, deed(it))));
+        let say = |it: &&Vertex| ("", format!("{} {}{}", it.node, deed(it), words::test_mark(it)));
+        let mut said = vertices.iter().map(say);
         said.by_ref().take(LISTED).for_each(|(label, text)| self.keep(label, text));
         self.fold(said);
         self.link(vertices.iter().take(LISTED + UNFOLDED + 1).map(|it| &it.id));

@@ -98,6 +98,7 @@ impl<'a> Screen<'a> {
             self.line("OLDER", format!("changes before {from} were not searched; {hint}"));
         }
         self.observations();
+        self.untested();
         for limit in &self.answer.limits {
             self.line("LIMIT", limit.clone());
         }
@@ -235,11 +236,13 @@ impl<'a> Screen<'a> {
             left.inspect(|&left| room = left).is_some()
         });
         let unfolded = unfolded.collect_vec();
-        let sort = |it: &'a Vertex| (table(it), unfolded.contains(&table(it)).then_some(&it.id));
+        let sort = |it: &'a Vertex| {
+            (table(it), it.is_untested(), unfolded.contains(&table(it)).then_some(&it.id))
+        };
         let counts = causes.iter().map(|vertex| sort(vertex)).counts();
         let said = |cause: &Vertex, more: &str| {
             let reported = if cause.self_reported { "  (self-reported)" } else { "" };
-            format!("{} {}{more}{reported}", cause.node, deed(cause))
+            format!("{} {}{more}{reported}{}", cause.node, deed(cause), words::test_mark(cause))
         };
         let shown = causes.iter().unique_by(|v| sort(v)).take(FEW_CAUSES).collect_vec();
         for (index, cause) in shown.iter().enumerate() {
@@ -271,6 +274,22 @@ impl<'a> Screen<'a> {
             self.line("CAUSE", format!("not established: the trail {end}"));
         }
         self.leads();
+    }
+
+    /// Counts the marks, since the screen may have folded the lines that bear them.
+    fn untested(&mut self) {
+        let (what, doubt) = match self.answer.question.verb.as_str() {
+            "effects" => ("effects", "may have come anyway"),
+            _ => ("causes", "may have made no difference"),
+        };
+        let named = self.answer.vertices.iter().filter_map(|it| it.tested);
+        let (count, all) = (named.clone().filter(|passed| !passed).count(), named.count());
+        if count > 0 {
+            self.line(
+                "UNTESTED",
+                format!("{count} of {all} {what} could not be confirmed, and {doubt}"),
+            );
+        }
     }
 
     fn trust(&mut self) {
@@ -482,6 +501,31 @@ mod tests {
         let pending = text.lines().find(|it| it.starts_with("PENDING")).expect(&text);
         assert!(pending.contains("offer(a) is in flight from r-4 to r-5 since"), "{text}");
         assert!(pending.ends_with("03:19:44.209"), "{text}");
+    }
+
+    #[test]
+    fn an_untested_cause_is_marked_and_not_folded_into_a_tested_one() {
+        use serde_json::{from_value, json};
+
+        let cause = |n: usize| {
+            from_value(json!({
+                "id": n.to_string(), "node": format!("r-{n}"), "time": "2027-01-05T03:19:44.209Z",
+                "kind": "input", "tuple": "vote(7)", "status": "verified", "self_reported": false,
+                "causes": [], "tested": n != 8,
+            }))
+            .unwrap()
+        };
+        let answer = Answer {
+            root: Some("0".into()),
+            root_causes: (0..9).map(|n| n.to_string()).collect(),
+            vertices: (0..9).map(cause).collect(),
+            ..Answer::default()
+        };
+        let text = Screen::new(&answer, TimeZone::UTC).verdict();
+        let marked = text.lines().filter(|it| it.contains("UNTESTED")).map(str::trim).collect_vec();
+        let count =
+            "UNTESTED 1 of 9 causes could not be confirmed, and may have made no difference";
+        assert_eq!(marked, ["r-8 put vote(7)  [UNTESTED]", count], "{text}");
     }
 
     #[test]

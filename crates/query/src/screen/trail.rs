@@ -189,7 +189,7 @@ impl<'a> Screen<'a> {
             (Status::Unverified, Some(reason)) => _ = write!(row, "  [UNVERIFIED: {reason}]"),
             _ => {}
         }
-        printable(&row)
+        printable(&(row + words::test_mark(vertex)))
     }
 
     /// A shortest chain from an absence to its first root cause, or to its first faulty step.

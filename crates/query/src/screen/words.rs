@@ -133,6 +133,11 @@ pub fn repeat_command(question: &Asked) -> String {
     shlex::try_join(words).unwrap_or_default()
 }
 
+/// What follows a cause or an effect that has not passed its test.
+pub(super) fn test_mark(vertex: &Vertex) -> &'static str {
+    if vertex.is_untested() { "  [UNTESTED]" } else { "" }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

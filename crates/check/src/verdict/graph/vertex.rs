@@ -55,6 +55,8 @@ pub(in crate::verdict) struct Vertex<'w> {
     pub trust: Mark,
     pub note: Option<String>,
     pub live: Option<bool>,
+    /// Set by the search that has shown it to be a cause or an effect, as docs/causes.md defines them.
+    pub tested: bool,
 }
 
 impl Id {
@@ -86,6 +88,7 @@ impl<'w> Vertex<'w> {
             trust,
             note,
             live,
+            tested: false,
         }
     }
 
