@@ -84,6 +84,7 @@ A patch beside an entry has the code that it discusses.
 - [Starting point: what was measured and dropped before any code](starting-point.md)
 - [Storing derivations, or replaying inputs](stored-derivations.md)
 - [Taking writes back from a late witness](taking-writes-back.md)
+- [No date chooses a value](no-date-chooses-a-value.md)
 - [The baseline](baseline.md)
 - [The causes of a window](causes-of-a-window.md)
 - [The fleet's inputs, without reading the fleet's logs](notes-in-the-seal.md)

@@ -186,10 +186,30 @@ fn summary(fleet: &Fleet) -> String {
         + "\n"
         + &pending.unwrap_or_default()
         + &recovery.collect::<String>()
+        + &conflicts(fleet)
         + &short
         + &feeds
         + &waiting.collect::<String>()
         + more
+}
+
+fn conflicts(fleet: &Fleet) -> String {
+    let all = fleet.conflicts.iter().flat_map(|it| it.keys.iter().map(|key| (&it.node, key)));
+    let lines = all.take(LISTED).map(|(node, key)| {
+        let (kept, other) = (key.kept.as_deref(), key.other.as_deref());
+        let (kept, given) = (kept.unwrap_or("no value"), &key.other_given);
+        let other = other.map_or("dropped it".to_owned(), |it| format!("put {it}"));
+        let line = format!("CONFLICT {node} has {kept}; another history {other} at {given}");
+        format!("{}\n", printable(&line))
+    });
+    let count = fleet.conflicts.iter().fold(0, |sum, it| it.count.saturating_add(sum));
+    let advice = "Either may be the later. Put or drop each key to settle it";
+    lines.collect::<String>()
+        + &match count.saturating_sub(LISTED as u64) {
+            _ if count == 0 => String::new(),
+            0 => format!("        {advice}\n"),
+            more => format!("        and {more} more: see `inquest status --json`. {advice}\n"),
+        }
 }
 
 fn horizon(fleet: &Fleet) -> String {

@@ -29,6 +29,21 @@ pub struct Unchanged {
     pub first_given: Option<Time>,
     /// If it is a choice that waits until the rules allow it, the note to log it with.
     pub owed: Option<Box<Note>>,
+    /// Where it was first logged, if it comes from an abandoned block. It follows the other fields, unless
+    /// release 0.5.0 or an earlier one has logged them.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
+}
+
+/// Where a write was first logged, on whichever branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The roster version that began the era.
+    pub era: u32,
+    pub incarnation: Incarnation,
+    pub position: Position,
+    /// If not, it was logged somewhere on the way there.
+    pub is_exact: bool,
 }
 
 /// Puts writes together from consecutive entries.
@@ -36,6 +51,10 @@ pub struct Unchanged {
 pub struct UnchangedReader(Vec<u8>);
 
 impl Unchanged {
+    pub fn by_client(tuple: Tuple, present: bool) -> Self {
+        Self { tuple, present, first_given: None, owed: None, origin: None }
+    }
+
     /// The index key of all pieces.
     pub fn index_key() -> Key {
         LinkKey::Acks.of(NOBODY)
@@ -43,7 +62,7 @@ impl Unchanged {
 
     /// Each piece has the length of the whole as its `position`, and its offset as its `time`.
     pub fn pieces(&self, incarnation: Incarnation, owed_since: Option<Position>) -> Vec<Entry> {
-        let bytes = encode(self);
+        let bytes = self.origin.map_or_else(|| encode(self), |origin| encode(&(self, origin)));
         let offsets = (0..bytes.len()).step_by(PIECE_BYTES);
         offsets.map(|offset| piece(&bytes, offset, incarnation, owed_since)).collect()
     }
@@ -71,7 +90,7 @@ impl Unchanged {
         }
         let (mut choices, mut reader) = (BTreeMap::new(), UnchangedReader::default());
         for piece in pieces {
-            if let Some((write, _)) = reader.read(&log.record(piece.position)?.entry) {
+            if let Some(write) = reader.read(&log.record(piece.position)?.entry) {
                 let key = Key::from_slice(write.tuple.key());
                 match write.owed {
                     Some(_) => choices.insert(key, write),
@@ -84,8 +103,8 @@ impl Unchanged {
 }
 
 impl UnchangedReader {
-    /// Gives the write that `entry` completes, and the incarnation that took it.
-    pub fn read(&mut self, entry: &Entry) -> Option<(Unchanged, Incarnation)> {
+    /// Gives the write that `entry` completes.
+    pub fn read(&mut self, entry: &Entry) -> Option<Unchanged> {
         let Entry::Ack(piece) = entry else { return None };
         let Commitment { time: Time(offset), position: length, .. } = piece.body;
         if offset == 0 {
@@ -96,7 +115,8 @@ impl UnchangedReader {
         }
         self.0.extend(&piece.signature.as_bytes()[..PIECE_BYTES]);
         let bytes = self.0.get(..usize::try_from(length).ok()?)?;
-        Some((decode(bytes).ok()?, piece.incarnation))
+        let placed = decode(bytes).map(|(write, at)| Unchanged { origin: Some(at), ..write });
+        placed.or_else(|_| decode(bytes)).ok()
     }
 }
 
@@ -126,12 +146,15 @@ mod tests {
         for length in 0..200 {
             let tuple = program.parse_tuple(&format!("name({:?})", "x".repeat(length)), &roster);
             let (tuple, since) = (tuple.unwrap(), (length as u64).checked_sub(1));
-            let write = Unchanged { tuple, present: true, first_given: None, owed: None };
+            let (incarnation, is_exact) = (Incarnation::default(), true);
+            let origin = since.filter(|it| it % 2 == 0);
+            let origin = origin.map(|position| Origin { era: 3, incarnation, position, is_exact });
+            let write = Unchanged { origin, ..Unchanged::by_client(tuple, true) };
             let pieces = write.pieces(Incarnation::default(), since);
             assert!(pieces.iter().all(|piece| Unchanged::owed_since(piece) == Some(since)));
             assert!(pieces[1..].iter().all(|piece| reader.read(piece).is_none()));
             let read: Vec<_> = pieces.iter().filter_map(|piece| reader.read(piece)).collect();
-            assert_eq!(read, [(write, Incarnation::default())]);
+            assert_eq!(read, [write]);
         }
     }
 }

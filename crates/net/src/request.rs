@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inquest_check::notes::{NotesReply, NotesRequest};
 use inquest_check::seal::Excerpt;
-use inquest_check::{Evidence, Seal};
+use inquest_check::{Conflicts, Evidence, Seal};
 use inquest_log::{Extension, Head, Packed};
 use inquest_roster::{Amendment, Hash, Never, NodeId, Time};
 use inquest_rules::Tuple;
@@ -120,6 +120,8 @@ pub enum Request {
     EarlierRows(Vec<NodeId>),
     /// Which blocks of this row's log are owed, and are to be had nowhere. Gives [`Response::Holes`].
     Holes(Box<inquest_check::Row>),
+    /// The keys of its own log that another branch may have written last. Gives [`Response::Conflicts`].
+    Conflicts,
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -170,6 +172,7 @@ pub enum Response {
     Rows(Vec<Excerpt>),
     /// None while the node is still searching, or if it does not keep the log.
     Holes(Option<Vec<inquest_check::seal::SealedLoss>>),
+    Conflicts(Conflicts),
 }
 
 /// A node's own word on what is on its disk.

@@ -150,6 +150,7 @@ impl RequestHandler {
             Request::Notes(wanted) => Response::Notes(board.notes.serve(wanted)),
             Request::EarlierRows(nodes) => self.earlier_rows(nodes),
             Request::Holes(row) => Response::Holes(loss::holes(board, &self.shelf, row)),
+            Request::Conflicts => Response::Conflicts(board.status.borrow().conflicts.clone()),
             Request::Links(links) => self.links(links),
             Request::EraTable(ledger) => {
                 self.with_sealing(|own| self.take_era_table(ledger, own.ledger.as_deref()))

@@ -1,5 +1,6 @@
 //! What the application and the operator give to a node, and get back.
 
+use inquest_check::Conflicts;
 use inquest_roster::{Incarnation, NodeId, Position, Rosters, Time};
 use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
@@ -125,6 +126,8 @@ pub struct Status {
     /// How close the state is to what the node could snapshot and retract.
     pub state_percent: usize,
     pub counters: Counters,
+    #[serde(skip)]
+    pub conflicts: Conflicts,
 }
 
 impl Status {

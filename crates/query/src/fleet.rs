@@ -74,6 +74,9 @@ pub struct Fleet {
     /// The nodes of those spans, unless `faults` names them for lost data.
     #[serde(default)]
     pub cut_short: Vec<String>,
+    /// The keys that two histories have written, in an order that nothing proves.
+    #[serde(default)]
+    pub conflicts: Vec<crate::NodeConflicts>,
     /// Why an operator should run `inquest recover`.
     #[serde(default)]
     pub needs_recovery: Option<String>,
@@ -193,9 +196,10 @@ impl Asker {
             admitted
                 .extend(blocks.map(|loss| (row.head.signer, loss.from.plus_ms(1)..=loss.until)));
         }
-        let (short, lapsed_feeds) = tokio::join!(
+        let (short, lapsed_feeds, conflicts) = tokio::join!(
             self.short_of_copies(&seal, &reports, &admitted),
-            self.lapsed_feeds(&seal)
+            self.lapsed_feeds(&seal),
+            self.conflicts(&seal, &reports)
         );
         let (faults, evidence): (Vec<Accusation>, _) = current.into_values().unzip();
         let lost = lost(&cluster, &seal, &rollbacks, &listed, logged);
@@ -231,6 +235,7 @@ impl Asker {
             faults,
             lost,
             cut_short,
+            conflicts,
             needs_recovery: needs_recovery(&cluster, &sealing, self.has_fresh_seal())
                 .or_else(|| lost_era(&cluster, &seal)),
             evidence,

@@ -73,7 +73,7 @@ impl Life {
         let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
         let rosters = identity.cluster.rosters().clone();
         let salvage = Salvage::new(rosters.clone(), store.clone());
-        let mut replicator = Replicator::new(rosters, store.clone(), resume, now.steady);
+        let mut replicator = Replicator::new(rosters.clone(), store.clone(), resume, now.steady);
         replicator.reset_reserve(identity.tuning.reserve_bytes);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());
         let keeper = Keeper { replicator, signer, outbox, journal, spare, now: now.steady };
@@ -104,7 +104,7 @@ impl Life {
         let ends = holes.last().zip(holes.first());
         let span = ends.map(|(first, last)| LostSpan { from: first.from, until: last.until });
         logged_losses(&log).chain(accepted).chain(holes).try_for_each(|loss| losses.add(loss))?;
-        carry_past_oversize(&store, &resume.head, &mut recorder);
+        carry_past_oversize(&store, &rosters, &resume.head, &mut recorder);
         Ok(Self {
             recorder,
             keeper,

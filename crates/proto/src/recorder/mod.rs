@@ -341,6 +341,7 @@ impl Recorder {
         let head = self.head();
         (status.events, status.blocks) = (head.events, head.blocks);
         (status.time, status.roster_version) = (self.scribe.time, self.scribe.version);
+        status.conflicts = self.conflicts();
         status.incoming_links = self.fan_in();
         status.unacknowledged = self.links.values().map(|link| link.sender.unacknowledged()).sum();
         let weights = self.links.keys().map(|&peer| self.scribe.engine.weight_of_beliefs(peer));

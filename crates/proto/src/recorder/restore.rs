@@ -195,7 +195,11 @@ impl Recorder {
                 break;
             }
         }
-        given.iter().for_each(|tuple| self.owe(tuple.clone(), self.scribe.time, note.clone()));
+        for tuple in given.iter().cloned() {
+            let (first_given, origin) = (Some(self.scribe.time), Some(self.next_origin()));
+            let choice = Unchanged { first_given, origin, ..Unchanged::by_client(tuple, true) };
+            self.owe(choice, note.clone());
+        }
         given
     }
 

@@ -3,16 +3,18 @@
 //! A hole in the keeper's copy costs only its own writes. Not even those are lost if they stand in a snapshot above it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use inquest_check::LostSpan;
-use inquest_log::{Entry, Head, Key, Log, Records, Unchanged, UnchangedReader};
-use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signed, Standing, Time};
-use inquest_rules::{Cause, Tuple};
+use inquest_log::{Head, Key, Log, Origin};
+use inquest_roster::{Hash, Incarnation, NodeId, Position, Rosters, Signed, Standing, Time};
+use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
-use super::Stranded;
+use super::order::{Lineages, last_heads};
 use super::remnants::standing_in;
-use super::verdict::LastWrites;
+use super::stranded::{Kind, LastWrites, Stranded, writes_in};
+use super::verdict::writer;
 use crate::copies::branches::is_noted;
 use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
 
@@ -35,6 +37,8 @@ pub(super) struct Branch {
     pub is_lost_log: bool,
     /// The earliest block with a snapshot that has been read since the last hole.
     snapshot: Option<SignedBlock>,
+    /// The last block that was read, and its writes. They wait until the one before it shows who took them.
+    lowest: Option<(SignedBlock, Vec<Stranded>)>,
     /// The snapshot that stands in for the blocks of a hole.
     bridge: Option<Bridge>,
     /// Its keeper has no earlier block of it.
@@ -44,26 +48,32 @@ pub(super) struct Branch {
     /// after a lost disk. The keeper will show the branch again.
     is_premature: bool,
     pub roots: Vec<Hash>,
-    pub incarnations: BTreeSet<Incarnation>,
-    /// When the two earliest blocks that were read closed. An incarnation's first may bear an old time.
-    pub earliest: [Time; 2],
+    /// Of the blocks that were read, the latest first.
+    incarnations: Vec<Incarnation>,
     writes: LastWrites,
     next_ask: Time,
     timeouts: u32,
 }
 
 struct Bridge {
-    /// The branch is the log up to this time at least.
-    shared_until: Time,
+    end: Origin,
     /// The keys that stand in the snapshot. None if others may have gone in an accepted loss.
     keys: Option<BTreeSet<Key>>,
+}
+
+/// Where a branch has left the log, as closely as the blocks of both show it.
+#[derive(Clone, Copy)]
+pub(super) struct Fork {
+    /// The last head that both are proven to have.
+    pub shared: Head,
+    /// They have no record in common from here on.
+    pub parted: Position,
 }
 
 /// What the node knows of its own log.
 pub(super) struct Own<'a> {
     pub rosters: &'a Rosters,
     pub store: &'a LogStore,
-    pub spans: &'a [LostSpan],
     pub settled: &'a BTreeMap<Hash, Head>,
 }
 
@@ -105,13 +115,13 @@ impl Branch {
             fork: None,
             is_lost_log: false,
             snapshot: None,
+            lowest: None,
             bridge: None,
             is_broken: false,
             is_full: false,
             is_premature: false,
             roots: Vec::new(),
-            incarnations: BTreeSet::new(),
-            earliest: [end.closed; 2],
+            incarnations: Vec::new(),
             writes: LastWrites::default(),
             next_ask: now,
             timeouts: 0,
@@ -123,15 +133,52 @@ impl Branch {
         Self { is_lost_log: true, ..Self::new(end, true, now) }
     }
 
-    /// The time of the fork, or else the earliest from which the branch has writes.
-    pub fn start(&self) -> Time {
-        let bridged = self.bridge.iter().map(|it| it.shared_until);
-        self.left_at().map_or(bridged.fold(self.wanted.closed, Time::min), |fork| fork.closed)
+    /// Finds the fork, and notes which incarnations have gone on from which.
+    pub fn locate(&self, store: &LogStore, lineages: &mut Lineages) -> Fork {
+        let heads = last_heads(store);
+        let own = self.incarnations.iter().rev().copied();
+        // An incarnation writes one branch, so the log has left this one where it has left that.
+        let ran_on = heads.iter().rfind(|it| self.incarnations.contains(&it.incarnation));
+        let ran_on = ran_on.map(|it| it.body).filter(|it| it.blocks < self.wanted.blocks);
+        let exact = self.fork.or(self.is_lost_log.then_some(self.end));
+        let shared = exact.or(ran_on).unwrap_or_else(|| self.last_shared_peak(store));
+        let (before, after) =
+            heads.split_at(heads.partition_point(|it| it.body.blocks <= shared.blocks));
+        let [before, after] = [before, after].map(|it| it.iter().map(|head| head.incarnation));
+        lineages.add(before.clone().chain(after.clone()));
+        match self.is_lost_log {
+            true => lineages.add(own.chain(after)),
+            false => {
+                let at_fork = store.label_of(&shared).map(|it| it.head.incarnation);
+                lineages.add(before.chain(at_fork).chain(own))
+            }
+        }
+        Fork { shared, parted: exact.or(ran_on).unwrap_or(self.wanted).end }
     }
 
-    /// The head after which the log went on without the branch, if that is known.
-    pub fn left_at(&self) -> Option<Head> {
-        self.fork.or(self.is_lost_log.then_some(self.end))
+    /// A block has the hashes of a few earlier heads, ever further apart.
+    fn last_shared_peak(&self, store: &LogStore) -> Head {
+        let Some((block, _)) = &self.lowest else { return Head::EMPTY };
+        let pages = block.page_set();
+        let log = Log::new(block.head(), &pages);
+        let earlier = |head: &Head| {
+            let earlier = log.head_beside(block.number(), head.blocks).ok().flatten();
+            earlier.filter(|it| it.blocks < head.blocks)
+        };
+        let is_shared =
+            |head: &Head| store.label(head.blocks).is_some_and(|it| it.previous.root == head.root);
+        let mut heads = successors(Some(block.label.previous), earlier);
+        heads.find(|head| store.has(head) || is_shared(head)).unwrap_or(Head::EMPTY)
+    }
+
+    /// Since when the log has lacked its writes. If the fork is not known, the doubt that it ends in tells.
+    pub fn start(&self, fork: &Fork, spans: &[LostSpan]) -> Time {
+        if fork.shared.end == fork.parted {
+            return fork.shared.closed;
+        }
+        let doubts =
+            spans.iter().filter(|&&it| self.bridge.is_some() && is_within(&[it], &self.end));
+        doubts.map(|it| it.from).fold(self.wanted.closed, Time::min).max(fork.shared.closed)
     }
 
     pub fn is_ready(&self) -> bool {
@@ -140,24 +187,29 @@ impl Branch {
 
     /// The part that there was no room for.
     pub fn rest(self, now: Time) -> Option<Self> {
-        let Self { is_lost_log, snapshot, bridge, .. } = self;
+        let Self { is_lost_log, snapshot, bridge, incarnations, end, .. } = self;
         // The drops are given with the first part.
         let bridge = bridge.map(|it| Bridge { keys: None, ..it });
         let rest = Self::new(self.wanted, self.is_linked, now);
-        self.is_full.then_some(Self { is_lost_log, snapshot, bridge, end: self.end, ..rest })
+        self.is_full.then_some(Self { is_lost_log, snapshot, bridge, incarnations, end, ..rest })
     }
 
     /// The latest first. `given` are the inputs and choices that the node has now.
-    pub fn take_writes(&mut self, given: impl FnOnce() -> Vec<Tuple>) -> Vec<Stranded> {
-        if let Some(Bridge { shared_until, keys: Some(keys) }) = &self.bridge {
-            // They bear the earliest time that they can, so that any write since the fork wins.
-            let dropped = given().into_iter().filter(|it| !keys.contains(it.key())).map(|tuple| {
-                let drop = Unchanged { tuple, present: false, first_given: None, owed: None };
-                Stranded::unchanged(0, shared_until.plus_ms(1), drop)
-            });
-            self.writes.add_earlier(dropped.collect());
+    pub fn take_writes(
+        &mut self,
+        Fork { shared, .. }: &Fork,
+        own: &Own,
+        given: impl FnOnce() -> Vec<Tuple>,
+    ) -> Vec<Stranded> {
+        self.place_lowest(None, own);
+        if let Some(Bridge { end, keys: Some(keys) }) = &self.bridge {
+            let absent = given().into_iter().filter(|it| !keys.contains(it.key()));
+            let absent = absent.map(|it| Stranded::absent(it, shared.closed.plus_ms(1), *end));
+            self.writes.add_earlier(absent.collect());
         }
         let mut writes = std::mem::take(&mut self.writes).in_order();
+        writes
+            .retain(|it| self.is_lost_log || it.kind == Kind::Absent || it.position >= shared.end);
         writes.reverse();
         writes
     }
@@ -193,16 +245,17 @@ impl Branch {
             }
             let info = block.outline();
             self.is_linked = info.is_some();
-            let counts = self.is_lost_log || is_within(own.spans, block.head());
-            writes.retain(|write| counts && !(write.present && self.bridge.is_some()));
-            self.writes.add_earlier(writes);
+            self.place_lowest(Some(&block.label.head), own);
+            writes.retain(|write| !(write.present && self.bridge.is_some()));
             self.roots.push(block.head().root);
-            self.incarnations.insert(block.label.head.incarnation);
-            self.earliest = [block.head().closed, self.earliest[0]];
-            self.wanted = block.label.previous;
-            if counts && info.as_ref().is_some_and(|it| it.has_snapshot) {
-                self.snapshot = Some(block);
+            if self.incarnations.last() != Some(&block.label.head.incarnation) {
+                self.incarnations.push(block.label.head.incarnation);
             }
+            self.wanted = block.label.previous;
+            if info.as_ref().is_some_and(|it| it.has_snapshot) {
+                self.snapshot = Some(block.clone());
+            }
+            self.lowest = Some((block, writes));
             if self.is_lost_log {
                 if info.is_some_and(|it| it.is_self_contained()) {
                     self.take_snapshot(own);
@@ -243,45 +296,26 @@ impl Branch {
         }
     }
 
+    /// `below` is the head of the next block that has been read, if there is one.
+    fn place_lowest(&mut self, below: Option<&Signed<Head>>, own: &Own) {
+        let Some((SignedBlock { label, .. }, writes)) = &mut self.lowest else { return };
+        let previous = below.filter(|it| it.body == label.previous).cloned();
+        let previous = previous.or_else(|| Some(own.store.label_of(&label.previous)?.head));
+        let writer = writer(&label.head, previous.as_ref(), own.rosters);
+        writes.iter_mut().for_each(|write| write.place(writer));
+        self.writes.add_earlier(std::mem::take(writes));
+    }
+
     /// Takes what stands in the last snapshot that was read, in place of all earlier puts.
     fn take_snapshot(&mut self, own: &Own) {
+        self.place_lowest(None, own);
         let Some(block) = self.snapshot.take().filter(|_| self.bridge.is_none()) else { return };
         let Some(mut writes) = standing_in(&block, None) else { return };
-        let spans = own.spans.iter().filter(|&it| is_within(&[*it], block.head()));
-        let from = spans.map(|it| it.from).min().filter(|_| !self.is_lost_log);
-        let has_all = from.is_some() && block.outline().is_some_and(|it| it.origin == 0);
-        let keys = writes.iter().map(|it| Key::from_slice(it.tuple.key()));
-        let (shared_until, keys) = (from.unwrap_or_default(), has_all.then(|| keys.collect()));
-        writes.retain(|write| write.time > shared_until);
+        let end = writer(&block.label.head, None, own.rosters);
+        writes.iter_mut().for_each(|write| write.place(end));
+        let has_all = !self.is_lost_log && block.outline().is_some_and(|it| it.origin == 0);
+        let keys = has_all.then(|| writes.iter().map(|it| it.tuple.key().into()).collect());
         self.writes.add_earlier(writes);
-        self.bridge = Some(Bridge { shared_until, keys });
+        self.bridge = Some(Bridge { end, keys });
     }
-}
-
-/// The writes in a block, in order. None unless the pages are those of its head.
-pub(super) fn writes_in(block: &SignedBlock) -> Option<Vec<Stranded>> {
-    let pages = block.page_set();
-    // An outline would refuse a block that is too large to copy, whose writes count all the same.
-    let log = Log::new(block.head(), &pages);
-    let positions = log.block(block.number()).ok()?.positions;
-    writes_among(log.records(positions), Some(UnchangedReader::default()))
-}
-
-/// Those that changed nothing count only with a `reader`.
-pub(super) fn writes_among(
-    records: Records,
-    mut reader: Option<UnchangedReader>,
-) -> Option<Vec<Stranded>> {
-    let mut writes = Vec::new();
-    for record in records {
-        let record = record.ok()?;
-        if let Some((write, _)) = reader.as_mut().and_then(|it| it.read(&record.entry)) {
-            writes.push(Stranded::unchanged(record.position, record.time, write));
-        } else if let Entry::Event { event, note } = record.entry
-            && matches!(event.cause, Cause::Input | Cause::Choice { .. })
-        {
-            writes.push(Stranded::new(record.position, record.time, event, note));
-        }
-    }
-    Some(writes)
 }

@@ -8,16 +8,17 @@
 //! | a keeper might | why it cannot |
 //! |---|---|
 //! | make up a write | Each block must lead by hash to a head that the node signed with the key that it has now, that it has set aside itself, or that the roster notes. |
-//! | bring back an overwritten one | Any later write of the key wins, even one that [changed nothing](unchanged). |
-//! | show the same blocks twice | A restored write keeps its first time, and is no later than itself. |
-//! | bring in one that was never confirmed | Blocks are taken only from a time that the roster has in doubt, or in which the node [saw them sealed](Salvage::allow). |
+//! | bring back an overwritten one | A write returns only if it is [proven](order) to be later than each that the log has of its key, even one that changed nothing. |
+//! | show the same blocks twice | The log notes where a restored write was first logged, and it is no later than itself. |
+//! | bring in one that was never confirmed | A branch is taken only if it ends at a time that the roster has in doubt, or in which the node [saw them sealed](Salvage::allow). |
 
 mod branch;
 mod gathering;
 mod lost_log;
+mod order;
 mod remnants;
 mod root_page;
-mod unchanged;
+mod stranded;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -30,15 +31,14 @@ use inquest_store::LogStore;
 
 use crate::copies::{CopyMessage, Outbox};
 use crate::recorder::{Moment, Recorder};
-use branch::{Branch, was_quarantined};
+use branch::{Branch, Fork, was_quarantined};
 pub use gathering::FormerKeys;
 pub(crate) use gathering::Gathering;
 use lost_log::LostLog;
+use order::Lineages;
 pub(crate) use remnants::{Remains, carry_past_oversize};
-pub(crate) use unchanged::RELOG_MS;
-use unchanged::UnchangedWrites;
-use verdict::Since;
-pub(crate) use verdict::{Stranded, unmarked};
+pub(crate) use stranded::{Stranded, unmarked};
+use verdict::{Present, Since, Verdict};
 
 /// How many writes are looked up and given in one tick.
 const WRITES_PER_TICK: usize = 64;
@@ -50,7 +50,7 @@ const MAX_BROKEN: usize = 64;
 pub(crate) struct Salvage {
     rosters: Rosters,
     store: LogStore,
-    /// The only times from which blocks are taken.
+    /// Only a branch that ends at one of these times is taken.
     spans: Vec<LostSpan>,
     /// At most one from each keeper, so that a slow one holds up only its own.
     branches: BTreeMap<NodeId, Branch>,
@@ -59,6 +59,7 @@ pub(crate) struct Salvage {
     settled: BTreeMap<Hash, Head>,
     /// The heads that each keeper has shown, and could not give back to the log.
     broken: BTreeMap<NodeId, Vec<Hash>>,
+    lineages: Lineages,
     lost_log: LostLog,
     next_poll: Time,
 }
@@ -66,13 +67,15 @@ pub(crate) struct Salvage {
 struct Restoring {
     keeper: NodeId,
     branch: Branch,
+    fork: Fork,
     /// The latest first.
     writes: Vec<Stranded>,
     /// The recorder knows which keys have been written from here on.
     traced_from: Position,
     /// Read once the stored blocks have reached that far.
-    unchanged: Option<UnchangedWrites>,
+    since: Option<Since>,
     restored: usize,
+    conflicts: usize,
 }
 
 impl Salvage {
@@ -85,6 +88,7 @@ impl Salvage {
             restoring: None,
             settled: BTreeMap::new(),
             broken: BTreeMap::new(),
+            lineages: Lineages::default(),
             lost_log: LostLog::default(),
             next_poll: Time(0),
         }
@@ -94,11 +98,8 @@ impl Salvage {
     pub fn allow(&mut self, span: LostSpan) {
         if !self.spans.contains(&span) {
             self.spans.push(span);
-            // The writes of that time were passed over.
-            self.branches.clear();
-            self.settled.clear();
+            // A recovery may have noted heads that lead further down.
             self.broken.clear();
-            self.restoring.iter_mut().for_each(|work| work.branch.roots.clear());
         }
     }
 
@@ -139,9 +140,9 @@ impl Salvage {
                 {
                     self.branches.insert(from, Branch::of_lost_log(end, now));
                 }
-                let Self { rosters, store, spans, settled, .. } = self;
+                let Self { rosters, store, settled, .. } = self;
                 if let Some(branch) = self.branches.get_mut(&from) {
-                    let own = branch::Own { rosters, store, spans, settled };
+                    let own = branch::Own { rosters, store, settled };
                     branch.fetched(now, fetch, blocks, &own);
                 }
             }
@@ -175,14 +176,15 @@ impl Salvage {
         let mut work = self.restoring.take()?;
         let had_begun = work.restored > 0;
         let outcome = self.restore_some(now, &mut work, recorder);
-        let (from, until) = (work.branch.start(), now.clock.max(work.branch.end.closed));
+        let from = work.branch.start(&work.fork, &self.spans);
+        let until = now.clock.max(work.branch.end.closed);
         let span = (work.restored > 0).then_some(LostSpan { from, until });
         match outcome {
             Ok(()) if !work.writes.is_empty() => {
                 self.restoring = Some(work);
                 return span.filter(|_| !had_begun);
             }
-            Ok(()) => self.finish(now, work),
+            Ok(()) => self.finish(now, from, work),
             // The keeper shows it again, and by then the log may have been repaired.
             Err(error) => tracing::warn!("cannot yet restore abandoned writes: {error}"),
         }
@@ -218,11 +220,24 @@ impl Salvage {
 
     fn begin_restoring(&mut self, recorder: &mut Recorder) {
         let ready = self.branches.extract_if(.., |_, branch| branch.is_ready()).next();
-        self.restoring = ready.map(|(keeper, mut branch)| {
-            let writes = branch.take_writes(|| recorder.given());
-            let traced_from = recorder.trace_writes(true);
-            Restoring { keeper, branch, writes, traced_from, unchanged: None, restored: 0 }
+        let work = ready.map(|(keeper, mut branch)| {
+            let Self { rosters, store, settled, lineages, .. } = self;
+            let (own, fork) =
+                (branch::Own { rosters, store, settled }, branch.locate(store, lineages));
+            let writes = branch.take_writes(&fork, &own, || recorder.given());
+            let (traced_from, since) = (recorder.trace_writes(true), None);
+            Restoring {
+                keeper,
+                branch,
+                fork,
+                writes,
+                traced_from,
+                since,
+                restored: 0,
+                conflicts: 0,
+            }
         });
+        self.restoring = work;
     }
 
     /// Waits until each later write is in a stored block, or else is known to the recorder.
@@ -237,30 +252,46 @@ impl Salvage {
             return Ok(());
         }
         let pages = self.store.in_passing();
-        let log = || inquest_log::Log::new(&head, &pages);
-        let Some(since) = Since::read(log(), &work.branch)? else {
+        let Self { rosters, store, lineages, .. } = &*self;
+        let present = Present { log: inquest_log::Log::new(&head, &pages), store, rosters };
+        if work.since.is_none() {
+            work.since = Since::read(&present, work.fork)?;
+        }
+        let Some(since) = &work.since else {
             work.writes.clear();
             return Ok(());
         };
-        let unchanged = match &mut work.unchanged {
-            Some(unchanged) => unchanged,
-            unread => unread.insert(UnchangedWrites::read(&log(), &work.branch)?),
-        };
         for _ in 0..WRITES_PER_TICK {
             let Some(write) = work.writes.last() else { break };
-            if !recorder.has_traced(write.tuple.key()) && !since.supersedes(write, unchanged)? {
-                let Some(has_changed) = recorder.restore_write(now, write) else { break };
-                work.restored += usize::from(has_changed);
+            let key = write.tuple.key();
+            recorder.settle_conflict(key, |listed| lineages.precedes(listed, write.origin));
+            let is_rewritten = recorder.has_traced(key);
+            match (!is_rewritten).then(|| since.judge(write, &present, lineages)).transpose()? {
+                None | Some(Verdict::Superseded) => {}
+                Some(Verdict::Unordered) => {
+                    work.conflicts += usize::from(recorder.note_conflict(write))
+                }
+                Some(Verdict::Last) => {
+                    let Some(has_changed) = recorder.restore_write(now, write) else { break };
+                    work.restored += usize::from(has_changed);
+                }
             }
             work.writes.pop();
         }
         Ok(())
     }
 
-    fn finish(&mut self, now: Moment, Restoring { keeper, branch, restored, .. }: Restoring) {
-        let (from, name) = (branch.start(), self.rosters.latest().name(keeper));
+    fn finish(&mut self, now: Moment, from: Time, work: Restoring) {
+        let Restoring { keeper, branch, restored, conflicts, .. } = work;
+        let name = self.rosters.latest().name(keeper);
         if restored > 0 {
             tracing::warn!("restored {restored} writes from after {from}, which {name} had kept");
+        }
+        if conflicts > 0 {
+            tracing::warn!(
+                "{conflicts} keys have another value on a branch that {name} has kept, and nothing \
+                 tells which is the later; see `inquest status`"
+            );
         }
         let (end, is_lost_log) = (branch.end.root, branch.is_lost_log);
         if let Some(fork) = branch.fork {

@@ -6,12 +6,12 @@ use std::iter::successors;
 
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::{Head, Log, Read, Unchanged};
-use inquest_roster::Time;
+use inquest_roster::{Rosters, Time};
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
-use super::branch::{writes_among, writes_in};
-use super::verdict::{LastWrites, Stranded};
+use super::stranded::{Kind, LastWrites, Stranded, writes_in};
+use super::verdict::writer;
 use crate::copies::is_oversize;
 use crate::recorder::Recorder;
 
@@ -94,10 +94,14 @@ impl Remnants {
 pub(super) fn standing_in(block: &SignedBlock, store: Option<&LogStore>) -> Option<Vec<Stranded>> {
     let (pages, head) = (block.page_set(), block.head());
     let log = Log::new(head, &pages);
+    let mut writes = Vec::new();
     // Its copy of the last write that changed nothing may be of a key that has gone since.
-    let mut writes = writes_among(log.snapshot_before(head.end).ok()?.records, None)?;
+    for record in log.snapshot_before(head.end).ok()?.records {
+        writes.extend(Stranded::of(record.ok()?));
+    }
     let owed = store.map_or_else(|| owed_at(&log), |it| owed_at(&Log::new(head, it)));
     writes.extend(owed.unwrap_or_default());
+    writes.iter_mut().for_each(|write| write.kind = Kind::Standing);
     Some(writes)
 }
 
@@ -113,7 +117,12 @@ fn owed_at(log: &Log) -> Read<Vec<Stranded>> {
 /// If the node has gone back to `resumed` to get rid of an oversize block, gives the writes of the
 /// blocks that it has left. They cannot wait for a [`Salvage`](super::Salvage): the next block has
 /// the same snapshot to take, and it fits only with what the operator has dropped since.
-pub(crate) fn carry_past_oversize(store: &LogStore, resumed: &Head, recorder: &mut Recorder) {
+pub(crate) fn carry_past_oversize(
+    store: &LogStore,
+    rosters: &Rosters,
+    resumed: &Head,
+    recorder: &mut Recorder,
+) {
     let follows = |block: &SignedBlock| block.label.previous == *resumed && is_oversize(block);
     if !store.blocks_aside(resumed.blocks).any(|block| follows(&block)) {
         return;
@@ -124,7 +133,11 @@ pub(crate) fn carry_past_oversize(store: &LogStore, resumed: &Head, recorder: &m
     };
     let mut last_writes = LastWrites::default();
     for block in successors(latest.and_then(|end| store.block_of(&end)), before) {
-        last_writes.add_earlier(writes_in(&block).unwrap_or_default());
+        let previous = store.label_of(&block.label.previous).map(|it| it.head);
+        let writer = writer(&block.label.head, previous.as_ref(), rosters);
+        let mut writes = writes_in(&block).unwrap_or_default();
+        writes.iter_mut().for_each(|write| write.place(writer));
+        last_writes.add_earlier(writes);
     }
     for write in last_writes.in_order() {
         recorder.restore_at_start(&write);

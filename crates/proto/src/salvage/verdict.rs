@@ -3,165 +3,130 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use inquest_log::{Entry, Head, Key, Log, Note, Read, Unchanged};
-use inquest_roster::{Incarnation, Position, Time};
-use inquest_rules::{Event, Tuple};
+use inquest_log::{Head, Key, Log, Origin, PageRef, Read, Unchanged, UnchangedReader, Unread};
+use inquest_roster::{Position, Rosters, Signed};
+use inquest_store::LogStore;
 
-use super::Branch;
-use super::unchanged::UnchangedWrites;
+use super::branch::Fork;
+use super::order::Lineages;
+use super::stranded::{Kind, Stranded};
 
-/// A restored write's reason ends with this, its first time, and a bracket.
-const RESTORED: &str = "[restored; first given at ";
-
-/// A write in an abandoned block.
-pub(crate) struct Stranded {
-    pub position: Position,
-    /// When its client gave it.
-    pub time: Time,
-    pub tuple: Tuple,
-    pub present: bool,
-    note: Option<Box<Note>>,
-    has_changed: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// It came after every write of its key that the log has.
+    Last,
+    /// The log has it, or a later one.
+    Superseded,
+    /// The log has a write of its key, and nothing tells which came first.
+    Unordered,
 }
 
-/// The last write of each key, in blocks that are read newest first.
-#[derive(Default)]
-pub(super) struct LastWrites(BTreeMap<Key, Stranded>);
-
-/// The log after the start of a branch.
-pub(super) struct Since<'a> {
-    log: Log<'a>,
-    branch: &'a Branch,
+/// The writes of the log that a branch may lack.
+pub(super) struct Since {
+    fork: Fork,
     /// See [`between_losses`].
     stretches: Vec<Range<Position>>,
-    /// Every record from here on was made after the branch had been left. The block before may
-    /// have the branch's first records too, from the journal.
-    left_at: Position,
+    /// Those that changed nothing, which the index does not file by their keys: the last of each key
+    /// by a client, and the last that was restored.
+    unchanged: BTreeMap<(Key, bool), Stranded>,
 }
 
-impl Stranded {
-    pub fn new(position: Position, time: Time, event: Event, note: Option<Box<Note>>) -> Self {
-        let time = first_given(note.as_deref()).unwrap_or(time);
-        Self { position, time, tuple: event.tuple, present: event.present, note, has_changed: true }
-    }
-
-    pub fn unchanged(position: Position, time: Time, write: Unchanged) -> Self {
-        let Unchanged { tuple, present, first_given, owed: note } = write;
-        let time = first_given.unwrap_or(time);
-        Self { position, time, tuple, present, note, has_changed: false }
-    }
-
-    fn repeats(&self, earlier: &Self) -> bool {
-        !self.has_changed
-            && self.present == earlier.present
-            && (!self.present || self.tuple == earlier.tuple)
-    }
-
-    pub fn new_note(&self) -> Box<Note> {
-        let blank = || Box::new(Note { who: String::new(), why: String::new() });
-        let mut note = self.note.clone().unwrap_or_else(blank);
-        if marked_time(&note.why).is_some() {
-            note.why.truncate(note.why.rfind(RESTORED).unwrap_or_default());
-        }
-        note.why = format!("{} {RESTORED}{}]", note.why.trim_end(), self.time).trim_start().into();
-        note
-    }
+/// The node's own log.
+pub(super) struct Present<'a> {
+    pub log: Log<'a>,
+    pub store: &'a LogStore,
+    pub rosters: &'a Rosters,
 }
 
-impl LastWrites {
-    /// `writes` are in order, and before all that were added so far.
-    pub fn add_earlier(&mut self, writes: Vec<Stranded>) {
-        for write in writes.into_iter().rev() {
-            match self.0.get_mut(write.tuple.key()) {
-                None => drop(self.0.insert(Key::from_slice(write.tuple.key()), write)),
-                // It keeps its reason, and its place before the choices that rest on it.
-                Some(last) if last.repeats(&write) => *last = Stranded { time: last.time, ..write },
-                Some(_) => {}
-            }
-        }
-    }
-
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn in_order(self) -> Vec<Stranded> {
-        let mut writes: Vec<_> = self.0.into_values().collect();
-        writes.sort_unstable_by_key(|write| write.position);
-        writes
-    }
-}
-
-impl<'a> Since<'a> {
+impl Since {
     /// None if the whole log has been lost since, so that nothing tells which keys were written again.
-    pub fn read(log: Log<'a>, branch: &'a Branch) -> Read<Option<Self>> {
-        let head = *log.head();
-        let whole_from = branch.start().plus_ms(u64::from(branch.left_at().is_some()));
-        if log.loss_before(head.closed)? >= Some(whole_from) {
+    pub fn read(Present { log, store, .. }: &Present, fork: Fork) -> Read<Option<Self>> {
+        if log.loss_before(log.head().closed)? > Some(fork.shared.closed) {
             return Ok(None);
         }
-        let (start, left_at) = match branch.left_at() {
-            Some(fork) => {
-                let first = Self::restart_after(&log, branch, &fork).unwrap_or(fork.blocks);
-                (fork.end, log.block(first)?.positions.end)
-            }
-            None => (log.position_after(branch.start().min(head.closed))?, Position::MAX),
-        };
-        let stretches = between_losses(&log, start)?;
-        Ok(Some(Self { log, branch, stretches, left_at }))
-    }
-
-    /// The log's own branch is the later one, whatever the clocks said, unless it alone ran on through
-    /// the fork, and has its node down for all of the other. Then that came from an older backup,
-    /// and the log from a newer one. Gives the block with which the log goes on after it.
-    fn restart_after(log: &Log, branch: &Branch, fork: &Head) -> Option<u64> {
-        let writer = |number| log.block(number).ok().map(|it| it.incarnation);
-        let at_fork = writer(fork.blocks.checked_sub(1)?)?;
-        let came_first = writer(fork.blocks)? == at_fork && !branch.incarnations.contains(&at_fork);
-        if !came_first || branch.is_lost_log || branch.end.closed > log.head().closed {
-            return None;
-        }
-        let after = log.block_by_time(branch.earliest[1]).ok()?;
-        let was_down = after.closed >= branch.end.closed
-            && after.number > fork.blocks
-            && after.incarnation != writer(after.number.saturating_sub(2).max(fork.blocks))?;
-        was_down.then_some(after.number)
-    }
-
-    pub fn supersedes(&self, write: &Stranded, unchanged: &UnchangedWrites) -> Read<bool> {
-        let key = write.tuple.key();
-        let is_later = |position, time, first_given: Option<Time>| match first_given {
-            Some(time) => time >= write.time,
-            None => position >= self.left_at || (time, position) >= (write.time, write.position),
-        };
-        for it in unchanged.of(key) {
-            let may_have_been_repeated = it.first_given.is_none()
-                && !self.branch.incarnations.contains(&it.incarnation)
-                && it.incarnation == self.rival(write)?;
-            if may_have_been_repeated || is_later(it.position, it.time, it.first_given) {
-                return Ok(true);
+        let kept = store.label(store.floor()).map_or(0, |first| first.previous.end);
+        let stretches = between_losses(log, fork.shared.end.max(kept))?;
+        let (mut unchanged, mut reader) = (BTreeMap::new(), UnchangedReader::default());
+        for stretch in stretches.iter().rev() {
+            for piece in log.changes(&Unchanged::index_key(), stretch.clone(), usize::MAX)? {
+                let record = log.record(piece.position)?;
+                let Some(write) = reader.read(&record.entry) else { continue };
+                let key = (Key::from_slice(write.tuple.key()), write.first_given.is_some());
+                unchanged.insert(key, Stranded::unchanged(record.position, record.time, write));
             }
         }
-        let last_in = |it: &Range<_>| self.log.last_change(key, it.end, it.start).transpose();
+        Ok(Some(Self { fork, stretches, unchanged }))
+    }
+
+    pub fn judge(&self, write: &Stranded, present: &Present, order: &Lineages) -> Read<Verdict> {
+        let rivals = self.rivals(write.tuple.key(), present)?;
+        Ok(if rivals.iter().any(|&rival| order.precedes(write.origin, rival)) {
+            Verdict::Superseded
+        } else if rivals.iter().all(|&rival| order.precedes(rival, write.origin)) {
+            Verdict::Last
+        } else if self.may_be_no_write(write, &present.log)? {
+            Verdict::Superseded
+        } else {
+            Verdict::Unordered
+        })
+    }
+
+    /// Where the last writes of a key were first logged.
+    fn rivals(&self, key: &[u8], present: &Present) -> Read<Vec<Option<Origin>>> {
+        let last_in = |it: &Range<_>| present.log.last_change(key, it.end, it.start).transpose();
         let last = self.stretches.iter().find_map(last_in).transpose()?;
-        let Some(record) = last.map(|it| self.log.record(it.position)).transpose()? else {
-            return Ok(false);
+        let change = last.map(|it| present.log.record(it.position)).transpose()?;
+        let [repeated, restored] =
+            [false, true].map(|is_restored| self.unchanged.get(&(key.into(), is_restored)));
+        // The mark that follows a restored change speaks for it.
+        let change = change.and_then(Stranded::of).filter(|change| {
+            change.kind == Kind::Given || restored.is_none_or(|it| it.position < change.position)
+        });
+        let origin = |write: &Stranded| match write.kind {
+            Kind::Given => present.origin_at(write.position).map(Some),
+            _ => Ok(write.origin),
         };
-        let note =
-            if let Entry::Event { note, .. } = &record.entry { note.as_deref() } else { None };
-        Ok(is_later(record.position, record.time, first_given(note)))
+        [change.as_ref(), repeated, restored].into_iter().flatten().map(origin).collect()
     }
 
-    /// Who wrote the log's block of the time of `write`, and so ran until then at least.
-    fn rival(&self, write: &Stranded) -> Read<Incarnation> {
-        let logged = write.time.max(self.branch.start().plus_ms(1));
-        Ok(self.log.block_by_time(logged.min(self.log.head().closed))?.incarnation)
+    /// Whether a snapshot shows nothing but what the branch had from the log.
+    fn may_be_no_write(&self, write: &Stranded, log: &Log) -> Read<bool> {
+        let end = self.fork.parted.min(log.head().end);
+        Ok(match write.kind {
+            Kind::Absent => log.version(write.tuple.key(), end)?.is_none(),
+            Kind::Standing if write.position < end => {
+                log.record(write.position)?.entry.event().is_some_and(|it| it.tuple == write.tuple)
+            }
+            _ => false,
+        })
     }
+}
+
+impl Present<'_> {
+    fn origin_at(&self, position: Position) -> Read<Origin> {
+        let number = self.log.block_at(position)?.number;
+        let label = self.store.label(number).ok_or(Unread::Missing(PageRef::NONE))?;
+        let previous = self.store.label_of(&label.previous).map(|it| it.head);
+        let writer = writer(&label.head, previous.as_ref(), self.rosters);
+        Ok(Origin { position, is_exact: true, ..writer })
+    }
+}
+
+/// Who took the writes in the block that ends in `head`. An incarnation takes none before its first block is
+/// sealed, so those in that block are from the journal of the `previous` one.
+pub(super) fn writer(
+    head: &Signed<Head>,
+    previous: Option<&Signed<Head>>,
+    rosters: &Rosters,
+) -> Origin {
+    let signed = previous.filter(|it| it.incarnation != head.incarnation).unwrap_or(head);
+    let (era, incarnation) = (rosters.era_of(signed.roster_version), signed.incarnation);
+    Origin { era, incarnation, position: head.body.end, is_exact: false }
 }
 
 /// The log from `start` on, the latest stretch first. It leaves out the block of each accepted loss,
 /// which logs the inputs again although no client has written them. No lookup goes past such a block.
-pub(super) fn between_losses(log: &Log, start: Position) -> Read<Vec<Range<Position>>> {
+fn between_losses(log: &Log, start: Position) -> Read<Vec<Range<Position>>> {
     let (mut stretches, mut end) = (Vec::new(), log.head().end);
     while start < end {
         let origin = log.block_at(end - 1)?.origin;
@@ -170,31 +135,4 @@ pub(super) fn between_losses(log: &Log, start: Position) -> Read<Vec<Range<Posit
         end = origin;
     }
     Ok(stretches)
-}
-
-/// A client's reason, which must not date its write, even if it was copied from a restored one.
-pub(crate) fn unmarked(mut why: String) -> String {
-    why.extend(marked_time(&why).map(|_| '.'));
-    why
-}
-
-fn first_given(note: Option<&Note>) -> Option<Time> {
-    marked_time(&note?.why)
-}
-
-fn marked_time(why: &str) -> Option<Time> {
-    Time::parse(why.strip_suffix(']')?.rsplit_once(RESTORED)?.1)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_reason_that_is_copied_from_a_restored_write_dates_nothing() {
-        let copied = format!("maintenance {RESTORED}{}]", Time(1_000));
-        assert_eq!(marked_time(&copied), Some(Time(1_000)));
-        assert_eq!(marked_time(&unmarked(copied)), None);
-        assert_eq!(unmarked("see [1]".into()), "see [1]");
-    }
 }

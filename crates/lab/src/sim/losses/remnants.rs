@@ -474,6 +474,12 @@ impl Trial {
     fn restore_without_the_owner_and_a_witness(&mut self, retires_owner: bool) {
         let (keeper, owner, witnesses) = (self.plain_witness(), self.owner, self.witnesses());
         self.confirm_writes();
+        // Once the owner is retired, only a seal that the witness has seen vouches for its copy.
+        let sealed = self.world.history.latest_seal().unwrap().time();
+        self.wait(|world| {
+            let process = &world.hosts[keeper.index()].process;
+            !retires_owner || process.iter().any(|it| it.status.seal_time >= sealed)
+        });
         let is_hit = |it: &NodeId| self.notaries().contains(it) || witnesses[..COPIES].contains(it);
         let hit: Vec<_> = self.world.nodes().filter(is_hit).filter(|&it| it != keeper).collect();
         self.world.nodes().for_each(|node| self.world.act(Action::Stop(node, Stop::Kill)));

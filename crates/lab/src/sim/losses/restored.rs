@@ -1,6 +1,6 @@
 //! What a node may take back from a spare after a restore of the fleet, and what it then admits.
 
-use inquest_check::LostSpan;
+use inquest_check::{Conflicts, LostSpan};
 use inquest_log::Entry;
 use inquest_net::Change;
 use inquest_proto::Message;
@@ -57,14 +57,33 @@ fn restored_writes_are_marked_and_the_time_without_them_is_a_gap() {
 
 #[test]
 fn writes_between_two_restores_win_over_those_of_the_newer_backup() {
-    (7..10).for_each(|seed| write_between_two_restores(seed, Trial::back_up_all));
+    for seed in 7..10 {
+        let (trial, _) = write_between_two_restores(seed, Trial::back_up_all);
+        trial.assert_nothing_is_lost();
+        assert_eq!(trial.conflicts().count, 0);
+    }
 }
 
-/// Slow clocks after one restore leave the same blocks.
+/// Both histories began with a start from one backup. One restore under slow clocks leaves the same blocks,
+/// and there the other history is the later one: see the next test.
 #[test]
-#[should_panic(expected = "lost a write")]
-fn known_issue_writes_between_two_restores_win_if_the_older_backup_was_cold() {
-    write_between_two_restores(7, back_up_cold);
+fn keys_that_two_starts_from_one_backup_have_written_are_listed_until_a_client_settles_them() {
+    let (mut trial, keys) = write_between_two_restores(7, back_up_cold);
+    let assert_listed = |trial: &Trial, keys: &[String]| {
+        let listed = trial.conflicts().listed.into_iter().map(|it| (it.kept, it.other));
+        let both = keys.iter().map(|text| (Some(trial.tuple(text)), None));
+        assert_eq!(Vec::from_iter(listed), Vec::from_iter(both));
+    };
+    assert_listed(&trial, &keys);
+
+    // The first changes nothing.
+    trial.confirm(&keys[0]);
+    trial.drop_write(keys[1].clone());
+    trial.run(1_500);
+    assert_listed(&trial, &keys[2..]);
+    trial.restart_owner(Stop::Wipe);
+    trial.run(30_000);
+    assert_listed(&trial, &keys[2..]);
 }
 
 fn back_up_cold(trial: &mut Trial) {
@@ -75,7 +94,7 @@ fn back_up_cold(trial: &mut Trial) {
     trial.wait(|world| world.nodes().all(|node| world.is_recording(node)));
 }
 
-fn write_between_two_restores(seed: u64, back_up: fn(&mut Trial)) {
+fn write_between_two_restores(seed: u64, back_up: fn(&mut Trial)) -> (Trial, Vec<String>) {
     let mut trial = Trial::of_plain_node(seed);
     let keeper = trial.plain_witness();
     back_up(&mut trial);
@@ -87,12 +106,12 @@ fn write_between_two_restores(seed: u64, back_up: fn(&mut Trial)) {
     trial.world.history.seals.clear();
     trial.world.nodes().for_each(|node| trial.world.start(node));
     trial.wait(|world| world.nodes().all(|node| world.is_recording(node)));
-    older.into_iter().for_each(|text| trial.drop_write(text));
+    older.iter().for_each(|text| trial.drop_write(text.clone()));
     trial.run(2_000);
     trial.world.hosts.iter_mut().zip(newer).for_each(|(host, disk)| host.backup = Some(disk));
     trial.restore_all_but(keeper);
     trial.recover();
-    trial.assert_nothing_is_lost();
+    (trial, older)
 }
 
 #[test]
@@ -343,6 +362,10 @@ fn a_branch_that_is_shown_to_a_wiped_node_makes_no_gap_of_its_earlier_past() {
 impl Trial {
     pub(super) fn sealed_until(&self) -> Time {
         self.world.history.latest_seal().unwrap().row(self.owner).unwrap().head.body.closed
+    }
+
+    fn conflicts(&self) -> Conflicts {
+        self.world.hosts[self.owner.index()].process.as_ref().unwrap().status.conflicts.clone()
     }
 
     fn tuple(&self, text: &str) -> Tuple {

@@ -72,7 +72,7 @@ fn is_back(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
     };
     last.map_or(!change.present, |last| gives(last, change) || given_at(last) > time)
         || case.truth.logs[node.index()].records.iter().any(|record| {
-            reader.read(&record.entry).is_some_and(|(write, _)| settles(write, record.time))
+            reader.read(&record.entry).is_some_and(|write| settles(write, record.time))
         })
 }
 

@@ -102,11 +102,26 @@ impl Site {
             // A node that is gone cannot give a write again, so it is enough that its time shows it.
             let may_be_past =
                 !is_active || confirmed.was_out_of_reach && self.may_be_overwritten(*node, time);
-            demand(shows(&now) || may_be_past && shows(&then), WRITE_STAYS, detail)?;
+            let stays = shows(&now) || may_be_past && shows(&then);
+            demand(stays || self.is_listed_as_unordered(index), WRITE_STAYS, detail)?;
         }
         let asked = [(is_retained, &then), (is_retained || is_active, &now)];
         let mut gaps = asked.iter().filter(|it| it.0).flat_map(|it| &it.1.missing);
         demand(gaps.all(|gap| !gap.retry), GAP_IS_PERMANENT, detail)
+    }
+
+    /// Whether another incarnation confirmed a write of its key in the same era, and `status` lists the two.
+    fn is_listed_as_unordered(&self, index: usize) -> bool {
+        let Write { node, text, change, confirmed, .. } = &self.writes[index];
+        let (rosters, own) = (self.world.cluster.rosters(), &confirmed.as_ref().unwrap().block);
+        let earlier = self.writes[..index].iter().filter(|it| it.text == *text);
+        let is_rival = |Confirmation { block, .. }: &Confirmation| {
+            rosters.era_of(block.roster_version) == rosters.era_of(own.roster_version)
+                && block.incarnation != own.incarnation
+        };
+        let mut listed = self.process(*node).into_iter().flat_map(|it| &it.status.conflicts.listed);
+        earlier.flat_map(|it| &it.confirmed).any(is_rival)
+            && listed.any(|it| it.kept.iter().any(|kept| kept.key() == change.tuple.key()))
     }
 
     /// Whether the loss of the node's whole log was accepted since, and no disk has that log's last block.

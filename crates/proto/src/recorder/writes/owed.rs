@@ -12,7 +12,6 @@ use std::ops::Range;
 
 use inquest_log::{Key, Log, Note, Read, Record, Unchanged, UnchangedReader};
 use inquest_roster::{Position, Time};
-use inquest_rules::Tuple;
 use inquest_store::LogStore;
 
 use crate::recorder::{Moment, Recorder};
@@ -64,8 +63,8 @@ impl OwedChoices {
 }
 
 impl Recorder {
-    pub(in crate::recorder) fn owe(&mut self, tuple: Tuple, given: Time, note: Box<Note>) {
-        self.list(Unchanged { tuple, present: true, first_given: Some(given), owed: Some(note) });
+    pub(in crate::recorder) fn owe(&mut self, choice: Unchanged, note: Box<Note>) {
+        self.list(Unchanged { owed: Some(note), ..choice });
     }
 
     /// The log so far lists choices from there on.
@@ -77,7 +76,7 @@ impl Recorder {
     /// After a loss, whose snapshot has no piece. `journal` is what the loss leaves out of the log.
     pub(in crate::recorder) fn carry_owed(&mut self, journal: &[Record]) {
         let mut reader = UnchangedReader::default();
-        for (write, _) in journal.iter().filter_map(|record| reader.read(&record.entry)) {
+        for write in journal.iter().filter_map(|record| reader.read(&record.entry)) {
             if write.owed.is_some() || self.writes.owed.since().is_some() {
                 self.list(write);
             }

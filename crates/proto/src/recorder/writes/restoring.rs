@@ -1,15 +1,19 @@
 //! What [`Salvage`](crate::salvage::Salvage) needs of the recorder.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use inquest_log::{Key, Note, Unchanged};
-use inquest_roster::{Position, Time};
+use inquest_check::{Conflict, Conflicts};
+use inquest_log::{Key, Note, Origin, Unchanged};
+use inquest_roster::{Position, Signer, Time};
 use inquest_rules::{Refused, Tuple};
 
 use super::given;
 use crate::recorder::{Moment, Recorder};
-use crate::salvage::{RELOG_MS, Stranded};
+use crate::salvage::Stranded;
 
+/// A client's write that changes nothing is not logged if its incarnation has logged such a write of
+/// the same key in this era, less than this long before.
+const RELOG_MS: u64 = 3_600_000;
 /// The most keys whose repeated writes are kept out of the log at one time.
 const MAX_UNCHANGED_KEYS: usize = 1 << 18;
 
@@ -19,7 +23,10 @@ pub(super) struct Written {
     /// Those with a write that changed nothing, and was logged less than [`RELOG_MS`] before `until`.
     unchanged: BTreeSet<Key>,
     until: Time,
+    era: u32,
     traced: Option<BTreeSet<Key>>,
+    /// Those with a write on another branch that may be the later one. A client's next write settles that.
+    conflicts: BTreeMap<Key, (Conflict, Option<Origin>)>,
 }
 
 impl Recorder {
@@ -36,6 +43,39 @@ impl Recorder {
     /// The inputs and choices that stand.
     pub(crate) fn given(&mut self) -> Vec<Tuple> {
         given(&mut self.scribe.engine)
+    }
+
+    /// Takes a key off the list of conflicts, if the write that is listed `is_outdated`.
+    pub(crate) fn settle_conflict(
+        &mut self,
+        key: &[u8],
+        is_outdated: impl Fn(Option<Origin>) -> bool,
+    ) {
+        let conflicts = &mut self.writes.written.conflicts;
+        if conflicts.get(key).is_some_and(|(_, origin)| is_outdated(*origin)) {
+            conflicts.remove(key);
+        }
+    }
+
+    /// Lists a write that may be the last of its key, if the state lacks it. Says whether it does.
+    pub(crate) fn note_conflict(&mut self, write: &Stranded) -> bool {
+        let kept = self.scribe.engine.get(write.tuple.key()).map(|(_, tuple)| tuple);
+        let differs = !write.leaves(kept.as_ref());
+        if differs {
+            let other = write.present.then(|| write.tuple.clone());
+            let conflict = Conflict { kept, other, other_given: write.time };
+            self.writes
+                .written
+                .conflicts
+                .insert(write.tuple.key().into(), (conflict, write.origin));
+        }
+        differs
+    }
+
+    pub(crate) fn conflicts(&self) -> Conflicts {
+        let all = &self.writes.written.conflicts;
+        let listed = all.values().take(Conflicts::MAX_LISTED).map(|(it, _)| it.clone());
+        Conflicts { listed: listed.collect(), count: all.len() as u64 }
     }
 
     /// Gives a write that no client waits for, and says whether the state lacked it. None if the
@@ -56,11 +96,11 @@ impl Recorder {
 
     fn give_stranded(&mut self, write: &Stranded) -> bool {
         let before = self.scribe.position();
-        let was_owed = self.writes.owed.cancel(write.tuple.key());
+        self.writes.owed.cancel(write.tuple.key());
         let refusal = self.give(&write.tuple, write.present, Some(write.new_note())).err();
         match &refusal {
             Some(Refused::Unmet { .. }) => {
-                self.owe(write.tuple.clone(), write.time, write.new_note());
+                self.owe(write.mark(), write.new_note());
                 return true;
             }
             Some(refusal) => {
@@ -69,9 +109,7 @@ impl Recorder {
             None => {}
         }
         let has_changed = self.scribe.position() > before;
-        if !has_changed || was_owed {
-            self.log_unchanged(&write.tuple, write.present, Some(write.time));
-        }
+        self.log_pieces(&write.mark());
         has_changed || refusal.is_some()
     }
 
@@ -84,19 +122,24 @@ impl Recorder {
         let before = self.scribe.position();
         self.give(tuple, present, note)?;
         let was_owed = self.is_choice(tuple) && self.writes.owed.cancel(tuple.key());
-        let written = &mut self.writes.written;
+        let (era, written) = (self.next_origin().era, &mut self.writes.written);
         if let Some(traced) = &mut written.traced {
             traced.insert(Key::from_slice(tuple.key()));
         }
+        let was_in_conflict = written.conflicts.remove(tuple.key()).is_some();
         let is_repeat = self.scribe.position() == before;
-        if is_repeat && written.is_due(tuple.key(), self.scribe.time) || was_owed {
-            self.log_unchanged(tuple, present, None);
+        if is_repeat && (written.is_due(tuple.key(), self.scribe.time, era) || was_in_conflict)
+            || was_owed
+        {
+            self.log_pieces(&Unchanged::by_client(tuple.clone(), present));
         }
         Ok(())
     }
 
-    fn log_unchanged(&mut self, tuple: &Tuple, present: bool, first_given: Option<Time>) {
-        self.log_pieces(&Unchanged { tuple: tuple.clone(), present, first_given, owed: None });
+    pub(in crate::recorder) fn next_origin(&self) -> Origin {
+        let Signer { rosters, roster_version, incarnation, .. } = &self.scribe.signer;
+        let (era, position) = (rosters.era_of(*roster_version), self.scribe.position());
+        Origin { era, incarnation: *incarnation, position, is_exact: true }
     }
 
     pub(super) fn log_pieces(&mut self, write: &Unchanged) {
@@ -109,9 +152,9 @@ impl Recorder {
 impl Written {
     /// Whether a write that changed nothing is to be logged. An application may repeat all of its
     /// inputs every few seconds.
-    fn is_due(&mut self, key: &[u8], now: Time) -> bool {
-        if now >= self.until || self.unchanged.len() >= MAX_UNCHANGED_KEYS {
-            (self.unchanged, self.until) = (BTreeSet::new(), now.plus_ms(RELOG_MS));
+    fn is_due(&mut self, key: &[u8], now: Time, era: u32) -> bool {
+        if now >= self.until || era != self.era || self.unchanged.len() >= MAX_UNCHANGED_KEYS {
+            (self.unchanged, self.until, self.era) = (BTreeSet::new(), now.plus_ms(RELOG_MS), era);
         }
         self.unchanged.insert(Key::from_slice(key))
     }
