@@ -15,6 +15,7 @@ A patch beside an entry has the code that it discusses.
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)
 - [A passive tap](a-passive-tap.md)
+- [What the tap adds to the wire, so that a trail can go on](what-the-tap-adds.md)
 - [A proof is the set of pages that a reader touched](proofs-are-pages.md)
 - [A question that ran out of time verified a lie](no-status-without-its-check.md)
 - [A quick CI](quick-ci.md)

@@ -42,8 +42,6 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 | A clock's tick takes the blame. | In `candidates`, any change of a ground competes by time. |
 | A cause that is reported 50 ms late, or in a feed's downtime, is missed. | `cited` looks no further than the citer's time, and heeds only gaps with `retry`. |
 | `why-late` gives 9 s for a Dask task that took 16. | `earlier_attempt` goes back by one citation only. |
-| A best path is withdrawn from the tap alone. | It looks like a withdrawal that has yet to reach the peers. |
-| A router's own `no-advertise` route has no gap. | Each `withheld_…` rule needs a `heard` or a `sent`. |
 | A rolling upgrade of five nodes counts as an outage. | `Outages::of` pads each break. |
 | `roster apply` takes a node without a rack (shown once). | Only `Edit::Add` checks it. |
 
@@ -57,8 +55,7 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
   Nothing proves that the exit code is as stable as the digest.
 - Availability: a lying keeper holds up a restored node, and a lying leader can leave out the notes of a few nodes. The horizon was 20 s behind after all notaries were restored.
   A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.
-- Feeds: a route that arrives with 65535:6 was missing from `route`, and under FRR's `graceful-shutdown` one had local-pref 0. A path of over 127 distinct numbers is `UNEXPLAINED` in transit.
-  `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
+- Feeds: `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
 - Recovery: a true `--stopped` may hide a loss under slow clocks, once they have passed it (try sequences 9201438 and 9201911). `erased_branch` may cover sound time between two doubts.
   `/ready` gave 200 beside a compacted block that was damaged in all copies. The horizon lagged by 11 and 21 s in the act `old-notaries`, with seeds 2016341 and 2016542, which held when run again.
 - More answers: the manual's election, pasted at once, names voters and omits `stand`. A running Dask task is called `filtered`. On 40 starved nodes, two `effects` exited 1 after 110 s.

@@ -25,11 +25,15 @@ const UPDATE: u8 = 2;
 const NOTIFICATION: u8 = 3;
 pub const ROUTE_REFRESH: u8 = 5;
 
+const CEASE: u8 = 6;
+const HARD_RESET: u8 = 9;
+
 const MULTIPROTOCOL: u8 = 1;
 const EXTENDED_NEXT_HOP: u8 = 5;
 const GRACEFUL_RESTART: u8 = 64;
 const LONG_ASN: u8 = 65;
 const ADD_PATH: u8 = 69;
+const LONG_LIVED: u8 = 71;
 
 const ORIGIN: u8 = 1;
 const AS_PATH: u8 = 2;
@@ -69,6 +73,10 @@ pub struct Open {
     pub marks_end: bool,
     /// Whether its IPv4 routes may have IPv6 next hops (RFC 8950).
     pub mixes_families: bool,
+    /// Whether it knows long-lived graceful restart (RFC 9494), and whether it asks its peer to
+    /// keep its routes in that way.
+    pub knows_stale_routes: bool,
+    pub is_long_lived: bool,
     pub families: BTreeSet<Family>,
     pub sends_ids: BTreeSet<Family>,
     pub takes_ids: BTreeSet<Family>,
@@ -136,6 +144,10 @@ fn open(mut rest: &[u8]) -> Option<Open> {
             is_multiprotocol |= code == MULTIPROTOCOL;
             open.marks_end |= code == GRACEFUL_RESTART;
             let value = sized(&mut capabilities, false)?;
+            if code == LONG_LIVED {
+                open.knows_stale_routes = true;
+                open.is_long_lived |= value.as_chunks::<7>().0.iter().any(|it| it[4..] != [0; 3]);
+            }
             open.mixes_families |=
                 code == EXTENDED_NEXT_HOP && value.as_chunks().0.contains(&[0, 1, 0, 1, 0, 2]);
             for &entry in value.as_chunks().0 {
@@ -157,7 +169,20 @@ fn open(mut rest: &[u8]) -> Option<Open> {
     Some(open)
 }
 
+/// A hard reset has the real reason inside it (RFC 8538).
 fn notification(body: Bytes) -> String {
+    match body[..] {
+        [CEASE, HARD_RESET, _, _, ..] => format!("{} (hard reset)", reason(body.slice(2..))),
+        _ => reason(body),
+    }
+}
+
+/// Whether a session that ended for this reason had passed its limit of prefixes.
+pub fn is_prefix_limit(reason: &str) -> bool {
+    reason.starts_with("NOTIFICATION 6/1,")
+}
+
+fn reason(body: Bytes) -> String {
     let Ok(message) = parse_bgp_notification_message(body) else { return "NOTIFICATION".into() };
     let (code, subcode) = message.error.get_codes();
     let name = match message.error {
@@ -171,7 +196,7 @@ fn notification(body: Bytes) -> String {
     let words = message
         .data
         .get(1..)
-        .filter(|words| code == 6 && matches!(subcode, 2 | 4) && !words.is_empty());
+        .filter(|words| code == CEASE && matches!(subcode, 2 | 4) && !words.is_empty());
     let words =
         words.map(|words| format!(": {}", String::from_utf8_lossy(&words[..words.len().min(255)])));
     format!("NOTIFICATION {code}/{subcode}, {name}{}", words.unwrap_or_default())

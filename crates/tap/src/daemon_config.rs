@@ -1,10 +1,14 @@
 //! Notices changes of the daemon's configuration.
 
+mod conditions;
+mod export;
+mod frr;
 mod redaction;
 mod snapshot;
 mod withholding;
 
 use std::io::{self, Read};
+use std::net::IpAddr;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
@@ -13,15 +17,16 @@ use std::time::{Duration, Instant};
 use inquest_roster::Time;
 
 use self::snapshot::Snapshot;
-use self::withholding::withholding;
+use self::withholding::{hides_own_routes, withholding};
 use crate::Config;
 use crate::observer::Input;
-use crate::sighting::Sighting;
+use crate::sighting::{Policy, Sighting};
 
 /// A change must be seen within 2 s of its effect.
 const EVERY: Duration = Duration::from_millis(750);
 /// If two reads take longer than this together, the time of a change between them is not known.
 const LATE: Duration = Duration::from_secs(3);
+const POLICY_EVERY: Duration = Duration::from_secs(5);
 const LONGEST: Duration = Duration::from_secs(10);
 const MAX_BYTES: u64 = 64 << 20;
 /// In the spool's folder: the last configuration, so that a change between two runs has its difference.
@@ -40,6 +45,7 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
     let give = |sighting| inputs.send((Time(0), Input::Config(sighting))).is_ok();
     let (path, mut outputs) = (config.spool.join(FILE), Outputs::default());
     let (mut last, mut last_read) = (Snapshot::read(&path), None::<Instant>);
+    let (mut policy, mut policy_due) = (None, Instant::now());
     loop {
         let started = Instant::now();
         let late = (last_read.unwrap_or(started) + LATE, || {
@@ -50,7 +56,10 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
         let trouble = is_new.as_ref().err().map(|error| format!("`{program}`: {error}"));
         let is_due = is_new.is_ok_and(|is_new| is_new || last_read.is_none());
         if let Some(text) = outputs.text().filter(|_| is_due) {
-            let new = Snapshot::of(text, last.as_ref());
+            let mut new = Snapshot::of(text, last.as_ref());
+            if last_read.is_some() && outputs.is_new_load() && last.as_ref() == Some(&new) {
+                new.count_reload();
+            }
             let difference = last.map(|last| last.difference(&new)).unwrap_or_default();
             let is_found = last_read.is_none_or(|it| it.elapsed() > LATE);
             give(Sighting::Config { digest: new.digest(), difference, is_found });
@@ -58,13 +67,28 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
             if let Err(error) = new.write(&path) {
                 tracing::warn!("cannot write {}: {error}", path.display());
             }
-            last = Some(new);
+            (last, policy, policy_due) = (Some(new), Some(policy_of(text, config.source)), started);
+        }
+        if let Some(policy) = policy.as_ref().filter(|_| started >= policy_due) {
+            give(Sighting::Policy(policy.clone()));
+            policy_due = started + POLICY_EVERY;
         }
         last_read = trouble.is_none().then_some(started);
         if !give(Sighting::ConfigUnread(trouble)) {
             return;
         }
         thread::sleep(EVERY.saturating_sub(started.elapsed()).max(EVERY / 4));
+    }
+}
+
+pub fn policy_of(text: &[u8], tap: IpAddr) -> Policy {
+    let text = String::from_utf8_lossy(text);
+    let frr = frr::Statements::of(&text);
+    Policy {
+        conditions: conditions::conditions(&frr),
+        session: export::in_frr(&frr, tap).max(export::in_bird(&text, tap)),
+        hides_own_routes: hides_own_routes(&text, &frr),
+        is_draining: frr.lines.iter().any(|it| *it == ["bgp", "graceful-shutdown"]),
     }
 }
 
@@ -83,6 +107,17 @@ impl Outputs {
             None => self.0 = [Some(output), self.0[0].take()],
         }
         Ok(true)
+    }
+
+    /// Whether the daemon has loaded a configuration between the two. BIRD works the time of a load
+    /// out anew whenever it is asked, so that may differ by a millisecond.
+    fn is_new_load(&self) -> bool {
+        let [new, old] = self.0.each_ref().map(|output| {
+            let name = output.as_ref()?.strip_prefix(NAME)?.split(|&it| it == b'\n').next()?;
+            let (minute, seconds) = str::from_utf8(name).ok()?.rsplit_once(':')?;
+            Some((minute, seconds.trim().parse::<f64>().ok()?))
+        });
+        new.zip(old).is_some_and(|(new, old)| new.0 != old.0 || (new.1 - old.1).abs() > 0.01)
     }
 
     fn text(&self) -> Option<&[u8]> {
@@ -144,6 +179,16 @@ mod tests {
         let mut command = Command::new("sh");
         command.args(["-c", "until test -s late; do sleep 0.01; done; cat late"]);
         assert_eq!(show(command.current_dir(&folder), late).unwrap(), b"yes");
+    }
+
+    #[test]
+    fn a_load_is_told_from_a_time_that_is_rounded_another_way() {
+        let mut outputs = Outputs::default();
+        let loads = ["10:00:07.024", "10:00:07.025", "10:00:09.000", "10:01:09.000"].map(|time| {
+            outputs.take(format!("loaded 2027-01-10 {time}\nsame\n").into()).unwrap();
+            outputs.is_new_load()
+        });
+        assert_eq!(loads, [false, false, true, true]);
     }
 
     #[test]

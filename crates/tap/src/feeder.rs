@@ -6,16 +6,16 @@ use std::net::{IpAddr, Shutdown};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use inquest_roster::Time;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::RETRY;
-use crate::mirror::{Change, Changes, Mirror, TABLES};
+use crate::mirror::{Change, Changes, Mirror, OPTIONAL_TABLES, TABLES};
 use crate::sighting::Record;
 use crate::spool::{Reader, Spool};
 
@@ -26,6 +26,8 @@ const CHANGES_PER_LINE: usize = 1_024;
 const RENEWAL_MS: u64 = 200;
 /// After a refusal, the node is left alone for this long.
 const PAUSE: Duration = Duration::from_secs(5);
+/// How often a node whose rules lack a table is asked whether it has new ones.
+const RULES_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
 struct Batch<'a> {
@@ -56,6 +58,9 @@ struct Reply {
     changes: Vec<Held>,
     #[serde(default)]
     more: bool,
+    /// The tables of each.
+    #[serde(default)]
+    feeds: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -105,9 +110,10 @@ impl Feeder<'_> {
     ) -> Result<std::convert::Infallible> {
         let stream = UnixStream::connect(socket)?;
         let mut replies = BufReader::new(&stream);
-        let mut mirror = Mirror::new(self.peers.clone());
+        let lacking = lacking_tables(&mut replies)?;
+        let mut mirror = Mirror::new(self.peers.clone(), lacking.clone());
         let Standing { logged, has_ended, is_confirmed } =
-            state(&stream, &mut replies, &mut mirror)?;
+            state(&stream, &mut replies, &mut mirror, &lacking)?;
         let logged = self.spool.own_offset(logged);
         if has_ended {
             self.void_until = self.spool.abandon_run();
@@ -125,7 +131,14 @@ impl Feeder<'_> {
                 let _already_closed = stream.shutdown(Shutdown::Both);
                 outcome
             });
-            let given = self.give(&stream, mirror, records, || listener.is_finished());
+            let mut asked = Instant::now();
+            let given = self.give(&stream, mirror, records, || {
+                if !lacking.is_empty() && asked.elapsed() >= RULES_EVERY {
+                    asked = Instant::now();
+                    ensure!(!has_new_tables(socket, &lacking), "its rules have new tables");
+                }
+                Ok(listener.is_finished())
+            });
             let _already_closed = stream.shutdown(Shutdown::Both);
             let (error, is_refusal) =
                 listener.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
@@ -139,11 +152,11 @@ impl Feeder<'_> {
         stream: &UnixStream,
         mut mirror: Mirror,
         mut records: Reader,
-        is_over: impl Fn() -> bool,
+        mut is_over: impl FnMut() -> Result<bool>,
     ) -> Result<()> {
         let (mut lines, mut id, mut renewed) =
             (BufWriter::with_capacity(1 << 16, stream), 0, Time(0));
-        while !is_over() {
+        while !is_over()? {
             let record = match records.next_record(Duration::ZERO) {
                 None => lines.flush().map(|()| records.next_record(RETRY))?,
                 ready => ready,
@@ -205,12 +218,33 @@ impl Feeder<'_> {
     }
 }
 
+/// Reads the node's greeting. Returns the optional tables that its rules do not have.
+fn lacking_tables(replies: &mut impl BufRead) -> Result<Vec<&'static str>> {
+    let Reply { kind, message, mut feeds, .. } = next_reply(replies)?;
+    ensure!(kind == "hello", "{}", message.unwrap_or(kind));
+    let tables = feeds.remove(FEED).unwrap_or_default();
+    Ok(OPTIONAL_TABLES.into_iter().filter(|it| !tables.iter().any(|table| table == it)).collect())
+}
+
+/// A node greets each connection once, so this takes another. If it fails, the next may not.
+fn has_new_tables(socket: &Path, lacking: &[&str]) -> bool {
+    let ask = || {
+        let stream = UnixStream::connect(socket)?;
+        stream.set_read_timeout(Some(RETRY))?;
+        lacking_tables(&mut BufReader::new(stream))
+    };
+    ask().is_ok_and(|now| now != lacking)
+}
+
 /// Mirrors what the node holds once all earlier batches are logged.
 fn state(
     mut stream: &UnixStream,
     replies: &mut impl BufRead,
     mirror: &mut Mirror,
+    lacking: &[&str],
 ) -> Result<Standing> {
+    let mut tables = [&[FEED][..], &TABLES, &OPTIONAL_TABLES].concat();
+    tables.retain(|it| !lacking.contains(it));
     let mut ask = |line: Value| writeln!(stream, "{line}");
     let mut standing = Standing::default();
     ask(json!({"id": 0, "changes": []}))?;
@@ -218,7 +252,7 @@ fn state(
         let reply = next_reply(replies)?;
         match &*reply.kind {
             "error" => bail!("{}", reply.message.unwrap_or_default()),
-            "logged" => ask(json!({"watch": ([&[FEED][..], &TABLES].concat())}))?,
+            "logged" => ask(json!({"watch": tables}))?,
             "confirmed" => standing.is_confirmed = true,
             "state" => {
                 for Held { table, values } in reply.changes {

@@ -1,5 +1,6 @@
 //! What the node holds, so that a sighting becomes just the changes that it makes.
 
+mod conditions;
 mod untold;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,17 +15,27 @@ use itertools::Itertools;
 use serde::Serialize;
 use serde_json::Value;
 
+use self::conditions::Watch;
 use self::untold::Untold;
-use crate::sighting::{Attributes, Destination, Family, Need, Rib, Sighting};
+use crate::bgp::is_prefix_limit;
+use crate::sighting::{Attributes, Destination, Export, Family, Need, Policy, Rib, Sighting};
 
 pub const TABLES: [&str; 8] =
     ["route", "heard", "sent", "session", "neighbor", "config", "blind", "unadvertised"];
+/// The rules of release 0.5.0 lack these.
+pub const OPTIONAL_TABLES: [&str; 3] = ["condition", "excess", "rewrite"];
+/// A daemon closes a session this soon after the prefix that passed its limit.
+const LIMIT_MS: u64 = 2_000;
 const NO_ADVERTISE: Community = Community::Standard(0xffff_ff02);
 const MAX_TEXT_BYTES: usize = 255;
 const UNSURE: &str = "a packet was dropped, and nothing has been acknowledged since";
 const NO_FAMILY: &str = "enable that family on the tap's session";
 const NO_NEXT_HOPS: &str = "enable extended next hops on the tap's session";
+const NO_STALE_ROUTES: &str = "enable long-lived graceful restart on the tap's session";
 const UNTOLD: &str = "the daemon sends its peers a prefix that it keeps from the tap";
+const FILTERED: &str = "the tap's session has a filter, or is no route reflector's client";
+const REWRITTEN: &str = "the tap's session has a policy that changes attributes";
+const OWN_UNADVERTISED: &str = "its configuration may set NO_ADVERTISE on them";
 /// The halves of aggregates whose parts are suppressed.
 const AGGREGATES: Rib = Rib::Unadvertised(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
 const CUT: &str = "cut short: the AS path or the communities were too long to keep whole";
@@ -56,6 +67,11 @@ pub struct Mirror {
     /// The peers whose sessions are up.
     up: BTreeSet<IpAddr>,
     untold: Untold,
+    /// The optional tables that the node's rules do not have.
+    lacking: Vec<&'static str>,
+    export: Export,
+    /// None until the configuration has been read.
+    watches: Option<Vec<Watch>>,
     now: Time,
     hasher: RandomState,
     out: Vec<Changes>,
@@ -74,11 +90,13 @@ struct Table {
     refreshing: BTreeSet<Family>,
     /// The families that may have stale routes, until a whole table is seen from its start.
     missed: BTreeSet<Family>,
+    /// The last one that was seen to be added.
+    newest: Option<(Destination, Time)>,
 }
 
 impl Mirror {
-    pub fn new(peers: BTreeMap<IpAddr, String>) -> Self {
-        Self { peers, ..Self::default() }
+    pub fn new(peers: BTreeMap<IpAddr, String>, lacking: Vec<&'static str>) -> Self {
+        Self { peers, lacking, ..Self::default() }
     }
 
     /// Takes a tuple of the node's state, as the socket gives its columns. None if it is not the tap's.
@@ -93,11 +111,14 @@ impl Mirror {
                 (ribs.find(|rib| rib.table() == table)?, number(values.get(2)?)?, values.get(3..)?)
             }
             _ => {
-                let columns: Vec<_> = values.iter().map(Value::as_str).collect::<Option<_>>()?;
+                let text = |it: &Value| it.as_str().map_or_else(|| it.to_string(), Into::into);
+                let columns = values.iter().map(text).collect_vec();
+                let columns = columns.iter().map(String::as_str).collect_vec();
                 if let ("session", [peer, "up"]) = (table, &columns[..]) {
                     self.up.extend(peer.parse::<IpAddr>());
                 }
-                let keys = columns.len().checked_sub(if table == "neighbor" { 2 } else { 1 })?;
+                let has_two_values = matches!(table, "neighbor" | "condition" | "excess");
+                let keys = columns.len().checked_sub(if has_two_values { 2 } else { 1 })?;
                 self.facts.insert(tuple(table, &columns[..keys]), tuple(table, &columns));
                 return Some(());
             }
@@ -128,6 +149,18 @@ impl Mirror {
                 self.untold.add(rib, destination, self.now)
             }
             _ => {}
+        }
+    }
+
+    /// A filter may have taken a best path from the tap alone.
+    fn compare_with_sent(&mut self, destination: Destination) {
+        for (&rib, table) in &self.ribs {
+            if matches!(rib, Rib::Sent(_))
+                && table.routes.contains_key(&destination)
+                && !self.is_blind(rib)
+            {
+                self.untold.add_withdrawn(rib, destination, self.now, self.export);
+            }
         }
     }
 
@@ -175,6 +208,7 @@ impl Mirror {
                 }
             }
             Sighting::Began(up) => {
+                (self.export, self.watches) = Default::default();
                 self.set_blind(Rib::Best, Some("the tap has just started"));
                 for peer in &self.up - &up.into_iter().collect() {
                     self.close(peer, "closed", true, "");
@@ -227,6 +261,7 @@ impl Mirror {
                 let (address, local) = (peer.to_string(), local.to_string());
                 let neighbor = node.as_deref().map(|node| [node, &local]);
                 self.set("neighbor", &[&address], neighbor.as_ref().map(|it| &it[..]), true, "");
+                self.set("excess", &[&address], None, is_found, "");
                 self.set("session", &[&address], Some(&["up"]), is_found, "");
                 self.up.insert(peer);
                 match is_found {
@@ -235,6 +270,9 @@ impl Mirror {
                 }
             }
             Sighting::Down { peer, by_peer, reason } => {
+                if !by_peer && is_prefix_limit(&reason) {
+                    self.note_excess(peer);
+                }
                 self.close(
                     peer,
                     if by_peer { "closed by the peer" } else { "closed here" },
@@ -249,12 +287,13 @@ impl Mirror {
                 self.set_unseen("config", "this router", reason.as_deref())
             }
             Sighting::Lacks(need, is_lacking) => {
-                let (part, reason) = match need {
-                    Need::Family(Family::V4) => ("IPv4", NO_FAMILY),
-                    Need::Family(Family::V6) => ("IPv6", NO_FAMILY),
-                    Need::MixedFamilies => ("IPv4 via IPv6", NO_NEXT_HOPS),
+                let (table, part, reason) = match need {
+                    Need::Family(Family::V4) => ("route", "IPv4", NO_FAMILY),
+                    Need::Family(Family::V6) => ("route", "IPv6", NO_FAMILY),
+                    Need::MixedFamilies => ("route", "IPv4 via IPv6", NO_NEXT_HOPS),
+                    Need::StaleRoutes => ("selected", "stale routes", NO_STALE_ROUTES),
                 };
-                self.set_unseen("route", part, is_lacking.then_some(reason));
+                self.set_unseen(table, part, is_lacking.then_some(reason));
             }
             Sighting::Withholds { aggregates, setting } => {
                 let mut gone = self.destinations(AGGREGATES);
@@ -263,6 +302,26 @@ impl Mirror {
                 self.announce(AGGREGATES, &aggregates, &Attributes::default(), true);
                 self.set_unseen("selected", "this daemon", setting.as_deref());
             }
+            Sighting::Policy(Policy { conditions, session, hides_own_routes, is_draining }) => {
+                self.export = session;
+                let filter = (session >= Export::Filtered).then_some(FILTERED);
+                let reason = filter.or(hides_own_routes.then_some(OWN_UNADVERTISED));
+                self.set_unseen("selected", "its own routes", reason);
+                let rewrites = (session == Export::Rewritten).then_some(REWRITTEN);
+                self.set_unseen("route", "attributes", rewrites);
+                let drain = is_draining.then_some(&["bgp graceful-shutdown"][..]);
+                self.set("rewrite", &["local_pref"], drain, false, "");
+                self.watch(conditions);
+            }
+        }
+    }
+
+    /// Names the prefix that took a session past its limit, unless the limit was lowered instead.
+    fn note_excess(&mut self, peer: IpAddr) {
+        let newest = self.ribs.get(&Rib::Heard(peer)).and_then(|it| it.newest);
+        if let Some(((prefix, id), _)) = newest.filter(|it| self.now.ms_since(it.1) <= LIMIT_MS) {
+            let values = [&*prefix.to_string(), &id.to_string()];
+            self.set("excess", &[&peer.to_string()], Some(&values), false, "");
         }
     }
 
@@ -311,8 +370,15 @@ impl Mirror {
             let table = self.ribs.entry(rib).or_default();
             let is_found =
                 is_found || table.refreshing.iter().any(|family| family.has(&destination.0));
-            if table.routes.insert(destination, (hash, false)).is_none_or(|held| held.0 != hash) {
+            let held = table.routes.insert(destination, (hash, false));
+            if held.is_none() && !is_found {
+                table.newest = Some((destination, self.now));
+            }
+            if held.is_none_or(|held| held.0 != hash) {
                 self.push(Change::Put(format!("{},{values})", rib.key(destination))), is_found, "");
+            }
+            if held.is_none() {
+                self.count(rib, destination.0, true, is_found);
             }
         }
         match rib {
@@ -332,6 +398,10 @@ impl Mirror {
             self.untold.remove(rib, destination);
             if self.ribs.entry(rib).or_default().routes.remove(&destination).is_some() {
                 self.push(Change::Drop(rib.key(destination) + ")"), is_found, "");
+                self.count(rib, destination.0, false, is_found);
+                if rib == Rib::Best {
+                    self.compare_with_sent(destination);
+                }
             }
         }
     }
@@ -352,6 +422,9 @@ impl Mirror {
         is_found: bool,
         why: &str,
     ) {
+        if self.lacking.contains(&table) {
+            return;
+        }
         let (whole, key) =
             (values.map(|values| tuple(table, &[key, values].concat())), tuple(table, key));
         match whole {

@@ -143,11 +143,13 @@ fn excess(count: u32, over: u32) -> u64 {
 fn reply(asn: u32) -> Vec<u8> {
     let families = [1, 4, 0, 1, 0, 1, 1, 4, 0, 2, 0, 1];
     let ipv6_next_hops = [5, 6, 0, 1, 0, 1, 0, 2];
+    let stale_routes = [71, 14, 0, 1, 1, 0, 0, 0, 0, 0, 2, 1, 0, 0, 0, 0];
     let capabilities = [
         &families[..],
         &ipv6_next_hops,
         &[2, 0],
-        &[64, 2, 0, 0, 71, 0],
+        &[64, 2, 0, 0],
+        &stale_routes,
         &[65, 4],
         &asn.to_be_bytes(),
     ]

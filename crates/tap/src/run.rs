@@ -59,7 +59,9 @@ impl Run {
         if !renews && !is_late && sightings.is_empty() {
             return Vec::new();
         }
-        let has_news = sightings.iter().any(|it| !matches!(it, Sighting::ConfigUnread(_)));
+        let has_news = sightings
+            .iter()
+            .any(|it| !matches!(it, Sighting::ConfigUnread(_) | Sighting::Policy(_)));
         let record = Record { since: *self.since.get_or_insert(seen), seen, sightings };
         let Some(mut stall) = self.stall.take() else { return vec![record] };
         stall.held.push(record);

@@ -60,6 +60,53 @@ pub enum Sighting {
         aggregates: Vec<Destination>,
         setting: Option<String>,
     },
+    /// It is given again now and then, since the node does not hold all of it.
+    Policy(Policy),
+}
+
+/// What the daemon's configuration says beside [`Sighting::Withholds`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Policy {
+    pub conditions: Vec<Condition>,
+    pub session: Export,
+    /// Whether it may set NO_ADVERTISE on routes of its own, which no packet would show.
+    pub hides_own_routes: bool,
+    /// Whether it is in graceful shutdown, in which FRR gives every iBGP peer the local-pref 0.
+    pub is_draining: bool,
+}
+
+/// What the daemon does to the best paths on their way to the tap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Export {
+    #[default]
+    Unknown,
+    All,
+    Filtered,
+    Rewritten,
+}
+
+/// Some prefixes are announced, or kept back, while the router has any route in `watched`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    pub purpose: Purpose,
+    pub prefixes: Vec<Range>,
+    pub watched: Vec<Range>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    Peer(IpAddr),
+    Aggregate,
+    /// An aggregate that suppresses its parts, which the tap therefore only hears.
+    Summary,
+}
+
+/// The prefixes within one that have these lengths.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Range {
+    pub within: IpNet,
+    pub shortest: u8,
+    pub longest: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -83,6 +130,8 @@ pub enum Need {
     Family(Family),
     /// IPv6 next hops for IPv4 routes. Without them the daemon gives its own address.
     MixedFamilies,
+    /// Long-lived graceful restart. Without it the daemon keeps back the paths that it has marked as stale.
+    StaleRoutes,
 }
 
 /// A prefix, and its ADD-PATH identifier or 0.
@@ -118,5 +167,16 @@ impl Family {
 
     pub fn has(self, prefix: &IpNet) -> bool {
         matches!(prefix, IpNet::V4(_)) == (self == Self::V4)
+    }
+}
+
+impl Range {
+    pub fn only(prefix: IpNet) -> Self {
+        Self { within: prefix, shortest: prefix.prefix_len(), longest: prefix.prefix_len() }
+    }
+
+    pub fn has(&self, prefix: &IpNet) -> bool {
+        (self.shortest..=self.longest).contains(&prefix.prefix_len())
+            && self.within.contains(prefix)
     }
 }

@@ -1,5 +1,6 @@
 //! The tap without a network: captured bytes go in, and the node's changes come out.
 
+mod causes;
 mod feeding;
 mod sessions;
 mod vouching;
@@ -15,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::bgp::encode;
+use crate::daemon_config::policy_of;
 use crate::mirror::{Change, Mirror};
 use crate::sighting::Sighting;
 use crate::{Input, Observer};
@@ -77,7 +79,7 @@ fn sockets(read_at: Time, is_up: bool) -> Input {
 impl Wire {
     fn new(is_up: bool) -> Self {
         let peers = BTreeMap::from([("192.0.2.2".parse().unwrap(), "r2".to_owned())]);
-        let (observer, mirror) = (Observer::new(179), Mirror::new(peers));
+        let (observer, mirror) = (Observer::new(179), Mirror::new(peers, Vec::new()));
         let mut wire =
             Self { observer, mirror, now: Time(1_000), next: [FIRST; 2], changes: Vec::new() };
         wire.sockets(is_up);
@@ -98,6 +100,20 @@ impl Wire {
             [r#"?neighbor("192.0.2.2","r2","192.0.2.1")"#, r#"session("192.0.2.2","up")"#]
         );
         wire
+    }
+
+    /// The same, and the daemon has told the tap all of an empty table.
+    fn with_best_paths() -> Self {
+        let mut wire = Self::established(&captured(BIRD_OPEN));
+        let start = [FRR_OPEN, KEEPALIVE, ENDS_OF_RIB[0], ENDS_OF_RIB[1]];
+        wire.give(Input::Best(start.map(captured).concat()));
+        wire.take();
+        wire
+    }
+
+    fn configure(&mut self, text: &str) {
+        let policy = policy_of(text.as_bytes(), [127, 0, 0, 2].into());
+        self.give(Input::Config(Sighting::Policy(policy)));
     }
 
     fn sockets(&mut self, is_up: bool) {

@@ -15,6 +15,7 @@ use super::redaction::redact;
 
 /// A note holds 1,024 bytes.
 const MAX_DIFFERENCE_BYTES: usize = 1_000;
+const RELOADED: &str = "loaded again, perhaps from another file than `show_config` reads";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -25,6 +26,9 @@ pub struct Snapshot {
     /// Of each line as it was written.
     hashes: Vec<u64>,
     lines: Vec<String>,
+    /// How often the daemon has loaded a configuration while these lines stayed as they are.
+    #[serde(default)]
+    reloads: u64,
 }
 
 impl Snapshot {
@@ -38,7 +42,13 @@ impl Snapshot {
             .filter(|(line, _)| !line.is_empty())
             .map(|(line, shown)| (hash(&key, &line), shown.trim().to_owned()))
             .unzip();
-        Self { key, hashes, lines }
+        let reloads = earlier.filter(|it| it.hashes == hashes).map_or(0, |it| it.reloads);
+        Self { key, hashes, lines, reloads }
+    }
+
+    /// BIRD does not say which file it has loaded, so any load may be a change.
+    pub fn count_reload(&mut self) {
+        self.reloads += 1;
     }
 
     pub fn read(path: &Path) -> Option<Self> {
@@ -52,11 +62,14 @@ impl Snapshot {
     }
 
     pub fn digest(&self) -> String {
-        format!("{:012x}", hash(&self.key, &self.hashes) >> 16)
+        format!("{:012x}", (hash(&self.key, &self.hashes) >> 16) ^ self.reloads)
     }
 
     /// The lines that went and came, as `- old; + new`.
     pub fn difference(&self, new: &Self) -> String {
+        if new.reloads > self.reloads {
+            return RELOADED.to_owned();
+        }
         let deadline = Some(Instant::now() + Duration::from_millis(200));
         let edits =
             capture_diff_slices_deadline(Algorithm::Myers, &self.hashes, &new.hashes, deadline);
@@ -105,6 +118,15 @@ mod tests {
             difference(b"password \xfe", b"password \xff"),
             "- password (hidden); + password (hidden)"
         );
+    }
+
+    #[test]
+    fn a_load_of_what_seems_the_same_is_a_change_that_outlasts_a_restart() {
+        let old = Snapshot::of(b"same", None);
+        let mut new = Snapshot::of(b"same", Some(&old));
+        new.count_reload();
+        assert!(old.digest() != new.digest() && old.difference(&new) == RELOADED);
+        assert_eq!(Snapshot::of(b"same", Some(&new)).digest(), new.digest());
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use inquest_rules::IpNet;
 use itertools::Itertools;
 
+use super::frr::Statements;
 use crate::sighting::Sighting;
 
 /// FRR's and GoBGP's words for each, in lower case and without spaces.
@@ -52,8 +53,19 @@ pub fn withholding(text: &[u8]) -> Sighting {
     Sighting::Withholds { aggregates, setting }
 }
 
+/// Whether NO_ADVERTISE may be set on routes that begin here. Any of BIRD's filters may get those.
+pub fn hides_own_routes(text: &str, frr: &Statements) -> bool {
+    let origins = frr.lines.iter().filter(|words| {
+        matches!(words[..], ["network" | "redistribute" | "aggregate-address", ..])
+    });
+    let maps = origins.flat_map(|it| it.windows(2)).filter(|it| it[0] == "route-map");
+    let mut actions = maps.flat_map(|it| frr.actions(it[1])).flatten();
+    actions.any(|word| SETTINGS[0].1.contains(word))
+        || bird_may_add_no_advertise(&code_of(&text.to_lowercase()))
+}
+
 /// A filter can pass a community through constants, variables and functions. So every use of it
-/// counts, but for a test and a removal.
+/// counts, but for a test and a removal, and so does adding a pair whose parts could make it.
 fn bird_may_add_no_advertise(text: &str) -> bool {
     const PAIR: [&str; 3] = ["65535", ",", "65282"];
     let is_pair = |it: &[&str]| matches!(it, ["65535" | "0xffff", ",", "65282" | "0xff02"]);
@@ -64,13 +76,22 @@ fn bird_may_add_no_advertise(text: &str) -> bool {
         let value = |word| constants.get(word).cloned().unwrap_or_else(|| vec![word]);
         let words = words.filter(|it| !it.is_empty()).flat_map(value).collect_vec();
         let has_pair = |words: &[&str]| words.windows(PAIR.len()).any(is_pair);
+        let may_be = |word: &str, numbers: [&str; 2]| {
+            numbers.contains(&word) || word.starts_with(|c: char| c.is_alphabetic() || c == '_')
+        };
+        let builds_pair = |words: &[&str]| {
+            matches!(words, [.., "bgp_community", "add", high, ",", low]
+                | [.., "add", "bgp_community", ",", high, ",", low]
+                if may_be(high, ["65535", "0xffff"]) && may_be(low, ["65282", "0xff02"]))
+        };
         let is_harmless = |it: &[&str]| it.contains(&"~") || it.contains(&"delete");
         match words[..] {
             ["define", name, number] => _ = constants.insert(name, vec![number]),
             ["define", name, ..] if has_pair(&words) => _ = constants.insert(name, PAIR.into()),
             _ => {
                 let mut uses = words.split(|&it| it == "then").filter(|it| has_pair(it));
-                return uses.any(|it| it.contains(&"add") || !is_harmless(it));
+                return builds_pair(&words)
+                    || uses.any(|it| it.contains(&"add") || !is_harmless(it));
             }
         }
         false
@@ -78,7 +99,7 @@ fn bird_may_add_no_advertise(text: &str) -> bool {
 }
 
 /// Without BIRD's comments and quoted texts.
-fn code_of(mut text: &str) -> String {
+pub fn code_of(mut text: &str) -> String {
     const SKIPPED: [(&str, &str); 3] = [("#", "\n"), ("/*", "*/"), ("\"", "\"")];
     let mut code = String::new();
     while let Some(first) = text.chars().next() {
@@ -107,6 +128,19 @@ mod tests {
             (format!("{named} filter f {{ if QUIET ~ bgp_community then reject; }}"), 0, false),
             (format!("{named} filter f {{ bgp_community.delete(QUIET); }}"), 0, false),
             ("define Q = 0xff02; bgp_community = add(bgp_community,\n(65535, Q));".into(), 0, true),
+            ("function tag(int low) { bgp_community.add((65535, low)); }".into(), 0, true),
+            (
+                "function tag(int a; int b) { bgp_community = add(bgp_community, (a, b)); }".into(),
+                0,
+                true,
+            ),
+            (
+                "define OURS = 65001; function tag(int low) { bgp_community.add((OURS, low)); }"
+                    .into(),
+                0,
+                false,
+            ),
+            ("function tag(int peer) { bgp_community.add((0, peer)); }".into(), 0, false),
             (format!(" neighbor 192.0.2.2 route-map M in\n{map}"), 0, true),
             (format!(" redistribute static route-map M\n{map}"), 0, true),
             (format!(" neighbor 192.0.2.2 route-map M out\n{map}"), 0, false),
@@ -129,6 +163,23 @@ mod tests {
                 unreachable!()
             };
             assert_eq!((aggregates.len(), setting.is_some()), (count, has_setting), "{text}");
+        }
+    }
+
+    #[test]
+    fn own_routes_are_hidden_only_by_a_map_that_they_pass() {
+        let maps = "route-map Quiet permit 10\n set community no-advertise\nexit\n\
+                    route-map Calls permit 10\n call Quiet\nexit\n\
+                    route-map Plain permit 10\n call Plain\nexit\n";
+        for (line, hides) in [
+            ("network 10.0.0.0/8 route-map Quiet", true),
+            ("redistribute static metric 5 route-map Calls", true),
+            ("network 10.0.0.0/8 route-map Plain", false),
+            ("neighbor 192.0.2.2 route-map Quiet in", false),
+            ("filter own { bgp_community.add((65535, 65282)); }", true),
+        ] {
+            let text = format!("{line}\n{maps}");
+            assert_eq!(hides_own_routes(&text, &Statements::of(&text)), hides, "{line}");
         }
     }
 }

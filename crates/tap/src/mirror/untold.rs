@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use inquest_roster::Time;
 use inquest_rules::IpNet;
 
-use crate::sighting::{Destination, Rib};
+use crate::sighting::{Destination, Export, Rib};
 
 /// The tap's session may be this far behind the others.
 const LAG_MS: u64 = 5_000;
+/// A daemon may hold a withdrawal back from its peers for this long, as by its advertisement interval.
+const SLOW_WITHDRAWAL_MS: u64 = 120_000;
 const REVIEW_MS: u64 = 1_000;
 
 #[derive(Default)]
@@ -25,6 +27,13 @@ impl Untold {
         if destination.0.prefix_len() > 0 {
             self.sent.entry((destination, rib)).or_insert(now);
         }
+    }
+
+    /// For what is still sent when its best path goes. Unless the tap's session is known to have no
+    /// filter, a slow withdrawal cannot be told from a new one.
+    pub fn add_withdrawn(&mut self, rib: Rib, destination: Destination, now: Time, export: Export) {
+        let grace_ms = if export == Export::All { SLOW_WITHDRAWAL_MS } else { 0 };
+        self.add(rib, destination, now.plus_ms(grace_ms));
     }
 
     pub fn remove(&mut self, rib: Rib, destination: Destination) {

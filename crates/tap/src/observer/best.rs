@@ -59,7 +59,8 @@ impl Best {
                     self.own_as = Some(open.asn);
                     let families = open.families.iter().copied().map(Need::Family);
                     let mixed = open.mixes_families.then_some(Need::MixedFamilies);
-                    self.offer(families.chain(mixed).collect(), out);
+                    let stale = open.knows_stale_routes.then_some(Need::StaleRoutes);
+                    self.offer(families.chain(mixed).chain(stale).collect(), out);
                     self.loading = Some(Loading {
                         families: open.families,
                         marks_end: open.marks_end,

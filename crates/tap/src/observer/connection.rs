@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use etherparse::TcpSlice;
 use inquest_roster::Time;
+use inquest_rules::Community;
 
 use super::Counters;
 use crate::bgp::{Encoding, Message, Open, Update, decode};
@@ -17,6 +18,7 @@ const IDLE_MS: u64 = 10_000;
 const CLOSING_MS: u64 = 1_000;
 /// A table that has no markers counts as sent after this long without a part of it.
 const REPEATING_MS: u64 = 2_000;
+const LLGR_STALE: Community = Community::Standard(0xffff_0006);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Side {
@@ -205,6 +207,13 @@ impl Connection {
                 out.extend(
                     is_answered.then_some(Happening::Established { is_sure: false, is_found }),
                 );
+                if let [Some(own), Some(peer)] =
+                    self.directions.each_ref().map(|it| it.open.as_ref())
+                    && own.knows_stale_routes
+                    && peer.is_long_lived
+                {
+                    out.push(Happening::Needs(Need::StaleRoutes));
+                }
             }
             Message::Notification(reason) => out.push(Happening::Closed { side, reason }),
             Message::Update(update) => {
@@ -220,6 +229,9 @@ impl Connection {
                         && list.iter().any(|it| Family::V4.has(&it.0))
                 });
                 out.extend(mixed.map(|(_, it)| Happening::HeardMixed(it.path.clone())));
+                if update.announced.iter().any(|(_, it)| it.communities.contains(&LLGR_STALE)) {
+                    out.push(Happening::Needs(Need::StaleRoutes));
+                }
                 direction
                     .unrefreshed
                     .extend(families.filter(|it| !direction.refreshed.contains(it)));

@@ -10,6 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
+use crate::daemon_config::policy_of;
+use crate::mirror::{OPTIONAL_TABLES, TABLES};
 use crate::sighting::{Record, Sighting};
 use crate::spool::Spool;
 
@@ -101,15 +103,27 @@ struct Node(BufReader<UnixStream>);
 
 impl Node {
     fn accept(listener: &UnixListener, sequence: &Value, has_ended: bool) -> Self {
+        let mut node = Self::greet(listener, &OPTIONAL_TABLES);
+        assert!(node.give_state(sequence, has_ended).is_array());
+        node
+    }
+
+    fn greet(listener: &UnixListener, optional: &[&str]) -> Self {
         let mut node = Self(BufReader::new(listener.accept().unwrap().0));
-        assert_eq!(node.read()["id"], 0);
-        node.write(&json!({"type": "logged", "id": 0}));
-        assert!(node.read()["watch"].is_array());
-        node.write(
+        node.write(&json!({"type": "hello", "feeds": {"bgp": ([&TABLES, optional].concat())}}));
+        node
+    }
+
+    /// Returns the tables that the tap has asked for.
+    fn give_state(&mut self, sequence: &Value, has_ended: bool) -> Value {
+        assert_eq!(self.read()["id"], 0);
+        self.write(&json!({"type": "logged", "id": 0}));
+        let watched = self.read()["watch"].take();
+        self.write(
             &json!({"type": "state", "changes": [{"table": "bgp", "values": [u8::from(has_ended), 0, sequence]}]}),
         );
-        assert_eq!(node.read(), json!({"watch": []}));
-        node
+        assert_eq!(self.read(), json!({"watch": []}));
+        watched
     }
 
     fn read(&mut self) -> Value {
@@ -171,4 +185,39 @@ fn a_full_spool_empties_once_the_node_confirms_what_it_logged_before_its_restart
     drop(node);
     let _next = listener.accept().unwrap();
     assert!(spool.has_room());
+}
+
+#[test]
+fn a_table_that_the_rules_lack_is_left_out_until_they_have_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (socket, spool) =
+        (folder.path().join("socket"), Arc::new(Spool::open(folder.path(), 1 << 20).unwrap()));
+    let (listener, mut writer) = (UnixListener::bind(&socket).unwrap(), spool.begin_run().unwrap());
+    let policy = |seen| {
+        let policy = policy_of(b"aggregate-address 10.0.0.0/8", [127, 0, 0, 2].into());
+        Record { since: Time(0), seen: Time(seen), sightings: vec![Sighting::Policy(policy)] }
+    };
+    [record(0), policy(1_000)].iter().for_each(|it| writer.append(it).unwrap());
+    let fed = spool.clone();
+    std::thread::spawn(move || crate::feeder::feed(&socket, &Default::default(), &fed));
+
+    let mut node = Node::greet(&listener, &[]);
+    assert_eq!(node.give_state(&json!(0), false).as_array().unwrap().len(), 1 + TABLES.len());
+    let [_, last] = [(); 2].map(|()| node.read());
+    assert_eq!(last["changes"], json!([]));
+
+    // The tap's first connections only read the greeting, and it may give up on a slow one.
+    let mut node = loop {
+        let stream = listener.accept().unwrap().0;
+        let hello = json!({"type": "hello", "feeds": {"bgp": OPTIONAL_TABLES}});
+        let mut node = Node(BufReader::new(stream));
+        if writeln!(node.0.get_ref(), "{hello}").is_ok()
+            && node.0.fill_buf().is_ok_and(|it| !it.is_empty())
+        {
+            break node;
+        }
+    };
+    node.give_state(&last["lease"]["sequence"], false);
+    writer.append(&policy(2_000)).unwrap();
+    assert!(node.read()["changes"][0]["put"].as_str().unwrap().starts_with("condition("));
 }

@@ -143,23 +143,60 @@ fn a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
     let is_marked = has(&changes, "blind(") || has(&changes, "?unadvertised(");
     assert!(is_marked, "neither a route nor a gap");
 
-    // A withdrawal may reach the peers long after the tap.
+    // A withdrawal may reach the peers long after a tap whose session has no filter.
+    wire.configure("neighbor 127.0.0.2 route-reflector-client");
     wire.give(Input::Best([update("", "100a01"), update("100a01", "")].concat()));
     let changes = Vec::from_iter((0..60).flat_map(|_| list(&mut wire, &[40_000], true)));
     assert!(has(&changes, "-blind(") && !has(&changes, "blind("), "{changes:?}");
 }
 
 #[test]
-#[should_panic(expected = "neither a route nor a gap")]
-fn known_issue_a_best_path_that_is_withdrawn_from_the_tap_alone_is_a_gap() {
-    let mut wire = Wire::established(&captured(BIRD_OPEN));
-    let start = [FRR_OPEN, KEEPALIVE, ENDS_OF_RIB[0], ENDS_OF_RIB[1]].map(captured).concat();
-    wire.give(Input::Best([start, update("", "100a01")].concat()));
-    wire.send(false, &update("", "100a01"));
-    wire.take();
-    wire.give(Input::Best(update("100a01", "")));
-    let changes = Vec::from_iter((0..600).flat_map(|_| list(&mut wire, &[40_000], true)));
-    assert!(has(&changes, "blind(\"selected"), "neither a route nor a gap");
+fn a_best_path_that_is_withdrawn_from_the_tap_alone_is_a_gap() {
+    let unfiltered = "neighbor 127.0.0.2 route-reflector-client";
+    for (config, seconds) in
+        [("", 7), (unfiltered, 600), ("neighbor 127.0.0.2 prefix-list L out", 0)]
+    {
+        let mut wire = Wire::with_best_paths();
+        wire.give(Input::Best(update("", "100a01")));
+        wire.send(false, &update("", "100a01"));
+        wire.take();
+        wire.configure(config);
+        wire.give(Input::Best(update("100a01", "")));
+        let mut changes = wire.take();
+        changes.extend((0..seconds).flat_map(|_| list(&mut wire, &[40_000], true)));
+        assert!(has(&changes, "blind(\"selected"), "neither a route nor a gap under `{config}`");
+    }
+}
+
+#[test]
+fn stale_routes_are_in_doubt_unless_the_taps_session_takes_them() {
+    let long_lived =
+        encode(1, &hex::decode("04fdea00b4c000020211020f41040000fdea470700010180000e10").unwrap());
+    for (to_the_tap, is_blind) in [(GOBGP_OPEN, true), (FRR_OPEN, false)] {
+        for is_marked_by_peer in [true, false] {
+            let mut wire = Wire::established(&if is_marked_by_peer {
+                captured(BIRD_OPEN)
+            } else {
+                long_lived.clone()
+            });
+            wire.give(Input::Best(captured(to_the_tap)));
+            if is_marked_by_peer {
+                assert!(!has(&wire.take(), r#"blind("selected""#));
+                wire.send(true, &altered("c00804fdea0001", "c00804ffff0006"));
+            }
+            assert_eq!(has(&wire.take(), r#"blind("selected","stale routes""#), is_blind);
+        }
+    }
+}
+
+#[test]
+fn graceful_shutdown_is_logged_while_it_lasts() {
+    let mut wire = Wire::with_best_paths();
+    wire.configure("router bgp 1\n bgp graceful-shutdown");
+    wire.configure("router bgp 1");
+    let expected =
+        [r#"rewrite("local_pref","bgp graceful-shutdown")"#, r#"-rewrite("local_pref")"#];
+    assert_eq!(wire.take(), expected);
 }
 
 #[test]

@@ -57,9 +57,33 @@ fn a_daemon_that_keeps_paths_back_puts_in_doubt_what_is_heard_and_has_no_route()
 
 /// The daemon has `network 172.16.0.0/16` with a map that sets NO_ADVERTISE.
 #[test]
-#[should_panic(expected = "neither a route nor a gap")]
-fn known_issue_a_withheld_prefix_of_the_routers_own_is_in_doubt() {
+fn a_withheld_prefix_of_the_routers_own_is_in_doubt() {
     let mut lab = Lab::converged();
-    lab.see(3, "blind(selected, here, setting)");
-    assert_eq!(completes(&mut lab, ["172.16.0.0/16"]), [false], "neither a route nor a gap");
+    lab.see(3, r#"blind(selected, "its own routes", setting)"#);
+    assert_eq!(completes(&mut lab, ["172.16.0.0/16", PREFIX]), [false, true]);
+}
+
+#[test]
+fn a_path_with_no_advertise_that_a_blind_tap_missed_is_in_doubt() {
+    let quiet = "r-2, [65002], 0, 0, [65535:65282]";
+    let routes = [PREFIX, "172.16.0.0/16", "172.17.0.0/16"];
+    let mut lab = Lab::converged();
+    lab.see(3, "blind(heard, r-2, late)");
+    lab.see(3, "blind(heard, isp, late)");
+    assert_eq!(completes(&mut lab, routes), [true; 3]);
+    lab.see(2, &format!("sent(172.16.0.0/16, r-3, 0, {quiet})"));
+    assert_eq!(completes(&mut lab, routes), [true, false, true]);
+    lab.find(3, &format!("unadvertised(192.168.0.0/16, isp, 0, {quiet})"));
+    assert_eq!(completes(&mut lab, routes), [true, false, false]);
+}
+
+#[test]
+fn a_local_pref_that_graceful_shutdown_may_have_replaced_is_in_doubt() {
+    let mut lab = Lab::converged();
+    lab.see(3, "route(172.16.0.0/16, r-3, [], 0, 0, [65535:0])");
+    lab.see(3, "rewrite(local_pref, draining)");
+    assert_eq!(
+        completes(&mut lab, [PREFIX, "172.16.0.0/16", "172.17.0.0/16"]),
+        [false, true, true]
+    );
 }
