@@ -7,7 +7,7 @@ import { download, save, status } from "./api.js";
 import { detail } from "./detail.js";
 import { button, el, facts, paged, section } from "./dom.js";
 import { linkToEffects } from "./fleet.js";
-import { Graph, isMessage } from "./graph.js";
+import { Graph, isMessage, isUntested } from "./graph.js";
 import { Lanes } from "./lanes.js";
 import { action, faultCard, gapRow, holdings, nextStep, vertexRow } from "./rows.js";
 import { bursts, waits } from "./spans.js";
@@ -40,6 +40,9 @@ export function answerPage(reply, permalink, shown, nearby) {
       "",
       linkTo({ ...permalink, vertex: vertex.id, through: lanes.through?.id }),
     );
+    reveal();
+  };
+  const reveal = () => {
     // On a narrow screen the details lie below the whole answer.
     const isBeside = getComputedStyle(aside).position === "sticky";
     const target = isBeside ? lanes.element.querySelector("[aria-current]") : aside;
@@ -51,6 +54,8 @@ export function answerPage(reply, permalink, shown, nearby) {
   if (through) lanes.show(through);
   if (lead) show(lead);
   history.replaceState(null, "", linkTo({ ...permalink, ...shown }));
+  // By the next frame, the page is in the document.
+  if (graph.get(shown.vertex)) requestAnimationFrame(reveal);
   const [top, changes] = [verdict(graph, select), el("div", "slot")];
   void nearby.then((listing) => {
     top.querySelector("dl")?.before(nextChange(listing, reply.answer) ?? "");
@@ -132,6 +137,7 @@ function everything(graph, select) {
     "All steps": () => vertices,
     "Root causes": () => graph.all(root_causes),
     "Not verified": () => vertices.filter((vertex) => vertex.status !== "verified"),
+    ...(vertices.some(isUntested) && { Untested: () => vertices.filter(isUntested) }),
     ...(graph.isForward && { "Still live": () => vertices.filter((vertex) => vertex.live) }),
   };
   const which = el(

@@ -115,8 +115,11 @@ function busiest(answer, name) {
 /** @param {Changes} answer @param {ChangedKey} key @param {number} total @param {number} most */
 function keyRow(answer, key, total, most) {
   const { node, tuple } = key;
-  const about =
-    table(tuple) === "reset" ? { event: key.last } : { node, tuple, ...windowOf(answer) };
+  // A question about the window would explain how its ends differ, which need not be what flaps.
+  const about = {
+    event: key.last,
+    ...(table(tuple) !== "reset" && { node, tuple, ...windowOf(answer) }),
+  };
   const word = key.counted_by ? `word of ${key.counted_by}` : "own word";
   return el(
     "a",

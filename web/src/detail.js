@@ -23,6 +23,7 @@ export function detail(graph, vertex, select) {
       button("link", () => select(cause), `${cause.node} ${graph.deed(cause)}`),
       " ",
       cause.id === vertex.trigger && badge("note", "trigger"),
+      cause.tested === false && badge("unverified", "untested"),
       cause.status !== "verified" && badge(cause.status, cause.status),
     );
   const isRecord = /@\d+$/.test(vertex.id) && vertex !== graph.root;
@@ -52,7 +53,7 @@ export function detail(graph, vertex, select) {
     vertex.folded_causes &&
       events("Folded causes", "What this passing value rested on:", vertex.folded_causes),
     el("h3", "", "Basis of trust ", statusBadges(vertex)),
-    el("ul", "basis", ...basis(vertex).map((line) => el("li", "", line))),
+    el("ul", "basis", ...basis(vertex).map((line) => el("li", "", line)), test(graph, vertex)),
     gaps.length > 0 &&
       el("div", "", el("h3", "", "Could not be read"), paged(gaps, gapRow, LISTED)),
     causes.length > 0 && el("div", "", el("h3", "", "Causes"), paged(causes, causeLine, LISTED)),
@@ -75,6 +76,13 @@ function folded({ changes, ids }) {
 function events(title, text, ids) {
   const links = ids.map((event) => el("a", { href: followUp({ verb: "why", event }) }, event));
   return el("div", "", el("h3", "", title), el("p", "", text), el("p", "names", ...links));
+}
+
+/** What the test of docs/causes.md gave. @param {Graph} graph @param {Vertex} vertex */
+function test({ isForward }, { tested }) {
+  const doubt = isForward ? "it may have come anyway" : "it may have made no difference";
+  const said = tested ? "It passed its test." : `It failed its test, or had none, so ${doubt}.`;
+  return tested !== undefined && el("li", "", said);
 }
 
 /** How an observation is linked to its causes, as in docs/observed.md. */
@@ -109,5 +117,6 @@ function basis({ status, reason, kind, node, rule, self_reported, observed }) {
   else if (rule) lines.push(`Rule ${rule} was run again on its causes, and gave this result.`);
   const link = OBSERVED.get(observed?.basis ?? "");
   if (link) lines.push(link);
+  if (observed?.guessed) lines.push("Its trigger is a guess: only time speaks for it.");
   return [...lines, "Only verified steps link it to the question."];
 }

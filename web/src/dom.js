@@ -70,7 +70,7 @@ export function someOf(items, first, kind = "") {
   const made = el("div", kind);
   /** @param {boolean} isOpen @returns {HTMLElement | undefined} */
   const draw = (isOpen) => {
-    const flip = () => draw(!isOpen)?.focus();
+    const flip = () => draw(!isOpen)?.focus({ preventScroll: !isOpen });
     const label = isOpen ? "Show fewer" : `and ${(items.length - first).toLocaleString("en")} more`;
     const toggle = items.length > first ? button("link", flip, label) : undefined;
     made.replaceChildren(...items.slice(0, isOpen ? undefined : first), toggle ?? "");

@@ -107,11 +107,11 @@ async function splitOffNode(words, at, signal) {
 
 /** @param {Params} view */
 export function fillForm(view) {
-  const { verb = "why", gone, node, tuple, event } = view;
+  const { verb = "why", gone, node, found_node, tuple, event } = view;
   const { typed_from: from, typed_to: to } = typedWindow(view);
   const values = {
     verb: gone ? "why-still" : verb,
-    node,
+    node: found_node ? "" : node,
     tuple: tuple ?? event,
     from,
     to: to === "now" ? "" : to,

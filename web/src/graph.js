@@ -168,3 +168,8 @@ export function isMessage(vertex) {
 export function isGone(vertex) {
   return vertex.withdrawal || vertex.kind === "disappear" || vertex.kind === "retract";
 }
+
+/** Whether it is named as a cause or an effect without having passed its test. @param {Vertex} vertex */
+export function isUntested(vertex) {
+  return vertex.tested === false;
+}

@@ -47,7 +47,10 @@ export function headline(graph) {
     return [answer.complete || isBeside ? `No change at ${node}` : unread, about];
   }
   if (verb === "why-late" && answer.waits) {
-    return [took(answer, root), `${root.tuple}, ${dated(root.time)}`];
+    return [
+      isGone(root) ? `Gone at ${root.node}` : took(answer, root),
+      `${root.tuple}, ${dated(root.time)}`,
+    ];
   }
   const burst = graph.explained;
   if (burst && (burst.changes > 1 || answer.net_change)) {

@@ -81,7 +81,7 @@ async function render() {
 
 /** @param {Params} view @param {AbortSignal} signal @returns {Promise<Node[]>} */
 async function pageFor(view, signal) {
-  const { vertex, through, typed_from, typed_to, typed_around, ...question } = view;
+  const { vertex, through, typed_from, typed_to, typed_around, found_node, ...question } = view;
   if (!question.verb || question.verb === "status") return fleetPage(signal, render);
   if (question.verb === "changes") return changesFor(view, signal);
   const answered = new AbortController();
@@ -100,12 +100,16 @@ async function pageFor(view, signal) {
   const isJob = !question.node && !question.event && question.verb !== "find";
   if (isJob && !answer.root && /^why(-late)?$/.test(question.verb)) {
     const { node, tuple, to } = answer.question;
-    return pageFor(given({ verb: "why-not", node, tuple, at: to, ...typedWindow(view) }), signal);
+    return pageFor(
+      given({ verb: "why-not", node, tuple, at: to, ...typedWindow(view), found_node: true }),
+      signal,
+    );
   }
   signal.throwIfAborted();
   // A link from a timeline names one event, and keeps the timeline's tuple and window beside it.
   const exact = { ...(question.event && question), ...exactly(answer.question) };
-  const permalink = given({ ...exact, ...typedWindow(view) });
+  // A job's node was not typed, and in the form it would spoil the next question.
+  const permalink = given({ ...exact, ...typedWindow(view), found_node: found_node ?? isJob });
   if (!isEdited)
     fillForm({
       ...permalink,

@@ -22,7 +22,7 @@ export function vertexRow(graph, vertex, select) {
 /** The mark of an observation whose link needs one. @param {Vertex} vertex */
 export function observedBadge({ observed }) {
   const basis = observed?.basis;
-  if (observed?.guessed) return badge("note", "trigger guessed");
+  if (observed?.guessed) return badge("unverified", "trigger guessed");
   if (basis === "matched") return badge("note", "signed at both ends");
   if (basis === "possible") return badge("note", "possible");
   if (basis === "unprompted") return badge("unverified", "cause not seen");
@@ -38,6 +38,7 @@ export function statusBadges(vertex) {
     vertex.live && badge("note", "still live"),
     vertex.self_reported && badge("note", "self-reported"),
     observedBadge(vertex),
+    vertex.tested === false && badge("unverified", "untested"),
     badge(vertex.status, vertex.status),
   );
 }

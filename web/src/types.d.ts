@@ -13,6 +13,8 @@ export interface Vertex {
   status: Status;
   reason: string | null;
   self_reported: boolean;
+  /** Only causes and effects have it. */
+  tested?: boolean;
   trigger: string | null;
   causes: string[];
   withdrawal?: boolean;

@@ -6,13 +6,15 @@
 
 import { followUp } from "./address.js";
 import { badge, el, facts, someOf } from "./dom.js";
-import { isGone } from "./graph.js";
+import { isGone, isUntested } from "./graph.js";
 import { headline } from "./headline.js";
-import { commandLines } from "./lines.js";
+import { commandLines, hasCaveat } from "./lines.js";
 import { faultBadge, notes } from "./rows.js";
 import { count, named, place } from "./words.js";
 
 const LISTED = 3;
+/** How long before and after a change other nodes may have changed with it. */
+const SPREAD_MS = 60_000;
 const PUNCTUATION = /([\s(),[\]]+)/;
 /** How many values and separators of a tuple are compared. */
 const MAX_MARKED = 400;
@@ -21,7 +23,8 @@ const MAX_MARKED = 400;
 export function verdict(graph, select) {
   const { answer, reply } = graph;
   const [clean, liars] = [isClean(answer), accused(answer)];
-  const tone = liars ? "faulty" : clean && reply.notes.length === 0 ? "verified" : "unverified";
+  const isSure = clean && reply.notes.length === 0 && !hasCaveat(reply);
+  const tone = liars ? "faulty" : isSure ? "verified" : "unverified";
   const burst = graph.explained;
   const [title, when] = headline(graph);
   return el(
@@ -100,22 +103,19 @@ function contrasted(tuple, other) {
 }
 
 /** @param {Graph} graph */
-function nextQuestions({ answer, root }) {
+function nextQuestions(graph) {
+  const { answer, root } = graph;
   const { verb, node, tuple, from, to, burst } = answer.question;
   if (!node || !tuple) return undefined;
-  const hasChanged = root && root.kind !== "absent";
+  const hasChanged = root ? root.kind !== "absent" : answer.changes.length > 0;
   /** @type {[unknown, string, Record<string, unknown>][]} */
   const offers = [
-    [!root && verb !== "why-not", "Why did it not appear?", { verb: "why-not" }],
+    [!root && !hasChanged && verb !== "why-not", "Why did it not appear?", { verb: "why-not" }],
     [hasChanged && verb !== "why", "Why did it change?", { verb: "why" }],
     [hasChanged && verb !== "why-late", "Why was it late?", { verb: "why-late" }],
     [hasChanged && verb !== "effects", "What did it cause?", { verb: "effects" }],
     [hasChanged && burst, "The last change’s whole trail", { verb: "why", last: true }],
-    [
-      true,
-      "Where else did it change?",
-      { verb: "changes", node: "", ...(from === to && { from: "" }) },
-    ],
+    [true, "Where else did it change?", { verb: "changes", node: "", ...windowAround(graph) }],
   ];
   const links = offers.flatMap(([applies, text, view]) => {
     const href = followUp({ node, tuple, from, to, ...view });
@@ -124,12 +124,28 @@ function nextQuestions({ answer, root }) {
   return el("span", "actions", ...links);
 }
 
+/** The question's window, widened to the changes that are on the screen. @param {Graph} graph */
+function windowAround({ answer, root, explained }) {
+  const { question, vertices, root_causes, changes, seal } = answer;
+  const isChange = (/** @type {Vertex} */ { kind }) => kind !== "absent" && kind !== "standing";
+  const cause = vertices.find((it) => it.id === root_causes[0] && isChange(it));
+  const shown = root && isChange(root) ? root : (cause ?? changes.at(-1));
+  const isInstant = question.from === question.to;
+  if (!shown) return isInstant && { from: "" };
+  const times = [shown.time, ...(explained ? [explained.from, explained.to] : [])].map(Date.parse);
+  const ends = times.flatMap((time) => [time - SPREAD_MS, time + SPREAD_MS]);
+  if (!isInstant) ends.push(Date.parse(question.from), Date.parse(question.to));
+  const [from, to] = [Math.min(...ends), Math.min(Math.max(...ends), Date.parse(seal.horizon))];
+  return { from: new Date(from).toJSON(), to: new Date(to).toJSON() };
+}
+
 /** @param {Answer} answer */
 function trust(answer) {
   const { vertices, missing } = answer;
   const having = (/** @type {string} */ status) =>
     vertices.filter((v) => v.status === status).length;
   const [verified, all] = [having("verified"), vertices.length].map((n) => n.toLocaleString("en"));
+  const untested = vertices.filter(isUntested).length;
   const onPath = missing.some((gap) => gap.on_trigger_path);
   return el(
     "span",
@@ -145,6 +161,7 @@ function trust(answer) {
     ...["unverified", "faulty"].map(
       (status) => having(status) > 0 && badge(status, count(having(status), status, status)),
     ),
+    untested > 0 && badge("unverified", count(untested, "untested", "untested")),
   );
 }
 

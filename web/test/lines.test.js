@@ -45,7 +45,7 @@ async function compare(lab, url, questions) {
     for (const row of screen.split("\n").slice(1)) {
       // The page draws trails, trust and next questions, and unfolds what the command counts.
       if (
-        /^(TRUST|ASKED|NOTE|$| {2}(\d\d:|\d{4}-|\.\.\.| {12}))|--json lists all|`inquest why-not/.test(
+        /^(TRUST|ASKED|NOTE|$| {2}(\d\d:|\d{4}-|\.\.\.| {12}))|--json lists|`inquest why-not/.test(
           row,
         )
       )
@@ -133,6 +133,7 @@ test("a liar's effects and faults are found after its quarantine and under its n
   await lab.until("NONE", "get", "r-3", tuple);
   await page.getByRole("link", { name: "What else did r-5 cause?" }).first().click();
   await page.locator("#verdict", { hasText: /[1-9]\d* results? on .* on a false step/ }).waitFor();
+  assert.doesNotMatch(await text("#verdict"), /roster quarantine/);
 
   await lab.run("roster", "readmit", "r-5");
   await lab.until("FORMER", "faults");

@@ -2,6 +2,7 @@ use inquest_check::answer::{Answer, Vertex};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
 
+use super::marks::{Mark, Marks, verdict};
 use crate::screen::{deed, repeat_command};
 
 /// What a PROV local name cannot hold.
@@ -10,23 +11,26 @@ const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b
 /// The graph in W3C PROV-JSON. A vertex is an entity that is attributed to its node and derived
 /// from its causes. Gaps, limits and faults are entities too, so that no reader takes a part for the whole.
 pub fn prov(answer: &Answer) -> Value {
+    // An id means the same only within one answer, and a node's name only within one roster.
     let prefix = json!({
         "inquest": "urn:inquest:term:",
-        "node": "urn:inquest:node:",
-        "vertex": "urn:inquest:vertex:",
+        "node": format!("urn:inquest:roster:{}:node:", answer.seal.roster),
+        "vertex": format!("urn:inquest:vertex:{}:", answer.digest),
         "answer": format!("urn:inquest:answer:{}:", answer.digest),
     });
     let mut document = Document(json!({ "prefix": prefix }));
     let summary = json!({
         "prov:type": term("Answer"),
         "prov:label": repeat_command(&answer.question),
+        "inquest:verdict": verdict(answer).join("\n"),
         "inquest:digest": answer.digest,
         "inquest:complete": answer.complete,
         "inquest:outcome": answer.outcome,
         "inquest:root": answer.root.as_ref().map(|root| qualified(name("vertex", root))),
     });
     document.add("entity", "answer:summary", summary);
-    answer.vertices.iter().for_each(|vertex| document.add_vertex(vertex));
+    let marks = Marks::new(answer);
+    answer.vertices.iter().for_each(|vertex| document.add_vertex(vertex, &marks.of(vertex)));
     for (index, gap) in answer.missing.iter().enumerate() {
         let id = format!("answer:gap{index}");
         let fields =
@@ -40,9 +44,12 @@ pub fn prov(answer: &Answer) -> Value {
         document.add("entity", &id, json!({ "prov:type": term("Limit"), "prov:label": limit }));
         document.derive("answer:summary", &id, "Missing");
     }
-    for (index, fault) in answer.faults.iter().enumerate() {
+    let known = answer.known_liars.iter().flatten().map(|it| ("KnownLiar", it));
+    for (index, (kind, fault)) in
+        answer.faults.iter().map(|it| ("Fault", it)).chain(known).enumerate()
+    {
         let fields = json!({
-            "prov:type": term("Fault"),
+            "prov:type": term(kind),
             "prov:label": fault.summary,
             "inquest:kind": fault.kind,
             "inquest:offence": fault.offence,
@@ -55,7 +62,8 @@ pub fn prov(answer: &Answer) -> Value {
 struct Document(Value);
 
 impl Document {
-    fn add_vertex(&mut self, vertex: &Vertex) {
+    fn add_vertex(&mut self, vertex: &Vertex, marks: &[Mark]) {
+        let words = Vec::from_iter(marks.iter().map(|it| it.words()));
         let fields = json!({
             "prov:type": term("Vertex"),
             "prov:label": format!("{} {}", vertex.node, deed(vertex)),
@@ -67,11 +75,18 @@ impl Document {
             "inquest:status": vertex.status,
             "inquest:reason": vertex.reason,
             "inquest:selfReported": vertex.self_reported,
+            "inquest:tested": vertex.tested,
+            "inquest:mark": (!words.is_empty()).then_some(words),
+            "inquest:behind": vertex.behind.as_ref().map(|id| qualified(name("vertex", id))),
         });
         let id = name("vertex", &vertex.id);
         self.add_entity(&id, &vertex.node, fields);
         for cause in &vertex.causes {
-            let role = if vertex.trigger.as_ref() == Some(cause) { "Trigger" } else { "Condition" };
+            let role = match vertex.trigger.as_ref() == Some(cause) {
+                true if marks.contains(&Mark::Guess) => "GuessedTrigger",
+                true => "Trigger",
+                false => "Condition",
+            };
             self.derive(&id, &name("vertex", cause), role);
         }
     }
@@ -114,5 +129,5 @@ fn term(local: &str) -> Value {
 }
 
 fn qualified(name: String) -> Value {
-    json!({ "$": name, "type": "prov:QUALIFIED_NAME" })
+    json!({ "$": name, "type": "xsd:QName" })
 }

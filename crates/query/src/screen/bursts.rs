@@ -49,6 +49,7 @@ impl<'a> Screen<'a> {
             self.link([&first.id]);
             self.trail(first);
             self.line("LAST", format!("how it ended, {}", end.id));
+            self.link([&end.id]);
         }
         self.trail(end);
         self.other_trails(&[end].into_iter().chain(first).collect_vec(), later);

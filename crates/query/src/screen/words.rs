@@ -8,6 +8,8 @@ const DEFAULT_LOOKBACK_MS: u64 = 7 * 86_400_000;
 /// What the node did, to follow its name.
 pub fn deed(vertex: &Vertex) -> String {
     let is_given = vertex.self_reported && vertex.kind != Kind::Reset && vertex.observed.is_none();
+    // A lead that only the notes show has its reason as its note, and no author.
+    let is_given = is_given && vertex.note != vertex.reason;
     match &vertex.note {
         Some(note) if is_given => format!("{} (by {note})", bare_deed(vertex)),
         Some(note) => format!("{} ({note})", bare_deed(vertex)),
