@@ -1,21 +1,39 @@
-# Prometheus alerting rules for nodes scraped under job="inquest". See docs/deploy.md.
+# Prometheus alerting rules. See docs/deploy.md, and alerts.test.yml for their tests.
+# Scrape nodes under a job whose name begins with "inquest". With several clusters, give each a job of
+# its own, or a `cluster` label.
 groups:
   - name: inquest
     rules:
+      - alert: InquestFleetDown
+        # No other page can fire then. With a third of the nodes up, theirs say what is wrong.
+        expr: >
+          avg by (job, cluster) (up{job=~"inquest.*"} unless last_over_time(inquest_gateway_ready[1d])) < 1 / 3
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Most nodes of {{ $labels.job }} {{ $labels.cluster }} are down, or out of Prometheus's reach.
+
+      - alert: InquestNoMetrics
+        expr: absent(inquest_recording)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Prometheus has no metrics of any node, so no other alert can fire. Check the fleet, and the targets.
+
       - alert: InquestHorizonLag
         # The median, because any one node may be cut off or lying.
-        expr: quantile(0.5, inquest_horizon_lag_seconds) > 10
+        expr: quantile by (job, cluster) (0.5, inquest_horizon_lag_seconds) > 10
         for: 1m
         labels: { severity: page }
         annotations:
           summary: Questions about the last {{ $value | humanizeDuration }} are refused. Check the notaries.
 
       - alert: InquestQuorumMargin
-        expr: quantile(0.5, inquest_quorum_margin) < 1
+        expr: quantile by (job, cluster) (0.5, inquest_quorum_margin) < 1
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: Sealing has stopped, or one more notary down stops it. Restart or retire those that are down.
+          summary: Sealing has stopped, or one more notary down stops it. `inquest status` names those that are down or do not vote.
 
       - alert: InquestMissingCopies
         expr: inquest_missing_copies > 0 or inquest_unconfirmed_blocks > 30
@@ -52,24 +70,42 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} fills within three days.
 
+      - alert: InquestStateLimit
+        expr: inquest_state_percent > 60
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The state of {{ $labels.instance }} is at {{ $value }}% of its limit. At 87% its heaviest source is stopped.
+
       - alert: InquestLiar
-        expr: max(inquest_liars) > 0
+        expr: max by (job, cluster) (inquest_liars) > 0
         labels: { severity: page }
         annotations:
           summary: A node reports a proven lie. `inquest status` checks the evidence and names the liar.
 
       - alert: InquestLostData
-        expr: max(inquest_nodes_with_lost_data) > max(inquest_nodes_with_lost_data offset 1h)
+        # Each node against its own past, so that one which always reports many hides no rise.
+        expr: >
+          count by (job, cluster) (inquest_nodes_with_lost_data
+            > (inquest_nodes_with_lost_data offset 1h or min_over_time(inquest_nodes_with_lost_data[1h])))
         labels: { severity: ticket }
         annotations:
           summary: A node has lost data that it had signed for. `inquest status` names it.
 
       - alert: InquestNotRecording
-        expr: inquest_recording == 0 or up{job="inquest"} == 0
+        expr: inquest_recording == 0 or (up{job=~"inquest.*"} == 0 unless last_over_time(inquest_gateway_ready[1d]))
         for: 2m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down or not recording. Its /ready says why."
+
+      - alert: InquestGatewayDown
+        # Under any job. After a day, InquestNotRecording takes over if the job's name begins with "inquest".
+        expr: up == 0 and last_over_time(inquest_gateway_ready[1d])
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The gateway {{ $labels.instance }} is down.
 
       - alert: InquestGatewayTrouble
         expr: inquest_gateway_ready == 0 or rate(inquest_gateway_turned_away_total[5m]) > 0

@@ -43,7 +43,6 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 | A cause that is reported 50 ms late, or in a feed's downtime, is missed. | `cited` looks no further than the citer's time, and heeds only gaps with `retry`. |
 | `why-late` gives 9 s for a Dask task that took 16. | `earlier_attempt` goes back by one citation only. |
 | A rolling upgrade of five nodes counts as an outage. | `Outages::of` pads each break. |
-| `roster apply` takes a node without a rack (shown once). | Only `Edit::Add` checks it. |
 
 ## Read or seen once, and not attempted
 

@@ -23,3 +23,16 @@ The folder then has mode 710, so that the application's group can reach the sock
 name it guessed. A process-wide umask would have changed the files of a program that embeds a node, and would not have mended
 existing folders. So the store creates its files as 600 and its folders as 700, and a start takes the group's rights from the
 entries that are already at the top of the folder.
+
+## A proxy in front of a gateway without a token
+
+nginx as root passed on anybody's request, and got a 200. Its default adds no header, and rewrites `Host` to the gateway's own address.
+
+| option | result |
+|---|---|
+| Refuse the headers that proxies add | Chosen. It does not catch nginx's default. |
+| Refuse HTTP/1.0 | Chosen. That is what nginx 1.22 speaks to a backend by default, and no browser, `curl` or library does. |
+| Stop trusting root, unless it is the gateway's own user | Chosen. It keeps out any proxy of another user, whatever it sends. |
+| Find the client's process in `/proc`, and refuse it if it listens | Not built. It reads every process's descriptors for each connection, and refuses notebooks and test rigs. |
+
+What is left is a proxy of the gateway's own user that speaks HTTP/1.1 and adds nothing, or relays bytes. It sends just what that user's own `curl` would. The shipped unit has its own user and a token.

@@ -87,8 +87,8 @@ class RosterFaults(Faults):
 
     def _settings(self, _: list[str]) -> None:
         """Changes the hold time and the retention, and at once changes them back."""
-        changes = [("hold", "7"), ("hold", "6")]
+        changes: list[tuple[str, ...]] = [("hold", "7"), ("hold", "6")]
         days, rest = divmod(int(self.setup.retention_s), 86_400)
-        changes += [] if rest else [("retention", str(days + 1)), ("retention", str(days))]
+        changes += [] if rest else [("retention", str(days + 1)), ("retention", str(days), "--yes")]
         for change in changes:
             self.product.must("roster", *change)

@@ -1,16 +1,16 @@
 //! Who may ask.
 //!
 //! With a token, whoever shows it. There are no cookies, so a browser never shows it unasked.
-//! Without one, the gateway is on loopback, and answers its own user and root, who can read its key
-//! anyway. The danger left is a web page in the operator's own
-//! browser: it can send requests here, and can read the replies by pointing its own name here.
+//! Without one, the gateway is on loopback, and answers its own user, who can read its key anyway.
+//! Two dangers are left. A proxy asks on behalf of anybody. And a web page in the operator's own browser
+//! can send requests here, and can read the replies by pointing its own name here.
 
 use std::net::{IpAddr, SocketAddr};
 
 use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Version, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use inquest_roster::Hash;
@@ -19,6 +19,8 @@ use tokio::net::TcpStream;
 use crate::{Cause, Problem, local_user};
 
 const MIN_TOKEN_CHARS: usize = 16;
+/// The names of the headers that proxies add begin with one of these.
+const PROXY_HEADERS: [&str; 5] = ["forwarded", "via", "x-forwarded-", "x-real-ip", "x-envoy-"];
 
 /// A shared secret, sent as `Authorization: Bearer TOKEN`.
 #[derive(Clone)]
@@ -63,11 +65,12 @@ impl Client {
         Self { address: stream.peer_addr().ok(), user: user().ok() }
     }
 
-    fn admit_without_token(self) -> Result<(), Problem> {
-        if self.user.is_some_and(|user| [0, rustix::process::geteuid().as_raw()].contains(&user)) {
+    /// Root is no exception, since proxies run as root.
+    fn admit_without_token(self, own_user: u32) -> Result<(), Problem> {
+        if self.user == Some(own_user) {
             return Ok(());
         }
-        let error = "a gateway without a token answers only its own user and root";
+        let error = "a gateway without a token answers only its own user";
         Err(Problem::new(Cause::Foreign, error, "ask as that user, or start it with a token"))
     }
 }
@@ -83,10 +86,23 @@ pub(crate) async fn guard(
         admit(token.as_ref(), request.headers())?;
         // Nor do metrics, and a scraper usually has a user of its own.
         if token.is_none() && request.uri().path() != "/metrics" {
-            client.admit_without_token()?;
+            client.admit_without_token(rustix::process::geteuid().as_raw())?;
+            admit_unforwarded(&request)?;
         }
     }
     Ok(next.run(request).await)
+}
+
+/// By default nginx adds no header, but speaks HTTP/1.0, as no browser or library does.
+fn admit_unforwarded(request: &Request) -> Result<(), Problem> {
+    let is_added = |name: &str| PROXY_HEADERS.iter().any(|start| name.starts_with(start));
+    if request.version() > Version::HTTP_10
+        && !request.headers().keys().any(|it| is_added(it.as_str()))
+    {
+        return Ok(());
+    }
+    let error = "a gateway without a token does not answer through a proxy, or in HTTP/1.0";
+    Err(Problem::new(Cause::Foreign, error, "start it with a token"))
 }
 
 fn admit(token: Option<&Token>, headers: &HeaderMap) -> Result<(), Problem> {
@@ -152,10 +168,9 @@ mod tests {
     }
 
     #[test]
-    fn without_a_token_only_the_own_user_and_root_pass() {
-        let me = rustix::process::geteuid().as_raw();
-        let passes = |user| Client { address: None, user }.admit_without_token().is_ok();
-        assert_eq!([Some(me), Some(0), Some(me + 1), None].map(passes), [true, true, false, false]);
+    fn without_a_token_only_the_own_user_passes() {
+        let passes = |user| Client { address: None, user }.admit_without_token(7).is_ok();
+        assert_eq!([Some(7), Some(0), Some(8), None].map(passes), [true, false, false, false]);
     }
 
     #[test]

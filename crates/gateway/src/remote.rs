@@ -65,7 +65,11 @@ pub enum RemoteError {
     CutShort { url: String, reason: String },
     #[error("the gateway says: {}", .0.to_string().replace(char::is_control, " "))]
     Refused(Problem),
-    #[error("{url} replied {status}, and not as a gateway does; {}", if .status.is_server_error() { "a proxy in front of it cannot reach `inquest serve`" } else { "check the URL, and any proxy in front of it" })]
+    #[error(
+        "no secure connection to {url}: {reason}; the proxy there must speak TLS 1.3, with a certificate that this machine trusts"
+    )]
+    Insecure { url: String, reason: String },
+    #[error("{url} replied {status}, and not as a gateway does; {}", proxy_advice(*.status))]
     Foreign { url: String, status: StatusCode },
     #[error("{0} does not reply like a gateway of this version")]
     Garbled(String),
@@ -264,7 +268,25 @@ fn is_about_connecting(error: &(dyn Error + 'static)) -> bool {
 }
 
 fn unreachable(url: &str, error: &(dyn Error + 'static)) -> RemoteError {
-    RemoteError::Unreachable { url: url.to_owned(), reason: root_cause(error) }
+    let (url, reason) = (url.to_owned(), root_cause(error));
+    // `source` passes over the error that an I/O error wraps.
+    let mut causes = std::iter::successors(Some(error), |&error| match error.downcast_ref() {
+        Some(wrapper) => io::Error::get_ref(wrapper).map(|inner| inner as _),
+        None => error.source(),
+    });
+    match causes.any(|cause| cause.is::<rustls::Error>()) {
+        true => RemoteError::Insecure { url, reason },
+        false => RemoteError::Unreachable { url, reason },
+    }
+}
+
+fn proxy_advice(status: StatusCode) -> &'static str {
+    match status {
+        StatusCode::GATEWAY_TIMEOUT => "a proxy in front of it gave up waiting; let it wait 120 s",
+        StatusCode::PAYLOAD_TOO_LARGE => "let the proxy in front of it take bodies of 32 MiB",
+        _ if status.is_server_error() => "a proxy in front of it cannot reach `inquest serve`",
+        _ => "check the URL, and any proxy in front of it",
+    }
 }
 
 fn root_cause(error: &(dyn Error + 'static)) -> String {

@@ -81,14 +81,28 @@ impl Server {
     ) -> Result<Self, ListenError> {
         let failed = |error| ListenError::Socket(address.to_owned(), error);
         let choices: Vec<_> = tokio::net::lookup_host(address).await.map_err(failed)?.collect();
-        if token.is_none() && !choices.iter().all(|choice| choice.ip().is_loopback()) {
+        let is_local = choices.iter().all(|choice| choice.ip().is_loopback());
+        if token.is_none() && !is_local {
             return Err(ListenError::NeedsToken(address.to_owned()));
         }
         let (asker, key) = (Asker::open(dir)?, dir.operator_key()?.public());
         let asker = asker.fitted_to(inquest_node::memory_bytes().unwrap_or(0));
         let cluster = asker.cluster();
         let operator = cluster.roster().operators.iter().find(|operator| operator.key == key);
-        let operator = operator.ok_or(ListenError::Unlisted)?.name.clone();
+        let operator = operator.ok_or(ListenError::Unlisted)?;
+        if operator.may_write && token.is_some() {
+            tracing::warn!(
+                "this operator.key may give inputs, which a gateway never does; give it a key of its \
+                 own, with `inquest keygen` and `inquest roster allow`"
+            );
+        }
+        if !is_local {
+            tracing::warn!(
+                "the token and all answers cross the network in plain HTTP; put a TLS proxy in front, \
+                 as deploy/nginx.conf does"
+            );
+        }
+        let operator = operator.name.clone();
         let none = Err(io::ErrorKind::AddrNotAvailable.into());
         let listener = choices.into_iter().fold(none, |bound, it| bound.or_else(|_| listen(it)));
         let listener = listener.map_err(failed)?;

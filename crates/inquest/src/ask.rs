@@ -1,11 +1,10 @@
 //! The questions.
 
 use std::io::IsTerminal;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use inquest_check::{Answer, ChangeKind, Cluster, save_answer};
@@ -20,6 +19,7 @@ use jiff::tz::TimeZone;
 use tokio::time::Instant;
 
 use crate::exit;
+use crate::saving::{Destination, Kind};
 use crate::serve::TokenSource;
 
 /// Progress is shown only for a question that takes longer than this.
@@ -143,6 +143,7 @@ pub struct Via {
 pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     crate::admin::log_to_stderr()?;
     let (verb, query, Handling { save, via }) = command.into_query();
+    let save = save.map(|path| Destination::new(&path, Kind::Answer)).transpose()?;
     match via.gateway(dir)? {
         None => ask_nodes(verb, query, save, dir, json).await,
         Some(remote) => ask_gateway(&remote, verb, query, save, dir, json).await,
@@ -152,7 +153,7 @@ pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<Exit
 async fn ask_nodes(
     verb: Verb,
     query: Query,
-    save: Option<PathBuf>,
+    save: Option<Destination>,
     dir: &Dir,
     json: bool,
 ) -> anyhow::Result<ExitCode> {
@@ -171,8 +172,8 @@ async fn ask_nodes(
         typed.names_clock,
         json,
     )?;
-    if let Some(path) = save {
-        write(&path, asker.save(&inquiry.answer, &inquiry.proof()))?;
+    if let Some(file) = save {
+        file.write(&asker.save(&inquiry.answer, &inquiry.proof()))?;
     }
     asker.publish(&inquiry.evidence).await;
     Ok(exit::of_answer(&inquiry.answer))
@@ -183,7 +184,7 @@ async fn ask_gateway(
     remote: &Remote,
     verb: Verb,
     query: Query,
-    save: Option<PathBuf>,
+    save: Option<Destination>,
     dir: &Dir,
     json: bool,
 ) -> anyhow::Result<ExitCode> {
@@ -205,8 +206,8 @@ async fn ask_gateway(
     if rosters.supersedes(known.rosters()) {
         let _best_effort = dir.keep_rosters(&rosters);
     }
-    if let Some((path, key)) = save.zip(key) {
-        write(&path, save_answer(&answer, &proof, &rosters, &key))?;
+    if let Some((file, key)) = save.zip(key) {
+        file.write(&save_answer(&answer, &proof, &rosters, &key))?;
     }
     Ok(exit::of_answer(&answer))
 }
@@ -241,10 +242,6 @@ async fn showing_cause<T>(
         bar.suspend(|| exit::complain(&Screen::new(trail, TimeZone::system()).early_cause()));
     };
     with_early_cause(source, &typed.question, whole, show).await
-}
-
-fn write(path: &Path, text: String) -> anyhow::Result<()> {
-    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn report(

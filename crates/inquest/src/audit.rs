@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use inquest_check::answer::Accusation;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
@@ -17,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::ask::Window;
 use crate::exit;
+use crate::saving::{Destination, Kind};
 
 /// How long the window is when its start is not given.
 const DEFAULT_SPAN_MS: u64 = 15 * 60_000;
@@ -35,6 +35,7 @@ pub struct Args {
 
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let (began, asker) = (Instant::now(), Asker::open(dir)?);
+    let save = args.save.map(|path| Destination::new(&path, Kind::Evidence)).transpose()?;
     let mut query = Query::from(args.window);
     let node =
         resolve(&asker, &[&args.node], |cluster| Ok(find_node(cluster.roster(), &args.node)?))
@@ -71,12 +72,12 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
         missing.iter().for_each(|why| exit::print(&format!("MISSING {why}\n")));
         faults.iter().for_each(|fault| exit::print(&fault_in_full(fault)));
     }
-    match (args.save, evidence.first()) {
-        (Some(path), Some(first)) => std::fs::write(&path, save_evidence(first, &cluster)?)
-            .with_context(|| format!("cannot write {}", path.display()))?,
-        (Some(path), None) => {
-            exit::complain(&format!("no fault, so nothing was written to {}", path.display()))
-        }
+    match (save, evidence.first()) {
+        (Some(file), Some(first)) => file.write(&save_evidence(first, &cluster)?)?,
+        (Some(file), None) => exit::complain(&format!(
+            "no fault, so nothing was written to {}",
+            file.path().display()
+        )),
         (None, _) => {}
     }
     asker.publish(&evidence).await;

@@ -1,6 +1,6 @@
 //! Exit codes, and writing to standard output.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
@@ -83,6 +83,16 @@ pub fn print(text: &str) {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => drop(UNWRITTEN.set(error)),
         _ => {}
     }
+}
+
+/// Fails unless the operator agrees to sign what has just been shown.
+pub fn confirm_signing(what: &str) -> anyhow::Result<()> {
+    anyhow::ensure!(io::stdin().is_terminal(), "nothing was signed; add --yes to sign {what}");
+    write!(io::stderr(), "Sign {what}? [y/N] ")?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    anyhow::ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "nothing was signed");
+    Ok(())
 }
 
 /// Fails if some output could not be written.

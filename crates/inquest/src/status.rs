@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::{fault_in_full, printable};
@@ -12,6 +11,7 @@ use inquest_query::{Asker, Fleet, HorizonState, date_to_type};
 use inquest_roster::{Standing, Time};
 
 use crate::exit;
+use crate::saving::{Destination, Kind};
 
 /// How many names a line lists.
 const LISTED: usize = 12;
@@ -58,9 +58,7 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
         let (node, former) = (fault.node.replace('/', "_"), if is_former { ".former" } else { "" });
         let path = folder.join(format!("{node}.{kind}{former}.json"));
         let text = save_evidence(evidence, &asker.cluster())?;
-        std::fs::create_dir_all(folder)
-            .and_then(|()| std::fs::write(&path, text))
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        Destination::new(&path, Kind::Evidence)?.write(&text)?;
         exit::complain(&format!("saved {}", path.display()));
     }
     if json {

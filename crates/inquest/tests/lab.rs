@@ -71,6 +71,20 @@ fn machines_that_share_no_files_form_one_cluster_that_another_can_measure() {
 }
 
 #[test]
+fn the_keys_of_many_machines_come_from_their_secret_and_not_from_the_seed() {
+    let root_key = || {
+        let driver = Cluster::empty();
+        let hosts = driver.file("hosts", "a.invalid\nb.invalid");
+        let up = ["lab", "up", "--nodes", "4", "--seed", "7", "--hosts", &hosts];
+        assert!(driver.run(&up).exits(1).stderr.contains("need a secret"));
+        driver.run(&["keygen", &driver.path("hosts.key")]).ok();
+        driver.run(&up).ok();
+        std::fs::read(driver.path("root.key")).unwrap()
+    };
+    assert_ne!(root_key(), root_key());
+}
+
+#[test]
 fn the_load_runs_both_programs_and_stops_when_told() {
     let cluster = Cluster::up(&["--nodes", "6", "--rate", "300", "--prefixes", "12"]);
     eventually(|| {

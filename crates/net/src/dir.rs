@@ -10,12 +10,16 @@
 //! ```
 
 use std::borrow::Cow;
+use std::fs::{self, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::{fs, process};
 
 use inquest_roster::{RosterError, Rosters, SecretKey};
+use tempfile::NamedTempFile;
+
+/// The mode of a file that only its owner can read.
+pub const PRIVATE: u32 = 0o600;
 
 #[derive(Clone, Debug)]
 pub struct Dir(PathBuf);
@@ -110,11 +114,7 @@ pub fn read_rosters(path: &Path) -> Result<Rosters, DirError> {
 
 /// Replaces the file in one step, so that a reader never sees half a roster.
 pub fn write_rosters(path: &Path, rosters: &Rosters) -> Result<(), DirError> {
-    let draft = path.with_extension(format!("{}.new", process::id()));
-    let _ = fs::remove_file(&draft);
-    create(&draft, rosters.to_json().as_bytes(), 0o644)
-        .and_then(|()| fs::rename(&draft, path))
-        .and_then(|()| sync_parent(path))
+    replace_file(path, rosters.to_json().as_bytes(), 0o644)
         .map_err(|error| DirError::Io(path.into(), error))
 }
 
@@ -127,9 +127,16 @@ pub fn read_key(path: &Path) -> Result<SecretKey, DirError> {
 
 /// Writes a key that only its owner can read. Never overwrites one.
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), DirError> {
-    create(path, (hex::encode(key.seed()) + "\n").as_bytes(), 0o600)
-        .and_then(|()| sync_parent(path))
+    draft(path, (hex::encode(key.seed()) + "\n").as_bytes(), PRIVATE)
+        .and_then(|draft| Ok(draft.persist_noclobber(path)?))
+        .and_then(|_| sync_parent(path))
         .map_err(|error| DirError::Io(path.into(), error))
+}
+
+/// Writes a file durably and in one step. After a failure or a crash, the earlier file is intact.
+pub fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    draft(path, bytes, mode)?.persist(path)?;
+    sync_parent(path)
 }
 
 /// Reads text in UTF-8, or in whatever its byte order mark names, with lines that end in `\n`.
@@ -152,11 +159,15 @@ fn read(path: &Path, absent: fn(PathBuf) -> DirError) -> Result<String, DirError
     })
 }
 
-fn create(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+/// A synced file beside `path`, which is removed unless it is given a name.
+fn draft(path: &Path, bytes: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     fs::create_dir_all(parent(path))?;
-    let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
-    file.write_all(bytes)?;
-    file.sync_all()
+    let mut draft = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(parent(path))?;
+    draft.as_file_mut().write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    Ok(draft)
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod client;
 mod cuts;
 mod dir;
 mod directory;
+mod handshakes;
 mod mesh;
 mod offers;
 mod outbox;
@@ -20,7 +21,10 @@ mod wire;
 
 pub use calls::{Call, Responder};
 pub use client::{CallError, Client, ClientOptions, Exchange};
-pub use dir::{Dir, DirError, read_key, read_rosters, read_text, write_key, write_rosters};
+pub use dir::{
+    Dir, DirError, PRIVATE, read_key, read_rosters, read_text, replace_file, write_key,
+    write_rosters,
+};
 pub use directory::Former;
 pub use mesh::{Handler, LONGEST_BACKOFF, Mesh};
 pub use offers::SHORT_OFFER_BYTES;

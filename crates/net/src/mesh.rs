@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::calls::{Call, Caller};
 use crate::cuts;
 use crate::directory::{Directory, Former, Party};
+use crate::handshakes::Handshakes;
 use crate::offers::{self, Arriving};
 use crate::outbox::Outbox;
 use crate::tls::{Accepted, Acceptor, Dialer, Stream, explain, is_other_key, reset};
@@ -140,9 +141,11 @@ impl Mesh {
     /// Takes connections for as long as it is polled.
     pub async fn listen(self, listener: TcpListener) {
         let mut strangers = VecDeque::<oneshot::Sender<()>>::new();
+        let mut handshakes = Handshakes::new(Instant::now());
         loop {
             let socket = match listener.accept().await {
-                Ok((socket, _)) => socket,
+                Ok((socket, from)) if handshakes.admit(from.ip(), Instant::now()) => socket,
+                Ok(_) => continue,
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
                     sleep(LONGEST_BACKOFF / 10).await;

@@ -122,6 +122,8 @@ pub enum Request {
     Holes(Box<inquest_check::Row>),
     /// The keys of its own log that another branch may have written last. Gives [`Response::Conflicts`].
     Conflicts,
+    /// Gives [`Response::NotaryFault`].
+    NotaryFault,
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -173,6 +175,8 @@ pub enum Response {
     /// None while the node is still searching, or if it does not keep the log.
     Holes(Option<Vec<inquest_check::seal::SealedLoss>>),
     Conflicts(Conflicts),
+    /// Why the node's notary cannot vote although it has not halted, if that is so.
+    NotaryFault(Option<String>),
 }
 
 /// A node's own word on what is on its disk.

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::notes::KeptNotes;
 use crate::shifts::ShiftLog;
+use crate::voters::Voters;
 use crate::waking::Waking;
 
 /// The owner reports many times as often, unless it waits for the disk.
@@ -42,7 +43,8 @@ pub(crate) struct Board {
     pub sealed_version: AtomicU32,
     pub shifts: Mutex<ShiftLog>,
     pub waking: Mutex<Waking>,
-    /// How far each feed has got since the process started, by the machine's clock.
+    pub voters: Mutex<Voters>,
+    /// How far each feed that has ever run here has got, by the machine's clock.
     pub leases: Mutex<BTreeMap<TableId, Time>>,
     pub started: Time,
 }
@@ -73,6 +75,7 @@ impl Board {
             sealed_version,
             shifts,
             waking,
+            voters: Mutex::default(),
             leases: Mutex::default(),
             started: Time::now(),
         }
@@ -95,7 +98,7 @@ impl Board {
             let awaited = status.waiting_for.as_ref().filter(|_| status.needs_operator)?;
             Some(format!("it records, but needs {awaited}"))
         };
-        let trouble = self.obstacle().or_else(|| self.halt()).or_else(upgrade).or_else(stall);
+        let trouble = self.obstacle().or_else(|| self.abstention()).or_else(upgrade).or_else(stall);
         trouble.or_else(unconfirmed).or_else(|| {
             let is_judged = self.keeping.lock().roster_version >= cluster.roster().version;
             match self.refilling.lock().as_deref().filter(|_| is_judged) {
@@ -118,9 +121,20 @@ impl Board {
         self.status_at.lock().elapsed() >= MAX_SILENCE
     }
 
-    /// Why its notary does not vote, and what to do about that.
+    /// Why its notary has halted, and what to do about that.
     pub fn halt(&self) -> Option<String> {
         Some(self.sealing.lock().as_ref()?.halt.as_ref()?.to_string())
+    }
+
+    /// Why its notary does not vote, be it for a halt or for its disk.
+    pub fn abstention(&self) -> Option<String> {
+        self.halt().or_else(|| self.notary_disk_fault())
+    }
+
+    pub fn notary_disk_fault(&self) -> Option<String> {
+        let is_notary = self.cluster.borrow().rosters().duties().is_notary(self.me);
+        (is_notary && self.voters.lock().cannot_save(Instant::now()))
+            .then(|| "its notary cannot save its votes, and does not vote; check its disk".into())
     }
 
     /// What keeps the node from recording as a member, if anything does.

@@ -214,6 +214,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             Output::Notes(pages) => node.board.notes.keep(pages),
             Output::Seen(seen) => *node.board.seen.lock() = Some(seen),
             Output::Sealing(sealing) => *node.board.sealing.lock() = Some(sealing),
+            Output::CannotSaveVotes => node.board.voters.lock().note_failed_save(Instant::now()),
             Output::Local(input) => node.inboxes.tell(&input),
             Output::Interrupted => node.subscribers.interrupt(),
         }

@@ -64,6 +64,8 @@ pub(crate) enum Gossip {
     Latest(u32),
     WantAfter(u32),
     Amendments(u32, Vec<Amendment>),
+    /// The sender's notary does not vote. Releases up to 0.5.0 drop this.
+    Abstains,
 }
 
 struct Gossiper<'a> {
@@ -93,6 +95,7 @@ pub(crate) fn gossip(node: &Handles) {
                 return node.rosters.stopper.stop(Err(why));
             }
             gossiper.review_roster();
+            gossiper.tell_of_abstention();
             node.rosters.board.notes.save_if_due();
             if node.faults.retry() {
                 gossiper.take(GossipJob::Spread);
@@ -223,6 +226,9 @@ impl Gossiper<'_> {
                     self.send(from, &Gossip::WantAfter(reached));
                 }
             }
+            Gossip::Abstains => {
+                node.rosters.board.voters.lock().note_abstention(from, Instant::now());
+            }
             Gossip::Want(_) | Gossip::Evidence(..) | Gossip::WantAfter(_) => {}
         }
         Ok(())
@@ -264,6 +270,16 @@ impl Gossiper<'_> {
         let _ = self.node.rosters.settle();
         if let Some(&peer) = self.node.mesh.connected_peers().choose(&mut rand::rng()) {
             self.tell_version(peer);
+        }
+    }
+
+    fn tell_of_abstention(&self) {
+        let (board, cluster) = (&self.node.rosters.board, self.node.rosters.cluster());
+        let duties = cluster.rosters().duties();
+        if duties.is_notary(board.me) && board.abstention().is_some() {
+            board.voters.lock().note_abstention(board.me, Instant::now());
+            let others = duties.notaries().iter().filter(|&&notary| notary != board.me);
+            others.for_each(|&notary| self.send(notary, &Gossip::Abstains));
         }
     }
 

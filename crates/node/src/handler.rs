@@ -149,6 +149,7 @@ impl RequestHandler {
             Request::BlockOf { owner, head } => self.block_of(*owner, head),
             Request::Notes(wanted) => Response::Notes(board.notes.serve(wanted)),
             Request::EarlierRows(nodes) => self.earlier_rows(nodes),
+            Request::NotaryFault => Response::NotaryFault(board.notary_disk_fault()),
             Request::Holes(row) => Response::Holes(loss::holes(board, &self.shelf, row)),
             Request::Conflicts => Response::Conflicts(board.status.borrow().conflicts.clone()),
             Request::Links(links) => self.links(links),

@@ -36,6 +36,7 @@ mod start;
 mod stop;
 mod stream;
 mod subscription;
+mod voters;
 mod waking;
 
 pub use app::{App, Applied, Ticket};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::serve::Listener;
 use hyper::server::conn::http1;
@@ -13,6 +13,7 @@ use inquest_check::FaultKind;
 use inquest_proto::Phase;
 use inquest_roster::Time;
 use inquest_rules::Observed;
+use itertools::Itertools;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -20,6 +21,7 @@ use tokio::time::timeout;
 use crate::board::Board;
 use crate::gauges::Gauges;
 use crate::monitor::{self, Monitored, Page};
+use crate::{App, Update};
 
 /// A notary whose log has not been sealed for this long is taken to be down. So the margin is
 /// negative once sealing has stopped.
@@ -60,11 +62,23 @@ impl Monitored for Gauges {
     }
 }
 
+/// A feed that ran before this start counts as behind since the start, until it is heard from.
+pub(crate) async fn recall_feeds(app: App) {
+    let cluster = app.cluster();
+    let tables = cluster.latest_program().tables().iter();
+    let feeds =
+        tables.filter(|it| it.observed == Some(Observed::Lease)).map(|it| it.id).collect_vec();
+    if !feeds.is_empty()
+        && let Some(Update::State(leases)) = app.subscribe(&feeds).next().await
+    {
+        for lease in leases {
+            app.board().leases.lock().entry(lease.tuple.table()).or_insert(app.board().started);
+        }
+    }
+}
+
 fn feeds(board: &Board, page: &mut Page) {
-    let (cluster, leases) = (board.cluster(), board.leases.lock());
-    let feeds = cluster.latest_program().tables().iter();
-    let feeds = feeds.filter(|table| table.observed == Some(Observed::Lease));
-    let oldest = feeds.map(|feed| leases.get(&feed.id).copied().unwrap_or(board.started)).min();
+    let oldest = board.leases.lock().values().copied().min();
     let lag_s = oldest.map_or(0.0, |oldest| Time::now().ms_since(oldest) as f64 / 1e3);
     page.add("feed_lag_seconds", "How far the slowest feed is behind", lag_s);
 }
@@ -115,7 +129,9 @@ fn cluster(gauges: &Gauges, page: &mut Page) {
     let seal = gauges.board.seal.borrow().clone().filter(|_| duties.is_notary(gauges.board.me));
     if let Some(seal) = seal {
         let since = seal.time().max(now).minus_ms(NOTARY_SILENCE_MS);
-        let rows = duties.notaries().iter().filter_map(|&notary| seal.row(notary));
+        let (voters, at) = (gauges.board.voters.lock(), Instant::now());
+        let voting = duties.notaries().iter().filter(|&&notary| !voters.abstains(notary, at));
+        let rows = voting.filter_map(|&notary| seal.row(notary));
         let up = rows.filter(|row| row.head.body.closed >= since).count();
         let margin = up as i64 - duties.quorum() as i64;
         page.add("quorum_margin", "Notaries that can still fail before sealing stops", margin);

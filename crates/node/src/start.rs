@@ -133,6 +133,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         let listener =
             host::bind(address).with_context(|| format!("cannot serve metrics on {address}"))?;
         tokio::spawn(metrics::serve(node.app.gauges.clone(), listener));
+        tokio::spawn(metrics::recall_feeds(node.app()));
     }
     node.spawn_machines(&driving, machines)?;
     node.spawn("gossip", move || gossip::gossip(&gossiping))?;

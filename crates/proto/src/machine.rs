@@ -139,6 +139,8 @@ pub enum Output {
     Seen(Arc<inquest_check::seal::Excerpt>),
     /// What the node knows of the seals, at a start and whenever that changes.
     Sealing(Arc<inquest_seal::Sealing>),
+    /// The notary's disk has failed a write, or takes too long over one. Repeated while that lasts.
+    CannotSaveVotes,
     /// Proof of a fault, to be kept and passed on.
     Evidence(Box<Evidence>),
     /// For the driver to hand to [another machine](Input::roles) of this node.

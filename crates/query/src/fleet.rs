@@ -50,7 +50,7 @@ pub struct Fleet {
     pub events: u64,
     /// The active nodes that the horizon has moved on without.
     pub overdue: Vec<String>,
-    /// Why those are not recording, on their own word.
+    /// Why those are not recording, and why any notary cannot vote, on their own word.
     pub waiting: BTreeMap<String, String>,
     /// The nodes that sealed something more than 10 s late in the last hour.
     pub late: Vec<String>,
@@ -168,8 +168,10 @@ impl Asker {
         let is_overdue = |node| sealed.as_ref().map_or(true, |(_, seal)| seal.is_overdue(node));
         let waiting = reports
             .iter()
-            .filter(|&(&node, _)| is_overdue(node))
-            .filter_map(|(&node, it)| Some((roster.name(node), it.obstacle.clone()?)))
+            .filter_map(|(&node, it)| {
+                let obstacle = it.obstacle.as_ref().filter(|_| is_overdue(node));
+                Some((roster.name(node), obstacle.or(it.notary_fault.as_ref())?.clone()))
+            })
             .collect();
         let ((unserved, later), seal) = match sealed {
             Ok(sealed) => sealed,

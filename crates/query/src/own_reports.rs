@@ -30,6 +30,8 @@ pub(crate) struct OwnReport {
     pub sealing: Sealing,
     /// Why it is not recording.
     pub obstacle: Option<String>,
+    /// Why it cannot vote, if it is a notary.
+    pub notary_fault: Option<String>,
 }
 
 impl Asker {
@@ -66,21 +68,44 @@ impl Asker {
     async fn own_report(&self, node: NodeId) -> Option<(NodeId, OwnReport)> {
         let asked = Time::now();
         let status = async { (self.client().call(node, &Request::Status).await, Time::now()) };
-        let ((status, replied), sealing, obstacle) =
-            tokio::join!(status, sealing_at(self.client(), node), self.obstacle(node));
+        let ((status, replied), sealing, obstacle, notary_fault) = tokio::join!(
+            status,
+            sealing_at(self.client(), node),
+            self.obstacle(node),
+            self.notary_fault(node)
+        );
         let Ok(Response::Status(status)) = status else { return None };
         let nearest = status.clock.max(asked).min(replied);
         let skew_ms = i64::try_from(status.clock.0).ok()?.saturating_sub_unsigned(nearest.0);
         let whole_copies = status.recording.then_some(status.holders);
         Some((
             node,
-            OwnReport { skew_ms, whole_copies, sealing: sealing.unwrap_or_default(), obstacle },
+            OwnReport {
+                skew_ms,
+                whole_copies,
+                sealing: sealing.unwrap_or_default(),
+                obstacle,
+                notary_fault,
+            },
         ))
     }
 
     async fn obstacle(&self, node: NodeId) -> Option<String> {
         let reply = self.client().call(node, &Request::LogTime).await;
         let Err(CallError::Refused(Refusal::NotRecording(why))) = reply else { return None };
-        Some(why.chars().filter(|it| !it.is_control()).take(MAX_REASON_CHARS).collect())
+        Some(brief(&why))
     }
+
+    async fn notary_fault(&self, node: NodeId) -> Option<String> {
+        if !self.cluster().rosters().duties().is_notary(node) {
+            return None;
+        }
+        let reply = self.client().call(node, &Request::NotaryFault).await;
+        let Ok(Response::NotaryFault(why)) = reply else { return None };
+        Some(brief(&why?))
+    }
+}
+
+fn brief(reason: &str) -> String {
+    reason.chars().filter(|it| !it.is_control()).take(MAX_REASON_CHARS).collect()
 }

@@ -53,6 +53,12 @@ const REPORT_MS: u64 = 60_000;
 /// Runs until the process is ended, or capture fails.
 pub fn run(config: &Config) -> Result<()> {
     drop(capture::open(config.port)?);
+    if config.show_config.is_empty() {
+        tracing::warn!(
+            "there is no `show_config`, so no answer can name a change of policy, or see a setting \
+             that keeps best paths from the tap"
+        );
+    }
     let spool = Spool::open(&config.spool, config.spool_bytes);
     let spool = Arc::new(
         spool.with_context(|| format!("cannot use the spool {}", config.spool.display()))?,
@@ -67,10 +73,14 @@ pub fn run(config: &Config) -> Result<()> {
         .spawn(move || feeder::feed(&socket, &peers, &fed))?;
     loop {
         while !spool.has_room() {
+            // Only a running tap empties its spool, so systemd must not give it up.
+            sd_notify::notify(&[sd_notify::NotifyState::Ready])?;
             thread::sleep(RETRY);
         }
         let (inputs, received) = sync_channel(MAX_QUEUED);
         let packets = capture::open(config.port)?;
+        // From here on no packet is missed, so systemd may start the daemon.
+        sd_notify::notify(&[sd_notify::NotifyState::Ready])?;
         thread::scope(|scope| {
             let for_config = inputs.clone();
             scope.spawn(move || daemon_config::watch(config, &for_config));

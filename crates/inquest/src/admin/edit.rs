@@ -1,6 +1,7 @@
 //! Changes to the roster. Each is one new version, signed by the root key.
 
 use std::collections::HashMap;
+use std::mem::replace;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -13,7 +14,10 @@ use inquest_rules::Program;
 use super::node_list::{self, Listed};
 use super::survey::Survey;
 use super::{Outcome, Root, address, name, names, public_key};
-use super::{retirements, spread};
+use super::{racks, retirements, spread};
+use crate::exit;
+
+const DAY_MS: u64 = 86_400_000;
 
 #[derive(clap::Subcommand)]
 pub enum Edit {
@@ -74,6 +78,10 @@ pub enum Edit {
     Retention {
         #[arg(value_parser = clap::value_parser!(u64).range(1..=36_500))]
         days: u64,
+        /// Shorten it without asking
+        // Lets a script shorten it. Off because the history that it cuts off is deleted for good.
+        #[arg(long)]
+        yes: bool,
     },
     /// Change how long a node keeps what a silent peer told it [at first: 6]
     Hold {
@@ -121,6 +129,7 @@ impl Edit {
         let (roster, racks) = (base.latest().clone(), base.racks().clone());
         let mut draft = Draft { roster, racks, made: Vec::new() };
         self.apply(&mut draft)?;
+        racks::complete(&mut draft.racks, &draft.roster, Some(base))?;
         ensure!(
             (&draft.roster, &draft.racks) != (base.latest(), base.racks()),
             "that changes nothing; `roster push` sends it again"
@@ -160,12 +169,6 @@ impl Edit {
                     draft.roster.find(&name).is_err(),
                     "{name} is listed; names are not reused"
                 );
-                ensure!(
-                    rack.is_some()
-                        || draft.roster.active().any(|it| !draft.racks.contains_key(&it)),
-                    "give {name} a --rack, as all other nodes have. Without one it would count as a \
-                     rack of its own, and could become a witness of every log"
-                );
                 draft.add(Listed { name, address, key, rack })?;
             }
             Self::Apply { file, retire_others } => {
@@ -195,7 +198,17 @@ impl Edit {
                 }
                 draft.roster.program = text;
             }
-            Self::Retention { days } => draft.roster.timing.retention_ms = days * 86_400_000,
+            Self::Retention { days, yes } => {
+                let before = replace(&mut draft.roster.timing.retention_ms, days * DAY_MS);
+                if days * DAY_MS < before && !yes {
+                    let before = before.div_ceil(DAY_MS);
+                    exit::complain(&format!(
+                        "This shortens the retention from {before} days to {days}. Within ten \
+                         minutes, every node deletes the older history, for good."
+                    ));
+                    exit::confirm_signing("this change")?;
+                }
+            }
             Self::Hold { seconds } => draft.roster.timing.hold_ms = seconds * 1_000,
             Self::Allow { name, key, write } => {
                 let operators = &mut draft.roster.operators;
@@ -281,10 +294,7 @@ impl Draft {
                 "the roster has another key for {name}; to change that, use `inquest roster rotate`"
             );
             member.address = address;
-            match rack {
-                Some(rack) => self.racks.insert(node, rack),
-                None => self.racks.remove(&node),
-            };
+            self.racks.extend(rack.map(|rack| (node, rack)));
         }
         for node in unlisted.into_values() {
             if retires_others && self.roster.is_active(node) {

@@ -37,7 +37,7 @@ impl Init {
         );
         let listed = node_list::read(&self.nodes)?;
         let racks = (0..=u16::MAX).map(NodeId).zip(&listed);
-        let racks = racks.filter_map(|(node, it)| Some((node, it.rack.clone()?))).collect();
+        let mut racks = racks.filter_map(|(node, it)| Some((node, it.rack.clone()?))).collect();
         let program = match &self.program {
             Some(path) => super::rules(path)?.0,
             None => inquest_rules::STANDARD.to_owned(),
@@ -54,6 +54,7 @@ impl Init {
         let retention_ms = self.retention_days.unsigned_abs() * 86_400_000;
         let timing = Timing { retention_ms, ..Timing::default() };
         let roster = Roster { version: 0, nodes, operators, program, timing };
+        super::racks::complete(&mut racks, &roster, None)?;
         let root_key = SecretKey::generate();
         let rosters = Rosters::found_with_racks(&root_key, roster, &racks)?;
         write_key(&root, &root_key)?;

@@ -6,6 +6,7 @@ mod inherited;
 mod inventory;
 mod log_ends;
 mod node_list;
+mod racks;
 mod recover;
 mod retirements;
 mod spread;
@@ -189,7 +190,7 @@ fn show(rosters: &Rosters) -> Outcome {
             Standing::Retired => "retired",
         };
         let key = hex::encode(member.key.0);
-        let rack = rosters.racks().get(&node);
+        let rack = racks::named(rosters.racks(), node);
         let place = rack.map(|rack| format!(" rack={rack}")).unwrap_or_default();
         lines.push(format!("{:12} {part:11} {:22} {key}{place}", member.name, member.address));
         nodes[node.index()]["rack"] = json!(rack);

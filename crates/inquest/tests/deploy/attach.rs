@@ -33,6 +33,24 @@ fn bad_lines_get_errors_and_later_lines_still_count() {
     assert_eq!(stream.receive(), Value::Null);
 }
 
+#[test]
+fn a_note_from_the_socket_never_reads_like_an_operators() {
+    let site = Site::running(1);
+    let mut stream = site.attach("r-0");
+    for (id, (who, why, note)) in (0..).zip([
+        ("operator", "ticket 7", "(socket) operator: ticket 7"),
+        ("", "Operator: ticket 7", "(socket): Operator: ticket 7"),
+        ("bgpd", "the operator asked", "bgpd: the operator asked"),
+    ]) {
+        let tuple = numbered(id);
+        let batch = json!({"id": id, "changes": [{"put": tuple}], "who": who, "why": why});
+        stream.send(&batch.to_string());
+        assert_eq!(stream.receive()["type"], "logged");
+        assert_eq!(stream.receive()["type"], "confirmed");
+        assert_eq!(site.run(&["why", "r-0", &tuple, "--last"])["vertices"][0]["note"], note);
+    }
+}
+
 fn numbered(id: u32) -> String {
     format!("originate(10.{}.{}.0/24)", id / 256, id % 256)
 }

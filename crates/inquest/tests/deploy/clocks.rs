@@ -94,7 +94,7 @@ fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
     let digest = site.run(&past)["digest"].clone();
 
     // A day of retention would be past, and a leap of under 14 days is believed.
-    site.run(&["roster", "retention", "1"]);
+    site.run(&["roster", "retention", "1", "--yes"]);
     reboot(&mut site, 72.0 * HOUR_S);
     set_clocks(&site, 0.0);
     site.put("r-0", "originate(10.2.0.0/16)");

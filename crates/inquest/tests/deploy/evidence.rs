@@ -1,5 +1,7 @@
 //! Evidence finds its way to the notaries, and metrics show the state of the cluster.
 
+use std::io::{BufRead, BufReader, Write};
+
 use inquest_check::Evidence;
 use inquest_log::Head;
 use inquest_net::{Request, Response, read_key};
@@ -69,6 +71,49 @@ fn every_sample_alert_has_its_metric_and_outages_move_them() {
 
     site.kill("r-2");
     eventually("no quorum", || metric(&site, "inquest_quorum_margin").is_some_and(|it| it < 0.0));
+}
+
+#[test]
+fn a_notary_that_records_but_cannot_vote_lowers_the_margin_and_says_so() {
+    let site = Site::running(4);
+    let margins = |site: &Site| ["r-0", "r-3"].map(|it| site.metric(it, "inquest_quorum_margin"));
+    eventually("a margin", || margins(&site) == [Some(1.0); 2]);
+
+    // It can make no new file, as on a disk without inodes. To catch up after a pause, it needs one.
+    let obstacle = site.dir.data_path("r-3").join("notary/base.new");
+    eventually("an obstacle", || std::fs::create_dir(&obstacle).is_ok());
+    site.signal("r-3", "STOP");
+    (0..20).for_each(|it| site.put("r-0", &format!("originate(10.{it}.0.0/16)")));
+    site.signal("r-3", "CONT");
+    eventually("its word", || site.page("r-3", "/ready").contains("cannot save its votes"));
+    site.put("r-3", "originate(10.0.0.0/8)");
+    eventually("no margin", || site.metric("r-0", "inquest_quorum_margin") == Some(0.0));
+    eventually("a line", || site.printed(&["status"]).contains("WAITING r-3: its notary cannot"));
+
+    std::fs::remove_dir(&obstacle).unwrap();
+    eventually("a margin again", || margins(&site) == [Some(1.0); 2]);
+    site.await_ready("r-3");
+}
+
+#[test]
+fn only_a_feed_that_has_run_can_lag_and_a_restart_does_not_hide_that() {
+    let mut site = Site::new(1);
+    let rules = "\nfeed jobs.\nobserved state(name: text -> word: text) from jobs.";
+    std::fs::write(site.path("feed.rules"), inquest_rules::STANDARD.to_owned() + rules).unwrap();
+    site.start("r-0");
+    site.await_ready("r-0");
+    site.run(&["roster", "rules", "feed.rules"]);
+    site.await_ready("r-0");
+    let lag = |site: &Site| site.metric("r-0", "inquest_feed_lag_seconds");
+    assert_eq!(lag(&site), Some(0.0));
+
+    let socket = std::os::unix::net::UnixStream::connect(site.dir.socket_path("r-0")).unwrap();
+    let lease = serde_json::json!({"feed": "jobs", "since": Time::now().0, "sequence": 1});
+    writeln!(&socket, r#"{{"id": 1, "changes": [], "lease": {lease}}}"#).unwrap();
+    assert!(BufReader::new(&socket).lines().any(|line| line.unwrap().contains("confirmed")));
+    site.kill("r-0");
+    site.start("r-0");
+    eventually("a lag", || lag(&site) > Some(1.0));
 }
 
 #[test]

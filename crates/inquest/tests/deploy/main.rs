@@ -20,6 +20,7 @@ mod replaced;
 mod retirements;
 mod revocations;
 mod roster;
+mod saving;
 mod site;
 mod twins;
 mod upgrades;

@@ -80,3 +80,14 @@ fn a_reader_that_has_gone_causes_no_panic() {
         assert_eq!(command.status().unwrap().code(), Some(code));
     }
 }
+
+#[test]
+fn a_shorter_retention_is_signed_only_with_consent() {
+    let site = Site::running(1);
+    let days = || site.dir.rosters().unwrap().latest().timing.retention_ms / 86_400_000;
+    site.run(&["roster", "retention", "365"]);
+    site.refuse(&["roster", "retention", "3"], "from 365 days to 3");
+    assert_eq!(days(), 365);
+    site.run(&["roster", "retention", "3", "--yes"]);
+    assert_eq!(days(), 3);
+}

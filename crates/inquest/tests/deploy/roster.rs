@@ -150,7 +150,7 @@ fn an_asker_whose_notaries_give_no_seal_asks_other_nodes_for_a_newer_roster() {
     let mut site = Site::new(8);
     let old_roster = fs::read(site.dir.roster_path()).unwrap();
     assert!(!site.dir.rosters().unwrap().duties().is_notary(site.node("r-7")));
-    site.run(&["roster", "retention", "9"]);
+    site.run(&["roster", "retention", "9", "--yes"]);
     site.start("r-7");
     eventually("the node", || site.status("r-7").is_some());
 

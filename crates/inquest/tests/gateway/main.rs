@@ -5,6 +5,7 @@ mod changes;
 mod common;
 mod exports;
 mod http;
+mod proxy;
 mod slow_clients;
 mod typing;
 
@@ -106,6 +107,11 @@ fn a_gateway_answers_its_own_machine_or_whoever_has_the_token() {
     let local = Gateway::start(&cluster, &[]);
     for headers in ["Host: rebound.example", "Host: localhost\r\nSec-Fetch-Site: cross-site"] {
         assert_eq!(local.get_with("/api/status", headers).refusal(), (403, "foreign".into()));
+    }
+
+    for header in ["X-Forwarded-For: 192.0.2.1", "Forwarded: for=192.0.2.1", "Via: 1.1 squid"] {
+        let reply = local.get_with("/api/status", &format!("Host: localhost\r\n{header}"));
+        assert_eq!(reply.refusal(), (403, "foreign".into()));
     }
 
     let token = cluster.file("token", format!("{TOKEN}\n"));

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anstream::eprintln;
 use anyhow::{Context, Result};
+use inquest_net::{PRIVATE, replace_file};
 use inquest_query::Asker;
 use inquest_query::screen::Screen;
 use jiff::tz::TimeZone;
@@ -60,7 +61,7 @@ impl WrongAnswers {
                 (Ok(answer), None) => serde_json::to_string(answer)?,
                 (Err(_), _) => return Ok(()),
             };
-            Ok(fs::write(path.with_extension("json"), file)?)
+            Ok(replace_file(&path.with_extension("json"), file.as_ref(), PRIVATE)?)
         };
         if number < MAX_KEPT
             && let Err(error) = write().context("cannot keep a wrong answer")

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use inquest_net::{read_key, write_key};
+use inquest_roster::SecretKey;
 use rand::Rng;
 
 /// Below every system's ephemeral ports, so that no outgoing connection can take the port of a
@@ -75,6 +77,22 @@ impl Hosts {
             Ok(format!("{host}:{}", port.with_context(|| format!("`{host}` runs out of ports"))?))
         };
         (0..nodes).map(address).collect()
+    }
+
+    /// The secret that gives a cluster on these hosts its keys, from the file beside the list at `path`.
+    /// Where all hosts are this machine, that file is made if need be.
+    pub fn secret(&self, path: &Path) -> Result<SecretKey> {
+        let path = path.with_added_extension("key");
+        if self.0.iter().all(|(host, _)| ip(host).is_some_and(|ip| ip.is_loopback())) {
+            // This fails if the key is there already, as it is for all but the first host.
+            let _ = write_key(&path, &SecretKey::generate());
+        }
+        ensure!(
+            path.exists(),
+            "the machines need a secret; make one with `inquest keygen {}`, and copy it to each",
+            path.display()
+        );
+        Ok(read_key(&path)?)
     }
 
     pub fn contains(&self, host: &str) -> bool {

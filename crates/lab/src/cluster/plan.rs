@@ -5,9 +5,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use inquest_net::{Dir, write_key, write_rosters};
-use inquest_roster::{Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing};
-use rand::Rng;
+use inquest_net::{Dir, PRIVATE, replace_file, write_key, write_rosters};
+use inquest_roster::{
+    Hash, Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing,
+};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,8 @@ pub struct Blueprint {
     /// `None` for `machines` loopback addresses on this one.
     pub hosts: Option<Hosts>,
     pub machines: u8,
+    /// Gives every key, so that machines which share it agree on the roster. None for random keys.
+    pub secret: Option<SecretKey>,
     /// Liars to draw, besides those that the plan names. Any share above 0 gives at least one.
     pub liar_percent: f64,
     pub placement: Placement,
@@ -121,14 +124,13 @@ impl Blueprint {
             timing: Timing::default(),
             hosts: None,
             machines: 1,
+            secret: None,
             liar_percent: 0.0,
             placement: Placement::Random,
         }
     }
 
     /// Fills `dir`. A stopped lab cluster that is there moves to `DIR/previous`.
-    ///
-    /// The machines of one cluster share no files, so there the seed gives every key.
     pub fn write(&self, dir: &Dir) -> Result<()> {
         let Plan { seed, topology, site, .. } = &self.plan;
         let local = || Hosts::local(self.machines, topology.names.len());
@@ -136,9 +138,11 @@ impl Blueprint {
         if let Site::Host(host) = site {
             ensure!(hosts.contains(host), "the hosts file has no `{host}`; check --host");
         }
-        let key = |purpose, index| match site {
-            Site::All => SecretKey::generate(),
-            _ => SecretKey::from_seed(crate::seeded(*seed, purpose, index).random()),
+        let key = |purpose: &str, index: usize| match &self.secret {
+            None => SecretKey::generate(),
+            Some(secret) => SecretKey::from_seed(
+                Hash::of_value("lab key", &(secret.seed(), seed, purpose, index)).0,
+            ),
         };
         let (root, operator) = (key("root key", 0), key("operator key", 0));
         let keys: Vec<_> = (0..topology.names.len()).map(|node| key("node key", node)).collect();
@@ -164,9 +168,7 @@ impl Blueprint {
         plan.liars.extend(self.plan.draw_liars(&rosters, self.liar_percent, self.placement));
 
         make_room(dir)?;
-        fs::write(Plan::path(dir), serde_json::to_vec(&plan)?)?;
-        // Without it, `lab start` could not bring this machine's nodes back after a power cut.
-        fs::File::open(Plan::path(dir))?.sync_all()?;
+        replace_file(&Plan::path(dir), &serde_json::to_vec(&plan)?, PRIVATE)?;
         write_key(&dir.root_key_path(), &root)?;
         write_key(&dir.operator_key_path(), &operator)?;
         for (name, key) in topology.names.iter().zip(&keys) {
@@ -203,6 +205,7 @@ mod tests {
 
     fn written(site: Site, dir: &Dir) -> Result<Rosters> {
         let mut blueprint = Blueprint::standard(Topology::scale_free(5, 3), 3);
+        blueprint.secret = (site != Site::All).then(|| SecretKey::from_seed([1; 32]));
         (blueprint.plan.site, blueprint.hosts) = (site, Some(Hosts::parse("alpha\nbeta")?));
         blueprint.write(dir)?;
         Ok(dir.rosters()?)

@@ -271,7 +271,7 @@ impl World {
             Output::Sealing(sealing) => {
                 host.process.iter_mut().for_each(|process| process.sealing = sealing.clone())
             }
-            Output::Notes(_) | Output::Replays(_) | Output::Seen(_) => {}
+            Output::Notes(_) | Output::Replays(_) | Output::Seen(_) | Output::CannotSaveVotes => {}
             Output::Refilling(logs) => {
                 host.process.iter_mut().for_each(|process| process.refilling = Some(logs.clone()))
             }

@@ -16,6 +16,8 @@ use crate::subscription::Part;
 use crate::{App, Applied, Author, Changed};
 
 const PROTOCOL: u32 = 1;
+/// Goes before an operator's name in a note, since the socket does not know who writes to it.
+const UNPROVEN: &str = "(socket)";
 /// An error quotes the line, and may wait long for the application to read it.
 const MAX_ERROR_BYTES: usize = 2_048;
 const ABANDONED: &str = "the state was read too slowly while other watchers waited for its memory; \
@@ -139,6 +141,9 @@ impl Incoming {
             Outgoing::error(id, &error.to_string())
         })?;
         let Line { id, mut who, why, urgent, seen, found, cites, lease, .. } = line;
+        if names_an_operator(if who.is_empty() { &why } else { &who }, cluster) {
+            who = format!("{UNPROVEN} {who}").trim_end().into();
+        }
         let sight = Sight { seen, found, cites, lease };
         let parsed = match (id, line.changes, line.watch) {
             (Some(id), Some(edits), None) => changes(&edits, cluster).and_then(|mut changes| {
@@ -151,6 +156,14 @@ impl Incoming {
         };
         parsed.map_err(|message| Outgoing::error(id, &message))
     }
+}
+
+/// Whether a note that begins with `text` would read like that of a write with an operator's key.
+fn names_an_operator(text: &str, cluster: &Cluster) -> bool {
+    let mut words = text.split(|c: char| !c.is_ascii_alphanumeric() && !"-_.".contains(c));
+    words.find(|word| !word.is_empty()).is_some_and(|first| {
+        cluster.roster().operators.iter().any(|it| it.name.eq_ignore_ascii_case(first))
+    })
 }
 
 impl Outgoing {

@@ -21,6 +21,8 @@ const JOURNAL_FILE: &str = "votes";
 /// A notary without a seal says this soon, and then this often, for whom it waits.
 const COMPLAIN_MS: [u64; 2] = [5_000, 60_000];
 const MAX_POLL_MS: u64 = 50;
+/// A notary whose write takes this long is of no use to a quorum.
+const STUCK_MS: u64 = 10_000;
 
 pub(super) struct NotaryMachine {
     credentials: Credentials,
@@ -128,6 +130,9 @@ impl NotaryMachine {
             Input::Timer => {
                 running.notary.tick(now, &mut said);
                 while running.advance_write(now, self.aside, self.boot, &mut said)? {}
+                let stuck =
+                    running.writing.iter().filter(|it| now.steady.ms_since(it.since) > STUCK_MS);
+                out.extend(stuck.map(|_| Output::CannotSaveVotes));
             }
             _ => {}
         }
@@ -256,6 +261,7 @@ impl Files {
 impl Machine for NotaryMachine {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         if let Err(error) = self.try_handle(now, input, out) {
+            out.push(Output::CannotSaveVotes);
             if !std::mem::replace(&mut self.failing, true) {
                 tracing::error!(%error, "the notary cannot save its votes, and stops voting until it can");
             }
