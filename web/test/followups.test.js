@@ -86,12 +86,15 @@ test("a history offers its explanation, and an earlier burst is a link", async (
 
 test("an untested cause is marked wherever it is shown, and the verdict is not green", async () => {
   const view = { verb: "why", node: "r-3", tuple: "route(10.2.0.0/16)", last: "true" };
+  let tested = true;
+  await doctor((reply, answer) => {
+    for (const vertex of answer.vertices) if ("tested" in vertex) vertex.tested = tested;
+    const line = { label: "UNTESTED", text: "1 of 1 causes", vertex: null, folded: false };
+    reply.lines = [reply.lines[0], { ...line, label: "TRUST" }, ...(tested ? [] : [line])];
+  });
   await open(url, view);
   assert.doesNotMatch(await text("#verdict.verified"), /untested/i);
-  await doctor((reply, answer) => {
-    for (const vertex of answer.vertices) if (vertex.tested) vertex.tested = false;
-    reply.lines.push({ label: "UNTESTED", text: "1 of 1 causes", vertex: null, folded: false });
-  });
+  tested = false;
   await open(url, view);
   assert.match(await text("#verdict.unverified"), /1 untested/);
   await page.locator("#path .row", { hasText: "untested" }).click();
