@@ -2,6 +2,7 @@
 
 mod false_notes;
 mod garbled;
+mod ignored_inputs;
 mod scale;
 
 use std::sync::Arc;

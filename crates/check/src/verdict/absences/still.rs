@@ -172,7 +172,7 @@ impl<'w> Graph<'w> {
         stands.then(|| self.still_vertex(at, node, keys))
     }
 
-    pub(super) fn holding(
+    pub(in crate::verdict) fn holding(
         &mut self,
         node: NodeId,
         keys: &Pattern,

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use super::Break;
 use crate::queries::{Course, Finding, Period, QUIET_MS, TrailFinding};
 use crate::rule::UNCHANGED_MS;
-use crate::verdict::graph::Graph;
+use crate::verdict::graph::{Graph, Id, Trust};
 use crate::{Task, TrailQuery};
 
 /// The most lookups and tuples that all searches of one question read.
@@ -39,16 +39,27 @@ pub(super) struct Searches {
     paid: HashSet<(NodeId, Pattern, Period)>,
 }
 
+#[derive(Clone)]
 struct Search {
     at: Break,
+    /// The tuples that the liar kept, if its lie is that it took no step.
+    kept: Option<Vec<Tuple>>,
     /// Whether a shorter search has found news.
     has_lead: bool,
 }
 
 impl Searches {
     pub fn add(&mut self, at: Break) {
+        self.begin(at, None);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.false_steps == 0
+    }
+
+    fn begin(&mut self, at: Break, kept: Option<Vec<Tuple>>) {
         self.false_steps += 1;
-        self.due[0].push(Search { at, has_lead: false });
+        self.due[0].push(Search { at, kept, has_lead: false });
     }
 
     fn spend(&mut self, read: usize) -> Result<(), Unfinished> {
@@ -83,6 +94,23 @@ struct Lawful<'g, 'w> {
 }
 
 impl<'w> Graph<'w> {
+    /// Adds a search for each tuple that a liar should have let go, in a `why-not --gone`.
+    pub(super) fn add_kept(&mut self, searches: &mut Searches) {
+        for at in (0..self.vertices.len()).take_while(|_| !self.cluster.may_lack_pages(6)) {
+            let vertex = &self.vertices[at];
+            let (&Id::Still(node, ref keys), Trust::Faulty(_)) = (&vertex.id, &*vertex.trust) else {
+                continue;
+            };
+            let (key, time) = (keys.keys_only(), self.question.scope.to);
+            let Some(holding) = self.holding(node, &key, Some(at)) else { continue };
+            let kept = holding.held.iter().filter_map(|it| Some(it.entry.event()?.tuple.clone()));
+            let (dates, all_since, record, named, transit_ms) = Default::default();
+            let at =
+                Break { node, key, time, dates, all_since, record, named, transit_ms, shown: at, under: at };
+            searches.begin(at, Some(kept.collect()));
+        }
+    }
+
     /// Runs the shallowest searches that are due. Gives their false steps, each with its news.
     pub(super) fn search_owed_news(&mut self, searches: &mut Searches) -> Vec<(Break, Vec<Place>)> {
         let depth = searches.due.iter().position(|due| !due.is_empty());
@@ -111,7 +139,7 @@ impl<'w> Graph<'w> {
             return None;
         };
         let program = self.program_at(at.node, *time, under)?;
-        let had = self.replaced_at(at)?;
+        let had = search.kept.clone().or_else(|| self.replaced_at(at))?;
         let since = time.minus_ms(DEPTHS_MS[depth]).max(scope.cutoff()).min(*time);
         let until = time.plus_ms(at.transit_ms).min(scope.to).max(*time);
         let mut lawful = Lawful {
@@ -135,7 +163,7 @@ impl<'w> Graph<'w> {
         }
         match found {
             Ok(false) if since > scope.cutoff() => {
-                let deeper = Search { at: at.clone(), has_lead: !changes.is_empty() };
+                let deeper = Search { has_lead: !changes.is_empty(), ..search.clone() };
                 searches.due[depth + 1].push(deeper);
             }
             Ok(_) => {}
