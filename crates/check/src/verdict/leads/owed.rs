@@ -15,7 +15,7 @@ use super::Break;
 use crate::queries::{Course, Finding, Period, QUIET_MS, TrailFinding};
 use crate::rule::UNCHANGED_MS;
 use crate::verdict::graph::{Graph, Id, Trust};
-use crate::{Task, TrailQuery};
+use crate::{Subject, Task, TrailQuery};
 
 /// The most lookups and tuples that all searches of one question read.
 const MAX_READ: usize = 400_000;
@@ -96,17 +96,33 @@ struct Lawful<'g, 'w> {
 impl<'w> Graph<'w> {
     /// Adds a search for each tuple that a liar should have let go, in a `why-not --gone`.
     pub(super) fn add_kept(&mut self, searches: &mut Searches) {
-        for at in (0..self.vertices.len()).take_while(|_| !self.cluster.may_lack_pages(6)) {
+        if !matches!(self.question.subject, Subject::WhyStill { .. })
+            || self.cluster.may_lack_pages(6)
+        {
+            return;
+        }
+        for at in 0..self.vertices.len() {
             let vertex = &self.vertices[at];
-            let (&Id::Still(node, ref keys), Trust::Faulty(_)) = (&vertex.id, &*vertex.trust) else {
+            let (&Id::Still(node, ref keys), Trust::Faulty(_)) = (&vertex.id, &*vertex.trust)
+            else {
                 continue;
             };
             let (key, time) = (keys.keys_only(), self.question.scope.to);
             let Some(holding) = self.holding(node, &key, Some(at)) else { continue };
             let kept = holding.held.iter().filter_map(|it| Some(it.entry.event()?.tuple.clone()));
             let (dates, all_since, record, named, transit_ms) = Default::default();
-            let at =
-                Break { node, key, time, dates, all_since, record, named, transit_ms, shown: at, under: at };
+            let at = Break {
+                node,
+                key,
+                time,
+                dates,
+                all_since,
+                record,
+                named,
+                transit_ms,
+                shown: at,
+                under: at,
+            };
             searches.begin(at, Some(kept.collect()));
         }
     }

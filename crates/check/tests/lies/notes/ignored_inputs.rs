@@ -2,6 +2,7 @@
 //!
 //! Each story is played again without each of its changes, with the liar behaving as it did.
 
+use inquest_check::answer::Vertex;
 use inquest_check::notes::Note;
 use inquest_check::{Answer, Subject};
 use inquest_log::Entry;
@@ -19,7 +20,8 @@ const ASKED: usize = 0;
 
 #[test]
 fn a_liars_notes_hide_no_cause_that_the_logs_show() {
-    assert_eq!((0..40).flat_map(mistakes).join("\n"), "");
+    let once_wrong = [1077, 1081, 1140, 1191, 1279, 1339, 1469, 1603, 1815];
+    assert_eq!((0..40).chain(once_wrong).flat_map(mistakes).join("\n"), "");
 }
 
 #[test]
@@ -102,7 +104,10 @@ fn mistakes(seed: u64) -> Vec<String> {
         for cause in needed.iter().filter(|it| !shows(&answer, it)) {
             report(format!("{cause} is left out, with {} faults", answer.faults.len()));
         }
-        if !answer.names_a_liar() && story.lie_gave(&stage, &after) {
+        let is_its_filter =
+            |it: &Vertex| it.node == format!("r-{}", story.liar) && it.tuple.starts_with("deny");
+        let shows_its_part = answer.names_a_liar() || answer.vertices.iter().any(is_its_filter);
+        if !shows_its_part && story.lie_gave(&stage, &after) {
             report("the liar is not named".to_owned());
         }
     }
@@ -137,7 +142,8 @@ impl Story {
         let ends = tree.into_iter().chain(others.into_iter().take(3)).unique();
         let links = ends.map(|(one, other)| (one, other, rng.random_range(1..10))).collect_vec();
         let liar = rng.random_range(1..ROUTERS);
-        let origins = [(); 2].map(|()| rng.random_range(1..ROUTERS)).into_iter().unique().collect_vec();
+        let origins =
+            [(); 2].map(|()| rng.random_range(1..ROUTERS)).into_iter().unique().collect_vec();
         let both_ways = links.iter().flat_map(|&(one, other, _)| [(one, other), (other, one)]);
         let (own, others): (Vec<_>, Vec<_>) = both_ways.partition(|it| it.0 == liar);
         let peer = own.choose(rng).unwrap().1;
@@ -180,7 +186,8 @@ impl Story {
     fn change(&self, stage: &mut Stage, left_out: Option<usize>) -> Vec<String> {
         let changes = self.changes.iter().enumerate().filter(|it| Some(it.0) != left_out);
         let write = |(_, (node, text, present)): (_, &Write)| {
-            let position = if *present { stage.put(*node, text) } else { stage.retract(*node, text) };
+            let position =
+                if *present { stage.put(*node, text) } else { stage.retract(*node, text) };
             stage.wait(1);
             format!("r-{node}@{position}")
         };
@@ -225,7 +232,8 @@ impl Story {
     }
 }
 
-fn ignore(stage: &mut Stage, node: usize, text: &str, present: bool) {
+/// Logs an input or its drop, which the notes then have too, and goes on as if it had not.
+pub fn ignore(stage: &mut Stage, node: usize, text: &str, present: bool) {
     let tuple = if present { stage.tuple(text) } else { stage.tuple(text).key_only() };
     let event = Event { tuple, present, cause: Cause::Input };
     stage.log(node, Entry::Event { event, note: None });

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use inquest_roster::NodeId;
-use inquest_rules::{Pattern, Tuple};
+use inquest_rules::{Pattern, Pin, Tuple};
 use itertools::Itertools;
 
 use super::Trial;
@@ -28,6 +28,32 @@ pub(in crate::verdict::differences) struct Suspects {
 }
 
 impl Trial<'_> {
+    /// What some nodes believe in the model when the period begins.
+    pub fn first_beliefs(&mut self, nodes: &[NodeId]) -> Result<Vec<(NodeId, Tuple)>, Unfit> {
+        self.trials.without(&self.those(|_| true), |model, _| {
+            let all = nodes.iter().cartesian_product(model.slice().messages()).collect_vec();
+            let held = all
+                .iter()
+                .flat_map(|(node, keys)| model.select(**node, keys).map(|it| (**node, it.clone())));
+            held.collect()
+        })
+    }
+
+    /// Those of some beliefs with which the key would have another value, had they lasted.
+    pub fn would_win(
+        &mut self,
+        beliefs: Vec<(NodeId, Tuple)>,
+    ) -> Result<Vec<(NodeId, Tuple)>, Unfit> {
+        let mut winners = Vec::new();
+        for (node, belief) in beliefs {
+            let pin = Edit::Pin(belief.key_only(), Some(Pin::Always(Some(belief.clone()))));
+            if self.outcome(&self.trials.none(), &[(node, pin)])? != self.change.after {
+                winners.push((node, belief));
+            }
+        }
+        Ok(winners)
+    }
+
     /// Those around each lasting change that is not among the `causes`. Links change all the time, so around a
     /// change of one only those count whose cost decides, or that disagree with a peer about their link. Anywhere
     /// else, a node counts if it notes a filter that is no cause, or another value for a link than its peer.

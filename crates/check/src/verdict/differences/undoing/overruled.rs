@@ -1,0 +1,111 @@
+//! Where the logs on a trail overrule the fleet's notes.
+//!
+//! A liar can note an input and then ignore it, so that correct nodes believe other things than the model
+//! does. The beliefs of the nodes on the trail are therefore read at both ends of the period.
+//!
+//! | a belief that the model lacks at the start         | what is done                                      |
+//! |----------------------------------------------------|---------------------------------------------------|
+//! | is the same at the end                             | Trials take it as the log has it.                 |
+//! | has ended, and would have won                      | No trial can show why, so its trail is followed.  |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use inquest_roster::NodeId;
+use inquest_rules::{Pattern, Tuple};
+use itertools::Itertools;
+
+use super::Undoing;
+use crate::verdict::differences::past::{Past, Unfit};
+use crate::verdict::differences::round::Round;
+use crate::verdict::differences::search::Place;
+use crate::verdict::differences::trials::End;
+use crate::verdict::graph::Graph;
+
+/// Beyond so many nodes, only the notes are used.
+const MAX_NODES: usize = 64;
+
+/// What some nodes have logged.
+#[derive(Default)]
+pub(super) struct Believed {
+    nodes: Vec<NodeId>,
+    /// By node and key, at both ends of the period.
+    beliefs: BTreeMap<(NodeId, Tuple), [Option<Tuple>; 2]>,
+}
+
+impl<'w> Undoing<'w> {
+    /// Asks for the beliefs of the nodes that the answer shows, those on the last change's trails first.
+    pub(super) fn believed(&self, graph: &mut Graph<'w>, past: &mut Past<'w>) -> Believed {
+        // The logs are not searched for the end of each offer in a hunt.
+        if self.change.before == self.change.after
+            || !self.change.is_in_loop
+            || graph.ends_in_a_hunt()
+            || graph.cluster.may_lack_pages(6)
+        {
+            return Believed::default();
+        }
+        let shown =
+            graph.trails_of(self.under).into_iter().chain(0..graph.trails.digested.unwrap_or(0));
+        let nodes = shown.map(|at| graph.vertices[at].id.node()).unique().take(MAX_NODES).collect();
+        let mut believed = Believed { nodes, ..Believed::default() };
+        believed.nodes.retain(|&node| {
+            let Ok(ends) = past.beliefs_at_ends(graph, node) else { return false };
+            for (end, beliefs) in ends.into_iter().enumerate() {
+                for belief in beliefs {
+                    let both = believed.beliefs.entry((node, belief.key_only())).or_default();
+                    both[end] = Some(belief.clone());
+                }
+            }
+            true
+        });
+        believed
+    }
+
+    /// The first trials on the notes, with the lasting beliefs as the logs have them. Also gives the records
+    /// that ended the other beliefs which they lack, if those would have won.
+    pub(super) fn first_round(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &mut Past<'w>,
+        believed: Believed,
+    ) -> Result<(Round<'w>, Vec<Place>), Unfit> {
+        let Believed { nodes, beliefs } = believed;
+        let mut round = self.round(graph, past, End::Last)?;
+        if nodes.is_empty() {
+            return Ok((round, Vec::new()));
+        }
+        let modelled =
+            round.step(("first", nodes.clone()), move |it, _| it.first_beliefs(&nodes))?;
+        let modelled = BTreeSet::from_iter(modelled);
+        let (mut is_pinned, mut ended) = (false, Vec::new());
+        for ((node, key), [first, last]) in beliefs {
+            if first.clone().is_none_or(|it| modelled.contains(&(node, it))) {
+                continue;
+            } else if first == last {
+                is_pinned |= past.hear(graph, node, &key);
+            } else {
+                ended.extend(first.map(|it| (node, it)));
+            }
+        }
+        if is_pinned || !graph.wanted.is_empty() {
+            round = self.round(graph, past, End::Last)?;
+        }
+        if !ended.is_empty() {
+            ended = round.step(("would win", ended.clone()), move |it, _| it.would_win(ended))?;
+        }
+        let ends =
+            ended.iter().filter_map(|(node, it)| Some((*node, past.end_of(graph, *node, it)?)));
+        Ok((round, ends.collect()))
+    }
+
+    /// Holds a sender's log against its rules, where that lacks the send which the trials expect.
+    pub(super) fn check_unsent(
+        &self,
+        graph: &mut Graph<'w>,
+        past: &Past,
+        sender: NodeId,
+        send: &Pattern,
+    ) {
+        let until = past.period.until;
+        graph.since_checker(6, |it| it.verify_span(sender, send, until, until, Some(self.under)));
+    }
+}
