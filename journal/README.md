@@ -12,6 +12,8 @@ A patch beside an entry has the code that it discusses.
 - [A judge for causes under random rules](judge-of-random-rules.md)
 - [The last finds of the judge of random rules](last-finds-of-the-judge.md)
 - [Whole kinds of wrong causes](whole-kinds-of-wrong-causes.md)
+- [The logs overrule the notes](logs-overrule-the-notes.md)
+- [Older saved answers keep their own excuses](no-general-excuse-for-older-proofs.md)
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)
 - [Copies in a fleet that names no racks](assumed-racks.md)

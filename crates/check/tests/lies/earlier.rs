@@ -42,15 +42,15 @@ fn known_issue_a_lie_at_the_start_of_a_long_burst_names_its_liar() {
 }
 
 #[test]
-#[should_panic(expected = "the lost routes are left out")]
-fn known_issue_what_an_earlier_false_withdrawal_keeps_away_is_tainted() {
+fn effects_say_that_a_lie_is_older_than_their_window() {
     let (mut stage, before) = after_a_false_withdrawal();
     let after = stage.now;
     stage.wait(7);
-    let [wide, narrow] = [before, after].map(|from| {
-        let effects = Subject::Effects { node: id(2), pattern: None };
-        since(&stage, effects, from).tainted.unwrap_or_default()
-    });
-    assert!(wide.iter().any(|it| it.starts_with("r-4@")));
-    assert_eq!(narrow, wide, "the lost routes are left out");
+    let [wide, narrow] = [before.minus_ms(1), after]
+        .map(|from| since(&stage, Subject::Effects { node: id(2), pattern: None }, from));
+    assert!(
+        wide.tainted.iter().flatten().any(|it| it.starts_with("r-4@")) && wide.limits.is_empty()
+    );
+    assert!(narrow.names_a_liar());
+    assert!(matches!(&narrow.limits[..], [it] if it.ends_with("give an earlier --from")));
 }

@@ -1,0 +1,41 @@
+# The logs overrule the notes
+
+## The problem
+
+Trials of `why` run the rules on the fleet's noted inputs. False notes were caught by comparing them with their node's records.
+A liar writes both, so it can log an input and then ignore it. Eight such stories were staged, and seven missed a cause with no gap.
+
+In six of the eight, no route ever passed the liar. Its log is then, byte for byte, that of a correct node which obeys the input, and the answer
+is right for that node. The other two are real misses: correct nodes had logged the route.
+
+To see the whole kind, `lies/notes/ignored_inputs.rs` plays random stories: seven routers, one liar that ignores an input, suppresses a send or
+leaves a filter out of its notes, and up to four honest changes. It plays each again without each change. A change must be a cause or a lead if
+the value differs without it, unless that value would take a message that the liar never really sent. The liar must be named if the value is not
+the one that its notes give.
+
+## What was tried
+
+Mistakes in the 900 stories from seed 1000. Each row includes those above it, except where it says otherwise.
+
+| change | liar not named | cause left out |
+|---|---|---|
+| Release 0.5.0 | 90 | 17 |
+| Where only the model has a send, replay its sender's log and check its notes. The judge also came to accept a `why-not` that shows the liar's filter, which removed 16 of the 90. | 0 | |
+| With it: if a lost belief that the model lacks would have won, run the search through the logs. **Dropped.** | 0 | 16 |
+| With both: pin each lasting belief of a trail's node, present or absent. **Dropped.** | about 45 | under 10 |
+| In place of those two: pin the lasting beliefs that are present, and follow the trail of each lost one that would have won | 1 | 6 |
+| Take the beliefs of every node in the answer, and read the logs behind a pinned belief | 1 | 3 |
+
+The search through the logs failed because it follows only the offer that the old value came over. It does not see a backup that a node upstream lost
+earlier, and the search for leads stopped as soon as the model was content.
+
+Pinning absent beliefs made the model agree with the logs at once. So nobody looked upstream for the node that had kept the message back.
+
+One miss had nothing to do with notes. Once the asked node's belief was pinned, the trials agreed with the trail, and no log behind that belief was read.
+
+## What it costs
+
+Two lookups of one instant at each node in the answer, in the wave that fetches the notes. More is read only where a belief is off the model.
+Hunts are left alone: their trails pass many liars, and their leads come from the trials.
+
+The three causes that are still left out are behind a liar that the answer names. They are in [open bugs](open-bugs.md).
