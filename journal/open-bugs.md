@@ -10,7 +10,6 @@
 |---|---|
 | sequence `1 restore-all:2 add:0 backup:0 restore-most:9 recover-forgetting:2` | A silent loss, whose first restore looks like a power cut. |
 | sequences `810655 retire:2 retire:0 restore-behind:2 rotate:1`, `721997 accept-loss:0 kill:0 damage:0 retire:0 restore-behind:2`, `9201617 retire:4 rotate:5 restore-leaving-it-down:1 rotate:1` | A write needs `--trust-tail`. |
-| sequences `700226 restore-behind:8 spare:1 backup-one:0 quarantine:0 wipe-keepers:9`, 704467 | A late keeper's writes below an accepted hole do not return. |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 20000000202, 20000000470, 20000000484, 20000002742, 20000010294, 20047000104, 31000001844, 31000001886 | `recover` doubts a sound log. `doubts_sweep` found 17 in the 2,000 seeds from 20000000000, and 8 in those from 20000010000. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
@@ -36,7 +35,6 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 
 | bug | likely cause |
 |---|---|
-| `accept-loss` drops a readable write, after one bit is flipped in a block's last page in all four copies. | `Remnants::read` takes only whole blocks. |
 | `doubt` rules are ignored for grounds, blockers and citations. | `search` in `observed/reading.rs` never calls `doubt`. |
 | A clock's tick takes the blame. | In `candidates`, any change of a ground competes by time. |
 | A cause that is reported 50 ms late, or in a feed's downtime, is missed. | `cited` looks no further than the citer's time, and heeds only gaps with `retry`. |

@@ -65,7 +65,7 @@ async fn accept_keeping_the_past(
     (node, name): (NodeId, &str),
 ) -> anyhow::Result<String> {
     let tell = async || tell_node(args, asker, node, name).await;
-    let kept = accept_lost_end(dir, asker.client(), (node, name), args.trust_former_keys).await?;
+    let kept = accept_lost_end(dir, asker, (node, name), args.trust_former_keys).await?;
     let Some(time) = kept else { return tell().await };
     anyhow::ensure!(
         goes_on(asker.client(), node, async || tell().await.is_ok()).await,

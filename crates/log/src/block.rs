@@ -111,6 +111,30 @@ impl Opened<'_> {
         self.buckets(|_| {})
     }
 
+    /// The records that can be read although other pages of the block are damaged or missing, in order.
+    pub fn sound_records(&self) -> Vec<Record> {
+        self.sound(Part::Records)
+    }
+
+    /// The same for the copies in its snapshot.
+    pub fn sound_copies(&self) -> Vec<Record> {
+        self.sound(Part::Copies)
+    }
+
+    fn sound(&self, part: Part) -> Vec<Record> {
+        let (mut sound, Some(tree)) = (Vec::new(), self.located.tree(part, self.pages)) else {
+            return Vec::new();
+        };
+        tree.sound_leaves(&mut |leaf| {
+            let mut records = Vec::new();
+            let extent = leaf.page.stream(tree.kind, &mut records);
+            if extent.and_then(|extent| tree.check(&leaf, &extent)).is_ok() {
+                sound.append(&mut records);
+            }
+        });
+        sound
+    }
+
     /// Shows each leaf of the directory's table, once it is checked.
     pub(crate) fn buckets(&self, mut each: impl FnMut(&[Bucket])) -> Read<()> {
         self.leaves(Part::Directory, |tree, leaf| tree.buckets(leaf).map(&mut each))

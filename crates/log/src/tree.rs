@@ -202,6 +202,18 @@ impl Tree<'_> {
         Ok(())
     }
 
+    /// Visits, in order, each leaf to which the way is sound.
+    pub fn sound_leaves(&self, visit: &mut dyn FnMut(Leaf)) {
+        self.top().into_iter().for_each(|top| self.sound_leaves_under(top, self.top.height, visit));
+    }
+
+    fn sound_leaves_under(&self, at: Node, height: u8, visit: &mut dyn FnMut(Leaf)) {
+        let Some(lower) = height.checked_sub(1) else { return visit(at.into_leaf()) };
+        let Ok(branch) = at.branch() else { return };
+        let children = (0..branch.len()).flat_map(|index| self.child(&at, branch, index));
+        children.for_each(|child| self.sound_leaves_under(child, lower, visit));
+    }
+
     fn top(&self) -> Read<Node<'static>> {
         require(self.top.height <= MAX_HEIGHT, "a tree is too tall")?;
         let page = fetch(self.pages, &self.top.link.within(self.block))?;

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use inquest_roster::COPIES;
+use inquest_store::{Folder, Shelf, SignedBlock};
 use serde_json::Value;
 
 use crate::founding::{back_up, lose_disk};
@@ -39,6 +40,32 @@ fn a_log_that_has_lost_its_end_and_an_earlier_block_keeps_the_rest() {
     file.write_all_at(&[0; 8], 8 * later_block).unwrap();
     keepers(&site).iter().for_each(|name| site.start(name));
     accept_and_find_the_write(&site, &at);
+}
+
+#[test]
+fn a_write_on_a_sound_page_of_the_last_sealed_block_is_kept() {
+    let mut site = Site::running(13);
+    let keepers = keepers(&site);
+    site.put(OWNER, WRITE);
+    keepers.iter().for_each(|name| site.kill(name));
+    for name in &keepers {
+        let store = Shelf::open(&Folder::open(site.path(&format!("nodes/{name}"))).unwrap());
+        let store = store.unwrap().log(site.node(OWNER)).unwrap();
+        let blocks = (0..).map_while(|number| store.block(number));
+        let has_the_write = |block: &SignedBlock| block.head().events > 0;
+        let last_pages = blocks.filter(has_the_write).filter_map(|mut block| block.pages.pop());
+        let path = site.path(&format!("nodes/{name}/logs/1/00000000.blocks"));
+        let mut content = fs::read(&path).unwrap();
+        for page in last_pages {
+            let place = content.windows(page.bytes.len()).rposition(|it| *it == page.bytes[..]);
+            content[place.unwrap()] ^= 1;
+        }
+        fs::write(path, content).unwrap();
+    }
+    keepers.iter().for_each(|name| site.start(name));
+    eventually("a wait", || site.page(OWNER, "/ready").contains("its whole log"));
+    site.run(&ACCEPT);
+    site.await_holding(OWNER, WRITE, true);
 }
 
 #[test]

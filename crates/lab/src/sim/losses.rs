@@ -15,6 +15,7 @@ mod left_branches;
 mod mixes;
 mod notaries;
 mod operator;
+mod pages;
 mod readmission;
 mod rebuilt;
 mod remnants;

@@ -22,6 +22,8 @@ pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, 
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
 pub(crate) use wholeness::Hole;
+pub(crate) use wholeness::first_hidden;
 pub use wholeness::{Wholeness, owed_losses};
+pub(crate) use witness::loose_pages::PageSearch;
 pub(crate) use witness::{HeldRow, LastRow};
 pub use witness::{Keeping, WHOLE_MS, Witness, WitnessOutput};

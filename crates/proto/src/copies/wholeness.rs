@@ -206,7 +206,7 @@ fn retained_among(
 }
 
 /// The first of the blocks to which the only way leads through the page that is `unread`.
-pub(super) fn first_hidden(unread: Unread) -> u64 {
+pub(crate) fn first_hidden(unread: Unread) -> u64 {
     let (Unread::Missing(page) | Unread::Wrong(page)) = unread else { return 0 };
     // Page 0 is a root, and page `1 + level` is over `2^level` blocks.
     let blocks = page.id.index.checked_sub(1).and_then(|level| 1u64.checked_shl(level));

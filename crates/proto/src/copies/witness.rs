@@ -12,7 +12,7 @@ mod held_row;
 mod intake;
 mod last_row;
 mod left_branch;
-mod loose_pages;
+pub(super) mod loose_pages;
 mod orphan;
 mod rebuilds;
 mod refill;

@@ -1,6 +1,7 @@
 //! Reads one abandoned branch from its keeper, newest block first, back to where it left the log.
 //!
-//! A hole in the keeper's copy costs only its own writes. Not even those are lost if they stand in a snapshot above it.
+//! A hole in the keeper's copy costs only its own writes. Not even those are lost if they stand in a snapshot above it, or
+//! if the node's own store has their pages.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
@@ -11,6 +12,7 @@ use inquest_roster::{Hash, Incarnation, NodeId, Position, Rosters, Signed, Stand
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
+use super::damaged::{sound_writes, was_dropped};
 use super::order::{Lineages, last_heads};
 use super::remnants::standing_in;
 use super::stranded::{Kind, LastWrites, Stranded, writes_in};
@@ -35,6 +37,10 @@ pub(super) struct Branch {
     pub fork: Option<Head>,
     /// Whether it is the whole log before an accepted loss.
     pub is_lost_log: bool,
+    /// Whether that is read from the node's own store, whose holes the loss has covered.
+    pub is_regathered: bool,
+    /// Where the first hole ends that has been passed.
+    pub hole_end: Option<Position>,
     /// The earliest block with a snapshot that has been read since the last hole.
     snapshot: Option<SignedBlock>,
     /// The last block that was read, and its writes. They wait until the one before it shows who took them.
@@ -114,6 +120,8 @@ impl Branch {
             is_linked,
             fork: None,
             is_lost_log: false,
+            is_regathered: false,
+            hole_end: None,
             snapshot: None,
             lowest: None,
             bridge: None,
@@ -131,6 +139,10 @@ impl Branch {
     /// `end` is the head that the block of an accepted loss follows.
     pub fn of_lost_log(end: Head, now: Time) -> Self {
         Self { is_lost_log: true, ..Self::new(end, true, now) }
+    }
+
+    pub fn regathered(end: Head, now: Time) -> Self {
+        Self { is_regathered: true, ..Self::of_lost_log(end, now) }
     }
 
     /// Finds the fork, and notes which incarnations have gone on from which.
@@ -187,11 +199,11 @@ impl Branch {
 
     /// The part that there was no room for.
     pub fn rest(self, now: Time) -> Option<Self> {
-        let Self { is_lost_log, snapshot, bridge, incarnations, end, .. } = self;
         // The drops are given with the first part.
-        let bridge = bridge.map(|it| Bridge { keys: None, ..it });
-        let rest = Self::new(self.wanted, self.is_linked, now);
-        self.is_full.then_some(Self { is_lost_log, snapshot, bridge, incarnations, end, ..rest })
+        let bridge = self.bridge.map(|it| Bridge { keys: None, ..it });
+        let (roots, writes, lowest) = Default::default();
+        let rest = Self { bridge, roots, writes, lowest, is_full: false, next_ask: now, ..self };
+        self.is_full.then_some(rest)
     }
 
     /// The latest first. `given` are the inputs and choices that the node has now.
@@ -210,6 +222,9 @@ impl Branch {
         let mut writes = std::mem::take(&mut self.writes).in_order();
         writes
             .retain(|it| self.is_lost_log || it.kind == Kind::Absent || it.position >= shared.end);
+        let pages = own.store.in_passing();
+        let log = Log::new(&self.end, &pages);
+        writes.retain(|it| !(Some(it.position) < self.hole_end && was_dropped(it, &log)));
         writes.reverse();
         writes
     }
@@ -248,9 +263,7 @@ impl Branch {
             self.place_lowest(Some(&block.label.head), own);
             writes.retain(|write| !(write.present && self.bridge.is_some()));
             self.roots.push(block.head().root);
-            if self.incarnations.last() != Some(&block.label.head.incarnation) {
-                self.incarnations.push(block.label.head.incarnation);
-            }
+            self.note_incarnation(block.label.head.incarnation);
             self.wanted = block.label.previous;
             if info.as_ref().is_some_and(|it| it.has_snapshot) {
                 self.snapshot = Some(block.clone());
@@ -281,18 +294,46 @@ impl Branch {
     /// A keeper that lacks the wanted block has `shown` the last one that it has before it.
     fn cross_hole(&mut self, shown: &[SignedBlock], own: &Own) {
         self.take_snapshot(own);
+        self.hole_end.get_or_insert(self.wanted.end);
         let is_next = |block: &&SignedBlock| {
             let head = block.head();
             head.blocks < self.wanted.blocks
                 && head.closed <= self.wanted.closed
                 && (leads_to(head, &self.end, &block.page_set())
                     || is_genuine(own.rosters, own.store.owner(), &block.label.head))
-                && is_abandoned(own.store, head) == Some(true)
+                && (self.is_regathered || is_abandoned(own.store, head) == Some(true))
         };
         // Another keeper may have given the hole's writes when the loss was accepted.
-        match shown.iter().take(2).rfind(is_next).filter(|_| !self.is_lost_log) {
-            Some(next) => (self.wanted, self.is_linked) = (*next.head(), true),
+        let may_cross = self.is_regathered || !self.is_lost_log;
+        let next = shown.iter().take(2).rfind(is_next).filter(|_| may_cross).map(|it| *it.head());
+        if may_cross {
+            // Blocks further down in a hole may be the log's own.
+            let unshared =
+                if self.is_regathered { 0 } else { self.wanted.blocks.saturating_sub(1) };
+            self.take_sound_pages(next.map_or(unshared, |it| it.blocks), own);
+        }
+        match next {
+            Some(next) => (self.wanted, self.is_linked) = (next, true),
             None => self.is_broken = true,
+        }
+    }
+
+    /// Of the blocks from `first` up to the wanted one.
+    fn take_sound_pages(&mut self, first: u64, own: &Own) {
+        let (heads, blocks) = ([self.end, self.wanted], first..self.wanted.blocks);
+        for (block, mut writes) in sound_writes(&own.store.in_passing(), heads, blocks) {
+            let (era, position) = (own.rosters.era_of(block.roster_version), block.positions.end);
+            let writer = Origin { era, incarnation: block.incarnation, position, is_exact: false };
+            writes.retain(|write| !(write.present && self.bridge.is_some()));
+            writes.iter_mut().for_each(|write| write.place(writer));
+            self.writes.add_earlier(writes);
+            self.note_incarnation(block.incarnation);
+        }
+    }
+
+    fn note_incarnation(&mut self, incarnation: Incarnation) {
+        if self.incarnations.last() != Some(&incarnation) {
+            self.incarnations.push(incarnation);
         }
     }
 

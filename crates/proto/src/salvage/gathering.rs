@@ -12,7 +12,7 @@ use inquest_store::{LogStore, SignedBlock};
 
 use super::branch;
 use super::remnants::{Remains, Remnants};
-use super::root_page::RootPage;
+use super::sound_pages::SoundPages;
 use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
 
 /// A question is repeated after this long, and then after twice as long each time.
@@ -33,7 +33,10 @@ pub(crate) struct Gathering {
     former_tails: BTreeMap<NodeId, Head>,
     former_keys: FormerKeys,
     remnants: Option<Remnants>,
-    root: RootPage,
+    /// Those that have shown any part, even one that nothing vouches for.
+    page_keepers: BTreeSet<NodeId>,
+    /// Once all whole blocks are here.
+    pages: Option<SoundPages>,
 }
 
 /// Whether blocks count for which only a key that the node no longer has can vouch.
@@ -75,8 +78,9 @@ impl Keeper {
 impl Gathering {
     /// `store` is the node's own log.
     pub fn new(store: LogStore) -> Self {
-        let (keepers, former_tails, remnants, root) = Default::default();
-        Self { store, keepers, former_tails, former_keys: FormerKeys::MayBeStolen, remnants, root }
+        let (keepers, former_tails, remnants, page_keepers, pages) = Default::default();
+        let former_keys = FormerKeys::MayBeStolen;
+        Self { store, keepers, former_tails, former_keys, remnants, page_keepers, pages }
     }
 
     /// It has no effect once the gathering has begun.
@@ -92,7 +96,8 @@ impl Gathering {
     }
 
     pub fn next_deadline(&self) -> Time {
-        self.keepers.values().map(|keeper| keeper.next_ask).min().unwrap_or(self.root.next_ask)
+        let blocks = self.keepers.values().map(|keeper| keeper.next_ask).min();
+        blocks.or(self.pages.as_ref().map(SoundPages::next_deadline)).unwrap_or_default()
     }
 
     pub fn receive(
@@ -107,7 +112,7 @@ impl Gathering {
         let is_signed = |head: &Signed<Head>| head.signer == owner && head.verify(rosters).is_ok();
         if let (CopyMessage::Tail(tail), None) = (message, &self.remnants) {
             let former = tail.as_ref().filter(|it| !is_genuine(it) && is_signed(it));
-            self.root.keepers.extend(tail.iter().map(|_| from));
+            self.page_keepers.extend(tail.iter().map(|_| from));
             self.former_tails.remove(&from);
             self.former_tails.extend(former.map(|tail| (from, tail.body)));
         }
@@ -123,7 +128,6 @@ impl Gathering {
             (CopyMessage::Fetched(fetch, blocks), Some(remnants))
                 if self.keepers.get(&from).is_some_and(|it| it.fetch(owner) == *fetch) =>
             {
-                self.root.offer(&sealed, blocks.iter().filter_map(|block| block.pages.first()));
                 // A keeper that lacks the block shows the last one that it has before it.
                 let top = self.keepers[&from].top;
                 let is_true = |block: &&SignedBlock| {
@@ -137,9 +141,9 @@ impl Gathering {
                 let mut next = blocks.iter().take(2).rfind(is_true).map(|block| *block.head());
                 let mut earned_ms = 0;
                 for (block, _) in fetch.verified(rosters, blocks.clone(), SignedBlock::outline) {
-                    remnants.add(&block, None);
                     next = Some(block.label.previous);
                     earned_ms += MS_PER_BLOCK + block.packed_bytes() as u64 / BYTES_PER_MS;
+                    remnants.add_fetched(block);
                 }
                 if let Some((mut keeper, next)) = self.keepers.remove(&from).zip(next) {
                     (keeper.wanted, keeper.next_ask, keeper.timeouts) = (next, Time(0), 0);
@@ -147,8 +151,8 @@ impl Gathering {
                     self.keepers.insert(from, keeper);
                 }
             }
-            (CopyMessage::Pages(.., pages), Some(_)) if self.root.keepers.remove(&from) => {
-                self.root.offer(&sealed, pages.iter().take(1).flatten());
+            (CopyMessage::Pages(_, first, pages), _) => {
+                self.pages.iter_mut().for_each(|it| it.receive(from, *first, pages));
             }
             _ => {}
         }
@@ -183,8 +187,21 @@ impl Gathering {
             keeper.next_ask = now.plus_ms(FETCH_TIMEOUT_MS << keeper.timeouts.min(MAX_DOUBLINGS));
             keeper.timeouts = keeper.timeouts.saturating_add(1);
         }
-        let is_done =
-            self.keepers.is_empty() && self.root.advance(now, (&self.store, sealed), out)?;
+        if !self.keepers.is_empty() {
+            return Ok(None);
+        }
+        let pages = match &mut self.pages {
+            Some(pages) => pages,
+            unasked => {
+                remnants.keep_root_page(&sealed)?;
+                let holes = remnants.holes(sealed).into_iter();
+                let holes = holes.map(|(start, end)| (start.blocks..end.blocks, end));
+                let (holes, keepers) =
+                    (Vec::from_iter(holes), std::mem::take(&mut self.page_keepers));
+                unasked.insert(SoundPages::new(now, (self.store.clone(), sealed), &holes, keepers))
+            }
+        };
+        let is_done = pages.advance(now, out)?;
         Ok(self.remnants.take_if(|_| is_done).map(|it| it.remains(sealed)))
     }
 }

@@ -1,9 +1,15 @@
 //! Looks for a keeper that still has a log from which the node could not rebuild its state.
 //!
-//! Only a copy that reaches the last sealed head gives writes back, since no lost block can have overwritten them.
-//! A shorter one is reported, so that an operator can have the roster list it.
+//! If the log went on from its past, repairs bring all that any keeper has of the holes into the node's own
+//! store. So the node reads that again whenever it has gained something.
+//!
+//! Otherwise nothing says which blocks the node had when it went on, and which keys those dropped. So only a copy
+//! that reaches the last sealed head gives writes back. A shorter one is reported, so that an operator can have
+//! the roster list it.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
+use std::ops::Range;
 
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::{Head, Log, Read, Unread};
@@ -29,6 +35,8 @@ pub(super) struct LostLog {
     pub unlisted: Option<NodeId>,
     /// Whether nothing was left of it that links the rest to the present log.
     is_total: bool,
+    /// The holes of the node's own store and its number of loose pages, when it was last read again.
+    read_with: Option<(Vec<Range<u64>>, usize)>,
     /// The length of the log at the first call.
     first_seen: Option<u64>,
     next_ask: Time,
@@ -69,6 +77,25 @@ impl LostLog {
         out.extend(
             self.keepers.difference(&self.tried).map(|&keeper| (keeper, CopyMessage::Fetch(fetch))),
         );
+    }
+
+    /// Its last head, if the node's own store has more of it than at the last call. Not while the store lacks
+    /// blocks beside the accepted `losses`, since those may have overwritten what is found.
+    pub fn has_gained(&mut self, store: &LogStore, losses: &[SealedLoss]) -> Option<Head> {
+        let end = self.end.filter(|_| !self.is_total && store.is_complete())?;
+        let mut holes = store.given_up();
+        holes.retain(|hole| hole.start < end.blocks);
+        let is_accepted = |hole: &Range<u64>| {
+            let past = |&number: &u64| Some(losses.iter().find(|it| it.took(number))?.blocks.1);
+            successors(Some(hole.start), past).any(|number| number >= hole.end)
+        };
+        let has = holes.iter().all(is_accepted).then_some((holes, store.count_loose()))?;
+        (self.read_with.replace(has.clone()) != Some(has)).then_some(end)
+    }
+
+    /// Has the store read again after the next [question](Self::ask).
+    pub fn forget_reading(&mut self) {
+        (self.read_with, self.end) = (None, None);
     }
 
     /// `keeper` has a block that ends in `head`.

@@ -13,11 +13,12 @@
 //! | bring in one that was never confirmed | A branch is taken only if it ends at a time that the roster has in doubt, or in which the node [saw them sealed](Salvage::allow). |
 
 mod branch;
+mod damaged;
 mod gathering;
 mod lost_log;
 mod order;
 mod remnants;
-mod root_page;
+mod sound_pages;
 mod stranded;
 mod verdict;
 
@@ -166,9 +167,14 @@ impl Salvage {
         out: &mut Outbox,
     ) -> Option<LostSpan> {
         self.lost_log.ask(now.steady, &recorder.head(), (&self.store, &self.rosters), losses, out);
+        let owner = self.store.owner();
+        if self.is_free(owner)
+            && let Some(end) = self.lost_log.has_gained(&self.store, losses)
+        {
+            self.branches.insert(owner, Branch::regathered(end, now.steady));
+        }
         self.next_deadline().filter(|&due| due <= now.steady)?;
         self.next_poll = now.steady.plus_ms(POLL_MS);
-        let owner = self.store.owner();
         self.branches.retain(|&keeper, branch| branch.ask(now.steady, (keeper, owner), out));
         if self.restoring.is_none() {
             self.begin_restoring(recorder);
@@ -186,7 +192,10 @@ impl Salvage {
             }
             Ok(()) => self.finish(now, from, work),
             // The keeper shows it again, and by then the log may have been repaired.
-            Err(error) => tracing::warn!("cannot yet restore abandoned writes: {error}"),
+            Err(error) => {
+                tracing::warn!("cannot yet restore abandoned writes: {error}");
+                self.lost_log.forget_reading();
+            }
         }
         recorder.trace_writes(false);
         span
@@ -202,11 +211,15 @@ impl Salvage {
     /// Whether the keeper is free, and the branch has not been dealt with.
     fn may_read(&self, keeper: NodeId, end: &Head) -> bool {
         let broken = self.broken.get(&keeper).map_or(&[][..], Vec::as_slice);
-        !self.branches.contains_key(&keeper)
-            && self.restoring.as_ref().is_none_or(|work| work.keeper != keeper)
+        self.is_free(keeper)
             && !self.settled.contains_key(&end.root)
             && broken.len() < MAX_BROKEN
             && !broken.contains(&end.root)
+    }
+
+    fn is_free(&self, keeper: NodeId) -> bool {
+        !self.branches.contains_key(&keeper)
+            && self.restoring.as_ref().is_none_or(|work| work.keeper != keeper)
     }
 
     fn is_genuine(&self, keeper: NodeId, head: &Signed<Head>) -> bool {
@@ -265,8 +278,10 @@ impl Salvage {
             let Some(write) = work.writes.last() else { break };
             let key = write.tuple.key();
             recorder.settle_conflict(key, |listed| lineages.precedes(listed, write.origin));
-            let is_rewritten = recorder.has_traced(key);
-            match (!is_rewritten).then(|| since.judge(write, &present, lineages)).transpose()? {
+            // Most writes of a lost log were taken when its loss was accepted.
+            let is_settled =
+                recorder.has_traced(key) || work.branch.is_lost_log && recorder.shows(write);
+            match (!is_settled).then(|| since.judge(write, &present, lineages)).transpose()? {
                 None | Some(Verdict::Superseded) => {}
                 Some(Verdict::Unordered) => {
                     work.conflicts += usize::from(recorder.note_conflict(write))
@@ -294,14 +309,15 @@ impl Salvage {
             );
         }
         let (end, is_lost_log) = (branch.end.root, branch.is_lost_log);
-        if let Some(fork) = branch.fork {
+        let may_gain = branch.is_regathered && branch.hole_end.is_some();
+        if let Some(fork) = branch.fork.filter(|_| !may_gain) {
             self.settled.extend(branch.roots.iter().map(|&root| (root, fork)));
             if is_lost_log {
                 self.lost_log.stop();
             }
         } else if let Some(rest) = branch.rest(now.steady) {
             self.branches.insert(keeper, rest);
-        } else {
+        } else if !may_gain {
             self.lost_log.tried.extend(is_lost_log.then_some(keeper));
             self.broken.entry(keeper).or_default().push(end);
         }

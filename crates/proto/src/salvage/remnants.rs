@@ -3,22 +3,26 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::iter::successors;
+use std::sync::Arc;
 
 use inquest_check::seal::{LossKind, SealedLoss};
-use inquest_log::{Head, Log, Read, Unchanged};
+use inquest_log::{Head, Log, Page, PageRef, PageSet, Pages, Read, Unchanged};
 use inquest_roster::{Rosters, Time};
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
+use super::damaged::{sound_writes, was_dropped};
 use super::stranded::{Kind, LastWrites, Stranded, writes_in};
 use super::verdict::writer;
 use crate::copies::is_oversize;
 use crate::recorder::Recorder;
 
-/// The writes in whichever blocks can still be read, back to the latest snapshot among them. A damaged
-/// block costs only its own writes, and a damaged snapshot not even those.
-#[derive(Default)]
+/// The writes that can still be read, back to the latest snapshot among them. A damaged page costs only
+/// its own writes, and one of a snapshot not even those.
 pub(crate) struct Remnants {
+    store: LogStore,
+    /// Of the blocks that keepers have given.
+    fetched: PageSet,
     /// By the time at which each block was closed, and its number.
     blocks: BTreeMap<(Time, u64), Vec<Stranded>>,
     /// The latest block that needs no earlier one.
@@ -38,7 +42,9 @@ pub(crate) struct Remains {
 
 impl Remnants {
     pub fn read(store: &LogStore) -> io::Result<Self> {
-        let (mut remnants, mut end) = (Self::default(), u64::MAX);
+        let (fetched, blocks, base, read) = Default::default();
+        let mut remnants = Self { store: store.clone(), fetched, blocks, base, read };
+        let mut end = u64::MAX;
         store.reread()?;
         while let Some(number) = store.try_last_before(end)?.filter(|_| remnants.base.is_none()) {
             end = number;
@@ -52,8 +58,20 @@ impl Remnants {
         head.blocks > 0 && Some((head.closed, head.blocks)) > self.base
     }
 
+    pub fn add_fetched(&mut self, block: SignedBlock) {
+        self.add(&block, None);
+        block.pages.into_iter().for_each(|page| _ = self.fetched.insert(page));
+    }
+
+    /// Stores the root page of the `sealed` head, if a keeper has given that block.
+    pub fn keep_root_page(&self, sealed: &Head) -> io::Result<()> {
+        let root = sealed.root_page().filter(|root| self.store.stored_page(root).is_none());
+        let page = root.and_then(|root| self.fetched.page(&root).ok());
+        self.store.keep_pages(page.map(|page| page.packed().clone()).as_slice())
+    }
+
     /// `store` has the block, if any does.
-    pub fn add(&mut self, block: &SignedBlock, store: Option<&LogStore>) {
+    fn add(&mut self, block: &SignedBlock, store: Option<&LogStore>) {
         let (pages, head) = (block.page_set(), block.head());
         let Some(info) = block.outline_from(&pages).filter(|_| self.may_need(head)) else { return };
         let writes = info.has_snapshot.then(|| standing_in(block, store)).flatten();
@@ -66,27 +84,51 @@ impl Remnants {
         self.blocks.extend((!writes.is_empty()).then_some((place, writes)));
     }
 
-    /// Of the log up to `sealed`.
-    pub fn remains(self, sealed: Head) -> Remains {
+    /// The heads before and after each run of blocks up to `sealed` that nobody has whole, the latest first.
+    pub fn holes(&self, sealed: Head) -> Vec<(Head, Head)> {
         let (mut holes, mut end) = (Vec::new(), sealed);
         let base = self.base.map_or(0, |(_, blocks)| blocks);
         let read = self.read.range(..sealed.blocks).rev().map(|(_, heads)| *heads);
         for [previous, head] in read.chain([[Head::EMPTY; 2]]) {
-            if base.max(head.blocks) < end.blocks {
-                let (from, until, blocks) = (head.closed, end.closed, (head.blocks, end.blocks));
-                holes.push(SealedLoss {
-                    kind: LossKind::Blocks,
-                    from: from.min(until),
-                    until,
-                    blocks,
-                });
-            }
+            holes.extend((base.max(head.blocks) < end.blocks).then_some((head, end)));
             end = previous;
         }
+        holes
+    }
+
+    /// Of the log up to `sealed`.
+    pub fn remains(mut self, sealed: Head) -> Remains {
+        let (holes, mut blocks) = (self.holes(sealed), std::mem::take(&mut self.blocks));
+        let base = self.base.map_or(0, |(_, blocks)| blocks);
+        for (start, end) in &holes {
+            let sound = sound_writes(&self, [sealed, *end], start.blocks.max(base)..end.blocks);
+            blocks
+                .extend(sound.into_iter().map(|(it, writes)| ((it.closed, it.number + 1), writes)));
+        }
         let mut last_writes = LastWrites::default();
-        self.blocks.into_values().rev().for_each(|writes| last_writes.add_earlier(writes));
-        let standing = last_writes.in_order().into_iter().filter(|write| write.present);
-        Remains { standing: standing.map(|write| write.tuple).collect(), holes }
+        blocks.into_values().rev().for_each(|writes| last_writes.add_earlier(writes));
+        let log = Log::new(&sealed, &self);
+        let lost_until = holes.first().map_or(0, |(_, end)| end.end);
+        let stands = |write: &Stranded| {
+            write.present && !(write.position < lost_until && was_dropped(write, &log))
+        };
+        let standing = last_writes.in_order().into_iter().filter(stands);
+        let loss = |&(start, end): &(Head, Head)| SealedLoss {
+            kind: LossKind::Blocks,
+            from: start.closed.min(end.closed),
+            until: end.closed,
+            blocks: (start.blocks, end.blocks),
+        };
+        Remains {
+            standing: standing.map(|write| write.tuple).collect(),
+            holes: holes.iter().map(loss).collect(),
+        }
+    }
+}
+
+impl Pages for Remnants {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.fetched.page(reference).or_else(|_| self.store.page(reference))
     }
 }
 

@@ -70,6 +70,15 @@ impl Stranded {
         Self { kind: Kind::Absent, origin: Some(snapshot), ..Self::unchanged(0, time, drop) }
     }
 
+    pub fn of_kind(self, kind: Kind) -> Self {
+        Self { kind, ..self }
+    }
+
+    /// Whether an event has put its tuple in the index, unlike that of a choice which waits.
+    pub fn is_logged_put(&self) -> bool {
+        self.present && self.has_changed
+    }
+
     /// `writer` is the end of what its incarnation has logged in the block.
     pub fn place(&mut self, writer: Origin) {
         self.origin = match self.kind {

@@ -41,6 +41,10 @@ impl LogStore {
         Ok(())
     }
 
+    pub fn count_loose(&self) -> usize {
+        self.0.state.lock().loose.len()
+    }
+
     /// Works out the pages of the history tree that the disk has damaged in a block.
     pub fn rebuild_history(&self, number: u64) -> io::Result<()> {
         let Some(label) = self.stored_label(number) else { return Ok(()) };

@@ -6,10 +6,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use inquest_check::Row;
+use inquest_check::{Question, Row, Scope, Subject};
 use inquest_log::Head;
 use inquest_net::{Client, Dir, Request, Response};
+use inquest_query::Asker;
 use inquest_roster::{NodeId, Time};
+use inquest_rules::Kind;
 use tokio::time::timeout;
 
 use super::{POLL, Proposal, Recover, Survey};
@@ -22,10 +24,11 @@ const UNAIDED: Duration = Duration::from_secs(8);
 /// When the last block closed that is kept. None if the node waits for something else, or for more.
 pub async fn accept_lost_end(
     dir: &Dir,
-    client: &Client,
+    asker: &Asker,
     (node, name): (NodeId, &str),
     trusts_former_keys: bool,
 ) -> Result<Option<Time>> {
+    let client = asker.client();
     // A node that is still starting would take the word for its whole log, once it has searched.
     let has_searched = async || {
         is_recording(client, node).await == Some(true) || lacks_sealed_log(client, node).await
@@ -47,7 +50,8 @@ pub async fn accept_lost_end(
             other => other
                 .context("cannot tell how much of the log is left; --whole-log gives it all up")?,
         };
-        anyhow::Ok(last_sound_head(&proposal, node).await.map(|kept| (proposal, kept)))
+        let Some(kept) = last_sound_head(&proposal, node).await else { return Ok(None) };
+        anyhow::Ok((!is_linked(asker, node, &kept).await).then_some((proposal, kept)))
     };
     // A plan that is made while the node still searches may take it for the sign of a wider restore.
     if !lacks_sealed_log(client, node).await
@@ -80,6 +84,19 @@ async fn last_sound_head(Proposal { survey, plan, .. }: &Proposal, node: NodeId)
     let kept = plan.logs.iter().find(|log| log.node == node)?.head?;
     ((1..row.head.body.blocks).contains(&kept.blocks) && !is_end_kept(survey, row).await)
         .then_some(kept)
+}
+
+/// Whether sound pages lead there from the sealed head, so that the blocks after it are only damaged. Then
+/// the node keeps its past without an era, and also the writes that can be read in those blocks.
+async fn is_linked(asker: &Asker, node: NodeId, kept: &Head) -> bool {
+    let cluster = asker.cluster();
+    let program = cluster.latest_program();
+    let input = program.tables().iter().find(|table| table.kind == Kind::Input);
+    let all = input.and_then(|it| program.pattern(it.id, &vec![None; it.columns.len()]).ok());
+    let Some(pattern) = all else { return false };
+    let scope = Scope { from: kept.closed, to: kept.closed, lookback_ms: 0 };
+    let asked = asker.ask(Question { subject: Subject::Get { node, pattern }, scope }).await;
+    asked.is_ok_and(|it| it.answer.missing.iter().all(|gap| !gap.retry))
 }
 
 /// Whether the node goes on from the era, at once or when `is_told` to. It may wait for silent witnesses

@@ -64,8 +64,7 @@ fn the_writes_of_an_accepted_hole_return_from_a_late_keeper() {
 
 /// The write would have been kept, had that keeper been running when the loss was accepted.
 #[test]
-#[should_panic(expected = "the write has not returned")]
-fn known_issue_a_late_keepers_writes_below_an_accepted_hole_return() {
+fn a_late_keepers_writes_below_an_accepted_hole_return() {
     let (mut trial, writes, number) = Trial::with_three_writes(5);
     let (late, owner) = (trial.plain_witness(), trial.owner);
     trial.world.act(Action::Stop(owner, Stop::Kill));
@@ -74,6 +73,21 @@ fn known_issue_a_late_keepers_writes_below_an_accepted_hole_return() {
     trial.accept_without(late, |trial, it| drop(trial.keep_blocks_at(it, |kept| kept > number)));
     let now = trial.world.history.latest_seal().unwrap().horizon();
     assert_eq!(trial.shown(&writes, now).0, [true, false, true], "the write has not returned");
+}
+
+/// The late keeper's blocks lie below the drop, which the node had when it went on.
+#[test]
+fn a_late_keeper_brings_back_no_key_that_was_dropped_above_the_hole() {
+    let (mut trial, writes, number) = Trial::with_three_writes(5);
+    let (late, owner) = (trial.plain_witness(), trial.owner);
+    trial.drop_write(writes[0].0.clone());
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.run(3_000);
+    trial.keep_blocks_at(late, |kept| kept <= number);
+    trial
+        .accept_without(late, |trial, it| drop(trial.keep_blocks_at(it, |kept| kept > number + 1)));
+    let now = trial.world.history.latest_seal().unwrap().horizon();
+    assert_eq!(trial.shown(&writes, now).0, [false, true, true]);
 }
 
 #[test]

@@ -153,10 +153,11 @@ fn a_loss_is_accepted_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_he
     assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
 }
 
-/// In one history the node confirmed [`FIRST`]. In the other it never had that write, and a thief of its
+/// In one history the node confirmed a link's cost. In the other it confirmed another, and a thief of its
 /// key has signed the very same blocks for a lying keeper. In neither do they lead to a sealed head.
 #[test]
 fn blocks_that_only_a_replaced_key_vouches_for_look_the_same_as_those_of_a_thief() {
+    let [shown_cost, true_cost] = ["link(r-5, 7)", "link(r-5, 9)"];
     let mut honest = Trial::of_plain_node(35);
     let (keeper, owner) = (honest.plain_witness(), honest.owner);
     let open = |trial: &mut Trial| {
@@ -165,12 +166,12 @@ fn blocks_that_only_a_replaced_key_vouches_for_look_the_same_as_those_of_a_thief
         while copy.survey() {}
         copy
     };
-    honest.leave_a_gap_in(keeper, FIRST, |next| next | 1);
+    honest.leave_a_gap_in(keeper, shown_cost, |next| next | 1);
     let copy = open(&mut honest);
     let shown: Vec<_> = (0..).map_while(|number| copy.block(number)).collect();
     let robbed = || {
         let mut trial = Trial::of_plain_node(35);
-        trial.leave_a_gap_in(keeper, LOST, |next| next | 1);
+        trial.leave_a_gap_in(keeper, true_cost, |next| next | 1);
         let copy = open(&mut trial);
         let later: Vec<_> = (copy.whole_from()..).map_while(|number| copy.block(number)).collect();
         assert_eq!(copy.whole_from(), shown.len() as u64 + 1);
@@ -185,7 +186,7 @@ fn blocks_that_only_a_replaced_key_vouches_for_look_the_same_as_those_of_a_thief
         }
         trial.lose_all_copies_but(keeper);
         trial.accept_loss();
-        assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [!is_replaced, true]);
+        assert_eq!([shown_cost, GONE].map(|it| trial.stands(it)), [!is_replaced, true]);
     }
 }
 
@@ -263,7 +264,8 @@ fn an_accepted_loss_takes_no_block_that_a_thief_of_the_old_key_has_put_there() {
     trial.rotate_key();
     trial.lose_all_copies_but(keeper);
     trial.accept_loss();
-    assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [false, true]);
+    // The sealed head still leads to the true pages.
+    assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
 }
 
 #[test]
@@ -509,7 +511,7 @@ impl Trial {
         self.world.host(owner).snapshot_floor = None;
         self.world.act(Action::Stop(owner, Stop::Kill));
         self.recover();
-        self.confirm_each(&[(first, true)]);
+        self.confirm(first);
         self.run(3_000);
         let missing = pick(self.sealed_head().body.blocks);
         self.run(3_000);
@@ -588,12 +590,12 @@ impl Trial {
     fn stands(&self, text: &str) -> bool {
         let process = self.world.hosts[self.owner.index()].process.as_ref().unwrap();
         let store = process.node.shelf.pages(self.owner).unwrap();
-        let (head, key) = (store.head().unwrap().body, self.change(text, true).tuple);
+        let (head, tuple) = (store.head().unwrap().body, self.tuple(text));
         let log = Log::new(&head, &store);
         let origin = log.block(head.blocks - 1).unwrap().origin;
         assert!(origin > 0);
         let is_given = |record: inquest_log::Record| {
-            record.entry.event().is_some_and(|it| it.present && it.tuple.key() == key.key())
+            record.entry.event().is_some_and(|it| it.present && it.tuple == tuple)
         };
         log.records(origin..head.end).map(Result::unwrap).any(is_given)
     }

@@ -368,7 +368,7 @@ impl Trial {
         self.world.hosts[self.owner.index()].process.as_ref().unwrap().status.conflicts.clone()
     }
 
-    fn tuple(&self, text: &str) -> Tuple {
+    pub(super) fn tuple(&self, text: &str) -> Tuple {
         let cluster = &self.world.cluster;
         cluster.latest_program().parse_tuple(text, cluster.roster()).unwrap()
     }

@@ -15,7 +15,7 @@ const MAX_ASKED: usize = 256;
 
 /// The pages of some `blocks` that a store lacks, and that one source has yet to be asked for.
 #[derive(Clone)]
-pub(super) struct PageSearch {
+pub(crate) struct PageSearch {
     blocks: Range<u64>,
     lacking: Vec<PageRef>,
 }

@@ -45,6 +45,11 @@ impl Recorder {
         given(&mut self.scribe.engine)
     }
 
+    /// Whether its key holds just what the write leaves there.
+    pub(crate) fn shows(&self, write: &Stranded) -> bool {
+        write.leaves(self.scribe.engine.get(write.tuple.key()).map(|(_, tuple)| tuple).as_ref())
+    }
+
     /// Takes a key off the list of conflicts, if the write that is listed `is_outdated`.
     pub(crate) fn settle_conflict(
         &mut self,
