@@ -21,7 +21,6 @@
 | `rr` 606, 25000000662, 25000000941, 5120000087; `rr16` 24000000769, 25000000371 | The same. Most need a chain of choices that allow one another. |
 | `rr` 97000260, 20008002434, and the cases in `counterfactuals/known_issues` | Other verbs have a bystander or omit a change. |
 | `ignored_inputs::sweep` 1021, 1249, 1374; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
-| `observed::sweep` 1167, 1726, 1981, 1819651342, 1819651504, 1819651883, 1819652841 | A wrong answer about observed tables. |
 | `history` 7310057, 7310062, 7310095, 7310096, 7320003 | The horizon goes back at an era's first seal. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
@@ -35,9 +34,6 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 
 | bug | likely cause |
 |---|---|
-| `doubt` rules are ignored for grounds, blockers and citations. | `search` in `observed/reading.rs` never calls `doubt`. |
-| A clock's tick takes the blame. | In `candidates`, any change of a ground competes by time. |
-| A cause that is reported 50 ms late, or in a feed's downtime, is missed. | `cited` looks no further than the citer's time, and heeds only gaps with `retry`. |
 | `why-late` gives 9 s for a Dask task that took 16. | `earlier_attempt` goes back by one citation only. |
 | A rolling upgrade of five nodes counts as an outage. | `Outages::of` pads each break. |
 

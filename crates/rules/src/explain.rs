@@ -159,6 +159,16 @@ impl Explanation {
         self.claim == Claim::RestsOn && !self.is_origin() && parts > 1
     }
 
+    /// That of the plain atom at a `place`.
+    pub fn table_of(&self, place: usize) -> TableId {
+        TableId(self.body.atoms[place].space / 2)
+    }
+
+    /// Whether the plain atom at a `place` has `_` for a column.
+    pub fn ignores(&self, place: usize, column: usize) -> bool {
+        self.body.atoms[place].terms.get(column).is_some_and(|it| it.1.is_none())
+    }
+
     /// Whether it reads a table at another node or, if not `remotely`, at its own.
     pub fn reads(&self, table: TableId, remotely: bool) -> bool {
         let mut atoms = self.body.atoms.iter().zip(&self.places);

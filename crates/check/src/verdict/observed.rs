@@ -7,19 +7,24 @@
 mod absences;
 mod account;
 mod bursts;
+mod doubts;
+mod echoes;
+mod edits;
 mod effects;
 mod needs;
 mod pending;
 mod reading;
 mod render;
 mod stays;
+mod tested;
 mod trails;
 mod trials;
 mod updates;
 mod vacancies;
 mod waits;
+mod ways;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Observed, Pattern, Program};
 use itertools::Itertools;
@@ -48,6 +53,9 @@ struct Inquiry<'g, 'w> {
     conditions: Vec<(usize, Time)>,
     /// By [`Sighting::order`] of the tuple that has yet to take them.
     pending: HashMap<(Time, NodeId, Position), Vec<Update<'w>>>,
+    /// What may be a cause in place of a trigger, or with it.
+    suspects: Vec<usize>,
+    heeds_doubts: bool,
 }
 
 /// What an answer says beside its graph.
@@ -56,8 +64,12 @@ pub(super) struct Found<'w> {
     /// By vertex, with the rule that gave it.
     bases: HashMap<usize, (Basis, Option<&'w str>)>,
     causes: Vec<usize>,
-    /// What may be a cause in place of a trigger, or with it.
-    possible: Vec<usize>,
+    /// The edges to suspects.
+    unproven: HashSet<(usize, usize)>,
+    /// The absences that had all their grounds, and that nothing accounts for.
+    withheld: HashSet<usize>,
+    /// The changes that set a deadline, each with the tick that passed it.
+    lapses: Vec<(usize, Sighting<'w>)>,
     /// By vertex, the changes that were held up on their way to it, latest first.
     holds: HashMap<usize, Vec<usize>>,
     supports: HashMap<usize, Support<'w>>,
@@ -108,6 +120,8 @@ impl<'w> Graph<'w> {
             found,
             conditions,
             pending: HashMap::default(),
+            suspects: Vec::new(),
+            heeds_doubts: true,
         };
         match event {
             Some(event) => inquiry.explain_root(event),
@@ -116,16 +130,20 @@ impl<'w> Graph<'w> {
         match (&question.subject, inquiry.graph.root) {
             (Subject::WhyLate { .. }, Some(root)) => inquiry.follow_waits(root),
             (Subject::Why { .. } | Subject::Burst { .. }, Some(root)) if !scope.is_instant() => {
-                inquiry.follow_needs(root)
+                inquiry.follow_needs(root);
+                inquiry.suspect_edits_behind(root);
             }
             _ => {}
         }
-        for at in std::mem::take(&mut inquiry.found.possible) {
-            inquiry.found.bases.entry(at).or_insert((Basis::Possible, None));
+        for at in inquiry.follow_suspects() {
             inquiry.found.causes.push(at);
             inquiry.found.bursts.iter_mut().take(1).for_each(|(_, causes)| causes.push(at));
         }
         inquiry.follow_conditions();
+        match question.subject {
+            Subject::Effects { .. } => inquiry.test_effects(),
+            _ => inquiry.test_causes(),
+        }
         Some(inquiry.found)
     }
 }
@@ -182,9 +200,9 @@ impl<'w> Inquiry<'_, 'w> {
     fn held(&mut self, node: NodeId, pattern: &Pattern, under: Option<usize>) -> Vec<Sighting<'w>> {
         let to = self.scope.to;
         let mut prefixes = self.prefixes(node, pattern);
-        prefixes.iter().for_each(|it| self.doubt(node, it, to, under));
         let Some(pattern) = prefixes.pop() else { return Vec::new() };
-        let spells = self.covered(node, &pattern.keys_only(), to, to, under);
+        prefixes.iter().for_each(|it| self.doubt(node, it, (to, to), under));
+        let spells = self.covered(node, &pattern, to, to, under);
         let held = spells.into_iter().filter(|spell| spell.end.is_none()).map(|spell| spell.start);
         let held = held.filter(|held| pattern.matches(&held.it.tuple));
         held.sorted_by_key(|held| held.it.tuple.key()).collect()
@@ -194,7 +212,8 @@ impl<'w> Inquiry<'_, 'w> {
     fn prefixes(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Pattern> {
         let (mut all, to) = (pattern.covering(), self.scope.to);
         if all.len() > 1 {
-            let stands = |it: &Pattern| !self.standing(node, &it.keys_only(), to).is_empty();
+            let stands =
+                |it: &Pattern| !self.without_doubts(|this| this.standing(node, it, to)).is_empty();
             let longest = all.iter().map(stands).collect_vec().iter().position(|&stands| stands);
             all.truncate(longest.map_or(all.len(), |longest| longest + 1));
         }
@@ -216,7 +235,6 @@ impl<'w> Inquiry<'_, 'w> {
                 && sides.any(|side| prefixes.iter().any(|pattern| pattern.matches(side)))
         };
         for keys in prefixes.iter().map(Pattern::keys_only) {
-            self.doubt_during(node, &keys, (from.min(to), to), None);
             let is_plain = kind.is_none() && pattern.keys_only() == *pattern;
             let seen = match self.scope.is_instant() {
                 true if is_plain => self.last(node, &keys, to, None),
@@ -229,13 +247,13 @@ impl<'w> Inquiry<'_, 'w> {
         if self.scope.is_instant() {
             changes.drain(..changes.len().saturating_sub(1));
         } else if changes.is_empty() {
-            let earlier = self.quietly(|this| {
+            let earlier = self.peek(|this| {
                 let keys = prefixes.iter().map(Pattern::keys_only);
                 keys.flat_map(|keys| this.last(node, &keys, to, None)).collect_vec()
             });
             self.found
                 .nearest
-                .extend(earlier.0.into_iter().filter(is_wanted).max_by_key(Sighting::order));
+                .extend(earlier.into_iter().filter(is_wanted).max_by_key(Sighting::order));
             self.found.unsearched = None;
         }
         (self.found.changes, self.found.listed_changes) = (changes, CHANGES_BESIDE.into());

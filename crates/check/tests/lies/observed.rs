@@ -1,11 +1,12 @@
 //! Routers in a row, as taps report them: `r-0` - `r-1` - `r-2` - `r-3`. A peer's address is its name.
 
+mod citations;
 mod doubts;
 mod edits;
 mod holds;
-mod known_issues;
 mod lab;
 mod meanings;
+mod triggers;
 
 use inquest_check::answer::{Basis, Outcome, Status};
 use inquest_check::observed::Stamp;
@@ -91,6 +92,19 @@ impl Lab {
         }
     }
 
+    /// Each step is a node, what it sees, and the milliseconds until the next.
+    fn play(&mut self, steps: &[(usize, &str, u64)]) {
+        for &(node, text, pause_ms) in steps {
+            self.see(node, text);
+            self.wait(pause_ms / 1_000);
+            self.stage.now = self.stage.now.plus_ms(pause_ms % 1_000);
+        }
+    }
+
+    fn why_of(&mut self, node: usize, text: &str) -> Answer {
+        self.ask(Subject::Burst { node: id(node), pattern: self.stage.pattern(text) })
+    }
+
     fn why(&mut self) -> Answer {
         self.ask(self.route_at(3))
     }
@@ -112,6 +126,12 @@ fn values(next_hop: usize, path: &[u32]) -> String {
 fn named(answer: &Answer, ids: &[String]) -> Vec<String> {
     let vertices = ids.iter().map(|id| answer.vertices.iter().find(|it| it.id == *id).unwrap());
     vertices.map(|it| format!("{} {}", it.node, it.tuple.split('(').next().unwrap())).collect()
+}
+
+/// The root causes that have not passed their test.
+fn untested(answer: &Answer) -> Vec<String> {
+    let untested = answer.vertices.iter().filter(|it| it.is_untested());
+    named(answer, &Vec::from_iter(untested.map(|it| it.id.clone())))
 }
 
 #[track_caller]

@@ -18,7 +18,10 @@ use crate::verbs::with_a_fallback;
 const SAVED: &[u8] = include_bytes!("older/0.4.0.jsonl.zst");
 
 /// Those that were labelled true, and whose conclusions a later fix has shown to be wrong.
-const WRONG_AFTER_ALL: &[&str] = &[];
+const WRONG_AFTER_ALL: &[&str] = &[
+    // Its trigger is a guess beside a ground that is in doubt, and it has no gap on that path.
+    "why observed.a_blind_tap_makes_no_false_origin_and_its_stale_tuples_mark_nobody-1-f41b3c",
+];
 
 /// True ones, for which today's search reads a page that 0.4.0 did not, or does not draw one of their edges.
 const SHORT_PROOFS: [&str; 11] = [

@@ -4,6 +4,7 @@ mod judge;
 #[allow(dead_code, reason = "the checker's tests use the rest")]
 #[path = "../../../check/tests/lies/observed/lab.rs"]
 mod lab;
+mod noise;
 mod run;
 mod story;
 mod system;
@@ -13,12 +14,14 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
+use self::judge::Grade;
+use self::noise::Noise;
 use self::story::Story;
 use crate::sweep::on_all_cores;
 
 #[test]
 fn answers_about_observed_tables_are_true_in_any_system() {
-    judge_seeds(0..40);
+    judge_seeds(0..60);
 }
 
 #[test]
@@ -31,33 +34,42 @@ fn sweep() {
 
 fn judge_seeds(seeds: Range<u64>) {
     let results = on_all_cores(&seeds.clone().collect_vec(), |&seed| {
-        Story::draw(seed).judge().into_iter().map(|it| it.map_err(|it| (seed, it))).collect_vec()
+        Story::draw(seed, Noise::draw(seed))
+            .judge()
+            .into_iter()
+            .map(|it| it.map_err(|it| (seed, it)))
+            .collect_vec()
     });
-    let (right, wrong): (Vec<()>, Vec<_>) = results.into_iter().flatten().partition_result();
+    let (right, wrong): (Vec<Grade>, Vec<_>) = results.into_iter().flatten().partition_result();
     println!("{} right and {} wrong, on seeds {seeds:?}", right.len(), wrong.len());
+    let [partial, marked] =
+        [Grade::Partial, Grade::Marked].map(|it| right.iter().filter(|own| **own == it).count());
+    println!("{partial} of the right ones have a gap for a doubt, and {marked} an untested cause");
     for (kind, finds) in wrong.iter().into_group_map_by(|(_, mistake)| mistake.kind) {
         let (seed, shortest) = finds.iter().min_by_key(|(_, it)| it.detail.len()).unwrap();
         println!("\n{} times {kind}, as on seed {seed}: {}", finds.len(), shortest.detail);
     }
     assert!(wrong.is_empty(), "there are wrong answers");
+    assert!(marked * 100 <= right.len(), "over 1% of the answers are marked");
 }
 
-/// `effects` omits what the end of a ban freed during a pause, a trail leads to a source that was
-/// left during a pause, and `why-not` names the end of a pause that brought a failing value.
+/// A ban ends during a pause, a source is left during one, and the end of one brings a failing value.
 #[test]
-fn known_issue_a_change_during_a_pause_can_be_misjudged() {
-    assert_wrong(&[1_167, 1_981, 1_726]);
+fn a_change_during_a_pause_is_judged_by_what_it_did() {
+    assert_right(&[1_167, 1_981, 1_726, 5_144]);
 }
 
-/// A limit changes during a pause, or just after a source. `why-late` omits a wait, `why` omits the source,
-/// `why` names the second of two limits, and `effects` omits what the limit freed.
+/// A limit changes during a pause, twice, or just after a source.
 #[test]
-fn known_issue_a_new_limit_beside_a_pause_can_be_misjudged() {
-    assert_wrong(&[1_819_651_342, 1_819_651_504, 1_819_651_883, 1_819_652_841]);
+fn a_new_limit_beside_a_pause_is_judged_by_what_it_did() {
+    assert_right(&[1_819_651_342, 1_819_651_504, 1_819_651_883, 1_819_652_841]);
 }
 
-fn assert_wrong(seeds: &[u64]) {
+fn assert_right(seeds: &[u64]) {
     for &seed in seeds {
-        assert!(Story::draw(seed).judge().iter().any(Result::is_err), "seed {seed} holds now");
+        for ruling in Story::draw(seed, Noise::default()).judge() {
+            let Err(mistake) = ruling else { continue };
+            panic!("{} on seed {seed}: {}", mistake.kind, mistake.detail);
+        }
     }
 }

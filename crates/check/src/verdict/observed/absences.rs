@@ -25,9 +25,6 @@ impl<'w> Inquiry<'_, 'w> {
             let whole = self.whole(stood);
             return self.explain_root(whole);
         }
-        if from < to {
-            prefixes.iter().for_each(|it| self.doubt_during(node, it, (from, to), None));
-        }
         let root = self.absence(node, pattern, None);
         self.graph.root = Some(root);
         let (mut obstacles, mut at) = (Vec::new(), 0);
@@ -52,7 +49,10 @@ impl<'w> Inquiry<'_, 'w> {
         obstacles.sort_by_key(|&(_, cause)| (cause.is_none(), cause != took));
         self.follow_conditions();
         let is_echo = |it: &Obstacle| it.1.is_some_and(|at| self.is_echo(at, node, &prefixes));
-        let obstacles = obstacles.into_iter().min_set_by_key(is_echo);
+        let (echoes, mut obstacles): (Vec<_>, Vec<_>) = obstacles.into_iter().partition(is_echo);
+        if obstacles.is_empty() && !echoes.is_empty() {
+            obstacles = took.map_or(echoes, |cause| vec![(Outcome::Withdrawn, Some(cause))]);
+        }
         self.found.causes.splice(..0, obstacles.iter().filter_map(|&(_, cause)| cause));
         self.found.outcome = Some(match obstacles.first() {
             Some(&(outcome, Some(_))) => outcome,
@@ -93,7 +93,7 @@ impl<'w> Inquiry<'_, 'w> {
         let mut longer = Vec::<Spell>::new();
         for (place, prefix) in prefixes.iter().enumerate() {
             let keys = prefix.keys_only();
-            let spells = self.covered(node, &keys, from, to, None);
+            let spells = self.covered(node, prefix, from, to, None);
             for spell in spells.iter().rev().filter(|it| prefix.matches(&it.start.it.tuple)) {
                 let gives_it = |change: &Sighting| {
                     let at = change.it.seen().max(from);
@@ -142,8 +142,7 @@ impl<'w> Inquiry<'_, 'w> {
     /// Adds the absences that one rests on, and returns the obstacles at it.
     fn obstacles(&mut self, at: usize, node: NodeId, pattern: &Pattern) -> Vec<Obstacle> {
         let (to, keys) = (self.scope.to, pattern.keys_only());
-        self.doubt(node, pattern, to, Some(at));
-        let standing = self.covered(node, &keys, to, to, Some(at));
+        let standing = self.covered(node, pattern, to, to, Some(at));
         let other =
             standing.iter().find(|it| it.end.is_none() && keys.is_exact()).map(|it| it.start);
         let removals = self.removals(at, node, pattern);
@@ -160,7 +159,7 @@ impl<'w> Inquiry<'_, 'w> {
             }
             let (lacked, mut due, mut blockers) = (is_lacking, None, Vec::new());
             let mut fails = Vec::new();
-            for branch in self.hindrances(rule, node, pattern, Some(at)) {
+            for branch in self.hindrances(rule, node, pattern, to, Some(at)) {
                 match branch {
                     Branch::Holds { rows, .. } => due = due.or(Some(rows)),
                     _ if has_grounds => {}
@@ -198,7 +197,8 @@ impl<'w> Inquiry<'_, 'w> {
         }
         obstacles.extend(self.turned_down(at, failed, &removals));
         if obstacles.is_empty() {
-            let bars = self.unless_older(|this| this.bars_to_origins(at, node, pattern)).flatten();
+            let bars =
+                self.unless_before(5, |this| this.bars_to_origins(at, node, pattern)).flatten();
             obstacles = self.in_the_way(at, &bars.unwrap_or_default(), Outcome::Filtered);
         }
         if (begins_here || !is_lacking) && obstacles.is_empty() {
@@ -221,8 +221,9 @@ impl<'w> Inquiry<'_, 'w> {
         head: &Pattern,
     ) -> Option<Vec<Spell<'w>>> {
         self.grounding(head).all(Explanation::is_origin).then_some(())?;
-        let branches =
-            self.grounding(head).flat_map(|it| self.hindrances(it, node, head, Some(at)));
+        let branches = self
+            .grounding(head)
+            .flat_map(|it| self.hindrances(it, node, head, self.scope.to, Some(at)));
         let bars = branches.map(|it| if let Branch::Blocked { by } = it { Some(by) } else { None });
         Some(bars.collect::<Option<Vec<_>>>()?.concat())
     }
@@ -235,7 +236,8 @@ impl<'w> Inquiry<'_, 'w> {
         node: NodeId,
         head: &Pattern,
     ) -> bool {
-        let branches = self.unless_older(|this| this.hindrances(rule, node, head, Some(at)));
+        let branches = self
+            .unless_before(5, |this| this.hindrances(rule, node, head, this.scope.to, Some(at)));
         let mut branches = branches.into_iter().flatten();
         branches.any(|it| matches!(it, Branch::Holds { negated, .. } if !negated.is_empty()))
     }
@@ -263,14 +265,15 @@ impl<'w> Inquiry<'_, 'w> {
         removal: Sighting<'w>,
     ) -> Option<Obstacle> {
         let old = self.program.pattern_of(removal.it.before.as_ref()?)?;
-        let outcome = match self.hindrances(rule, removal.node, &old, Some(at)).pop()? {
-            Branch::Holds { .. } => Outcome::Withdrawn,
-            Branch::Blocked { by } => {
-                let trigger = self.trace(removal, at).swap_remove(0).account.trigger?;
-                by.iter().any(|it| it.start.is(&trigger)).then_some(Outcome::Filtered)?
-            }
-            _ => return None,
-        };
+        let outcome =
+            match self.hindrances(rule, removal.node, &old, self.scope.to, Some(at)).pop()? {
+                Branch::Holds { .. } => Outcome::Withdrawn,
+                Branch::Blocked { by } => {
+                    let trigger = self.trace(removal, at).swap_remove(0).account.trigger?;
+                    by.iter().any(|it| it.start.is(&trigger)).then_some(Outcome::Filtered)?
+                }
+                _ => return None,
+            };
         Some((outcome, self.cause_of(at, removal)))
     }
 
@@ -282,30 +285,72 @@ impl<'w> Inquiry<'_, 'w> {
         removals: &[Sighting<'w>],
     ) -> Vec<Obstacle> {
         let removal = removals.iter().copied().max_by_key(Sighting::order);
-        let earlier = removal
-            .filter(|_| !failed.is_empty())
-            .and_then(|it| Some((it, self.unless_older(|this| this.history(at, it))?)));
+        let removal = removal.filter(|_| !failed.is_empty());
+        let earlier =
+            removal.and_then(|it| Some((it, self.unless_before(5, |this| this.history(at, it))?)));
         let came = earlier.and_then(|(removal, all)| {
             all.into_iter().rfind(|it| it.it.position < removal.it.position)
         });
         let is_new = |row: &Spell| came.is_some_and(|came| row.start.it.seen() > came.it.seen());
-        self.in_the_way(at, &failed.into_iter().max_set_by_key(is_new), Outcome::Filtered)
+        let rows = failed.into_iter().max_set_by_key(is_new).into_iter().map(|it| it.start);
+        // Of a clock and a deadline that it has passed, the cause is the deadline.
+        let lapse = removal.and_then(|it| {
+            let account = self.unless_before(6, |this| {
+                this.aside(|this| this.account_for_change(it, it.it.seen(), &[it], at))
+            })??;
+            account.tick.zip(account.trigger)
+        });
+        let rows = rows.map(|row| lapse.filter(|it| it.0.has_key_of(&row)).map_or(row, |it| it.1));
+        let rows = rows.sorted_by_key(Sighting::order).rev().dedup_by(Sighting::is).collect_vec();
+        rows.into_iter().map(|it| (Outcome::Filtered, self.cause_of_value(at, it))).collect()
     }
 
     /// The causes of some tuples that stand, the newest first.
     fn in_the_way(&mut self, at: usize, rows: &[Spell<'w>], outcome: Outcome) -> Vec<Obstacle> {
         let starts = rows.iter().map(|it| it.start).sorted_by_key(Sighting::order).rev();
-        let obstacle = |start: Sighting<'w>| {
-            let start = self.whole(start);
-            // It is in the way, whatever gave it before the feed began.
-            if start.it.stamp.is_found {
-                let vertex = self.vertex(start, Some(at));
-                self.conditions.push((vertex, self.scope.to));
-                return (outcome, Some(vertex));
+        starts.dedup_by(Sighting::is).map(|it| (outcome, self.cause_of_obstacle(at, it))).collect()
+    }
+
+    fn cause_of_obstacle(&mut self, at: usize, start: Sighting<'w>) -> Option<usize> {
+        let start = self.whole(start);
+        // It is in the way, whatever gave it before the feed began.
+        if start.it.stamp.is_found {
+            let vertex = self.vertex(start, Some(at));
+            self.conditions.push((vertex, self.scope.to));
+            return Some(vertex);
+        }
+        self.cause_of(at, start)
+    }
+
+    /// The same for a tuple whose value is in the way. A change that only let that pass is no cause of it.
+    fn cause_of_value(&mut self, under: usize, tuple: Sighting<'w>) -> Option<usize> {
+        let (program, mut cause) = (self.program, self.cause_of_obstacle(under, tuple));
+        let (mut at, mut met) = (self.vertex(tuple, Some(under)), vec![tuple]);
+        while let Some((support, next)) =
+            self.found.supports.get(&at).zip(self.graph.vertices[at].trigger)
+        {
+            let (trigger, carriers) = (self.observation(next)?, support.carriers(program));
+            let is_ground = trigger.is_among(&support.grounds);
+            let is_gate = match is_ground {
+                true => carriers
+                    .iter()
+                    .all(|it| !it.is(&trigger) && !support.picks(program, &trigger, it)),
+                false => support.negated.iter().any(|it| it.matches(trigger.it.subject())),
+            };
+            let is_gate = is_gate && !self.found.guesses.contains(&at);
+            let source = carriers.into_iter().exactly_one().ok().filter(|_| is_gate);
+            let step = source.unwrap_or(trigger);
+            if step.is_among(&met) {
+                break;
             }
-            (outcome, self.cause_of(at, start))
-        };
-        starts.dedup_by(Sighting::is).map(obstacle).collect()
+            met.push(step);
+            if source.is_some() {
+                cause =
+                    self.unless_before(6, |this| this.cause_of_obstacle(at, step)).unwrap_or(cause);
+            }
+            at = self.vertex(step, Some(at));
+        }
+        cause
     }
 
     /// All that a tuple would rest on stood, and yet it was not seen. It may have `ended` since.
@@ -336,6 +381,12 @@ impl<'w> Inquiry<'_, 'w> {
         };
         let is_later = |it: &Sighting| rows.iter().all(|row| row.start.it.seen() <= it.it.seen());
         let cause = ended.filter(is_later).and_then(|ended| self.cause_of(at, ended));
+        if cause.is_none() {
+            if let Some(removal) = ended.filter(|it| !it.it.present) {
+                self.suspect_edits(at, removal);
+            }
+            self.found.withheld.insert(at);
+        }
         (outcome, cause.or(Some(at).filter(|&at| self.graph.vertices[at].trust == Trust::Verified)))
     }
 
@@ -346,7 +397,9 @@ impl<'w> Inquiry<'_, 'w> {
 
     /// The last changes that took a match away.
     fn removals(&mut self, under: usize, node: NodeId, pattern: &Pattern) -> Vec<Sighting<'w>> {
-        let last = self.last_of_each(node, &pattern.keys_only(), under);
+        let last = self.without_doubts(|this| {
+            this.last_of_each(node, &pattern.keys_only(), this.scope.to, under)
+        });
         last.into_iter().filter_map(|it| self.end_of_match(under, it, pattern)).collect()
     }
 
@@ -361,15 +414,15 @@ impl<'w> Inquiry<'_, 'w> {
         match last {
             _ if last.it.present && pattern.matches(&last.it.tuple) => None,
             _ if ends_one(&last) => Some(last),
-            _ => self.unless_older(|it| it.history(under, last))?.into_iter().rfind(ends_one),
+            _ => self.unless_before(5, |it| it.history(under, last))?.into_iter().rfind(ends_one),
         }
     }
 
     /// The same record, with the tuple that it replaced.
     pub fn whole(&mut self, start: Sighting<'w>) -> Sighting<'w> {
         let key = self.program.pattern_of_key(start.it.tuple.key());
-        let (last, _) =
-            self.quietly(|this| key.map(|key| this.last(start.node, &key, start.it.seen(), None)));
+        let last =
+            self.peek(|this| key.map(|key| this.last(start.node, &key, start.it.seen(), None)));
         last.into_iter().flatten().find(|last| last.is(&start)).unwrap_or(start)
     }
 

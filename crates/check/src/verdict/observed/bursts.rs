@@ -16,8 +16,7 @@ impl<'w> Inquiry<'_, 'w> {
         let Some(key) = self.program.pattern_of_key(last.it.tuple.key()) else { return };
         let from = last.it.seen().minus_ms(LONGEST_BURST_MS).min(self.scope.from);
         let span = (from, last.it.seen());
-        let (mut changes, _) =
-            self.quietly(|this| this.changes(last.node, &key, span, span.1, None));
+        let mut changes = self.peek(|this| this.changes(last.node, &key, span, span.1, None));
         changes.retain(|change| change.it.position < last.it.position);
         changes.push(last);
         let is_near = |a: &Sighting, b: &Sighting| b.it.seen().ms_since(a.it.seen()) < QUIET_MS;
@@ -87,14 +86,14 @@ impl<'w> Inquiry<'_, 'w> {
     fn was_undone(&mut self, at: usize, by: Time) -> Option<bool> {
         let cause = self.observation(at)?;
         let key = self.program.pattern_of_key(cause.it.tuple.key())?;
-        let now = self.quietly(|this| this.last(cause.node, &key, by, None)).0.pop()?.it;
+        let now = self.peek(|this| this.last(cause.node, &key, by, None)).pop()?.it;
         let value = now.present.then_some(&now.tuple);
         Some(now.position > cause.it.position && value == cause.it.before.as_ref())
     }
 }
 
 /// The changes of one key, without each run of them that ends as it began.
-fn lasting<'w>(changes: &[Sighting<'w>]) -> Vec<Sighting<'w>> {
+pub(super) fn lasting<'w>(changes: &[Sighting<'w>]) -> Vec<Sighting<'w>> {
     let value = |change: &Sighting<'w>| change.it.present.then_some(&change.it.tuple);
     let mut reached = HashMap::from_iter(changes.first().map(|it| (it.it.before.as_ref(), 0)));
     let mut steps = Vec::new();

@@ -59,7 +59,12 @@ impl<'w> Inquiry<'_, 'w> {
                     .or_insert_with(|| self.quietly(|this| this.account_for_effect(at, effect)));
                 let is_possible = account.fellows.iter().any(|fellow| fellow.is(&cause));
                 let follows = is_possible
-                    || account.trigger.iter().chain(&account.held).any(|it| it.is(&cause));
+                    || account
+                        .tick
+                        .or(account.trigger)
+                        .iter()
+                        .chain(&account.held)
+                        .any(|it| it.is(&cause));
                 let gaps = gaps.iter().map(|gap| Gap { under: Some(at), ..gap.clone() });
                 match is_near || follows {
                     true => self.graph.gaps.extend(gaps),
@@ -79,7 +84,13 @@ impl<'w> Inquiry<'_, 'w> {
 
     fn account_for_effect(&mut self, at: usize, effect: Sighting<'w>) -> Account<'w> {
         let account = self.account_for_change(effect, effect.it.seen(), &[effect], at);
-        if account.has_rivals { self.trace(effect, at).swap_remove(0).account } else { account }
+        let is_sure =
+            account.trigger.is_none_or(|it| account.is_needed && it.order() < effect.order());
+        if is_sure && account.rivals.is_empty() {
+            account
+        } else {
+            self.trace(effect, at).swap_remove(0).account
+        }
     }
 
     /// What a hold delays is the next change of a key. So these are the next changes of the keys
@@ -122,7 +133,7 @@ impl<'w> Inquiry<'_, 'w> {
                     if (is_cut || is_open || missed.is_some()) && may_wait && !holds(self, false) {
                         let reason = GapReason::Limit(TOO_MANY);
                         gaps.extend(is_cut.then_some(Gap { node, under: Some(at), reason }));
-                        self.unless_older(|this| this.graph.gaps.extend(gaps));
+                        self.unless_before(5, |this| this.graph.gaps.extend(gaps));
                         missed.into_iter().for_each(|&it| self.note_found(it, at));
                     } else {
                         self.aside(|this| this.graph.gaps.extend(gaps));
@@ -144,7 +155,7 @@ impl<'w> Inquiry<'_, 'w> {
         is_unblocked: bool,
     ) -> bool {
         let branches = self.aside(|this| {
-            this.search(node, (time, time), None, |program, seen| match is_unblocked {
+            this.search(node, time, None, |program, seen| match is_unblocked {
                 true => program.explained_by(rule, node, tuple, &mut Unblocked(seen)),
                 false => program.explained_by(rule, node, tuple, seen),
             })
@@ -167,12 +178,14 @@ impl<'w> Inquiry<'_, 'w> {
             let sides = cause.it.before.iter().chain(cause.it.present.then_some(&cause.it.tuple));
             for (&node, side) in nodes.cartesian_product(sides) {
                 let mut lookups = Vec::new();
-                let around = Around { inquiry: self, span, under: Some(at), lookups: &mut lookups };
+                let mut around =
+                    Around { inquiry: self, span, under: Some(at), lookups: &mut lookups };
                 let branches = around.run(node, |program, around| {
                     program.explained_by(rule, node, (cause.node, side), around)
                 });
                 for Lookup { node, keys, seen: found, .. } in lookups {
                     self.note_unseen(node, &keys, found, (seen, span.1), Some(at));
+                    self.rely_on([], (node, &[keys]), seen, Some(at));
                 }
                 for branch in branches {
                     let Branch::Holds { head, .. } = branch else { continue };
@@ -182,7 +195,6 @@ impl<'w> Inquiry<'_, 'w> {
         }
         let mut changes = Vec::new();
         for (node, keys, span) in places.into_iter().unique() {
-            self.doubt_during(node, &keys, (seen, span.1.max(seen)), Some(at));
             changes.extend(self.changes(node, &keys, span, seen, Some(at)));
         }
         let citing = self.program.tables().iter().filter(|table| table.cites);
@@ -195,9 +207,11 @@ impl<'w> Inquiry<'_, 'w> {
                 let mut cited = it.it.stamp.cites.iter();
                 cited.any(|(node, key)| *node == cause.node && key[..] == *cause.it.tuple.key())
             };
-            changes.extend(
-                self.changes(node, keys, (since, to), since, None).into_iter().filter(cites),
-            );
+            // The cause may have been reported late.
+            let before = (since.minus_ms(AFTER_MS), since);
+            let early = self.unless_before(6, |this| this.changes(node, keys, before, since, None));
+            let later = self.changes(node, keys, (since, to), since, None);
+            changes.extend(early.into_iter().flatten().chain(later).filter(cites));
         }
         if std::mem::take(&mut self.found.more_changes) {
             self.graph.gap(cause.node, Some(at), GapReason::Limit(TOO_MANY));

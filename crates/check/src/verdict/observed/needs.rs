@@ -7,14 +7,14 @@ use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use super::Inquiry;
+use super::account::PROMPT_MS;
 use super::reading::{Around, Sighting, Spell};
 use super::trials::Support;
 
-/// Some keys of one node have other values than those that were seen.
+/// One key has an earlier value again.
 struct Restored<'a, 'w, O> {
     seen: &'a mut O,
-    place: (NodeId, &'a Pattern),
-    values: &'a [Spell<'w>],
+    value: Spell<'w>,
 }
 
 impl<'w> Inquiry<'_, 'w> {
@@ -26,7 +26,7 @@ impl<'w> Inquiry<'_, 'w> {
             let Some(change) = change.filter(|_| met.insert(at)) else { continue };
             let support = self.found.supports.get(&at).cloned();
             let mut needs = match &support {
-                Some(support) => self.needs_to_come(support, since),
+                Some(support) => self.needs_to_come(support, (since, change.it.seen())),
                 None => self.needs_to_go(at, change, since).unwrap_or_default(),
             };
             let trigger = self.graph.vertices[at].trigger;
@@ -37,7 +37,12 @@ impl<'w> Inquiry<'_, 'w> {
             for need in needs.into_iter().filter(|it| is_seen_since(it, since)) {
                 // A rule that is `in step` may have picked another change of that key.
                 let own = trigger.and_then(|it| self.observation(it));
-                let need = self.whole(own.filter(|it| it.has_key_of(&need)).unwrap_or(need));
+                let is_tick = self.found.lapses.iter().any(|(_, tick)| tick.has_key_of(&need));
+                let need =
+                    own.filter(|it| it.has_key_of(&need)).or_else(|| self.before_blips(need));
+                let Some(need) = need.filter(|_| !is_tick).map(|it| self.whole(it)) else {
+                    continue;
+                };
                 let vertex = self.vertex(need, Some(at));
                 let cause = self.follow_trail(vertex, need);
                 causes.extend(cause.filter(|&it| self.only_comes_back(it, since) != Some(true)));
@@ -50,6 +55,31 @@ impl<'w> Inquiry<'_, 'w> {
         found.causes.extend(causes);
     }
 
+    /// The change itself, unless it only undid another at once. Then it is the one before those, if any.
+    pub fn before_blips(&mut self, change: Sighting<'w>) -> Option<Sighting<'w>> {
+        let Some(key) = self.program.pattern_of_key(change.it.tuple.key()) else {
+            return Some(change);
+        };
+        let mut change = change;
+        loop {
+            let (seen, value) = (change.it.seen(), change.it.present.then_some(&change.it.tuple));
+            let near = self.unless_before(6, |this| {
+                this.aside(|this| {
+                    this.changes(change.node, &key, (seen.minus_ms(PROMPT_MS), seen), seen, None)
+                })
+            });
+            let undone = near
+                .flatten()
+                .into_iter()
+                .flatten()
+                .rfind(|it| it.it.position < change.it.position);
+            match undone.filter(|it| it.it.before.as_ref() == value) {
+                Some(undone) => change = self.previous(undone).unwrap_or(Some(undone))?,
+                None => return Some(change),
+            }
+        }
+    }
+
     /// None if that is the window's start. Between equal ends, it is the root's own change that counts.
     fn start_of_difference(&mut self, root: usize) -> Option<Time> {
         self.only_comes_back(root, self.scope.from)?.then_some(())?;
@@ -58,8 +88,12 @@ impl<'w> Inquiry<'_, 'w> {
     }
 
     /// The grounds whose earlier values would not do, and the ends of the blocks that stood then.
-    fn needs_to_come(&mut self, support: &Support<'w>, since: Time) -> Vec<Sighting<'w>> {
-        let (program, Sighting { node, it }, mut needs) = (self.program, support.tuple, Vec::new());
+    fn needs_to_come(
+        &mut self,
+        support: &Support<'w>,
+        (since, to): (Time, Time),
+    ) -> Vec<Sighting<'w>> {
+        let (program, node, mut needs) = (self.program, support.tuple.node, Vec::new());
         for &ground in support.grounds.iter().filter(|it| is_seen_since(it, since)) {
             let Some(old) = self.value_before(ground, since) else { continue };
             let would_do = support.holds_with(program, ground, old.map(|it| &it.it.tuple));
@@ -68,7 +102,7 @@ impl<'w> Inquiry<'_, 'w> {
         for not in &support.negated {
             let blocks = self.stood_before(node, &not.keys_only(), since).unwrap_or_default();
             for block in blocks.into_iter().filter(|it| not.matches(&it.start.it.tuple)) {
-                needs.extend(self.end_of(block.start, it.seen()));
+                needs.extend(self.end_of(block.start, to));
             }
         }
         needs
@@ -82,38 +116,108 @@ impl<'w> Inquiry<'_, 'w> {
         removal: Sighting<'w>,
         since: Time,
     ) -> Option<Vec<Sighting<'w>>> {
-        let Sighting { node, it } = removal;
-        let (key, span) = (self.program.pattern_of_key(it.tuple.key())?, (it.seen(), it.seen()));
+        let it = removal.it;
+        let key = self.program.pattern_of_key(it.tuple.key())?;
         (!it.present && it.stamp.cites.is_empty()).then_some(())?;
-        let (old, mut places) = (self.value_before(removal, since)??, Vec::new());
-        self.aside(|inquiry| {
-            for way in inquiry.supplies(at, old, since.minus_ms(1)).into_iter().map(|it| it.way) {
-                places.extend(way.lacks.iter().map(|(node, it)| (*node, it.keys_only())));
-                places.extend(way.blocks.iter().filter_map(|Spell { start, .. }| {
-                    Some((start.node, inquiry.program.pattern_of_key(start.it.tuple.key())?))
-                }));
+        let old = self.value_before(removal, since)??;
+        let name = self.found.bases.get(&at).and_then(|it| it.1);
+        let rule = self.grounding(&key).find(|rule| name == Some(&*rule.name) && !rule.is_origin());
+        let mut needs = self.aside(|this| this.lifts(at, old, (since, it.seen())))?;
+        let lost = rule.and_then(|rule| {
+            self.unless_before(6, |this| {
+                this.aside(|this| this.losses(at, (rule, &key), removal, since))
+            })?
+        });
+        for (loss, is_backup) in lost.unwrap_or_default() {
+            // The rules know no preferences, so they cannot say that the key would have taken it.
+            match is_backup {
+                true => self.suspect(at, loss),
+                false => needs.push(loss),
             }
-            let name = inquiry.found.bases.get(&at).and_then(|it| it.1);
-            let is_own = |rule: &&Explanation| name == Some(&*rule.name) && rule.can_hold_up();
-            if let Some(rule) = inquiry.grounding(&key).find(is_own) {
-                let holds = |all: Vec<_>| all.iter().any(|it| matches!(it, Branch::Holds { .. }));
-                let mut lookups = Vec::new();
-                let around = Around { inquiry, span, under: Some(at), lookups: &mut lookups };
-                let is_due = holds(around.run(node, |it, seen| it.explain(rule, node, &key, seen)));
-                for place in
-                    lookups.into_iter().filter(|_| !is_due).map(|it| (it.node, it.keys)).unique()
-                {
-                    let values = &inquiry.standing(place.0, &place.1, since.minus_ms(1));
-                    let branches = inquiry.search(node, span, Some(at), |program, seen| {
-                        let mut seen = Restored { seen, place: (place.0, &place.1), values };
-                        program.explain(rule, node, &key, &mut seen)
-                    });
-                    places.extend(holds(branches).then_some(place));
+        }
+        Some(needs)
+    }
+
+    /// The changes in a span after which a tuple's rule would have let an update pass again.
+    fn lifts(
+        &mut self,
+        at: usize,
+        tuple: Sighting<'w>,
+        (since, to): (Time, Time),
+    ) -> Vec<Sighting<'w>> {
+        let came = tuple.it.seen().max(self.scope.cutoff());
+        let Some(mut support) = self.account_for_state(tuple, came, at).support else {
+            return Vec::new();
+        };
+        for (place, ground) in support.grounds.clone().into_iter().enumerate() {
+            let now = self.value_before(ground, to.plus_ms(1)).flatten();
+            let now = now.filter(|it| support.holds_with(self.program, ground, Some(&it.it.tuple)));
+            support.grounds[place] = now.unwrap_or(ground);
+        }
+        self.needs_to_come(&support, (since, to))
+    }
+
+    /// What left a rule nothing to give a key when that went, and what has kept it away until the root.
+    fn losses(
+        &mut self,
+        at: usize,
+        (rule, key): (&Explanation, &Pattern),
+        removal: Sighting<'w>,
+        since: Time,
+    ) -> Vec<(Sighting<'w>, bool)> {
+        let (node, went) = (removal.node, removal.it.seen());
+        let mut lost = self.lost_grounds(at, (rule, key), node, (since, went));
+        let end =
+            self.graph.root.and_then(|it| self.observation(it)).map_or(went, |it| it.it.seen());
+        if end.ms_since(went) > PROMPT_MS
+            && self.last(node, key, end, None).pop().is_some_and(|it| it.is(&removal))
+        {
+            lost.extend(self.lost_grounds(at, (rule, key), node, (since, end)));
+        }
+        lost
+    }
+
+    /// The changes in a span, each of which alone leaves a rule nothing to give a key. With each,
+    /// whether that was only one of several tuples that the rule could pick from.
+    fn lost_grounds(
+        &mut self,
+        at: usize,
+        (rule, key): (&Explanation, &Pattern),
+        node: NodeId,
+        (since, time): (Time, Time),
+    ) -> Vec<(Sighting<'w>, bool)> {
+        let (mut lookups, mut lost) = (Vec::new(), Vec::new());
+        let mut around =
+            Around { inquiry: self, span: (time, time), under: Some(at), lookups: &mut lookups };
+        let branches = around.run(node, |it, seen| it.explain(rule, node, key, seen));
+        let is_due = branches.iter().any(|it| matches!(it, Branch::Holds { .. }));
+        for (place, keys) in lookups.into_iter().map(|it| (it.node, it.keys)).unique() {
+            if is_due && keys.is_exact() {
+                continue;
+            }
+            let spells = self.covered(place, &keys, since.minus_ms(1), time, None);
+            for spells in
+                spells.into_iter().into_group_map_by(|it| it.start.it.tuple.key()).into_values()
+            {
+                let (first, last) = (spells[0], spells[spells.len() - 1]);
+                if is_seen_since(&first.start, since) {
+                    continue;
+                }
+                // If the key came back to its first value, its own causes may differ all the same.
+                let came_back = last.end.is_none() && last.start.it.tuple == first.start.it.tuple;
+                let earlier = if came_back { spells.iter().rev().nth(1) } else { Some(&first) };
+                let Some(&value) = earlier.filter(|it| it.end.is_some()) else { continue };
+                let branches = self.search(node, time, Some(at), |program, seen| {
+                    program.explain(rule, node, key, &mut Restored { seen, value })
+                });
+                let uses_it = |it: &Branch<Spell>| matches!(it, Branch::Holds { rows, .. } if rows.iter().any(|it| it.start.is(&value.start)));
+                if branches.iter().any(uses_it) {
+                    lost.push((last.end.unwrap_or(last.start), !keys.is_exact()));
                 }
             }
-            places.retain(|(_, keys)| keys.is_exact());
-            places.iter().flat_map(|(node, key)| inquiry.last(*node, key, span.1, None)).collect()
-        })
+        }
+        lost.sort_by_key(|it| it.0.order());
+        lost
     }
 
     /// The last change of a tuple's key by some time, unless that is the tuple itself.
@@ -143,10 +247,12 @@ impl<'w, O: Observations<Row = Spell<'w>>> Observations for Restored<'_, 'w, O> 
     type Row = Spell<'w>;
 
     fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Spell<'w>, Tuple)> {
-        match (node, keys) == self.place {
-            true => self.values.iter().map(|it| (*it, it.start.it.tuple.clone())).collect(),
-            false => self.seen.rows(node, keys, changed),
+        let (mut rows, earlier) = (self.seen.rows(node, keys, changed), self.value.start);
+        if node == earlier.node && keys.matches(&earlier.it.tuple) {
+            rows.retain(|it| !it.0.start.has_key_of(&earlier));
+            rows.push((self.value, earlier.it.tuple.clone()));
         }
+        rows
     }
 
     fn blockers(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Spell<'w>> {

@@ -73,7 +73,7 @@ impl<'w> Inquiry<'_, 'w> {
         let (node, to) = (self.graph.vertices[at].id.node(), self.scope.to);
         let (mut used, mut lifts) = (Vec::new(), Vec::new());
         self.aside(|this| {
-            this.search(node, (to, to), Some(at), |program, seen| {
+            this.search(node, to, Some(at), |program, seen| {
                 let mut seen = WithUpdates { seen, updates, lifts: &mut lifts };
                 for branch in program.explain(rule, node, head, &mut seen) {
                     match branch {
@@ -132,7 +132,7 @@ impl<'w> Inquiry<'_, 'w> {
         supplies.iter().any(|it| !(it.way.blocks.is_empty() && it.way.lacks.is_empty()))
     }
 
-    pub fn supplies(&mut self, at: usize, tuple: Sighting<'w>, to: Time) -> Vec<Supply<'w>> {
+    fn supplies(&mut self, at: usize, tuple: Sighting<'w>, to: Time) -> Vec<Supply<'w>> {
         let (program, node) = (self.program, tuple.node);
         let came = tuple.it.seen().max(self.scope.cutoff());
         let support = self.account_for_state(tuple, came, at).support;
@@ -143,7 +143,7 @@ impl<'w> Inquiry<'_, 'w> {
             let mut place = carrier.node;
             let mut way =
                 Update { stale: tuple, value: None, blocks: Vec::new(), lacks: Vec::new() };
-            for branch in self.search(node, (to, to), Some(at), |program, seen| {
+            for branch in self.search(node, to, Some(at), |program, seen| {
                 let mut seen = WithGround { seen, ground: carrier, place: &mut place };
                 program.hindrances(support.rule, node, &head, &mut seen)
             }) {
@@ -171,13 +171,13 @@ impl<'w> Inquiry<'_, 'w> {
 }
 
 /// Where a tuple came from.
-pub(super) struct Supply<'w> {
+struct Supply<'w> {
     support: Support<'w>,
     carrier: Sighting<'w>,
     /// What stands in the carrier's place.
     now: Option<Sighting<'w>>,
     /// What hinders any update from there.
-    pub way: Update<'w>,
+    way: Update<'w>,
 }
 
 impl<'w, O: Observations<Row = Spell<'w>>> Observations for WithUpdates<'_, 'w, O> {

@@ -1,9 +1,10 @@
-//! Reads observed tables, and lists what their feeds may have missed.
+//! The one reader of observed tables. It gives what a feed saw, and lists as gaps the time that no lease
+//! covers and all that a `doubt` rule matches.
 
 use foldhash::HashMap;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::explain::{Branch, Claim, Explanation, Observations};
-use inquest_rules::{Observed, Pattern, Program, Tuple};
+use inquest_rules::{Observed, Pattern, Program, Table, TableId, Tuple};
 
 use super::Inquiry;
 use super::vacancies::Vacancy;
@@ -63,6 +64,10 @@ impl Sighting<'_> {
     pub fn is(&self, other: &Self) -> bool {
         (self.node, self.it.position) == (other.node, other.it.position)
     }
+
+    pub fn is_among(&self, others: &[Sighting]) -> bool {
+        others.iter().any(|it| (it.node, it.it.position) == (self.node, self.it.position))
+    }
 }
 
 impl Spell<'_> {
@@ -90,11 +95,22 @@ impl<'w> Inquiry<'_, 'w> {
         (look(self), self.graph.gaps.split_off(earlier))
     }
 
+    /// For a look that only adds detail, or whose gaps another lookup lists.
+    pub fn peek<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> T {
+        self.quietly(|this| this.without_doubts(look)).0
+    }
+
+    /// For a look that this checker was the `first` to take. None if an older proof lacks a page for it.
+    pub fn unless_before<T>(&mut self, first: u32, look: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        let (found, gaps) = self.quietly(look);
+        self.graph.since_checker(first, |graph| graph.gaps.extend(gaps)).map(|()| found)
+    }
+
     /// For a look at other times than those in question: what a feed missed then is no gap. None if
     /// an older proof lacks a page for it.
     pub fn aside<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> Option<T> {
         let kept = (self.found.unsearched, self.found.more_changes);
-        let (found, mut gaps) = self.quietly(look);
+        let (found, mut gaps) = self.quietly(|this| this.without_doubts(look));
         (self.found.unsearched, self.found.more_changes) = kept;
         gaps.retain(|it| it.retry() || it.is_undone_lookup());
         self.graph.since_checker(5, |graph| graph.gaps.extend(gaps)).map(|()| found)
@@ -111,14 +127,15 @@ impl<'w> Inquiry<'_, 'w> {
         self.last_before(node, keys, (to, Position::MAX), under)
     }
 
-    /// The same at the window's end, where it matters if a key is left out.
+    /// The same, where it matters if a key is left out.
     pub fn last_of_each(
         &mut self,
         node: NodeId,
         keys: &Pattern,
+        to: Time,
         under: usize,
     ) -> Vec<Sighting<'w>> {
-        let (to, before) = (self.scope.to, Position::MAX);
+        let before = Position::MAX;
         let found = self.last(node, keys, to, Some(under));
         let query = ObservedQuery::Last { keys: keys.clone(), to, before };
         if !found.is_empty()
@@ -137,6 +154,7 @@ impl<'w> Inquiry<'_, 'w> {
         (to, before): (Time, Position),
         under: Option<usize>,
     ) -> Vec<Sighting<'w>> {
+        self.doubt(node, keys, (to, to), under);
         let query = ObservedQuery::Last { keys: keys.clone(), to, before };
         let Some(seen) = self.read(node, query, under) else { return Vec::new() };
         let since = seen.observations.last().map_or(to, Observation::seen);
@@ -172,6 +190,7 @@ impl<'w> Inquiry<'_, 'w> {
         covered: Time,
         under: Option<usize>,
     ) -> Vec<Sighting<'w>> {
+        self.doubt(node, keys, (covered.min(to), to), under);
         let Some(seen) = self.span(node, keys, (from, to), true, under) else { return Vec::new() };
         self.note_unseen(node, keys, seen, (covered, to), under);
         self.found.more_changes |= seen.is_cut;
@@ -196,15 +215,17 @@ impl<'w> Inquiry<'_, 'w> {
         seen.observations.iter().map(|it| Sighting { node, it }).collect()
     }
 
-    /// What stood at some time in a span. What the feed did not see of that is a gap.
+    /// What the keys of some tuples had at some time in a span. What the feed did not see of that is a gap.
     pub fn covered(
         &mut self,
         node: NodeId,
-        keys: &Pattern,
+        tuples: &Pattern,
         from: Time,
         to: Time,
         under: Option<usize>,
     ) -> Vec<Spell<'w>> {
+        self.doubt(node, tuples, (from, to), under);
+        let keys = &tuples.keys_only();
         let Some(seen) = self.span(node, keys, (from, to), false, under) else { return Vec::new() };
         self.note_unseen(node, keys, seen, (from, to), under);
         spells(node, seen)
@@ -219,41 +240,11 @@ impl<'w> Inquiry<'_, 'w> {
     /// Lists all that the feed may have missed of these keys in the window, and reads none of them.
     pub fn list_unseen(&mut self, node: NodeId, keys: &Pattern) {
         let (from, to) = (self.scope.from, self.scope.to);
-        self.doubt_during(node, keys, (from, to), None);
+        self.doubt(node, keys, (from, to), None);
         if let Some(seen) =
             self.read(node, ObservedQuery::Unseen { keys: keys.clone(), from, to }, None)
         {
             self.note_unseen(node, keys, seen, (from, to), None);
-        }
-    }
-
-    /// Lists a gap for each `doubt` rule that says that the feed could not see all of these keys.
-    pub fn doubt(&mut self, node: NodeId, keys: &Pattern, at: Time, under: Option<usize>) {
-        self.doubt_during(node, keys, (at, at), under);
-    }
-
-    pub fn doubt_during(
-        &mut self,
-        node: NodeId,
-        keys: &Pattern,
-        span: (Time, Time),
-        under: Option<usize>,
-    ) {
-        let rules = self.program.explanations().iter();
-        for rule in rules.filter(|it| it.claim == Claim::Doubt && it.table() == keys.table()) {
-            for branch in self.during(rule, node, keys, span, under) {
-                let Branch::Holds { rows, .. } = branch else { continue };
-                let (roster, tuple) =
-                    (self.graph.cluster.roster(), rows.last().map(|it| &it.start.it.tuple));
-                let said = tuple.map(|it| {
-                    self.program
-                        .sentence(it, roster)
-                        .unwrap_or_else(|| self.program.show(it, roster))
-                });
-                let reason =
-                    said.unwrap_or_else(|| format!("rule `{}` puts it in doubt", rule.name));
-                self.graph.gap(node, under, GapReason::Doubt { reason, retry: false });
-            }
         }
     }
 
@@ -266,53 +257,67 @@ impl<'w> Inquiry<'_, 'w> {
         at: Time,
         under: Option<usize>,
     ) -> Vec<Branch<Spell<'w>>> {
-        self.during(rule, node, head, (at, at), under)
+        self.search(node, at, under, |program, seen| program.explain(rule, node, head, seen))
     }
 
-    /// Runs a rule on all that stood at some time in a span.
-    fn during(
-        &mut self,
-        rule: &Explanation,
-        node: NodeId,
-        head: &Pattern,
-        span: (Time, Time),
-        under: Option<usize>,
-    ) -> Vec<Branch<Spell<'w>>> {
-        self.search(node, span, under, |program, around| program.explain(rule, node, head, around))
-    }
-
-    /// Runs a rule at the end of the window, and also says what is in its way.
+    /// The same, and also says what is in its way.
     pub fn hindrances(
         &mut self,
         rule: &Explanation,
         node: NodeId,
         head: &Pattern,
+        at: Time,
         under: Option<usize>,
     ) -> Vec<Branch<Spell<'w>>> {
-        let span = (self.scope.to, self.scope.to);
-        self.search(node, span, under, |program, around| {
-            program.hindrances(rule, node, head, around)
-        })
+        self.search(node, at, under, |program, seen| program.hindrances(rule, node, head, seen))
+    }
+
+    /// The rules about a table, each with its place in the program.
+    pub fn rules(
+        &self,
+        table: TableId,
+    ) -> impl Iterator<Item = (usize, &'w Explanation)> + use<'w> {
+        let rules = self.program.explanations().iter().enumerate();
+        rules.filter(move |(_, rule)| rule.table() == table)
     }
 
     /// The rules that say what some tuples rest on.
     pub fn grounding(&self, tuples: &Pattern) -> impl Iterator<Item = &'w Explanation> + use<'w> {
-        let (rules, table) = (self.program.explanations().iter(), tuples.table());
-        rules.filter(move |it| it.claim == Claim::RestsOn && it.table() == table)
+        self.rules(tuples.table()).map(|it| it.1).filter(|it| it.claim == Claim::RestsOn)
     }
 
+    /// Whether no rule explains the changes of a table.
+    pub fn is_input(&self, table: TableId) -> bool {
+        self.rules(table).all(|it| it.1.claim == Claim::Doubt)
+    }
+
+    /// The table that has the lease of another's feed.
+    pub fn lease_of(&self, table: TableId) -> Option<&'w Table> {
+        let Observed::From(lease) = self.program.table(table)?.observed? else { return None };
+        self.program.table(lease)
+    }
+
+    /// Runs a search on what stood at one instant. If it finds a way, it relies on that alone, and
+    /// otherwise on all that it has read.
     pub fn search(
         &mut self,
         node: NodeId,
-        span: (Time, Time),
+        at: Time,
         under: Option<usize>,
         search: impl FnOnce(&'w Program, &mut Around<'_, '_, 'w>) -> Vec<Branch<Spell<'w>>>,
     ) -> Vec<Branch<Spell<'w>>> {
-        let mut lookups = Vec::new();
+        let (span, mut lookups) = ((at, at), Vec::new());
         let branches =
             Around { inquiry: self, span, under, lookups: &mut lookups }.run(node, search);
+        let way = branches.iter().find(|it| matches!(it, Branch::Holds { .. }));
+        if let Some(Branch::Holds { rows, negated, .. }) = way {
+            self.rely_on(rows.iter().map(|it| it.start), (node, negated), at, under);
+        }
         for Lookup { node, keys, seen, .. } in lookups {
             self.note_unseen(node, &keys, seen, span, under);
+            if way.is_none() {
+                self.rely_on([], (node, &[keys]), at, under);
+            }
         }
         branches
     }
@@ -326,10 +331,7 @@ impl<'w> Inquiry<'_, 'w> {
         (from, to): (Time, Time),
         under: Option<usize>,
     ) {
-        let lease = match self.program.table(keys.table()).and_then(|table| table.observed) {
-            Some(Observed::From(lease)) => self.program.table(lease),
-            _ => None,
-        };
+        let lease = self.lease_of(keys.table());
         let feed = format!("its feed `{}`", lease.map_or("", |lease| &lease.name));
         for &(ended, began) in seen.holes.iter().filter(|it| it.0 <= to && from < it.1) {
             let reason = match ended {
@@ -384,11 +386,11 @@ impl<'w> Inquiry<'_, 'w> {
 impl<'w> Around<'_, '_, 'w> {
     /// A search that is given up is a gap at `node`.
     pub fn run(
-        mut self,
+        &mut self,
         node: NodeId,
         search: impl FnOnce(&'w Program, &mut Self) -> Vec<Branch<Spell<'w>>>,
     ) -> Vec<Branch<Spell<'w>>> {
-        let branches = search(self.inquiry.program, &mut self);
+        let branches = search(self.inquiry.program, self);
         if matches!(branches.last(), Some(Branch::TooLarge)) {
             self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
         }

@@ -41,6 +41,12 @@ impl<'w> Found<'w> {
             let note = &mut answer.vertices[at].note;
             *note = Some(note.take().into_iter().chain([words.outlived(ending)]).join("; "));
         }
+        for &(at, Sighting { it: tick, .. }) in self.lapses.iter().unique_by(|it| it.0) {
+            let lapse =
+                format!("not renewed before {} at {}", words.show(&tick.tuple), tick.seen());
+            let note = &mut answer.vertices[at].note;
+            *note = Some(note.take().into_iter().chain([lapse]).join("; "));
+        }
         let verified = |answer: &Answer, list: &[usize]| {
             let vertices = list.iter().unique().map(|&at| &answer.vertices[at]);
             vertices

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
-use inquest_rules::explain::Branch;
+use inquest_rules::explain::{Branch, Explanation};
 use itertools::Itertools;
 
 use super::Inquiry;
-use super::account::PATIENCE_MS;
-use super::reading::Sighting;
+use super::account::{Account, PATIENCE_MS};
+use super::reading::{Around, Lookup, Sighting};
 use crate::answer::{Basis, Outcome};
 use crate::verdict::graph::{Body, Id};
 
@@ -49,7 +49,6 @@ impl<'w> Inquiry<'_, 'w> {
         let (span, prefixes) = ((self.scope.from, self.scope.to), pattern.covering());
         let mut changes = Vec::new();
         for keys in self.prefixes(node, pattern).iter().map(Pattern::keys_only) {
-            self.doubt_during(node, &keys, span, None);
             changes.extend(self.changes(node, &keys, span, span.0, None));
         }
         changes.into_iter().sorted_by_key(Sighting::order).rfind(|change| {
@@ -103,14 +102,19 @@ impl<'w> Inquiry<'_, 'w> {
         while at < self.graph.vertices.len() && self.has_room(at) {
             let Some(held) = self.observation(at) else { break };
             let mut account = self.account_for_instant(held, to, at);
+            let is_circular = self.has_echo(&account.grounds, held, to);
+            if is_circular {
+                account = Account::of(Basis::Unexplained);
+            }
             if account.basis == Basis::Unexplained {
-                match self.end_of_grounds(at, held) {
-                    Some(ending) => {
+                match self.end_of_grounds(at, held, to) {
+                    Some((ending, _)) => {
                         stale.push((at, ending));
                         if to.ms_since(ending.it.seen()) < PATIENCE_MS {
                             account.basis = Basis::Explained;
                         }
                     }
+                    None if is_circular => {}
                     // Its grounds may be seen a moment later.
                     None => account = self.account_for_state(held, to, at),
                 }
@@ -122,43 +126,78 @@ impl<'w> Inquiry<'_, 'w> {
         stale
     }
 
-    /// None if a proof from before checker 5 lacks a page for it.
-    pub fn unless_older<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> Option<T> {
-        let (found, gaps) = self.quietly(look);
-        self.graph.since_checker(5, |graph| graph.gaps.extend(gaps)).map(|()| found)
-    }
-
-    /// The last change before which some rule gave a tuple that none gives now.
-    fn end_of_grounds(&mut self, at: usize, held: Sighting<'w>) -> Option<Sighting<'w>> {
-        let tuple = self.program.pattern_of(&held.it.tuple)?;
-        let mut changes = Vec::new();
+    /// The last change by some time that left a tuple without grounds, and the rule that gave it until then.
+    pub fn end_of_grounds(
+        &mut self,
+        under: usize,
+        held: Sighting<'w>,
+        by: Time,
+    ) -> Option<(Sighting<'w>, &'w Explanation)> {
+        let (node, tuple) = (held.node, self.program.pattern_of(&held.it.tuple)?);
+        let (mut changes, mut lookups) = (Vec::new(), Vec::new());
         for rule in self.grounding(&tuple) {
-            for branch in self.hindrances(rule, held.node, &tuple, Some(at)) {
+            let mut around =
+                Around { inquiry: self, span: (by, by), under: Some(under), lookups: &mut lookups };
+            for branch in
+                around.run(node, |program, seen| program.hindrances(rule, node, &tuple, seen))
+            {
                 match branch {
                     Branch::Lacks { node, pattern } => {
-                        for last in self.last_of_each(node, &pattern.keys_only(), at) {
-                            changes.extend(self.end_of_match(at, last, &pattern));
+                        for last in self.last_of_each(node, &pattern.keys_only(), by, under) {
+                            changes.extend(self.end_of_match(under, last, &pattern));
                         }
                     }
                     Branch::Blocked { by: rows } | Branch::Fails { on: rows } => {
                         for row in rows {
-                            changes.extend(self.history(at, row.start));
+                            changes.extend(self.history(under, row.start));
                         }
                     }
                     Branch::Holds { .. } | Branch::TooLarge => {}
                 }
             }
         }
+        // A tuple that does not fit may stand beside the one that went.
+        for Lookup { node, keys, .. } in lookups.iter().filter(|it| !it.keys.is_exact()) {
+            changes.extend(
+                self.unless_before(6, |this| this.last(*node, keys, by, Some(under)))
+                    .into_iter()
+                    .flatten(),
+            );
+        }
         // Feeds see a tuple and its grounds in either order.
-        changes.retain(|it| held.it.seen().ms_since(it.it.seen()) < PATIENCE_MS);
-        let mut changes = changes.into_iter().sorted_by_key(Sighting::order);
-        changes.rfind(|it| self.has_grounds(at, held.node, &tuple, it.it.seen().minus_ms(1)))
+        let is_later = |it: &Sighting| held.it.seen().ms_since(it.it.seen()) < PATIENCE_MS;
+        // One that has outlived them may have changed since, as a route does that is marked as stale.
+        let former = self.whole(held).it.before.as_ref().and_then(|it| self.program.pattern_of(it));
+        let changes =
+            changes.into_iter().sorted_by_key(Sighting::order).dedup_by(Sighting::is).collect_vec();
+        changes.into_iter().rev().find_map(|change| {
+            let seen = change.it.seen();
+            if !is_later(&change) {
+                let former = former.as_ref()?;
+                self.previous(held)??.order().lt(&change.order()).then_some(())?;
+                self.unless_before(6, |this| {
+                    this.rule_that_gives(under, held, former, seen.minus_ms(1))
+                })??;
+            }
+            let rule = self.rule_that_gives(under, held, &tuple, seen.minus_ms(1))?;
+            let after =
+                self.unless_before(6, |this| this.rule_that_gives(under, held, &tuple, seen));
+            after.flatten().is_none().then_some((change, rule))
+        })
     }
 
-    fn has_grounds(&mut self, under: usize, node: NodeId, tuple: &Pattern, at: Time) -> bool {
-        let rules = self.grounding(tuple);
-        let mut branches = rules.flat_map(|it| self.at_instant(it, node, tuple, at, Some(under)));
-        branches.any(|it| matches!(it, Branch::Holds { .. }))
+    fn rule_that_gives(
+        &mut self,
+        under: usize,
+        held: Sighting,
+        tuple: &Pattern,
+        at: Time,
+    ) -> Option<&'w Explanation> {
+        self.grounding(tuple).find(|rule| {
+            let branches = self
+                .without_doubts(|this| this.at_instant(rule, held.node, tuple, at, Some(under)));
+            branches.iter().any(|it| self.sound_rows(it, held, at).is_some())
+        })
     }
 
     /// The furthest first. If some are of a table that others can explain, such as a route, the rest

@@ -3,8 +3,11 @@
 //! A feed may see a change long after it was made, even after its echo has come back from a peer.
 //! But a change was made by the time that its node saw any effect of it. So each step of a trail
 //! dates the next, and a trail that comes round to a change dates that again, and starts afresh there.
+//! If that gives no earlier date, the circle is cut at its weakest link: no effect causes its own cause.
 
+use foldhash::HashMap;
 use inquest_roster::Time;
+use itertools::Itertools;
 
 use super::Inquiry;
 use super::account::Account;
@@ -15,11 +18,19 @@ use crate::verdict::gaps::{Gap, GapReason};
 const MAX_STEPS: usize = 4_096;
 
 pub(super) struct Step<'w> {
-    change: Sighting<'w>,
+    pub change: Sighting<'w>,
     /// By when it was made.
     at: Time,
     pub account: Account<'w>,
     gaps: Vec<Gap>,
+}
+
+impl Step<'_> {
+    /// Highest for a link that the change could have done without, and whose trigger was seen last.
+    fn weakness(&self) -> impl Ord + use<> {
+        let lag_ms = self.account.trigger.map(|it| it.it.seen().ms_since(self.at));
+        (!self.account.is_needed, lag_ms)
+    }
 }
 
 impl<'w> Inquiry<'_, 'w> {
@@ -39,11 +50,50 @@ impl<'w> Inquiry<'_, 'w> {
     }
 
     /// The steps from a change to its root cause. It adds no vertex, and keeps the gaps with their steps.
-    pub fn trace(&mut self, mut change: Sighting<'w>, under: usize) -> Vec<Step<'w>> {
-        let (mut steps, mut at, mut barred) = (Vec::<Step>::new(), change.it.seen(), Vec::new());
+    /// A link is a guess if a rival of its trigger leads to another cause.
+    pub fn trace(&mut self, change: Sighting<'w>, under: usize) -> Vec<Step<'w>> {
+        let mut steps = self.walk(change, under);
+        for place in 0..steps.len() {
+            for rival in std::mem::take(&mut steps[place].account.rivals) {
+                let (differs, gaps) = self.quietly(|this| {
+                    this.unless_before(6, |this| {
+                        this.has_other_cause(rival, &steps[place..], under)
+                    })
+                });
+                let Step { account, gaps: own, .. } = &mut steps[place];
+                own.extend(gaps);
+                if differs == Some(true) && !rival.is_among(&account.fellows) {
+                    account.is_guess = true;
+                    account.fellows.push(rival);
+                }
+            }
+        }
+        steps
+    }
+
+    /// Whether a change has nothing to do with a `trail`: its own never meets that, or its grounds.
+    fn has_other_cause(&mut self, change: Sighting<'w>, trail: &[Step<'w>], under: usize) -> bool {
+        let later = trail.iter().skip(1).map(|it| &it.account);
+        let beside = later.flat_map(|it| it.grounds.iter().chain(&it.held).chain(&it.rivals));
+        let known = trail.iter().map(|it| it.change).chain(beside.copied()).collect_vec();
+        if change.is_among(&known) {
+            return false;
+        }
+        let own = self.without_doubts(|this| this.walk(change, under));
+        if own.iter().any(|it| it.change.is_among(&known)) {
+            return false;
+        }
+        self.aside(|this| this.graph.gaps.extend(own.into_iter().flat_map(|it| it.gaps)));
+        true
+    }
+
+    fn walk(&mut self, mut change: Sighting<'w>, under: usize) -> Vec<Step<'w>> {
+        let (mut steps, mut at) = (Vec::<Step>::new(), change.it.seen());
+        let mut bars = HashMap::<_, Vec<_>>::default();
         for _ in 0..MAX_STEPS {
+            let barred = bars.entry(change.order()).or_insert_with(|| vec![change]);
             let (account, gaps) =
-                self.quietly(|this| this.explain_change(change, at, &barred, under));
+                self.quietly(|this| this.explain_change(change, at, barred, under));
             let Some(trigger) = account.trigger else {
                 steps.push(Step { change, at, account, gaps });
                 return steps;
@@ -53,15 +103,19 @@ impl<'w> Inquiry<'_, 'w> {
             } else {
                 trigger.it.seen()
             };
-            match steps.iter().position(|step| step.change.is(&trigger)) {
-                Some(again) if made_by < steps[again].at => steps.truncate(again),
-                None if !trigger.is(&change) => steps.push(Step { change, at, account, gaps }),
-                _ => {
-                    barred.push(trigger);
-                    continue;
-                }
+            steps.push(Step { change, at, account, gaps });
+            (change, at) = (trigger, made_by);
+            let Some(again) = steps.iter().position(|step| step.change.is(&trigger)) else {
+                continue;
+            };
+            let mut circle = steps.split_off(again);
+            if made_by >= circle[0].at {
+                let weakest = circle.iter().position_max_by_key(|it| it.weakness()).unwrap_or(0);
+                let step = circle.drain(weakest..).next().expect("a circle has a step");
+                bars.entry(step.change.order()).or_default().extend(step.account.trigger);
+                steps.append(&mut circle);
+                (change, at) = (step.change, step.at);
             }
-            (change, at, barred) = (trigger, made_by, Vec::new());
         }
         let gap = Gap {
             node: change.node,
@@ -70,6 +124,33 @@ impl<'w> Inquiry<'_, 'w> {
         };
         steps.push(Step { change, at, account: Account::of(Basis::Unknown), gaps: vec![gap] });
         steps
+    }
+
+    /// Lists a change as a possible cause of a vertex.
+    pub fn suspect(&mut self, at: usize, change: Sighting<'w>) {
+        let is_linked = self.graph.vertices[at]
+            .next
+            .iter()
+            .any(|&it| self.observation(it).is_some_and(|it| it.is(&change)));
+        let vertex = self.vertex(change, Some(at));
+        self.found.unproven.extend((!is_linked).then_some((at, vertex)));
+        self.suspects.push(vertex);
+    }
+
+    /// Returns the root causes of the suspects.
+    pub fn follow_suspects(&mut self) -> Vec<usize> {
+        let (mut causes, mut next) = (Vec::new(), 0);
+        while let Some(&at) = self.suspects.get(next) {
+            next += 1;
+            let Some(change) = self.observation(at) else { continue };
+            let table = change.it.tuple.table();
+            if self.is_input(table) && change.it.stamp.cites.is_empty() {
+                self.found.bases.entry(at).or_insert((Basis::Possible, None));
+            }
+            let change = self.whole(change);
+            causes.extend(self.follow_trail(at, change));
+        }
+        causes
     }
 
     /// Gives each condition its own grounds, as of the time at which it was needed. So a path that
@@ -120,9 +201,11 @@ impl<'w> Inquiry<'_, 'w> {
             let vertex = self.vertex(held, Some(at));
             self.found.holds.entry(at).or_default().push(vertex);
         }
-        for fellow in account.fellows {
-            let vertex = self.vertex(fellow, Some(at));
-            self.found.possible.push(vertex);
+        account.fellows.into_iter().for_each(|it| self.suspect(at, it));
+        if let Some(tick) = account.tick {
+            let vertex = self.vertex(tick, Some(at));
+            self.found.bases.entry(vertex).or_insert((Basis::Origin, None));
+            self.found.lapses.extend(self.graph.vertices[at].trigger.map(|it| (it, tick)));
         }
         for ground in account.grounds {
             let vertex = self.vertex(ground, Some(at));

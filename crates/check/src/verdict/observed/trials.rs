@@ -2,7 +2,7 @@
 
 use inquest_roster::NodeId;
 use inquest_rules::explain::{Branch, Explanation, Observations};
-use inquest_rules::{Pattern, Program, Tuple};
+use inquest_rules::{Pattern, Program, Tuple, Value};
 use itertools::Itertools;
 
 use super::reading::Sighting;
@@ -17,13 +17,42 @@ pub(super) struct Support<'w> {
     pub negated: Vec<Pattern>,
 }
 
-/// Just these tuples stand, and every `not` holds.
-struct Given<'a>(Vec<(NodeId, &'a Tuple)>);
+/// A ground, and the value that it is to have.
+pub(super) type Trial<'a> = (Sighting<'a>, Option<&'a Tuple>);
+
+/// Just these tuples stand, and every `not` holds. A row is the place of its ground.
+struct Given<'a>(Vec<(NodeId, Option<&'a Tuple>)>);
 
 impl<'w> Support<'w> {
     pub fn holds_with(&self, program: &Program, ground: Sighting, value: Option<&Tuple>) -> bool {
-        let head = program.pattern_of(&self.tuple.it.tuple);
-        head.and_then(|head| self.head_with(program, &head, ground, value)).is_some()
+        self.gives(program, &self.tuple.it.tuple, &[(ground, value)])
+    }
+
+    /// Whether the rule would give a tuple. It is not taken to if a `not` would ask for something else.
+    pub fn gives(&self, program: &Program, tuple: &Tuple, trials: &[Trial]) -> bool {
+        let Some(head) = program.pattern_of(tuple) else { return false };
+        let branches = program.explain(self.rule, self.tuple.node, &head, &mut self.given(trials));
+        branches
+            .iter()
+            .any(|it| matches!(it, Branch::Holds { negated, .. } if *negated == self.negated))
+    }
+
+    /// The grounds on which a condition would fail, if one had another value.
+    pub fn compared(
+        &self,
+        program: &Program,
+        tuple: &Tuple,
+        (ground, value): (Sighting, &Tuple),
+    ) -> Vec<Sighting<'w>> {
+        let (Some(head), given) =
+            (program.pattern_of(tuple), &mut self.given(&[(ground, Some(value))]))
+        else {
+            return Vec::new();
+        };
+        let branches = program.hindrances(self.rule, self.tuple.node, &head, given).into_iter();
+        let places =
+            branches.flat_map(|it| if let Branch::Fails { on } = it { on } else { Vec::new() });
+        places.map(|place| self.grounds[place]).collect()
     }
 
     /// What the tuple's key would have.
@@ -34,26 +63,21 @@ impl<'w> Support<'w> {
         value: Option<&Tuple>,
     ) -> Option<Tuple> {
         let old = &self.tuple.it.tuple;
-        let head = self.head_with(program, &program.pattern_of_key(old.key())?, ground, value)?;
-        filled(program, &head, old)
-    }
-
-    fn head_with(
-        &self,
-        program: &Program,
-        head: &Pattern,
-        ground: Sighting,
-        value: Option<&Tuple>,
-    ) -> Option<Pattern> {
-        let rows = self.grounds.iter();
-        let rows = rows
-            .filter_map(|it| Some((it.node, if it.is(&ground) { value? } else { &it.it.tuple })));
-        let branches =
-            program.explain(self.rule, self.tuple.node, head, &mut Given(rows.collect()));
+        let (key, given) =
+            (program.pattern_of_key(old.key())?, &mut self.given(&[(ground, value)]));
+        let branches = program.explain(self.rule, self.tuple.node, &key, given);
         branches.into_iter().find_map(|branch| match branch {
-            Branch::Holds { head, .. } => Some(head),
+            Branch::Holds { head, .. } => filled(program, &head, old),
             _ => None,
         })
+    }
+
+    fn given<'a>(&'a self, trials: &[Trial<'a>]) -> Given<'a> {
+        let value = |ground: &Sighting<'a>| match trials.iter().find(|it| it.0.is(ground)) {
+            Some(&(_, value)) => value,
+            None => Some(&ground.it.tuple),
+        };
+        Given(self.grounds.iter().map(|it| (it.node, value(it))).collect())
     }
 
     /// The grounds with the greatest [share](Self::share).
@@ -65,25 +89,40 @@ impl<'w> Support<'w> {
         self.carriers(program).iter().any(|it| it.is(ground))
     }
 
-    /// For each column of the tuple, whether a ground has that value. The ground with the greatest
-    /// share carries the tuple, as a route does an announcement. The others only let it pass.
+    /// The ground with the greatest [share]
+    /// carries the tuple, as a route does an announcement. The others only let it pass.
     pub fn share(&self, program: &Program, ground: &Sighting) -> Vec<bool> {
-        let theirs = program.values(&ground.it.tuple);
-        program.values(&self.tuple.it.tuple).iter().map(|it| theirs.contains(it)).collect()
+        share(program, &self.tuple.it.tuple, &ground.it.tuple)
+    }
+
+    /// Whether a ground says where the rule finds another, as the name of a source does.
+    pub fn picks(&self, program: &Program, ground: &Sighting, other: &Sighting) -> bool {
+        let [own, theirs, head] =
+            [ground, other, &self.tuple].map(|it| program.values(&it.it.tuple));
+        let place = Some(Value::Node(other.node));
+        own.iter()
+            .any(|it| it.is_some() && (*it == place || theirs.contains(it) && !head.contains(it)))
     }
 }
 
 impl Observations for Given<'_> {
-    type Row = ();
+    type Row = usize;
 
-    fn rows(&mut self, node: NodeId, keys: &Pattern, _: bool) -> Vec<((), Tuple)> {
-        let rows = self.0.iter().filter(|it| it.0 == node && keys.matches(it.1));
-        rows.map(|it| ((), it.1.clone())).collect()
+    fn rows(&mut self, node: NodeId, keys: &Pattern, _: bool) -> Vec<(usize, Tuple)> {
+        let rows = self.0.iter().enumerate().filter(|(_, it)| it.0 == node);
+        rows.filter_map(|(place, it)| Some((place, it.1.filter(|it| keys.matches(it))?.clone())))
+            .collect()
     }
 
-    fn blockers(&mut self, _: NodeId, _: &Pattern) -> Vec<()> {
+    fn blockers(&mut self, _: NodeId, _: &Pattern) -> Vec<usize> {
         Vec::new()
     }
+}
+
+/// For each column of a tuple, whether a ground has that value.
+pub(super) fn share(program: &Program, tuple: &Tuple, ground: &Tuple) -> Vec<bool> {
+    let theirs = program.values(ground);
+    program.values(tuple).iter().map(|it| theirs.contains(it)).collect()
 }
 
 /// A column that `head` leaves open keeps its `old` value.

@@ -58,17 +58,21 @@ impl<'w> Inquiry<'_, 'w> {
         held: Sighting<'w>,
         values: &Values,
     ) -> Option<(Tuple, Vec<Spell<'w>>)> {
-        let (program, span) = (self.program, (self.scope.to, self.scope.to));
+        let (program, to) = (self.program, self.scope.to);
         let key = program.pattern_of_key(held.it.tuple.key())?;
-        let mut branches = self.grounding(&key).filter(|it| !it.is_origin()).flat_map(|rule| {
-            self.search(held.node, span, Some(at), |program, seen| {
+        for rule in self.grounding(&key).filter(|it| !it.is_origin()) {
+            for branch in self.search(held.node, to, Some(at), |program, seen| {
                 program.explain(rule, held.node, &key, &mut Updated { seen, values })
-            })
-        });
-        branches.find_map(|branch| {
-            let Branch::Holds { rows, head, .. } = branch else { return None };
-            Some((filled(program, &head, &held.it.tuple)?, rows))
-        })
+            }) {
+                let Branch::Holds { head, .. } = &branch else { continue };
+                let due =
+                    filled(program, head, &held.it.tuple).zip(self.sound_rows(&branch, held, to));
+                if due.is_some() {
+                    return due;
+                }
+            }
+        }
+        None
     }
 }
 

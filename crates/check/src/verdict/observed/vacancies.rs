@@ -37,13 +37,4 @@ impl<'w> Vacancy<'w> {
     pub fn distance_ms(&self, from: Time, to: Time) -> u64 {
         distance_ms(self.start, self.end, from, to)
     }
-
-    /// The one that is nearest to a time, and the nearest that ended.
-    pub fn near(all: &[Self], at: Time) -> Vec<Self> {
-        let nearest = |has_ended: bool| {
-            let places = all.iter().positions(|it| !has_ended || it.end.is_some());
-            places.min_by_key(|&place| all[place].distance_ms(at, at))
-        };
-        [false, true].into_iter().filter_map(nearest).dedup().map(|place| all[place]).collect()
-    }
 }

@@ -23,7 +23,7 @@ impl Inquiry<'_, '_> {
             };
             self.found.delays.push(Delay { from: trigger, to: at, held: None });
             let mut to = trigger;
-            for from in self.found.holds.get(&at).cloned().unwrap_or_default() {
+            for from in self.longest_holds(at) {
                 self.found.delays.push(Delay { from, to, held: Some(at) });
                 let cause = self.follow_wait(from);
                 self.found.causes.extend(cause);
@@ -31,6 +31,16 @@ impl Inquiry<'_, '_> {
             }
             next = Some(to);
         }
+    }
+
+    /// What was held up on its way to a vertex, unless the trigger had itself been held up for longer.
+    fn longest_holds(&self, at: usize) -> Vec<usize> {
+        let since = |at| Some(self.observation(*self.found.holds.get(&at)?.last()?)?.it.seen());
+        let Some(own) = since(at) else { return Vec::new() };
+        let triggers = std::iter::successors(Some(at), |&at| self.graph.vertices[at].trigger);
+        let is_longest =
+            triggers.take(self.graph.vertices.len()).filter_map(since).all(|it| own <= it);
+        if is_longest { self.found.holds[&at].clone() } else { Vec::new() }
     }
 
     fn follow_wait(&mut self, from: usize) -> Option<usize> {

@@ -1,4 +1,6 @@
 //! Asks every question about the first key of a story, and holds the answers to what the system did.
+//!
+//! `docs/causes.md` says what a cause is. A wrong one is a mistake here even if it is marked as untested.
 
 use std::collections::BTreeSet;
 
@@ -16,8 +18,18 @@ use crate::verbs::{Mistake, screen};
 
 type Ruling = Result<(), Mistake>;
 
+/// An answer without a mistake.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Grade {
+    Right,
+    /// It is right, but says of a cause that it is untested.
+    Marked,
+    /// It needs what a feed has missed, and says so.
+    Partial,
+}
+
 impl Story {
-    pub fn judge(&self) -> Vec<Ruling> {
+    pub fn judge(&self) -> Vec<Result<Grade, Mistake>> {
         let (mut rulings, (from, to)) = (Vec::new(), self.window);
         for &(node, rule) in &self.system.copies {
             let cell = &self.system.rules[rule].head.at(node, KEYS[0]);
@@ -50,15 +62,35 @@ impl Story {
         value: Option<usize>,
         from: Time,
         judge: impl Fn(&Answer) -> Ruling,
-    ) -> Ruling {
+    ) -> Result<Grade, Mistake> {
         let subject = verb(id(cell.node), self.lab.stage.pattern(&cell.show(value)));
         let answer = self.lab.ask_about(subject, from, self.window.1);
+        self.grade(&answer, judge).map_err(|it| Mistake {
+            detail: format!("{}\n{}\n{}", it.detail, self.text(), screen(&answer)),
+            ..it
+        })
+    }
+
+    fn grade(&self, answer: &Answer, judge: impl Fn(&Answer) -> Ruling) -> Result<Grade, Mistake> {
+        let is_tested =
+            |id: &&String| answer.vertices.iter().any(|it| it.id == **id && !it.is_untested());
+        let is_noise = |id: &String| id.contains('@') && self.logged.iter().all(|it| it.1 != *id);
+        let blind = self.blindness.as_ref().map(|it| format!("r-{}", it.node));
+        if !answer.missing.is_empty()
+            && answer.missing.iter().all(|it| Some(&it.node) == blind.as_ref())
+        {
+            let mut tested = answer.root_causes.iter().filter(is_tested);
+            require(!tested.any(is_noise), "a harmless change is a tested cause")?;
+            return Ok(Grade::Partial);
+        }
+        require(!answer.root_causes.iter().any(is_noise), "a harmless change is a cause")?;
         let is_whole = answer.is_clean()
             && self.numbers(answer.unexplained.iter()).into_iter().all(|it| self.was_frozen(it))
             && !answer.more_waits;
-        require(is_whole, "an answer is partial").and_then(|()| judge(&answer)).map_err(|it| {
-            Mistake { detail: format!("{}\n{}\n{}", it.detail, self.text(), screen(&answer)), ..it }
-        })
+        require(is_whole, "an answer is partial")?;
+        judge(answer)?;
+        let is_marked = answer.vertices.iter().any(|it| it.is_untested());
+        Ok(if is_marked { Grade::Marked } else { Grade::Right })
     }
 
     fn why(&self, last: usize, answer: &Answer) -> Ruling {

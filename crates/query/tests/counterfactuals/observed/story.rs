@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::lab::Lab;
+use super::noise::{Blindness, Noise};
 use super::run::{Change, Run, Write};
 use super::system::{Cell, KEYS, Kind, System};
 
@@ -22,20 +23,24 @@ pub struct Story {
     /// The number of the window's first write.
     pub first: usize,
     pub window: (Time, Time),
+    pub blindness: Option<Blindness>,
 }
 
 impl Story {
     /// Every other fleet has over 16 nodes.
-    pub fn draw(seed: u64) -> Self {
+    pub fn draw(seed: u64, mut noise: Noise) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
         let system = System::draw(rng);
         let writes = draw_writes(&system, rng);
         let run = Run::of(&system, &writes);
-        let mut lab = Lab::of(System::NODES + 14 * (seed % 2) as usize, &system.text);
+        let blindness = noise.blindness(&system, &run);
+        let program = noise.program(&system, blindness.as_ref());
+        let mut lab = Lab::of(System::NODES + 14 * (seed % 2) as usize, &program);
+        noise.start(&mut lab);
         let first = rng.random_range(system.inputs.len()..writes.len());
         let (mut logged, mut from) = (Vec::new(), lab.stage.now);
         lab.wait(6);
-        for change in &run.changes {
+        for (number, change) in run.changes.iter().enumerate() {
             match change.trigger {
                 Some(_) => lab.stage.now = lab.stage.now.plus_ms(rng.random_range(0..MAX_DELAY_MS)),
                 None if change.write + KEYS.len() < system.inputs.len() => {}
@@ -44,14 +49,26 @@ impl Story {
             if change.trigger.is_none() && change.write == first {
                 from = lab.stage.now.minus_ms(300);
             }
-            let (time, node) = (lab.stage.now, change.cell.node);
-            lab.see(node, &show(change));
+            let (node, table) = (change.cell.node, change.cell.table);
+            if change.trigger.is_some() {
+                noise.intrude(&mut lab, node);
+            }
+            let time = lab.stage.now;
+            let blind = blindness.as_ref().filter(|it| (it.node, it.table) == (node, table));
+            match blind.filter(|it| it.from <= number) {
+                None => lab.see(node, &show(change)),
+                Some(blind) => {
+                    lab.see(node, if blind.from == number { "blind()" } else { "" });
+                    logged.push((time, format!("unseen-{number}")));
+                    continue;
+                }
+            }
             logged.push((time, format!("r-{node}@{}", lab.last_position)));
         }
         lab.wait(6);
         let window = (from, lab.stage.now);
         lab.wait(7);
-        Self { system, writes, run, lab, logged, first, window }
+        Self { system, writes, run, lab, logged, first, window, blindness }
     }
 
     pub fn text(&self) -> String {

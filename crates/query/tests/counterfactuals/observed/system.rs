@@ -94,7 +94,7 @@ impl Table {
         Cell { node, table: self, key: self.0.has_key().then_some(key) }
     }
 
-    fn atom(self, key: &str, value: &str) -> String {
+    pub fn atom(self, key: &str, value: &str) -> String {
         let columns = [self.0.has_key().then_some(key), self.0.has_value().then_some(value)];
         let name = format!("{:?}{}", self.0, self.1).to_lowercase();
         format!("{name}({})", columns.iter().flatten().join(", "))

@@ -1,77 +1,116 @@
 //! The changes that had to wait for an observation's trigger.
 
 use inquest_roster::Time;
-use inquest_rules::explain::Branch;
+use inquest_rules::Pattern;
+use inquest_rules::explain::{Branch, Explanation};
 use itertools::Itertools;
 
-use super::{Search, Way};
+use super::Search;
 use crate::Subject;
 use crate::observed::AFTER_MS;
 use crate::verdict::observed::reading::{Around, Sighting, Spell};
 use crate::verdict::observed::trials::Support;
+use crate::verdict::observed::ways::Way;
 
 /// A tuple outlived a ground while its rule was blocked, and went when that block did.
 pub(super) struct Release<'w> {
-    pub way: Way<'w>,
+    pub rule: &'w Explanation,
     pub ending: Sighting<'w>,
     pub lift: Sighting<'w>,
 }
 
 impl<'w> Search<'_, '_, 'w> {
-    /// The grounds that waited, latest first: one for the trigger, and each further one for that
-    /// before it. A ground from before the key's previous change has had its effect.
-    pub(super) fn held(
-        &mut self,
-        support: &Support<'w>,
-        trigger: Sighting<'w>,
-    ) -> Vec<Sighting<'w>> {
+    /// The changes that waited, latest first, each for the trigger or for one before it in the list.
+    /// One from before the key's previous change has had its effect.
+    pub(super) fn held(&mut self, way: &Way<'w>, trigger: Sighting<'w>) -> Vec<Sighting<'w>> {
+        let support = &way.support(self.change);
         let is_earlier = |it: &Sighting| !it.it.stamp.is_found && it.it.seen() < trigger.it.seen();
-        let mut grounds = support.grounds.iter().copied().filter(is_earlier).collect_vec();
-        if !grounds.iter().any(|&it| self.waits_for(support, it, trigger)) {
+        let may_hold_up_a_lift = !way.negated.is_empty()
+            && way.rule.can_hold_up()
+            && !support.is_carried_by(self.inquiry.program, &trigger);
+        let mut grounds = support.grounds.iter().filter(|it| is_earlier(it));
+        if !may_hold_up_a_lift && !grounds.any(|&it| self.waits_for(support, it, trigger)) {
             return Vec::new();
         }
         let Some(previous) = self.inquiry.previous(self.change) else { return Vec::new() };
         let is_new =
             |it: &Sighting| previous.is_none_or(|previous| previous.it.seen() < it.it.seen());
-        grounds.retain(is_new);
-        let ready = grounds.into_iter().filter_map(|it| self.ready_since(support, it));
-        let ready = ready.filter(is_new).filter(is_earlier).sorted_by_key(Sighting::order);
-        let mut held = Vec::new();
-        for ground in ready.rev() {
-            if self.waits_for(support, ground, *held.last().unwrap_or(&trigger)) {
-                held.push(ground);
+        let mut needed = self.needed(support, |it| is_new(it) && is_earlier(it));
+        for (vacancy, not) in way.vacancies.iter().zip(&way.negated).filter(|_| may_hold_up_a_lift)
+        {
+            let lift = vacancy.start.or_else(|| self.last_lift(not, trigger.it.seen()));
+            needed.extend(lift.filter(|it| is_new(it) && is_earlier(it)));
+        }
+        let needed = needed.into_iter().filter_map(|it| self.inquiry.before_blips(it));
+        let needed = needed.filter(is_new).collect_vec();
+        let mut held = vec![trigger];
+        for change in needed.into_iter().sorted_by_key(Sighting::order).rev() {
+            if held.iter().any(|&later| self.waits_for(support, change, later)) {
+                held.push(change);
             }
         }
-        held
+        held.split_off(1)
     }
 
     /// Every tuple has some ground that came last. Unless that ended a block, only a window says
     /// that it was awaited.
-    fn waits_for(&self, support: &Support, ground: Sighting, later: Sighting) -> bool {
+    fn waits_for(&self, support: &Support, change: Sighting, later: Sighting) -> bool {
         if !support.grounds.iter().any(|it| it.has_key_of(&later)) {
             return true;
         }
         let (program, scope) = (self.inquiry.program, self.inquiry.scope);
-        let [own, other] = [ground, later].map(|it| support.share(program, &it));
+        let [own, other] = [change, later].map(|it| support.share(program, &it));
         let is_asked = matches!(self.inquiry.graph.question.subject, Subject::Effects { .. })
-            || !scope.is_instant() && scope.from <= ground.it.seen();
+            || !scope.is_instant() && scope.from <= change.it.seen();
         own > other && later.it.before.is_some() || own >= other && own.contains(&true) && is_asked
     }
 
-    /// The change since which a ground's key has had values that would all do.
-    fn ready_since(&mut self, support: &Support, ground: Sighting<'w>) -> Option<Sighting<'w>> {
-        let (program, under, last) = (self.inquiry.program, self.under, self.inquiry.whole(ground));
-        let is_first = |it: &Sighting| !support.holds_with(program, ground, it.it.before.as_ref());
-        if is_first(&last) {
-            return Some(last);
+    /// Undoes the changes of the grounds that `count`, the latest first, for as long as the rule gives
+    /// the tuple. Returns for each ground the change that could not be undone.
+    fn needed(
+        &mut self,
+        support: &Support<'w>,
+        counts: impl Fn(&Sighting) -> bool,
+    ) -> Vec<Sighting<'w>> {
+        let (program, under, tuple) = (self.inquiry.program, self.under, &self.change.it.tuple);
+        let grounds = support.grounds.iter().filter(|it| counts(it));
+        let mut open = grounds.map(|&it| (it, vec![self.inquiry.whole(it)])).collect_vec();
+        let (mut undone, mut needed) = (Vec::new(), Vec::new());
+        while let Some((ground, changes)) =
+            open.iter_mut().max_by_key(|it| it.1.last().map(Sighting::order))
+            && let Some(change) = changes.pop()
+        {
+            let mut trial = undone.clone();
+            trial.retain(|(other, _): &(Sighting, _)| !other.is(ground));
+            trial.push((*ground, change.it.before.as_ref()));
+            if !support.gives(program, tuple, &trial) {
+                needed.push(change);
+                changes.clear();
+                continue;
+            }
+            undone = trial;
+            if change.is(ground) {
+                *changes = self.inquiry.aside(|it| it.history(under, change)).unwrap_or_default();
+                changes.retain(|it| it.it.position < change.it.position && counts(it));
+            }
         }
-        let earlier = self.inquiry.aside(|it| it.history(under, last))?.into_iter();
-        earlier.filter(|it| it.it.position < last.it.position).rfind(is_first)
+        needed
+    }
+
+    /// The last change by some time that ended a match of a `not`.
+    fn last_lift(&mut self, not: &Pattern, by: Time) -> Option<Sighting<'w>> {
+        let (node, under) = (self.change.node, self.under);
+        let lifts = |this: &mut crate::verdict::observed::Inquiry<'_, 'w>| {
+            let last = this.last(node, &not.keys_only(), by, None).into_iter();
+            last.filter_map(|it| this.end_of_match(under, it, not)).max_by_key(Sighting::order)
+        };
+        self.inquiry.unless_before(6, |this| this.aside(lifts))??
     }
 
     /// None unless the old tuple went much sooner after the lift than after the end of its ground.
-    pub(super) fn release(&mut self) -> Option<Release<'w>> {
-        let (ways, at) = (self.ways_of_old()?, self.at);
+    /// Its rule gave it until it was `closed`, if that is known.
+    pub(super) fn release(&mut self, closed: Option<Sighting>) -> Option<Release<'w>> {
+        let (ways, at) = (self.ways_of_old(closed)?, self.at);
         let first_end = |way: &Way| way.rows.iter().filter_map(|it| Some(it.end?.it.seen())).min();
         let has_stood = |way: &&Way| {
             let end = first_end(way).unwrap_or(at);
@@ -94,11 +133,12 @@ impl<'w> Search<'_, '_, 'w> {
             lifts.extend(vacancy.start.filter(|_| vacancy.end.is_none()));
         }
         let ending = endings.into_iter().min_by_key(Sighting::order)?;
-        let lift = lifts.into_iter().max_by_key(Sighting::order)?;
+        let lifts = lifts.into_iter().filter_map(|it| self.inquiry.before_blips(it));
+        let lift = lifts.max_by_key(Sighting::order)?;
         let (lifted, delay_ms) = (lift.it.seen(), at.ms_since(lift.it.seen()));
         let is_hold = lifted.ms_since(ending.it.seen()) > delay_ms;
         (is_hold && delay_ms <= way.rule.within_ms && !lift.it.stamp.is_found).then_some(())?;
-        Some(Release { way: way.clone(), ending: self.final_ending(way, ending, lifted)?, lift })
+        Some(Release { rule: way.rule, ending: self.final_ending(way, ending, lifted)?, lift })
     }
 
     /// A tuple that goes did not wait with a change that would only have given it another value.
@@ -119,16 +159,22 @@ impl<'w> Search<'_, '_, 'w> {
     }
 
     /// By all that stood while the old tuple did, each with the last vacancy of each `not`.
-    fn ways_of_old(&mut self) -> Option<Vec<Way<'w>>> {
+    fn ways_of_old(&mut self, closed: Option<Sighting>) -> Option<Vec<Way<'w>>> {
         let head = self.inquiry.program.pattern_of(self.change.it.before.as_ref()?)?;
         let rules = self.inquiry.grounding(&head).filter(|it| it.can_hold_up()).collect_vec();
         rules.first()?;
-        let span = (self.inquiry.previous(self.change)??.it.seen().minus_ms(AFTER_MS), self.at);
+        let since = self
+            .inquiry
+            .previous(self.change)??
+            .it
+            .seen()
+            .max(closed.map_or(Time(0), |it| it.it.seen()));
+        let span = (since.min(self.at).minus_ms(AFTER_MS), self.at);
         let (node, under, mut ways) = (self.change.node, Some(self.under), Vec::new());
-        self.inquiry.unless_older(|inquiry| {
+        self.inquiry.unless_before(5, |inquiry| {
             let lookups = &mut Vec::new();
             for (rank, rule) in rules.into_iter().enumerate() {
-                let around = Around { inquiry, span, under, lookups };
+                let mut around = Around { inquiry, span, under, lookups };
                 for branch in around.run(node, |it, seen| it.explain(rule, node, &head, seen)) {
                     let Branch::Holds { rows, negated, .. } = branch else { continue };
                     let mut around = Around { inquiry, span, under, lookups };

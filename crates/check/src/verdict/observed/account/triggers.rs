@@ -1,0 +1,323 @@
+//! Picks the trigger among the candidates, and says whether that is a guess.
+
+use inquest_roster::Time;
+use inquest_rules::Value;
+use inquest_rules::explain::{Claim, Explanation};
+use itertools::Itertools;
+
+use super::candidates::{Break, Candidate, Role};
+use super::holds::Release;
+use super::{PATIENCE_MS, PROMPT_MS, Search, ends_here};
+use crate::observed::AFTER_MS;
+use crate::verdict::observed::LONGEST_BURST_MS;
+use crate::verdict::observed::reading::Sighting;
+use crate::verdict::observed::trials::share;
+use crate::verdict::observed::ways::Way;
+
+/// A key is taken for a clock once it has risen so many times in a row.
+const TICKS: usize = 3;
+
+pub(super) struct Choice<'a, 'w> {
+    pub best: Candidate<'a, 'w>,
+    /// It takes the place of the best candidate under a rule that is `in step`.
+    pub trigger: Sighting<'w>,
+    pub rivals: Vec<Sighting<'w>>,
+    pub fellows: Vec<Sighting<'w>>,
+    pub is_guess: bool,
+    /// The tick that passed a deadline. The trigger is then the change that set the deadline.
+    pub tick: Option<Sighting<'w>>,
+    /// The end of a ground, if that had to wait for the trigger.
+    pub ending: Option<Sighting<'w>>,
+}
+
+impl<'a, 'w> Choice<'a, 'w> {
+    fn of(best: Candidate<'a, 'w>) -> Self {
+        let (trigger, rivals, fellows) = (best.change, Vec::new(), Vec::new());
+        Self { best, trigger, rivals, fellows, is_guess: false, tick: None, ending: None }
+    }
+}
+
+impl<'w> Search<'_, '_, 'w> {
+    /// `new` has the new tuple's ways and the nearest of them.
+    pub(super) fn choose<'a>(
+        &mut self,
+        new: (&'a [Way<'w>], Option<&'a Way<'w>>),
+        old: &'a [Way<'w>],
+        barred: &[Sighting],
+    ) -> Option<Choice<'a, 'w>> {
+        let at = self.at;
+        let counts =
+            |it: &Candidate| (!it.rule.in_order || it.seen() <= at) && !it.change.is_among(barred);
+        let mut all = self.changes_of_grounds(new, old);
+        all.retain(counts);
+        let has_grounds = old.iter().any(|it| it.distance_ms(at, at) == 0);
+        if !has_grounds && all.iter().all(Candidate::is_weak) {
+            all.extend(self.end_long_ago().filter(counts));
+        }
+        all.extend(self.declared(&all).into_iter().filter(counts));
+        let &best = self.likeliest(&all, barred)?;
+
+        let partner = self.partner(&best).filter(|it| !it.is_among(barred));
+        let opener = all.iter().find(|it| it.role == Role::Opens);
+        let is_unproven = match best.role {
+            // Without a preference among its grounds, nothing says why it took a new one so late.
+            Role::Opens => has_grounds && at.ms_since(best.seen()) > PATIENCE_MS,
+            Role::AlsoOpens => opener.is_none(),
+            _ => best.is_weak(),
+        };
+        let mut choice = Choice {
+            trigger: partner.unwrap_or(best.change),
+            rivals: all.iter().filter(|it| self.is_rival(&best, it)).map(|it| it.change).collect(),
+            fellows: self.fellows(&best, &all),
+            is_guess: partner.is_none() && (is_unproven || self.has_twin(&best)),
+            ..Choice::of(best)
+        };
+        if let Some((deadline, is_renewed)) = self.deadline(&best) {
+            (choice.trigger, choice.tick, choice.is_guess) =
+                (deadline, Some(best.change), !is_renewed);
+        }
+        Some(choice)
+    }
+
+    /// The choice if the old tuple's end had to wait for a block to go, or else the `earlier` one.
+    pub(super) fn choose_again<'a>(
+        &mut self,
+        earlier: Option<Choice<'a, 'w>>,
+        barred: &[Sighting],
+    ) -> Option<Choice<'a, 'w>> {
+        let closed = earlier.as_ref().filter(|it| it.best.is_end()).and_then(|it| it.best.way);
+        let release = self.release(closed.and_then(Way::end)).filter(|it| {
+            !it.lift.is_among(barred)
+                && earlier.as_ref().is_none_or(|own| own.trigger.order() <= it.lift.order())
+        });
+        let Some(Release { rule, ending, lift }) = release else { return earlier };
+        let closed = closed.filter(|way| way.end().is_some_and(|it| it.is(&ending)));
+        let ends = closed.iter().flat_map(|way| way.part_ends().flatten());
+        let block = ends
+            .filter(|it| !it.is(&ending) && self.is_block(it, closed))
+            .min_by_key(Sighting::order);
+        let kind =
+            block.map(|it| Break::of(ending.it.seen(), (it.it.seen(), lift.it.seen()), self.at));
+        if kind == Some(Break::Harmless) {
+            return earlier;
+        }
+        let best = Candidate { change: lift, rule, role: Role::Closes, way: None };
+        let rivals = Vec::from_iter((kind == Some(Break::Unclear)).then_some(ending));
+        Some(Choice { ending: Some(ending), rivals, ..Choice::of(best) })
+    }
+
+    /// Whether the end of a part of a way would have ended that alone.
+    fn is_block(&self, end: &Sighting, way: Option<&Way<'w>>) -> bool {
+        let row = way.and_then(|way| {
+            Some((way, way.rows.iter().find(|it| it.end.is_some_and(|it| it.is(end)))?))
+        });
+        row.zip(self.change.it.before.as_ref()).is_none_or(|((way, row), old)| {
+            let value = end.it.present.then_some(&end.it.tuple);
+            !way.support(self.change).gives(self.inquiry.program, old, &[(row.start, value)])
+        })
+    }
+
+    /// The change that ended the grounds of the old tuple, if that outlived them by more than a rule's reach.
+    fn end_long_ago<'a>(&mut self) -> Option<Candidate<'a, 'w>> {
+        let (change, at, under) = (self.change, self.at, self.under);
+        let old = self.inquiry.program.pattern_of(change.it.before.as_ref()?)?;
+        self.inquiry.grounding(&old).find(|it| !it.is_origin())?;
+        let (change, rule) = self.inquiry.unless_before(6, |inquiry| {
+            let held = inquiry.previous(change)??;
+            inquiry.aside(|inquiry| inquiry.end_of_grounds(under, held, at))?
+        })??;
+        Some(Candidate { change, rule, role: Role::Closes, way: None })
+    }
+
+    /// The nearest of the candidates that the strongest evidence speaks for.
+    fn likeliest<'c, 'a>(
+        &mut self,
+        all: &'c [Candidate<'a, 'w>],
+        barred: &[Sighting],
+    ) -> Option<&'c Candidate<'a, 'w>> {
+        let came = || all.iter().filter(|it| it.seen() <= self.at && !it.change.it.stamp.is_found);
+        let opener = all.iter().find(|it| it.role == Role::Opens);
+        let can_win = |it: &&Candidate| match it.role {
+            Role::Silent => came().all(Candidate::is_weak),
+            // Whatever the edit did, the old tuple had to go, or the new one had just become due.
+            Role::Edit => !came().any(|it| it.is_end() || self.has_just_opened(it)),
+            Role::AlsoOpens => opener.is_none_or(|opener| {
+                std::ptr::eq(opener.rule, it.rule) && it.seen() > opener.seen()
+            }),
+            _ => true,
+        };
+        let nearest = all.iter().filter(can_win).min_by_key(|it| self.cost(it))?;
+        if self.is_nested || !nearest.is_weak() {
+            return Some(nearest);
+        }
+        let later = all.iter().filter(|it| {
+            let is_seen_later = it.seen() > self.at && !it.change.it.stamp.is_found;
+            it.change.node == self.change.node && is_seen_later && !it.is_weak()
+        });
+        let later = later.min_by_key(|it| self.cost(it));
+        later.filter(|it| self.was_under_way(it.change, barred)).or(Some(nearest))
+    }
+
+    fn has_just_opened(&self, it: &Candidate) -> bool {
+        let is_first = self.change.it.before.is_none();
+        is_first && it.role == Role::Opens && self.at.ms_since(it.seen()) <= PATIENCE_MS
+    }
+
+    /// Whether the observation could have come without the `best` candidate, by the `other` alone.
+    fn is_rival(&self, best: &Candidate, other: &Candidate) -> bool {
+        let age_ms = |it: &Candidate| self.at.ms_since(it.seen());
+        let is_decisive = ends_here(self.change, best.change)
+            && (best.role == Role::Declared || other.change.node != self.change.node);
+        if is_decisive || other.change.has_key_of(&best.change) || other.change.it.stamp.is_found {
+            return false;
+        }
+        let came = other.seen() <= self.at;
+        match (best.role, other.role) {
+            (Role::Opens | Role::AlsoOpens, Role::AlsoOpens) | (Role::AlsoOpens, Role::Opens) => {
+                came
+            }
+            (Role::Closes, Role::Closes) => came && age_ms(other) <= age_ms(best) + PATIENCE_MS,
+            (Role::Closes | Role::AlsoCloses, Role::Closes | Role::AlsoCloses) => came,
+            (Role::Closes | Role::AlsoCloses, Role::Edit) => {
+                age_ms(best) > PATIENCE_MS && age_ms(other) <= AFTER_MS
+            }
+            (Role::Declared, Role::Declared | Role::Closes) => came,
+            (Role::Declared | Role::Silent, Role::Edit) => true,
+            (Role::Opens, Role::Edit) => {
+                let is_first = self.change.it.before.is_none();
+                is_first && best.seen() <= self.at && self.cost(other) < self.cost(best)
+            }
+            (Role::Edit, Role::Opens) => came && self.change.it.before.is_none(),
+            _ => false,
+        }
+    }
+
+    /// If a candidate is only the tick with which a clock passed a deadline: the change that set the
+    /// deadline, and whether that had put off an earlier one.
+    fn deadline(&mut self, tick: &Candidate<'_, 'w>) -> Option<(Sighting<'w>, bool)> {
+        let (program, way, it) = (self.inquiry.program, tick.way?, tick.change.it);
+        let (tuple, failing) = match tick.role {
+            Role::Opens => (&self.change.it.tuple, it.before.as_ref()?),
+            Role::Closes => (self.change.it.before.as_ref()?, &it.tuple),
+            _ => return None,
+        };
+        let rises = |it: &Sighting| {
+            let before = it.it.before.iter().flat_map(|it| program.values(it));
+            let mut changed =
+                before.zip(program.values(&it.it.tuple)).filter(|it| it.0 != it.1).peekable();
+            let is_rise =
+                |it| matches!(it, (Some(Value::Int(old)), Some(Value::Int(new))) if old < new);
+            changed.peek().is_some() && changed.all(is_rise)
+        };
+        let has_share = |it: &Sighting| share(program, tuple, &it.it.tuple).contains(&true);
+        (rises(&tick.change) && !has_share(&tick.change)).then_some(())?;
+        let clock = way.rows.iter().find(|row| row.start.has_key_of(&tick.change))?.start;
+        let compared = way.support(self.change).compared(program, tuple, (clock, failing));
+        let deadline =
+            compared.into_iter().filter(|it| !it.is(&clock)).max_by_key(Sighting::order)?;
+        let span = (self.at.minus_ms(way.rule.within_ms), it.seen());
+        let ticks = self.changes_of(tick.change, span)?;
+        (ticks.iter().rev().take(TICKS).filter(|it| rises(it)).count() == TICKS).then_some(())?;
+        let deadline = self.inquiry.whole(deadline);
+        (rises(&deadline) || has_share(&deadline)).then(|| (deadline, rises(&deadline)))
+    }
+
+    /// Whether a change that was seen after this observation had been set off by then.
+    fn was_under_way(&mut self, change: Sighting<'w>, barred: &[Sighting]) -> bool {
+        let mut search = Search {
+            inquiry: self.inquiry,
+            change,
+            at: change.it.seen(),
+            lookups: Vec::new(),
+            is_nested: true,
+            ..*self
+        };
+        let trigger = search.run(Some(barred)).trigger;
+        trigger.is_some_and(|it| it.it.seen() <= self.at && !it.is(&self.change))
+    }
+
+    /// The other edits of the same key. Any since this key's previous change may be the one that mattered.
+    fn fellows(&self, best: &Candidate, all: &[Candidate<'_, 'w>]) -> Vec<Sighting<'w>> {
+        let is_fellow = |it: &Sighting| {
+            best.role == Role::Edit
+                && it.has_key_of(&best.change)
+                && !it.is(&best.change)
+                && it.it.seen() <= self.at.plus_ms(PROMPT_MS)
+                && self.previous.is_none_or(|at| it.it.seen() > at.plus_ms(PROMPT_MS))
+        };
+        let fellows = all.iter().map(|it| it.change).filter(is_fellow);
+        fellows.sorted_by_key(Sighting::order).rev().dedup_by(Sighting::is).collect()
+    }
+
+    /// Whether its key made the same change again, so near that the feeds' times cannot tell which
+    /// one this observation follows. One from before the previous change here has had its effect.
+    fn has_twin(&mut self, &Candidate { change, rule, .. }: &Candidate) -> bool {
+        let is_ordered = change.node == self.change.node && rule.in_order;
+        let spent = self.previous.filter(|_| is_ordered).map(|at| at.minus_ms(PROMPT_MS));
+        let from = change.it.seen().min(self.at).minus_ms(AFTER_MS).max(spent.unwrap_or_default());
+        let to = self.at.plus_ms(if rule.in_order { 0 } else { AFTER_MS });
+        let Some(key) = self.inquiry.program.pattern_of_key(change.it.tuple.key()) else {
+            return false;
+        };
+        let near = self.inquiry.peek(|it| it.changes(change.node, &key, (from, to), to, None));
+        let made = |it: &Sighting| (it.it.present, it.it.subject().clone());
+        near.iter().any(|it| !it.is(&change) && made(it) == made(&change))
+    }
+
+    /// Under a rule that is `in step`: the other node's change that has this one's place in its
+    /// burst. None unless both feeds saw the same burst up to there.
+    fn partner(
+        &mut self,
+        &Candidate { change: near, rule, .. }: &Candidate<'_, 'w>,
+    ) -> Option<Sighting<'w>> {
+        let (change, seen) = (self.change, self.change.it.seen());
+        if !rule.in_step || near.node == change.node {
+            return None;
+        }
+        let mut own = self.changes_of(change, (seen.minus_ms(LONGEST_BURST_MS), seen))?;
+        own.retain(|it| it.it.position <= change.it.position);
+        let own =
+            own.chunk_by(|a, b| b.it.seen().ms_since(a.it.seen()) <= 2 * AFTER_MS).next_back()?;
+        let span = (own[0].it.seen().minus_ms(AFTER_MS), self.at.plus_ms(AFTER_MS));
+        let theirs = self.changes_of(near, span)?;
+        let agree = |(own, their): (&Sighting, &Sighting)| {
+            own.kind() == their.kind()
+                && !(own.it.stamp.is_found || their.it.stamp.is_found)
+                && own.it.seen().0.abs_diff(their.it.seen().0) <= AFTER_MS
+        };
+        let has_start = seen.ms_since(span.0) + AFTER_MS < LONGEST_BURST_MS;
+        let partner = *theirs.get(own.len() - 1).filter(|_| has_start)?;
+        let ways = self.ways(change.it.subject(), rule.claim);
+        let mut parts = ways.iter().flat_map(|way| way.starts().chain(way.part_ends().flatten()));
+        let fits = partner.is(&near) || parts.any(|it| it.is(&partner));
+        (fits && own.iter().zip(&theirs).all(agree)).then_some(partner)
+    }
+
+    /// The changes of the same key in a span.
+    pub(super) fn changes_of(
+        &mut self,
+        Sighting { node, it }: Sighting,
+        span: (Time, Time),
+    ) -> Option<Vec<Sighting<'w>>> {
+        let key = self.inquiry.program.pattern_of_key(it.tuple.key())?;
+        Some(self.inquiry.changes(node, &key, span, span.1, Some(self.under)))
+    }
+
+    /// Lowest for the nearest. Of those seen at one time, the last that was logged wins.
+    fn cost(&self, candidate @ Candidate { change, rule, .. }: &Candidate) -> impl Ord + use<> {
+        let seen = change.it.seen();
+        let distance_ms = match seen <= self.at {
+            true => self.at.ms_since(seen),
+            false => PROMPT_MS + seen.ms_since(self.at),
+        };
+        let is_ground = |rule: &Explanation| rule.claim == Claim::RestsOn && !candidate.is_weak();
+        let fallback_ms = if is_ground(rule) { 0 } else { PROMPT_MS };
+        let is_decisive = rule.within_ms <= AFTER_MS || is_ground(rule);
+        (
+            change.it.stamp.is_found,
+            !(is_decisive && ends_here(self.change, *change)),
+            distance_ms + fallback_ms,
+            std::cmp::Reverse(change.it.position),
+        )
+    }
+}

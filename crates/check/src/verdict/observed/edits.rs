@@ -1,0 +1,78 @@
+//! A tuple that stays away although its grounds are back. An edit may have lain dormant since it last came.
+
+use inquest_roster::Time;
+use inquest_rules::explain::{Branch, Claim, Explanation};
+use itertools::Itertools;
+
+use super::Inquiry;
+use super::bursts::lasting;
+use super::reading::{Around, Sighting};
+
+impl<'w> Inquiry<'_, 'w> {
+    /// Lists as possible causes of `at` the edits that were made after the tuple that a `removal` took
+    /// away had come.
+    pub fn suspect_edits(&mut self, at: usize, removal: Sighting<'w>) {
+        let edits = self.unless_before(6, |this| {
+            let since = this.previous(removal)??.it.seen();
+            this.aside(|this| this.edits_since(at, removal, since))
+        });
+        edits.flatten().into_iter().flatten().rev().for_each(|edit| self.suspect(at, edit));
+    }
+
+    /// The same for each removal on the way to the `root`, if the tuple's grounds stand again.
+    pub fn suspect_edits_behind(&mut self, root: usize) {
+        let (mut next, to) = (Some(root), self.scope.to);
+        while let Some((at, step)) = next.and_then(|at| Some((at, self.observation(at)?))) {
+            let Some(old) = step.it.before.as_ref().filter(|_| !step.it.present) else { return };
+            next = self.graph.vertices[at].trigger.filter(|&it| it > at);
+            let (rule, old) =
+                (self.found.bases.get(&at).and_then(|it| it.1), self.program.pattern_of(old));
+            let is_withheld = |this: &mut Self| {
+                let (node, old) = (step.node, old?);
+                this.edit_rules(step).next()?;
+                this.last(node, &old.keys_only(), to, None).pop().filter(|it| it.is(&step))?;
+                let own =
+                    this.grounding(&old).find(|it| Some(&*it.name) == rule && !it.is_origin())?;
+                let ways = this.at_instant(own, node, &old, to, None).into_iter();
+                let mut rows = ways.filter_map(|it| {
+                    if let Branch::Holds { rows, .. } = it { Some(rows) } else { None }
+                });
+                rows.find(|rows| rows.iter().any(|it| it.start.order() > step.order()))
+            };
+            if self.unless_before(6, |this| this.aside(is_withheld)).flatten().flatten().is_some() {
+                self.suspect_edits(at, step);
+            }
+        }
+    }
+
+    fn edits_since(&mut self, at: usize, removal: Sighting<'w>, since: Time) -> Vec<Sighting<'w>> {
+        let Some(head) = self.program.pattern_of(removal.it.subject()) else { return Vec::new() };
+        let (span, mut edits) = ((since.plus_ms(1).min(self.scope.to), self.scope.to), Vec::new());
+        for (rule, place) in self.edit_rules(removal) {
+            let lookups = &mut Vec::new();
+            let mut around = Around { inquiry: self, span, under: Some(at), lookups };
+            let ways = around.ways(rule, removal.node, &head, span.1);
+            edits.extend(ways.iter().map(|way| way.rows[place].start));
+        }
+        edits.retain(|it| !(it.it.stamp.is_found && it.it.before.is_none()));
+        edits.sort_by_key(|it| (it.node, it.it.tuple.key(), it.it.position));
+        edits.dedup_by(|a, b| a.is(b));
+        edits
+            .chunk_by(Sighting::has_key_of)
+            .flat_map(lasting)
+            .sorted_by_key(Sighting::order)
+            .collect()
+    }
+
+    /// The rules by which an edit can change a key, each with the place of its `changed` atom.
+    fn edit_rules(
+        &self,
+        of: Sighting,
+    ) -> impl Iterator<Item = ((usize, &'w Explanation), usize)> + use<'w> {
+        let rules = self.rules(of.it.tuple.table()).filter_map(|rule| match rule.1.claim {
+            Claim::Follows(place) => self.is_input(rule.1.table_of(place)).then_some((rule, place)),
+            _ => None,
+        });
+        rules.collect_vec().into_iter()
+    }
+}

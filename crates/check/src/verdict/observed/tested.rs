@@ -1,0 +1,41 @@
+//! Which root causes have passed their test. `docs/causes.md` says what that is.
+
+use foldhash::HashSet;
+
+use super::Inquiry;
+use crate::answer::Basis;
+
+impl Inquiry<'_, '_> {
+    /// An effect has passed if no link on the way to it is a guess. Each comes after its trigger.
+    pub fn test_effects(&mut self) {
+        let guesses = HashSet::from_iter(self.found.guesses.iter().copied());
+        for at in 0..self.graph.vertices.len() {
+            let is_sure = !guesses.contains(&at)
+                && self.found.bases.get(&at).is_none_or(|it| it.0 != Basis::Possible);
+            let trigger = self.graph.vertices[at].trigger;
+            self.graph.vertices[at].tested =
+                is_sure && trigger.is_none_or(|it| self.graph.vertices[it].tested);
+        }
+    }
+
+    /// A cause has passed if it needs no cause itself, and if links that are no guesses lead to it.
+    pub fn test_causes(&mut self) {
+        let found = &self.found;
+        let guesses = HashSet::from_iter(found.guesses.iter().copied());
+        let mut open = Vec::from_iter(self.graph.root.iter().chain(&self.graph.starts).copied());
+        let mut reached = HashSet::from_iter(open.iter().copied());
+        while let Some(at) = open.pop() {
+            let next = self.graph.vertices[at].next.iter().filter(|_| !guesses.contains(&at));
+            let next = next.filter(|&&next| !found.unproven.contains(&(at, next)));
+            open.extend(next.filter(|&&it| reached.insert(it)));
+        }
+        let is_open = |at: &usize| match found.bases.get(at).map(|it| it.0) {
+            Some(Basis::Unexplained) => found.outlived.iter().all(|it| it.0 != *at),
+            Some(Basis::Unprompted | Basis::Possible | Basis::Unknown) => true,
+            _ => found.withheld.contains(at),
+        };
+        for &at in reached.iter().filter(|at| !is_open(at)) {
+            self.graph.vertices[at].tested = true;
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! A trigger is a change without which the rules would give something else.
+
+use super::*;
+
+const RULES: &str = "feed bgp.
+    observed clock(-> now: int) from bgp.
+    observed config(-> digest: text) from bgp.
+    observed peer(node: node) from bgp.
+    observed lease(lock: text -> until: int) from bgp.
+    observed fenced(lock: text) from bgp.
+    observed drained() from bgp.
+    observed blind(table: text) from bgp.
+    observed holder(lock: text) from bgp.
+    explain held: holder(Lock) :- peer(Node), lease(Lock, Until) at Node, clock(Now), Now <= Until,
+        not fenced(Lock), not drained().
+    explain policy within 15s: holder(_) :- changed config(_).
+    doubt unseen_lease: lease(_, _) :- blind(\"lease\").
+    doubt unseen_fence: fenced(_) :- blind(\"fenced\").";
+
+impl Lab {
+    fn ready() -> Self {
+        let mut lab = Self::under(RULES);
+        lab.find(0, "config(first)");
+        lab.play(&[(0, "peer(r-1)", 0), (0, "clock(1)", 70_000)]);
+        lab
+    }
+
+    fn holding() -> Self {
+        let mut lab = Self::ready();
+        lab.play(&[(1, "lease(db, 100)", 10), (0, "holder(db)", 70_000)]);
+        lab
+    }
+
+    #[track_caller]
+    fn assert_why(&mut self, causes: &[&str], marked: &[&str]) {
+        let answer = self.why_of(0, "holder(db)");
+        assert_causes(&answer, causes);
+        assert_eq!(untested(&answer), marked, "{answer:#?}");
+    }
+}
+
+#[test]
+fn a_tick_a_renewal_or_an_undone_change_after_the_cause_is_no_cause() {
+    let noises = [
+        [(0, "clock(2)"), (0, "clock(3)")],
+        [(0, "drained()"), (0, "-drained()")],
+        [(0, "config(second)"), (0, "config(first)")],
+    ];
+    for (noise, pause_ms) in noises.into_iter().flat_map(|it| [(it, 20), (it, 1_000)]) {
+        let (mut lab, noise) = (Lab::ready(), noise.map(|(node, text)| (node, text, pause_ms)));
+        for (cause, effect) in
+            [("lease(db, 100)", "holder(db)"), ("-lease(db, 100)", "-holder(db)")]
+        {
+            lab.play(&[(1, cause, pause_ms), noise[0], noise[1], (0, "", 10), (0, effect, 0)]);
+            lab.assert_why(&["r-1 lease"], &[]);
+        }
+    }
+    let mut lab = Lab::holding();
+    lab.play(&[(0, "fenced(db)", 50), (1, "lease(db, 200)", 50), (0, "-holder(db)", 0)]);
+    lab.assert_why(&["r-0 fenced"], &[]);
+}
+
+#[test]
+fn a_change_with_only_harmless_ones_before_it_is_unseen() {
+    let mut lab = Lab::holding();
+    lab.play(&[(0, "config(second)", 2_000), (0, "config(first)", 2_000), (0, "clock(2)", 5)]);
+    lab.play(&[(1, "lease(db, 200)", 5), (0, "-holder(db)", 0)]);
+    lab.assert_why(&["r-0 holder"], &["r-0 holder"]);
+}
+
+#[test]
+fn a_lease_that_runs_out_is_blamed_on_its_last_renewal() {
+    let mut lab = Lab::holding();
+    let from = lab.stage.now;
+    lab.see(1, "lease(db, 104)");
+    (101..=105).for_each(|now| lab.play(&[(0, "", 1_000), (0, &format!("clock({now})"), 5)]));
+    lab.play(&[(0, "-holder(db)", 1_000), (0, "clock(106)", 0)]);
+    let to = lab.stage.now;
+    lab.assert_why(&["r-1 lease"], &[]);
+    let (node, pattern) = (id(0), || lab.stage.pattern("holder(db)"));
+    for subject in
+        [Subject::Burst { node, pattern: pattern() }, Subject::WhyLate { node, pattern: pattern() }]
+    {
+        assert_causes(&lab.ask_about(subject, from, to), &["r-1 lease"]);
+    }
+    assert_causes(
+        &lab.ask_about(Subject::WhyNot { node, pattern: pattern() }, to, to),
+        &["r-1 lease"],
+    );
+}
+
+#[test]
+fn two_changes_that_would_each_have_done_are_both_named_as_guesses() {
+    let mut lab = Lab::holding();
+    lab.play(&[(0, "fenced(db)", 300), (0, "drained()", 300), (0, "-holder(db)", 0)]);
+    lab.assert_why(&["r-0 drained", "r-0 fenced"], &["r-0 drained", "r-0 fenced"]);
+}
+
+#[test]
+fn the_end_of_all_grounds_is_the_cause_however_long_ago_and_whatever_was_edited_since() {
+    for pause_ms in [16_000, 120_000] {
+        let mut lab = Lab::holding();
+        lab.play(&[(1, "-lease(db, 100)", pause_ms), (0, "config(second)", 9_000)]);
+        lab.see(0, "-holder(db)");
+        lab.assert_why(&["r-1 lease"], &[]);
+    }
+}
+
+#[test]
+fn a_tuple_that_is_marked_as_stale_and_then_goes_has_one_cause_for_both() {
+    let mut lab = Lab::under(
+        "feed bgp. observed offer(item: text) from bgp. observed kept(item: text -> mark: text) from bgp.
+        explain keep: kept(Item, _) :- offer(Item).",
+    );
+    lab.play(&[(0, "offer(a)", 0), (0, "kept(a, fresh)", 10_000), (0, "-offer(a)", 0)]);
+    let cause = format!("r-0@{}", lab.last_position);
+    for change in ["kept(a, stale)", "-kept(a, stale)"] {
+        lab.play(&[(0, "", 70_000), (0, change, 0)]);
+        assert_eq!(lab.why_of(0, "kept(a)").root_causes, [&*cause]);
+    }
+}
+
+#[test]
+fn an_edit_that_lay_dormant_is_a_guess_once_the_grounds_are_back() {
+    let mut lab = Lab::holding();
+    let from = lab.stage.now;
+    lab.play(&[
+        (0, "config(second)", 20_000),
+        (1, "-lease(db, 100)", 5),
+        (0, "-holder(db)", 2_000),
+    ]);
+    lab.play(&[(1, "lease(db, 100)", 10_000)]);
+    let (to, pattern) = (lab.stage.now, lab.stage.pattern("holder(db)"));
+    let why_not = lab.ask(Subject::WhyNot { node: id(0), pattern: pattern.clone() });
+    for answer in [why_not, lab.ask_about(Subject::Burst { node: id(0), pattern }, from, to)] {
+        assert!(
+            answer.is_clean() && untested(&answer).contains(&"r-0 config".into()),
+            "{answer:#?}"
+        );
+    }
+}
+
+#[test]
+fn a_ground_or_a_blocker_that_is_in_doubt_is_a_gap() {
+    for (node, blindness) in [(1, "blind(lease)"), (0, "blind(fenced)")] {
+        let mut lab = Lab::ready();
+        lab.play(&[(0, "drained()", 0), (1, "lease(db, 100)", 10), (node, blindness, 10)]);
+        lab.play(&[(0, "-drained()", 10), (0, "holder(db)", 10_000)]);
+        let pattern = lab.stage.pattern("holder(db)");
+        let mut answers = vec![
+            lab.why_of(0, "holder(db)"),
+            lab.ask(Subject::WhyStill { node: id(0), pattern: pattern.clone() }),
+        ];
+        lab.play(&[(0, "fenced(db)", 10), (0, "-holder(db)", 10_000)]);
+        answers.push(lab.ask(Subject::WhyNot { node: id(0), pattern }));
+        for answer in answers {
+            let is_there = answer.missing.iter().all(|it| it.node == format!("r-{node}"));
+            assert!(!answer.complete && is_there, "{answer:#?}");
+        }
+    }
+}
+
+#[test]
+fn copies_that_lean_on_each_other_stay_because_the_first_outlived_its_source() {
+    let mut lab = Lab::under(
+        "feed bgp. observed peer(node: node) from bgp. observed member(name: text) from bgp.
+        explain gossip: member(Name) :- peer(Node), member(Name) at Node.
+        explain join: member(_) :- not peer(_).",
+    );
+    lab.play(&[(1, "peer(r-0)", 0), (1, "peer(r-2)", 0), (2, "peer(r-1)", 7_000)]);
+    (0..3).for_each(|node| lab.play(&[(node, "member(a)", 10)]));
+    lab.play(&[(0, "", 10_000), (0, "-member(a)", 10_000)]);
+    let answer =
+        lab.ask(Subject::WhyStill { node: id(2), pattern: lab.stage.pattern("member(a)") });
+    assert_causes(&answer, &["r-1 member"]);
+    assert_eq!(answer.outcome, Some(Outcome::SentNotReceived));
+}
+
+#[test]
+fn the_loss_of_a_backup_that_was_never_held_is_an_untested_cause() {
+    let mut lab = Lab::under(
+        "feed bgp. observed offer(peer: text, item: text) from bgp.
+        observed best(item: text -> peer: text) from bgp.
+        explain select: best(Item, Peer) :- offer(Peer, Item).",
+    );
+    lab.play(&[(0, "offer(main, a)", 0), (0, "best(a, main)", 0), (0, "offer(backup, a)", 7_000)]);
+    let from = lab.stage.now;
+    lab.play(&[
+        (0, "-offer(backup, a)", 7_000),
+        (0, "-offer(main, a)", 0),
+        (0, "-best(a, main)", 0),
+    ]);
+    let (to, pattern) = (lab.stage.now, lab.stage.pattern("best(a)"));
+    lab.wait(7);
+    let answer = lab.ask_about(Subject::Burst { node: id(0), pattern }, from, to);
+    let cause = |id: &String| {
+        answer.vertices.iter().find(|it| it.id == *id).map(|it| (&*it.tuple, it.tested))
+    };
+    let causes = Vec::from_iter(answer.root_causes.iter().filter_map(cause));
+    assert_eq!(causes, [("offer(main, a)", Some(true)), ("offer(backup, a)", Some(false))]);
+    assert!(answer.is_clean());
+}
