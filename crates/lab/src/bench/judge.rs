@@ -96,22 +96,26 @@ enum Condition {
 
 impl Truth {
     pub fn new(lab: &Lab, usage: &[Option<Usage>]) -> Self {
+        // A liar of the plan may not have begun yet.
+        let lies = |node: NodeId| {
+            let told = usage[node.index()].iter().flat_map(|it| &it.lies);
+            told.chain(lab.plan.liars.get(&node.index())).copied()
+        };
         let condition = |node: NodeId| {
-            let lies = match (&usage[node.index()], lab.plan.liars.get(&node.index())) {
-                (Some(usage), _) => usage.lies.clone(),
+            match (&usage[node.index()], lies(node).next()) {
                 (None, Some(_)) => return Condition::LiesToPeers,
                 (None, None) => return Condition::DownSince(Time::default()),
-            };
-            match lies.iter().map(|kind| LIES_TO_ASKERS.contains(kind)).min() {
+                (Some(_), _) => {}
+            }
+            match lies(node).map(|kind| LIES_TO_ASKERS.contains(&kind)).min() {
                 None => Condition::Correct,
                 Some(true) => Condition::LiesToAskers,
                 Some(false) => Condition::LiesToPeers,
             }
         };
         let nodes = lab.nodes().into_iter().map(|node| (lab.name(node), (node, condition(node))));
-        let told = lab.nodes().into_iter().zip(usage).flat_map(|(node, usage)| {
-            usage.iter().flat_map(|it| &it.lies).map(move |&kind| (node, kind))
-        });
+        let told =
+            lab.nodes().into_iter().flat_map(|node| lies(node).map(move |kind| (node, kind)));
         let breaks = [lies::Kind::WithholdAcks, lies::Kind::Random];
         let link_breakers = told.filter(|(_, kind)| breaks.contains(kind)).collect();
         let (rosters, forged) = (lab.rosters.clone(), HashSet::new());

@@ -179,3 +179,15 @@ fn an_earlier_burst_counts_only_if_it_took_the_address_to_another_prefix() {
     assert!(matches!(with_burst(Some("route(240.0.0.1/32, r-3)")), Verdict::Wrong(_)));
     assert!(matches!(with_burst(None), Verdict::Wrong(_)));
 }
+
+#[test]
+fn a_liar_that_has_not_begun_does_not_count_as_correct() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, mut blueprint) =
+        (Dir::new(folder.path()), Blueprint::standard(Topology::scale_free(8, 0), 0));
+    blueprint.plan.liars.insert(2, lies::Kind::FalseSend);
+    blueprint.write(&dir).unwrap();
+    let truth = Truth::new(&Lab::open(&dir).unwrap(), &vec![Some(Usage::default()); 8]);
+    assert_eq!(truth.misleader("r-2"), Some(NodeId(2)));
+    assert_eq!(truth.correct().len(), 7);
+}

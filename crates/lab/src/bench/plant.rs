@@ -191,7 +191,8 @@ impl Bench {
             }
             return Ok(before);
         }
-        let faithful = self.truth.carriers();
+        // A write that is given again tells the time of that try, although the first has made the change.
+        let (faithful, began) = (self.truth.carriers(), Time::now());
         let batches = writes.iter().flat_map(|(&key, all)| all.chunks(MAX_WRITE).zip(repeat(key)));
         let written = batches.map(async |(tuples, (node, present))| {
             let write = self.lab.write(node, tuples, present);
@@ -202,7 +203,7 @@ impl Bench {
             }
         });
         let times = futures::future::try_join_all(written).await?;
-        Ok(times.into_iter().flatten().fold(Time::now(), Time::min).minus_ms(1))
+        Ok(times.into_iter().flatten().fold(began, Time::min).minus_ms(1))
     }
 
     pub(super) fn any_correct(&mut self) -> NodeId {

@@ -96,7 +96,7 @@ impl Lab {
             match self.call(node, &request).await {
                 Ok(Response::Written(written)) => return Ok(written.time),
                 Ok(_) => bail!("{} did not take the write", self.name(node)),
-                Err(error) if passes(&error) && started.elapsed() < CALL_WAIT => {}
+                Err(error) if passes(&error) && started.elapsed() < STEP_WAIT => {}
                 Err(error) => return Err(error),
             }
             tokio::time::sleep(POLL).await;
@@ -154,9 +154,9 @@ pub fn node_id(index: usize) -> NodeId {
 }
 
 fn passes(error: &anyhow::Error) -> bool {
-    use Refusal::{Busy, NotRecording, Unconfirmed};
+    use Refusal::{Busy, Interrupted, NotRecording, Stalled, Unconfirmed};
     matches!(
         error.downcast_ref(),
-        Some(CallError::Refused(Busy | NotRecording(_) | Unconfirmed(_)))
+        Some(CallError::Refused(Busy | NotRecording(_) | Unconfirmed(_) | Stalled | Interrupted))
     )
 }
