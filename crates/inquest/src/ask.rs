@@ -91,7 +91,7 @@ pub struct About {
 
 #[derive(clap::Args)]
 pub struct Window {
-    /// An instant, a minute if given without seconds, or `sealed` for no wait [default: now]
+    /// A time, which covers its whole second, minute or day, or `sealed` for no wait [default: now]
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     at: Option<String>,
     /// Five minutes each way

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BadTime, Source, When, parse_span_ms};
 
+const SECOND_MS: u64 = 1_000;
 const AROUND_MS: u64 = 5 * 60_000;
 /// How far back `history` goes when no time is given.
 const HISTORY_MS: u64 = 24 * 3_600_000;
@@ -96,7 +97,9 @@ impl Query {
             (Verb::Get, _) => Subject::Get { node: node()?, pattern: pattern()? },
             (Verb::Find, _) => Subject::Find { pattern: pattern()? },
         };
-        let mut scope = self.scope(cluster, now)?;
+        let lists =
+            matches!(subject, Subject::History { .. } | Subject::Effects { pattern: None, .. });
+        let mut scope = if lists { self.window(cluster, now)? } else { self.scope(cluster, now)? };
         if matches!(subject, Subject::Event { .. }) {
             (scope.from, scope.to) = (now.timestamp().into(), now.timestamp().into());
         }
@@ -122,8 +125,17 @@ impl Query {
         misfits.into_iter().find(|misfit| misfit.0).map_or(Ok(()), |it| Err(BadQuery::Usage(it.1)))
     }
 
-    /// The window. A minute, a day or an `around` that has not ended yet ends now.
+    /// The window, but only its end if that is `at` one second. So a log's stamp leads to the change
+    /// within that second, or else to the last one before it.
     pub fn scope(&self, cluster: &Cluster, now: &Zoned) -> Result<Scope, BadQuery> {
+        let window = self.window(cluster, now)?;
+        let at = self.at.as_ref().map(|at| When::parse(at, now)).transpose()?;
+        let is_stamp = at.is_some_and(|at| at.last.ms_since(at.first) < SECOND_MS);
+        Ok(Scope { from: if is_stamp { window.to } else { window.from }, ..window })
+    }
+
+    /// A span or an `around` that has not ended yet ends now.
+    fn window(&self, cluster: &Cluster, now: &Zoned) -> Result<Scope, BadQuery> {
         let when = |text: &Option<String>| text.as_ref().map(|t| When::parse(t, now)).transpose();
         let now = Time::from(now.timestamp());
         let until = |when: &When, last: Time| last.min(now.max(when.first));

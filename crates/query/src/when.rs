@@ -1,5 +1,6 @@
 //! Times as people type and paste them.
 
+mod date;
 mod stamp;
 mod zone;
 
@@ -8,7 +9,7 @@ use jiff::{Span, SpanRelativeTo, Zoned};
 
 use self::stamp::Stamp;
 
-/// An instant, or a whole minute or day if no more was given.
+/// The span that a time's last digit stands for: a day, a minute, a second or a part of one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct When {
     pub first: Time,
@@ -53,14 +54,19 @@ impl When {
     pub fn parse(text: &str, now: &Zoned) -> Result<Self, BadTime> {
         let (typed, clock) = split_off_clock(text);
         let typed = &typed[..];
-        let instant =
-            |time, is_relative| Self { first: time, last: time, note: None, clock, is_relative };
-        let relative = relative(typed, now).map(|time| instant(time, true));
+        let span = |[first, last]: [Time; 2], is_relative| Self {
+            first,
+            last,
+            note: None,
+            clock,
+            is_relative,
+        };
+        let relative = relative(typed, now).map(|time| span([time; 2], true));
         if relative.is_some() && may_be_months(typed) {
             let fix = "M can mean months; write m for minutes, or a number of days such as 30d";
             return Err(BadTime { text: text.to_owned(), reason: Reason::Ambiguous(fix.into()) });
         }
-        match relative.or_else(|| Some(instant(unix(typed)?, false))) {
+        match relative.or_else(|| Some(span(unix(typed)?, false))) {
             Some(when) => Ok(when),
             None => Stamp::read(typed)
                 .and_then(|stamp| Ok(Self { clock, ..stamp.when(now)? }))
@@ -112,13 +118,19 @@ fn relative(typed: &str, now: &Zoned) -> Option<Time> {
 
 /// Seconds, milliseconds, microseconds or nanoseconds: only one of them gives a year from 2001 to
 /// 2286. Other numbers are refused, since `0312` is more likely a mistyped minute.
-fn unix(typed: &str) -> Option<Time> {
+fn unix(typed: &str) -> Option<[Time; 2]> {
     let typed = typed.trim_start_matches('@');
     let (whole, fraction) = typed.split_once('.').unwrap_or((typed, ""));
     let digits = format!("{whole}{fraction}000");
     let fits =
         matches!(whole.len(), 10 | 13 | 16 | 19) && digits.bytes().all(|b| b.is_ascii_digit());
-    fits.then(|| digits[..13].parse().ok().map(Time))?
+    let first = fits.then(|| digits[..13].parse().ok().map(Time))??;
+    Some([first, first.plus_ms(span_of_fraction(&digits[10..digits.len() - 3]) - 1)])
+}
+
+/// The milliseconds that a second covers if it is written with these digits after its point.
+fn span_of_fraction(digits: &str) -> u64 {
+    *[1_000, 100, 10].get(digits.len()).unwrap_or(&1)
 }
 
 #[cfg(test)]
@@ -139,7 +151,12 @@ mod tests {
             ("03:12", "2027-01-04T02:12:00.000Z", 59_999),
             ("3:12", "2027-01-04T02:12:00.000Z", 59_999),
             ("12:00", "2027-01-04T11:00:00.000Z", 59_999),
-            ("12:00:32", "2027-01-04T11:00:32.000Z", 0),
+            ("12:00:32", "2027-01-04T11:00:32.000Z", 999),
+            ("11:00:32.4", "2027-01-04T10:00:32.400Z", 99),
+            ("11:00:32,41", "2027-01-04T10:00:32.410Z", 9),
+            ("1799032327", "2027-01-04T03:12:07.000Z", 999),
+            ("1799032327.4", "2027-01-04T03:12:07.400Z", 99),
+            ("1799032327412", "2027-01-04T03:12:07.412Z", 0),
             ("11:12pm", "2027-01-03T22:12:00.000Z", 59_999),
             ("12:05 AM", "2027-01-03T23:05:00.000Z", 59_999),
             ("yesterday 03:12", "2027-01-03T02:12:00.000Z", 59_999),
@@ -167,7 +184,7 @@ mod tests {
     }
 
     #[test]
-    fn reads_one_instant_from_every_kind_of_log() {
+    fn reads_one_time_from_every_kind_of_log() {
         for text in [
             "2027-01-04T03:12:07Z",
             "2027-01-04 04:12:07.000 CET",
@@ -199,13 +216,28 @@ mod tests {
             "2027-01-04 04:12:07,000",
             "January 4, 2027 at 4:12:07\u{202f}AM",
             "\u{201c}2027\u{2011}01\u{2011}04 04:12:07\u{201d}",
+            "E0104 04:12:07.000000",
+            "I20270104 04:12:07.000000",
+            "27/01/04 04:12:07",
+            "01/04/27 04:12:07",
+            "01/04/2027 04:12:07",
+            "04.01.2027 04:12:07",
+            "01-04 04:12:07.000",
+            "270104  4:12:07",
+            "20270104 04:12:07",
+            "20270104T031207Z",
+            "[2027-01-04, 03:12:07 UTC]",
+            "[2027-01-04T03:12:07.000+0000]",
+            "04-Jan-2027 04:12:07.000",
+            "Jan-04 04:12:07.000",
             "1799032327",
             "@1799032327.000",
             "1799032327000",
             "1799032327000000000",
         ] {
             let when = read(text, WINTER).unwrap();
-            assert_eq!([when.first, when.last], [Time(1_799_032_327_000); 2], "{text}");
+            assert_eq!(when.first, Time(1_799_032_327_000), "{text}");
+            assert!([0, 999].contains(&when.last.ms_since(when.first)), "{text}");
         }
     }
 
@@ -220,6 +252,9 @@ mod tests {
             ("2M ago", "months"),
             ("03:12 r-7", "not a time"),
             ("01/02/2027 03:12", "year first"),
+            ("11/12/2026 03:12:07", "year first"),
+            ("01/02/2020 03:12:07", "year first"),
+            ("E1304 03:12:07", "not a time"),
             ("03:12 IST", "+05:30"),
             ("03:12 XYZ", "no zone"),
             ("12:02", "2027-01-03 12:02"),
@@ -304,6 +339,29 @@ mod tests {
         }
         for text in ["03:12Z", "03:12 CET", "03:12 Asia/Tokyo", "-5m", "1799032327"] {
             assert!(When::parse(text, &now).is_ok(), "{text}");
+        }
+    }
+
+    #[test]
+    fn the_order_of_a_date_is_never_assumed_silently() {
+        assert!(read("27/01/03 04:12:07", WINTER).unwrap().note.unwrap().contains("2027-01-03"));
+        assert_eq!(read("E1231 04:12:07", WINTER).unwrap().note, None);
+    }
+
+    #[test]
+    fn an_abbreviation_that_is_out_of_season_is_never_read_silently() {
+        for (text, zone, first, other) in [
+            ("03:12 CET", "Europe/Berlin", "02:12", "CEST"),
+            ("03:12 CET", "UTC", "02:12", "CEST"),
+            ("03:12 EST", "America/New_York", "08:12", "EDT"),
+            ("03:12 PST", "America/Los_Angeles", "11:12", "PDT"),
+        ] {
+            let when = read(text, &format!("2026-07-04T20:00Z[{zone}]")).unwrap();
+            assert_eq!(when.first.to_string(), format!("2026-07-04T{first}:00.000Z"), "{text}");
+            assert!(when.note.unwrap().contains(other), "{text}");
+        }
+        for text in ["03:12 CEST", "03:12 EDT", "03:12 JST"] {
+            assert_eq!(read(text, "2026-07-04T20:00Z[UTC]").unwrap().note, None, "{text}");
         }
     }
 

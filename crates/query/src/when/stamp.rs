@@ -3,26 +3,25 @@
 use inquest_roster::Time;
 use jiff::civil::{self, Date, DateTime, Weekday};
 use jiff::fmt::strtime::{self, BrokenDownTime};
-use jiff::{SignedDuration, Timestamp, ToSpan, Zoned};
+use jiff::{SignedDuration, Timestamp, Zoned};
 
+use super::date::DateWords;
 use super::zone::Zone;
-use super::{Reason, When};
+use super::{Reason, When, span_of_fraction};
 
 const MINUTE_MS: u64 = 60_000;
 /// A time of day this little ahead is now, by another machine's clock.
 const SKEW: SignedDuration = SignedDuration::from_secs(3);
 /// One that is up to this much ahead is more likely a mistake than a time of yesterday.
 const TOO_SOON: SignedDuration = SignedDuration::from_hours(1);
-/// With every separator made a space.
-const DATES: [&str; 6] = ["%Y %m %d", "%b %d %Y", "%d %b %Y", "%Y %b %d", "%B %d %Y", "%d %B %Y"];
 
 #[derive(Default)]
 pub(super) struct Stamp {
-    /// The words of the date.
-    date: Vec<String>,
+    date: DateWords,
     weekday: Option<Weekday>,
     clock: Option<civil::Time>,
-    has_seconds: bool,
+    /// What the last digit of the time of day stands for.
+    span_ms: u64,
     /// Whether the date and the time of day are one word.
     is_joined: bool,
     zone: Zone,
@@ -42,7 +41,7 @@ impl Stamp {
     pub fn when(&self, now: &Zoned) -> Result<When, Reason> {
         self.zone.check_known(now)?;
         let today = self.zone.today(now);
-        let date = self.date(today)?;
+        let (date, order) = self.date(today)?;
         let Some(clock) = self.clock else {
             let date = date.ok_or(Reason::Unreadable)?;
             let next = date.tomorrow().map_err(|_| Reason::Unreadable)?;
@@ -53,25 +52,26 @@ impl Stamp {
             return Ok(When {
                 first: first.into(),
                 last: Time::from(end).minus_ms(1),
-                note: self.zone.note(date.into()),
+                note: self.zone.note(date.at(12, 0, 0, 0), now),
                 clock: None,
                 is_relative: false,
             });
         };
         let (first, note) = match date {
-            Some(date) => (self.only_instant(date.to_datetime(clock), now)?, None),
+            Some(date) => (self.only_instant(date.to_datetime(clock), now)?, order),
             None => self.latest(today.to_datetime(clock), now)?,
         };
         let first = Time::from(first);
-        let last = if self.has_seconds { first } else { first.plus_ms(MINUTE_MS - 1) };
-        let notes = [note, self.range_note(), self.zone.note(date.unwrap_or(today).into())];
+        let last = first.plus_ms(self.span_ms - 1);
+        let at = date.unwrap_or(today).to_datetime(clock);
+        let notes = [note, self.range_note(), self.zone.note(at, now)];
         let note = notes.into_iter().flatten().reduce(|a, b| format!("{a}; {b}"));
         Ok(When { first, last, note, clock: None, is_relative: false })
     }
 
     /// `03:00-04:00` looks like two times of day. A log's stamp has a date, and seconds or a `T`.
     fn range_note(&self) -> Option<String> {
-        let is_logged = self.date.len() > 1 && (self.has_seconds || self.is_joined);
+        let is_logged = self.date.is_written_out() && (self.has_seconds() || self.is_joined);
         let offset = self.zone.range_like.as_ref().filter(|_| !is_logged)?;
         Some(format!("{offset} is read as an offset from UTC; give a range with --from and --to"))
     }
@@ -85,12 +85,16 @@ impl Stamp {
                 let hour = clock.hour() % 12 + if lower == "pm" { 12 } else { 0 };
                 self.clock = Some(clock.with().hour(hour).build().ok()?);
             }
-            "today" | "yesterday" => self.date.push(lower),
+            "today" | "yesterday" => self.date.take(&lower),
             _ if word.starts_with(|c: char| c.is_ascii_digit()) => match word.find(':') {
                 Some(colon) => self.take_clock(word, colon)?,
-                None => self.take_date(word),
+                None => match with_colons(word) {
+                    Some(word) => self.take(&word)?,
+                    None => self.date.take(word),
+                },
             },
-            _ if named(word, ["%b", "%B"]).is_some() => self.take_date(word),
+            _ if self.date.take_klog(word).is_some() => {}
+            _ if named(word.split('-').next()?, ["%b", "%B"]).is_some() => self.date.take(word),
             _ => match named(word, ["%a", "%A"]) {
                 Some(day) => self.weekday = day.weekday(),
                 None => self.zone.take(word)?,
@@ -106,48 +110,32 @@ impl Stamp {
             None if colon > 2 => (&word[..colon], &word[colon + 1..]),
             None => ("", word),
         };
-        self.take_date(date);
+        self.date.take(date);
         self.is_joined = !date.is_empty();
         let end = rest.find(|c: char| !c.is_ascii_digit() && !":.,".contains(c));
         let (clock, rest) = rest.split_at(end.unwrap_or(rest.len()));
         let padding = if clock.find(':')? == 1 { "0" } else { "" };
-        self.has_seconds = clock.matches(':').count() > 1;
+        self.span_ms = match clock.matches(':').count() {
+            1 => MINUTE_MS,
+            _ => span_of_fraction(clock.split_once(['.', ',']).map_or("", |it| it.1)),
+        };
         let is_first = self.clock.replace(format!("{padding}{clock}").parse().ok()?).is_none();
         is_first.then(|| self.take(rest))?
     }
 
-    fn take_date(&mut self, word: &str) {
-        let words = word.split(['-', '/', '.']).filter(|word| !word.is_empty());
-        self.date.extend(words.map(str::to_owned));
+    fn date(&self, today: Date) -> Result<(Option<Date>, Option<String>), Reason> {
+        if self.date.is_empty() && self.weekday.is_none() {
+            return Ok((None, None));
+        }
+        let (date, note) = self.date.read(today, self.has_seconds())?;
+        match self.weekday.is_some_and(|weekday| weekday != date.weekday()) {
+            true => Err(Reason::Impossible(date.strftime("%F is a %A").to_string())),
+            false => Ok((Some(date), note)),
+        }
     }
 
-    /// A date without a year is the nearest such date that is not after tomorrow.
-    fn date(&self, today: Date) -> Result<Option<Date>, Reason> {
-        let text = self.date.join(" ");
-        let parse = |text: &str| {
-            let dates = DATES.iter().filter_map(|format| Date::strptime(format, text).ok());
-            dates.into_iter().find(|date| date.year() >= 1970)
-        };
-        let in_year = |back| parse(&format!("{text} {}", today.year() - back));
-        let latest = today.saturating_add(1.day());
-        let date = match text.as_str() {
-            "" if self.weekday.is_none() => return Ok(None),
-            "today" => Some(today),
-            "yesterday" => today.yesterday().ok(),
-            _ => parse(&text).or_else(|| (-1..=1).filter_map(in_year).find(|&d| d <= latest)),
-        };
-        let is_numbers = self.date.iter().all(|word| word.parse::<u16>().is_ok());
-        match date {
-            Some(date) if self.weekday.is_some_and(|weekday| weekday != date.weekday()) => {
-                Err(Reason::Impossible(date.strftime("%F is a %A").to_string()))
-            }
-            Some(date) => Ok(Some(date)),
-            None if is_numbers && self.date.len() == 3 && self.date[0].len() <= 2 => {
-                let fix = "write the year first, as in 2027-01-04, or name the month";
-                Err(Reason::Ambiguous(fix.to_owned()))
-            }
-            None => Err(Reason::Unreadable),
-        }
+    fn has_seconds(&self) -> bool {
+        self.clock.is_some() && self.span_ms < MINUTE_MS
     }
 
     /// The last time that the clocks showed this time of day.
@@ -158,7 +146,7 @@ impl Stamp {
             return Ok((instant, None));
         }
         let yesterday = today.yesterday().map_err(|_| Reason::Unreadable)?;
-        let written = yesterday.strftime(if self.has_seconds { "%F %T" } else { "%F %H:%M" });
+        let written = yesterday.strftime(if self.has_seconds() { "%F %T" } else { "%F %H:%M" });
         let here = now.strftime("%T %Z");
         if ahead <= TOO_SOON {
             return Err(Reason::Ambiguous(format!(
@@ -187,6 +175,13 @@ impl Stamp {
             [first, ..] => instant(first),
         }
     }
+}
+
+/// ISO 8601's basic format, as in `20270104T031207Z`, with colons in its time of day.
+fn with_colons(word: &str) -> Option<String> {
+    let (date, rest) = word.split_once(['T', 't'])?;
+    let clock = rest.get(..6).filter(|it| it.bytes().all(|byte| byte.is_ascii_digit()))?;
+    Some(format!("{date}T{}:{}:{}", &clock[..2], &clock[2..4], &rest[4..]))
 }
 
 fn named(word: &str, formats: [&str; 2]) -> Option<BrokenDownTime> {

@@ -92,11 +92,28 @@ impl Zone {
         )))
     }
 
-    /// Some logs explain an offset by an abbreviation that the time zone database lacks.
-    pub fn note(&self, at: DateTime) -> Option<String> {
-        let name = self.abbreviation.as_ref().filter(|_| self.has_number)?;
-        let note = format!("{name} is no known zone, so only the offset counts");
-        meanings(name, at).is_empty().then_some(note)
+    /// What may surprise in an abbreviation.
+    pub fn note(&self, at: DateTime, now: &Zoned) -> Option<String> {
+        let name = self.abbreviation.as_ref()?;
+        if self.has_number {
+            // Some logs explain an offset by an abbreviation that the time zone database lacks.
+            let note = format!("{name} is no known zone, so only the offset counts");
+            return meanings(name, at).is_empty().then_some(note);
+        }
+        let own = self.named.as_ref().unwrap_or(now.time_zone());
+        let read = abbreviated(name, own, at).ok().filter(|_| meaning(name, own, at).is_none())?;
+        let is_seasonal = |zone: &TimeZone| {
+            meaning(name, zone, at).is_none()
+                && meaning(name, zone, at.saturating_sub(6.months())) == Some(read)
+        };
+        let zone = [own.clone()].into_iter().chain(every_zone()).find(is_seasonal)?;
+        let other = at.to_zoned(zone).ok()?;
+        Some(format!(
+            "{name} is read as {}; if you meant the clocks that showed {} on that day, write {}",
+            Self::show(read),
+            other.strftime("%Z"),
+            Self::show(other.offset())
+        ))
     }
 
     pub fn today(&self, now: &Zoned) -> Date {
@@ -152,6 +169,10 @@ fn abbreviated(name: &str, own: &TimeZone, at: DateTime) -> Result<Offset, Reaso
     if let Some(offset) = meaning(name, own, at) {
         return Ok(offset);
     }
+    // Somebody in California who writes PST in July does not mean Manila.
+    if let Some(offset) = meaning(name, own, at.saturating_sub(6.months())) {
+        return Ok(offset);
+    }
     if in_every_zone(name, at).next().is_none() {
         return Err(Reason::Impossible(format!("no zone was called {name} on {}", at.date())));
     }
@@ -170,8 +191,11 @@ fn meanings(name: &str, at: DateTime) -> Vec<Offset> {
 }
 
 fn in_every_zone(name: &str, at: DateTime) -> impl Iterator<Item = Offset> {
-    let zones = tz::db().available().filter_map(|zone| TimeZone::get(zone.as_str()).ok());
-    zones.filter_map(move |zone| meaning(name, &zone, at))
+    every_zone().filter_map(move |zone| meaning(name, &zone, at))
+}
+
+fn every_zone() -> impl Iterator<Item = TimeZone> {
+    tz::db().available().filter_map(|zone| TimeZone::get(zone.as_str()).ok())
 }
 
 fn meaning(name: &str, zone: &TimeZone, at: DateTime) -> Option<Offset> {
