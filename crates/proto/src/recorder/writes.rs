@@ -84,11 +84,12 @@ impl Recorder {
     }
 
     fn log_write(&mut self, now: Moment, Write { id, mut tuples, author, urgent, follows }: Write) {
-        let note = author.map(note_of);
         let (mut refused, start) = (Vec::new(), self.scribe.engine.stored_bytes());
         self.writes.spent = Some(Spent::default());
         let lease = self.lease_of(&mut tuples);
         let mut unleased = lease.as_ref().and_then(|lease| self.why_not_renew(lease, follows));
+        let note = author.map(|author| note_of(self.dated_after_leases(author, &tuples)));
+        let lease = lease.map(|lease| self.moved_on(lease, &mut tuples[0].0));
         for (index, (tuple, present)) in tuples.iter().enumerate() {
             if let Some(reason) = &unleased {
                 refused.push((index, reason.clone()));

@@ -1,7 +1,11 @@
 //! No lease covers an observation that the node has refused.
 
+use inquest_check::observed::Stamp;
+use inquest_log::Entry;
+use inquest_roster::Time;
+
 use super::wire::Wire;
-use crate::Write;
+use crate::{Author, Write};
 
 const SINCE: u64 = 1 << 40;
 
@@ -46,4 +50,42 @@ fn a_run_does_not_go_on_past_a_write_that_never_reached_the_log() {
     assert!(give(&mut wire, 1, None, SINCE, 1));
     assert!(!give(&mut wire, 3, Some(2), SINCE, 1) && !give(&mut wire, 4, Some(3), SINCE, 1));
     assert!(give(&mut wire, 2, None, SINCE, 1), "a new connection may give it again");
+}
+
+/// Gives `o(n, a)` as seen at a time, under a lease that begins at `since`. Returns its stamp and reason.
+fn see(wire: &mut Wire, n: u64, seen: Time, since: Option<Time>) -> (Stamp, String) {
+    let (program, roster) = (wire.cluster.latest_program(), wire.cluster.roster());
+    let lease = since.map(|since| format!("f({}, {}, {n})", since.0, seen.0));
+    let texts = lease.into_iter().chain([format!("o({n}, a)")]);
+    let tuples = texts.map(|text| (program.parse_tuple(&text, roster).unwrap(), true)).collect();
+    let mut author = Author { who: String::new(), why: String::new() };
+    Stamp { seen, ..Stamp::default() }.append_to(&mut author.who);
+    let write = Write { id: n, tuples, author: Some(author), urgent: false, follows: None };
+    let now = wire.moment(0);
+    wire.ends[0].recorder.write(now, write).unwrap();
+    wire.run(2_000);
+    let mut notes = wire.records(0).into_iter().filter_map(|record| match record.entry {
+        Entry::Event { note, .. } => note,
+        _ => None,
+    });
+    let note = notes.next_back().unwrap();
+    (Stamp::split(&note.who).1.unwrap(), note.why)
+}
+
+#[test]
+fn no_change_is_dated_in_time_that_a_lease_has_covered() {
+    let mut wire = node();
+    let (start, leased) = (wire.now.minus_ms(1_500), wire.now.minus_ms(100));
+    let on_time = see(&mut wire, 1, leased, Some(start));
+    assert_eq!(on_time, (Stamp { seen: leased, ..Stamp::default() }, String::new()));
+    assert_eq!(see(&mut wire, 2, leased.minus_ms(5), Some(start)), on_time);
+    // The first of these must not take the lease back for the second.
+    for (n, late_ms, since) in [(3, 1_000, Some(start)), (4, 500, None)] {
+        let (stamp, why) = see(&mut wire, n, leased.minus_ms(late_ms), since);
+        assert_eq!((stamp.seen, stamp.is_found), (leased, true));
+        assert!(why.contains(&leased.minus_ms(late_ms).to_string()), "{why}");
+        wire.restart(0);
+        wire.run(2_000);
+    }
+    assert_eq!(see(&mut wire, 5, leased.plus_ms(1), None).0.seen, leased.plus_ms(1));
 }

@@ -1,11 +1,19 @@
 //! A lease vouches that the log has all that its feed saw. So the first refusal ends the feed's run,
-//! with the batches that were already on their way.
+//! with the batches that were already on their way. And answers may have been given about all time
+//! that a lease has covered, so neither a change nor a later lease is ever dated within it.
 
 use std::collections::BTreeMap;
 
+use inquest_check::observed::Stamp;
+use inquest_roster::Time;
 use inquest_rules::{Observed, TableId, Tuple, Value};
+use itertools::Itertools;
 
 use super::{Recorder, standing};
+use crate::Author;
+
+/// A batch may be this late just because the machine's clock was corrected.
+const SLIGHTLY_LATE_MS: u64 = 250;
 
 const ENDED: &str = "the node lacks a part of this run of the feed; begin another with a later \
                      `since`, and give the whole tables";
@@ -36,6 +44,47 @@ impl Recorder {
             *tuple = self.scribe.engine.program().tuple(lease.feed, &values).ok()?;
         }
         Some(lease)
+    }
+
+    /// Keeps a lease, and its `tuple`, from going back or running ahead of the log.
+    pub(super) fn moved_on(&mut self, lease: Lease, tuple: &mut Tuple) -> Lease {
+        let (now, last) = (self.scribe.time.0, self.last_lease(lease.feed));
+        let (since, until) = last.map_or((0, 0), |last| (last.since.min(last.until), last.until));
+        let moved = Lease {
+            since: lease.since.max(since).min(now + u64::from(lease.since > lease.until)),
+            until: lease.until.max(until).min(now),
+            ..lease
+        };
+        let values = [moved.since, moved.until, moved.sequence].map(Value::Int);
+        if let Ok(new) = self.scribe.engine.program().tuple(moved.feed, &values) {
+            *tuple = new;
+        }
+        moved
+    }
+
+    /// Dates a late batch by the end of its feed's lease. The feed's own time stays in the note. Unless
+    /// the batch cites its causes, the new time would mislead the search for them, so it counts as found.
+    pub(super) fn dated_after_leases(
+        &mut self,
+        author: Author,
+        tuples: &[(Tuple, bool)],
+    ) -> Author {
+        let (text, Some(mut stamp)) = Stamp::split(&author.who) else { return author };
+        let program = self.scribe.engine.program().clone();
+        let tables = tuples.iter().filter_map(|(tuple, _)| program.table(tuple.table())?.observed);
+        let feeds =
+            tables.filter_map(|it| if let Observed::From(feed) = it { Some(feed) } else { None });
+        let leased =
+            feeds.unique().filter_map(|feed| self.last_lease(feed)).map(|it| Time(it.until));
+        let Some(until) = leased.max().filter(|&until| until > stamp.seen) else { return author };
+        let (mut who, mut why) = (text.to_owned(), author.why.clone());
+        if until.ms_since(stamp.seen) > SLIGHTLY_LATE_MS {
+            let late = format!("reported late, with the time {}", stamp.seen);
+            why = if why.is_empty() { late } else { format!("{late}: {why}") };
+            stamp.is_found |= stamp.cites.is_empty();
+        }
+        Stamp { seen: until, ..stamp }.append_to(&mut who);
+        Author { who, why }
     }
 
     fn last_lease(&mut self, feed: TableId) -> Option<Lease> {
