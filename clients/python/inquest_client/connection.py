@@ -40,6 +40,7 @@ class Connection:
             raise InquestError(hello.get("message", other))
         self.node: str = hello["node"]
         self.feeds: dict[str, list[str]] = hello.get("feeds", {})
+        self.takes_partial_leases: bool = hello.get("partial_leases", False)
 
     @staticmethod
     def check(line: dict[str, Any]) -> bytes:

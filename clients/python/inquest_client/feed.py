@@ -15,6 +15,7 @@ from .clock import Clock
 from .connection import Connection
 from .lease import Lease
 from .messages import Column, Edit, InquestError, fact, put, wire
+from .polls import Polls
 from .spelling import differences
 
 RENEW_EVERY = 0.25
@@ -37,6 +38,8 @@ class _Batch:
     whole: tuple[str, list[list[Column]]] | None = None
     """A table, and all of its rows."""
     refusal: str = ""
+    without: list[str] | None = None
+    """The tables that had not been given when it was first sent."""
 
     def tables(self) -> set[str]:
         changed = {edit.tuple.partition("(")[0].strip() for edit in self.edits}
@@ -55,8 +58,11 @@ class Feed:
     says why, and the time until the application has called `replace` for its tables is a gap. So
     is the time until it has replaced each table in which an earlier feed left tuples.
 
-    It vouches for the tables while this process runs. With `renews` false, it does so only up to
-    the last call of `observe`, `replace` or `renew`: use that if the source can change unseen.
+    It vouches for the tables while this process runs. An application that polls its source shows
+    that by calling `renew` again and again, or only ever `replace`. If such a call is then
+    overdue, the time until the next is a gap. With `renews` false, it vouches only up to the last
+    call of `observe`, `replace` or `renew`. A feed that begins with `replace` does not vouch for a
+    table before it has given it.
     Batches of an `optional` table are left out while the rules lack it.
     """
 
@@ -93,6 +99,10 @@ class Feed:
         self._given: set[str] = set()
         self._replaced: set[str] = set()
         """By the application, since the last loss."""
+        self._polls = Polls(STALL_MS)
+        self._begun_tables: set[str] | None = None
+        """Those that have gone to the node, in lower case. None if the feed began with a change."""
+        self._was_overdue = False
         self._has_begun = self._has_connected = self._is_closed = self._is_listening = False
         self.error: str | None = None
         """Why a batch was last lost or refused."""
@@ -129,6 +139,12 @@ class Feed:
     def renew(self) -> None:
         """Says that every change up to now has been reported."""
         with self._changed:
+            self._renew()
+            if self._renews:
+                self._polls.renewed(self._clock.now())
+
+    def _renew(self) -> None:
+        with self._changed:
             last = self._unsent[-1] if self._unsent else None
             is_renewal = last and last.sequence != self._first and not (last.edits or last.whole)
             if last and is_renewal and not last.follows_stall:
@@ -139,8 +155,7 @@ class Feed:
     def close(self, timeout: float = PATIENCE) -> None:
         """Waits that long for the node to confirm all that was observed."""
         with self._changed:
-            if self._renews:
-                self.renew()
+            self._renew_if_alive()
             last = self._last
             self._renews = False
             self._changed.wait_for(lambda: self._oldest() > last or self._is_closed, timeout)
@@ -163,9 +178,14 @@ class Feed:
                 self._unconfirmed.clear()
             before, self._seen = self._seen, self._clock.now()
             has_stalled = self._renews and self._has_begun and self._seen - before > STALL_MS
+            has_stalled |= self._polls.is_overdue(self._seen)
             self._last += 1
             batch = _Batch(self._last, self._seen, has_stalled, **content)
             self._given |= batch.tables()
+            if batch.whole:
+                self._polls.replaced(batch.whole[0], batch.seen)
+            elif batch.edits:
+                self._polls.observed()
             self._replaced.update(batch.whole[:1] if batch.whole else ())
             self._unsent.append(batch)
             self._has_begun = True
@@ -189,6 +209,7 @@ class Feed:
         self._lease.end(last.sequence, last.seen, tables)
         later = (it for it in (*self._unconfirmed, *self._unsent) if it.sequence > last.sequence)
         self._replaced = {it.whole[0] for it in later if it.whole}
+        self._polls.start_again()
         self.error = reason
 
     def _refuse(self, sequence: int | None, reason: str) -> None:
@@ -209,8 +230,17 @@ class Feed:
 
     def _keep_renewing(self) -> None:
         while self._renews:
-            self.renew()
+            self._renew_if_alive()
             time.sleep(RENEW_EVERY)
+
+    def _renew_if_alive(self) -> None:
+        with self._changed:
+            is_overdue = self._polls.is_overdue(self._clock.now())
+            if is_overdue and not self._was_overdue:
+                log.warning("feed %s has a gap until its source is polled again", self._name)
+            self._was_overdue = is_overdue
+            if self._renews and not is_overdue:
+                self._renew()
 
     def _run(self) -> None:
         while not self._is_closed:
@@ -315,6 +345,8 @@ class Feed:
         if batch.whole:
             self._send_whole(*batch.whole, batch.seen + step)
         with self._changed:
+            if batch.without is None:
+                self._note_tables(batch)
             if batch.follows_stall:
                 self._lease.end(batch.sequence - 1, batch.seen - 1)
             if batch.whole:
@@ -328,6 +360,8 @@ class Feed:
         # A node that does not list its feeds takes no lease without a `since`.
         if (since is not None or connection.feeds) and not self._other:
             line["lease"] = {"feed": self._name, "since": since, "sequence": batch.sequence}
+            if batch.without and connection.takes_partial_leases:
+                line["lease"]["without"] = batch.without
         if since != self._last_since:
             self._wait_for_earlier(batch)
             # On a node that does not list its feeds, only the first lease takes over.
@@ -335,6 +369,17 @@ class Feed:
                 self._notice_a_rival()
         self._last_since = since
         connection.send(_checked(line))
+
+    def _note_tables(self, batch: _Batch) -> None:
+        """A table that is first given whole may have had rows before, so its run begins there."""
+        if batch.sequence == self._first and batch.whole:
+            self._begun_tables = set()
+        batch.without = []
+        if (begun := self._begun_tables) is not None:
+            given = {table.lower() for table in batch.tables()}
+            batch.follows_stall |= bool(batch.whole and begun and given - begun)
+            begun |= given
+            batch.without = sorted(it for it in self._tables or () if it.lower() not in begun)
 
     def _take_over(self, batch: _Batch, seen: int) -> None:
         """Ends the other feed's run, before it can vouch for a change of this one."""

@@ -1,5 +1,6 @@
 """Feeds and the Dask plugin against a real node. INQUEST names the binary."""
 
+import contextlib
 import functools
 import json
 import os
@@ -21,6 +22,7 @@ from test_node import HOST, INQUEST, PATIENCE, free_ports
 from inquest_client import Feed, InquestError, Node, drop, fact, put
 from inquest_client.connection import Connection
 from inquest_client.feed import STALL_MS
+from inquest_client.polls import ROUTINE
 from inquest_client.spelling import differences
 
 RULES = Path(__file__).parents[3] / "programs/dask.rules"
@@ -357,13 +359,46 @@ class Feeds(OneNode):
                 [self.whole("worker", at) for at in (before, after)], [[], ["worker(w, w)"]]
             )
 
-    @unittest.expectedFailure
-    def test_known_issue_a_table_that_is_first_given_late_is_a_gap_until_then(self) -> None:
+    def test_a_table_that_is_first_given_late_is_a_gap_until_then(self) -> None:
         with Feed(self.socket, "dask") as feed:
             feed.replace("task", [])
-            between = now()
-            feed.replace("worker", [["w", "there all along"]])
-            self.assertIsNone(self.whole("worker", between))
+            early = now()
+            self.assertEqual([self.whole(it, early) for it in ("task", "worker")], [[], None])
+            just_before = now()
+            feed.replace("worker", [["w", "all along"]])
+            tables = [self.whole("worker", at) for at in (early, just_before, now())]
+            self.assertEqual(tables, [None, None, ['worker(w, "all along")']])
+
+    def test_a_feed_whose_polls_have_stopped_vouches_for_nothing_until_the_next(self) -> None:
+        polls: list[Callable[[Feed], None]] = [Feed.renew, lambda it: it.replace("worker", [])]
+        for poll in polls:
+            with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed") as logs:
+                feed.replace("worker", [])
+                for _ in range(ROUTINE):
+                    poll(feed)
+                self.wait_until(lambda: logs.records)
+                stale = now()
+                poll(feed)
+                self.assertEqual([self.whole("worker", at) for at in (stale, now())], [None, []])
+
+    def test_a_late_event_leaves_an_earlier_answer_true(self) -> None:
+        def give(name: str, seen: str) -> None:
+            lease = {"feed": "dask", "since": int(began)}
+            changes = [{"put": f"worker(w, {name})"}] if name else []
+            node.send({"id": 1, "changes": changes, "seen": int(seen), "lease": lease})
+            self.assertFalse(next(it for it in replies if it["type"] == "logged")["rejected"])
+
+        with contextlib.closing(Connection(str(self.socket))) as node:
+            began, replies = now(), node.lines()
+            give("old", now())
+            written, asked = now(), now()
+            give("", now())
+            give("new", written)
+            ended = now()
+            give("", now())
+        history = self.ask("history", "s", "worker(w)", "--from", asked, "--to", ended)
+        self.assertEqual(self.whole("worker", asked), ["worker(w, old)"])
+        self.assertEqual([it["tuple"] for it in history["changes"]], ["worker(w, new)"])
 
     def test_a_citation_in_the_same_millisecond_is_followed(self) -> None:
         with Feed(self.socket, "dask") as feed:

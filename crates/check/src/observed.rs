@@ -5,12 +5,14 @@
 //! ```text
 //! stamp = U+001F, seen in decimal, ["?" if found], {" ", node in decimal, ":", key in hex}
 //! ```
+//!
+//! In the note of a lease, ` -` and a table in decimal follow for each that the feed has yet to give.
 
 use std::fmt::Write;
 
 use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Observed, Program};
+use inquest_rules::{Observed, Program, TableId};
 
 pub use crate::queries::seen_between;
 use crate::{Question, Subject};
@@ -39,10 +41,20 @@ impl Stamp {
         }
     }
 
+    /// Adds to the stamp of a lease that its feed has yet to give a table.
+    pub fn append_ungiven(who: &mut String, table: TableId) {
+        let _ = write!(who, " -{}", table.0);
+    }
+
+    pub(crate) fn is_ungiven(who: &str, table: TableId) -> bool {
+        let mut words = who.rsplit_once(SEPARATOR).into_iter().flat_map(|it| it.1.split(' '));
+        words.any(|word| word.strip_prefix('-').and_then(|it| it.parse().ok()) == Some(table.0))
+    }
+
     /// The feed's own text, and the stamp if there is one.
     pub fn split(who: &str) -> (&str, Option<Self>) {
         let read = |(text, stamp): (_, &str)| {
-            let mut words = stamp.split(' ');
+            let mut words = stamp.split(' ').filter(|word| !word.starts_with('-'));
             let seen = words.next()?;
             let cite = |word: &str| {
                 let (node, key) = word.split_once(':')?;

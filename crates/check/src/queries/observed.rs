@@ -6,7 +6,7 @@
 use foldhash::HashMap;
 use inquest_log::{Key, Reach, Read, Record, Version};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Observed, Pattern, Tuple, Value};
+use inquest_rules::{Cause, Observed, Pattern, TableId, Tuple, Value};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,8 @@ pub(crate) struct Seen {
     pub holes: Vec<(Time, Time)>,
     /// Set if the sealed log has what the feed saw only up to this time, or nothing if it is 0.
     pub behind: Option<Time>,
+    /// The feed ran, and had yet to give this table.
+    pub is_ungiven: bool,
     pub offence: Option<Claim>,
 }
 
@@ -73,11 +75,14 @@ struct Lease {
     position: Position,
     since: Time,
     until: Time,
+    /// The feed had yet to give the table that is read.
+    is_without: bool,
 }
 
 struct Feed<'a> {
     view: &'a View<'a>,
     lease: Pattern,
+    table: TableId,
 }
 
 impl ObservedQuery {
@@ -121,6 +126,7 @@ impl ObservedQuery {
             (Self::Last { .. }, Some(last)) => last.stamp.seen.max(scope.cutoff()),
             _ => from,
         };
+        seen.is_ungiven = last.is_some_and(|it| it.is_without);
         seen.holes = last.map(|last| feed.holes(last, earliest)).transpose()?.unwrap_or_default();
         Ok(Finding::Observed(Box::new(seen)))
     }
@@ -286,7 +292,7 @@ impl<'a> Feed<'a> {
     fn of(view: &'a View<'a>, keys: &Pattern) -> Option<Self> {
         let program = view.cluster.latest_program();
         let Observed::From(lease) = program.table(keys.table())?.observed? else { return None };
-        Some(Self { view, lease: program.pattern(lease, &[]).ok()? })
+        Some(Self { view, lease: program.pattern(lease, &[]).ok()?, table: keys.table() })
     }
 
     /// The lease that stood before a position.
@@ -299,7 +305,18 @@ impl<'a> Feed<'a> {
         Ok(match values.as_deref() {
             Some(&[Some(Value::Int(since)), Some(Value::Int(until)), _]) => {
                 let until = Time(until).min(record.time);
-                Some(Lease { position: record.position, since: Time(since).min(until), until })
+                let note = if let inquest_log::Entry::Event { note, .. } = &record.entry {
+                    note.as_deref()
+                } else {
+                    None
+                };
+                let is_without = note.is_some_and(|it| Stamp::is_ungiven(&it.who, self.table));
+                Some(Lease {
+                    position: record.position,
+                    since: Time(since).min(until),
+                    until,
+                    is_without,
+                })
             }
             _ => None,
         })

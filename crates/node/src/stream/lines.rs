@@ -85,6 +85,9 @@ pub(super) enum Outgoing {
         /// The tables of each feed.
         #[serde(skip_serializing_if = "BTreeMap::is_empty")]
         feeds: BTreeMap<String, Vec<String>>,
+        /// A lease may have `without`.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        partial_leases: bool,
     },
     Logged {
         id: u64,
@@ -176,7 +179,8 @@ impl Outgoing {
             (feed.name.clone(), fed.collect())
         });
         let node = cluster.roster().name(app.node());
-        Self::Hello { protocol: PROTOCOL, node, feeds: feeds.collect() }
+        let feeds: BTreeMap<_, _> = feeds.collect();
+        Self::Hello { protocol: PROTOCOL, node, partial_leases: !feeds.is_empty(), feeds }
     }
 
     /// A long message loses its middle, since the cause comes last.

@@ -31,6 +31,9 @@ pub(super) struct Lease {
     /// For the feed's own use, such as its place in a spool.
     #[serde(default)]
     sequence: u64,
+    /// The tables that it has yet to give, and so does not vouch for.
+    #[serde(default)]
+    without: Vec<String>,
 }
 
 /// A feed's name, and its `since` as it was given.
@@ -114,7 +117,12 @@ impl Sight {
         let cites = cited.collect::<Result<_, _>>()?;
         Stamp { seen: in_cluster(seen), is_found: self.found, cites }.append_to(who);
 
-        let Some(Lease { feed, since, sequence }) = self.lease else { return Ok(None) };
+        let Some(Lease { feed, since, sequence, without }) = self.lease else { return Ok(None) };
+        for name in without {
+            let table = program.table_named(&name);
+            let table = table.ok_or_else(|| format!("the rules have no table `{name}`"))?;
+            Stamp::append_ungiven(who, table.id);
+        }
         let table = program.table_named(&feed).filter(|it| it.observed == Some(Observed::Lease));
         let table = table.ok_or_else(|| format!("the rules have no feed `{feed}`"))?;
         let [from, to] = since.map_or([0; 2], |it| [Time(it), seen].map(|it| in_cluster(it).0));

@@ -88,12 +88,14 @@ impl Recorder {
         self.writes.spent = Some(Spent::default());
         let lease = self.lease_of(&mut tuples);
         let mut unleased = lease.as_ref().and_then(|lease| self.why_not_renew(lease, follows));
-        let note = author.map(|author| note_of(self.dated_after_leases(author, &tuples)));
+        let of_lease = author.clone().filter(|_| lease.is_some()).map(note_of);
+        let note = author.map(|author| note_of(self.for_observations(author, &tuples)));
         let lease = lease.map(|lease| self.moved_on(lease, &mut tuples[0].0));
         for (index, (tuple, present)) in tuples.iter().enumerate() {
+            let note = of_lease.as_ref().filter(|_| index == 0).or(note.as_ref());
             if let Some(reason) = &unleased {
                 refused.push((index, reason.clone()));
-            } else if let Err(reason) = self.give_for_client(tuple, *present, note.clone()) {
+            } else if let Err(reason) = self.give_for_client(tuple, *present, note.cloned()) {
                 refused.push((index, reason.to_string()));
                 unleased = (index == 0 && lease.is_some()).then(|| reason.to_string());
             }

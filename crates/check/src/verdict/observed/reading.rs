@@ -340,6 +340,13 @@ impl<'w> Inquiry<'_, 'w> {
             };
             self.graph.gap(node, under, GapReason::Doubt { reason, retry: false });
         }
+        // In a rule, such a table counts as empty.
+        if seen.is_ungiven
+            && self.graph.question.subject.about().1.map(Pattern::table) == Some(keys.table())
+        {
+            let reason = format!("{feed} had yet to give that table");
+            self.graph.gap(node, under, GapReason::Doubt { reason, retry: false });
+        }
         if let Some(until) = seen.behind {
             let reason = match until {
                 Time(0) => format!("{feed} has given nothing"),

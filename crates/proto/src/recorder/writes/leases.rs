@@ -62,13 +62,10 @@ impl Recorder {
         moved
     }
 
-    /// Dates a late batch by the end of its feed's lease. The feed's own time stays in the note. Unless
+    /// The note of a batch's changes. A late batch is dated by the end of its feed's lease, and its own
+    /// time stays in the note. Unless
     /// the batch cites its causes, the new time would mislead the search for them, so it counts as found.
-    pub(super) fn dated_after_leases(
-        &mut self,
-        author: Author,
-        tuples: &[(Tuple, bool)],
-    ) -> Author {
+    pub(super) fn for_observations(&mut self, author: Author, tuples: &[(Tuple, bool)]) -> Author {
         let (text, Some(mut stamp)) = Stamp::split(&author.who) else { return author };
         let program = self.scribe.engine.program().clone();
         let tables = tuples.iter().filter_map(|(tuple, _)| program.table(tuple.table())?.observed);
@@ -76,7 +73,7 @@ impl Recorder {
             tables.filter_map(|it| if let Observed::From(feed) = it { Some(feed) } else { None });
         let leased =
             feeds.unique().filter_map(|feed| self.last_lease(feed)).map(|it| Time(it.until));
-        let Some(until) = leased.max().filter(|&until| until > stamp.seen) else { return author };
+        let until = leased.fold(stamp.seen, Time::max);
         let (mut who, mut why) = (text.to_owned(), author.why.clone());
         if until.ms_since(stamp.seen) > SLIGHTLY_LATE_MS {
             let late = format!("reported late, with the time {}", stamp.seen);
