@@ -198,6 +198,63 @@ class Dask(Recorded):
                 self.wait_until(lambda: client.who_has([report])["report"])
                 self.assertGreater(began(), done)
 
+    def test_why_late_explains_the_run_of_a_task_that_has_been_forgotten(self) -> None:
+        with self.recorded(1) as client:
+            start = now()
+            client.get({"load": (work, 1), "report": (work, 0, "load")}, "report")
+            self.wait_until(lambda: self.whole("task", now()) == [])
+            for task in ("task(report, memory, _)", "report"):
+                for window in ((), ("--from", start)):
+                    answer = self.ask("why-late", "s", task, *window)
+                    self.assertGreaterEqual(sum(it["ms"] for it in answer["waits"]), 1_000, answer)
+
+    def test_why_late_counts_the_time_before_an_input_died_with_its_worker(self) -> None:
+        with self.recorded(1) as client:
+            load = client.submit(work, 1, key="load")
+            report = client.submit(lambda _: Event("gate").wait(), load, key="report")
+            self.wait_until(lambda: "task(report, processing" in str(self.whole("task", now())))
+            [(worker, pid)] = client.run(os.getpid).items()
+            os.kill(pid, signal.SIGKILL)
+            self.wait_until(lambda: worker not in client.nthreads())
+            Event("gate").set()
+            wait(report, PATIENCE)
+            answer = self.ask("why-late", "s", "report")
+            submitted = self.ask("history", "s", "task(load)")["changes"]
+        running = next(it["time"] for it in submitted if "processing" in it["tuple"])
+        self.assertLessEqual(min(it["from"] for it in answer["waits"]), running, answer)
+
+    def test_why_not_tells_a_running_task_from_one_that_cannot_run(self) -> None:
+        with self.recorded(1) as client:
+            wait(load := client.submit(work, 0, key="load"), PATIENCE)
+            wait(broken := client.submit(work, -1, load, key="broken"), PATIENCE)
+            _futures = [
+                client.submit(work, 0, broken, key="after"),
+                client.submit(work, 0, load, key="train", resources={"GPU": 1}),
+                client.submit(lambda _: Event("gate").wait(), load, key="slow"),
+            ]
+            self.wait_until(lambda: "task(slow, processing" in str(self.whole("task", now())))
+            for task, outcome, cause in (
+                ("train", "filtered", "task(train, no-worker"),
+                ("slow", "not_chosen", "task(slow, processing"),
+                ("after", "filtered", "task(broken, erred"),
+            ):
+                answer = self.ask("why-not", "s", f"task({task}, memory, _)")
+                self.assertEqual((answer["outcome"], len(answer["root_causes"])), (outcome, 1))
+                self.assertIn(cause, self.first_cause(answer)["tuple"])
+            Event("gate").set()
+
+    def test_why_not_names_the_worker_that_took_a_tasks_scattered_input_with_it(self) -> None:
+        with self.recorded(1) as client:
+            table = client.scatter({"table": [1, 2]})["table"]
+            _join = client.submit(lambda _: Event("gate").wait(), table, key="join")
+            self.wait_until(lambda: "task(join, processing" in str(self.whole("task", now())))
+            [(worker, pid)] = client.run(os.getpid).items()
+            os.kill(pid, signal.SIGKILL)
+            self.wait_until(lambda: self.whole("task", now()) == [])
+            answer = self.ask("why-not", "s", "task(join, memory, _)")
+        self.assertEqual(answer["outcome"], "withdrawn")
+        self.assertIn(worker, self.first_cause(answer)["tuple"])
+
     def test_a_failed_input_is_the_cause_and_keys_that_look_alike_stay_apart(self) -> None:
         with self.recorded(1) as client:
             wait(load := client.submit(work, -1, key=("load", 0)), PATIENCE)

@@ -6,6 +6,7 @@
 
 mod absences;
 mod account;
+mod attempts;
 mod bursts;
 mod doubts;
 mod echoes;
@@ -165,9 +166,10 @@ impl<'w> Inquiry<'_, 'w> {
                     .for_each(|it| self.explain_root(it));
             }
             Subject::WhyLate { node, ref pattern } => {
-                self.list_changes(node, pattern, None)
-                    .into_iter()
-                    .for_each(|it| self.explain_root(it));
+                if let Some(last) = self.list_changes(node, pattern, None) {
+                    let change = self.late_change(last, pattern).unwrap_or(last);
+                    self.explain_root(change);
+                }
             }
             Subject::Burst { node, ref pattern } => {
                 self.list_changes(node, pattern, None)

@@ -147,6 +147,9 @@ impl<'w> Inquiry<'_, 'w> {
             standing.iter().find(|it| it.end.is_none() && keys.is_exact()).map(|it| it.start);
         let removals = self.removals(at, node, pattern);
         self.check_absence(at);
+        if let Some(ended) = self.end_of_attempt(at, node, pattern, !removals.is_empty()) {
+            return vec![ended];
+        }
 
         let (mut obstacles, mut failed) = (Vec::new(), Vec::new());
         let (mut is_lacking, mut has_grounds, mut begins_here) = (false, false, false);

@@ -1,8 +1,16 @@
 //! `why-late`: the waits along the triggers, and those of what was held up before.
 
+use inquest_log::Key;
+use inquest_roster::NodeId;
+use inquest_rules::Pattern;
+
 use super::Inquiry;
 use super::reading::Sighting;
-use crate::queries::RACE_MS;
+use crate::queries::{Observation, RACE_MS};
+use crate::verdict::graph::Id;
+
+/// How many later changes of a key are passed over, back to the one that is explained.
+const MAX_PASSED: usize = 16;
 
 /// A wait between two vertices.
 pub(super) struct Delay {
@@ -12,7 +20,7 @@ pub(super) struct Delay {
     pub held: Option<usize>,
 }
 
-impl Inquiry<'_, '_> {
+impl<'w> Inquiry<'_, 'w> {
     pub fn follow_waits(&mut self, root: usize) {
         let (mut next, mut trail) = (Some(root), Vec::new());
         while let Some(at) = next.filter(|at| !trail.contains(at)) {
@@ -55,15 +63,66 @@ impl Inquiry<'_, '_> {
     fn earlier_attempt(&mut self, trail: &[usize]) -> Option<usize> {
         let to = *trail.last()?;
         let began = self.observation(to)?.it.seen();
-        let (at, from) = trail.iter().rev().find_map(|&at| {
-            let step = self.observation(at).filter(|it| !it.it.stamp.cites.is_empty())?;
-            let is_attempt =
-                |it: Sighting| it.has_key_of(&step) && began.ms_since(it.it.seen()) >= RACE_MS;
-            let mut cited = self.graph.vertices[at].next.iter().copied();
-            Some((at, cited.find(|&it| self.observation(it).is_some_and(is_attempt))?))
+        let (at, attempt) = trail.iter().rev().find_map(|&at| {
+            let mut step = self.observation(at)?;
+            loop {
+                step = self.goes_on_from(step)?;
+                if began.ms_since(step.it.seen()) >= RACE_MS {
+                    return Some((at, step));
+                } else if self
+                    .graph
+                    .index_of(&Id::Record(step.node, step.it.position))
+                    .is_some_and(|it| trail.contains(&it))
+                {
+                    return None;
+                }
+            }
         })?;
+        let from = self.vertex(attempt, Some(at));
         self.found.delays.push(Delay { from, to, held: Some(at) });
         self.follow_wait(from);
         Some(from)
     }
+
+    /// The previous change of a key, if this one cites it.
+    fn goes_on_from(&mut self, change: Sighting<'w>) -> Option<Sighting<'w>> {
+        change.it.stamp.cites.iter().find(|it| is_own_key(change, it))?;
+        self.previous(change)?
+    }
+
+    /// The change to explain, if that is not the window's `last`. A question that names a value is about when
+    /// that came. Any other is about the work of a key that has only been put away since, as a task is.
+    pub fn late_change(&mut self, last: Sighting<'w>, asked: &Pattern) -> Option<Sighting<'w>> {
+        let has_value = asked.keys_only() != *asked && !asked.address();
+        let cites = self.program.table(asked.table())?.cites;
+        (has_value || cites).then_some(())?;
+        let from = if self.scope.is_instant() { self.scope.cutoff() } else { self.scope.from };
+        let (mut change, mut states) = (last, Vec::new());
+        for _ in 0..MAX_PASSED {
+            let Observation { tuple, present, before, stamp, .. } = change.it;
+            let comes = *present
+                && asked.matches(tuple)
+                && (!cites || before.as_ref().is_none_or(|it| !asked.matches(it)));
+            if has_value && comes {
+                return Some(change);
+            }
+            let previous =
+                self.previous(change)?.filter(|it| it.it.seen() >= from && before.is_some());
+            let is_prompt = previous.is_some_and(|it| stamp.seen.ms_since(it.it.seen()) < RACE_MS);
+            let is_idle =
+                stamp.cites.iter().all(|it| is_prompt && !present && is_own_key(change, it));
+            if !has_value && !is_idle {
+                states.retain(|it| *it != self.state(tuple));
+                return (states.len() == 1 || states.is_empty() && !last.it.present)
+                    .then_some(change);
+            }
+            states.extend(Some(self.state(tuple)).filter(|it| *present && !states.contains(it)));
+            change = previous?;
+        }
+        None
+    }
+}
+
+fn is_own_key(change: Sighting, (node, key): &(NodeId, Key)) -> bool {
+    *node == change.node && key[..] == *change.it.tuple.key()
 }
