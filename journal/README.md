@@ -17,6 +17,7 @@ A patch beside an entry has the code that it discusses.
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)
 - [Copies in a fleet that names no racks](assumed-racks.md)
+- [Naming what failed to happen](naming-what-failed-to-happen.md)
 - [A passive tap](a-passive-tap.md)
 - [What the tap adds to the wire, so that a trail can go on](what-the-tap-adds.md)
 - [A proof is the set of pages that a reader touched](proofs-are-pages.md)

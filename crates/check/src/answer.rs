@@ -198,6 +198,9 @@ pub struct Vertex {
     /// The vertex behind which this one was found, although no edge leads here from there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub behind: Option<String>,
+    /// For a renewal that no other followed in time: when a clock passed its deadline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ran_out: Option<String>,
     /// Set if a feed saw it. `time` is then the feed's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub observed: Option<Box<Observed>>,

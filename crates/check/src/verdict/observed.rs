@@ -167,8 +167,8 @@ impl<'w> Inquiry<'_, 'w> {
             }
             Subject::WhyLate { node, ref pattern } => {
                 if let Some(last) = self.list_changes(node, pattern, None) {
-                    let change = self.late_change(last, pattern).unwrap_or(last);
-                    self.explain_root(change);
+                    let change = self.unless_before(6, |it| it.late_change(last, pattern));
+                    self.explain_root(change.flatten().unwrap_or(last));
                 }
             }
             Subject::Burst { node, ref pattern } => {

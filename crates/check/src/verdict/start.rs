@@ -68,12 +68,16 @@ impl<'w> Graph<'w> {
         let query =
             LogQuery::Changes { pattern: Box::new(pattern.clone()), kind, limit: CHANGES_BESIDE };
         let changes = self.list_changes(node, query, self.question.scope)?;
-        self.root = changes.lead.and_then(|position| self.record(node, position, None));
         let change = changes.latest.iter().find(|change| Some(change.position) == changes.lead);
+        let late = change.filter(|_| matches!(self.question.subject, Subject::WhyLate { .. }));
+        let late = late
+            .and_then(|last| self.since_checker(6, |it| it.late_change(node, pattern, last))?);
+        self.root = late.or(changes.lead).and_then(|position| self.record(node, position, None));
         // A receive must read the same as where it is a cause. Earlier checkers gave it the old belief here.
         let is_receive = |at| self.step_at(at).is_some_and(|it| message_in(&it.record).is_some());
-        if let Some(root) =
-            self.root.filter(|&at| !is_receive(at) || self.cluster.is_drawn_before(5))
+        if let Some(root) = self
+            .root
+            .filter(|&at| late.is_none() && (!is_receive(at) || self.cluster.is_drawn_before(5)))
         {
             self.vertices[root].before = change.and_then(|change| change.before.as_ref());
         }

@@ -83,7 +83,8 @@ impl Graph<'_> {
                 _ => false,
             }
         };
-        trigger_paths.iter().copied().filter(|&at| self.is_verified(at)).filter(is_cause).collect()
+        let verified = trigger_paths.iter().copied().filter(|&at| self.is_verified(at));
+        self.with_overdue(verified.filter(is_cause).collect())
     }
 
     /// The steps of the trails from undelivered sends, of those that still count as causes.

@@ -2,21 +2,22 @@
 
 mod choices;
 mod holds;
+mod retries;
 mod ticks;
 
 use std::cmp::Reverse;
 
 use inquest_log::{Entry, Record, ResetReason};
 use inquest_roster::{Format, NodeId, Position, Roster, Time};
-use inquest_rules::Cause;
+use inquest_rules::{Cause, Pattern};
 
 use super::graph::{Body, Graph};
 use super::trails::Trail;
 use crate::answer::WaitKind;
 use crate::cap::Cap;
-use crate::queries::{PAUSE_MS, RACE_MS, TrailFinding, Work};
+use crate::queries::{Changed, PAUSE_MS, RACE_MS, TrailFinding, Work};
 use crate::view::message_in;
-use crate::{LogQuery, TrailQuery};
+use crate::{ChangeKind, LogQuery, TrailQuery};
 
 const MAX_WAITS: usize = 50;
 const HOLDS: Cap = Cap::new(64, "only the last {} holds were followed");
@@ -89,6 +90,27 @@ impl<'w> Graph<'w> {
         Some(())
     }
 
+    /// The change to explain, given the window's last. A question that names a value is about when that came,
+    /// even if it has gone since.
+    pub fn late_change(
+        &mut self,
+        node: NodeId,
+        asked: &Pattern,
+        last: &Changed,
+    ) -> Option<Position> {
+        let is_ended = last.kind == ChangeKind::Disappear || !asked.matches(&last.tuple);
+        (is_ended && asked.keys_only() != *asked && !asked.address()).then_some(())?;
+        let (scope, query) = (self.question.scope, TrailQuery::Gave(last.position));
+        let TrailFinding::Record(Some(gave)) = self.trail_query(node, query, None)? else {
+            return None;
+        };
+        (gave.time >= if scope.is_instant() { scope.cutoff() } else { scope.from }).then_some(())?;
+        let keys = self.cluster.latest_program().pattern_of_key(last.tuple.key())?;
+        let trust = self.verify_span(node, &keys, gave.time, last.time, None);
+        self.doubt_question(node, trust);
+        Some(gave.position)
+    }
+
     fn leg_from(&mut self, start: usize) -> Leg<'w> {
         let (mut leg, mut next) = (Leg::default(), Some(start));
         while let Some(at) = next.filter(|_| leg.trail.len() <= self.vertices.len()) {
@@ -159,7 +181,11 @@ impl<'w> Graph<'w> {
 
     /// The vertex of an earlier record of the same log that a vertex rests on.
     fn add_condition(&mut self, at: usize, condition: &Record) -> Option<usize> {
-        let added = self.expanded(self.vertices[at].id.node(), condition.position, at)?;
+        self.add_condition_at(at, condition.position)
+    }
+
+    fn add_condition_at(&mut self, at: usize, position: Position) -> Option<usize> {
+        let added = self.expanded(self.vertices[at].id.node(), position, at)?;
         if !self.vertices[at].next.contains(&added) {
             self.vertices[at].next.push(added);
         }

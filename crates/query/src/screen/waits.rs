@@ -72,6 +72,14 @@ impl Screen<'_> {
             (WaitKind::Choice, _) => format!("could choose {what}, and its application had yet to"),
             (WaitKind::Reset, _) => format!("{what} waited for the link to {peer} to come back"),
             (WaitKind::Held, _) => {
+                let lapsed = self.answer.vertices.iter().find(|it| {
+                    it.node == wait.node
+                        && it.ran_out.is_some()
+                        && it.ran_out.as_ref() == vertex.map(|it| &it.time)
+                });
+                if let Some(lapsed) = lapsed {
+                    return format!("let {} run out", lapsed.tuple);
+                }
                 let place = if peer.is_empty() { String::new() } else { format!(" at {peer}") };
                 let cause = vertex.and_then(|vertex| self.chain(vertex).pop());
                 let cause = cause.filter(|it| words::ms_between(&wait.from, &it.time) == wait.ms);

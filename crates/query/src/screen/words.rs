@@ -10,11 +10,15 @@ pub fn deed(vertex: &Vertex) -> String {
     let is_given = vertex.self_reported && vertex.kind != Kind::Reset && vertex.observed.is_none();
     // A lead that only the notes show has its reason as its note, and no author.
     let is_given = is_given && vertex.note != vertex.reason;
-    match &vertex.note {
+    let deed = match &vertex.note {
         Some(note) if is_given => format!("{} (by {note})", bare_deed(vertex)),
         Some(note) => format!("{} ({note})", bare_deed(vertex)),
         None => bare_deed(vertex),
-    }
+    };
+    let lasted = vertex.ran_out.as_ref().map(|end| span(ms_between(&vertex.time, end)));
+    deed + &lasted
+        .map(|it| format!(", which ran out {it} later with no renewal"))
+        .unwrap_or_default()
 }
 
 /// The same, without its note.

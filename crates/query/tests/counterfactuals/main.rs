@@ -4,6 +4,7 @@
 mod caps;
 mod case;
 mod cures;
+mod deadlines;
 mod draw;
 mod events;
 mod facts;

@@ -19,9 +19,9 @@ use crate::queries::changes::SNAPSHOTS_FOR_WHY;
 const CUT_SHORT: &str =
     "a hold may have begun earlier: its conditions changed too often to follow them all back";
 /// The earlier records of a step's conditions that are read.
-const RECORDS: Cap = Cap::new(100_000, CUT_SHORT);
+pub(super) const RECORDS: Cap = Cap::new(100_000, CUT_SHORT);
 /// The rows that its rules read, in all runs with earlier conditions.
-const ROWS: Cap = Cap::new(1 << 22, CUT_SHORT);
+pub(super) const ROWS: Cap = Cap::new(1 << 22, CUT_SHORT);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HoldQuery {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Key, Read, Record, Unread};
 use inquest_roster::Position;
-use inquest_rules::{Derivation, Facts, Pattern, Program, Tuple};
+use inquest_rules::{Derivation, Facts, Pattern, Program, Tuple, Way};
 use itertools::Itertools;
 
 use crate::View;
@@ -59,6 +59,12 @@ impl<'a> WhatIf<'a> {
     pub fn is_allowed<'s>(&mut self, swaps: impl IntoIterator<Item = &'s Swap>) -> Read<bool> {
         let (program, me, choice) = (self.program, self.view.node(), self.keys.clone());
         Ok(program.obstacles(me, &choice, &mut self.swapped(swaps))?.is_empty())
+    }
+
+    /// What would keep a match away.
+    pub fn ways<'s>(&mut self, swaps: impl IntoIterator<Item = &'s Swap>) -> Read<Vec<Way>> {
+        let (program, me, keys) = (self.program, self.view.node(), self.keys.clone());
+        program.ways(me, &keys, &mut self.swapped(swaps))
     }
 
     /// Of two swaps of one key, the later counts.

@@ -147,7 +147,8 @@ impl<'w> Inquiry<'_, 'w> {
             standing.iter().find(|it| it.end.is_none() && keys.is_exact()).map(|it| it.start);
         let removals = self.removals(at, node, pattern);
         self.check_absence(at);
-        if let Some(ended) = self.end_of_attempt(at, node, pattern, !removals.is_empty()) {
+        let ended = |this: &mut Self| this.end_of_attempt(at, node, pattern, !removals.is_empty());
+        if let Some(ended) = self.unless_before(6, ended).flatten() {
             return vec![ended];
         }
 

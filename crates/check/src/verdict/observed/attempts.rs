@@ -30,7 +30,7 @@ impl<'w> Inquiry<'_, 'w> {
         (!last.it.stamp.is_found && !last.it.standing).then_some(())?;
         let mut is_under_way = false;
         for rule in self.grounding(&keys).filter(|_| last.it.present) {
-            for branch in self.hindrances(rule, node, asked, Some(at)) {
+            for branch in self.hindrances(rule, node, asked, self.scope.to, Some(at)) {
                 match branch {
                     Branch::Holds { rows, negated, .. } => {
                         is_under_way |= !(rows.is_empty() && negated.is_empty())

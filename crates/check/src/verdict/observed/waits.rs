@@ -87,7 +87,7 @@ impl<'w> Inquiry<'_, 'w> {
     /// The previous change of a key, if this one cites it.
     fn goes_on_from(&mut self, change: Sighting<'w>) -> Option<Sighting<'w>> {
         change.it.stamp.cites.iter().find(|it| is_own_key(change, it))?;
-        self.previous(change)?
+        self.unless_before(6, |this| this.previous(change))??
     }
 
     /// The change to explain, if that is not the window's `last`. A question that names a value is about when

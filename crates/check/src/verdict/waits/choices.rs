@@ -36,19 +36,23 @@ impl<'w> Graph<'w> {
             let limit = "only the last attempts are listed, and the time of any before them counts as the chooser's";
             self.trails.limits.insert(limit.to_owned());
         }
+        let input = self.since_checker(6, |it| it.last_input_of_retry(&leg.trail, first.made.time));
+        let input = input.flatten();
+        let began = input.and_then(|it| self.step_at(it)).map_or(Time(0), |it| it.record.time);
+        let mut add = |wait: Wait<'w>| leg.add(Wait { from: wait.from.max(began), ..wait });
         for Attempt { made, ended, lapse } in attempts {
             let named = self.nodes_in(&made.entry.event()?.tuple);
             let node = named.into_iter().find(|&node| node != wait.node).unwrap_or(wait.node);
             let (from, to) = (made.time, lapse.unwrap_or(ended).time);
-            leg.add(Wait { to: from, ..wait });
-            leg.add(Wait { node, peer: Some(wait.node), from, to, ..wait });
+            add(Wait { to: from, ..wait });
+            add(Wait { node, peer: Some(wait.node), from, to, ..wait });
             wait.from = to;
             if let Some(start) = lapse.and_then(|lapse| self.add_branch(at, lapse)) {
                 self.follow_branches(start);
             }
         }
-        leg.add(wait);
-        self.add_condition(at, allowed)
+        add(wait);
+        input.or_else(|| self.add_condition(at, allowed))
     }
 
     /// When the root's key last had a value before it.

@@ -53,6 +53,9 @@ impl<'w> Graph<'w> {
             {
                 return Some((index, held));
             }
+            if let Some(held) = self.since_checker(6, |it| it.behind_laggard(wait)).flatten() {
+                return Some((index, held));
+            }
             let held = match self.is_choice(vertex) {
                 true => is_own.then(|| self.banned(wait)).flatten(),
                 // Every tuple needs some input that came last. Only a window says that this one was awaited.
@@ -64,7 +67,10 @@ impl<'w> Graph<'w> {
             Some((index, held.or_else(|| was_blocked.then(|| self.blocked(wait))?)?))
         });
         // All steps are asked about at once.
-        let (mut index, mut held) = held.collect_vec().into_iter().next()?;
+        let Some((mut index, mut held)) = held.collect_vec().into_iter().next() else {
+            self.since_checker(6, |it| it.admit_last_input(trail, to));
+            return None;
+        };
         if held.had_effect {
             self.since_checker(5, |it| it.count_earlier_holds(&above[..=index], &mut held));
         }
@@ -82,11 +88,7 @@ impl<'w> Graph<'w> {
         let opened = if scope.is_instant() { Time(0) } else { scope.from };
         let is_cut = since < opened;
         if is_cut {
-            let limit = format!(
-                "it was held up from {since} on; start the window before that to count it all"
-            );
-            self.trails.limits.insert(limit);
-            self.trails.has_more_waits = true;
+            self.note_hold_before_window(since);
         }
         let from = since.max(opened);
         let clipped = |it: Wait<'w>| Wait { from: it.from.max(from), to: it.to.min(to), ..it };
@@ -99,6 +101,48 @@ impl<'w> Graph<'w> {
             false => self.add_condition(above[index], held.ready),
         };
         ready.filter(|_| !is_cut && !held.had_effect)
+    }
+
+    pub fn note_hold_before_window(&mut self, since: Time) {
+        let limit =
+            format!("it was held up from {since} on; start the window before that to count it all");
+        self.trails.limits.insert(limit);
+        self.trails.has_more_waits = true;
+    }
+
+    /// Without a window, nothing says whether the input that came last was awaited. So where nothing else took
+    /// time, the answer must not say that nothing did.
+    fn admit_last_input(&mut self, trail: &[usize], to: Time) -> Option<()> {
+        let is_prompt = self.step_at(self.root?)?.record.time.ms_since(to) < RACE_MS;
+        (is_prompt && self.question.scope.is_instant()).then_some(())?;
+        let holds = trail.iter().filter_map(|&at| {
+            self.step_at(at).filter(|it| !it.is_in_loop(self.cluster) && !self.is_choice(at))?;
+            self.hold(at, to, true, TrailQuery::Hold)
+        });
+        let since = holds.map(|it| it.since).max()?;
+        (self.had_arrived_until() < Some(since)).then_some(())?;
+        self.trails.limits.insert(format!(
+            "all else was ready from {since} on; if its last input was due, start a window before that to count the wait"
+        ));
+        self.trails.has_more_waits = true;
+        Some(())
+    }
+
+    /// For a step to a worse value, which all other candidates had reached before.
+    fn behind_laggard(&mut self, wait: Wait<'w>) -> Option<Held<'w>> {
+        let step =
+            self.step_at(wait.vertex).filter(|it| it.is_flip && !it.is_in_loop(self.cluster))?;
+        let (new, program) =
+            (&step.record.entry.event()?.tuple, self.cluster.program(step.roster_version)?);
+        let selects = program.table(new.table())?.selects() && !self.is_choice(wait.vertex);
+        (selects && is_better(program, step.before.as_ref()?, new)).then_some(())?;
+        let (node, position) = self.place_of(wait.vertex)?;
+        let found =
+            self.trail_query(node, TrailQuery::Laggard(position, wait.to), Some(wait.vertex))?;
+        let TrailFinding::Hold(Some(hold)) = found else { return None };
+        let waits = vec![Wait { from: hold.since, ..wait }];
+        let is_late = self.had_arrived_until() < Some(hold.since);
+        is_late.then_some(Held { ready: &hold.ready, had_effect: false, waits, hold: Some(hold) })
     }
 
     /// If the earlier effects of a trail's last step never reached the root, the wait began before them.

@@ -75,7 +75,7 @@ impl<'w> Graph<'w> {
         [causes, more].concat()
     }
 
-    /// Where a condition has always refused the thing, another rule may have taken it up too, and lack only
+    /// Where a condition or a block has always refused the thing, another rule may have taken it up too, and lack only
     /// an input, such as an approval. These are those inputs, if each is a cure alone.
     pub(in super::super) fn lacked_by_other_rules(
         &mut self,
@@ -87,8 +87,13 @@ impl<'w> Graph<'w> {
         (is_tried && self.wanted.is_empty()).then_some(())?;
         let refused: HashSet<_> = self.why_not.refusals.iter().map(|it| it.0).collect();
         let (search, none) = (Search::new(ways), HashSet::default());
-        let lacks = self.why_not.sole_lacks.iter().filter(|it| refused.contains(&it.0));
-        let lacks = lacks.map(|it| it.1).unique();
+        // The search itself names such an input if the rule reads it, and not a table that is derived from it.
+        let is_blocked = causes.iter().any(|it| it.0 == Reason::Blocked) && !self.is_recursive();
+        let is_indirect =
+            |at| is_blocked && self.given_keys(at).is_none() && !self.cluster.may_lack_pages(6);
+        let lacks = self.why_not.sole_lacks.iter();
+        let lacks = lacks.filter(|it| refused.contains(&it.0) || is_indirect(it.1)).collect_vec();
+        let lacks = lacks.into_iter().map(|it| it.1).unique();
         let cures = OTHER_RULES.take(lacks, self.cluster, &mut self.trails.limits).into_iter();
         let cures = cures.filter_map(|at| search.cheapest(Goal::Vertex(at), &none));
         let inputs = cures.filter(|it| it.leaves_of_one.len() == 1).flat_map(|it| it.leaves);
