@@ -19,6 +19,8 @@ pub struct Explanation {
     pub claim: Claim,
     /// How long before an observation its explanation may have been seen.
     pub within_ms: u64,
+    /// Whether it is a rule for origins with a `within`. They rest on nothing, but something sets them off.
+    pub expects_trigger: bool,
     /// Whether the feed always sees a cause before its effect, so that no later change is a trigger.
     pub in_order: bool,
     /// Whether each change of the other node's key gives one change here, in the same order.

@@ -182,6 +182,11 @@ pub fn is_prefix_limit(reason: &str) -> bool {
     reason.starts_with("NOTIFICATION 6/1,")
 }
 
+/// Whether it ended since the peer could not be reached: by its hold timer, or by BFD.
+pub fn is_timeout(reason: &str) -> bool {
+    reason.starts_with("NOTIFICATION 4/") || reason.starts_with("NOTIFICATION 6/10,")
+}
+
 fn reason(body: Bytes) -> String {
     let Ok(message) = parse_bgp_notification_message(body) else { return "NOTIFICATION".into() };
     let (code, subcode) = message.error.get_codes();

@@ -17,13 +17,15 @@ use serde_json::Value;
 
 use self::conditions::Watch;
 use self::untold::Untold;
-use crate::bgp::is_prefix_limit;
-use crate::sighting::{Attributes, Destination, Export, Family, Need, Policy, Rib, Sighting};
+use crate::bgp::{is_prefix_limit, is_timeout};
+use crate::sighting::{
+    Attributes, Destination, Export, Family, NO_PACKET, Need, Policy, Rib, Sighting,
+};
 
 pub const TABLES: [&str; 8] =
     ["route", "heard", "sent", "session", "neighbor", "config", "blind", "unadvertised"];
 /// The rules of release 0.5.0 lack these.
-pub const OPTIONAL_TABLES: [&str; 3] = ["condition", "excess", "rewrite"];
+pub const OPTIONAL_TABLES: [&str; 4] = ["condition", "excess", "rewrite", "unreachable"];
 /// A daemon closes a session this soon after the prefix that passed its limit.
 const LIMIT_MS: u64 = 2_000;
 const NO_ADVERTISE: Community = Community::Standard(0xffff_ff02);
@@ -262,6 +264,7 @@ impl Mirror {
                 let neighbor = node.as_deref().map(|node| [node, &local]);
                 self.set("neighbor", &[&address], neighbor.as_ref().map(|it| &it[..]), true, "");
                 self.set("excess", &[&address], None, is_found, "");
+                self.set("unreachable", &[&address], None, is_found, "");
                 self.set("session", &[&address], Some(&["up"]), is_found, "");
                 self.up.insert(peer);
                 match is_found {
@@ -272,6 +275,8 @@ impl Mirror {
             Sighting::Down { peer, by_peer, reason } => {
                 if !by_peer && is_prefix_limit(&reason) {
                     self.note_excess(peer);
+                } else if reason == NO_PACKET || is_timeout(&reason) {
+                    self.set("unreachable", &[&peer.to_string()], Some(&[&reason]), false, "");
                 }
                 self.close(
                     peer,

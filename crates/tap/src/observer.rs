@@ -12,7 +12,7 @@ use inquest_roster::Time;
 use self::best::Best;
 use self::connection::{Connection, Happening, Side};
 use crate::packet::Packet;
-use crate::sighting::{Rib, Sighting};
+use crate::sighting::{NO_PACKET, Rib, Sighting};
 
 /// Anyone can make the daemon's port see packets, so beyond this many only the kernel's list counts.
 const MAX_CONNECTIONS: usize = 4_096;
@@ -134,11 +134,7 @@ impl Observer {
         let is_gone =
             |(ends, since): &&(Ends, Time)| *since < read_at && !established.contains_key(ends);
         for (ends, _) in Vec::from_iter(self.sessions.values().filter(is_gone).copied()) {
-            self.close(
-                ends,
-                false,
-                "its socket closed with no packet, as when a link goes down".into(),
-            );
+            self.close(ends, false, NO_PACKET.into());
         }
         self.connections.retain(|ends, it| it.is_kept(read_at, established.contains_key(ends)));
         established.retain(|ends, _| !self.connections.contains_key(ends));

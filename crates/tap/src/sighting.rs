@@ -7,6 +7,9 @@ use inquest_roster::Time;
 use inquest_rules::{Community, IpNet};
 use serde::{Deserialize, Serialize};
 
+/// A reason of [`Sighting::Down`].
+pub const NO_PACKET: &str = "its socket closed with no packet, as when a link goes down";
+
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     /// The tap has watched without a break from then on.

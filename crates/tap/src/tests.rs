@@ -333,7 +333,10 @@ fn a_session_ends_with_its_reason_and_its_routes_but_not_by_a_blind_reset() {
         wire.sockets(true);
         assert_eq!(wire.take().len(), 1);
         end(&mut wire);
-        let changes = wire.take();
+        let mut changes = wire.take();
+        if expected.contains("its socket") {
+            assert!(changes.remove(0).starts_with("unreachable("));
+        }
         assert!(
             changes[0].contains(expected) && changes[1..] == ["-heard(10.1.0.0/16,192.0.2.2,0)"],
             "{changes:?}"

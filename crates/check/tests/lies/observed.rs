@@ -4,6 +4,7 @@ mod citations;
 mod doubts;
 mod edits;
 mod holds;
+mod incidents;
 mod lab;
 mod meanings;
 mod triggers;

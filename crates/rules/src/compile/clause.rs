@@ -109,7 +109,18 @@ pub(super) fn explanation<'a>(
     compiler.filters(&clause.body)?;
     let (name, within_ms) = (clause.name.text.to_owned(), 1000 * within_s.unwrap_or(WITHIN_S));
     let (body, in_order, in_step) = (compiler.into_body(atoms)?, *in_order, *in_step);
-    Ok(Explanation { name, claim, within_ms, in_order, in_step, head, body, places })
+    let expects_trigger = claim == Claim::RestsOn && places.is_empty() && within_s.is_some();
+    Ok(Explanation {
+        name,
+        claim,
+        within_ms,
+        expects_trigger,
+        in_order,
+        in_step,
+        head,
+        body,
+        places,
+    })
 }
 
 fn check_shape(clause: &Clause, table: &Table) -> Result<(), Mistake> {

@@ -61,7 +61,9 @@ fn a_hard_reset_gives_the_reason_inside_it() {
         let mut wire = Wire::established(&captured(BIRD_OPEN));
         wire.send(true, &encode(3, body));
         let closed = r#"session("192.0.2.2","closed by the peer") NOTIFICATION"#;
-        assert_eq!(wire.take(), [format!("{closed} {reason}")]);
+        let changes = wire.take();
+        assert_eq!(changes.last(), Some(&format!("{closed} {reason}")));
+        assert_eq!(changes[0].starts_with("unreachable("), reason.contains("hold timer"));
     }
 }
 

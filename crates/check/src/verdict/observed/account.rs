@@ -189,9 +189,20 @@ impl<'w> Inquiry<'_, 'w> {
                     None => account.basis = Basis::Unknown,
                 }
             }
+            if account.basis == Basis::Origin
+                && barred.is_some()
+                && self.expects_trigger(account.rule)
+            {
+                account.basis = Basis::Unprompted;
+            }
             self.graph.gaps.extend(gaps.into_iter().map(|gap| Gap { under: Some(under), ..gap }));
             return account;
         }
+    }
+
+    /// See [`Explanation::expects_trigger`].
+    pub fn expects_trigger(&self, rule: Option<&str>) -> bool {
+        self.program.explanations().iter().any(|it| it.expects_trigger && Some(&*it.name) == rule)
     }
 
     /// Lists what the feeds may have missed, of all that would make for another account.
@@ -312,8 +323,29 @@ impl<'w> Search<'_, '_, 'w> {
                     ..Account::of(Basis::Explained)
                 }
             }
-            _ => Account::of(Basis::Unexplained),
+            _ if barred.is_none() => Account::of(Basis::Unexplained),
+            _ => Account { fellows: self.edits_before(), ..Account::of(Basis::Unexplained) },
         }
+    }
+
+    /// An edit may have made the daemon do what no rule allows. It stays unexplained all the same.
+    fn edits_before(&mut self) -> Vec<Sighting<'w>> {
+        let Self { change, at, after_ms, under, .. } = *self;
+        let edits = |inquiry: &mut Inquiry<'_, 'w>| {
+            let (previous, lookups, is_nested) = (None, Vec::new(), true);
+            let mut search =
+                Search { inquiry, change, at, after_ms, previous, under, lookups, is_nested };
+            let previous = search.previous_time();
+            search.previous = previous;
+            let is_in_time = |edit: &Sighting| {
+                let seen = edit.it.seen();
+                seen <= at.plus_ms(AFTER_MS)
+                    && previous.is_none_or(|it| it.plus_ms(PROMPT_MS) < seen)
+            };
+            let edits = search.declared(&[]).into_iter().filter(|it| it.role == Role::Edit);
+            edits.map(|it| it.change).filter(is_in_time).collect()
+        };
+        self.inquiry.unless_before(6, |it| it.aside(edits)).flatten().unwrap_or_default()
     }
 
     fn rest_on(&self, account: &mut Account<'w>, way: Option<&Way<'w>>) {

@@ -31,10 +31,12 @@ impl Inquiry<'_, '_> {
         }
         let is_open = |at: &usize| match found.bases.get(at).map(|it| it.0) {
             Some(Basis::Unexplained) => found.outlived.iter().all(|it| it.0 != *at),
-            Some(Basis::Unprompted | Basis::Possible | Basis::Unknown) => true,
+            // An origin is a cause, whatever set it off.
+            Some(Basis::Unprompted) => !self.expects_trigger(found.bases[at].1),
+            Some(Basis::Possible | Basis::Unknown) => true,
             _ => found.withheld.contains(at),
         };
-        for &at in reached.iter().filter(|at| !is_open(at)) {
+        for at in Vec::from_iter(reached.into_iter().filter(|at| !is_open(at))) {
             self.graph.vertices[at].tested = true;
         }
     }
