@@ -33,6 +33,10 @@ nginx as root passed on anybody's request, and got a 200. Its default adds no he
 | Refuse the headers that proxies add | Chosen. It does not catch nginx's default. |
 | Refuse HTTP/1.0 | Chosen. That is what nginx 1.22 speaks to a backend by default, and no browser, `curl` or library does. |
 | Stop trusting root, unless it is the gateway's own user | Chosen. It keeps out any proxy of another user, whatever it sends. |
-| Find the client's process in `/proc`, and refuse it if it listens | Not built. It reads every process's descriptors for each connection, and refuses notebooks and test rigs. |
+| Make a gateway of root's need a token | Not built. Containers and every script that follows the manual run it as root. |
+| Refuse a client whose process listens | Not built. It refuses notebooks and test rigs. |
+| Refuse one whose process listens, and has a client from another machine or user | Chosen, after an independent test passed the first three with root's nginx and its usual keep-alive lines. |
 
-What is left is a proxy of the gateway's own user that speaks HTTP/1.1 and adds nothing, or relays bytes. It sends just what that user's own `curl` would. The shipped unit has its own user and a token.
+I first left that last one out, for its cost. So each process is examined once, until the machine's listeners change, and the table of all sockets is read only for a client that is a server.
+
+What is left is a relay of the gateway's own user that adds nothing and has no TCP listener in the same process: one on a Unix socket, or one that forks for each connection, as `sshd` does.

@@ -146,7 +146,7 @@ mod tests {
                 .fallback(async || vec![0_u8; 1 << 20])
                 .layer(map_response_with_state(Replies::default(), charge))
                 .layer(from_fn(log))
-                .layer(Extension(Client { address: None, user: None }));
+                .layer(Extension(Client::default()));
             let reply = TowerToHyperService::new(routes).call(Request::new(Body::empty())).await;
             let mut body = reply.unwrap().into_body();
             for _ in 0..pieces {

@@ -5,7 +5,9 @@
 //! Two dangers are left. A proxy asks on behalf of anybody. And a web page in the operator's own browser
 //! can send requests here, and can read the replies by pointing its own name here.
 
+use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Request, State};
@@ -14,9 +16,13 @@ use axum::http::{HeaderMap, Version, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use inquest_roster::Hash;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::sync::OnceCell;
+use tokio::task::spawn_blocking;
 
-use crate::{Cause, Problem, local_user};
+use crate::relays::{Servers, serves_a_stranger};
+use crate::{Cause, Problem, sockets};
 
 const MIN_TOKEN_CHARS: usize = 16;
 /// The names of the headers that proxies add begin with one of these.
@@ -51,22 +57,46 @@ impl Token {
     }
 }
 
+#[derive(Clone)]
+pub(crate) struct Guard {
+    token: Option<Token>,
+    servers: Arc<Mutex<Servers>>,
+}
+
+impl Guard {
+    pub fn new(token: Option<Token>) -> Self {
+        Self { token, servers: Arc::default() }
+    }
+}
+
 /// The other end of a connection.
-#[derive(Clone, Copy)]
+#[derive(Clone, Default)]
 pub(crate) struct Client {
     pub address: Option<SocketAddr>,
     /// None unless it is on this machine.
     pub user: Option<u32>,
+    inode: u32,
+    /// Its process, if that is a server too.
+    server: Arc<OnceCell<Option<u32>>>,
 }
 
 impl Client {
     pub fn of(stream: &TcpStream) -> Self {
-        let user = || local_user::of_connection(stream.peer_addr()?, stream.local_addr()?);
-        Self { address: stream.peer_addr().ok(), user: user().ok() }
+        let socket = || sockets::of_connection(stream.peer_addr()?, stream.local_addr()?);
+        let (user, inode) = socket().map_or((None, 0), |it| (Some(it.user), it.inode));
+        Self { address: stream.peer_addr().ok(), user, inode, server: Arc::default() }
+    }
+
+    /// For each request, since a proxy keeps its connections.
+    async fn relays(&self, servers: Arc<Mutex<Servers>>, own_user: u32) -> io::Result<bool> {
+        let inode = self.inode;
+        let find = async || spawn_blocking(move || servers.lock().holding(inode)).await?;
+        let Some(server) = *self.server.get_or_try_init(find).await? else { return Ok(false) };
+        spawn_blocking(move || serves_a_stranger(server, own_user)).await?
     }
 
     /// Root is no exception, since proxies run as root.
-    fn admit_without_token(self, own_user: u32) -> Result<(), Problem> {
+    fn admit_without_token(&self, own_user: u32) -> Result<(), Problem> {
         if self.user == Some(own_user) {
             return Ok(());
         }
@@ -76,7 +106,7 @@ impl Client {
 }
 
 pub(crate) async fn guard(
-    State(token): State<Option<Token>>,
+    State(Guard { token, servers }): State<Guard>,
     Extension(client): Extension<Client>,
     request: Request,
     next: Next,
@@ -86,23 +116,28 @@ pub(crate) async fn guard(
         admit(token.as_ref(), request.headers())?;
         // Nor do metrics, and a scraper usually has a user of its own.
         if token.is_none() && request.uri().path() != "/metrics" {
-            client.admit_without_token(rustix::process::geteuid().as_raw())?;
-            admit_unforwarded(&request)?;
+            let own_user = rustix::process::geteuid().as_raw();
+            client.admit_without_token(own_user)?;
+            let refusal = |error| Problem::new(Cause::Foreign, error, "start it with a token");
+            let is_proxied = looks_forwarded(&request)
+                || client.relays(servers, own_user).await.map_err(|error| {
+                    refusal(format!("a gateway without a token cannot tell who asks: {error}"))
+                })?;
+            if is_proxied {
+                let error =
+                    "a gateway without a token does not answer through a proxy, or in HTTP/1.0";
+                return Err(refusal(error.into()));
+            }
         }
     }
     Ok(next.run(request).await)
 }
 
 /// By default nginx adds no header, but speaks HTTP/1.0, as no browser or library does.
-fn admit_unforwarded(request: &Request) -> Result<(), Problem> {
+fn looks_forwarded(request: &Request) -> bool {
     let is_added = |name: &str| PROXY_HEADERS.iter().any(|start| name.starts_with(start));
-    if request.version() > Version::HTTP_10
-        && !request.headers().keys().any(|it| is_added(it.as_str()))
-    {
-        return Ok(());
-    }
-    let error = "a gateway without a token does not answer through a proxy, or in HTTP/1.0";
-    Err(Problem::new(Cause::Foreign, error, "start it with a token"))
+    request.version() <= Version::HTTP_10
+        || request.headers().keys().any(|it| is_added(it.as_str()))
 }
 
 fn admit(token: Option<&Token>, headers: &HeaderMap) -> Result<(), Problem> {
@@ -169,7 +204,7 @@ mod tests {
 
     #[test]
     fn without_a_token_only_the_own_user_passes() {
-        let passes = |user| Client { address: None, user }.admit_without_token(7).is_ok();
+        let passes = |user| Client { user, ..Client::default() }.admit_without_token(7).is_ok();
         assert_eq!([Some(7), Some(0), Some(8), None].map(passes), [true, false, false, false]);
     }
 

@@ -127,7 +127,7 @@ impl Server {
             .layer(map_response_with_state(Replies::default(), replies::charge))
             .layer(map_response_with_state(self.gateway.turned_away.clone(), count_busy))
             .merge(monitor::routes(self.gateway.clone()))
-            .route_layer(from_fn_with_state(self.token.clone(), guard::guard))
+            .route_layer(from_fn_with_state(guard::Guard::new(self.token.clone()), guard::guard))
             .merge(page::routes())
             .fallback(api::unknown)
             .layer(from_fn(access::log))

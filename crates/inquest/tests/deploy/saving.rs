@@ -45,7 +45,17 @@ fn an_answer_replaces_only_an_answer_and_in_one_step() {
     site.run(&saving_to("a.json"));
     assert!(read("a.json") != first);
     assert_eq!(site.run(&["check", "a.json"])["valid"], true);
-    assert!(site.printed(&saving_to("/dev/stdout")).contains("\"proof\":"));
+
+    fs::write(site.path("a.json"), [b"\xef\xbb\xbf", &first[..], b"\r\n"].concat()).unwrap();
+    site.run(&saving_to("a.json"));
+    symlink("later.json", site.path("latest.json")).unwrap();
+    site.run(&saving_to("latest.json"));
+    assert!(site.path("latest.json").is_symlink() && site.path("later.json").exists());
+
+    let log = fs::File::create(site.path("log")).unwrap();
+    assert!(site.command(&saving_to("/dev/stdout")).stdout(log).status().unwrap().success());
+    let log = String::from_utf8(read("log")).unwrap();
+    assert!(log.contains("TRUST") && log.contains("\"proof\":"), "{log}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A gateway behind a real nginx.
 
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 
 use crate::common::{Cluster, command, eventually};
@@ -52,6 +53,28 @@ fn a_gateway_without_a_token_refuses_a_proxy_that_adds_no_header() {
     ask(&gateway.url).ok();
     let refused = ask(&format!("http://{address}")).exits(1);
     assert!(refused.stderr.contains("does not answer through a proxy"), "{refused}");
+}
+
+#[test]
+#[ignore = "needs root, nginx and curl, as in .ci/run"]
+fn a_proxy_of_the_same_user_that_looks_like_any_client_gets_nothing_for_a_stranger() {
+    let (cluster, _) = routed();
+    let gateway = Gateway::start(&cluster, &[]);
+    let server = format!(
+        "upstream kept {{ server {}; keepalive 1; }}
+         server {{ listen LISTEN; location / {{ proxy_pass http://kept; proxy_http_version 1.1;
+         proxy_set_header Connection ''; proxy_set_header Host localhost; }} }}",
+        gateway.url.trim_start_matches("http://")
+    );
+    let (_nginx, address) = Nginx::start(&cluster, &server);
+    let gets_an_answer = |user| {
+        let mut curl = Command::new("curl");
+        curl.args(["-qsS", "--noproxy", "*", &format!("http://{address}/api/tables")]);
+        let reply = String::from_utf8(curl.uid(user).output().unwrap().stdout).unwrap();
+        assert_ne!(reply.contains("key_columns"), reply.contains("through a proxy"), "{reply}");
+        reply.contains("key_columns")
+    };
+    assert_eq!([0, 65_534, 0].map(gets_an_answer), [true, false, true]);
 }
 
 #[test]
