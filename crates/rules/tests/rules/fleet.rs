@@ -402,6 +402,19 @@ fn measure_one_prefix_on_2400_nodes() {
             model.roll_back(checkpoint);
         }
         lap("3 a thousand cuts");
+        let mut mending = model.clone();
+        mending.mend_at_once();
+        for (name, model) in
+            [("3a a hundred cuts, searched", &mut model), ("3b mended", &mut mending)]
+        {
+            for (node, link) in links.iter().step_by(190) {
+                model.take(*node, link);
+                model.settle_as_far_as(Some(NodeId(2399)), &mut { PLENTY }).unwrap();
+                settle(&mut model.clone());
+                model.roll_back(checkpoint);
+            }
+            lap(name);
+        }
         model.take(NodeId(0), &origin);
         settle(&mut model);
         lap("4 withdraw");

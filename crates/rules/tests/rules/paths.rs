@@ -93,7 +93,7 @@ fn edit<'p>(
 #[test]
 fn it_ends_as_a_model_that_follows_every_message_does() {
     let (roster, mut changes) = (roster(NODES), 0);
-    for (seed, (edits, is_shared)) in (0..90).zip(VARIANTS.iter().cycle()) {
+    for (seed, (edits, is_shared)) in (0..135).zip(VARIANTS.iter().cycle()) {
         let text = edits.iter().fold(ROUTING.to_owned(), |text, (old, new)| {
             assert!(text.contains(old), "{old}");
             text.replace(old, new)
@@ -102,6 +102,9 @@ fn it_ends_as_a_model_that_follows_every_message_does() {
         let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
         let mut runs = [Model::new, Model::without_shortcuts]
             .map(|new| (new(slice(program), NODES.into()), ChaCha8Rng::seed_from_u64(seed)));
+        if seed >= 90 {
+            runs[0].0.mend_at_once();
+        }
         assert_eq!(runs[0].0.shares_topology().is_some(), *is_shared, "{edits:?}");
         for _ in 0..100 {
             let [fast, plain] = runs.each_mut().map(|(model, rng)| {
