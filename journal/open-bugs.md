@@ -17,8 +17,7 @@
 | `sim` 47000001161 | An equivocator's untaken send is verified in one complete `why`, and faulty under a later seal. Both name the liar for the same offence, so the judge sees no new evidence. Probably its batch was sealed in between. In no test. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
-| `rr` 96000961, 97000967 | `why-not` has a wrong outcome or a bystander. |
-| `rr` 606, 25000000662, 25000000941, 5120000087; `rr16` 24000000769, 25000000371 | The same. Most need a chain of choices that allow one another. |
+| `rr16` 25000000371 | `why-not` calls a short count never originated. |
 | `rr` 97000260, 20008002434, and the cases in `counterfactuals/known_issues` | Other verbs have a bystander or omit a change. |
 | `ignored_inputs::sweep` 1021, 1249, 1374; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
 | `history` 7310057, 7310062, 7310095, 7310096, 7320003 | The horizon goes back at an era's first seal. |

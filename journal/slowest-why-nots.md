@@ -43,6 +43,18 @@ Trials and the planner already run in the one model. What was left is the rehear
 - Its search for an earlier value that would pass a condition is deleted. The trials find those.
 - The rest stays. The judge's examples pass without it, but it lets a plain withdrawal be answered with no model and no further log. Without it, each would get the trials and the planner.
 
+## Mending the model after an edit
+
+Behind a failed condition, each input is tried, and the rules' ways are then read at other nodes than the asked one. Each trial searched for the asked node's route alone, which wiped all other routes,
+and the read then worked them all out from nothing. `Model::mend_at_once` has such a trial mend only the routes that its edit reaches.
+
+| on 2,400 nodes | searched | mended |
+|---|---|---|
+| 100 cut links, each followed by a read of the whole model (`measure_one_prefix_on_2400_nodes`, a test build on a busy host; median and least of 101) | 657 ms, 390 ms | 4.1 ms, 2.7 ms |
+| The gateway's time for the two slowest why-nots of a fleet, in the study that proposed this | 5,780 ms, 1,080 ms | 730 ms, 220 ms |
+
+A third of the seeds of `it_ends_as_a_model_that_follows_every_message_does` run in this mode, against a model without shortcuts. The digests of that study's 511 answers stayed the same.
+
 ## What is left
 
 - A lost selection reads 50 to 280 logs, for the peers of the winner's path. A liar there could be ignoring a better offer, so they cannot be left out.

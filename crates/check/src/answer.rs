@@ -1,5 +1,6 @@
 //! An answer as clients see it. docs/questions.md describes each field.
 
+mod cures;
 mod trails;
 
 use foldhash::HashSet;
@@ -7,6 +8,7 @@ use inquest_roster::{Hash, NodeId, Position, Roster};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+pub use self::cures::{Action, Edit};
 pub use self::trails::{Burst, Folded, InFlight, Replaced, Retry, Wait, WaitKind, Work};
 use crate::{ChangeKind, Fault, FaultKind};
 
@@ -64,6 +66,12 @@ pub struct Answer {
     pub unexplained: Vec<String>,
     /// Why-not only.
     pub outcome: Option<Outcome>,
+    /// Why-not: edits that were run and gave the tuple, or with `--gone` ended it. None of them can be dropped.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cure: Vec<Edit>,
+    /// Those that were run for the tested causes which `cure` lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_cures: Vec<Vec<Edit>>,
     /// Set if the answer rests on finding no earlier change, and the search for one stopped at this
     /// time, short of the lookback.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -49,6 +49,7 @@ pub(super) fn answers(
     // A file of an earlier release does not say which causes were tested.
     if saved.vertices.iter().all(|it| it.tested.is_none()) {
         proven.vertices.iter_mut().for_each(|it| it.tested = None);
+        (proven.cure, proven.other_cures) = Default::default();
     }
     let Some((_, in_words)) = difference(&mut saved, proven) else {
         // Freeing a large answer takes a while, and nobody need wait for that.

@@ -4,6 +4,9 @@ use inquest_check::answer::Outcome;
 
 use super::{Screen, words};
 
+/// How many edits of a cure are shown.
+const FEW_EDITS: usize = 4;
+
 impl Screen<'_> {
     pub(super) fn why_not(&mut self) {
         let (question, outcome) = (&self.answer.question, self.answer.outcome);
@@ -22,8 +25,18 @@ impl Screen<'_> {
             }
         }
         self.causes();
+        self.cure();
         self.root().into_iter().for_each(|root| self.trail(root));
         self.answer.nearest.iter().for_each(|change| self.point_to("LATER", change));
+    }
+
+    fn cure(&mut self) {
+        let (shown, others) = self.answer.cure.split_at(self.answer.cure.len().min(FEW_EDITS));
+        let more = (!others.is_empty()).then(|| format!("and {} more edits", others.len()));
+        let edits = shown.iter().map(ToString::to_string).chain(more);
+        for (index, edit) in edits.enumerate() {
+            self.line(if index == 0 { "CURE" } else { "" }, edit);
+        }
     }
 }
 

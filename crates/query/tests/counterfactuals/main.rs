@@ -37,7 +37,7 @@ fn why_names_the_true_causes_under_any_rules() {
 
 #[test]
 fn why_not_names_the_true_obstacles_under_any_rules() {
-    judge_fixed_seeds(&[Verb::WhyNot]);
+    assert_seldom_marked(&judge_fixed_seeds(&[Verb::WhyNot]), Verb::WhyNot);
 }
 
 /// Past 16 nodes, a loop through messages is followed by the notes.
@@ -45,11 +45,13 @@ fn why_not_names_the_true_obstacles_under_any_rules() {
 fn why_not_and_gone_are_as_true_in_a_large_fleet() {
     let sweep = Sweep::run(0, 600, &[Verb::WhyNot, Verb::Gone], 16);
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+    assert_seldom_marked(&sweep, Verb::WhyNot);
+    assert_seldom_marked(&sweep, Verb::Gone);
 }
 
 #[test]
 fn gone_names_what_holds_a_tuple_up_under_any_rules() {
-    judge_fixed_seeds(&[Verb::Gone]);
+    assert_seldom_marked(&judge_fixed_seeds(&[Verb::Gone]), Verb::Gone);
 }
 
 #[test]
@@ -148,7 +150,14 @@ fn reports_on(folder: &str) -> Vec<(PathBuf, String)> {
     })
 }
 
-fn judge_fixed_seeds(verbs: &[Verb]) {
+fn judge_fixed_seeds(verbs: &[Verb]) -> Sweep {
     let sweep = Sweep::run(0, 400, verbs, 0);
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+    sweep
+}
+
+/// A mark excuses a wrong cause, so few answers may have one. Most that do ask for what no input could give.
+fn assert_seldom_marked(sweep: &Sweep, verb: Verb) {
+    let most = if verb == Verb::WhyNot { 0.06 } else { 0.01 };
+    assert!(sweep.marked_share(verb) <= most, "too many are untested: {}", sweep.counts());
 }

@@ -79,6 +79,10 @@ impl Played {
         }
     }
 
+    pub fn fleet_size(&self) -> usize {
+        self.stage.nodes.len()
+    }
+
     pub fn lower_caps(&mut self, most: usize) {
         self.stage.cluster = Cluster::clone(&self.stage.cluster).with_caps_of(most).into();
     }

@@ -95,7 +95,8 @@ impl Premises {
     pub(super) fn without_severed(mut self, view: &View, scope: &Scope) -> Read<Self> {
         if let Self::Believed { senders, .. } = &mut self {
             for sender in std::mem::take(senders) {
-                let is_up = severed::dropped(view, scope, sender.0)?.0.is_empty();
+                let is_up =
+                    severed::dropped(view, scope, sender.0)?.is_none_or(|it| it.0.is_empty());
                 senders.extend(is_up.then_some(sender));
             }
         }

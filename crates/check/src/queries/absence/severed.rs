@@ -50,17 +50,21 @@ impl Standstill {
 }
 
 /// The first records that dropped a belief in the reset. None if a session from the peer stood at the
-/// end of the window.
-pub(super) fn dropped(view: &View, scope: &Scope, peer: NodeId) -> Read<(Vec<Dropped>, Limits)> {
+/// end of the window, or there was no reset.
+pub(super) fn dropped(
+    view: &View,
+    scope: &Scope,
+    peer: NodeId,
+) -> Read<Option<(Vec<Dropped>, Limits)>> {
     let (key, end) = (LinkKey::Incoming.of(peer), view.position_after(scope.to)?);
     let (mut dropped, mut limits) = (Vec::new(), Limits::new());
     if end <= view.floor || view.log.version(&key, end)?.is_some() {
-        return Ok((dropped, limits));
+        return Ok(None);
     }
     let reach = Reach { only_last: true, whole_key: true, snapshots: SNAPSHOTS_FOR_ONE };
     let Some(reset) = view.log.changes_within(&key, view.floor..end, 1, reach)?.versions.pop()
     else {
-        return Ok((dropped, limits));
+        return Ok(None);
     };
     for position in reset.position + 1..end {
         let record = match view.log.record(position).map(Some) {
@@ -78,5 +82,5 @@ pub(super) fn dropped(view: &View, scope: &Scope, peer: NodeId) -> Read<(Vec<Dro
         let keys = keys.filter(|it| it.is_message() && it.peer() == Some(peer));
         dropped.extend(keys.map(|it| Dropped { position, time, sent: it.mirrored(view.node()) }));
     }
-    Ok((dropped, limits))
+    Ok(Some((dropped, limits)))
 }

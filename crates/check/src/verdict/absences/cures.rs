@@ -151,6 +151,11 @@ impl<'a> Search<'a> {
         self.meet(&HashSet::default()).best.into_keys().collect()
     }
 
+    /// The same, each after those that its cheapest cure needs.
+    pub fn in_turn(&self) -> impl Iterator<Item = Goal> {
+        self.meet(&HashSet::default()).met.into_iter().map(|way| way.goal)
+    }
+
     /// The goals and leaves that `root` leads to, through goals that pass a test.
     pub fn under(&self, root: Goal, passes: impl Fn(Goal) -> bool) -> HashSet<usize> {
         let (mut queue, mut seen) = (vec![root], HashSet::from_iter([root]));

@@ -174,7 +174,7 @@ impl<'w> Graph<'w> {
     /// dropped.
     fn severing(&mut self, at: usize, node: NodeId, peer: NodeId, since: Time) -> Option<usize> {
         let (query, gaps) = (WhyNotQuery::Severed(peer), self.gaps.len());
-        let WhyNotFinding::Severed((dropped, limits)) =
+        let WhyNotFinding::Severed(Some((dropped, limits))) =
             self.why_not_query(node, query, Some(at))?
         else {
             return None;

@@ -89,7 +89,7 @@ impl<'w> Graph<'w> {
         let (mut notes, links) = (notes?, links?);
         let has_cuts = !self.cut_ends(roster, [&links, &notes]).is_empty();
         if !self.filters_in(&notes).is_empty() || has_cuts && !self.cluster.may_lack_pages(5) {
-            notes = self.load_fleet(roster, self.slice(&asked))?.0.own;
+            notes = self.load_fleet(roster, &asked)?.0.own;
         }
         let is_new = |it: &&Noted| !found.cures.contains(&(it.node, it.position));
         if let Some(sources) = self.sources_in(&notes, program, &shared)
@@ -103,7 +103,7 @@ impl<'w> Graph<'w> {
             };
             return Some((nominees, 0));
         }
-        let (fleet, mut model) = self.load_fleet(roster, slice)?;
+        let (fleet, mut model) = self.load_fleet(roster, &asked)?;
         let mut work_left = self.verifier.max_tried as u64;
         if model.settle(&mut work_left).is_err() {
             return Some((Nominees::All, 0));

@@ -264,6 +264,7 @@ impl Graph<'_> {
             true => self.with_grounds(leaves),
             false => self.behind_standstills(leaves, &ways),
         };
+        self.note_awaited(&ways);
         let ended = self.why_not.ended_choice.filter(|_| !leaves.is_empty());
         leaves.extend(ended.map(|(reason, at)| (reason, None, at)));
         let leaves = [lies, leaves].concat();
@@ -287,6 +288,17 @@ impl Graph<'_> {
             (reason, outcome, at)
         };
         self.why_not.reasons = leaves.into_iter().unique_by(key).map(with_outcome).collect();
+    }
+
+    /// Notes the absent choices, which a cure may have to make.
+    fn note_awaited(&mut self, ways: &[Way]) {
+        let is_choice = |&at: &usize| matches!(&self.vertices[at].id, Id::Absent(_, it) if self.is_choice_table(it));
+        let choices = (0..self.vertices.len()).filter(is_choice).collect_vec();
+        if !choices.is_empty() {
+            let search = Search::new(ways);
+            let in_turn = search.in_turn().filter_map(Goal::vertex).filter(is_choice);
+            self.why_not.tests.awaited = in_turn.chain(choices).unique().collect();
+        }
     }
 
     /// A rule that needs nothing but an input which nobody has given, such as a manual override, is no reason

@@ -85,11 +85,13 @@ impl<'w> Graph<'w> {
             }
             let is_cure = gives(&mut runner, Some(old), &[])
                 || !undone.is_empty() && gives(&mut runner, Some(old), &undone);
-            found = is_cure.then_some(position);
+            found = is_cure.then_some((position, old));
         }
         self.unsearched = unsearched;
         let first = self.vertices.len();
-        let upgrade = self.cause(root, found.filter(|_| self.wanted.is_empty())?)?;
+        let (position, old) = found.filter(|_| self.wanted.is_empty())?;
+        let upgrade = self.cause(root, position)?;
+        self.why_not.tests.old_rules = Some(old);
         self.expand_from(first);
         self.note_tentative(first);
         // If the tuple has stood under the new rules, what ended it comes first.

@@ -106,6 +106,7 @@ impl<'w> Graph<'w> {
     /// choice that has outlived its grounds comes first.
     pub(super) fn with_grounds(&mut self, mut causes: Vec<Leaf>) -> Vec<Leaf> {
         let (mut done, mut outlived) = (0, HashSet::default());
+        let holders: HashSet<_> = causes.iter().map(|it| it.2).collect();
         while done < causes.len() {
             let (first, first_way) = (self.vertices.len(), self.why_not.ways.len());
             // With a log that can still be had, other choices may turn out to be the causes.
@@ -131,6 +132,8 @@ impl<'w> Graph<'w> {
             self.drop_idle_grounds(&allowed, &mut grounds);
             causes.extend(grounds);
         }
+        let grounds = causes.iter().map(|it| it.2).filter(|it| !holders.contains(it));
+        self.why_not.tests.left_out.extend(grounds);
         causes.sort_by_key(|(.., at)| !outlived.contains(at));
         causes
     }

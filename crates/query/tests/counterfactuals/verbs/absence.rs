@@ -23,6 +23,7 @@ impl Hearing<'_> {
             return self.has_outcome(Outcome::Filtered);
         }
         self.causes_stand()?;
+        self.cures_work(true)?;
         self.outcome_fits_first_cause()?;
         let mut alone =
             past.keys(&(0..past.end())).filter_map(|key| past.last_of(key)).collect_vec();
@@ -82,6 +83,7 @@ impl Hearing<'_> {
         }
         self.has_outcome(Outcome::NeverRetracted)?;
         self.causes_stand()?;
+        self.cures_work(false)?;
         let cures = Cures::new(past, &self.question.pattern, |fleet| self.value(fleet).is_none());
         let removals = past.now().keys().map(|key| (key.clone(), None));
         let (vital, others): (Vec<_>, Vec<_>) = removals.partition(|it| cures.is_cure([it]));
@@ -172,6 +174,7 @@ impl Hearing<'_> {
                 self.lacking(first).is_some_and(is_open)
             }
             Some(Outcome::NotChosen) => self.remedies(first).iter().any(may_choose),
+            Some(Outcome::Unknown) => self.causes.iter().all(|it| it.vertex.is_untested()),
             _ => false,
         };
         require(fits, "has an outcome that does not fit its first cause", first.show())
@@ -195,11 +198,12 @@ impl Hearing<'_> {
         Ok(())
     }
 
-    /// Each input or choice among the causes has a part in a minimal cure, for one of some goals.
+    /// Each tested cause has a part in a minimal cure, for one of some goals. The answer need not return that.
     fn has_no_bystander(&self, goals: &[Cures]) -> Ruling {
         let likely = self.all_remedies();
         let groups = self.causes.iter().map(|cause| self.remedies(cause)).collect_vec();
-        let idle = self.causes.iter().find(|cause| {
+        let claimed = self.causes.iter().filter(|it| !it.vertex.is_untested());
+        let idle = claimed.filter(|it| !self.has_a_cure(it)).find(|cause| {
             let own = self.remedies(cause);
             !goals.iter().any(|it| it.has_short_one(&own, &likely))
                 && goals.iter().all(|it| it.do_without(&own, &likely))
@@ -284,35 +288,26 @@ impl Hearing<'_> {
 /// The cure is a number that the story does not have.
 #[test]
 fn an_input_that_is_added_to_a_count_is_a_cure() {
-    for (seed, idle) in [(612_060_004, 0), (612_220_061, 16)] {
-        let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
-        assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+    assert_right(612_060_004, 0);
+    assert_right(612_220_061, 16);
+}
+
+/// In most of these, choices allow one another in a ring, and no order of them would do.
+#[test]
+fn a_cause_that_no_cure_needs_is_not_called_tested() {
+    for seed in [606, 96_000_961, 97_000_967, 5_120_000_087, 25_000_000_662, 25_000_000_941] {
+        assert_right(seed, 0);
     }
 }
 
 #[test]
-fn known_issue_some_why_nots_lack_a_cure_or_have_a_wrong_one() {
-    assert_wrong(&[(96_000_961, 0), (97_000_967, 0)]);
+fn a_dropped_choice_that_no_cure_needs_is_not_called_tested_in_a_large_fleet() {
+    assert_right(24_000_000_769, 16);
 }
 
-#[test]
-fn known_issue_a_bystander_is_named_beside_choices_that_allow_one_another() {
-    assert_wrong(&[(5_120_000_087, 0)]);
-}
-
-#[test]
-fn known_issue_a_dropped_choice_is_named_as_a_bystander_in_a_large_fleet() {
-    assert_wrong(&[(24_000_000_769, 16)]);
-}
-
-#[test]
-fn known_issue_a_bystander_is_named_beside_a_choice_that_must_outlast_its_grounds() {
-    assert_wrong(&[(25_000_000_662, 0)]);
-}
-
-#[test]
-fn known_issue_a_bystander_is_named_where_the_trials_run_out_of_work() {
-    assert_wrong(&[(606, 0), (25_000_000_941, 0)]);
+fn assert_right(seed: u64, idle: usize) {
+    let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
+    assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
 }
 
 /// Another rule waits for a choice that is allowed.

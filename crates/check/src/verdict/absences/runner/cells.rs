@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Facts, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
@@ -33,6 +33,8 @@ pub(super) struct Reading<'r, 'g, 'w> {
     runner: &'r Runner<'g, 'w>,
     node: NodeId,
     is_trial: bool,
+    /// See [`Runner::staying`].
+    pub staying: Option<&'r HashMap<Pattern, Tuple>>,
     pub patterns: Vec<Pattern>,
     /// To the rules, a tuple's index here is its position.
     pub rows: Vec<Tuple>,
@@ -81,7 +83,12 @@ impl<'g, 'w> Runner<'g, 'w> {
         self.model.set_rules(node, program.filter(|_| !self.unread.contains(&node)));
         self.cells[at].premises = premises;
         let mut sources = premises?.sources(node);
-        sources.retain(|it| it.0 == node || self.is_within(it.0));
+        sources.retain(|(peer, read)| match premises {
+            Some(Premises::Believed { rows, .. }) => {
+                self.is_within(*peer) && self.listens(*peer, &keys, rows)
+            }
+            _ => at > 0 || self.staying().is_none_or(|it| !it.contains_key(read)),
+        });
         self.cells[at].reads = sources.iter().map(|(node, keys)| self.cell(*node, keys)).collect();
         match premises? {
             Premises::Given { rows, unsearched, .. } => {
@@ -89,7 +96,10 @@ impl<'g, 'w> Runner<'g, 'w> {
                 rows.iter().for_each(|row| self.model.give(node, row));
                 None
             }
-            Premises::Believed { rows, .. } => {
+            Premises::Believed { rows, dropped, .. } => {
+                let peers = sources.iter().map(|it| it.0).chain(dropped.iter().map(Tuple::peer));
+                let peers = peers.chain(keys.peer()).filter(|&peer| peer != node);
+                self.sever(node, peers.filter(|&peer| rows.iter().all(|it| it.peer() != peer)));
                 let heard: HashSet<_> = sources.iter().map(|it| it.0).collect();
                 let heard = |peer| heard.contains(&peer) || rows.iter().any(|it| it.peer() == peer);
                 let members = self.graph.cluster.roster().members().map(|(peer, _)| peer);
@@ -131,7 +141,8 @@ impl<'g, 'w> Runner<'g, 'w> {
         // An excluded node would come back to the rules of the node that misses it.
         let has_left = self.departed.contains_key(&node);
         let ruled = if has_left { self.graph.vertices[self.root].id.node() } else { node };
-        self.graph.program_at(ruled, self.graph.question.scope.to, Some(self.root))
+        let to = self.graph.question.scope.to;
+        self.graph.program_at(ruled, to, Some(self.root))
     }
 
     /// With the inputs from the notes, the logs still say what the nodes of the answer believe.
@@ -159,7 +170,9 @@ impl<'g, 'w> Runner<'g, 'w> {
             believed.push((node, keys, rows.collect()));
         }
         self.pin_as_logged(believed);
-        self.read_histories(&unknown);
+        if self.testing.is_none() {
+            self.read_histories(&unknown);
+        }
     }
 
     /// A note has only the value before a key's last change. Going back to when the tuple stood takes
@@ -319,6 +332,7 @@ impl<'g, 'w> Runner<'g, 'w> {
     ) -> Option<(T, Vec<Tuple>)> {
         let node = self.cells[at].node;
         let (program, mut reading) = (self.model.rules(node)?, self.reading_at(node, is_trial));
+        reading.staying = self.staying().filter(|_| at == 0);
         let Ok(result) = run(program, &mut reading);
         let Reading { patterns, rows, .. } = reading;
         self.spend(patterns.len() + rows.len());
@@ -330,7 +344,14 @@ impl<'g, 'w> Runner<'g, 'w> {
     }
 
     pub(super) fn reading_at(&self, node: NodeId, is_trial: bool) -> Reading<'_, 'g, 'w> {
-        Reading { runner: self, node, is_trial, patterns: Vec::new(), rows: Vec::new() }
+        Reading {
+            runner: self,
+            node,
+            is_trial,
+            staying: None,
+            patterns: Vec::new(),
+            rows: Vec::new(),
+        }
     }
 }
 
@@ -338,8 +359,14 @@ impl Facts for Reading<'_, '_, '_> {
     type Error = Infallible;
 
     fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Infallible> {
-        let (first, rows) = (self.rows.len(), self.runner.rows(self.node, pattern, self.is_trial));
-        self.patterns.push(pattern.keys_only());
+        let (first, keys) = (self.rows.len(), pattern.keys_only());
+        let rows = match self.staying.and_then(|it| it.get(&keys)) {
+            Some(row) => vec![row.clone()],
+            None => {
+                self.patterns.push(keys);
+                self.runner.rows(self.node, pattern, self.is_trial)
+            }
+        };
         self.rows.extend_from_slice(&rows);
         Ok((first as Position..).zip(rows).collect())
     }

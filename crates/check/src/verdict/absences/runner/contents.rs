@@ -50,7 +50,9 @@ impl<'w> Runner<'_, 'w> {
 
     /// Whether there is a match after the last trial.
     pub fn holds(&mut self, node: NodeId, pattern: &Pattern) -> bool {
-        self.loaded_cell(node, pattern);
+        if self.loaded_cell(node, pattern) == 0 && self.staying().is_some() {
+            return self.asked_now().iter().any(|it| pattern.matches(it));
+        }
         self.settled().select(node, pattern).next().is_some()
     }
 

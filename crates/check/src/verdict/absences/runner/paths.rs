@@ -212,6 +212,8 @@ impl Runner<'_, '_> {
     ) -> (Vec<Candidate>, Vec<Pattern>) {
         let Some(program) = self.model.rules(node) else { return Default::default() };
         let mut facts = self.reading_at(node, is_trial);
+        facts.staying =
+            self.staying().filter(|_| (node, keys) == (self.node(), &self.cells[0].keys));
         let Ok(derivations) = program.evaluate(node, keys, &mut facts);
         let candidate = |it: Derivation| Candidate {
             support: it.support.iter().map(|&at| facts.rows[at as usize].key_only()).collect(),

@@ -52,6 +52,7 @@ impl Graph<'_> {
             return proposed;
         } else if !is_tried && proposed.len() > MAX_HOLDERS {
             self.trails.limits.insert(UNWEIGHED.to_owned());
+            self.why_not.tests.left_out.extend(proposed.iter().map(|it| it.2));
             return proposed;
         }
         // What stands is read whole, so no search for an earlier change matters here.
@@ -140,6 +141,8 @@ impl Graph<'_> {
                 weighed
             });
             tried.extend(own.iter().map(|it| it.2));
+            let deciding = weighed.iter().flat_map(|it| &it.deciding);
+            self.why_not.tests.grounds.extend(deciding.map(|&ground| (ground, *at)));
             idle.retain(|it| {
                 !own.contains(it)
                     || weighed.as_ref().is_some_and(|weighed| weighed.vertices.contains(&it.2))

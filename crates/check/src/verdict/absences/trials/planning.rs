@@ -7,7 +7,8 @@ use foldhash::HashSet;
 use inquest_rules::Type;
 use itertools::Itertools;
 
-use self::planner::{Place, Planner, is_rival};
+use self::planner::is_rival;
+pub(super) use self::planner::{Place, Planner};
 use super::super::Reason;
 use super::super::cures::{Goal, Leaf, Search, Way};
 use super::super::runner::{Edit, Runner, Stop};
@@ -17,7 +18,7 @@ use crate::cap::{Cap, Limits};
 use crate::verdict::graph::Graph;
 
 /// How many attempts are made for one cause, and to find any cure at all, with that part of all work.
-const ATTEMPTS_FOR_ONE: usize = 48;
+pub(super) const ATTEMPTS_FOR_ONE: usize = 48;
 const ATTEMPTS_FOR_ANY: usize = 400;
 const WORK_SHARE: usize = 8;
 /// Of so many cures, an answer shows the one that adds least to it.
@@ -378,7 +379,7 @@ impl Planner<'_, '_> {
                     return Ok(());
                 } else if self.is_cure(&cure)? {
                     let cure = self.pared(cure)?;
-                    self.cures.push(cure);
+                    self.keep(cure);
                     break;
                 }
             }
@@ -438,6 +439,7 @@ impl Planner<'_, '_> {
                 && self.is_cure(std::slice::from_ref(&edit)).ok()?
             {
                 open.remove(&place);
+                self.runner.graph.suggest([&edit]);
                 found.push(edit);
             }
         }
@@ -469,7 +471,7 @@ impl Planner<'_, '_> {
     }
 }
 
-fn is_within(edit: &Edit, (node, keys): &Place) -> bool {
+pub(super) fn is_within(edit: &Edit, (node, keys): &Place) -> bool {
     let has_value = edit.to.as_ref().map_or(keys.keys_only() == *keys, |to| keys.matches(to));
     edit.node == *node && keys.matches_key(edit.key.key()) && has_value
 }

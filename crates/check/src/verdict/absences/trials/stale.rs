@@ -134,6 +134,7 @@ impl Trials<'_, '_> {
     fn note_lag(&mut self, choice: &Edit, cure: &[Edit]) -> Result<bool, Stop> {
         let Some(wanted) = self.runner.choice_of(choice) else { return Ok(false) };
         let part = if cure.len() == 1 { Part::Alone } else { Part::InLongCure };
+        self.runner.graph.suggest(cure);
         let graph = &*self.runner.graph;
         let is_its_key =
             |node, keys: &Pattern| node == choice.node && keys.keys_only() == wanted.keys_only();

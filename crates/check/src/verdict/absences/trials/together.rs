@@ -141,6 +141,8 @@ impl Trials<'_, '_> {
     fn note_long(&mut self, LongCure { needed, rest }: &LongCure) {
         _ = self.outcome_of(&[&needed[..], rest].concat());
         self.note(needed, Part::InLongCure);
+        let all = needed.iter().chain(rest).map(|&(at, edit)| &self.suspects[at].edits[edit]);
+        self.runner.graph.suggest(all);
         self.runner.graph.trails.limits.extend((!rest.is_empty()).then(|| UNNAMED.to_owned()));
     }
 }

@@ -137,13 +137,27 @@ impl<'w> Values<'w> {
 
     /// Edits that give a match of a pattern.
     pub fn fills(&self, node: NodeId, pattern: &Pattern) -> impl Iterator<Item = Edit> {
+        self.fills_from(node, pattern, &[])
+    }
+
+    /// The same, with some values tried `first`.
+    pub fn fills_from(
+        &self,
+        node: NodeId,
+        pattern: &Pattern,
+        first: &[Value],
+    ) -> impl Iterator<Item = Edit> + use<'_, 'w> {
+        let of = |column: &'w Column| {
+            let first = first.iter().filter(|it| it.ty() == column.ty).cloned();
+            first.chain(self.of(column)).unique()
+        };
         let (table, given) = (pattern.table(), self.program.pattern_values(pattern).into_iter());
         let values = given.zip(columns(self.program, table)).map(|(given, column)| match given {
             Some(value) => vec![value],
             None if column.is_key && column.ty != Type::Node => {
-                self.of(column).take(MAX_VALUES).collect()
+                of(column).take(MAX_VALUES).collect()
             }
-            None => self.of(column).collect(),
+            None => of(column).collect(),
         });
         // A few values of each column come before all of one.
         let rows = values

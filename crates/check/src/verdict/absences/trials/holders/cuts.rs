@@ -24,6 +24,8 @@ pub(super) struct Idle {
     pub holders: Vec<usize>,
     /// Of proposed causes.
     pub vertices: HashSet<usize>,
+    /// The other proposed causes, if they could be tried.
+    pub deciding: Vec<usize>,
 }
 
 impl Holders<'_, '_> {
@@ -55,6 +57,11 @@ impl Holders<'_, '_> {
         let is_idle = |own: &[usize]| !own.is_empty() && own.iter().all(|it| holders.contains(it));
         Some(Idle {
             vertices: places.iter().filter(|it| is_idle(&it.1)).map(|it| it.0).collect(),
+            deciding: places
+                .iter()
+                .filter(|it| it.1.iter().any(|it| !holders.contains(it)))
+                .map(|it| it.0)
+                .collect(),
             holders,
         })
     }
@@ -159,7 +166,14 @@ impl Holders<'_, '_> {
             let rest = [&cut[..at], &cut[at + 1..]].concat();
             (at, cut) = if self.is_cut(&rest)? { (0, rest) } else { (at + 1, cut) };
         }
+        self.suggest(&cut);
         Ok(cut)
+    }
+
+    fn suggest(&mut self, cut: &[usize]) {
+        if !self.needs_grounds {
+            self.runner.graph.suggest(cut.iter().map(|&it| &self.found[it].0));
+        }
     }
 
     /// Under `!=`, a cut that can spare no single member can still spare several.
@@ -175,6 +189,9 @@ impl Holders<'_, '_> {
     /// Notes by which keys those that are cited nowhere bear on the tuple.
     fn note_if_cut(&mut self, holders: &[usize]) -> Result<bool, Stop> {
         let is_cut = self.is_cut(holders)?;
+        if is_cut {
+            self.suggest(holders);
+        }
         for &holder in holders.iter().filter(|_| is_cut) {
             if !self.supports.iter().flatten().contains(&holder) {
                 self.found[holder].1 = self.runner.path_from(&self.found[holder].0);

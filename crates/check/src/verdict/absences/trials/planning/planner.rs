@@ -22,9 +22,9 @@ const MAX_TURNS: usize = 8;
 const WORK_PER_STEP: usize = 64;
 
 /// Tuples at a node.
-pub(super) type Place = (NodeId, Pattern);
+pub(in super::super) type Place = (NodeId, Pattern);
 
-pub(super) struct Planner<'g, 'w> {
+pub(in super::super) struct Planner<'g, 'w> {
     pub runner: Runner<'g, 'w>,
     pub values: Values<'w>,
     asked: Place,
@@ -91,7 +91,7 @@ impl<'g, 'w> Planner<'g, 'w> {
                 && self.is_cure(&cure)?
                 && !self.is_cure(&others)?
             {
-                self.cures.push(cure);
+                self.keep(cure);
                 return Ok(true);
             }
         }
@@ -117,7 +117,12 @@ impl<'g, 'w> Planner<'g, 'w> {
                 .filter(|_| values.iter().any(Option::is_some));
             links.extend(link.and_then(|it| self.values.fills(node, &it).next()));
         }
-        Ok(self.is_cure(&[&links, own].concat())? && !self.is_cure(&links)?)
+        let cure = [own, &links].concat();
+        let is_needed = self.is_cure(&cure)? && !self.is_cure(&links)?;
+        if is_needed {
+            self.runner.graph.suggest(&cure);
+        }
+        Ok(is_needed)
     }
 
     /// Makes one attempt, which begins with one of the edits `own` if there are any. Returns whether it
@@ -149,8 +154,15 @@ impl<'g, 'w> Planner<'g, 'w> {
         }
         let cure = self.pared(plan)?;
         let is_needed = own.is_empty() || cure.iter().any(|it| own.contains(it));
-        self.cures.extend((!self.cures.contains(&cure)).then_some(cure));
+        if !self.cures.contains(&cure) {
+            self.keep(cure);
+        }
         Ok(is_needed)
+    }
+
+    pub fn keep(&mut self, cure: Vec<Edit>) {
+        self.runner.graph.suggest(&cure);
+        self.cures.push(cure);
     }
 
     /// Each choice is made only once the rules allow it.
@@ -177,6 +189,15 @@ impl<'g, 'w> Planner<'g, 'w> {
             |edit: &Edit| changes.iter().all(|(_, it)| (&it.key, &it.now) != (&edit.key, &edit.to));
         let edits = edits.filter(is_new).unique().collect();
         self.known_edits.entry(place.clone()).or_insert(edits).clone()
+    }
+
+    /// A choice under some keys that the rules allow after the last trial.
+    pub fn allowed_choice(&mut self, (node, keys): &Place) -> Option<Edit> {
+        let (ways, rows) = self.runner.ways_with_rows(*node, keys)?;
+        let grounds = ways.iter().find(|it| it.obstacles.is_empty())?.on.iter().rev();
+        let offered = grounds.flat_map(|&at| self.runner.program().values(&rows[at as usize]));
+        let offered = offered.flatten().collect_vec();
+        self.values.fills_from(*node, keys, &offered).find(|it| self.runner.allows(it))
     }
 
     /// Its first edit goes only when no other can.
