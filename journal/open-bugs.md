@@ -8,10 +8,8 @@
 
 | seeds | what breaks |
 |---|---|
-| sequence `1 restore-all:2 add:0 backup:0 restore-most:9 recover-forgetting:2` | A silent loss, whose first restore looks like a power cut. |
 | sequences `810655 retire:2 retire:0 restore-behind:2 rotate:1`, `721997 accept-loss:0 kill:0 damage:0 retire:0 restore-behind:2`, `9201617 retire:4 rotate:5 restore-leaving-it-down:1 rotate:1` | A write needs `--trust-tail`. |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
-| `sim` 20000000202, 20000000470, 20000000484, 20000002742, 20000010294, 20047000104, 31000001844, 31000001886 | `recover` doubts a sound log. `doubts_sweep` found 17 in the 2,000 seeds from 20000000000, and 8 in those from 20000010000. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000000816 with `--lie random` | A partial `why-not` gives the true withdrawal as a lead, but shows no trail from it to the gap. The lead's node lacks later writes. |
 | `sim` 47000001161 | An equivocator's untaken send is verified in one complete `why`, and faulty under a later seal. Both name the liar for the same offence, so the judge sees no new evidence. Probably its batch was sealed in between. In no test. |
@@ -20,7 +18,6 @@
 | `rr16` 25000000371 | `why-not` calls a short count never originated. |
 | `rr` 97000260, 20008002434, and the cases in `counterfactuals/known_issues` | Other verbs have a bystander or omit a change. |
 | `ignored_inputs::sweep` 1021, 1249, 1374; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
-| `history` 7310057, 7310062, 7310095, 7310096, 7320003 | The horizon goes back at an era's first seal. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
@@ -33,12 +30,10 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 
 | bug | likely cause |
 |---|---|
-| A rolling upgrade of five nodes counts as an outage. | `Outages::of` pads each break. |
 
 ## Read or seen once, and not attempted
 
-- Data: a loss may stay silent after a new founding and one name of a node that lacks its log, or after a second history under slow clocks that are corrected before `recover`.
-  After two restores, one history can get no `BRANCH`, and `recover` with one name left a node waiting. `roster add` before `recover` exits 1, and lists the node.
+- Data: after two unmarked restores, one history can get no `BRANCH`. `roster add` before `recover` exits 1, and lists the node.
   `audit` reads nothing if its window begins in expired time. An emptied notary reports a false margin.
 - Answers: The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
   In a partition, a node's past was a gap although its usual witnesses were in reach. A `LIMIT` line of `why-late` said that a hold was lifted, which it was not. `self_reported` in `changes` differs through a gateway.
@@ -46,7 +41,7 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 - Availability: a lying keeper holds up a restored node, and a lying leader can leave out the notes of a few nodes. The horizon was 20 s behind after all notaries were restored.
   A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.
 - Feeds: `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
-- Recovery: a true `--stopped` may hide a loss under slow clocks, once they have passed it (try sequences 9201438 and 9201911). `erased_branch` may cover sound time between two doubts.
+- Recovery: damage in the middle of a notary's journal passes for a torn write, so that disk goes back unmarked.
   `/ready` gave 200 beside a compacted block that was damaged in all copies. The horizon lagged by 11 and 21 s in the act `old-notaries`, with seeds 2016341 and 2016542, which held when run again.
 - More answers: the manual's election, pasted at once, names voters and omits `stand`. On 40 starved nodes, two `effects` exited 1 after 110 s.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.

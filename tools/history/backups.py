@@ -109,6 +109,8 @@ class Backups(Faults):
         with self._also("kill", later):
             self._stop([*old, *later])
             self._restore(old)
+            for node in old if is_quorum else []:
+                self.product.must("restore", node)
             self._start(old)
             if later:
                 time.sleep(WRITING_S)

@@ -10,7 +10,7 @@ use inquest_log::{Extension, Head, Packed};
 use inquest_roster::{Amendment, Hash, Never, NodeId, Time};
 use inquest_rules::Tuple;
 use inquest_seal::recovery::{Inventory, Link};
-use inquest_seal::{Ledger, Sealing};
+use inquest_seal::{Ledger, Mark, Sealing};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,6 +124,8 @@ pub enum Request {
     Conflicts,
     /// Gives [`Response::NotaryFault`].
     NotaryFault,
+    /// Gives [`Response::Mark`].
+    Mark,
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -177,6 +179,8 @@ pub enum Response {
     Conflicts(Conflicts),
     /// Why the node's notary cannot vote although it has not halted, if that is so.
     NotaryFault(Option<String>),
+    /// None unless the node's disk has been empty or restored.
+    Mark(Option<Mark>),
 }
 
 /// A node's own word on what is on its disk.

@@ -153,9 +153,8 @@ impl RequestHandler {
             Request::Holes(row) => Response::Holes(loss::holes(board, &self.shelf, row)),
             Request::Conflicts => Response::Conflicts(board.status.borrow().conflicts.clone()),
             Request::Links(links) => self.links(links),
-            Request::EraTable(ledger) => {
-                self.with_sealing(|own| self.take_era_table(ledger, own.ledger.as_deref()))
-            }
+            Request::Mark => self.with_sealing(|sealing| Response::Mark(sealing.mark)),
+            Request::EraTable(ledger) => self.with_sealing(|own| self.take_era_table(ledger, &own)),
             Request::Losses { skip } => {
                 let (evidence, total) = faults.list_losses(*skip, REPLY_BYTES);
                 Response::Faults { evidence, total }

@@ -44,6 +44,7 @@ pub use config::Config;
 pub use gauges::Footprint;
 pub use handler::RequestHandler;
 pub use inquest_proto::{Author, Change as Changed};
+pub use recovery::mark_restored;
 pub use serving::{Plainly, Reply, Serving};
 pub use start::{Hooks, Node, memory_bytes, raise_open_file_limit, run, start};
 pub use subscription::{Subscription, Update};

@@ -1,18 +1,32 @@
-//! A node's part in `inquest recover`.
+//! A node's part in `inquest restore` and `inquest recover`.
 
 use std::sync::Arc;
 
+use anyhow::ensure;
 use inquest_log::Head;
-use inquest_net::{Refusal, Response};
+use inquest_net::{Refusal, Response, read_rosters};
 use inquest_proto::{Input, Message, survey};
 use inquest_roster::{NodeId, Time};
 use inquest_seal::recovery::Link;
-use inquest_seal::{Ledger, Sealing};
+use inquest_seal::{Ledger, Mark, Sealing};
+use inquest_store::Folder;
 
-use crate::RequestHandler;
+use crate::{Config, RequestHandler, roster};
 
 /// How many links one request is served.
 const MAX_LINKS: usize = 1 << 14;
+
+/// Notes in a stopped node's data folder that it has been put back from a backup.
+pub fn mark_restored(config: &Config) -> anyhow::Result<()> {
+    ensure!(
+        config.data.join(roster::IDENTITY).exists(),
+        "{} has no node's data; put the backup there first. A node that starts empty needs no mark",
+        config.data.display()
+    );
+    let folder = Folder::open(&config.data)?;
+    roster::is_claimed(&folder, read_rosters(&config.roster)?.cluster(), &config.name)?;
+    Ok(inquest_proto::mark_restored(&folder)?)
+}
 
 impl RequestHandler {
     pub(crate) fn with_sealing(&self, respond: impl FnOnce(Sealing) -> Response) -> Response {
@@ -26,9 +40,8 @@ impl RequestHandler {
         let (status, wall) = (self.board.status.borrow().clone(), Time::now());
         let time = Time(wall.0.saturating_add_signed(status.clock_offset_ms));
         let clock = survey::clock(status.phase, time, wall, cluster.rosters());
-        let mut inventory =
-            survey::inventory(&self.shelf, cluster.rosters(), sealing, latest, clock);
-        survey::note_status(&mut inventory, self.board.me, &status);
+        let sealing = Sealing { lacks_sealed_log: status.lacks_sealed_log, ..sealing };
+        let inventory = survey::inventory(&self.shelf, cluster.rosters(), sealing, latest, clock);
         Response::Inventory(Box::new(inventory))
     }
 
@@ -46,14 +59,13 @@ impl RequestHandler {
         Response::Blocks(block.into_iter().map(|block| block.pages).collect())
     }
 
-    /// The notary checks it against the roster. `own` is the table that it has.
-    pub(crate) fn take_era_table(&self, ledger: &Arc<Ledger>, own: Option<&Ledger>) -> Response {
+    /// The notary checks it against the roster. A marked one votes again only if it gets the table in this way.
+    pub(crate) fn take_era_table(&self, ledger: &Arc<Ledger>, own: &Sealing) -> Response {
         let (cluster, me) = (self.cluster(), self.board.me);
         let rosters = cluster.rosters();
-        let lacks_it = rosters.era().is_some()
-            && rosters.duties().is_notary(me)
-            && own.is_none_or(|it| it.seal.header.is_superseded(rosters));
-        if lacks_it {
+        let needs_it = own.mark.is_some_and(Mark::bars_votes)
+            || own.ledger.as_ref().is_none_or(|it| it.seal.header.is_superseded(rosters));
+        if needs_it && rosters.era().is_some() && rosters.duties().is_notary(me) {
             let message = Message::Seal(inquest_seal::Message::Latest(ledger.clone()));
             self.inboxes.tell(&Input::Message { from: me, message });
         }

@@ -21,7 +21,7 @@ use crate::board::Board;
 use crate::inboxes::{GossipJob, Inboxes};
 use crate::stop::Stopper;
 
-const IDENTITY: &str = "identity";
+pub(crate) const IDENTITY: &str = "identity";
 /// Follows the node's name in that file. Release 0.4.0 would misread the folder, and refuses it for this
 /// name, which it prints.
 const LAYOUT: &str = " in a format that needs inquest 0.5.0 or later";
@@ -197,17 +197,24 @@ impl Adopter {
 
 /// Marks the folder as this node's, unless it is marked as another's or by a later release.
 fn claim(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<()> {
-    let mark = format!("{name}{LAYOUT}");
-    let save = || folder.save(IDENTITY, &encode(&(cluster, &mark)));
-    let Some(bytes) = folder.load(IDENTITY)? else { return Ok(save()?) };
+    if is_claimed(folder, cluster, name)? {
+        return Ok(());
+    }
+    match folder.save(IDENTITY, &encode(&(cluster, format!("{name}{LAYOUT}")))) {
+        // On a full disk an earlier release's folder still serves its logs, and the next start tries again.
+        Err(error) if folder.load(IDENTITY)?.is_some() => tracing::warn!("{error}"),
+        saved => saved?,
+    }
+    Ok(())
+}
+
+/// Whether the folder is this node's, in the present layout. Fails if it is another's, or a later release's.
+pub(crate) fn is_claimed(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<bool> {
+    let Some(bytes) = folder.load(IDENTITY)? else { return Ok(false) };
     let owner = match decode::<(Hash, &str)>(&bytes)? {
         (other, _) if other != cluster => "a node of another cluster",
-        (_, other) if other == mark => return Ok(()),
-        (_, other) if other == name => {
-            // On a full disk it still serves its logs, and the next start tries again.
-            let _ = save().inspect_err(|error| tracing::warn!("{error}"));
-            return Ok(());
-        }
+        (_, other) if other == format!("{name}{LAYOUT}") => return Ok(true),
+        (_, other) if other == name => return Ok(false),
         (_, other) => match other.split_once(' ') {
             Some((owner, _)) if owner == name => {
                 bail!("{} holds the data of {other}; install that", folder.path().display())

@@ -23,6 +23,6 @@ pub use inquest_seal::{Now, Rollback};
 pub use link::{Envelope, LinkMessage};
 pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;
-pub use node::{Boot, Config, Node};
+pub use node::{Boot, Config, Node, mark_restored};
 pub use recorder::{Aside, Tuning};
 pub use salvage::FormerKeys;

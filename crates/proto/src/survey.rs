@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use inquest_check::{LostSpan, Seal};
 use inquest_log::{Extension, Head, Log};
-use inquest_roster::{NodeId, Rosters, Signed, Time};
+use inquest_roster::{Rosters, Signed, Time};
 use inquest_seal::Sealing;
 use inquest_seal::recovery::{Inventory, Link, LogCopy};
 use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
 
+use crate::Phase;
 use crate::copies::branches::{all_ends_below_gaps, ends_below_gaps, noted_heads, partition_point};
 use crate::copies::{HeldRow, LastRow};
-use crate::{Phase, Status};
 
 const MAX_NOTED: usize = 4;
 /// How many roster versions a starting node is taken to move through.
@@ -84,14 +84,6 @@ fn remains_of(log: &LogStore, branch: &LogStore) -> Option<LogCopy> {
     let has_snapshot = reaches_snapshot(branch, &tail.body, whole_from);
     let restarts = restarts(branch, &branch.tail()?);
     Some(LogCopy { tail, whole_from, has_snapshot, rows, noted, restarts })
-}
-
-/// Adds what only the owner of the node's own log knows.
-pub fn note_status(inventory: &mut Inventory, me: NodeId, status: &Status) {
-    inventory.sealing.lacks_sealed_log = status.lacks_sealed_log;
-    if matches!(status.phase, Phase::CatchingUp | Phase::Announcing) {
-        inventory.note_start(me);
-    }
 }
 
 /// The proof of each link that the node can give.

@@ -135,9 +135,13 @@ impl Tip {
         !self.seal().certificate.signatures.is_empty()
     }
 
+    pub fn begins_era(&self) -> bool {
+        !self.is_sealed() && self.header().height > 0
+    }
+
     /// Whether liars cannot have made it up.
     pub fn is_vouched(&self, rosters: &Rosters) -> bool {
-        self.seal().has_correct_signer(rosters) || !self.is_sealed() && self.header().height > 0
+        self.seal().has_correct_signer(rosters) || self.begins_era()
     }
 
     pub fn excerpt(&self, node: NodeId) -> Arc<Excerpt> {
@@ -299,11 +303,20 @@ impl Tip {
         // The first seal after an outage passes nobody by: most heads are still on their way.
         let resumes =
             last.height > 0 && (time.ms_since(last.time) > Row::LATE_MS || !self.is_sealed());
-        let overdue =
-            if resumes { last.horizon } else { time.minus_ms(Intervals::of(roster).grace_ms()) };
+        match resumes {
+            true => self.horizon_past(last.horizon, table, time, roster),
+            false => self.horizon_past_overdue(table, time, roster),
+        }
+    }
+
+    pub fn horizon_past_overdue(&self, table: &Table, time: Time, roster: &Roster) -> Time {
+        self.horizon_past(time.minus_ms(Intervals::of(roster).grace_ms()), table, time, roster)
+    }
+
+    fn horizon_past(&self, overdue: Time, table: &Table, time: Time, roster: &Roster) -> Time {
         let active = table.rows().filter(|row| roster.is_active(row.head.signer));
         let least = active.map(|row| row.head.body.closed).filter(|&at| at >= overdue).min();
-        least.unwrap_or(overdue).min(time).max(last.horizon)
+        least.unwrap_or(overdue).min(time).max(self.header().horizon)
     }
 
     fn lists<T>(&self, statement: &Signed<T>) -> bool {

@@ -12,7 +12,7 @@ use inquest_roster::{Rosters, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Changes, Ledger, Tip, hash_changes};
-use crate::{Conflict, Milestone, Quorum, Rollback, WitnessedRow};
+use crate::{Conflict, Mark, Milestone, Quorum, Rollback, WitnessedRow};
 
 /// What a notary has saved: the last [`Save::Base`], and each [`Save::Append`] since.
 #[derive(Clone, Debug, Default)]
@@ -54,6 +54,8 @@ pub(crate) enum Entry {
     Witnessed(Arc<Excerpt>),
     /// More of those, in the seal of the last [`Self::Seen`].
     WitnessedRows(Vec<WitnessedRow>),
+    /// It goes with the first base that lacks it.
+    Mark(Mark),
 }
 
 pub(crate) struct Loaded {
@@ -78,6 +80,11 @@ const MIN_JOURNAL_BYTES: usize = 256 << 10;
 const JOURNAL_BASES: usize = 4;
 
 impl Saved {
+    /// What to append to a stopped notary's journal, to say that its disk is from a backup.
+    pub fn restore_mark() -> Vec<u8> {
+        encode(&(0_u64, Entry::Mark(Mark::Restored)))
+    }
+
     /// What does not check is left out: a notary never relies on its disk alone.
     pub(crate) fn load(&self, rosters: &Rosters) -> Loaded {
         let base = self.base.as_ref().and_then(|base| decode::<(_, Vec<Entry>)>(base).ok());
@@ -86,7 +93,8 @@ impl Saved {
         let is_genesis = ledger.as_ref() == Some(&genesis.ledger);
         let tip = ledger.and_then(|ledger| Tip::checked(ledger, rosters));
         let is_sound = is_genesis || tip.is_some();
-        let (entries, remembered) = Default::default();
+        let (entries, remembered) =
+            (Vec::new(), Vec::from_iter((!is_sound).then_some(Entry::Mark(Mark::Empty))));
         let mut loaded = Loaded { tip: tip.unwrap_or(genesis), entries, remembered, skipped: None };
         for entry in in_base.unwrap_or_default() {
             loaded.take(entry, is_sound, rosters);
@@ -115,7 +123,8 @@ impl Loaded {
                 self.remembered.push(entry)
             }
             Entry::Witnessed(_) | Entry::WitnessedRows(_) => self.remembered.push(entry),
-            Entry::LastRow(_) => {}
+            Entry::Mark(mark) if mark.bars_votes() || follows_tip => self.remembered.push(entry),
+            Entry::LastRow(_) | Entry::Mark(_) => {}
             _ if !follows_tip => {}
             Entry::Skipped(to) => self.skipped = Some(to),
             Entry::Decided(decided) => {

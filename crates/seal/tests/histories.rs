@@ -30,7 +30,7 @@ fn founders_listen(pause_ms: u64, told_ms: u64) {
         crash_after_a_seal(&mut fleet);
         let height = fleet.promises.height();
         for (machine, disk) in fleet.machines.iter_mut().zip(backup) {
-            machine.disk = if seed % 2 == 0 { disk } else { Saved::default() };
+            machine.disk = if seed.is_multiple_of(2) { disk } else { Saved::default() };
             (machine.rosters, machine.listen_ms) = (first.clone(), LISTEN_MS);
         }
         fleet.start_all();
@@ -85,42 +85,91 @@ fn any_quorum_of_notaries_on_two_histories_halts_and_is_recovered() {
     }
 }
 
-/// The founders are cut off when they come back, and the others go on sealing without them.
 #[test]
 fn founders_that_have_sealed_alone_join_the_fleet_in_an_era_that_keeps_its_rows() {
     for seed in seeds(4).chain([11]) {
-        let mut fleet = Fleet::healthy(4, seed);
-        let (first, backup) = (fleet.rosters.clone(), back_up(&fleet));
-        fleet.change_roster(|it| (4..20).for_each(|n| it.nodes.push(member(NodeId(n)))));
-        fleet.start_all();
-        fleet.run(15_000);
-        for (machine, disk) in fleet.machines.iter_mut().zip(backup) {
-            machine.disk = if seed % 2 == 0 { disk } else { Saved::default() };
-            (machine.rosters, machine.side, machine.is_watched) = (first.clone(), 1, false);
-            machine.crash();
-        }
-        fleet.promises.votes_may_repeat = true;
-        fleet.start_all();
-        if seed % 4 > 1 {
-            // The founders' seals get to be the higher ones too.
-            fleet.machines[4..].iter_mut().for_each(|machine| machine.crash());
-            fleet.run(40_000);
-            fleet.start_all();
-        }
-        fleet.run(10_000 + seed * 130);
-        assert!(fleet.machine(NodeId(0)).latest().is_some_and(|it| it.header.roster_version == 0));
-
-        for machine in &mut fleet.machines {
-            machine.side = 0;
-            machine.set_rosters(&fleet.rosters);
-        }
+        let mut fleet = after_founders_sealed_alone(seed);
         fleet.run_until(15_000, Fleet::is_halted);
         fleet.recover(&[0, 1, 2, 3].map(NodeId));
-        assert!(fleet.run(15_000) < 5_000, "seed {seed}");
-        let height = fleet.promises.height();
-        fleet.machines.iter_mut().for_each(|machine| machine.is_watched = true);
-        fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
+        assert_all_seal_together(&mut fleet, seed);
     }
+}
+
+#[test]
+#[should_panic(expected = "the horizon fell behind")]
+fn known_issue_founders_that_have_sealed_alone_join_a_fleet_that_is_sealing() {
+    assert_all_seal_together(&mut after_founders_sealed_alone(0), 0);
+}
+
+/// The founders are cut off when they come back, and the others go on sealing without them.
+fn after_founders_sealed_alone(seed: u64) -> Fleet {
+    let mut fleet = Fleet::healthy(4, seed);
+    let (first, backup) = (fleet.rosters.clone(), back_up(&fleet));
+    fleet.change_roster(|it| (4..20).for_each(|n| it.nodes.push(member(NodeId(n)))));
+    fleet.start_all();
+    fleet.run(15_000);
+    for (machine, disk) in fleet.machines.iter_mut().zip(backup) {
+        machine.disk = if seed.is_multiple_of(2) { disk } else { Saved::default() };
+        (machine.rosters, machine.side, machine.is_watched) = (first.clone(), 1, false);
+        machine.crash();
+    }
+    fleet.promises.votes_may_repeat = true;
+    fleet.start_all();
+    if seed % 4 > 1 {
+        // The founders' seals get to be the higher ones too.
+        fleet.machines[4..].iter_mut().for_each(|machine| machine.crash());
+        fleet.run(40_000);
+        fleet.start_all();
+    }
+    fleet.run(10_000 + seed * 130);
+    assert!(fleet.machine(NodeId(0)).latest().is_some_and(|it| it.header.roster_version == 0));
+
+    for machine in &mut fleet.machines {
+        machine.side = 0;
+        machine.set_rosters(&fleet.rosters);
+    }
+    fleet
+}
+
+fn assert_all_seal_together(fleet: &mut Fleet, seed: u64) {
+    assert!(fleet.run(15_000) < 5_000, "the horizon fell behind on seed {seed}");
+    let height = fleet.promises.height();
+    fleet.machines.iter_mut().for_each(|machine| machine.is_watched = true);
+    fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
+}
+
+#[test]
+fn an_era_keeps_the_horizon_of_seals_made_after_its_survey() {
+    for seed in seeds(24) {
+        seal_on_during_a_recovery(seed, |_| {});
+    }
+}
+
+#[test]
+fn an_era_keeps_that_horizon_although_a_node_has_stopped() {
+    for seed in seeds(24) {
+        seal_on_during_a_recovery(seed, |fleet| fleet.machine(NodeId(seed as u16 % 10)).crash());
+    }
+}
+
+fn seal_on_during_a_recovery(seed: u64, at_last: impl FnOnce(&mut Fleet)) {
+    let mut fleet = Fleet::healthy(10, seed);
+    fleet.run(5_000);
+    fleet.promises.rows_may_go_back = true;
+    let plan = fleet.recover_slowly(|fleet| {
+        fleet.run(seed % 3 * 2_000);
+        let height = fleet.promises.height();
+        // Only some notaries have the last seal.
+        while fleet.promises.height() == height {
+            fleet.run(1);
+        }
+        at_last(fleet);
+    });
+    let reached = fleet.promises.horizon();
+    assert!(reached > plan.era.horizon, "seed {seed}");
+    fleet.run_until(8_000, |fleet| fleet.promises.height() > plan.era.height);
+    assert!(fleet.promises.horizon() >= reached, "seed {seed}");
+    fleet.run_until(5_000, Fleet::is_healthy);
 }
 
 fn back_up(fleet: &Fleet) -> Vec<Saved> {

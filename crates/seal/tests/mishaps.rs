@@ -18,7 +18,7 @@ fn no_run_of_mishaps_stops_the_sealing_for_good() {
     for_each_seed(|seed| {
         let mut fleet = healthy(seed);
         fleet.promises.votes_may_repeat = true;
-        let (mut backups, mut restored) = (vec![back_up(&fleet)], Vec::new());
+        let (mut backups, mut restored, mut wiped) = (vec![back_up(&fleet)], vec![], vec![]);
         for _ in 0..25 {
             fleet.machines.iter_mut().for_each(|machine| machine.is_watched = false);
             let some = some_nodes(&mut fleet);
@@ -27,7 +27,9 @@ fn no_run_of_mishaps_stops_the_sealing_for_good() {
                 1 | 2 => change(&mut fleet),
                 3 => some.iter().for_each(|&node| fleet.machine(node).crash()),
                 4 | 5 => {
-                    restore(&mut fleet, &some, &backups);
+                    if restore(&mut fleet, &some, &backups) {
+                        wiped.extend(&some);
+                    }
                     restored.extend(some);
                 }
                 6 => fleet
@@ -50,7 +52,7 @@ fn no_run_of_mishaps_stops_the_sealing_for_good() {
             it.notaries().iter().filter(|it| restored.contains(it)).count() >= it.quorum()
         });
         drop(terms);
-        if has_lost_a_quorum {
+        if has_lost_a_quorum || are_too_many(&fleet.rosters, &wiped) {
             fleet.recover_if_asked(&restored);
         }
         fleet.run(20_000);
@@ -120,13 +122,16 @@ fn none_forks_it_while_one_node_knows_better() {
             let sound = rosters.latest().active().find(|&node| !rosters.duties().is_notary(node));
             let mut some = some_nodes(&mut fleet);
             some.retain(|&node| sound.is_some_and(|sound| sound != node));
-            restore(&mut fleet, &some, &backups);
+            let is_wiped = restore(&mut fleet, &some, &backups);
             fleet.promises.rows_may_go_back = true;
             fleet.run(1_000);
             start_all(&mut fleet);
             let has_resumed = |it: &Fleet| it.promises.height() > height + 2 && it.is_healthy();
-            // One notary that has kept its disk has the last table, and then no operator is needed.
-            if fleet.notaries().iter().all(|notary| some.contains(notary)) {
+            // One notary that has kept its disk has the last table, and then no operator is needed
+            // unless too many others are empty.
+            if fleet.notaries().iter().all(|notary| some.contains(notary))
+                || is_wiped && are_too_many(&rosters, &some)
+            {
                 fleet.run(10_000);
                 fleet.recover_if_asked(&some);
                 fleet.run_until(20_000, has_resumed);
@@ -171,8 +176,16 @@ fn back_up(fleet: &Fleet) -> Backup {
         .collect()
 }
 
-/// From one backup, or else on empty disks with the roster of that time.
-fn restore(fleet: &mut Fleet, nodes: &[NodeId], backups: &[Backup]) {
+/// Whether the other notaries of some version are too few for these to vote again from empty disks.
+fn are_too_many(rosters: &Rosters, wiped: &[NodeId]) -> bool {
+    rosters.versions().flat_map(|it| rosters.duties_at(it.version)).any(|duties| {
+        let empty = duties.notaries().iter().filter(|it| wiped.contains(it)).count();
+        empty > 1 && empty + duties.max_liars() >= duties.quorum()
+    })
+}
+
+/// From one backup, or else on empty disks with the roster of that time. Gives whether they are empty.
+fn restore(fleet: &mut Fleet, nodes: &[NodeId], backups: &[Backup]) -> bool {
     let (backup, is_wiped) = (backups.choose(&mut fleet.rng).unwrap(), fleet.rng.random_bool(0.3));
     for &node in nodes.iter().filter(|node| node.index() < backup.len()) {
         let machine = fleet.machine(node);
@@ -183,6 +196,7 @@ fn restore(fleet: &mut Fleet, nodes: &[NodeId], backups: &[Backup]) {
         }
         start(fleet, node);
     }
+    is_wiped
 }
 
 /// A node whose key has changed is given the latest roster with it.

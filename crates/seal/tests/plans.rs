@@ -1,7 +1,7 @@
 //! What the plan makes of one log. Times are in seconds.
 //!
 //! The owner has closed a block each second from 101 on. The backup is from 110, the last seal from 130,
-//! and the survey from 200. Of the eight nodes, all are restored unless a case says otherwise.
+//! and the survey from 200. Of the eight nodes, all are restored and marked unless a case says otherwise.
 
 mod fleet;
 
@@ -19,24 +19,23 @@ use inquest_roster::{
 use inquest_seal::recovery::{
     Inventory, Link, LogCopy, Orders, Plan, PlanError, Survey, inherited_doubts, plan,
 };
-use inquest_seal::{Conflict, Ledger, Rollback, Sealing};
+use inquest_seal::{Conflict, Ledger, Mark, Rollback, Sealing};
 
 const OWNER: NodeId = NodeId(0);
 const WITNESS: usize = 1;
 /// They keep no copy of the log.
 const OTHERS: [usize; 2] = [5, 6];
 const DAY: u64 = 86_400;
-/// The time before the log, which is in doubt if the fleet may have been founded anew on empty disks.
-const START: (u64, u64) = (0, 101);
 
 /// A name, what differs from the usual scene, when the era's head closed, and the doubts.
 type Case = (&'static str, fn(&mut Scene), u64, &'static [(u64, u64)]);
 
 #[test]
 #[rustfmt::skip]
-fn a_log_is_whole_only_if_its_end_is_known() {
+fn after_a_marked_restore_a_log_is_whole_only_if_its_end_is_known() {
     check(&[
-        ("every disk is restored", |_| {}, 110, &[START, (110, 200)]),
+        ("every disk is restored", |_| {}, 110, &[(110, 200)]),
+        ("and nobody is named", |it| it.orders.restored.clear(), 110, &[(110, 200)]),
         ("a witness and another node kept theirs", |it| it.keep(&[WITNESS, 5], 130), 130, &[(130, 200)]),
         ("and saw the end, says the operator", |it| it.ended().keep(&[WITNESS, 5], 130), 130, &[]),
         ("one more seal may have been due by then", |it| { it.keep(&[WITNESS, 5], 130); it.orders.stopped = Some(at(132)) }, 130, &[(130, 200)]),
@@ -44,18 +43,17 @@ fn a_log_is_whole_only_if_its_end_is_known() {
         ("one of two witnesses has more", |it| { it.keep(&[WITNESS], 130); it.nodes[WITNESS].as_mut().unwrap().sealing.seen = None; it.keep(&[2, 5], 128); it.orders.stopped = Some(at(128)) }, 128, &[]),
         ("a lone witness may hide later seals", |it| it.ended().keep(&[WITNESS], 130), 130, &[(130, 200)]),
         ("no keeper kept its disk", |it| it.ended().keep(&OTHERS, 130), 110, &[(110, 200)]),
-        ("the owner has restarted, on its disk or a later backup", |it| it.keep(&[0], 130), 130, &[(130, 200)]),
-        ("and that reaches the end, says the operator", |it| it.ended().keep(&[0], 130), 130, &[]),
-        ("the owner stopped early", |it| { it.ended().keep(&[0], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
+        ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
+        ("the owner stopped early", |it| { it.keep(&[0], 120); it.keep(&OTHERS, 130) }, 120, &[]),
+        ("the owner is away", |it| { it.away(0); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
         ("the witness stopped early", |it| { it.ended().keep(&[WITNESS], 120); it.keep(&OTHERS, 130) }, 120, &[(120, 200)]),
-        ("no disk is newer than the backup", |it| { it.keep(&OTHERS, 110); it.orders.stopped = Some(at(110)) }, 110, &[START, (110, 200)]),
-        ("nor are those of two witnesses", |it| { it.keep(&[WITNESS, 2], 110); it.orders.stopped = Some(at(110)) }, 110, &[START, (110, 200)]),
-        ("nor those of most nodes", |it| it.keep(&[3, 4, 5, 6, 7], 110), 110, &[START, (110, 200)]),
+        ("no disk is newer than the backup", |it| { it.keep(&OTHERS, 110); it.orders.stopped = Some(at(110)) }, 110, &[(110, 200)]),
+        ("nor are those of two witnesses", |it| { it.keep(&[WITNESS, 2], 110); it.orders.stopped = Some(at(110)) }, 110, &[(110, 200)]),
+        ("but no quorum could seal without the survivors", |it| it.keep(&[3, 4, 5, 6, 7], 110), 110, &[]),
         ("the operator knows of later seals", |it| { it.keep(&[WITNESS, 5], 120); it.orders.stopped = Some(at(130)) }, 120, &[(120, 200)]),
-        ("a note on another log shows later seals", |it| { it.keep(&[WITNESS, 5], 120); it.orders.stopped = Some(at(120)); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 120, &[(120, 200)]),
-        ("such a note shows none", |it| { it.ended().keep(&[WITNESS, 5], 130); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 130, &[]),
+        ("a note on another log shows no later seal", |it| { it.ended().keep(&[WITNESS, 5], 130); it.sign_notes(vec![(NodeId(7), at(130), None)]) }, 130, &[]),
         ("a table has a row that no keeper has", |it| it.keep_table(5, 130), 110, &[(110, 200)]),
-        ("the keepers of a table's row are away", |it| { it.keep_table(5, 130); (0..4).for_each(|node| { it.orders.restored.remove(&NodeId(node as u16)); it.nodes[node].as_mut().unwrap().copy = None }); it.away(0); it.away(WITNESS) }, 130, &[(130, 200)]),
+        ("the keepers of a table's row are away", |it| { it.keep_table(5, 130); (0..4).for_each(|node| { it.keep(&[node], 110); it.nodes[node].as_mut().unwrap().copy = None }); it.away(0); it.away(WITNESS) }, 130, &[(130, 200)]),
         ("but others have an earlier copy", |it| { it.keep_table(5, 130); it.away(0); it.away(WITNESS) }, 110, &[(110, 200)]),
         ("a copy lacks its start", |it| { it.keep(&[WITNESS, 5], 130); it.copy(WITNESS).whole_from = 20 }, 110, &[(110, 200)]),
         ("and begins at a sealed head", |it| { it.keep(&[WITNESS, 5], 130); it.save_row(WITNESS, 120); it.copy(WITNESS).whole_from = 20 }, 110, &[(110, 200)]),
@@ -64,15 +62,43 @@ fn a_log_is_whole_only_if_its_end_is_known() {
     ]);
 }
 
-/// The same disks are left if the operator has forgotten restored nodes.
+#[test]
+fn a_stop_before_a_seal_or_a_noted_end_is_refused() {
+    for is_noted in [false, true] {
+        let mut scene = Scene::new();
+        scene.keep(&[WITNESS, 5], if is_noted { 120 } else { 130 });
+        scene.sign_notes(Vec::from_iter(is_noted.then_some((NodeId(7), at(130), None))));
+        scene.orders.stopped = Some(at(120));
+        assert_eq!(scene.plan().unwrap_err(), PlanError::SealedLater(at(130)));
+    }
+}
+
 #[test]
 #[rustfmt::skip]
-#[should_panic(expected = "the owner kept its disk")]
-fn known_issue_a_survivor_that_was_down_during_the_restore_has_no_gap() {
+fn after_an_unmarked_restore_every_log_is_in_doubt_from_the_backup() {
+    fn backed_up(scene: &mut Scene, second: u64) -> &mut Scene {
+        scene.orders.backup = Some(at(second));
+        scene.unmarked()
+    }
     check(&[
-        ("the owner kept its disk", |it| it.keep(&[0], 130), 130, &[]),
-        ("no quorum could seal without the survivors", |it| it.keep(&[3, 4, 5, 6, 7], 110), 110, &[]),
+        ("its time is not known", |it| _ = it.unmarked(), 110, &[(0, 200)]),
+        ("it is", |it| _ = backed_up(it, 110), 110, &[(106, 200)]),
+        ("the disks are older than the operator says", |it| _ = backed_up(it, 180), 110, &[(106, 200)]),
+        ("the owner kept its disk", |it| backed_up(it, 110).ended().keep(&[0, WITNESS], 130), 130, &[(106, 200)]),
+        ("one named disk has no mark", |it| it.nodes[7].as_mut().unwrap().sealing.mark = None, 110, &[(0, 200)]),
+        ("one is away", |it| it.nodes[7] = None, 110, &[(0, 200)]),
+        ("nobody is named, but the notaries lack a seal", |it| { it.unmarked().orders.restored.clear(); it.keep(&[7], 130) }, 110, &[(0, 200)]),
+        ("the marks came after it", |it| { it.orders.backup = Some(at(110)); it.marked(Mark::Lifted) }, 110, &[(106, 200)]),
     ]);
+}
+
+#[test]
+fn names_that_cannot_have_cost_a_seal_are_refused() {
+    let mut scene = Scene::new();
+    scene.go_on(110, &[150..=190]);
+    scene.nodes[7] = Some(scene.node(7, &scene.latest, 170, false));
+    scene.orders.restored = [NodeId(7)].into();
+    assert_eq!(scene.plan().unwrap_err(), PlanError::TooFewNames);
 }
 
 #[test]
@@ -98,22 +124,18 @@ fn a_former_key_vouches_for_nothing() {
 #[rustfmt::skip]
 fn a_second_history_stays_and_the_first_is_a_doubt() {
     check(&[
-        ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[START, (110, 200)]),
-        ("the fleet was founded anew", |it| it.go_on(0, &[150..=190]), 190, &[(0, 150), (190, 200)]),
-        ("so it was, at a time that nobody knows", |it| { it.go_on(0, &[150..=190]); it.orders.stopped = Some(it.now) }, 190, &[(0, 150), (190, 200)]),
-        ("either restart may be the restore", |it| it.go_on(110, &[150..=160, 170..=190]), 190, &[START, (110, 200)]),
-        ("the operator says which", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.stopped = Some(at(130)); it.orders.restarted = Some(at(155)) }, 190, &[START, (110, 150), (190, 200)]),
-        ("or only when sealing once stopped", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.stopped = Some(at(130)) }, 190, &[START, (110, 150), (160, 170), (190, 200)]),
-        ("the backup is from after the first", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.backup = Some(at(159)) }, 190, &[(160, 200)]),
-        ("a lost seal does not show that there was only one", |it| { it.go_on(110, &[150..=160, 170..=190]); it.come_late(&OTHERS) }, 190, &[START, (110, 200)]),
-        ("a witness has the first", |it| { it.go_on(110, &[150..=190]); it.come_late(&[WITNESS, 5]) }, 190, &[(110, 200)]),
-        ("the nodes have restarted since", |it| { it.go_on(110, &[150..=190]); it.restart_all() }, 190, &[START, (110, 200)]),
-        ("so have those of a fleet that was founded anew", |it| it.go_on(0, &[150..=160, 170..=190]), 190, &[(0, 150), (160, 200)]),
-        ("the owner is not named", |it| { it.go_on(110, &[150..=190]); it.come_late(&OTHERS); it.orders.restored.remove(&OWNER); }, 190, &[(110, 200)]),
-        ("clocks were behind", |it| { it.go_on(110, &[113..=190]); it.come_late(&OTHERS) }, 190, &[START, (110, 200)]),
-        ("the first even ends later", |it| { it.go_on(110, &[113..=120]); it.keep(&[WITNESS, 5], 130) }, 120, &[(110, 200)]),
-        ("a retired owner sealed alone", |it| { it.go_on(0, &[150..=160]); (1..8).for_each(|node| it.keep_table(node, 130)); it.rotate_all(); changes::set_standing(&mut it.fleet, OWNER, Standing::Retired) }, 130, &[(0, 200)]),
-        ("a liar hides its fork", |it| { it.go_on(104, &[105..=190]); it.come_late(&[WITNESS, 5]); it.copy(0).restarts = vec![span(129, 131)] }, 190, &[(104, 200)]),
+        ("nobody knows of the first", |it| it.go_on(110, &[150..=190]), 190, &[(0, 200)]),
+        ("the fleet was founded anew", |it| it.go_on(0, &[150..=190]), 190, &[(0, 200)]),
+        ("the operator knows when sealing stopped", |it| { it.go_on(110, &[150..=160, 170..=190]); it.orders.stopped = Some(at(130)) }, 190, &[(0, 200)]),
+        ("the backup is from after the first restart", |it| { it.go_on(110, &[150..=160, 170..=190]); it.restart_all(); it.orders.backup = Some(at(159)) }, 190, &[(155, 200)]),
+        ("a witness has the first", |it| { it.go_on(110, &[150..=190]); it.come_late(&[WITNESS, 5]) }, 190, &[(0, 200)]),
+        ("and shows an earlier fork than the operator says", |it| { it.go_on(110, &[150..=190]); it.come_late(&[WITNESS, 5]); it.save_row(WITNESS, 130); it.restart_all(); it.orders.backup = Some(at(159)) }, 190, &[(110, 130), (155, 200)]),
+        ("nobody is named", |it| { it.go_on(110, &[150..=190]); it.come_late(&OTHERS); it.orders.restored.clear() }, 190, &[(0, 200)]),
+        ("every disk has been marked since", |it| { it.go_on(110, &[150..=190]); it.marked(Mark::Restored); it.come_late(&OTHERS) }, 190, &[(0, 200)]),
+        ("clocks were behind", |it| { it.go_on(110, &[113..=190]); it.come_late(&OTHERS) }, 190, &[(0, 200)]),
+        ("the first even ends later", |it| { it.go_on(110, &[113..=120]); it.keep(&[WITNESS, 5], 130) }, 120, &[(0, 200)]),
+        ("a retired owner sealed alone", |it| { it.go_on(0, &[150..=160]); (1..8).for_each(|node| it.keep_table(node, 130)); it.rotate_all(); changes::set_standing(&mut it.fleet, OWNER, Standing::Retired); it.orders.backup = Some(at(0)) }, 130, &[(0, 200)]),
+        ("a liar hides its fork", |it| { it.go_on(104, &[105..=190]); it.come_late(&[WITNESS, 5]); it.copy(0).restarts = vec![span(129, 131)] }, 190, &[(0, 200)]),
     ]);
 }
 
@@ -124,9 +146,10 @@ fn an_unlinked_row_is_a_doubt_unless_it_is_past_the_present_retention() {
     fn unlinked(scene: &mut Scene) -> &mut Scene {
         scene.go_on(130, &[40 * DAY..=40 * DAY + 9]);
         scene.now = at(40 * DAY + 10);
-        scene.orders.restored = [NodeId(6)].into();
+        scene.orders.restored.clear();
         scene.nodes.iter_mut().flatten().for_each(|it| (it.sealing, it.expired) = (Sealing::default(), 31));
         scene.nodes[6] = Some(scene.node(6, &scene.first.clone(), 110, true));
+        scene.marked(Mark::Restored);
         scene
     }
     const END: u64 = 40 * DAY + 9;
@@ -140,15 +163,16 @@ fn an_unlinked_row_is_a_doubt_unless_it_is_past_the_present_retention() {
 #[rustfmt::skip]
 fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
     check(&[
-        ("the clocks have leapt", |it| { it.recover(); it.now = at(400 * DAY) }, 110, &[START, (110, 200)]),
-        ("its owner was retired after the backup", |it| { it.sign_notes(vec![(OWNER, at(130), None)]); changes::set_standing(&mut it.fleet, OWNER, Standing::Retired); it.recover() }, 110, &[START, (110, 200)]),
-        ("nothing has turned up", |it| it.recover(), 110, &[START, (110, 200)]),
-        ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep(&[7], 130) }, 110, &[START, (110, 200)]),
-        ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep(&[7], 130) }, 120, &[START, (110, 133)]),
-        ("the only keeper withholds it, and is stopped", |it| { it.keep(&[WITNESS, 5], 130); it.recover(); it.away(WITNESS); it.orders.restored.insert(OWNER); it.nodes[0].as_mut().unwrap().sealing.lacks_sealed_log = true }, 110, &[(110, 300)]),
-        ("a witness has, and the owner can fetch it", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 110, &[START, (110, 200)]),
-        ("what it has went on from the backup", |it| { it.recover(); it.away(0); it.first = it.first.grown(&it.founded, 110, &[150..=160]); it.keep(&[WITNESS], 160) }, 160, &[START, (110, 200)]),
-        ("a witness has, and the owner is gone", |it| { it.recover(); it.away(0); it.keep(&[WITNESS], 130) }, 130, &[START, (130, 200)]),
+        ("the clocks have leapt", |it| { it.recover(); it.now = at(400 * DAY) }, 110, &[(110, 200)]),
+        ("its owner was retired after the backup", |it| { it.sign_notes(vec![(OWNER, at(130), None)]); changes::set_standing(&mut it.fleet, OWNER, Standing::Retired); it.recover() }, 110, &[(110, 200)]),
+        ("nothing has turned up", |it| it.recover(), 110, &[(110, 200)]),
+        ("a late disk shows a later end", |it| { it.away(7); it.keep(&OTHERS, 110); it.recover(); it.keep_late(7) }, 110, &[(110, 200)]),
+        ("clocks were behind", |it| { it.go_on(110, &[113..=120]); it.away(7); it.now = at(121); it.recover(); it.keep_late(7) }, 120, &[(0, 133)]),
+        ("the only keeper withholds it, and is stopped", |it| { it.keep(&[WITNESS, 5], 130); it.recover(); it.away(WITNESS); it.nodes[0].as_mut().unwrap().sealing.lacks_sealed_log = true }, 110, &[(110, 300)]),
+        ("a witness has, and the owner can fetch it", |it| { it.recover(); it.keep(&[WITNESS], 130) }, 110, &[(110, 200)]),
+        ("what it has went on from the backup", |it| { it.unmarked().orders.backup = Some(at(110)); it.recover(); it.away(0); it.first = it.first.grown(&it.founded, 110, &[150..=160]); it.keep(&[WITNESS], 160) }, 160, &[(106, 200)]),
+        ("a witness has, and the owner is gone", |it| { it.recover(); it.away(0); it.keep(&[WITNESS], 130) }, 130, &[(130, 200)]),
+        ("but the restore had no marks", |it| { it.unmarked().orders.backup = Some(at(110)); it.recover(); it.away(0); it.keep(&[WITNESS], 130) }, 130, &[(106, 200)]),
     ]);
 }
 
@@ -188,11 +212,11 @@ fn an_era_needs_a_quorum_of_its_notaries() {
 #[rustfmt::skip]
 fn doubts_go_by_the_operators_clock_if_that_is_later() {
     check(&[
-        ("it is later", |it| it.orders.clock = Some(at(900)), 110, &[START, (110, 900)]),
-        ("it is earlier", |it| it.orders.clock = Some(at(150)), 110, &[START, (110, 200)]),
-        ("`stopped` is in its future", |it| (it.orders.clock, it.orders.stopped) = (Some(at(200)), Some(at(9 * DAY))), 110, &[START, (110, 200)]),
-        ("but it is known to be behind", |it| (it.orders.clock, it.orders.stopped) = (Some(at(50)), Some(at(500))), 110, &[START, (110, 500)]),
-        ("the end is known", |it| (it.orders.clock, it.orders.stopped) = (Some(at(9 * DAY)), Some(at(500))), 110, &[START, (110, 500)]),
+        ("it is later", |it| it.orders.clock = Some(at(900)), 110, &[(110, 900)]),
+        ("it is earlier", |it| it.orders.clock = Some(at(150)), 110, &[(110, 200)]),
+        ("`stopped` is in its future", |it| (it.orders.clock, it.orders.stopped) = (Some(at(200)), Some(at(9 * DAY))), 110, &[(110, 200)]),
+        ("but it is known to be behind", |it| (it.orders.clock, it.orders.stopped) = (Some(at(50)), Some(at(500))), 110, &[(110, 500)]),
+        ("the end is known", |it| (it.orders.clock, it.orders.stopped) = (Some(at(9 * DAY)), Some(at(500))), 110, &[(110, 500)]),
     ]);
 }
 
@@ -302,7 +326,17 @@ impl Scene {
             now: at(200),
         };
         scene.nodes = (0..8).map(|node| Some(scene.node(node, &scene.first, 110, true))).collect();
+        scene.marked(Mark::Restored);
         scene
+    }
+
+    fn marked(&mut self, mark: Mark) {
+        self.nodes.iter_mut().flatten().for_each(|it| it.sealing.mark = Some(mark));
+    }
+
+    fn unmarked(&mut self) -> &mut Self {
+        self.nodes.iter_mut().flatten().for_each(|it| it.sealing.mark = None);
+        self
     }
 
     /// As it was at that second of a history with one seal for each block.
@@ -340,6 +374,13 @@ impl Scene {
             self.away(node);
             self.nodes[node] = Some(self.node(node, &self.first, second, false));
         }
+    }
+
+    /// The last survey has missed it, and it saw the last seal.
+    fn keep_late(&mut self, node: usize) {
+        self.keep(&[node], 130);
+        let sealing = &mut self.nodes[node].as_mut().unwrap().sealing;
+        sealing.late = sealing.seen.clone();
     }
 
     /// The operator knows that the seal of 130 was the last.
@@ -415,7 +456,10 @@ impl Scene {
         let (Plan { era, doubts, notes, ledger, .. }, rosters) =
             (self.plan().unwrap(), &mut self.fleet.rosters);
         *rosters = rosters.extended_recovering(&root(), Some(era), doubts, notes).unwrap();
-        self.nodes.iter_mut().flatten().for_each(|it| it.sealing.ledger = Some(ledger.clone()));
+        for Node { sealing, .. } in self.nodes.iter_mut().flatten() {
+            (sealing.ledger, sealing.mark) =
+                (Some(ledger.clone()), sealing.mark.and(Some(Mark::Voting)));
+        }
         (self.orders, self.now) = (Orders::default(), at(300));
     }
 

@@ -9,7 +9,7 @@ use fleet::{Fleet, Lie, changes, key, seeds};
 use inquest_check::seal::{Excerpt, Seal};
 use inquest_roster::{Incarnation, NodeId, Signer, Standing};
 use inquest_seal::recovery::Orders;
-use inquest_seal::{Conflict, Halt, Message, Saved};
+use inquest_seal::{Conflict, Halt, Mark, Message, Saved};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -28,7 +28,7 @@ fn restored_or_emptied_notaries_wait_for_an_era_and_lose_no_row() {
             fleet.machines.iter_mut().for_each(|machine| machine.crash());
         }
         let lost = fleet.promises.height();
-        restore(&mut fleet, &notaries, backup);
+        restore_marked(&mut fleet, &notaries, backup);
         fleet.start_all();
         fleet.run(30_000);
         assert_eq!(fleet.promises.height(), lost, "seed {seed}");
@@ -146,7 +146,7 @@ fn one_notary_that_kept_its_disk_saves_every_row() {
 }
 
 #[test]
-fn a_quorum_of_empty_disks_waits_for_the_other_notaries() {
+fn a_quorum_of_empty_disks_waits_for_the_other_notaries_and_then_for_an_era() {
     for (nodes, late) in [(4, 1), (7, 1), (7, 2), (20, 2)] {
         let mut fleet = Fleet::healthy(nodes, 1);
         fleet.run(5_000);
@@ -159,8 +159,102 @@ fn a_quorum_of_empty_disks_waits_for_the_other_notaries() {
         fleet.run(60_000);
         assert!(fleet.machines.iter().all(|machine| machine.latest().is_none()));
         fleet.start_all();
-        fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
+        assert_halts(&mut fleet);
+        assert_eq!(fleet.promises.height(), height);
+        fleet.recover(&[]);
     }
+}
+
+/// Two notaries have long been down when the other five lose power, and three of those their disks.
+#[test]
+fn three_marked_notaries_seal_nothing_beside_two_stale_ones_and_go_on_beside_four_sound_ones() {
+    for seed in seeds(6) {
+        let mut fleet = Fleet::healthy(7, seed);
+        let notaries = fleet.notaries();
+        let (stale, marked) = (&notaries[..2], &notaries[2..5]);
+        fleet.run(3_000);
+        let backup = back_up(&mut fleet, marked);
+        fleet.crash_after_a_seal(stale);
+        fleet.run(10_000);
+        fleet.crash_after_a_seal(&notaries);
+        let height = fleet.promises.height();
+        match seed % 2 {
+            0 => restore_marked(&mut fleet, marked, backup),
+            _ => restore(&mut fleet, marked, vec![Saved::default(); 3]),
+        }
+        // The mark outlasts a restart, although the disk has a seal by then.
+        for _ in 0..2 {
+            notaries[..5].iter().for_each(|&notary| fleet.start(notary));
+            fleet.run(30_000);
+            for &notary in marked {
+                let halt = fleet.machine(notary).sealing().halt;
+                assert_eq!(halt, Some(Halt::Marked { sound: 2, needed: 4 }), "seed {seed}");
+            }
+        }
+        assert_eq!(fleet.promises.height(), height);
+        notaries[5..].iter().for_each(|&notary| fleet.start(notary));
+        fleet.run_until(15_000, |fleet| fleet.promises.height() > height + 5 && fleet.is_healthy());
+        assert_all_is_well(&fleet);
+        for &notary in marked {
+            assert_eq!(fleet.machine(notary).sealing().mark, Some(Mark::Lifted));
+        }
+    }
+}
+
+/// The stale notaries went down just as the era began, so they have its table and no seal of it.
+#[test]
+fn an_earlier_eras_table_frees_no_empty_notary() {
+    let mut fleet = Fleet::healthy(7, 1);
+    let notaries = fleet.notaries();
+    let (stale, plan) = (&notaries[..2], fleet.sign_era(&Orders::default()));
+    let give_table = |fleet: &mut Fleet, notary| {
+        fleet.send(notary, &[notary], &Message::Latest(plan.ledger.clone()));
+    };
+    notaries[2..].iter().for_each(|&notary| fleet.machine(notary).side = 1);
+    notaries.iter().for_each(|&notary| give_table(&mut fleet, notary));
+    fleet.run_until(15_000, |fleet| fleet.promises.height() > plan.era.height + 5);
+    fleet.crash_after_a_seal(&notaries);
+    let height = fleet.promises.height();
+    restore(&mut fleet, &notaries[2..5], vec![Saved::default(); 3]);
+    stale.iter().for_each(|&notary| fleet.machine(notary).side = 1);
+    notaries[..5].iter().for_each(|&notary| fleet.start(notary));
+    fleet.run(30_000);
+    assert!(fleet.is_halted());
+    assert_eq!(fleet.promises.height(), height);
+}
+
+#[test]
+fn a_fleet_that_is_marked_as_restored_seals_nothing_until_an_era_and_then_restarts_unaided() {
+    for nodes in [1, 2, 4, 7, 20] {
+        let mut fleet = Fleet::healthy(nodes, 1);
+        let all = Vec::from_iter((0..nodes).map(NodeId));
+        let backup = back_up(&mut fleet, &all);
+        fleet.run(10_000);
+        fleet.crash_after_a_seal(&all);
+        let height = fleet.promises.height();
+        restore_marked(&mut fleet, &all, backup);
+        fleet.start_all();
+        assert_halts(&mut fleet);
+        assert_eq!(fleet.promises.height(), height);
+        // Nobody knows of the later horizon.
+        fleet.promises = Default::default();
+        fleet.recover(&[]);
+        fleet.crash_after_a_seal(&all);
+        let height = fleet.promises.height();
+        fleet.start_all();
+        fleet.run_until(15_000, |fleet| fleet.promises.height() > height + 2 && fleet.is_healthy());
+    }
+}
+
+#[test]
+fn a_notary_with_an_unreadable_base_is_marked() {
+    let mut fleet = Fleet::healthy(7, 1);
+    fleet.crash_after_a_seal(&fleet.notaries());
+    fleet.machine(NodeId(0)).disk.base.as_mut().unwrap().truncate(40);
+    (0..2).for_each(|node| fleet.start(NodeId(node)));
+    fleet.run(10_000);
+    let halt = fleet.machine(NodeId(0)).sealing().halt;
+    assert_eq!(halt, Some(Halt::Marked { sound: 1, needed: 4 }));
 }
 
 /// The crash comes at each point of a round, and in later rounds after leaders have failed.
@@ -185,16 +279,14 @@ fn a_quorum_of_empty_disks_does_not_vote_again_in_the_round_of_the_crash() {
             }
             fleet.run(seed % 3 * 1_000);
             fleet.start_all();
-            fleet.run_until(15_000, |it| it.promises.height() > height + 1 && it.is_healthy());
+            assert_halts(&mut fleet);
+            assert!(fleet.recover(&[]).era.height > height);
         }
     }
 }
 
-/// What is left is just what would be left if they had crashed before that round. The second
-/// vote is under another incarnation, so it is no lie.
 #[test]
-#[should_panic(expected = "a notary repeated its vote")]
-fn known_issue_a_quorum_of_empty_disks_votes_once_in_a_round_that_no_other_notary_saw() {
+fn a_quorum_of_empty_disks_votes_once_in_a_round_that_no_other_notary_saw() {
     let mut fleet = Fleet::healthy(4, 1);
     let (leader, mut wiped) = (fleet.leader(), fleet.notaries());
     wiped.retain(|&notary| notary != leader);
@@ -209,8 +301,8 @@ fn known_issue_a_quorum_of_empty_disks_votes_once_in_a_round_that_no_other_notar
         fleet.machine(notary).disk = Saved::default();
     }
     fleet.start_all();
-    fleet.run(15_000);
-    assert!(fleet.is_healthy());
+    assert_halts(&mut fleet);
+    fleet.recover(&[]);
     assert!(fleet.machines.iter().all(|machine| machine.double_voters.is_empty()));
     assert!(!fleet.promises.has_repeated_vote, "a notary repeated its vote");
 }
@@ -318,7 +410,8 @@ fn notaries_on_disks_of_any_age_agree_on_where_to_go_on() {
         fleet.crash_after_a_seal(&notaries);
         let lost = fleet.promises.height();
         for (index, &notary) in notaries.iter().enumerate() {
-            fleet.machine(notary).disk = backups.choose(&mut fleet.rng).unwrap()[index].clone();
+            let backup = backups.choose(&mut fleet.rng).unwrap()[index].clone();
+            restore_marked(&mut fleet, &[notary], vec![backup]);
         }
         let liar = *notaries.choose(&mut fleet.rng).unwrap();
         fleet.machine(liar).lie = Lie::FILTERS[1..].choose(&mut fleet.rng).copied();
@@ -331,13 +424,9 @@ fn notaries_on_disks_of_any_age_agree_on_where_to_go_on() {
         }
         fleet.network.loss = 0.0;
         fleet.start_all();
-        // In the largest fleet, a guest has the last table.
-        let is_over = |fleet: &Fleet| fleet.promises.height() > lost && fleet.is_healthy();
-        fleet.run_until(30_000, |it| is_over(it) || it.machines.len() < 70 && it.is_halted());
-        assert!(
-            is_over(&fleet) || fleet.recover_at_the_end(&notaries).doubts.is_empty(),
-            "seed {seed}"
-        );
+        fleet.run_until(30_000, Fleet::is_halted);
+        assert_eq!(fleet.promises.height(), lost, "seed {seed}");
+        assert_eq!(fleet.recover_at_the_end(&notaries).doubts, [], "seed {seed}");
     }
 }
 
@@ -397,4 +486,11 @@ fn back_up(fleet: &mut Fleet, nodes: &[NodeId]) -> Vec<Saved> {
 
 fn restore(fleet: &mut Fleet, nodes: &[NodeId], backup: Vec<Saved>) {
     nodes.iter().zip(backup).for_each(|(&node, disk)| fleet.machine(node).disk = disk);
+}
+
+/// With `inquest restore`.
+fn restore_marked(fleet: &mut Fleet, nodes: &[NodeId], mut backup: Vec<Saved>) {
+    let written = backup.iter_mut().filter(|disk| disk.base.is_some());
+    written.for_each(|disk| disk.appended.push(Saved::restore_mark()));
+    restore(fleet, nodes, backup);
 }

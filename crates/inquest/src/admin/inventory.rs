@@ -1,10 +1,10 @@
 //! What the running nodes have of seals and logs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use inquest_net::{Request, Response};
-use inquest_roster::{Format, NodeId, Standing, Time};
-use inquest_seal::{Halt, Sealing, recovery};
+use inquest_net::{CallError, Refusal, Request, Response};
+use inquest_roster::{NodeId, Standing, Time};
+use inquest_seal::{Halt, Mark, Sealing, recovery};
 
 use super::survey::Survey;
 
@@ -13,6 +13,8 @@ pub struct Inventories {
     /// When, by this machine's clock.
     pub asked: Time,
     pub answered: BTreeSet<NodeId>,
+    /// The nodes that have yet to catch up from an empty or restored disk.
+    pub marked: Vec<NodeId>,
     /// Whether a node says that the notaries have lost a seal of the present era.
     pub shows_rollback: bool,
 }
@@ -20,16 +22,11 @@ pub struct Inventories {
 impl Inventories {
     pub async fn take(survey: &Survey) -> Self {
         let (mut found, mut answered) = (recovery::Survey::new(&survey.rosters), BTreeSet::new());
-        let members = survey.rosters.latest().members();
-        let asked = members.filter(|(_, it)| it.standing != Standing::Quarantined);
-        let (began, mut shows_rollback) = (Time::now(), false);
-        let starting = starting_on_old_release(survey).await;
-        let mut replies = survey.call_patiently(asked.map(|(node, _)| (node, Request::Inventory)));
+        let (marks, began, mut shows_rollback) = (marks(survey).await, Time::now(), false);
+        let mut replies = survey.call_patiently(marks.keys().map(|&it| (it, Request::Inventory)));
         while let Some(reply) = replies.join_next().await {
             if let Ok((node, _, Ok(Response::Inventory(mut inventory)))) = reply {
-                if starting.contains(&node) {
-                    inventory.note_start(node);
-                }
+                inventory.sealing.mark = marks[&node];
                 let sealing = &inventory.sealing;
                 let is_halted = sealing.halt.as_ref().is_some_and(|halt| *halt != Halt::AwaitsEra);
                 // A late disk knows only of the rollback that the last era has dealt with.
@@ -39,7 +36,9 @@ impl Inventories {
                 found.add(node, *inventory);
             }
         }
-        let mut inventories = Self { found, asked: began, answered, shows_rollback };
+        let marked = marks.into_iter().filter(|(_, mark)| mark.is_some_and(Mark::stands));
+        let marked = marked.map(|(node, _)| node).collect();
+        let mut inventories = Self { found, asked: began, answered, marked, shows_rollback };
         inventories.add_earlier_rows(survey).await;
         inventories
     }
@@ -81,10 +80,15 @@ impl Inventories {
     }
 }
 
-/// The nodes on release 0.4.0 that may be starting. Their inventories do not say so.
-async fn starting_on_old_release(survey: &Survey) -> BTreeSet<NodeId> {
-    let old = survey.lacking(Format::Fourth, survey.running.keys().copied()).await;
-    let mut replies = survey.call_each(old.into_iter().map(|node| (node, Request::Status))).await;
-    replies.retain(|(.., reply)| !matches!(reply, Ok(Response::Status(it)) if it.recording));
-    replies.into_iter().map(|(node, ..)| node).collect()
+/// The mark of each node that says whether it has one. Release 0.5.0 cannot read the request, and has none.
+async fn marks(survey: &Survey) -> BTreeMap<NodeId, Option<Mark>> {
+    let members = survey.rosters.latest().members();
+    let asked = members.filter(|(_, it)| it.standing != Standing::Quarantined);
+    let replies = survey.call_patiently(asked.map(|(node, _)| (node, Request::Mark)));
+    let marks = replies.join_all().await.into_iter().filter_map(|(node, _, reply)| match reply {
+        Ok(Response::Mark(mark)) => Some((node, mark)),
+        Err(CallError::Refused(refusal)) if refusal == Refusal::unreadable() => Some((node, None)),
+        _ => None,
+    });
+    marks.collect()
 }

@@ -31,14 +31,9 @@ pub use self::upgrade::{Presence, upgrade};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run one node
-    Node {
-        /// The node's name, if its files are where `roster init` put them under --dir
-        #[arg(required_unless_present = "config", conflicts_with = "config")]
-        name: Option<String>,
-        /// A TOML file that names the node and its files
-        #[arg(long, value_name = "FILE")]
-        config: Option<PathBuf>,
-    },
+    Node(NodeFiles),
+    /// Mark a stopped node's data folder as put back from a backup
+    Restore(NodeFiles),
     /// Make a secret key, and print its public half
     Keygen {
         file: PathBuf,
@@ -53,6 +48,16 @@ pub enum Command {
     Roster(RosterCommand),
     /// Seal again after a quorum of notaries has come back on old or empty disks
     Recover(Box<recover::Recover>),
+}
+
+#[derive(clap::Args)]
+pub struct NodeFiles {
+    /// The node's name, if its files are where `roster init` put them under --dir
+    #[arg(required_unless_present = "config", conflicts_with = "config")]
+    name: Option<String>,
+    /// A TOML file that names the node and its files
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -93,7 +98,8 @@ impl Root {
 /// Call outside any tokio runtime.
 pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
     let (text, value) = match command {
-        Command::Node { name, config } => return node(dir, name, config),
+        Command::Node(files) => return node(files.read(dir)?),
+        Command::Restore(files) => restore(&files.read(dir)?)?,
         Command::Keygen { file, show } => keygen(file, show)?,
         Command::Roster(command) => block_on(roster(command, dir))?,
         Command::Recover(recover) => block_on(recover.run(dir, json))?,
@@ -107,17 +113,27 @@ fn block_on(command: impl Future<Output = Result<Outcome>>) -> Result<Outcome> {
     tokio::runtime::Runtime::new()?.block_on(command)
 }
 
-fn node(dir: &Dir, name: Option<String>, config: Option<PathBuf>) -> Result<()> {
-    let config = match (config, name) {
-        (Some(path), _) => Config::read(&path)?,
-        (None, name) => {
-            let name = name.context("name the node, or give --config")?;
-            dir.rosters()?.latest().find(&name)?;
-            Config::in_dir(dir, &name)
+impl NodeFiles {
+    fn read(self, dir: &Dir) -> Result<Config> {
+        if let Some(path) = self.config {
+            return Config::read(&path);
         }
-    };
+        let name = self.name.context("name the node, or give --config")?;
+        dir.rosters()?.latest().find(&name)?;
+        Ok(Config::in_dir(dir, &name))
+    }
+}
+
+fn node(config: Config) -> Result<()> {
     log_to_stderr()?;
     inquest_node::run(config)
+}
+
+fn restore(config: &Config) -> Result<Outcome> {
+    inquest_node::mark_restored(config)?;
+    let (name, data) = (&config.name, config.data.display().to_string());
+    let text = format!("{data} is marked as restored; start {name}, and then run `inquest status`");
+    Ok((text, json!({"node": name, "data": data, "marked": true})))
 }
 
 /// Starts the log of messages, at the level in `INQUEST_LOG`.

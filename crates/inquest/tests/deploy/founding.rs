@@ -223,6 +223,11 @@ fn founders_catch_up(founders: usize, nodes: usize, from_backup: bool) {
     let seal_height = || site.status(owner).map_or(0, |status| status.seal_height);
     eventually("a seal", || seal_height() > 0);
     assert!(seal_height() >= height, "a second history");
+    // Four empty notaries of seven leave too few sound ones.
+    if founders.len() == 4 {
+        eventually("status to say so", || site.printed(&["status"]).contains("RECOVER"));
+        site.run(&["recover", "--yes"]);
+    }
     site.await_holding(owner, SEALED, true);
 }
 
@@ -277,4 +282,9 @@ pub fn lose_disk(site: &Site, name: &str) {
     if backup.exists() {
         fs::rename(backup, folder).unwrap();
     }
+}
+
+pub fn lose_disk_and_mark(site: &Site, name: &str) {
+    lose_disk(site, name);
+    assert_eq!(site.run(&["restore", "--config", &format!("{name}.toml")])["node"], name);
 }

@@ -99,7 +99,7 @@ fn the_lost_log_of_a_retired_node_is_accepted_for_it() {
 }
 
 #[test]
-fn the_loss_of_a_retired_node_takes_no_sound_past_and_hides_no_restore() {
+fn the_loss_of_a_retired_node_takes_no_sound_past_and_doubts_no_other_log_after_a_cold_start() {
     let (mut site, at, _) = with_a_lost_end();
     let keepers = keepers(&site);
     site.copy("nodes/r-1/logs/1", &format!("nodes/{}/logs/1", keepers[1]));
@@ -114,10 +114,10 @@ fn the_loss_of_a_retired_node_takes_no_sound_past_and_hides_no_restore() {
 
     site.refuse(&ACCEPT, "--trust-tail r-1");
     let accept_all = [&ACCEPT[..], &["--whole-log"]].concat();
-    site.refuse(&accept_all, "the notaries were down together");
-    site.recover(&[]);
     site.run(&accept_all);
     assert_eq!(get(&site, &at)["complete"], false);
+    let rosters = site.dir.rosters().unwrap();
+    assert!(rosters.doubts().iter().all(|doubt| doubt.node == site.node(OWNER)));
 }
 
 #[test]

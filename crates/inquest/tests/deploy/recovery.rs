@@ -7,7 +7,7 @@ use inquest_net::read_key;
 use inquest_roster::{Era, Hash, Time};
 use serde_json::{Value, json};
 
-use crate::founding::{back_up, lose_disk};
+use crate::founding::{back_up, lose_disk, lose_disk_and_mark};
 use crate::site::{Site, eventually};
 
 const WRITE: &str = "originate(10.4.0.0/16)";
@@ -47,10 +47,10 @@ fn assert_lasting_gap(site: &Site, at: &str) {
     assert!(gap["complete"] == false && gap["missing"][0]["retry"] == false, "{gap}");
 }
 
-fn restore(site: &mut Site, names: &[String]) {
+fn restore(site: &mut Site, names: &[String], put_back: fn(&Site, &str)) {
     names.iter().for_each(|name| site.kill(name));
     for name in names {
-        lose_disk(site, name);
+        put_back(site, name);
         fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
         site.start(name);
     }
@@ -71,16 +71,15 @@ fn the_manuals_steps_keep_each_write_that_a_disk_has_and_make_the_rest_a_gap() {
     let at = site.sealed_now().to_string();
     let before: Vec<_> = kept.iter().map(|name| get(&site, name, &at)).collect();
 
-    restore(&mut site, &restored);
+    restore(&mut site, &restored, lose_disk_and_mark);
     eventually("status to say so", || site.printed(&["status"]).contains("`inquest recover"));
-    site.refuse(&["recover", "--yes"], "--restored NAME");
     site.refuse(&["recover", "--yes", "--restored", "r-99"], "no node `r-99`");
-    let unconfirmed = ["recover", "--restored", &restored.join(",")];
-    site.refuse(&unconfirmed, "add --yes");
-    assert!(site.printed(&unconfirmed).contains("DOUBT   r-0 may lack writes"));
+    site.refuse(&["recover"], "add --yes");
+    let plan = site.printed(&["recover"]);
+    assert!(plan.starts_with("COST") && plan.contains("DOUBT   r-0 may lack writes"), "{plan}");
     assert_eq!(site.dir.rosters().unwrap().latest().version, 0);
 
-    assert_eq!(site.recover(&restored)["adopted"], NODES);
+    assert_eq!(site.run(&["recover", "--yes"])["adopted"], NODES);
     all.iter().for_each(|name| site.await_ready(name));
     for (name, before) in kept.iter().zip(before) {
         let after = get(&site, name, &at);
@@ -109,7 +108,7 @@ fn a_gateway_that_ran_through_a_restore_answers_about_the_time_before_the_backup
     site.put("r-0", "originate(10.5.0.0/16)");
     site.run(&["get", "r-0", WRITE, "--gateway", &gateway.url]);
 
-    restore(&mut site, &restored);
+    restore(&mut site, &restored, lose_disk);
     eventually("status to say so", || site.printed(&["status"]).contains("`inquest recover"));
     eventually("the gateway's answer", || {
         let direct = site.run(&["get", "r-0", WRITE, "--at", &at]);
@@ -174,7 +173,7 @@ fn a_write_after_the_surviving_notaries_went_down_is_a_gap() {
 }
 
 #[test]
-fn the_times_of_a_backup_and_its_restore_keep_other_restarts_out_of_doubt() {
+fn the_time_of_an_unmarked_backup_keeps_earlier_times_out_of_doubt() {
     let (mut site, all) = (Site::running(4), ["r-0", "r-1", "r-2", "r-3"].map(String::from));
     // Gives a time at which every node was down.
     let restart = |site: &mut Site, meanwhile: fn(&Site, &str)| {
@@ -186,22 +185,62 @@ fn the_times_of_a_backup_and_its_restore_keep_other_restarts_out_of_doubt() {
         down
     };
     site.sealed_now();
-    let (earlier, backup) = (restart(&mut site, |_, _| {}), restart(&mut site, back_up));
+    let earlier = restart(&mut site, |_, _| {});
+    let since = site.sealed_now();
+    eventually("later seals", || site.sealed_now().ms_since(since) > 5_000);
+    let backup = restart(&mut site, back_up);
     site.put("r-0", WRITE);
     let at = site.sealed_now().to_string();
-    let stopped = restart(&mut site, lose_disk);
-    let restarted = site.sealed_now().to_string();
-    let later = restart(&mut site, |_, _| {});
+    restart(&mut site, lose_disk);
+    restart(&mut site, |_, _| {});
 
-    // No seal of the lost history is left, so only the operator knows how late its writes can be dated.
-    let times = ["--backup", &backup, "--stopped", &stopped, "--restarted", &restarted];
-    site.run(&[&["recover", "--yes", "--restored", &all.join(",")], &times[..]].concat());
+    site.refuse(&["recover", "--yes"], "--restored NAME");
+    let command = ["recover", "--restored", &all.join(",")];
+    let plan = site.printed(&command);
+    assert!(plan.starts_with("COST    every log gets a permanent gap, from its start"), "{plan}");
+    site.run(&[&command[..], &["--yes", "--backup", &backup]].concat());
     all.iter().for_each(|name| site.await_ready(name));
     assert_lasting_gap(&site, &at);
-    for time in [earlier, later] {
-        let answer = get(&site, "r-0", &time);
-        assert_eq!(answer["complete"], true, "{answer}");
+    let answer = get(&site, "r-0", &earlier);
+    assert_eq!(answer["complete"], true, "{answer}");
+}
+
+#[test]
+fn a_fleet_that_is_marked_as_restored_seals_nothing_through_restarts_until_it_is_recovered() {
+    let (mut site, all) = (Site::running(4), ["r-0", "r-1", "r-2", "r-3"].map(String::from));
+    site.put("r-1", WRITE);
+    let earlier = site.sealed_now().to_string();
+    site.refuse(&["restore", "--config", "r-0.toml"], "another process is using");
+    all.iter().for_each(|name| site.kill(name));
+    all.iter().for_each(|name| back_up(&site, name));
+    start(&mut site, &all);
+    site.put("r-0", WRITE);
+    let at = site.sealed_now().to_string();
+
+    all.iter().for_each(|name| site.kill(name));
+    fs::rename(site.path("nodes/r-0"), site.path("aside")).unwrap();
+    site.refuse(&["restore", "r-0"], "has no node's data");
+    site.copy("r-1.backup", "nodes/r-0");
+    site.refuse(&["restore", "r-0"], "holds the data of r-1");
+    all.iter().for_each(|name| lose_disk_and_mark(&site, name));
+    for _ in 0..2 {
+        all.iter().for_each(|name| site.start(name));
+        for name in &all {
+            eventually("its wait", || site.page(name, "/ready").contains("empty or restored"));
+        }
+        assert!(site.printed(&["status"]).contains("RECOVER"));
+        all.iter().for_each(|name| site.kill(name));
     }
+    all.iter().for_each(|name| site.start(name));
+    assert_eq!(site.run(&["recover", "--yes"])["plan"]["marked"], json!(all));
+    all.iter().for_each(|name| site.await_ready(name));
+    assert_lasting_gap(&site, &at);
+    let answer = get(&site, "r-1", &earlier);
+    assert_eq!((&answer["tuples"], &answer["complete"]), (&json!([WRITE]), &json!(true)));
+
+    all.iter().for_each(|name| site.kill(name));
+    start(&mut site, &all);
+    site.put("r-0", WRITE);
 }
 
 /// No seal of the write is left, and it is signed with a key that is quarantined.

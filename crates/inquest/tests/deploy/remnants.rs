@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::founding::{back_up, lose_disk};
+use crate::founding::{back_up, lose_disk_and_mark};
 use crate::site::{Site, eventually};
 
 const EARLY: &str = "originate(10.0.0.0/16)";
@@ -229,7 +229,7 @@ fn restore_without(site: &mut Site, names: &[String], dead: &str) {
     let names: Vec<_> = names.iter().filter(|&name| name != dead).cloned().collect();
     names.iter().for_each(|name| site.kill(name));
     for name in &names {
-        lose_disk(site, name);
+        lose_disk_and_mark(site, name);
         fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
         site.start(name);
     }

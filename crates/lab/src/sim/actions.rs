@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use inquest_check::Cluster;
 use inquest_net::Change;
-use inquest_proto::{Input, Role};
+use inquest_proto::{Input, Role, mark_restored};
 use inquest_roster::{
     COPIES, LogEnds, Member, NodeId, NotedHead, Roster, Rosters, SecretKey, Standing,
 };
@@ -41,7 +41,10 @@ impl World {
             Action::Stop(node, stop) => self.stop(node, stop),
             Action::Start(node) => self.start(node),
             Action::Pause(node, ms) => self.host(node).paused_until = now.plus_ms(ms),
-            Action::Backup(node) => self.host(node).backup = Some(self.host(node).disk.backup()),
+            Action::Backup(node) => {
+                self.history.first_backup.get_or_insert(now);
+                self.host(node).backup = Some(self.host(node).disk.backup());
+            }
             Action::FailDisk(node, operations, fault) => {
                 self.host(node).disk.fail_after(operations, fault)
             }
@@ -63,7 +66,7 @@ impl World {
             Action::Weather(weather) => self.network.weather = weather,
             Action::Quarantine(node) => self.quarantine(node),
             Action::Rotate(node) => self.rotate(node),
-            Action::RestoreQuorum => self.restore_quorum(),
+            Action::RestoreQuorum(stop) => self.restore_quorum(stop),
             Action::Recover => {
                 self.note_who_is_away();
                 self.recover_from_restores()
@@ -115,17 +118,24 @@ impl World {
             Stop::Kill | Stop::Terminate => {}
             Stop::PowerLoss => host.disk.lose_power(),
             Stop::DamageLastBlock => self.damage_last_block(node),
-            Stop::Wipe | Stop::Restore => {
-                host.disk = host.backup.take().filter(|_| stop == Stop::Restore).unwrap_or(fresh);
+            Stop::Wipe | Stop::Restore | Stop::MarkedRestore => {
+                let backup = host.backup.take().filter(|_| stop != Stop::Wipe);
+                let is_marked = stop == Stop::MarkedRestore && backup.is_some();
+                let is_unmarked = stop == Stop::Restore && backup.is_some();
+                host.disk = backup.unwrap_or(fresh);
                 host.disk.lose_power();
                 host.disk.set_full(false);
+                if is_marked {
+                    mark_restored(&host.disk.folder()).expect("the disk is sound");
+                }
+                self.history.unmarked.extend(is_unmarked.then_some(node));
                 self.history.restored.insert(node);
                 self.history.damaged.insert(node);
             }
         }
     }
 
-    fn restore_quorum(&mut self) {
+    fn restore_quorum(&mut self, stop: Stop) {
         let duties = self.cluster.rosters().duties();
         let quorum = duties.notaries().choose_multiple(&mut self.rng, duties.quorum());
         let quorum: Vec<_> = quorum.copied().collect();
@@ -142,9 +152,10 @@ impl World {
             }
             log
         };
-        self.history.roll_back(self.nodes().map(survivor).collect(), &self.hosts);
+        let survivors = self.nodes().map(survivor).collect();
+        self.history.roll_back(survivors, &self.hosts, stop == Stop::MarkedRestore);
         for node in quorum {
-            self.stop(node, Stop::Restore);
+            self.stop(node, stop);
             self.host(node).cluster = self.cluster.clone();
             self.start(node);
         }

@@ -30,6 +30,9 @@ pub(super) struct History {
     pub damaged: BTreeSet<NodeId>,
     /// Those of them that have got an old or empty disk since the last recovery.
     pub restored: BTreeSet<NodeId>,
+    /// Those of them that were put back without `inquest restore`.
+    pub unmarked: BTreeSet<NodeId>,
+    pub first_backup: Option<Time>,
     /// From a restore of a quorum until the next era has a seal.
     pub is_rolled_back: bool,
     pub rollback: Option<Rollback>,
@@ -44,6 +47,7 @@ pub(super) struct History {
 /// The restore of a quorum, as it really went.
 pub(super) struct Rollback {
     last_seal: Option<Certified>,
+    pub is_marked: bool,
     /// When the latest era since then had its first seal.
     pub ended: Time,
     /// The nodes that were down, paused or excluded during a recovery.
@@ -88,7 +92,7 @@ impl History {
         }
     }
 
-    pub fn roll_back(&mut self, survivors: Vec<SealedLog>, hosts: &[Host]) {
+    pub fn roll_back(&mut self, survivors: Vec<SealedLog>, hosts: &[Host], is_marked: bool) {
         let last_seal = self.latest_seal().cloned();
         let if_current = |host: &Host| {
             let process = host.process.as_ref()?;
@@ -97,7 +101,8 @@ impl History {
                 .then_some((host.me, process.status.incarnation))
         };
         let (steady, unheard) = (hosts.iter().filter_map(if_current).collect(), BTreeSet::new());
-        self.rollback = Some(Rollback { last_seal, ended: Time(u64::MAX), unheard, steady });
+        self.rollback =
+            Some(Rollback { last_seal, is_marked, ended: Time(u64::MAX), unheard, steady });
         (self.is_rolled_back, self.survivors) = (true, survivors);
     }
 

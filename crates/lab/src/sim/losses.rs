@@ -47,6 +47,8 @@ use crate::topology::Topology;
 /// Any four neighbours leave a quorum of the notaries.
 const NODES: usize = 16;
 const RECOVERY_MS: u64 = 60_000;
+/// The grace of a head, and the age of the last seal on a disk.
+const BACKUP_MARGIN_MS: u64 = 4_500;
 
 type Fault = fn(&mut Trial);
 
@@ -62,6 +64,8 @@ struct Trial {
     /// Whether the operator knows when sealing ended, and gives that as `--stopped`.
     declares_the_stop: bool,
     stopped: Option<Time>,
+    /// Whether the operator gives the time of the backup as `--backup`.
+    declares_the_backup: bool,
     /// The nodes whose former keys the operator knows that no thief had.
     trusted_tails: BTreeSet<NodeId>,
 }
@@ -96,7 +100,7 @@ fn no_confirmed_write_is_lost_in_a_log_whose_first_blocks_have_expired() {
 /// The other nodes run on, and one of them keeps a copy of each log.
 #[test]
 fn notaries_on_old_or_empty_disks_seal_no_height_twice_and_lose_nothing() {
-    for (seed, stop) in [(4, Stop::Restore), (5, Stop::Wipe)] {
+    for (seed, stop) in [(4, Stop::MarkedRestore), (5, Stop::Wipe)] {
         let mut trial = Trial::new(seed);
         trial.declares_the_stop = true;
         let notaries = trial.world.cluster.rosters().duties().notaries().to_vec();
@@ -187,6 +191,7 @@ impl Trial {
             declares_restores: true,
             declares_the_stop: false,
             stopped: None,
+            declares_the_backup: false,
             trusted_tails: BTreeSet::new(),
         };
         trial.recover();
@@ -195,6 +200,10 @@ impl Trial {
 
     fn undeclared(self) -> Self {
         Self { declares_restores: false, ..self }
+    }
+
+    fn with_backup_time(self) -> Self {
+        Self { declares_the_backup: true, ..self }
     }
 
     fn suffer_all(&mut self) {
@@ -313,9 +322,13 @@ impl Trial {
 
     /// The late node stays down for a while.
     fn restore_all_but(&mut self, late: NodeId) {
+        self.put_back_all_but(late, Stop::Restore);
+    }
+
+    fn put_back_all_but(&mut self, late: NodeId, stop: Stop) {
         self.world.act(Action::Stop(late, Stop::PowerLoss));
         let others = || (0..NODES).map(node_id).filter(|&node| node != late);
-        others().for_each(|node| self.world.act(Action::Stop(node, Stop::Restore)));
+        others().for_each(|node| self.world.act(Action::Stop(node, stop)));
         self.run(1_000);
         self.world.history.seals.clear();
         others().for_each(|node| self.world.start(node));
@@ -409,6 +422,16 @@ impl Trial {
         let lost = row.into_iter().flat_map(|row| &row.lost).map(|it| (it.from, it.until));
         let spans = doubts.map(|it| (it.from, it.until)).chain(lost);
         spans.map(|(from, until)| LostSpan { from, until }).collect()
+    }
+
+    /// The owner has a gap, and admits none before the `fork`. A doubt begins a few seconds before `--backup`.
+    #[track_caller]
+    fn assert_whole_before(&self, fork: Time) {
+        let row = self.world.history.latest_seal().unwrap().row(self.owner).unwrap();
+        let (spans, backup) = (self.admitted_spans(self.owner), self.world.history.first_backup);
+        let earliest = backup.unwrap().minus_ms(BACKUP_MARGIN_MS);
+        assert!(row.lost.iter().all(|it| it.from >= fork), "{:?}", row.lost);
+        assert!(!spans.is_empty() && spans.iter().all(|it| it.from >= earliest), "{spans:?}");
     }
 
     #[track_caller]

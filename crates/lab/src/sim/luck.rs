@@ -22,7 +22,7 @@ impl Luck {
                 action,
                 Action::Stop(_, Stop::Wipe | Stop::Restore)
                     | Action::FlipBit(_)
-                    | Action::RestoreQuorum
+                    | Action::RestoreQuorum(_)
             )
         });
         Self(kind.filter(|&kind| kind != Kind::HideWithdrawal || !loses_data))

@@ -72,7 +72,7 @@ pub(super) enum Action {
     /// Restarts a correct node with a new key, which also lets it back in.
     Rotate(NodeId),
     /// A quorum of notaries starts again on its backups.
-    RestoreQuorum,
+    RestoreQuorum(Stop),
     /// An operator runs `inquest recover`, if enough notaries answer.
     Recover,
 }
@@ -86,6 +86,8 @@ pub(super) enum Stop {
     Wipe,
     /// The disk goes back to its backup.
     Restore,
+    /// The same, and the operator runs `inquest restore`.
+    MarkedRestore,
     /// A byte is flipped in the last block of the node's own log.
     DamageLastBlock,
 }

@@ -50,19 +50,18 @@ impl World {
         }
     }
 
-    /// With the default flags, unless the command asks for more.
+    /// The operator names the disks that have no mark, and the time of their backup. If there are none, the
+    /// operator accepts that the nodes which still wait have lost the ends of their logs.
     pub fn recover_from_restores(&mut self) {
-        let restored = self.history.restored.clone();
-        let duties = self.cluster.rosters().duties();
-        let has_quorum =
-            restored.iter().filter(|&&it| duties.is_notary(it)).count() >= duties.quorum();
-        let orders = Orders { restored, ..Orders::default() };
-        let plan = self.recover(&orders).or_else(|error| match error {
-            PlanError::UnnamedOutage(_) if !has_quorum => {
-                self.recover(&Orders { backup: Some(self.now), ..orders })
-            }
-            other => Err(other),
-        });
+        let restored = self.history.unmarked.clone();
+        let orders = if restored.is_empty() {
+            let waiting = self.history.restored.iter().filter(|&&it| !self.is_recording(it));
+            let restored = waiting.copied().collect();
+            Orders { restored, accepts_lost_ends: true, ..Orders::default() }
+        } else {
+            Orders { restored, backup: self.history.first_backup, ..Orders::default() }
+        };
+        let plan = self.recover(&orders);
         tracing::debug!("the doubts of a recovery: {:?}", plan.map(|plan| plan.doubts));
     }
 
@@ -99,6 +98,7 @@ impl World {
             }
         }
         self.history.restored.clear();
+        self.history.unmarked.clear();
     }
 
     pub fn survey(&self, told: impl Fn(NodeId, &mut Inventory)) -> Survey {
@@ -111,7 +111,7 @@ impl World {
             let clock = survey::clock(status.phase, status.time, wall, host.cluster.rosters());
             let mut inventory =
                 survey::inventory(shelf, host.cluster.rosters(), sealing, latest, clock);
-            survey::note_status(&mut inventory, host.me, status);
+            inventory.sealing.lacks_sealed_log = status.lacks_sealed_log;
             told(host.me, &mut inventory);
             survey.add(host.me, inventory);
         }
@@ -129,6 +129,11 @@ impl World {
             }
         }
         survey
+    }
+
+    #[cfg(test)]
+    pub fn answers(&self, node: NodeId) -> bool {
+        self.answering(node).is_some()
     }
 
     fn answering(&self, node: NodeId) -> Option<(&Host, &Process)> {

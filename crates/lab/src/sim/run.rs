@@ -211,7 +211,8 @@ impl Run {
         if about_windows {
             self.ask_about_windows_early();
         }
-        let has_rollback = plan.timeline.iter().any(|(_, it)| matches!(it, Action::RestoreQuorum));
+        let has_rollback =
+            plan.timeline.iter().any(|(_, it)| matches!(it, Action::RestoreQuorum(_)));
         let (world, Some(seal)) = (&self.world, self.seal().filter(|_| has_rollback)) else {
             return;
         };

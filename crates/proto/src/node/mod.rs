@@ -29,6 +29,7 @@ use crate::copies::{Audits, Witness};
 use crate::{Conduct, Input, Machine, Now, Output, Role, Tuning};
 pub use boot::Boot;
 use notary::NotaryMachine;
+pub use notary::mark_restored;
 use owner::Owner;
 
 /// How long a machine waits after its disk has failed, before it starts over.
@@ -73,8 +74,8 @@ impl Node {
             Audits::new(cluster.clone(), me, shelf.clone(), data.clone(), tuning.replay_bytes);
         let notary = NotaryMachine::new(
             credentials(),
-            data.subfolder("notary")?,
-            abandoned::Abandoned::new(shelf.log(me)?, data.subfolder("notary")?),
+            data.subfolder(notary::FOLDER)?,
+            abandoned::Abandoned::new(shelf.log(me)?, data.subfolder(notary::FOLDER)?),
             tuning.aside,
             boot,
             tuning.listen_ms,

@@ -16,6 +16,7 @@ use super::{Credentials, RETRY_MS};
 use crate::copies::{AuditMessage, CopyMessage, DRAW_EVERY};
 use crate::{Aside, Input, Machine, Message, Now, Output};
 
+pub(super) const FOLDER: &str = "notary";
 const BASE_FILE: &str = "base";
 const JOURNAL_FILE: &str = "votes";
 /// A notary without a seal says this soon, and then this often, for whom it waits.
@@ -67,6 +68,13 @@ struct Writing {
     done: Receiver<io::Result<Files>>,
     since: Time,
     next_poll: Time,
+}
+
+/// Notes in the `data` folder of a stopped node that it has been put back from a backup.
+pub fn mark_restored(data: &Folder) -> io::Result<()> {
+    let (_, mut journal) = load(&data.subfolder(FOLDER)?)?;
+    journal.append(&Saved::restore_mark());
+    journal.sync()
 }
 
 impl NotaryMachine {
@@ -182,13 +190,10 @@ impl NotaryMachine {
     }
 
     fn start(&mut self, now: Now) -> io::Result<Running> {
-        let base = self.folder.load(BASE_FILE)?;
-        let mut journal = Journal::open(&self.folder, JOURNAL_FILE)?;
-        let appended = journal.replay(journal_base(base.as_deref().unwrap_or_default()))?;
+        let (saved, mut journal) = load(&self.folder)?;
         journal.sync()?;
         let rosters = self.credentials.cluster.rosters().clone();
-        let mut notary =
-            Notary::new(self.credentials.fresh_signer(), rosters, Saved { base, appended }, now);
+        let mut notary = Notary::new(self.credentials.fresh_signer(), rosters, saved, now);
         notary.listen_until(now.steady.plus_ms(self.listen_ms));
         let anchor = Anchor::load(&self.folder)?;
         if let Some(clock) = self.anchor.or(anchor).and_then(|it| it.read(self.boot, now.steady)) {
@@ -286,6 +291,13 @@ impl Machine for NotaryMachine {
 /// A notary meets a head in a report and in the proposal, and a vote in a decision and in the seal.
 fn remembering(cluster: &Cluster) -> Arc<Cluster> {
     Arc::new(cluster.clone().remembering())
+}
+
+fn load(folder: &Folder) -> io::Result<(Saved, Journal)> {
+    let base = folder.load(BASE_FILE)?;
+    let mut journal = Journal::open(folder, JOURNAL_FILE)?;
+    let appended = journal.replay(journal_base(base.as_deref().unwrap_or_default()))?;
+    Ok((Saved { base, appended }, journal))
 }
 
 fn journal_base(base: &[u8]) -> Hash {

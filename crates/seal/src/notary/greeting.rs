@@ -84,7 +84,7 @@ impl Notary {
 
     pub(super) fn on_hello(&mut self, from: NodeId, nonce: u64, theirs: (u64, Option<u32>)) {
         // It asks nothing in return either, or two that listen would go on asking each other.
-        if self.listening.is_some() && self.is_seated() {
+        if self.listening.is_some() && self.is_seated() || self.is_barred() {
             return;
         }
         let height = &self.height;
@@ -155,9 +155,10 @@ impl Notary {
 
     /// Whether no earlier run of this notary can have voted in this round.
     pub(super) fn may_vote(&mut self) -> bool {
-        let height = &self.height;
-        self.waking
-            .take_if(|waking| waking.clears(&height.committee, height.number, height.round.number));
+        let (height, is_barred) = (&self.height, self.is_barred());
+        self.waking.take_if(|waking| {
+            !is_barred && waking.clears(&height.committee, height.number, height.round.number)
+        });
         self.waking.is_none()
     }
 

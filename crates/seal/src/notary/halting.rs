@@ -37,7 +37,7 @@ pub(super) struct Halting {
 
 impl Notary {
     pub fn halt(&self) -> Option<Halt> {
-        self.rollback().or_else(|| self.missing_table())
+        self.rollback().or_else(|| self.lasting_obstacle())
     }
 
     pub(super) fn rollback(&self) -> Option<Halt> {

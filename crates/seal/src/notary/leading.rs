@@ -66,6 +66,11 @@ impl Notary {
         let (header, prevotes) = match &self.height.lock {
             Some(lock) => (lock.header.clone(), Some(lock.votes.clone())),
             None => match self.compose() {
+                Some(header) if self.falls_short(&header) => {
+                    let again = now.plus_ms(self.height.intervals.gather_ms());
+                    self.height.round.propose_at = Some(again);
+                    return;
+                }
                 Some(header) => (header, None),
                 None => return self.give_up(),
             },
@@ -158,7 +163,10 @@ impl Notary {
         let changes = self.offers.changes(&self.tip, lot_proof, self.admissions.all());
         let encoded = Bytes::from(changes.encode());
         let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time)?);
-        let header = self.header_for(&draft, (hash, &changes), time, version, round)?;
+        let mut header = self.header_for(&draft, (hash, &changes), time, version, round)?;
+        if self.falls_short(&header) {
+            header = self.passing_overdue(&header, &draft)?;
+        }
         self.height.round.changes = Some((hash, encoded));
         self.height.checked = Some((header.hash(), draft));
         Some(header)

@@ -180,7 +180,10 @@ impl Notary {
         let forward = time > self.tip.header().time && version >= self.height.roster_version;
         let Some(draft) = self.tip.draft(changes, time).filter(|_| forward) else { return false };
         let expected = self.header_for(&draft, (header.changes, changes), time, version, round);
-        let valid = expected.as_ref() == Some(header) && changes.are_signed(&self.rosters);
+        let fits = |it: Header| {
+            it == *header || self.passing_overdue(&it, &draft).as_ref() == Some(header)
+        };
+        let valid = expected.is_some_and(fits) && changes.are_signed(&self.rosters);
         if valid {
             self.height.checked = Some((hash, draft));
         }
@@ -206,7 +209,9 @@ impl Notary {
                 || self.reports.left_out_of(&draft.table, &self.tip, told_by)
                 || self.admissions.left_out_of(&draft.table, &self.tip, told_twice_by)
         };
-        self.height.checked.as_ref().is_some_and(is_amiss) || self.objects_to_handover(header)
+        self.height.checked.as_ref().is_some_and(is_amiss)
+            || self.objects_to_handover(header)
+            || self.falls_short(header)
     }
 
     fn cast(&mut self, casts: Vec<Cast>) {

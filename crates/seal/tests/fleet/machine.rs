@@ -334,6 +334,10 @@ impl Machine {
                 ReporterOutput::Sealed { header, row } => {
                     self.sealed_version = header.next_roster_version;
                     row.iter().for_each(|row| self.rebase(row));
+                    let incarnation = process.signer.incarnation;
+                    if row.is_some_and(|row| row.head.incarnation == incarnation) {
+                        process.notary.note_incarnation(incarnation);
+                    }
                 }
                 ReporterOutput::Seal(certified) => self.fetched = Some(certified.height()),
             }

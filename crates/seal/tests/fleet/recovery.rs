@@ -1,8 +1,8 @@
 //! `inquest recover`. A machine's log outlasts its notary's disk, and its witnesses have all of it.
 
 use inquest_roster::NodeId;
-use inquest_seal::Message;
 use inquest_seal::recovery::{Inventory, Orders, Plan, Survey, plan};
+use inquest_seal::{Mark, Message};
 
 use super::Fleet;
 
@@ -42,20 +42,42 @@ impl Fleet {
     /// Every machine gets the roster.
     pub fn sign_era(&mut self, orders: &Orders) -> Plan {
         let plan = plan(&self.survey(), orders).unwrap();
+        self.sign_plan(&plan);
+        plan
+    }
+
+    /// The era reaches the machines only after `meanwhile`.
+    pub fn recover_slowly(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Plan {
+        let plan = plan(&self.survey(), &Orders::default()).unwrap();
+        meanwhile(self);
+        self.sign_plan(&plan);
+        self.give_table(&plan);
+        plan
+    }
+
+    fn sign_plan(&mut self, plan: &Plan) {
         let Plan { era, doubts, notes, .. } = plan.clone();
         self.rosters =
             self.rosters.extended_recovering(&super::root(), Some(era), doubts, notes).unwrap();
         super::changes::spread(self, 1.0);
+    }
+
+    fn begin_era(&mut self, orders: &Orders) -> Plan {
+        let plan = self.sign_era(orders);
+        self.give_table(&plan);
         plan
     }
 
-    /// Only one notary is given the table.
-    fn begin_era(&mut self, orders: &Orders) -> Plan {
-        let (plan, notaries) = (self.sign_era(orders), self.notaries());
+    /// Of the notaries with sound disks, only one is given it.
+    fn give_table(&mut self, plan: &Plan) {
+        let notaries = self.notaries();
         let correct = self.machines.iter().filter(|it| it.is_up() && it.lie.is_none());
-        let notary = correct.map(|it| it.node).rfind(|it| notaries.contains(it)).unwrap();
-        self.send(notary, &[notary], &Message::Latest(plan.ledger.clone()));
-        plan
+        let (marked, sound): (Vec<_>, Vec<_>) = correct
+            .filter(|it| notaries.contains(&it.node))
+            .partition(|it| it.sealing().mark.is_some_and(Mark::bars_votes));
+        for notary in Vec::from_iter(marked.iter().chain(sound.last()).map(|it| it.node)) {
+            self.send(notary, &[notary], &Message::Latest(plan.ledger.clone()));
+        }
     }
 
     fn survey(&self) -> Survey {

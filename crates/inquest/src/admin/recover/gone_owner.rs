@@ -2,7 +2,7 @@
 //!
 //! It can admit nothing, so its keepers say what is lost, and an era puts that in its row.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use inquest_check::seal::SealedLoss;
 use inquest_net::{Dir, Request, Response};
 use inquest_roster::{Format, NodeId, Time};
@@ -37,7 +37,7 @@ pub async fn accept_for_gone_owner(
     ensure!(
         keepers.is_empty() || gives_up_all,
         "{keepers} have sound blocks of {name} that only the lost ones could prove. If its end is lost, \
-         `inquest recover --restored {keepers} --trust-tail {name}` keeps them. To give them up, add --whole-log"
+         `inquest recover --restored --trust-tail {name}` keeps them. To give them up, add --whole-log"
     );
     let (restored, losses) = (Some(Vec::new()), [(node, losses)].into());
     let recover = Recover { restored, losses, yes: true, ..Recover::default() };
@@ -46,12 +46,6 @@ pub async fn accept_for_gone_owner(
         proposal.doubts_only(node),
         "other logs may lack writes too; run `inquest recover` first, and then this command again"
     );
-    if let Some(time) = proposal.plan.last_outage {
-        bail!(
-            "the notaries were down together after {time}. First run `inquest recover --restored` with the \
-             nodes that were restored, or with no name if none was"
-        );
-    }
     if !proposal.plan.branches.is_empty() && survey.rosters.format() < Format::Fourth {
         exit::complain(
             "to keep a part readable, this moves the roster to format 4, which release 0.4.0 cannot read\n",

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use inquest_query::screen::printable;
-use inquest_roster::{Doubt, NodeId};
+use inquest_roster::{Doubt, Time};
 use inquest_seal::recovery::Plan;
 use serde::Serialize;
 
 use super::tail::Tail;
+use crate::admin::inventory::Inventories;
 use crate::admin::survey::Survey;
 
 /// How many doubts, and how many inputs of a tail, the text lists.
@@ -24,17 +25,6 @@ const IF_BRANCHES_ARE_KEPT: &str = concat!(
     "        gateway and client needs release 0.5.0 or later to read.\n",
 );
 
-const IF_THEY_SURVIVED: &str = concat!(
-    "        If you know when sealing ended, give that time as `--stopped`. If the fleet was only\n",
-    "        stopped to take the backup, give a time at which it ran again as `--backup`.\n",
-);
-
-/// No disk tells a restore from a power cut.
-const IF_RESTORED_EARLIER: &str = concat!(
-    "        Most notaries have been down together more than once, and each time may have been the\n",
-    "        restore. To keep the earlier ones out of doubt, give the backup's time as `--backup`.\n",
-);
-
 #[derive(Serialize)]
 pub struct Report {
     /// The active nodes that did not answer.
@@ -42,12 +32,14 @@ pub struct Report {
     last_seal: Option<String>,
     #[serde(skip)]
     may_end_later: bool,
+    /// The nodes whose disks say that they are empty or restored.
+    marked: Vec<String>,
+    /// Those in `--restored` that have no mark.
+    unmarked: Vec<String>,
+    /// From when every log is in doubt, if a second history may have been sealed.
+    all_in_doubt_from: Option<String>,
     #[serde(skip)]
-    may_begin_later: bool,
-    /// The nodes that `--restored` lacks, and whose disks do not show that they have survived.
-    unnamed: Vec<String>,
-    /// Those that were down during the restore, and whose disks may be later backups.
-    restarted: Vec<String>,
+    lacks_backup_time: bool,
     era: String,
     /// Where the doubts end, if the nodes' clocks are behind.
     doubted_until: Option<String>,
@@ -71,7 +63,7 @@ struct NamedDoubt {
 }
 
 impl Report {
-    pub fn of(plan: &Plan, tails: Vec<Tail>, survey: &Survey, answered: &BTreeSet<NodeId>) -> Self {
+    pub fn of(plan: &Plan, tails: Vec<Tail>, survey: &Survey, found: &Inventories) -> Self {
         let (roster, earlier) = (survey.rosters.latest(), survey.rosters.doubts());
         let is_new = |it: &&Doubt| {
             !earlier
@@ -86,14 +78,15 @@ impl Report {
             until: it.until.to_string(),
         };
         let (trusted, untrusted) = tails.into_iter().partition(|it| it.is_trusted);
-        let silent = roster.active().filter(|it| !answered.contains(it));
+        let silent = roster.active().filter(|it| !found.answered.contains(it));
         Self {
             silent: silent.map(|node| roster.name(node)).collect(),
             last_seal: plan.last_seal.map(|time| time.to_string()),
             may_end_later: plan.may_end_later,
-            may_begin_later: plan.may_begin_later,
-            unnamed: plan.unnamed.iter().map(|&node| roster.name(node)).collect(),
-            restarted: plan.maybe_later.iter().map(|&node| roster.name(node)).collect(),
+            marked: found.marked.iter().map(|&node| roster.name(node)).collect(),
+            unmarked: plan.unmarked.iter().map(|&node| roster.name(node)).collect(),
+            all_in_doubt_from: plan.forked_since.map(|time| time.to_string()),
+            lacks_backup_time: plan.forked_since == Some(Time(0)),
             era: plan.era.time.to_string(),
             doubted_until: plan.doubted_until.map(|time| time.to_string()),
             whole: plan.logs.len().saturating_sub(doubted.len()),
@@ -103,6 +96,39 @@ impl Report {
             untrusted,
             trusted,
         }
+    }
+
+    fn write_cost(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(from) = &self.all_in_doubt_from else {
+            return match BTreeSet::from_iter(self.doubts.iter().map(|it| &it.node)).len() {
+                0 => writeln!(f, "COST    no log gets a new gap"),
+                doubted => writeln!(
+                    f,
+                    "COST    {doubted} of {} logs get a permanent gap, where they may lack writes",
+                    doubted + self.whole
+                ),
+            };
+        };
+        let from = if self.lacks_backup_time { "its start" } else { from };
+        writeln!(
+            f,
+            "COST    every log gets a permanent gap, from {from} until now. Answers about that"
+        )?;
+        writeln!(f, "        time still show the data, but are partial for good.")?;
+        match self.unmarked.join(", ").as_str() {
+            "" => writeln!(f, "        Notaries have gone back without `inquest restore`.")?,
+            names => writeln!(
+                f,
+                "        These are not known to be marked by `inquest restore`: {names}."
+            )?,
+        }
+        if self.lacks_backup_time {
+            writeln!(
+                f,
+                "        To keep earlier times whole, give the oldest backup's time as `--backup`."
+            )?;
+        }
+        Ok(())
     }
 
     /// Whether it doubts no log from an earlier time than `other` does, cuts no other log, and takes no other tail.
@@ -119,13 +145,17 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_cost(f)?;
+        if !self.marked.is_empty() {
+            writeln!(f, "MARKED  {}", self.marked.join(", "))?;
+        }
         if !self.silent.is_empty() {
             writeln!(f, "SILENT  {}; start any whose disk has survived", self.silent.join(", "))?;
         }
         match &self.last_seal {
             Some(time) => {
                 writeln!(f, "SEALED  until {time}, as far as these nodes have seen")?;
-                if self.may_end_later {
+                if self.may_end_later && !self.doubts.is_empty() {
                     f.write_str(IF_SEALING_WENT_ON)?;
                 }
             }
@@ -147,24 +177,6 @@ impl fmt::Display for Report {
             writeln!(f, "DOUBT   {node} may lack writes from {from} to {until}")?;
         }
         write_rest(f, self.doubts.len())?;
-        if self.may_begin_later && !self.doubts.is_empty() {
-            f.write_str(IF_RESTORED_EARLIER)?;
-        }
-        if !self.unnamed.is_empty() {
-            let names = self.unnamed.join(", ");
-            writeln!(
-                f,
-                "UNNAMED {names}: not in `--restored`, but no newer than the restored disks"
-            )?;
-        }
-        if !self.restarted.is_empty() {
-            let names = self.restarted.join(", ");
-            writeln!(
-                f,
-                "UNNAMED {names}: down during the restore, so those disks may be later backups"
-            )?;
-            f.write_str(IF_THEY_SURVIVED)?;
-        }
         if !self.branches.is_empty() {
             let names = Vec::from_iter(self.branches.iter().cloned()).join(", ");
             writeln!(f, "BRANCH  {names}: a surviving disk has a branch of the lost history")?;

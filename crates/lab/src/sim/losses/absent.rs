@@ -35,7 +35,7 @@ fn writes_that_were_lost_while_clocks_were_behind_stay_a_gap_as_their_node_retur
 /// The node that keeps its disk `is_notary` or not, and starts once the owner has stopped. Also gives a
 /// time at which the lost writes stood.
 fn restore_with_clocks_behind(seed: u64, ahead_ms: u64, is_notary: bool) -> (Trial, Time) {
-    let mut trial = Trial::of_plain_node(seed).undeclared();
+    let mut trial = Trial::of_plain_node(seed).undeclared().with_backup_time();
     let (owner, prover) = (trial.owner, trial.unconcerned_node(is_notary));
     trial.run(10_000);
     let earlier = trial.world.now.minus_ms(8_000);
@@ -113,7 +113,7 @@ fn notaries_on_a_backup_of_the_last_seconds_admit_no_loss() {
     trial.run(10_000);
     trial.back_up_all();
     trial.run(2_000);
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     trial.recover();
     trial.run(10_000);
     trial.assert_no_gaps();
@@ -133,7 +133,7 @@ fn a_node_whose_log_is_whole_admits_no_loss_if_it_returns_late() {
     trial.confirm_writes();
     trial.run(8_000);
     trial.world.act(Action::Stop(owner, Stop::Kill));
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     trial.start_all_but_the_owner();
     trial.recover();
     trial.run(10_000);
@@ -161,7 +161,7 @@ fn a_log_that_is_whole_has_no_such_gap() {
         }
         trial.world.act(Action::StepEveryClock(step_ms));
         trial.world.act(Action::Stop(late.unwrap(), Stop::Kill));
-        trial.stop_notaries(Stop::Restore);
+        trial.stop_notaries(Stop::MarkedRestore);
         trial.notaries().into_iter().for_each(|notary| trial.world.start(notary));
         trial.run(8_000);
         trial.start_all_but_the_owner();

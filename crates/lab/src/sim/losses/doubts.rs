@@ -1,6 +1,6 @@
 //! More restarts, a forgotten name or a wrong clock may widen a gap, and never hide one.
 
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_seal::recovery::{Orders, PlanError};
 use itertools::iproduct;
 
@@ -9,6 +9,11 @@ use super::{Action, Stop, Trial};
 #[test]
 fn a_restore_of_every_disk_is_a_gap_whatever_else_goes_wrong() {
     suffer_slips(Stop::Restore, 0);
+}
+
+#[test]
+fn a_marked_restore_of_every_disk_is_a_gap_whatever_else_goes_wrong() {
+    suffer_slips(Stop::MarkedRestore, 0);
 }
 
 #[test]
@@ -121,40 +126,47 @@ fn an_era_that_overlooked_the_restore_hides_no_forgotten_node() {
 }
 
 #[test]
-fn a_recovery_for_one_replaced_disk_is_refused() {
+fn a_recovery_for_one_replaced_disk_is_refused_or_costs_nothing() {
     let mut trial = Trial::of_plain_node(7);
     trial.stop_all();
     trial.recover();
-    trial.restart_owner(Stop::Wipe);
+    trial.back_up_all();
+    trial.restart_owner(Stop::Restore);
     trial.run(5_000);
     assert_eq!(trial.world.recover(&trial.orders()).unwrap_err(), PlanError::TooFewNames);
+    trial.restart_owner(Stop::Wipe);
+    trial.run(5_000);
+    assert_eq!(trial.world.recover(&trial.orders()).unwrap().doubts, []);
 }
 
 #[test]
-fn a_lost_end_is_accepted_after_a_cold_start_and_leaves_open_whether_that_was_a_restore() {
+fn a_lost_end_is_accepted_after_a_cold_start_and_doubts_no_other_log() {
     let mut trial = Trial::of_plain_node(7);
     trial.seal_a_second_history(Stop::Kill, &[]);
-    let orders = trial.lose_the_end();
-    assert!(matches!(trial.world.recover(&orders), Err(PlanError::UnnamedOutage(_))));
-    trial.recover_by(&Orders { accepts_lost_ends: true, ..orders });
-
-    let orders = trial.lose_the_end();
-    assert!(matches!(trial.world.recover(&orders), Err(PlanError::UnnamedOutage(_))));
-    trial.recover_by(&Orders { backup: Some(trial.world.now), ..orders });
-    assert!(trial.world.is_recording(trial.owner));
+    for down in trial.strangers().into_iter().take(2) {
+        trial.world.act(Action::Stop(down, Stop::Kill));
+        let orders = trial.lose_the_end();
+        assert_eq!(trial.world.recover(&orders).unwrap_err(), PlanError::TooFewNames);
+        trial.recover_by(&Orders { accepts_lost_ends: true, ..orders });
+        assert!(trial.world.is_recording(trial.owner));
+    }
     assert!(trial.world.cluster.rosters().doubts().iter().all(|it| it.node == trial.owner));
 }
 
 #[test]
-fn no_lost_end_is_accepted_while_the_only_disk_that_shows_a_restore_is_away() {
+fn a_disk_that_was_away_while_a_lost_end_was_accepted_still_shows_an_unmarked_restore() {
     let mut trial = Trial::of_plain_node(7);
     let late = trial.strangers()[0];
     trial.back_up_all();
     trial.run(5_000);
+    trial.confirm_writes();
     trial.world.act(Action::Stop(late, Stop::Kill));
     trial.seal_a_second_history(Stop::Restore, &[late]);
     let orders = Orders { accepts_lost_ends: true, ..trial.lose_the_end() };
-    assert!(matches!(trial.world.recover(&orders), Err(PlanError::UncheckedOutage(_))));
+    trial.recover_by(&orders);
+    trial.wait(|world| world.needs_recovery());
+    trial.recover_by(&Orders::default());
+    trial.assert_losses_are_gaps(false);
 }
 
 #[test]
@@ -164,14 +176,14 @@ fn nodes_that_ran_through_a_restore_get_no_gap_from_an_earlier_cold_start() {
     trial.recover();
     trial.back_up_all();
     trial.run(10_000);
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     trial.recover();
     assert!(trial.world.cluster.rosters().era().is_some());
     assert!(trial.strangers().iter().all(|&node| trial.admitted_spans(node).is_empty()));
 }
 
 #[test]
-fn survivors_get_no_gap_beside_a_node_that_is_not_named() {
+fn survivors_of_a_marked_restore_get_no_gap_although_they_were_down_and_nobody_is_named() {
     let mut trial = Trial::of_plain_node(7);
     let kept = trial.strangers();
     trial.stop_all();
@@ -180,17 +192,28 @@ fn survivors_get_no_gap_beside_a_node_that_is_not_named() {
     trial.run(5_000);
     trial.confirm_writes();
     trial.stop_all();
-    trial.seal_a_second_history(Stop::Restore, &kept);
+    trial.seal_a_second_history(Stop::MarkedRestore, &kept);
+    assert!(trial.world.needs_recovery());
     trial.world.heal();
-    trial.wait(|world| world.needs_recovery());
-    let mut orders = trial.orders();
-    orders.restored.remove(&trial.owner);
-    let stopped = trial.world.history.confirmed.last().unwrap().1;
-    let plan = trial.world.recover(&orders).unwrap();
-    assert_eq!(plan.unnamed, [trial.owner]);
-    let mut doubts = plan.doubts.iter().filter(|it| kept.contains(&it.node));
-    assert!(doubts.all(|it| it.from.plus_ms(2_000) >= stopped), "{:?}", plan.doubts);
+    trial.run(1_000);
+    trial.recover_by(&Orders::default());
     trial.recover();
+    assert!(kept.iter().all(|&node| trial.admitted_spans(node).is_empty()));
+    trial.assert_losses_are_gaps(false);
+}
+
+#[test]
+fn the_names_of_marked_nodes_cost_nothing_even_if_the_command_is_run_again() {
+    let mut trial = Trial::of_plain_node(7);
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.seal_a_second_history(Stop::MarkedRestore, &[]);
+    let orders = trial.orders();
+    trial.recover_by(&orders);
+    let doubts = trial.world.cluster.rosters().doubts().to_vec();
+    assert!(doubts.iter().all(|it| it.from > Time(0)));
+    trial.recover_by(&orders);
+    assert_eq!(trial.world.cluster.rosters().doubts(), doubts);
     trial.assert_losses_are_gaps(false);
 }
 
@@ -212,21 +235,20 @@ fn a_log_that_began_anew_is_in_doubt_whether_its_node_restarts_or_is_down() {
 }
 
 #[test]
-fn times_that_rule_out_the_only_restore_are_refused() {
-    let mut trial = Trial::of_plain_node(7);
-    trial.back_up_all();
-    trial.confirm_writes();
-    trial.seal_a_second_history(Stop::Restore, &[]);
-    let now = trial.world.now;
-    for time in [now.minus_ms(3_600_000), now.plus_ms(3_600_000)] {
-        let orders = Orders { backup: Some(time), restarted: Some(time), ..trial.orders() };
-        assert!(matches!(trial.world.recover(&orders), Err(PlanError::NoOutage(_))));
+fn times_that_rule_out_the_only_restore_hide_no_loss() {
+    for (backup_ms, stopped_ms) in [(-3_600_000, 0), (3_600_000, 0), (-60_000, -3_600_000)] {
+        let mut trial = Trial::of_plain_node(7);
+        trial.back_up_all();
+        trial.confirm_writes();
+        trial.seal_a_second_history(Stop::Restore, &[]);
+        let at = |ms| Some(Time(trial.world.now.0.saturating_add_signed(ms)));
+        trial.recover_by(&Orders {
+            backup: at(backup_ms),
+            stopped: at(stopped_ms),
+            ..trial.orders()
+        });
+        trial.assert_losses_are_gaps(false);
     }
-    let orders = Orders { stopped: Some(now.minus_ms(3_600_000)), ..trial.orders() };
-    let with_backup = Orders { backup: Some(now.minus_ms(30_000)), ..orders.clone() };
-    assert!(matches!(trial.world.recover(&with_backup), Err(PlanError::SealedLater(_))));
-    trial.recover_by(&orders);
-    trial.assert_losses_are_gaps(false);
 }
 
 #[test]
@@ -257,7 +279,7 @@ fn nodes_that_never_stopped_get_no_gap_from_a_backup_of_the_first_seconds() {
     trial.run(1_200);
     trial.back_up_all();
     trial.run(5_000);
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     trial.recover();
     assert!(trial.world.cluster.rosters().era().is_some());
     assert!(kept.iter().all(|&node| trial.admitted_spans(node).is_empty()));

@@ -180,7 +180,7 @@ fn a_left_branch_is_not_read_for_the_time_before_it_began() {
 
 #[test]
 fn an_owners_newer_disk_that_is_put_back_leaves_the_earlier_past_whole() {
-    let mut trial = Trial::of_plain_node(1);
+    let mut trial = Trial::of_plain_node(1).with_backup_time();
     trial.confirm_writes();
     let (written, owner) = (trial.world.history.confirmed.last().unwrap().1, trial.owner);
     trial.run(6_000);

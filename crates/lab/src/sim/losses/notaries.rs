@@ -21,9 +21,9 @@ fn a_backup_that_is_older_than_retention_costs_a_running_node_nothing() {
     trial.confirm_writes();
     let witnesses = trial.witnesses().into_iter().filter(|node| !trial.notaries().contains(node));
     for witness in witnesses.collect::<Vec<_>>() {
-        trial.world.act(Action::Stop(witness, Stop::Restore));
+        trial.world.act(Action::Stop(witness, Stop::MarkedRestore));
     }
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     trial.recover();
     trial.confirm_writes();
     trial.assert_nothing_is_lost();
@@ -40,7 +40,7 @@ fn a_backup_that_is_older_than_retention_costs_no_write_that_a_late_witness_has(
         trial.confirm_writes();
         let sealed = trial.sealed_until();
         trial.world.host(trial.owner).backup.take_if(|_| is_wiped);
-        trial.restore_all_but(late.unwrap());
+        trial.put_back_all_but(late.unwrap(), Stop::MarkedRestore);
         trial.recover();
         trial.confirm_writes();
         trial.assert_nothing_is_lost();
@@ -82,7 +82,7 @@ fn a_node_that_was_retired_after_the_backup_gets_its_row_back() {
 #[test]
 fn an_excluded_node_gets_back_the_very_row_that_was_sealed_last() {
     for standing in [Standing::Quarantined, Standing::Retired] {
-        for (seed, stop) in [(25, Stop::Restore), (26, Stop::Wipe)] {
+        for (seed, stop) in [(25, Stop::MarkedRestore), (26, Stop::Wipe)] {
             let mut trial = Trial::of_plain_node(seed);
             trial.back_up_all();
             trial.exclude_while_overdue(standing);
@@ -156,7 +156,7 @@ fn the_row_of_a_node_that_was_retired_before_the_backup_stays() {
 fn a_longer_branch_that_was_abandoned_displaces_no_confirmed_write() {
     let mut trial = Trial::with_an_abandoned_branch(22);
     let (spans, sealed) = (trial.admitted_spans(trial.owner), trial.sealed_until());
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     trial.recover();
     trial.assert_nothing_is_lost();
     assert!(spans.iter().all(|span| span.until < sealed));
@@ -190,7 +190,7 @@ fn an_abandoned_branch_displaces_no_write_if_the_dead_owners_witnesses_are_late(
 
 #[test]
 fn a_node_that_only_restarted_after_the_backup_admits_no_loss() {
-    for (seed, stop) in [(19, Stop::Restore), (20, Stop::Wipe)] {
+    for (seed, stop) in [(19, Stop::MarkedRestore), (20, Stop::Wipe)] {
         let mut trial = Trial::of_plain_node(seed);
         trial.declares_the_stop = true;
         let restart = |trial: &mut Trial| {
@@ -300,7 +300,7 @@ impl Trial {
             let shelf = Shelf::open(&host.disk.folder()).unwrap();
             shelf.pages(owner).inspect(|copy| copy.keep_last_row(&[]).unwrap());
         }
-        self.stop_notaries(Stop::Restore);
+        self.stop_notaries(Stop::MarkedRestore);
         self.start_all_but_the_owner();
     }
 

@@ -1,6 +1,7 @@
 //! The operator of a trial, who does what the manual and `inquest status` say.
 
-use inquest_seal::recovery::{LogPlan, Orders};
+use inquest_roster::NodeId;
+use inquest_seal::recovery::{LogPlan, Orders, PlanError};
 
 use super::{RECOVERY_MS, Trial};
 use crate::sim::world::World;
@@ -40,10 +41,15 @@ impl Trial {
         self.stopped = self.world.history.latest_seal().map(|seal| seal.time());
     }
 
+    /// As under release 0.5.0, the operator names marked disks too, as long as their nodes answer.
     pub(super) fn orders(&self) -> Orders {
+        let history = &self.world.history;
+        let is_named = |it: &&NodeId| history.unmarked.contains(it) || self.world.answers(**it);
+        let has_backup = self.declares_the_backup && !history.unmarked.is_empty();
         Orders {
-            restored: self.world.history.restored.clone(),
+            restored: history.restored.iter().filter(is_named).copied().collect(),
             stopped: self.stopped.filter(|_| self.declares_the_stop),
+            backup: history.first_backup.filter(|_| has_backup),
             trusted_tails: self.trusted_tails.clone(),
             ..Orders::default()
         }
@@ -68,7 +74,13 @@ impl Trial {
 
     fn run_recover(&mut self) -> bool {
         let orders = self.orders();
-        let Ok(plan) = self.world.recover(&orders) else { return false };
+        let plan = self.world.recover(&orders).or_else(|error| match error {
+            PlanError::TooFewNames => {
+                self.world.recover(&Orders { restored: Default::default(), ..orders.clone() })
+            }
+            other => Err(other),
+        });
+        let Ok(plan) = plan else { return false };
         let LogPlan { head, keepers, doubts, untrusted, .. } = &plan.logs[self.owner.index()];
         println!(
             "recovered {} nodes at {}: {:?} with {keepers:?}, {doubts:?}, untrusted {:?}",

@@ -124,7 +124,7 @@ fn rebuild(seed: u64, rotated: usize) -> (Trial, NodeId) {
     trial.back_up_all();
     trial.confirm_writes();
     trial.run(5_000);
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     rotate(&mut trial, &notaries[..rotated]);
     (trial, witness.unwrap())
 }

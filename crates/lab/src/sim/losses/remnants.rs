@@ -373,7 +373,7 @@ fn a_true_prefix_is_not_taken_for_an_abandoned_branch() {
     trial.world.act(Action::Stop(trial.owner, Stop::Kill));
     trial.world.nodes().filter(|&it| it != spare).for_each(|it| trial.world.start(it));
     trial.run(46_000);
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     trial.recover();
     assert_eq!(trial.admitted_spans(trial.owner), [].into());
 }

@@ -72,7 +72,7 @@ fn a_witness_that_restarts_after_a_recovery_calls_for_no_other() {
     trial.confirm_writes();
     trial.back_up_all();
     trial.run(5_000);
-    trial.stop_notaries(Stop::Restore);
+    trial.stop_notaries(Stop::MarkedRestore);
     trial.recover();
     let version = trial.world.cluster.roster().version;
     trial.world.act(Action::Stop(trial.plain_witness(), Stop::Kill));
@@ -105,7 +105,7 @@ fn what_a_quarantined_node_never_sealed_is_no_gap_once_it_is_back() {
         if is_witness_late {
             trial.world.act(Action::Stop(witness, Stop::Kill));
         }
-        trial.stop_notaries(Stop::Restore);
+        trial.stop_notaries(Stop::MarkedRestore);
         notaries.iter().for_each(|&it| trial.world.start(it));
         trial.attend(30_000);
         trial.world.amend(|it| it.nodes[owner.index()].standing = Standing::Active);
@@ -130,7 +130,7 @@ fn a_lying_witness_makes_a_gap_only_around_the_blocks_that_were_abandoned() {
 }
 
 fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool) {
-    let mut trial = Trial::of_plain_node(seed).undeclared();
+    let mut trial = Trial::of_plain_node(seed).with_backup_time().undeclared();
     let (owner, witness, before) = (trial.owner, trial.plain_witness(), trial.world.now);
     trial.run(50_000);
     trial.back_up_all();

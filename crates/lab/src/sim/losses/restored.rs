@@ -18,7 +18,7 @@ use crate::sim::world::World;
 #[test]
 fn restored_writes_are_marked_and_the_time_without_them_is_a_gap() {
     for (seed, stop) in [(7, None), (8, Some(Stop::Wipe))] {
-        let mut trial = Trial::new(seed);
+        let mut trial = Trial::new(seed).with_backup_time();
         let owner = trial.owner;
         let before_fork = trial.sealed_until();
         let spare = trial.back_up_before_a_spare();
@@ -34,7 +34,7 @@ fn restored_writes_are_marked_and_the_time_without_them_is_a_gap() {
         let spans = trial.admitted_spans(owner);
         let covers = |span: &LostSpan| span.from < first_write && still_missing <= span.until;
         assert!(spans.iter().any(covers), "{spans:?}");
-        assert!(spans.iter().all(|span| span.from >= before_fork), "{spans:?}");
+        trial.assert_whole_before(before_fork);
         for text in &missing {
             let reasons = trial.reasons_for(text);
             assert!(
@@ -164,7 +164,7 @@ fn a_recovery_goes_on_from_below_a_gap_in_the_only_copy() {
     let (mut trial, spare) = write_before_a_spare_misses_a_block();
     let &(_, written, _) = trial.world.history.confirmed.last().unwrap();
     for node in trial.world.nodes().filter(|&node| node != spare) {
-        trial.world.act(Action::Stop(node, Stop::Restore));
+        trial.world.act(Action::Stop(node, Stop::MarkedRestore));
     }
     trial.world.history.seals.clear();
     trial.recover();
@@ -226,7 +226,10 @@ fn a_node_goes_on_once_a_keeper_that_withholds_its_log_is_quarantined() {
 
     trial.world.amend(|roster| roster.nodes[liar.index()].standing = Standing::Quarantined);
     trial.run(5_000);
-    trial.world.recover(&Orders { restored: [owner].into(), ..Orders::default() }).unwrap();
+    trial
+        .world
+        .recover(&Orders { restored: [owner].into(), accepts_lost_ends: true, ..Orders::default() })
+        .unwrap();
     trial.recover();
     trial.confirm("link(r-5, 7)");
     trial.assert_losses_are_gaps(false);
@@ -334,7 +337,7 @@ fn a_branch_without_its_start_overturns_no_later_write() {
 /// Until a wiped node has its older history again, it cannot tell where a branch left its log.
 #[test]
 fn a_branch_that_is_shown_to_a_wiped_node_makes_no_gap_of_its_earlier_past() {
-    let mut trial = Trial::new(10);
+    let mut trial = Trial::new(10).with_backup_time();
     let (owner, before_fork) = (trial.owner, trial.sealed_until());
     let spare = trial.back_up_before_a_spare();
     trial.confirm_writes();
@@ -355,8 +358,7 @@ fn a_branch_that_is_shown_to_a_wiped_node_makes_no_gap_of_its_earlier_past() {
     trial.serve_only(|_, _, _| true);
     trial.run(60_000);
     trial.assert_nothing_is_lost();
-    let spans = trial.admitted_spans(owner);
-    assert!(!spans.is_empty() && spans.iter().all(|it| it.from >= before_fork), "{spans:?}");
+    trial.assert_whole_before(before_fork);
 }
 
 impl Trial {

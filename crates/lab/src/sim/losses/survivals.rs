@@ -70,7 +70,7 @@ fn a_node_that_restarted_after_the_backup_admits_no_loss_from_before_it() {
     trial.back_up_all();
     trial.restart_owner(Stop::Kill);
     for node in trial.world.nodes().filter(|&node| Some(node) != kept) {
-        trial.world.act(Action::Stop(node, Stop::Restore));
+        trial.world.act(Action::Stop(node, Stop::MarkedRestore));
     }
     trial.recover();
     let spans = trial.admitted_spans(trial.owner);

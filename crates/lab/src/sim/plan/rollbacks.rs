@@ -17,7 +17,8 @@ impl Plan {
         self.timeline.retain_mut(|(_, action)| spare_the_data(action));
         let rng = &mut seeded(seed, "rollback", 0);
         let mut draft = Draft { rng, plan: self, may_lose_data: false };
-        draft.rollback();
+        // One operator in five forgets `inquest restore`.
+        draft.rollback(if seed.is_multiple_of(10) { Stop::Restore } else { Stop::MarkedRestore });
         draft.plan.timeline.sort_by_key(|(time, _)| *time);
         draft.plan
     }
@@ -37,14 +38,14 @@ fn spare_the_data(action: &mut Action) -> bool {
 }
 
 impl Draft<'_> {
-    fn rollback(&mut self) {
+    fn rollback(&mut self, stop: Stop) {
         let nodes = (0..self.plan.topology.names.len()).map(node_id);
         let backup = self.any_time() / 2;
         let restore = backup + self.rng.random_range(500..9_000);
         let recovery = restore + self.rng.random_range(500..9_000);
         nodes.clone().for_each(|node| self.at(backup, Action::Backup(node)));
         self.at(restore, Action::Ask);
-        // Without the others, the quorum seals a second history. They may even miss the recovery.
+        // Without the others, an unmarked quorum seals a second history. They may even miss the recovery.
         if self.rng.random_bool(0.4) {
             let back = restore + self.rng.random_range(500..15_000);
             for node in nodes {
@@ -52,7 +53,7 @@ impl Draft<'_> {
                 self.at(back, Action::Start(node));
             }
         }
-        self.at(restore, Action::RestoreQuorum);
+        self.at(restore, Action::RestoreQuorum(stop));
         self.at(recovery, Action::Recover);
         for _ in 0..self.rng.random_range(0..=3) {
             let (time, node) = (self.rng.random_range(0..recovery + 2_000), self.any_node());

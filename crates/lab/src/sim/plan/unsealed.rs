@@ -16,7 +16,7 @@ const ABSENCES_MS: [u64; 3] = [700, 8_000, 35_000];
 
 impl Stop {
     pub(in crate::sim) fn reboots(self) -> bool {
-        matches!(self, Self::PowerLoss | Self::Wipe | Self::Restore)
+        matches!(self, Self::PowerLoss | Self::Wipe | Self::Restore | Self::MarkedRestore)
     }
 }
 

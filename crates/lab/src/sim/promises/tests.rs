@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use super::no_silent_gaps::is_of_a_sound_log;
 use crate::seeded;
 use crate::sim::cuts::Cuts;
-use crate::sim::plan::{Action, Plan};
+use crate::sim::plan::{Action, Plan, Stop};
 use crate::sim::run::{run_asking_why_not, run_showing};
 use crate::sim::{losses, on_every_core, setup};
 
@@ -40,9 +40,9 @@ fn a_restart_before_the_restore_brings_a_survivor_no_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "(20000000202, 2)")]
-fn known_issue_no_random_restore_leaves_a_sound_log_in_doubt() {
-    assert_no_sound_log_is_doubted(&[20_000_000_202]);
+fn no_marked_restore_leaves_a_sound_log_in_doubt() {
+    let seeds = [202, 470, 484, 2_742, 10_294, 47_000_104, 11_000_001_844, 11_000_001_886];
+    assert_no_sound_log_is_doubted(&seeds.map(|it| 20_000_000_000 + it));
 }
 
 #[test]
@@ -58,7 +58,12 @@ fn assert_no_sound_log_is_doubted(seeds: &[u64]) {
     on_every_core(seeds.len() as u64, |index| {
         let seed = seeds[index as usize];
         let plan = Plan::draw(&mut seeded(seed, "plan", 0), true);
-        let plan = plan.with_absences(seed, None).with_rollback(seed);
+        let mut plan = plan.with_absences(seed, None).with_rollback(seed);
+        for (_, action) in &mut plan.timeline {
+            if let Action::RestoreQuorum(stop) = action {
+                *stop = Stop::MarkedRestore;
+            }
+        }
         let recovery = plan.timeline.iter().position(|(_, it)| matches!(it, Action::Recover));
         let Some(recovery) = recovery else { return };
         let mut world = setup::world(seed, &plan);

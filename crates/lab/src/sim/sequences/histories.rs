@@ -64,8 +64,7 @@ fn known_issue_history_reads_a_left_branch() {
 
 /// No disk has a trace of the second history, so it all looks like one restore.
 #[test]
-#[should_panic(expected = "no loss is silent")]
-fn known_issue_a_history_under_slow_clocks_is_in_doubt_although_a_restore_has_erased_it() {
+fn a_history_under_slow_clocks_is_in_doubt_although_a_restore_has_erased_it() {
     let mut site = Site::new(1, NODES);
     site.run(20_000);
     site.play("retire:4 restore-behind:3");
@@ -76,18 +75,17 @@ fn known_issue_a_history_under_slow_clocks_is_in_doubt_although_a_restore_has_er
     assert_eq!(site.judge(), Ok(()));
 }
 
-/// The twin of the next test. The disks show the same outages, and the operator names the same nodes.
+/// Without marks, its disks would be those of the next test.
 #[test]
-fn a_power_cut_before_the_backup_brings_a_survivor_no_doubt() {
+fn a_power_cut_before_the_backup_of_a_marked_restore_brings_a_survivor_no_doubt() {
     let mut site = Site::new(1, NODES);
-    site.play("restart:2 add:0 backup:0 restore-most:9 recover-forgetting:2");
+    site.play("marks:0 restart:2 add:0 backup:0 restore-most:9 recover-forgetting:2");
     let is_doubted = |node| site.world.cluster.rosters().doubts().iter().any(|it| it.node == node);
     assert!(is_doubted(OWNER) && !is_doubted(NodeId(2)));
 }
 
 #[test]
-#[should_panic(expected = "no loss is silent")]
-fn known_issue_a_forgotten_node_of_a_restore_before_the_backup_is_doubted() {
+fn a_forgotten_node_of_a_restore_before_the_backup_is_doubted() {
     let steps = "1 restore-all:2 add:0 backup:0 restore-most:9 recover-forgetting:2";
     assert_eq!(Sequence::parse(steps).run(), Ok(()));
 }

@@ -4,6 +4,7 @@ use inquest_check::seal::LossKind;
 use inquest_check::{Answer, FaultKind, Question, Scope, Subject, lost_spans};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
+use itertools::Itertools;
 
 use super::Site;
 use super::writes::{Confirmation, Write};
@@ -16,6 +17,8 @@ const NO_SILENT_LOSS: &str = "no loss is silent";
 const LOSS_IS_LISTED: &str = "status lists each loss";
 const GAP_IS_PERMANENT: &str = "a gap that cannot fill says so";
 const WRITE_STAYS: &str = "a write with a copy is answered";
+const ONE_HISTORY: &str = "with marks, no height is sealed twice";
+const SOUND_LOGS_ARE_WHOLE: &str = "with marks, a sound log gets no doubt";
 const DEFAULTS_SUFFICE: &str = "no write needs --trust-tail";
 
 impl Site {
@@ -45,11 +48,26 @@ impl Site {
             let is_fair = fault.kind == FaultKind::LostData && self.harmed.contains(&fault.node);
             demand(is_fair, NOBODY_IS_ACCUSED, || format!("{fault:?}"))?;
         }
+        self.judge_marks()?;
         let complaints = [self.complaints(), history.stalls.clone()].concat();
         demand(complaints.is_empty(), SETTLES, || complaints.join("; "))?;
         let horizon = self.seal().map_or(Time(0), |seal| seal.horizon());
         demand(self.world.now.ms_since(horizon) <= 10_000, SETTLES, || "STALE".into())?;
         (0..self.writes.len()).try_for_each(|index| self.judge_write(index, is_owed))
+    }
+
+    fn judge_marks(&self) -> Result<(), Violation> {
+        if self.has_slipped {
+            return Ok(());
+        }
+        let (forks, rosters) = (&self.world.history.forks, self.world.cluster.rosters());
+        demand(forks.is_empty(), ONE_HISTORY, || format!("{forks:?}"))?;
+        let is_sound = |node| {
+            let mut members = rosters.versions().filter_map(|it| it.member(node));
+            !self.harmed.contains(&node) && !self.unheard.contains(&node) && members.all_equal()
+        };
+        let needless = rosters.doubts().iter().find(|it| is_sound(it.node));
+        demand(needless.is_none(), SOUND_LOGS_ARE_WHOLE, || format!("{needless:?}"))
     }
 
     fn judge_write(
