@@ -27,6 +27,9 @@ export function verdict(graph, select) {
   const tone = liars ? "faulty" : isSure ? "verified" : "unverified";
   const burst = graph.explained;
   const [title, when] = headline(graph);
+  // Only the list of changes says what an input or a receive replaced.
+  const before =
+    graph.root?.before ?? answer.changes.find(({ id }) => id === answer.root)?.before ?? null;
   return el(
     "section",
     { id: "verdict", class: `card ${tone}` },
@@ -34,7 +37,7 @@ export function verdict(graph, select) {
     el("p", "muted", when),
     burst && (burst.changes > 1 || answer.net_change)
       ? states(burst.before, burst.after, true)
-      : graph.root && graph.root.kind !== "absent" && beforeAndAfter(graph.root),
+      : graph.root && graph.root.kind !== "absent" && beforeAndAfter({ ...graph.root, before }),
     facts([
       ["Note", notes(reply.notes)],
       ...commandLines(graph, select, trust(answer)),

@@ -33,7 +33,7 @@ fn a_flip_and_its_return_are_found_by_every_question() {
     let saved = cluster.path("flip.json");
     let flip = cluster.run(&["why", "--event", &changes[0].id, "--save", &saved]).ok();
     says(&flip, "r-3  10.4.0.0/16 is reached via r-1 at cost 2  ->  via r-2 at cost 10\n");
-    says(&flip, "CAUSE   r-1 dropped link(r-0, 1) (by operator: new optics)  (self-reported)");
+    says(&flip, "CAUSE   r-1 dropped link(r-0, 1) (by operator: new optics)  (self-reported)\n");
     assert_eq!(cluster.run(&["show", &saved]).ok().stdout, flip.stdout);
     says(&cluster.run(&["show", &saved, "--unfold", "root"]).ok(), "received the withdrawal of");
     let unfolded = cluster.ask(&["show", &saved, "--unfold", "root", "--depth", "0"]).ok().json();

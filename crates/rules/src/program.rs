@@ -101,6 +101,12 @@ impl Program {
         ours.preferences == theirs.preferences && our_rules.eq(their_rules)
     }
 
+    /// Whether the two have the same rules for each choice.
+    pub fn allows_alike(&self, other: &Self) -> bool {
+        let mut choices = self.tables().iter().filter(|it| it.kind == Kind::Choice);
+        choices.all(|it| self.derives_alike(other, it.id))
+    }
+
     /// Checks that `tuple` is canonical: a whole tuple if `present`, and otherwise a key alone.
     pub fn validate(&self, tuple: &Tuple, present: bool) -> Result<(), Invalid> {
         let table = self.table(tuple.table()).ok_or(Invalid::UnknownTable)?;

@@ -2,12 +2,11 @@
 
 use foldhash::HashSet;
 use inquest_roster::NodeId;
-use inquest_rules::Pattern;
+use inquest_rules::{Cause, Event, Pattern};
 
 use super::gaps::GapReason;
 use super::graph::Graph;
 use crate::queries::{Changes, Finding};
-use crate::view::message_in;
 use crate::{ChangeKind, LogQuery, Scope, Subject, Task};
 
 /// How many of a window's changes `why` lists, and how many `history` does.
@@ -73,12 +72,16 @@ impl<'w> Graph<'w> {
         let late = late
             .and_then(|last| self.since_checker(6, |it| it.late_change(node, pattern, last))?);
         self.root = late.or(changes.lead).and_then(|position| self.record(node, position, None));
-        // A receive must read the same as where it is a cause. Earlier checkers gave it the old belief here.
-        let is_receive = |at| self.step_at(at).is_some_and(|it| message_in(&it.record).is_some());
-        if let Some(root) = self
-            .root
-            .filter(|&at| late.is_none() && (!is_receive(at) || self.cluster.is_drawn_before(5)))
+        // A record must read the same as where it is a cause. Earlier checkers gave it the old value here.
+        let keeps_old = |&at: &usize| match self.step_at(at).and_then(|it| it.record.entry.event())
         {
+            Some(Event { cause: Cause::Receive { .. }, .. }) => self.cluster.is_drawn_before(5),
+            Some(Event { cause: Cause::Input | Cause::Choice { .. }, present: true, .. }) => {
+                self.forward || self.cluster.is_drawn_before(6)
+            }
+            _ => true,
+        };
+        if let Some(root) = self.root.filter(|at| late.is_none() && keeps_old(at)) {
             self.vertices[root].before = change.and_then(|change| change.before.as_ref());
         }
         // Of many keys, the answer speaks of what lies upstream only for the one that it explains.

@@ -4,7 +4,7 @@ mod addresses;
 mod blocks;
 mod crowds;
 mod incidents;
-mod jobs;
+pub mod jobs;
 mod obstacles;
 mod outages;
 mod planted;

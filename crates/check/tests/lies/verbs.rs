@@ -119,8 +119,7 @@ fn a_receive_reads_the_same_as_the_root_and_as_a_cause() {
 }
 
 #[test]
-#[should_panic(expected = "it reads otherwise")]
-fn known_issue_an_input_reads_the_same_as_the_root_and_as_a_cause() {
+fn an_input_reads_the_same_as_the_root_and_as_a_cause() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     stage.put(1, "link(r-0, 5)");
     stage.wait(1);

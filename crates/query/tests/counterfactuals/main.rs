@@ -32,7 +32,7 @@ use crate::sweep::{Sweep, finds, on_all_cores};
 
 #[test]
 fn why_names_the_true_causes_under_any_rules() {
-    judge_fixed_seeds(&[Verb::Why]);
+    assert_seldom_marked(&judge_fixed_seeds(&[Verb::Why]), Verb::Why);
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn why_late_has_the_true_waits_under_any_rules() {
 
 #[test]
 fn effects_has_the_true_effects_under_any_rules() {
-    judge_fixed_seeds(&[Verb::Effects]);
+    assert_seldom_marked(&judge_fixed_seeds(&[Verb::Effects]), Verb::Effects);
 }
 
 #[test]
@@ -74,6 +74,8 @@ fn renewals_and_quotas_alter_no_cause_wait_or_effect() {
     let verbs = [Verb::Why, Verb::WhyLate, Verb::Effects];
     let sweep = Sweep::run(draw::FIRST_WITH_SERVICES, 800, &verbs, 0);
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+    assert_seldom_marked(&sweep, Verb::Why);
+    assert_seldom_marked(&sweep, Verb::Effects);
 }
 
 /// One asker runs trials for shortest paths, and then for another table on top of them.
@@ -95,27 +97,16 @@ fn resets_new_rules_addresses_and_large_groups_alter_no_cause_wait_or_effect() {
     let verbs = [Verb::Why, Verb::WhyLate, Verb::Effects, Verb::Get, Verb::History];
     let sweep = Sweep::run(draw::FIRST_WITH_EVENTS, 800, &verbs, 0);
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+    assert_seldom_marked(&sweep, Verb::Why);
+    assert_seldom_marked(&sweep, Verb::Effects);
 }
 
 #[test]
 fn the_examples_are_answered_rightly() {
     let folder = env::var("INQUEST_EXAMPLES");
     let folder = folder.as_deref().unwrap_or("tests/counterfactuals/examples");
-    let reports = reports_on(folder).into_iter().map(|it| it.1).join("");
+    let reports = reports_on(folder).concat();
     assert!(reports.is_empty(), "wrong answers:{reports}");
-}
-
-/// Each names a bystander, unless its file has a line `# Judged:` with another mistake.
-#[test]
-fn known_issue_some_cases_have_a_bystander() {
-    for (file, report) in reports_on("tests/counterfactuals/known_issues") {
-        let text = fs::read_to_string(&file).unwrap();
-        let mistake = text
-            .lines()
-            .find_map(|it| it.strip_prefix("# Judged: "))
-            .unwrap_or("names a bystander");
-        assert!(report.contains(mistake), "move {} to examples{report}", file.display());
-    }
 }
 
 #[test]
@@ -137,8 +128,8 @@ fn sweep() {
     assert!(sweep.finds.is_empty(), "there are wrong answers");
 }
 
-/// Each case of a folder, with its mistakes.
-fn reports_on(folder: &str) -> Vec<(PathBuf, String)> {
+/// The mistakes in each case of a folder.
+fn reports_on(folder: &str) -> Vec<String> {
     let files: Vec<PathBuf> =
         fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).sorted().collect();
     on_all_cores(&files, |file| {
@@ -146,7 +137,7 @@ fn reports_on(folder: &str) -> Vec<(PathBuf, String)> {
         let finds = finds(&case, |_| true).expect("the rules allow the story's choices");
         let mut reports =
             finds.iter().map(|find| format!("\n{}\n{}", file.display(), find.comments));
-        (file.clone(), reports.join(""))
+        reports.join("")
     })
 }
 
@@ -156,8 +147,12 @@ fn judge_fixed_seeds(verbs: &[Verb]) -> Sweep {
     sweep
 }
 
-/// A mark excuses a wrong cause, so few answers may have one. Most that do ask for what no input could give.
+/// A mark excuses a wrong cause, so few answers may have one. Most why-nots that do ask for what no input could give.
 fn assert_seldom_marked(sweep: &Sweep, verb: Verb) {
-    let most = if verb == Verb::WhyNot { 0.06 } else { 0.01 };
+    let most = match verb {
+        Verb::WhyNot => 0.06,
+        Verb::Why | Verb::Effects => 0.025,
+        _ => 0.01,
+    };
     assert!(sweep.marked_share(verb) <= most, "too many are untested: {}", sweep.counts());
 }

@@ -2,10 +2,11 @@
 //!
 //! A trail goes on only to the last of them, and other trials take a choice for an input.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_log::Record;
 use inquest_roster::NodeId;
+use inquest_rules::Slice;
 use itertools::Itertools;
 
 use super::Causes;
@@ -13,8 +14,12 @@ use super::past::{Past, Unfit};
 use super::search::Place;
 use super::trial::MAX_CHANGES;
 use super::trials::{End, Trials, fingerprint, minus};
-use crate::queries::{Period, Transition};
+use crate::TrailQuery;
+use crate::queries::{Period, TrailFinding, Transition};
 use crate::verdict::graph::Graph;
+
+/// On how many of the next choices a lifted block is tried, those of its own node first.
+const CHOICES_PER_LIFT: usize = 16;
 
 impl<'w> Graph<'w> {
     /// Adds those for each choice among the causes of a window's difference.
@@ -24,9 +29,7 @@ impl<'w> Graph<'w> {
         change: &Transition,
         ends: &[usize],
     ) -> Option<()> {
-        let &last = ends
-            .first()
-            .filter(|_| change.spans_window && self.rules.needs_trials(change.keys.table()))?;
+        let &last = ends.first().filter(|_| change.spans_window)?;
         let trails = ends.iter().flat_map(|&end| self.trails_of(end)).collect_vec();
         let mut tried = BTreeSet::new();
         while self.wanted.is_empty()
@@ -48,7 +51,12 @@ impl<'w> Graph<'w> {
                 is_new.then(|| (self.vertices[at].id.node(), record))
             };
             let choices = named.iter().filter_map(made).collect_vec();
-            let mut needed = self.needed_to_allow(&choices, last)?;
+            let allowed = match self.rules.needs_trials(change.keys.table()) {
+                true => self.needed_to_allow(&choices, last)?,
+                false => self.since_checker(6, |it| it.lifts_that_allowed(&choices, last))??,
+            };
+            let mut needed = BTreeSet::from_iter(allowed.iter().map(|it| it.1));
+            self.trails.tests.allowed.extend(allowed);
             named.iter().filter_map(|&at| self.place_of(at)).for_each(|it| _ = needed.remove(&it));
             let is_sound = !self.gaps.iter().any(|gap| gap.retry());
             for place in needed {
@@ -59,11 +67,53 @@ impl<'w> Graph<'w> {
         Some(())
     }
 
+    /// Where choices lead to further choices, what each one cites is shown as its conditions, and to try all that
+    /// would take the whole job for each task. So only the blocks that were lifted are tried, which nothing cites.
+    fn lifts_that_allowed(
+        &mut self,
+        choices: &[(NodeId, &'w Record)],
+        under: usize,
+    ) -> Option<Vec<(Place, Place)>> {
+        let tables = choices.iter().filter_map(|(_, it)| Some(it.entry.event()?.tuple.table()));
+        let tables = tables.unique().filter_map(|it| self.rules.pattern(it, &[]).ok());
+        let mut blocks = Slice::new(&[self.rules], &tables.collect_vec()).given();
+        blocks.retain(|it| self.rules.is_negated(it.table()));
+        let scope = self.question.scope;
+        let since = scope.from.minus_ms(1).max(scope.cutoff());
+        // The last record of each node is the latest that can have gone into a choice.
+        let dated = (0..self.vertices.len()).filter_map(|at| {
+            let record = &self.step_at(at).filter(|_| !blocks.is_empty())?.record;
+            (record.time > since).then(|| (self.vertices[at].id.node(), record.time))
+        });
+        let mut lifts = BTreeMap::new();
+        for (node, until) in dated.into_grouping_map().max().into_iter().sorted() {
+            for keys in &blocks {
+                let query = TrailQuery::Courses(Box::new((keys.clone(), Period { since, until })));
+                if let Some(TrailFinding::Courses(all)) = self.trail_query(node, query, Some(under))
+                {
+                    let turns =
+                        all.values().filter(|it| it.first.is_some()).flat_map(|it| &it.turns);
+                    let ends = turns.filter(|it| it.tuple.is_none());
+                    lifts.extend(ends.map(|it| ((node, it.position), it.time)));
+                }
+            }
+        }
+        let next = lifts.iter().flat_map(|(&(node, _), &time)| {
+            let later = choices.iter().copied().filter(move |it| it.1.time >= time);
+            later.k_smallest_by_key(CHOICES_PER_LIFT, move |it| (it.0 != node, it.1.time, it.0))
+        });
+        let next = next.unique_by(|(node, it)| (*node, it.position)).collect_vec();
+        let mut allowed = self.needed_to_allow(&next, under)?;
+        allowed.retain(|(_, it)| lifts.contains_key(it));
+        Some(allowed)
+    }
+
+    /// Each choice with each change that it needed.
     fn needed_to_allow(
         &mut self,
         choices: &[(NodeId, &'w Record)],
         under: usize,
-    ) -> Option<BTreeSet<Place>> {
+    ) -> Option<Vec<(Place, Place)>> {
         let (scope, until) = (self.question.scope, choices.iter().map(|it| it.1.time).max()?);
         let period = Period { since: scope.from.minus_ms(1).max(scope.cutoff()), until };
         let keys = self.keys_for_trials(choices, under)?;
@@ -76,7 +126,10 @@ impl<'w> Graph<'w> {
                 (&self.verifier.notes.steps, [fingerprint(&past), fingerprint(&("allow", places))]);
             let found = kept.get(key).unwrap_or_else(|| {
                 let mut trials = past.set_up(End::Last, MAX_CHANGES)?;
-                let all = choices.iter().map(|&(node, it)| needed_by(&mut trials, node, it));
+                let all = choices.iter().map(|&(node, choice)| {
+                    let needed = needed_by(&mut trials, node, choice)?.into_iter();
+                    Ok(needed.map(move |it| ((node, choice.position), it)))
+                });
                 let needed = all.flatten_ok().collect();
                 self.spend(choices[0].0, trials.spent() as usize);
                 needed

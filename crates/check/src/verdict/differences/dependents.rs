@@ -11,7 +11,8 @@ use itertools::Itertools;
 
 use super::past::{Keys, Past, Unfit};
 use super::search::Place;
-use super::trials::{Change, End};
+use super::tested::AroundRoot;
+use super::trials::{Change, End, Trials};
 use crate::queries::{Course, Period, QUIET_MS, RACE_MS, SETTLED_MS};
 use crate::verdict::graph::{Graph, Id};
 
@@ -83,6 +84,7 @@ impl Graph<'_> {
         let vertex =
             |graph: &Self, (node, at)| graph.index_of(&Id::Record(node, at)).unwrap_or(root);
         for (place, above) in dependents {
+            self.trails.tests.passed.insert(place);
             self.add_dependent(vertex(self, above), place);
         }
         for (place, above) in choices {
@@ -265,16 +267,28 @@ impl Spread<'_, '_> {
         let Some(own) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
             return Ok(Default::default());
         };
+        self.ask_about_links(&trials)?;
         let changed = trials.differences(&trials.set_of([own]));
         self.graph.spend(input.0, trials.spent() as usize);
         let changed = changed?.into_iter().map(|(node, key)| ((node, key.key().to_vec()), key));
         let Change { time, is_undoing, .. } = trials.changes()[own];
-        let mut times = trials.of_its_key(own).map(|it| trials.changes()[it].time);
-        Ok((
-            changed.collect(),
-            is_undoing,
-            times.find(|&it| time.ms_since(it) < RACE_MS).unwrap_or(time),
-        ))
+        let began = (trials.of_its_key(own).map(|it| trials.changes()[it].time))
+            .find(|&it| time.ms_since(it) < RACE_MS);
+        if self.is_whole {
+            let around = AroundRoot { trials, root: own, past: self.past.clone() };
+            self.graph.trails.tests.around_root = Some(around.into());
+        }
+        Ok((changed.collect(), is_undoing, began.unwrap_or(time)))
+    }
+
+    /// A message that was not taken may have had no link to come by, and then no other would have come.
+    fn ask_about_links(&mut self, trials: &Trials) -> Result<(), Unfit> {
+        for it in trials.untaken.iter().filter(|_| !self.graph.cluster.may_lack_pages(6)) {
+            let is_new = !self.past.knows_link(it.node, it.key.peer());
+            self.past.hears(self.graph, it.node, it.key.peer())?;
+            self.has_grown |= is_new && self.past.knows_link(it.node, it.key.peer());
+        }
+        Ok(())
     }
 
     /// Whether the last trial had these keys. If not, the next has them, and with an exact one what

@@ -25,10 +25,10 @@ const LATER: Cap =
 type Held<'w> = (NodeId, &'w Tuple, bool);
 
 /// A record of some node, after the vertex that leads to it.
-type Later<'w> = (usize, NodeId, &'w Record);
+pub(in crate::verdict) type Later<'w> = (usize, NodeId, &'w Record);
 
 /// The records that did not need the root, each with whether it is a choice or stood in some settled state.
-type Unmoved = Arc<HashMap<Place, bool>>;
+pub(super) type Unmoved = Arc<HashMap<Place, bool>>;
 
 /// Compares states since the input with the same states without it.
 struct Comparison<'w> {
@@ -89,7 +89,7 @@ impl<'w> Graph<'w> {
         records.into_iter().map(|(at, it)| (at, self.vertices[at].id.node(), it)).collect()
     }
 
-    fn unmoved(&mut self, records: &[Later<'w>]) -> Option<Unmoved> {
+    pub(super) fn unmoved(&mut self, records: &[Later<'w>]) -> Option<Unmoved> {
         let (root, (node, input)) =
             (self.root?, self.undoable_root().filter(|_| !records.is_empty())?);
         let program = self.program_at(node, input.time, Some(root))?;
@@ -101,7 +101,15 @@ impl<'w> Graph<'w> {
         let mut past = Past::new(self, root, program, asked, period);
         let unmoved =
             past.read_all(self, keys).and_then(|()| self.try_once(&mut past, node, &records));
-        past.finish(self, unmoved).map_err(|_| self.could_not_rerun()).ok()?
+        let unmoved = past.finish(self, unmoved).map_err(|_| self.could_not_rerun()).ok()??;
+        let Some(unmoved) = unmoved else { return Some(Unmoved::default()) };
+        for place in records.iter().map(|(node, it)| (*node, it.position)) {
+            match unmoved.get(&place) {
+                None => self.trails.tests.passed.insert(place),
+                Some(&has_settled) => has_settled && self.trails.tests.failed.insert(place),
+            };
+        }
+        Some(unmoved)
     }
 
     /// The key of each record or, for a choice, what allows it.
@@ -117,7 +125,13 @@ impl<'w> Graph<'w> {
                 Some(_) => vec![self.cluster.latest_program().pattern_of_key(tuple.key())?],
                 None => {
                     let program = self.program_at(node, record.time, Some(under))?;
-                    program.read_for(node, &program.pattern_of_key(tuple.key())?)
+                    // A trial may undo a change of rules.
+                    let all =
+                        (0..).map_while(|version| self.cluster.program(version)).map(|it| &**it);
+                    let all = all.filter(|_| !self.cluster.may_lack_pages(6)).chain([program]);
+                    let choice = program.pattern_of_key(tuple.key())?;
+                    let all = all.unique_by(|&it| std::ptr::from_ref(it));
+                    all.flat_map(|it| it.read_for(node, &choice)).unique().collect()
                 }
             };
             keys.extend(read.into_iter().map(|keys| (node, keys)));
@@ -131,7 +145,7 @@ impl<'w> Graph<'w> {
         past: &mut Past<'w>,
         asked: NodeId,
         records: &[(NodeId, &'w Record)],
-    ) -> Result<Unmoved, Unfit> {
+    ) -> Result<Option<Unmoved>, Unfit> {
         past.take_stock(self);
         let places = records.iter().map(|(node, it)| (*node, it.position)).collect_vec();
         let sources =
@@ -146,12 +160,13 @@ impl<'w> Graph<'w> {
         found.0
     }
 
+    /// None if the root is not among the changes.
     fn try_in_turn(
         &mut self,
         past: &mut Past<'w>,
         asked: NodeId,
         records: &[(NodeId, &'w Record)],
-    ) -> Result<Unmoved, Unfit> {
+    ) -> Result<Option<Unmoved>, Unfit> {
         let trials = past.trials(self, End::Last, usize::MAX)?;
         let changes = trials.changes();
         let vertices = changes.iter().map(|it| {
@@ -161,7 +176,7 @@ impl<'w> Graph<'w> {
         let choices = trials.set_of(vertices.positions(|at| at.is_some() && at != self.root));
         let both = &root | &choices;
         // What comes by a message that the trials hold fixed stays.
-        let Some(own) = both.minimum() else { return Ok(Unmoved::default()) };
+        let Some(own) = both.minimum() else { return Ok(None) };
         let (dated, all) = (changes.partition_point(|it| it.place().is_some()), changes.len());
         let moment = |record: &Record| changes.partition_point(|it| it.time <= record.time);
         let moments = records.iter().map(|it| moment(it.1)).sorted().rev().dedup().collect_vec();
@@ -195,14 +210,18 @@ impl<'w> Graph<'w> {
                 Some(((node, it.position), *tuples.get(&held(node, it)?)?))
             }),
         );
-        Ok(unmoved.into())
+        Ok(Some(unmoved.into()))
     }
 }
 
 impl<'w> Comparison<'w> {
     /// Whether the rules would have allowed a choice without the sources.
     fn allows_anyway(&mut self, node: NodeId, choice: &Record) -> Result<bool, Unfit> {
-        let later = self.trials.since_record(node, choice);
+        let mut later = self.trials.since_record(node, choice);
+        // Messages that no change accounts for may have come before it.
+        if !self.trials.allows(&later, node, choice)? {
+            later.remove_range(self.trials.changes().partition_point(|it| it.place().is_some())..);
+        }
         for undone in self.sources.iter().map(|it| it | &later).chain([later.clone()]) {
             if !self.trials.allows(&undone, node, choice)? {
                 return Ok(false);

@@ -39,7 +39,12 @@ impl Graph<'_> {
         let named = HashSet::from_iter([place]);
         // Trials that cannot tell leave the trail as it is, which is true without them.
         let undoing = Undoing::new(self, start, change, period, named.clone())?;
+        let had_passed = self.trails.tests.passed.contains(&place);
         let (limits, outcome) = (self.trails.limits.clone(), undoing.weigh(self, &named));
+        // They end while news is still on its way, so they may keep a cause that makes no settled difference.
+        if !had_passed {
+            self.trails.tests.passed.remove(&place);
+        }
         let Some((tried, _)) = outcome else {
             self.trails.limits = limits;
             return None;

@@ -1,5 +1,6 @@
 //! Runs a [`Model`] with any of a period's changes undone.
 
+mod contrasts;
 mod reach;
 
 use std::cell::OnceCell;

@@ -374,8 +374,7 @@ fn what_holds_up_the_end_of_a_chain_takes_work_in_proportion_to_its_length() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier change is not named")]
-fn known_issue_each_change_of_the_window_that_allowed_a_task_is_a_cause() {
+fn each_change_of_the_window_that_allowed_a_task_is_a_cause() {
     let (mut stage, blocks) = (Stage::new(&[]), ["evict(j, t0)", "disk_failed()"]);
     blocks.iter().for_each(|it| _ = stage.put(1, it));
     submit(&mut stage, &[Vec::new()], 1);

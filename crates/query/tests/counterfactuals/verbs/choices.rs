@@ -75,11 +75,10 @@ impl Hearing<'_> {
         made.is_some_and(|made| past.rests(&(made + 1..choice)).into_iter().any(works))
     }
 
-    /// Each root cause matters itself, or bears on the grounds of a choice that does.
+    /// Each root cause is marked as untested, matters itself, or bears on the grounds of a choice that does.
     pub(super) fn names_only(&self, kind: &'static str, matters: impl Fn(usize) -> bool) -> Ruling {
         let past = self.past;
-        let mut idle =
-            self.causes.iter().filter(|it| !it.change.is_some_and(&matters)).collect_vec();
+        let mut idle = self.unmarked().filter(|it| !it.change.is_some_and(&matters)).collect_vec();
         let mut choices = Vec::new();
         for at in (0..past.end()).rev().filter(|&at| past.is_choice(&past.changes[at].key)) {
             let has_earlier = idle.iter().any(|it| it.change.is_some_and(|it| it < at));

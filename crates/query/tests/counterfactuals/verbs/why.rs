@@ -123,7 +123,7 @@ impl Hearing<'_> {
         if !gives_new(early.end, &undone) {
             return self.names_a_stand_in(span, &early, &undone);
         }
-        let late = self.named().find(|&it| it >= early.end);
+        let late = self.unmarked().filter_map(|it| it.change).find(|&it| it >= early.end);
         forbid("names a cause that came after its effect", late.map(|it| past.show(it)))?;
         self.names_what_is_needed(span).or_else(|_| self.names_what_is_needed(&early))?;
         self.shows_what_is_needed(span)

@@ -76,8 +76,14 @@ impl<'p> Shape<'p> {
         }
         let is_alike =
             |other| [table, message].iter().all(|it| program.derives_alike(other, it.id));
-        let fits =
-            table.kind == Kind::Derived && slice.versions.iter().all(|it| is_alike(it.program));
+        // The paths are worked out last, so no other rule may read them, in any version.
+        let is_apart = |rule: &Rule| {
+            shape.has(rule.head.space) || rule.body.reads().all(|it| !shape.has(it.1.space))
+        };
+        let fits = table.kind == Kind::Derived
+            && slice.versions.iter().all(|version| {
+                is_alike(version.program) && version.rules.iter().all(|(rule, _)| is_apart(rule))
+            });
         (fits && shape.find_measures().is_some()).then_some(shape)
     }
 

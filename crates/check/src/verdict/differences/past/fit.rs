@@ -115,7 +115,7 @@ impl<'w> Past<'w> {
             let later = upgrades.later.iter().filter_map(|it| {
                 let (program, position) = (program(it.version)?, it.position?);
                 let old = std::mem::replace(&mut in_force, program);
-                let differs = slice.differs_between(old, program);
+                let differs = slice.differs_between(old, program) || !old.allows_alike(program);
                 differs.then_some((position, it.time, Edit::Rules(program)))
             });
             script.add(node, Edit::Rules(first), later, false);
