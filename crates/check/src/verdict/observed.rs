@@ -15,6 +15,7 @@ mod effects;
 mod needs;
 mod pending;
 mod reading;
+mod removals;
 mod render;
 mod stays;
 mod tested;
@@ -57,6 +58,10 @@ struct Inquiry<'g, 'w> {
     /// What may be a cause in place of a trigger, or with it.
     suspects: Vec<usize>,
     heeds_doubts: bool,
+    /// The absences that are a cause only if there is no other.
+    far_fetched: HashSet<usize>,
+    /// For each absence but the root, the one that led to it.
+    lacked_by: HashMap<usize, usize>,
 }
 
 /// What an answer says beside its graph.
@@ -69,7 +74,7 @@ pub(super) struct Found<'w> {
     unproven: HashSet<(usize, usize)>,
     /// The absences that had all their grounds, and that nothing accounts for.
     withheld: HashSet<usize>,
-    /// The changes that set a deadline, each with the tick that passed it.
+    /// The changes whose triggers are renewals that ran out, each with its tick.
     lapses: Vec<(usize, Sighting<'w>)>,
     /// By vertex, the changes that were held up on their way to it, latest first.
     holds: HashMap<usize, Vec<usize>>,
@@ -123,6 +128,8 @@ impl<'w> Graph<'w> {
             pending: HashMap::default(),
             suspects: Vec::new(),
             heeds_doubts: true,
+            far_fetched: HashSet::default(),
+            lacked_by: HashMap::default(),
         };
         match event {
             Some(event) => inquiry.explain_root(event),

@@ -33,6 +33,14 @@ impl Screen<'_> {
         let vertices = self.answer.vertices.iter();
         let guessed = vertices.filter(|it| it.observed.as_ref().is_some_and(|it| it.guessed));
         let triggers = guessed.filter_map(|it| self.vertex(it.trigger.as_ref()?));
+        // `why-not` also has the trail of the tuple's last removal, which need not be a cause.
+        let triggers = triggers.filter(|&it| {
+            let trail = std::iter::successors(Some(it), |it| self.vertex(it.trigger.as_ref()?));
+            self.answer.outcome.is_none()
+                || trail
+                    .take(self.answer.vertices.len())
+                    .any(|it| self.answer.root_causes.contains(&it.id))
+        });
         let lines = triggers.unique_by(|it| &it.id).map(|it| {
             let (deed, time) = (words::bare_deed(it), self.clock(&it.time, "%T%.3f"));
             (

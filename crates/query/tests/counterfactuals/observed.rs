@@ -65,11 +65,22 @@ fn a_new_limit_beside_a_pause_is_judged_by_what_it_did() {
     assert_right(&[1_819_651_342, 1_819_651_504, 1_819_651_883, 1_819_652_841]);
 }
 
+/// A frozen copy whose source goes too, a value that would have done as it was, stalls around
+/// an effect, and a new source behind a closed gate.
+#[test]
+fn a_second_change_does_not_hide_the_one_that_mattered() {
+    for seed in [100_028, 100_116, 100_614, 100_350, 101_066, 101_165] {
+        assert_story(seed, Noise::draw(seed));
+    }
+}
+
 fn assert_right(seeds: &[u64]) {
-    for &seed in seeds {
-        for ruling in Story::draw(seed, Noise::default()).judge() {
-            let Err(mistake) = ruling else { continue };
-            panic!("{} on seed {seed}: {}", mistake.kind, mistake.detail);
-        }
+    seeds.iter().for_each(|&seed| assert_story(seed, Noise::default()));
+}
+
+fn assert_story(seed: u64, noise: Noise) {
+    for ruling in Story::draw(seed, noise).judge() {
+        let Err(mistake) = ruling else { continue };
+        panic!("{} on seed {seed}: {}", mistake.kind, mistake.detail);
     }
 }

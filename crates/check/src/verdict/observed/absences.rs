@@ -14,6 +14,9 @@ use super::reading::{Sighting, Spell};
 use crate::answer::Outcome;
 use crate::verdict::graph::{Body, Id, Trust};
 
+/// So many of a key's last changes are searched for one that gave up an origin.
+const MAX_CHANGES_SINCE_ORIGIN: usize = 16;
+
 /// What keeps the tuple away, and the cause of that if it is known.
 type Obstacle = (Outcome, Option<usize>);
 
@@ -27,20 +30,26 @@ impl<'w> Inquiry<'_, 'w> {
         }
         let root = self.absence(node, pattern, None);
         self.graph.root = Some(root);
-        let (mut obstacles, mut at) = (Vec::new(), 0);
+        let (mut obstacles, mut beside, mut at) = (Vec::new(), Vec::new(), 0);
         if prefixes.len() > 1 {
             (obstacles, at) = (self.absent_prefixes(root, node, &prefixes), 1);
         }
         while at < self.graph.vertices.len() && self.has_room(at) {
-            if let Id::Absent(node, pattern) = self.graph.vertices[at].id.clone() {
-                obstacles.extend(self.obstacles(at, node, &pattern));
+            if let Id::Absent(node, lacked) = self.graph.vertices[at].id.clone() {
+                let own = self.obstacles(at, node, &lacked);
+                beside.extend(
+                    own.iter().filter(|_| self.only_lets_pass(&lacked, pattern)).map(|it| it.1),
+                );
+                obstacles.extend(own);
             }
             at += 1;
         }
         // Of several obstacles, the one that took the tuple away comes first.
+        let (mut has_stood, suspects) = (false, self.suspects.len());
         let (took, _) = self.quietly(|this| {
             let removal =
                 prefixes.iter().flat_map(|it| this.removals(root, node, it)).collect_vec();
+            has_stood = !removal.is_empty();
             this.cause_of(root, removal.into_iter().max_by_key(Sighting::order)?)
         });
         if obstacles.is_empty() && self.graph.gaps.is_empty() {
@@ -49,12 +58,21 @@ impl<'w> Inquiry<'_, 'w> {
         obstacles.sort_by_key(|&(_, cause)| (cause.is_none(), cause != took));
         self.follow_conditions();
         let is_echo = |it: &Obstacle| it.1.is_some_and(|at| self.is_echo(at, node, &prefixes));
-        let (echoes, mut obstacles): (Vec<_>, Vec<_>) = obstacles.into_iter().partition(is_echo);
+        let (echoes, obstacles): (Vec<_>, Vec<_>) = obstacles.into_iter().partition(is_echo);
+        let is_far_fetched = |it: &Obstacle| it.1.is_some_and(|at| self.far_fetched.contains(&at));
+        let mut obstacles = obstacles.into_iter().min_set_by_key(is_far_fetched);
         if obstacles.is_empty() && !echoes.is_empty() {
             obstacles = took.map_or(echoes, |cause| vec![(Outcome::Withdrawn, Some(cause))]);
         }
+        if obstacles.iter().all(|it| it.1 != took) {
+            self.suspects.truncate(suspects);
+        }
         self.found.causes.splice(..0, obstacles.iter().filter_map(|&(_, cause)| cause));
         self.found.outcome = Some(match obstacles.first() {
+            // Nothing was taken from a tuple that came only after its way was shut.
+            Some((Outcome::Withdrawn, cause @ Some(_))) if !has_stood && beside.contains(cause) => {
+                Outcome::Filtered
+            }
             Some(&(outcome, Some(_))) => outcome,
             _ if !self.graph.gaps.is_empty() => Outcome::Unknown,
             _ if self.found.unsearched.is_some() => Outcome::NotOriginated,
@@ -63,6 +81,16 @@ impl<'w> Inquiry<'_, 'w> {
         if obstacles.is_empty() && self.graph.gaps.is_empty() {
             self.found.causes.push(root);
         }
+    }
+
+    /// Whether a lacking ground has none of the values that were `asked` about, as a session has no prefix.
+    fn only_lets_pass(&self, lacked: &Pattern, asked: &Pattern) -> bool {
+        let [own, theirs] = [lacked, asked].map(|it| self.program.pattern_values(it));
+        let mut given = theirs.iter().flatten().peekable();
+        !asked.address()
+            && given.peek().is_some()
+            && own.iter().any(Option::is_some)
+            && given.all(|it| !own.iter().flatten().contains(it))
     }
 
     /// Whether what an absence withholds rests on one of the keys that were `asked` about at a node. A
@@ -152,12 +180,16 @@ impl<'w> Inquiry<'_, 'w> {
             return vec![ended];
         }
 
+        if self.follow_former_matches(at, node, pattern, &removals) {
+            return Vec::new();
+        }
+
         let (mut obstacles, mut failed) = (Vec::new(), Vec::new());
         let (mut is_lacking, mut has_grounds, mut begins_here) = (false, false, false);
         for rule in self.grounding(&keys) {
             if rule.is_origin() {
                 let ended = removals.iter().filter(|_| other.is_none());
-                obstacles.extend(ended.filter_map(|&it| self.ended_origin(at, rule, it)));
+                obstacles.extend(ended.filter_map(|&it| self.last_ended_origin(at, rule, it)));
                 begins_here |= other.is_some() && self.is_origin_here(at, rule, node, pattern);
                 continue;
             }
@@ -194,6 +226,9 @@ impl<'w> Inquiry<'_, 'w> {
                     other.map(|it| self.whole(it)).into_iter().chain(removals.iter().copied());
                 let ended = ended.max_by_key(Sighting::order);
                 obstacles.push(self.withheld(at, node, &rows, ended));
+                // It does pass its grounds on, and nothing says that it would do so with the asked value.
+                let has_other = ended.is_none() && standing.iter().any(|it| it.end.is_none());
+                self.far_fetched.extend(has_other.then_some(at));
             }
         }
         if has_grounds {
@@ -208,13 +243,39 @@ impl<'w> Inquiry<'_, 'w> {
         if (begins_here || !is_lacking) && obstacles.is_empty() {
             let is_origin = other.is_some() || self.grounding(&keys).next().is_none();
             for &removal in removals.iter().filter(|_| is_origin) {
-                obstacles.push((Outcome::Withdrawn, self.cause_of(at, removal)));
+                obstacles.push((Outcome::Withdrawn, self.cause_of_removal(at, removal)));
             }
             if let Some(other) = other.filter(|_| removals.is_empty()).map(|it| self.whole(it)) {
                 obstacles.push((Outcome::Filtered, self.cause_of(at, other)));
             }
         }
         obstacles
+    }
+
+    /// If a lacking ground may have any of several keys, and some of those once had the asked value, only
+    /// they are followed: a next hop is sought at the peer that gave it. Returns whether that is so.
+    fn follow_former_matches(
+        &mut self,
+        at: usize,
+        node: NodeId,
+        asked: &Pattern,
+        removals: &[Sighting],
+    ) -> bool {
+        let (program, keys) = (self.program, asked.keys_only());
+        let is_explained = self.grounding(asked).any(|it| !it.is_origin());
+        if keys.is_exact() || keys == *asked || !is_explained || self.graph.root == Some(at) {
+            return false;
+        }
+        let narrowed = removals.iter().filter_map(|removal| {
+            let key = program.pattern_values(&program.pattern_of_key(removal.it.tuple.key())?);
+            let values = key.into_iter().zip(program.pattern_values(asked));
+            program
+                .pattern(asked.table(), &values.map(|(key, asked)| key.or(asked)).collect_vec())
+                .ok()
+        });
+        let narrowed = narrowed.collect_vec();
+        narrowed.iter().for_each(|it| _ = self.absence(node, it, Some(at)));
+        !narrowed.is_empty()
     }
 
     /// None unless the tuple can only be an origin, and a `not` is in the way of each rule for that.
@@ -261,6 +322,32 @@ impl<'w> Inquiry<'_, 'w> {
         self.in_the_way(at, blocks, Outcome::Filtered)
     }
 
+    /// A node that gives up an origin may learn that key from a peer, and then lose that too.
+    fn last_ended_origin(
+        &mut self,
+        at: usize,
+        rule: &Explanation,
+        last: Sighting<'w>,
+    ) -> Option<Obstacle> {
+        self.ended_origin(at, rule, last).or_else(|| {
+            let Id::Absent(_, asked) = self.graph.vertices[at].id.clone() else { return None };
+            let is_origin = |this: &mut Self, change: &Sighting| {
+                let old = change.it.before.as_ref().filter(|it| asked.matches(it));
+                old.and_then(|it| this.program.pattern_of(it)).is_some_and(|old| {
+                    let branches = this.at_instant(rule, last.node, &old, this.scope.to, None);
+                    branches.iter().any(|it| matches!(it, Branch::Holds { .. }))
+                })
+            };
+            let removal = self.unless_before(6, |this| {
+                this.aside(|this| {
+                    let earlier = this.history(at, last).into_iter().rev();
+                    earlier.take(MAX_CHANGES_SINCE_ORIGIN).find(|it| is_origin(this, it))
+                })?
+            })??;
+            self.ended_origin(at, rule, removal)
+        })
+    }
+
     /// None unless a `removal` took away what a rule calls an origin.
     fn ended_origin(
         &mut self,
@@ -278,7 +365,7 @@ impl<'w> Inquiry<'_, 'w> {
                 }
                 _ => return None,
             };
-        Some((outcome, self.cause_of(at, removal)))
+        Some((outcome, self.cause_of_removal(at, removal)))
     }
 
     /// Conditions have `failed` on some rows. If the tuple has stood, only those that changed since count.
@@ -302,9 +389,10 @@ impl<'w> Inquiry<'_, 'w> {
             let account = self.unless_before(6, |this| {
                 this.aside(|this| this.account_for_change(it, it.it.seen(), &[it], at))
             })??;
-            account.tick.zip(account.trigger)
+            account.lapse
         });
-        let rows = rows.map(|row| lapse.filter(|it| it.0.has_key_of(&row)).map_or(row, |it| it.1));
+        let rows = rows
+            .map(|row| lapse.filter(|it| it.tick.has_key_of(&row)).map_or(row, |it| it.renewal));
         let rows = rows.sorted_by_key(Sighting::order).rev().dedup_by(Sighting::is).collect_vec();
         rows.into_iter().map(|it| (Outcome::Filtered, self.cause_of_value(at, it))).collect()
     }
@@ -438,6 +526,7 @@ impl<'w> Inquiry<'_, 'w> {
             if pattern.address() {
                 self.graph.take_as_read(at);
             }
+            self.lacked_by.extend(under.map(|under| (at, under)));
             under.into_iter().for_each(|under| self.graph.vertices[under].next.push(at));
         }
         at

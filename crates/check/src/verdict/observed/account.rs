@@ -4,6 +4,7 @@
 
 mod candidates;
 mod citations;
+mod deadlines;
 mod holds;
 mod triggers;
 
@@ -13,6 +14,7 @@ use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use self::candidates::Role;
+use self::deadlines::Lapse;
 use super::Inquiry;
 use super::reading::{Around, Lookup, Sighting};
 use super::trials::Support;
@@ -45,10 +47,10 @@ pub(super) struct Account<'w> {
     pub is_guess: bool,
     /// Whether the change could not have been made without the trigger.
     pub is_needed: bool,
-    /// Whether the trigger won only because nothing better was seen.
+    /// Whether the trigger won only because nothing better, or nothing later, was seen.
     pub is_by_default: bool,
-    /// The tick that passed the deadline which the trigger had set.
-    pub tick: Option<Sighting<'w>>,
+    /// Set if the trigger is a renewal that ran out.
+    pub lapse: Option<Lapse<'w>>,
 }
 
 /// What is to be accounted for.
@@ -76,7 +78,12 @@ struct Search<'a, 'g, 'w> {
     is_nested: bool,
 }
 
-impl Account<'_> {
+impl<'w> Account<'w> {
+    /// The change upon which the observation came: its trigger, or the tick with which that ran out.
+    pub fn occasion(&self) -> Option<Sighting<'w>> {
+        self.lapse.map(|it| it.tick).or(self.trigger)
+    }
+
     pub fn of(basis: Basis) -> Self {
         Self {
             basis,
@@ -91,7 +98,7 @@ impl Account<'_> {
             is_guess: false,
             is_needed: false,
             is_by_default: false,
-            tick: None,
+            lapse: None,
         }
     }
 }
@@ -171,7 +178,7 @@ impl<'w> Inquiry<'_, 'w> {
                     .1,
                 );
             }
-            if account.trigger.is_some_and(|trigger| ends_here(change, trigger)) {
+            if account.trigger.is_some_and(|it| ends_here(change, it) && !account.is_by_default) {
                 gaps.retain(|gap| gap.node == change.node);
             }
             if account.basis == Basis::Unexplained && gaps.is_empty() && after_ms == Some(AFTER_MS)
@@ -215,7 +222,7 @@ impl<'w> Inquiry<'_, 'w> {
         under: usize,
     ) {
         let rests_on_absence = matches!(account.basis, Basis::Unexplained | Basis::Unprompted);
-        let span = match account.tick.or(account.trigger).map(|trigger| trigger.it.seen()) {
+        let span = match account.occasion().map(|trigger| trigger.it.seen()) {
             Some(seen) => (seen.min(at), seen.max(at)),
             None if rests_on_absence => (at.minus_ms(PATIENCE_MS), at.plus_ms(AFTER_MS)),
             None => (at, at),
@@ -365,12 +372,13 @@ impl<'w> Search<'_, '_, 'w> {
         let old = self.change.it.before.iter().flat_map(|old| self.ways(old, Claim::RestsOn));
         let old = old.filter(|way| way.is_open(since, at)).collect_vec();
         let mut choice = self.choose(new, &old, barred);
-        let mut may_have_waited = choice
-            .as_ref()
-            .is_none_or(|it| it.tick.is_none() && at.ms_since(it.trigger.it.seen()) >= PROMPT_MS);
+        let mut may_have_waited = choice.as_ref().is_none_or(|it| {
+            it.best.is_weak()
+                || it.lapse.is_none() && at.ms_since(it.trigger.it.seen()) >= PROMPT_MS
+        });
         let has_opened = |role| matches!(role, Role::Opens | Role::AlsoOpens);
         if let Some(opened) =
-            choice.as_ref().filter(|it| has_opened(it.best.role) && it.tick.is_none())
+            choice.as_ref().filter(|it| has_opened(it.best.role) && it.lapse.is_none())
             && let Some(way) = opened.best.way
         {
             let (support, opener) = (way.support(self.change), opened.best.change);
@@ -383,7 +391,7 @@ impl<'w> Search<'_, '_, 'w> {
             choice = self.choose_again(choice, barred);
         }
         let Some(choice) = choice else { return nearest(&old, since, at).map(|way| way.rule) };
-        if choice.tick.is_none() {
+        if choice.lapse.is_none() {
             let own = account.grounds.iter_mut().filter(|it| it.is(&choice.best.change));
             own.for_each(|it| *it = choice.trigger);
         }
@@ -398,9 +406,11 @@ impl<'w> Search<'_, '_, 'w> {
             Role::Opens | Role::Carries => true,
             role => role == Role::Closes && !self.change.it.present,
         };
-        (account.trigger, account.tick) = (Some(choice.trigger), choice.tick);
+        (account.trigger, account.lapse) = (Some(choice.trigger), choice.lapse);
         (account.rivals, account.fellows) = (choice.rivals, choice.fellows);
-        (account.is_guess, account.is_by_default) = (choice.is_guess, choice.best.is_weak());
+        account.is_guess = choice.is_guess;
+        account.is_by_default = choice.best.is_weak()
+            || choice.best.is_end() && at.ms_since(choice.best.seen()) > PROMPT_MS;
         Some(choice.best.rule)
     }
 

@@ -59,12 +59,7 @@ impl<'w> Inquiry<'_, 'w> {
                     .or_insert_with(|| self.quietly(|this| this.account_for_effect(at, effect)));
                 let is_possible = account.fellows.iter().any(|fellow| fellow.is(&cause));
                 let follows = is_possible
-                    || account
-                        .tick
-                        .or(account.trigger)
-                        .iter()
-                        .chain(&account.held)
-                        .any(|it| it.is(&cause));
+                    || account.occasion().iter().chain(&account.held).any(|it| it.is(&cause));
                 let gaps = gaps.iter().map(|gap| Gap { under: Some(at), ..gap.clone() });
                 match is_near || follows {
                     true => self.graph.gaps.extend(gaps),

@@ -97,7 +97,9 @@ impl<'w> Inquiry<'_, 'w> {
         for &ground in support.grounds.iter().filter(|it| is_seen_since(it, since)) {
             let Some(old) = self.value_before(ground, since) else { continue };
             let would_do = support.holds_with(program, ground, old.map(|it| &it.it.tuple));
-            needs.extend((!would_do).then_some(ground));
+            if !would_do {
+                needs.push(self.fitting_since(support, ground, since));
+            }
         }
         for not in &support.negated {
             let blocks = self.stood_before(node, &not.keys_only(), since).unwrap_or_default();
@@ -106,6 +108,27 @@ impl<'w> Inquiry<'_, 'w> {
             }
         }
         needs
+    }
+
+    /// The change since which a ground's key has had values that would all do.
+    fn fitting_since(
+        &mut self,
+        support: &Support<'w>,
+        ground: Sighting<'w>,
+        since: Time,
+    ) -> Sighting<'w> {
+        let (program, last) = (self.program, self.whole(ground));
+        let is_first = |it: &Sighting| !support.holds_with(program, ground, it.it.before.as_ref());
+        let Some(key) = program.pattern_of_key(ground.it.tuple.key()).filter(|_| !is_first(&last))
+        else {
+            return ground;
+        };
+        let span = (since, ground.it.seen());
+        let earlier = self.unless_before(6, |this| {
+            this.aside(|this| this.changes(ground.node, &key, span, span.1, None))
+        });
+        let mut earlier = earlier.flatten().into_iter().flatten();
+        earlier.rfind(|it| it.it.position < ground.it.position && is_first(it)).unwrap_or(ground)
     }
 
     /// The changes without each of which the rules would still give the key a value, and those that

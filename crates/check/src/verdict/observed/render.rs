@@ -28,6 +28,11 @@ impl<'w> Found<'w> {
             _ => None,
         });
         let bodies = bodies.collect_vec();
+        let renewals = self.lapses.iter().filter_map(|&(step, _)| {
+            let triggers = std::iter::successors(Some(step), |&at| graph.vertices[at].trigger);
+            Some((triggers.take(bodies.len()).last()?, step))
+        });
+        let renewals = renewals.collect_vec();
         let mut verdict = graph.into_verdict();
         let answer = &mut verdict.answer;
         for (at, body) in bodies.iter().enumerate() {
@@ -41,11 +46,8 @@ impl<'w> Found<'w> {
             let note = &mut answer.vertices[at].note;
             *note = Some(note.take().into_iter().chain([words.outlived(ending)]).join("; "));
         }
-        for &(at, Sighting { it: tick, .. }) in self.lapses.iter().unique_by(|it| it.0) {
-            let lapse =
-                format!("not renewed before {} at {}", words.show(&tick.tuple), tick.seen());
-            let note = &mut answer.vertices[at].note;
-            *note = Some(note.take().into_iter().chain([lapse]).join("; "));
+        for (at, step) in renewals {
+            answer.vertices[at].ran_out = Some(answer.vertices[step].time.clone());
         }
         let verified = |answer: &Answer, list: &[usize]| {
             let vertices = list.iter().unique().map(|&at| &answer.vertices[at]);

@@ -10,6 +10,7 @@ use itertools::Itertools;
 use super::Inquiry;
 use super::account::{Account, PATIENCE_MS};
 use super::reading::{Around, Lookup, Sighting};
+use super::trials::Support;
 use crate::answer::{Basis, Outcome};
 use crate::verdict::graph::{Body, Id};
 
@@ -164,6 +165,40 @@ impl<'w> Inquiry<'_, 'w> {
                     .flatten(),
             );
         }
+        self.last_end_among(under, held, &tuple, changes).or_else(|| {
+            // A rule stops at the first ground that it lacks, and another may have gone before that one.
+            let changes =
+                self.unless_before(6, |this| this.changes_of_first_grounds(under, held, by))?;
+            self.last_end_among(under, held, &tuple, changes)
+        })
+    }
+
+    /// The changes by some time of the keys on which a tuple rested when it came.
+    fn changes_of_first_grounds(
+        &mut self,
+        under: usize,
+        held: Sighting<'w>,
+        by: Time,
+    ) -> Vec<Sighting<'w>> {
+        let came = held.it.seen().max(self.scope.cutoff());
+        let support = self.aside(|this| this.account_for_state(held, came, under).support);
+        let Some(Support { grounds, negated, .. }) = support.flatten() else { return Vec::new() };
+        let keys = grounds
+            .iter()
+            .filter_map(|it| Some((it.node, self.program.pattern_of_key(it.it.tuple.key())?)));
+        let keys = keys.chain(negated.iter().map(|it| (held.node, it.keys_only()))).collect_vec();
+        let last = keys.iter().flat_map(|(node, keys)| self.last(*node, keys, by, Some(under)));
+        let last = last.filter(|it| it.it.seen() > came).collect_vec();
+        last.into_iter().flat_map(|it| self.history(under, it)).collect()
+    }
+
+    fn last_end_among(
+        &mut self,
+        under: usize,
+        held: Sighting<'w>,
+        tuple: &Pattern,
+        changes: Vec<Sighting<'w>>,
+    ) -> Option<(Sighting<'w>, &'w Explanation)> {
         // Feeds see a tuple and its grounds in either order.
         let is_later = |it: &Sighting| held.it.seen().ms_since(it.it.seen()) < PATIENCE_MS;
         // One that has outlived them may have changed since, as a route does that is marked as stale.
@@ -179,9 +214,9 @@ impl<'w> Inquiry<'_, 'w> {
                     this.rule_that_gives(under, held, former, seen.minus_ms(1))
                 })??;
             }
-            let rule = self.rule_that_gives(under, held, &tuple, seen.minus_ms(1))?;
+            let rule = self.rule_that_gives(under, held, tuple, seen.minus_ms(1))?;
             let after =
-                self.unless_before(6, |this| this.rule_that_gives(under, held, &tuple, seen));
+                self.unless_before(6, |this| this.rule_that_gives(under, held, tuple, seen));
             after.flatten().is_none().then_some((change, rule))
         })
     }

@@ -202,10 +202,16 @@ impl<'w> Inquiry<'_, 'w> {
             self.found.holds.entry(at).or_default().push(vertex);
         }
         account.fellows.into_iter().for_each(|it| self.suspect(at, it));
-        if let Some(tick) = account.tick {
-            let vertex = self.vertex(tick, Some(at));
-            self.found.bases.entry(vertex).or_insert((Basis::Origin, None));
-            self.found.lapses.extend(self.graph.vertices[at].trigger.map(|it| (it, tick)));
+        if let Some(lapse) = account.lapse {
+            let tick = self.vertex(lapse.tick, Some(at));
+            self.found.lapses.push((at, lapse.tick));
+            match lapse.was_routine {
+                true => self.conditions.push((tick, time)),
+                false => {
+                    self.found.bases.entry(tick).or_insert((Basis::Origin, None));
+                    self.suspects.push(tick);
+                }
+            }
         }
         for ground in account.grounds {
             let vertex = self.vertex(ground, Some(at));

@@ -3,7 +3,7 @@
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Subject};
 
-use super::{Lab, assert_causes, named, values};
+use super::{Lab, assert_causes, named, untested, values};
 use crate::stage::{PREFIX, id};
 
 /// `r-0` lists a pod of `r-1` while that is well and not cordoned, and `r-3` copies the list.
@@ -104,6 +104,52 @@ fn only_what_has_stood_is_withdrawn() {
     assert_outcome(&lab.lacks(3, "backend(web)"), Outcome::Withdrawn, &["r-1 probe"]);
     lab.see(1, "-probe(web, failing)");
     assert_outcome(&lab.lacks(3, "backend(web)"), Outcome::Withdrawn, &["r-1 probe"]);
+}
+
+#[test]
+fn a_removed_ground_that_would_fail_a_comparison_anyway_is_untested() {
+    for (load, marked) in [(10, &[][..]), (95, &["r-1 load"])] {
+        let mut lab = Lab::under(ENDPOINTS);
+        lab.play(&[(0, "worker(r-1)", 0), (0, "limit(80)", 0), (3, "server(r-0)", 0)]);
+        lab.play(&[(1, &format!("load(web, {load})"), 10), (1, "-load(web, 0)", 10)]);
+        lab.see(1, "probe(web, ok)");
+        let answer = lab.lacks(3, "backend(web)");
+        assert_causes(&answer, &["r-1 load"]);
+        assert_eq!(untested(&answer), marked);
+    }
+}
+
+#[test]
+fn a_prefix_that_came_after_its_session_fell_was_not_taken_away() {
+    let mut lab = Lab::new();
+    lab.see(0, r#"session(r-1, "closed here")"#);
+    lab.play(&[(1, r#"session(r-0, "closed by the peer")"#, 20_000)]);
+    lab.see(0, &format!("route({PREFIX}, {})", values(0, &[])));
+    assert_outcome(&lab.why_not(), Outcome::Filtered, &["r-0 session"]);
+}
+
+#[test]
+fn an_origin_that_was_given_up_for_a_peers_path_is_a_cause_once_that_goes_too() {
+    let mut lab = Lab::new();
+    (0..2).for_each(|node| lab.see(node, &format!("route({PREFIX}, {})", values(node, &[]))));
+    lab.send(0, &[65_000], true);
+    lab.play(&[(0, "", 70_000), (1, "config(second)", 0)]);
+    lab.spread(1, &[65_000], true);
+    lab.wait(20);
+    lab.spread(0, &[], false);
+    assert_outcome(&lab.why_not(), Outcome::Withdrawn, &["r-0 route", "r-1 config"]);
+}
+
+#[test]
+fn a_lost_next_hop_is_sought_only_at_the_peer_that_gave_it() {
+    let mut lab = Lab::converged();
+    lab.see(3, &format!("route({PREFIX}, {})", values(3, &[])));
+    lab.see(3, &format!("sent({PREFIX}, r-2, 0, {})", values(3, &[65_003])));
+    lab.see(2, &format!("heard({PREFIX}, r-3, 0, {})", values(3, &[65_003])));
+    lab.play(&[(0, "", 70_000), (1, "config(second)", 0)]);
+    lab.send(1, &[], false);
+    lab.see(2, &format!("route({PREFIX}, {})", values(3, &[65_003])));
+    assert_causes(&lab.lacks(2, &format!("route({PREFIX}, r-1)")), &["r-1 config"]);
 }
 
 #[test]

@@ -72,11 +72,13 @@ fn a_change_with_only_harmless_ones_before_it_is_unseen() {
 fn a_lease_that_runs_out_is_blamed_on_its_last_renewal() {
     let mut lab = Lab::holding();
     let from = lab.stage.now;
-    lab.see(1, "lease(db, 104)");
+    (102..=104).for_each(|until| lab.play(&[(1, &format!("lease(db, {until})"), 1_000)]));
     (101..=105).for_each(|now| lab.play(&[(0, "", 1_000), (0, &format!("clock({now})"), 5)]));
     lab.play(&[(0, "-holder(db)", 1_000), (0, "clock(106)", 0)]);
     let to = lab.stage.now;
     lab.assert_why(&["r-1 lease"], &[]);
+    let vertices = lab.why_of(0, "holder(db)").vertices.into_iter();
+    assert!(vertices.filter(|it| it.ran_out.is_some()).map(|it| it.tuple).eq(["lease(db, 104)"]));
     let (node, pattern) = (id(0), || lab.stage.pattern("holder(db)"));
     for subject in
         [Subject::Burst { node, pattern: pattern() }, Subject::WhyLate { node, pattern: pattern() }]
@@ -87,6 +89,22 @@ fn a_lease_that_runs_out_is_blamed_on_its_last_renewal() {
         &lab.ask_about(Subject::WhyNot { node, pattern: pattern() }, to, to),
         &["r-1 lease"],
     );
+}
+
+#[test]
+fn a_tick_is_a_cause_if_nothing_was_renewed_and_the_only_one_if_no_renewal_was_overdue() {
+    for (renewals, causes) in [(0, &["r-1 lease", "r-0 clock"][..]), (4, &["r-0 clock"])] {
+        let mut lab = Lab::holding();
+        (1..=renewals)
+            .for_each(|it| lab.play(&[(0, "", 3_000), (1, &format!("lease(db, 10{it})"), 0)]));
+        lab.play(&[
+            (0, "clock(2)", 100),
+            (0, "clock(3)", 100),
+            (0, "clock(900)", 5),
+            (0, "-holder(db)", 0),
+        ]);
+        lab.assert_why(causes, &[]);
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use inquest_rules::Pattern;
 use itertools::Itertools;
 
 use super::run::{Change, Run, Write};
-use super::story::{MAX_DELAY_MS, Story};
+use super::story::Story;
 use super::system::{Cell, KEYS, Kind, VALUES};
 use crate::stage::id;
 use crate::verbs::{Mistake, screen};
@@ -39,6 +39,10 @@ impl Story {
                 rulings.push(self.hear(verb, cell, value, to, |it| self.why_not(cell, value, it)));
             }
             let Some(last) = self.run.last(cell) else { continue };
+            if self.run.value(cell).is_some() {
+                let verb = |node, pattern| Subject::WhyStill { node, pattern };
+                rulings.push(self.hear(verb, cell, None, to, |it| self.why_still(cell, it)));
+            }
             let verb = |node, pattern| Subject::Why { node, pattern, change: None };
             rulings.push(self.hear(verb, cell, None, to, |it| self.why(last, it)));
             if self.run.changes[last].write >= self.first {
@@ -64,17 +68,30 @@ impl Story {
         judge: impl Fn(&Answer) -> Ruling,
     ) -> Result<Grade, Mistake> {
         let subject = verb(id(cell.node), self.lab.stage.pattern(&cell.show(value)));
+        let is_stay = matches!(subject, Subject::WhyStill { .. });
         let answer = self.lab.ask_about(subject, from, self.window.1);
-        self.grade(&answer, judge).map_err(|it| Mistake {
+        self.grade(&answer, is_stay, judge).map_err(|it| Mistake {
             detail: format!("{}\n{}\n{}", it.detail, self.text(), screen(&answer)),
             ..it
         })
     }
 
-    fn grade(&self, answer: &Answer, judge: impl Fn(&Answer) -> Ruling) -> Result<Grade, Mistake> {
+    fn grade(
+        &self,
+        answer: &Answer,
+        is_stay: bool,
+        judge: impl Fn(&Answer) -> Ruling,
+    ) -> Result<Grade, Mistake> {
         let is_tested =
             |id: &&String| answer.vertices.iter().any(|it| it.id == **id && !it.is_untested());
-        let is_noise = |id: &String| id.contains('@') && self.logged.iter().all(|it| it.1 != *id);
+        // No tick matters, but without its clock a tuple would go.
+        let is_ground = |id: &String| {
+            is_stay
+                && answer.vertices.iter().any(|it| it.id == *id && it.tuple.starts_with("clock"))
+        };
+        let is_noise = |id: &String| {
+            id.contains('@') && self.logged.iter().all(|it| it.1 != *id) && !is_ground(id)
+        };
         let blind = self.blindness.as_ref().map(|it| format!("r-{}", it.node));
         if !answer.missing.is_empty()
             && answer.missing.iter().all(|it| Some(&it.node) == blind.as_ref())
@@ -137,7 +154,11 @@ impl Story {
         let led = self.run.reach(own, |it| it.trigger.into_iter().chain(it.due_by));
         let is_idle = |&it: &usize| {
             let is_route = changes[it].cell.table.0 == Kind::Source && read.contains(&it);
-            !led.contains(&it) && !is_route && course(&without(&changes[it].cell)) == course(&end)
+            let Change { cell: input, before, write: own, .. } = &changes[it];
+            let mut writes = self.writes[..=*write].to_vec();
+            writes.get_mut(*own).into_iter().for_each(|it| it.1 = *before);
+            let is_needed = Run::of(&self.system, &writes).value(cell) != *value;
+            !led.contains(&it) && !is_route && !is_needed && course(&without(input)) == course(&end)
         };
         self.none(named.iter().copied().filter(is_idle), "why --from names a bystander")
     }
@@ -192,10 +213,36 @@ impl Story {
         require(answer.outcome != Some(Outcome::SentNotReceived), "why-not blames a sound link")
     }
 
+    /// Each cause must be a copy that a gate has frozen, or an input without which the tuple would go.
+    fn why_still(&self, cell: &Cell, answer: &Answer) -> Ruling {
+        let (changes, named) = (&self.run.changes, self.named(answer));
+        let is_frozen =
+            |&it: &usize| self.run.last(&changes[it].cell) == Some(it) && self.was_frozen(it);
+        let shown = self.numbers(answer.vertices.iter().map(|it| &it.id));
+        let is_idle = |it: &usize| {
+            let without = (changes[*it].cell.clone(), None);
+            match changes[*it].trigger {
+                Some(_) => !is_frozen(it),
+                None if self.run.last(&without.0) != Some(*it) => true,
+                None => {
+                    let thawed = self.system.thawed();
+                    let stays = Run::of(&thawed, self.writes.iter().chain([&without])).value(cell);
+                    stays.is_some() && !shown.iter().any(is_frozen)
+                }
+            }
+        };
+        self.none(named.iter().copied().filter(is_idle), "--gone names a bystander")?;
+        let has_stayed = !matches!(
+            answer.outcome,
+            Some(Outcome::Happened | Outcome::NeverHeld | Outcome::Unknown)
+        );
+        require(has_stayed && !named.is_empty(), "--gone has no outcome")
+    }
+
     /// The waits must reach back to the write that made it due, and no further than one that it read.
     fn why_late(&self, last: usize, answer: &Answer) -> Ruling {
         let waits = answer.waits.as_deref().unwrap_or_default();
-        let longest_ms = MAX_DELAY_MS * (KEYS.len() * self.system.copies.len()) as u64;
+        let longest_ms = self.max_delay_ms * (KEYS.len() * self.system.copies.len()) as u64;
         let is_true = waits.iter().all(|it| it.kind == WaitKind::Held || it.ms <= longest_ms + 30);
         require(is_true, "why-late takes a hold for a delay")?;
         let began = self.logged[last].0.minus_ms(waits.iter().map(|it| it.ms).sum());

@@ -15,6 +15,8 @@ pub struct Noise {
     harmless: Option<StdRng>,
     /// Picks a table that one feed stops seeing.
     blinding: Option<u64>,
+    /// Whether each effect may take five times as long.
+    pub is_slow: bool,
     count: usize,
 }
 
@@ -29,7 +31,12 @@ impl Noise {
     pub fn draw(seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(!seed);
         let blinding = rng.random_ratio(1, 4).then(|| rng.random());
-        Self { harmless: rng.random::<bool>().then_some(rng), blinding, count: 0 }
+        Self {
+            harmless: rng.random::<bool>().then(|| rng.clone()),
+            blinding,
+            is_slow: rng.random_ratio(1, 4),
+            count: 0,
+        }
     }
 
     pub fn blindness(&self, system: &System, run: &Run) -> Option<Blindness> {
@@ -77,7 +84,8 @@ impl Noise {
         self.count += 1;
         match rng.random_range(0..6) {
             0 | 1 => lab.see(node, &format!("clock({})", self.count + 1)),
-            2 => lab.see(node, &format!("config({})", self.count)),
+            // After a second, an edit is a fair guess.
+            2 if !self.is_slow => lab.see(node, &format!("config({})", self.count)),
             3 => ["stall()", "-stall()"].into_iter().for_each(|it| lab.see(node, it)),
             _ => {}
         }

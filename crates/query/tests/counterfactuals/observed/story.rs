@@ -11,7 +11,7 @@ use super::noise::{Blindness, Noise};
 use super::run::{Change, Run, Write};
 use super::system::{Cell, KEYS, Kind, System};
 
-pub const MAX_DELAY_MS: u64 = 120;
+const MAX_DELAY_MS: u64 = 120;
 
 pub struct Story {
     pub system: System,
@@ -23,6 +23,8 @@ pub struct Story {
     /// The number of the window's first write.
     pub first: usize,
     pub window: (Time, Time),
+    /// From one change to the next that the same write leads to.
+    pub max_delay_ms: u64,
     pub blindness: Option<Blindness>,
 }
 
@@ -36,13 +38,14 @@ impl Story {
         let blindness = noise.blindness(&system, &run);
         let program = noise.program(&system, blindness.as_ref());
         let mut lab = Lab::of(System::NODES + 14 * (seed % 2) as usize, &program);
+        let max_delay_ms = MAX_DELAY_MS * if noise.is_slow { 5 } else { 1 };
         noise.start(&mut lab);
         let first = rng.random_range(system.inputs.len()..writes.len());
         let (mut logged, mut from) = (Vec::new(), lab.stage.now);
         lab.wait(6);
         for (number, change) in run.changes.iter().enumerate() {
             match change.trigger {
-                Some(_) => lab.stage.now = lab.stage.now.plus_ms(rng.random_range(0..MAX_DELAY_MS)),
+                Some(_) => lab.stage.now = lab.stage.now.plus_ms(rng.random_range(0..max_delay_ms)),
                 None if change.write + KEYS.len() < system.inputs.len() => {}
                 None => lab.wait(*[2, 3, 3, 6, 6, 6, 8, 8, 8, 65].choose(rng).unwrap()),
             }
@@ -68,7 +71,7 @@ impl Story {
         lab.wait(6);
         let window = (from, lab.stage.now);
         lab.wait(7);
-        Self { system, writes, run, lab, logged, first, window, blindness }
+        Self { system, writes, run, lab, logged, first, window, blindness, max_delay_ms }
     }
 
     pub fn text(&self) -> String {

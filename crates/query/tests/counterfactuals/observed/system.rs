@@ -38,6 +38,7 @@ pub enum Kind {
     Quota,
 }
 
+#[derive(Clone)]
 pub struct Rule {
     pub head: Table,
     pub from: Table,
@@ -50,6 +51,7 @@ pub struct Rule {
     pub freezes: bool,
 }
 
+#[derive(Clone)]
 pub struct System {
     pub rules: Vec<Rule>,
     /// Each with its node and its rule, after all that it can read.
@@ -148,6 +150,13 @@ impl Rule {
 
 impl System {
     pub const NODES: usize = 4;
+
+    /// The same, but a closed gate always takes a copy away.
+    pub fn thawed(&self) -> Self {
+        let mut system = self.clone();
+        system.rules.iter_mut().for_each(|it| it.freezes = false);
+        system
+    }
 
     pub fn draw(rng: &mut impl Rng) -> Self {
         let rows = Table(Kind::Row, 0);

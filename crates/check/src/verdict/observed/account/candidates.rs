@@ -119,12 +119,20 @@ impl<'w> Search<'_, '_, 'w> {
         let opening =
             |at: usize, role| Candidate::of(periods[at].opener(), periods[at].ways[0], role);
         let (mut first, mut all) = (last, Vec::new());
-        while let Some(kind) = self.break_before(&periods[..=first]) {
-            if kind != Break::Harmless {
-                all.extend(opening(first - 1, Role::AlsoOpens).filter(|_| kind == Break::Unclear));
-                break;
+        for later in (1..=last).rev() {
+            let earlier = &periods[later - 1];
+            // If the change that opened a period was itself undone, the next one took its place.
+            let has_lasted =
+                earlier.opener().zip(earlier.closer()).is_some_and(|it| !it.0.has_key_of(&it.1));
+            match self.break_between(earlier, &periods[later]) {
+                Some(Break::Harmless) if has_lasted => first = later - 1,
+                Some(Break::Harmless) => {}
+                kind => {
+                    let may_be = has_lasted && kind == Some(Break::Unclear);
+                    all.extend(opening(later - 1, Role::AlsoOpens).filter(|_| may_be));
+                    break;
+                }
             }
-            first -= 1;
         }
         all.extend(opening(first, Role::Opens));
         for &way in periods[first..=last].iter().flat_map(|it| &it.ways[1..]) {
@@ -147,13 +155,12 @@ impl<'w> Search<'_, '_, 'w> {
         all
     }
 
-    /// None unless the tuple was already due in the period before the last, and another key ended that.
-    fn break_before(&self, periods: &[Period]) -> Option<Break> {
-        let [.., earlier, later] = periods else { return None };
+    /// None unless the tuple was already due in the earlier period.
+    fn break_between(&self, earlier: &Period, later: &Period) -> Option<Break> {
         let (due, from, until) = (earlier.opener()?, earlier.closer()?, later.opener()?);
         let is_awaited = self.previous.is_none_or(|at| at < due.it.seen())
             && self.at.ms_since(due.it.seen()) <= later.closing.rule.within_ms;
-        (earlier.rank() == later.rank() && is_awaited && !due.has_key_of(&from))
+        (earlier.rank() == later.rank() && is_awaited)
             .then(|| Break::of(due.it.seen(), (from.it.seen(), until.it.seen()), self.at))
     }
 

@@ -59,7 +59,12 @@ impl<'w> Search<'_, '_, 'w> {
             return true;
         }
         let (program, scope) = (self.inquiry.program, self.inquiry.scope);
-        let [own, other] = [change, later].map(|it| support.share(program, &it));
+        // A new source brings what it has.
+        let is_picked = |it: &&Sighting| {
+            !it.has_key_of(&later) && !it.has_key_of(&change) && support.picks(program, &change, it)
+        };
+        let brought = *support.carriers(program).iter().find(is_picked).unwrap_or(&change);
+        let [own, other] = [brought, later].map(|it| support.share(program, &it));
         let is_asked = matches!(self.inquiry.graph.question.subject, Subject::Effects { .. })
             || !scope.is_instant() && scope.from <= change.it.seen();
         own > other && later.it.before.is_some() || own >= other && own.contains(&true) && is_asked

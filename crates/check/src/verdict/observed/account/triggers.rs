@@ -1,21 +1,17 @@
 //! Picks the trigger among the candidates, and says whether that is a guess.
 
 use inquest_roster::Time;
-use inquest_rules::Value;
 use inquest_rules::explain::{Claim, Explanation};
 use itertools::Itertools;
 
 use super::candidates::{Break, Candidate, Role};
+use super::deadlines::Lapse;
 use super::holds::Release;
 use super::{PATIENCE_MS, PROMPT_MS, Search, ends_here};
 use crate::observed::AFTER_MS;
 use crate::verdict::observed::LONGEST_BURST_MS;
 use crate::verdict::observed::reading::Sighting;
-use crate::verdict::observed::trials::share;
 use crate::verdict::observed::ways::Way;
-
-/// A key is taken for a clock once it has risen so many times in a row.
-const TICKS: usize = 3;
 
 pub(super) struct Choice<'a, 'w> {
     pub best: Candidate<'a, 'w>,
@@ -24,8 +20,8 @@ pub(super) struct Choice<'a, 'w> {
     pub rivals: Vec<Sighting<'w>>,
     pub fellows: Vec<Sighting<'w>>,
     pub is_guess: bool,
-    /// The tick that passed a deadline. The trigger is then the change that set the deadline.
-    pub tick: Option<Sighting<'w>>,
+    /// If the best candidate is a tick, the trigger is the last renewal.
+    pub lapse: Option<Lapse<'w>>,
     /// The end of a ground, if that had to wait for the trigger.
     pub ending: Option<Sighting<'w>>,
 }
@@ -33,7 +29,7 @@ pub(super) struct Choice<'a, 'w> {
 impl<'a, 'w> Choice<'a, 'w> {
     fn of(best: Candidate<'a, 'w>) -> Self {
         let (trigger, rivals, fellows) = (best.change, Vec::new(), Vec::new());
-        Self { best, trigger, rivals, fellows, is_guess: false, tick: None, ending: None }
+        Self { best, trigger, rivals, fellows, is_guess: false, lapse: None, ending: None }
     }
 }
 
@@ -72,9 +68,8 @@ impl<'w> Search<'_, '_, 'w> {
             is_guess: partner.is_none() && (is_unproven || self.has_twin(&best)),
             ..Choice::of(best)
         };
-        if let Some((deadline, is_renewed)) = self.deadline(&best) {
-            (choice.trigger, choice.tick, choice.is_guess) =
-                (deadline, Some(best.change), !is_renewed);
+        if let Some(lapse) = self.lapse(&best) {
+            (choice.trigger, choice.lapse) = (lapse.renewal, Some(lapse));
         }
         Some(choice)
     }
@@ -88,7 +83,10 @@ impl<'w> Search<'_, '_, 'w> {
         let closed = earlier.as_ref().filter(|it| it.best.is_end()).and_then(|it| it.best.way);
         let release = self.release(closed.and_then(Way::end)).filter(|it| {
             !it.lift.is_among(barred)
-                && earlier.as_ref().is_none_or(|own| own.trigger.order() <= it.lift.order())
+                && earlier.as_ref().is_none_or(|own| {
+                    let is_prompt = self.at.ms_since(it.lift.it.seen()) < PROMPT_MS;
+                    own.trigger.order() <= it.lift.order() || own.best.is_weak() && is_prompt
+                })
         });
         let Some(Release { rule, ending, lift }) = release else { return earlier };
         let closed = closed.filter(|way| way.end().is_some_and(|it| it.is(&ending)));
@@ -141,6 +139,7 @@ impl<'w> Search<'_, '_, 'w> {
             Role::Silent => came().all(Candidate::is_weak),
             // Whatever the edit did, the old tuple had to go, or the new one had just become due.
             Role::Edit => !came().any(|it| it.is_end() || self.has_just_opened(it)),
+            Role::AlsoCloses => it.seen() <= self.at || !came().any(Candidate::is_end),
             Role::AlsoOpens => opener.is_none_or(|opener| {
                 std::ptr::eq(opener.rule, it.rule) && it.seen() > opener.seen()
             }),
@@ -190,36 +189,6 @@ impl<'w> Search<'_, '_, 'w> {
             (Role::Edit, Role::Opens) => came && self.change.it.before.is_none(),
             _ => false,
         }
-    }
-
-    /// If a candidate is only the tick with which a clock passed a deadline: the change that set the
-    /// deadline, and whether that had put off an earlier one.
-    fn deadline(&mut self, tick: &Candidate<'_, 'w>) -> Option<(Sighting<'w>, bool)> {
-        let (program, way, it) = (self.inquiry.program, tick.way?, tick.change.it);
-        let (tuple, failing) = match tick.role {
-            Role::Opens => (&self.change.it.tuple, it.before.as_ref()?),
-            Role::Closes => (self.change.it.before.as_ref()?, &it.tuple),
-            _ => return None,
-        };
-        let rises = |it: &Sighting| {
-            let before = it.it.before.iter().flat_map(|it| program.values(it));
-            let mut changed =
-                before.zip(program.values(&it.it.tuple)).filter(|it| it.0 != it.1).peekable();
-            let is_rise =
-                |it| matches!(it, (Some(Value::Int(old)), Some(Value::Int(new))) if old < new);
-            changed.peek().is_some() && changed.all(is_rise)
-        };
-        let has_share = |it: &Sighting| share(program, tuple, &it.it.tuple).contains(&true);
-        (rises(&tick.change) && !has_share(&tick.change)).then_some(())?;
-        let clock = way.rows.iter().find(|row| row.start.has_key_of(&tick.change))?.start;
-        let compared = way.support(self.change).compared(program, tuple, (clock, failing));
-        let deadline =
-            compared.into_iter().filter(|it| !it.is(&clock)).max_by_key(Sighting::order)?;
-        let span = (self.at.minus_ms(way.rule.within_ms), it.seen());
-        let ticks = self.changes_of(tick.change, span)?;
-        (ticks.iter().rev().take(TICKS).filter(|it| rises(it)).count() == TICKS).then_some(())?;
-        let deadline = self.inquiry.whole(deadline);
-        (rises(&deadline) || has_share(&deadline)).then(|| (deadline, rises(&deadline)))
     }
 
     /// Whether a change that was seen after this observation had been set off by then.
