@@ -92,6 +92,7 @@ A patch beside an entry has the code that it discusses.
 - [Taking writes back from a late witness](taking-writes-back.md)
 - [No date chooses a value](no-date-chooses-a-value.md)
 - [An accepted loss costs only what no question could read](accepting-a-loss-by-pages.md)
+- [Event ids and branches after a rollback](ids-and-branches-after-a-rollback.md)
 - [The baseline](baseline.md)
 - [The causes of a window](causes-of-a-window.md)
 - [The fleet's inputs, without reading the fleet's logs](notes-in-the-seal.md)

@@ -26,7 +26,7 @@ export function detail(graph, vertex, select) {
       cause.tested === false && badge("unverified", "untested"),
       cause.status !== "verified" && badge(cause.status, cause.status),
     );
-  const isRecord = /@\d+$/.test(vertex.id) && vertex !== graph.root;
+  const isRecord = /@\d+(e\d+)?$/.test(vertex.id) && vertex !== graph.root;
   return section(
     "detail",
     "Selected step",

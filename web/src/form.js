@@ -50,7 +50,7 @@ export function knowsNames() {
 
 /** A job may be called `build@123`. @param {string} words */
 async function isEventId(words) {
-  const node = words.match(/^(\S+)@\d+$/)?.[1]?.toLowerCase();
+  const node = words.match(/^(\S+)@\d+(?:e\d+)?$/)?.[1]?.toLowerCase();
   if (!node) return false;
   await offerNames();
   return [node, node.split(".")[0] ?? ""].some((name) => nodeNames.has(name));

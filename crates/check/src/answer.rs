@@ -4,7 +4,7 @@ mod cures;
 mod trails;
 
 use foldhash::HashSet;
-use inquest_roster::{Hash, NodeId, Position, Roster};
+use inquest_roster::{Hash, NodeId, Position, Roster, Rosters};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -403,7 +403,19 @@ impl Accusation {
     }
 }
 
-/// The id of a record, as `why --event` takes it.
-pub fn event_id(roster: &Roster, node: NodeId, position: Position) -> String {
-    format!("{}@{position}", roster.name(node))
+/// The id of a record, as `why --event` takes it: `r-3@1207`, or `r-3@1207e4` if the era of roster version 4
+/// has used that position again. The log is read as of a roster `version`.
+pub fn event_id(rosters: &Rosters, version: u32, node: NodeId, position: Position) -> String {
+    let name = rosters.latest().name(node);
+    match rosters.era_of_position(version, node, position) {
+        0 => format!("{name}@{position}"),
+        era => format!("{name}@{position}e{era}"),
+    }
+}
+
+/// The name, the position and the era in an [`event_id`].
+pub fn parse_event_id(id: &str) -> Option<(&str, Position, u32)> {
+    let (name, place) = id.rsplit_once('@')?;
+    let (position, era) = place.split_once(['e', 'E']).unwrap_or((place, "0"));
+    Some((name, position.parse().ok()?, era.parse().ok()?))
 }

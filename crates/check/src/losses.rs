@@ -28,19 +28,23 @@ pub(crate) fn span_at(
     lost_spans(node, rosters.doubts(), seal).find(|it| it.from < time && time <= it.until)
 }
 
-/// The branch that a `get` reads in place of the sealed log: the shortest one that a recovery has left, and
-/// that covers its time. That time is in doubt or lost, so the answer has a gap too.
+/// The branch that a question reads in place of the sealed log: one that a recovery has left, and that covers its
+/// time. A `get` that names none takes the shortest. That time is in doubt or lost, so the answer has a gap too.
 pub(crate) fn left_row(question: &Question, rosters: &Rosters, seal: &Certified) -> Option<Row> {
-    let (&Subject::Get { node, .. }, time) = (&question.subject, question.scope.to) else {
-        return None;
+    let (node, named) = match question.subject {
+        Subject::Get { node, .. } => (node, None),
+        Subject::OnBranch { node, branch, .. } => (node, Some(branch?)),
+        _ => return None,
     };
+    let time = question.scope.to;
     span_at(node, time, rosters, seal)?;
     let (holders, lost) =
         seal.row(node).map(|it| (&it.holders[..], &it.lost[..])).unwrap_or_default();
     let rows = rosters.left_branches(node).filter(|it| it.from < time).filter_map(|branch| {
         let head: Signed<Head> = decode(&branch.head).ok()?;
         let keepers = [&branch.keepers, holders].concat();
-        (time <= head.body.closed).then(|| Row { lost: lost.to_vec(), ..Row::new(head, keepers) })
+        let fits = time <= head.body.closed && named.is_none_or(|root| root == head.body.root);
+        fits.then(|| Row { lost: lost.to_vec(), ..Row::new(head, keepers) })
     });
     rows.min_by_key(|row| row.head.body.closed)
 }

@@ -1,4 +1,4 @@
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{Hash, NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,14 @@ pub enum Subject {
         node: Option<NodeId>,
         patterns: Vec<Pattern>,
     },
+    /// `Get`, or else `History`, on one branch of a log that has had several histories.
+    OnBranch {
+        node: NodeId,
+        pattern: Pattern,
+        lists_changes: bool,
+        /// The root of a branch that a recovery has left. None for the sealed log.
+        branch: Option<Hash>,
+    },
 }
 
 /// The time that a question is about. Both ends are included.
@@ -78,6 +86,18 @@ pub struct Scope {
 }
 
 impl Question {
+    /// What is asked of the log, once its branch is chosen.
+    pub(crate) fn without_branch(&self) -> Self {
+        let subject = match self.subject.clone() {
+            Subject::OnBranch { node, pattern, lists_changes: true, .. } => {
+                Subject::History { node, pattern }
+            }
+            Subject::OnBranch { node, pattern, .. } => Subject::Get { node, pattern },
+            other => other,
+        };
+        Self { subject, ..*self }
+    }
+
     pub(crate) fn follow(&self) -> Follow {
         match self.subject {
             Subject::Effects { .. } => Follow::Effects,
@@ -129,8 +149,8 @@ impl Subject {
             Self::WhyLate { .. } => "why-late",
             Self::WhyNot { .. } | Self::WhyStill { .. } => "why-not",
             Self::Effects { .. } => "effects",
-            Self::History { .. } => "history",
-            Self::Get { .. } => "get",
+            Self::History { .. } | Self::OnBranch { lists_changes: true, .. } => "history",
+            Self::Get { .. } | Self::OnBranch { .. } => "get",
             Self::Find { .. } => "find",
             Self::Members => "members",
             Self::Unseen { .. } => "changes",
@@ -146,6 +166,7 @@ impl Subject {
             | Self::WhyNot { node, pattern }
             | Self::WhyStill { node, pattern }
             | Self::History { node, pattern }
+            | Self::OnBranch { node, pattern, .. }
             | Self::Get { node, pattern } => (Some(*node), Some(pattern)),
             Self::Effects { node, pattern } => (Some(*node), pattern.as_ref()),
             Self::Event { node, .. } => (Some(*node), None),

@@ -218,6 +218,12 @@ impl Certified {
         Self { left_row: left_row.map(Arc::new), ..self }
     }
 
+    /// The last roster version that bears on what [`Self::row`] has of a log.
+    pub(crate) fn version_of_log(&self, node: NodeId) -> u32 {
+        let left = self.left_row.as_deref().filter(|row| row.head.signer == node);
+        left.map_or(self.seal.header.roster_version, |row| row.head.roster_version)
+    }
+
     pub(crate) fn reads_left_branch(&self) -> bool {
         self.left_row.is_some()
     }

@@ -88,7 +88,9 @@ impl Asked {
     pub fn set(&self, Question { subject, scope }: &Question, cluster: &Cluster) {
         let (roster, (node, pattern)) = (cluster.roster(), subject.about());
         let node = match *subject {
-            Subject::Event { node, position } => Some(event_id(roster, node, position)),
+            Subject::Event { node, position } => {
+                Some(event_id(cluster.rosters(), roster.version, node, position))
+            }
             _ => node.map(|node| roster.name(node)),
         };
         let tuple = pattern.map(|it| cluster.latest_program().show_pattern(it, roster));

@@ -12,7 +12,7 @@ use inquest_gateway::Remote;
 use inquest_net::Dir;
 use inquest_query::screen::Screen;
 use inquest_query::{
-    Asker, Noted, Query, Source, Stage, Typed, Verb, unless_starved, with_early_cause,
+    Asker, Noted, Query, Review, Source, Stage, Typed, Verb, unless_starved, with_early_cause,
 };
 use jiff::Zoned;
 use jiff::tz::TimeZone;
@@ -246,11 +246,11 @@ async fn showing_cause<T>(
 
 pub fn report(
     answer: &Answer,
-    notes: &[String],
+    review: &Review,
     names_clock: bool,
     json: bool,
 ) -> anyhow::Result<()> {
-    let noted = Noted { answer, notes, names_clock };
+    let noted = Noted { answer, review, names_clock };
     if json {
         return exit::print_json(&noted);
     }

@@ -172,7 +172,7 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
     match (args.format, args.unfold.as_deref()) {
         (Some(Format::Dot), _) => exit::print(&export::dot(&answer)),
         (Some(Format::Prov), _) => exit::print_json(&export::prov(&answer))?,
-        (None, None) => ask::report(&answer, &[], false, json)?,
+        (None, None) => ask::report(&answer, &Default::default(), false, json)?,
         (None, Some(id)) => {
             let id = answer.root.as_deref().filter(|_| id == "root").unwrap_or(id);
             let screen = Screen::new(&answer, TimeZone::system());

@@ -1,5 +1,6 @@
 //! A question as it is typed, on the command line or in a URL.
 
+use inquest_check::answer::parse_event_id;
 use inquest_check::{ChangeKind, Cluster, Question, Scope, Subject};
 use inquest_roster::{NodeId, Time, UnknownNode};
 use inquest_rules::{ParseError, Pattern, find_node, unpasted};
@@ -220,11 +221,25 @@ impl Query {
         self.tuple.as_ref().map(parse).transpose()
     }
 
+    /// Refuses an id whose event a recovery has lost. The sealed log has the one `found` in its place.
+    pub(crate) fn check_era(&self, found: Option<&str>) -> Result<(), BadQuery> {
+        let era = |id: &str| parse_event_id(id).map(|(.., era)| era);
+        match self.event.as_deref().map(unpasted).zip(found) {
+            Some((typed, found)) if era(&typed) != era(found) => Err(BadQuery::Mistaken {
+                reason: format!(
+                    "{typed} is not in the sealed log: a recovery has cut the log before it, and \
+                     {found} has its position now. `history` shows what is left of that time"
+                ),
+                meant: None,
+            }),
+            _ => Ok(()),
+        }
+    }
+
     /// A node or tuple beside the id must be the event's. Only the answer shows the tuple.
     fn event_subject(&self, event: &str, cluster: &Cluster) -> Result<Subject, BadQuery> {
         let event = unpasted(event);
-        let parts = event.rsplit_once('@').and_then(|(name, at)| Some((name, at.parse().ok()?)));
-        let (name, position) = parts
+        let (name, position, _) = parse_event_id(&event)
             .ok_or(BadQuery::Usage("an event id looks like r-3@1207; `history` lists them"))?;
         let node = find_node(cluster.roster(), name)?;
         if self.node.is_some() && self.node(cluster)? != node {

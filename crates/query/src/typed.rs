@@ -6,6 +6,7 @@ use jiff::Zoned;
 use jiff::tz::TimeZone;
 
 use crate::dating::{ambiguous, as_typed_again};
+use crate::histories::{OtherHistory, on_other_branches, other_histories};
 use crate::screen::{Line, Screen, printable, repeat_command};
 use crate::spelling::{self, may_be_about_a_typo};
 use crate::{BadQuery, Dated, Query, Source, Verb, read_in_cluster_time};
@@ -20,6 +21,16 @@ pub struct Typed {
     /// See [`Dated::if_real`].
     if_real: Option<Scope>,
     notes: Vec<String>,
+}
+
+/// What is shown beside an answer. It is no part of a saved one.
+#[derive(Default, serde::Serialize)]
+pub struct Review {
+    /// What was noticed about the way in which it was asked.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub other_histories: Vec<OtherHistory>,
 }
 
 impl Typed {
@@ -62,22 +73,19 @@ impl Typed {
         }))
     }
 
-    /// The notes for an answer, or a refusal if it shows that the question was mistyped.
-    pub async fn review(
-        &self,
-        source: &impl Source,
-        answer: &Answer,
-    ) -> Result<Vec<String>, BadQuery> {
-        if let Some(notes) = self.review_at_once(answer, &source.cluster())? {
-            return Ok(notes);
+    /// A refusal if the answer shows that the question was mistyped.
+    pub async fn review(&self, source: &impl Source, answer: &Answer) -> Result<Review, BadQuery> {
+        if let Some(review) = self.review_at_once(answer, &source.cluster())? {
+            return Ok(review);
         }
         self.check_clock(source, answer).await?;
-        if !may_be_about_a_typo(answer) {
-            return Ok(self.notes.clone());
+        let other_histories = other_histories(source, &self.question, answer).await;
+        let mut notes = self.notes.clone();
+        if other_histories.is_empty() && may_be_about_a_typo(answer) {
+            let typed = self.query.tuple.as_deref().unwrap_or_default();
+            notes.extend(spelling::check(source, typed, &self.question, answer).await?);
         }
-        let typed = self.query.tuple.as_deref().unwrap_or_default();
-        Ok([self.notes.clone(), spelling::check(source, typed, &self.question, answer).await?]
-            .concat())
+        Ok(Review { notes, other_histories })
     }
 
     /// As [`Typed::review`], or None if that has to ask further questions.
@@ -85,9 +93,13 @@ impl Typed {
         &self,
         answer: &Answer,
         cluster: &Cluster,
-    ) -> Result<Option<Vec<String>>, BadQuery> {
+    ) -> Result<Option<Review>, BadQuery> {
+        self.query.check_era(answer.question.event.as_deref())?;
         self.check_event(answer, cluster)?;
-        Ok((self.if_real.is_none() && !may_be_about_a_typo(answer)).then(|| self.notes.clone()))
+        let is_all = self.if_real.is_none()
+            && !may_be_about_a_typo(answer)
+            && on_other_branches(&self.question, cluster).is_empty();
+        Ok(is_all.then(|| Review { notes: self.notes.clone(), ..Review::default() }))
     }
 
     /// Refuses a time that could be the cluster's or a real one, unless that makes no difference.
@@ -129,13 +141,13 @@ fn substance(answer: &Answer) -> impl PartialEq + '_ {
     (tuples, nodes, changes, change_count, outcome, root, root_causes, answer.vertices.len())
 }
 
-/// An answer as a client prints it, with what was noticed about the way in which it was asked.
+/// An answer as a client prints it.
 #[derive(serde::Serialize)]
 pub struct Noted<'a> {
     #[serde(flatten)]
     pub answer: &'a Answer,
-    #[serde(skip_serializing_if = "<[_]>::is_empty")]
-    pub notes: &'a [String],
+    #[serde(flatten)]
+    pub review: &'a Review,
     /// Whether the commands that it suggests must say that their times are the cluster's.
     #[serde(skip)]
     pub names_clock: bool,
@@ -151,12 +163,25 @@ impl Noted<'_> {
     pub fn text(&self, zone: TimeZone) -> String {
         let mut text = Screen::new(self.answer, zone).naming_clock(self.names_clock).verdict();
         let last_line = text.trim_end().rfind('\n').map_or(0, |at| at + 1);
-        let notes = self.notes.iter().map(|note| format!("NOTE    {}\n", printable(note)));
-        text.insert_str(last_line, &notes.collect::<String>());
+        let branches = self.branch_lines().map(|it| format!("{:<7} {}\n", it.label, it.text));
+        let notes = self.review.notes.iter().map(|note| format!("NOTE    {}\n", printable(note)));
+        text.insert_str(last_line, &branches.chain(notes).collect::<String>());
         text
     }
 
     pub fn lines(&self, zone: TimeZone) -> Vec<Line> {
-        Screen::new(self.answer, zone).naming_clock(self.names_clock).lines()
+        let own = Screen::new(self.answer, zone).naming_clock(self.names_clock).lines();
+        own.into_iter().chain(self.branch_lines()).collect()
+    }
+
+    fn branch_lines(&self) -> impl Iterator<Item = Line> {
+        let all =
+            self.review.other_histories.iter().flat_map(|it| it.lines().into_iter().enumerate());
+        all.map(|(at, text)| Line {
+            label: if at == 0 { "BRANCH" } else { "" }.into(),
+            text: printable(&text).to_string(),
+            vertex: None,
+            folded: false,
+        })
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::era::Recovery;
 use crate::{
-    Era, Format, Hash, LeftBranch, Member, NodeId, Operator, Roster, Signature, Signed, Time,
+    Cut, Era, Format, Hash, LeftBranch, Member, NodeId, Operator, Roster, Signature, Signed, Time,
     Timing,
 };
 
@@ -49,9 +49,12 @@ pub(crate) struct Notes {
     pub recovery: Option<Recovery>,
     /// The nodes that are in another rack now, or in none.
     pub racks: Vec<(NodeId, Option<String>)>,
-    /// They are encoded after the rest, and only in the fourth format.
+    /// They are encoded after the rest, and only from the fourth format on.
     #[serde(skip)]
     pub branches: Vec<LeftBranch>,
+    /// By ascending node. They follow those, from the fifth format on.
+    #[serde(skip)]
+    pub cuts: Vec<Cut>,
 }
 
 /// Without notes, it is encoded as in release 0.2.0.
@@ -65,6 +68,7 @@ enum Rest {
     LogEnds(Option<String>, LogEnds),
     Notes(Option<String>, Notes),
     Branches(Option<String>, Notes, Vec<LeftBranch>),
+    Cuts(Option<String>, Notes, Vec<LeftBranch>, Vec<Cut>),
 }
 
 impl Notes {
@@ -79,6 +83,7 @@ impl Notes {
     /// The earliest format that has a place for them.
     pub fn format(&self) -> Format {
         match self {
+            Self { cuts, .. } if !cuts.is_empty() => Format::Fifth,
             Self { branches, .. } if !branches.is_empty() => Format::Fourth,
             Self { recovery: Some(_), .. } => Format::Third,
             Self { racks, .. } if !racks.is_empty() => Format::Third,
@@ -124,6 +129,7 @@ impl From<Amendment> for Wire {
             Format::Second => Rest::LogEnds(changes.program, notes.log_ends),
             Format::Third => Rest::Notes(changes.program, notes),
             Format::Fourth => Rest::Branches(changes.program, notes.clone(), notes.branches),
+            Format::Fifth => Rest::Cuts(changes.program, notes.clone(), notes.branches, notes.cuts),
         };
         Self(changes.nodes, changes.operators, rest, changes.timing, signature)
     }
@@ -137,6 +143,9 @@ impl From<Wire> for Amendment {
             Rest::LogEnds(program, log_ends) => (program, Notes::of(log_ends)),
             Rest::Notes(program, notes) => (program, notes),
             Rest::Branches(program, notes, branches) => (program, Notes { branches, ..notes }),
+            Rest::Cuts(program, notes, branches, cuts) => {
+                (program, Notes { branches, cuts, ..notes })
+            }
         };
         Self { changes: Changes { nodes, operators, program, timing }, notes, signature }
     }

@@ -37,6 +37,8 @@ pub enum Format {
     Third = 3,
     /// It adds only [left branches](crate::LeftBranch), and a chain moves to it only for one of those.
     Fourth = 4,
+    /// It adds only [cuts](crate::Cut), and a chain moves to it only for one of those.
+    Fifth = 5,
 }
 
 #[derive(Debug)]
@@ -79,7 +81,7 @@ impl Format {
     /// That of a new or upgraded cluster.
     pub const LATEST: Self = Self::Third;
     /// The last that this release reads.
-    pub const NEWEST_READ: Self = Self::Fourth;
+    pub const NEWEST_READ: Self = Self::Fifth;
 }
 
 impl Rosters {
@@ -359,7 +361,8 @@ impl Rosters {
     ) -> Result<(), RosterError> {
         let (version, last) = (roster.version, self.versions.last());
         let changes = last.map(|last| Changes::between(&last.roster, &roster));
-        let (format, fingerprint) = [Format::Fourth, Format::Third, Format::Second, Format::First]
+        let all = [Format::Fifth, Format::Fourth, Format::Third, Format::Second, Format::First];
+        let (format, fingerprint) = all
             .into_iter()
             .filter(|&format| notes.format() <= format)
             .filter(|&format| last.map_or(format <= Format::LATEST, |last| last.format <= format))

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, NodeId, Time};
+use crate::{Hash, NodeId, Position, Time};
 
 /// The table that sealing starts again from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,16 @@ pub struct LeftBranch {
     #[serde(with = "hex")]
     pub head: Vec<u8>,
     pub keepers: Vec<NodeId>,
+}
+
+/// Where an era goes on with a log that may have been longer. Later positions may have been used before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cut {
+    pub node: NodeId,
+    pub end: Position,
+    /// The roster version of its head there. After a late disk, that is from before an earlier era.
+    pub version: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use inquest_roster::{
-    COPIES, Doubt, Era, Format, Hash, Incarnation, LeftBranch, Member, NodeId, PublicKey, Roster,
-    Rosters, SecretKey, Signer, Standing, Statement, Time, Timing,
+    COPIES, Cut, Doubt, Era, Format, Hash, Incarnation, LeftBranch, Member, NodeId, PublicKey,
+    Roster, Rosters, SecretKey, Signer, Standing, Statement, Time, Timing,
 };
 
 #[derive(serde::Serialize)]
@@ -282,7 +282,9 @@ fn a_left_branch_is_signed_and_moves_the_chain_to_the_fourth_format() {
     let first = founded(Format::Third, 0..4);
     let branch =
         LeftBranch { node: NodeId(1), from: Time(5), head: vec![7], keepers: vec![NodeId(2)] };
-    let left = first.extended_leaving(&root(), None, vec![], vec![], vec![branch.clone()]).unwrap();
+    let left = first
+        .extended_leaving(&root(), None, vec![], vec![], vec![branch.clone()], vec![])
+        .unwrap();
     let chain = left.extended_recovering(&root(), None, vec![], vec![]).unwrap();
     let amendments = Vec::from_iter(chain.amendments());
     let sent: Vec<_> = inquest_roster::decode(&inquest_roster::encode(&amendments)).unwrap();
@@ -293,4 +295,21 @@ fn a_left_branch_is_signed_and_moves_the_chain_to_the_fourth_format() {
     let cited = first.next_from(&chain.signed_bytes(1).unwrap(), *chain.signature(1).unwrap());
     assert_eq!(cited.as_ref(), amendments.first());
     assert!(Rosters::from_json(&chain.to_json().replace("\"07\"", "\"08\"")).is_err());
+}
+
+#[test]
+fn a_position_belongs_to_the_last_era_that_has_cut_its_branch_before_it() {
+    let (node, mut chain) = (NodeId(1), founded(Format::Third, 0..4));
+    // The second era goes back to a longer branch from before the first, and the third cuts no log.
+    for cut in [Some((100, 0)), Some((150, 0)), None, Some((400, 3))] {
+        let (time, table, unheard) = (Time(1), Default::default(), Vec::new());
+        let era = Era { height: 1, time, horizon: time, table, unheard };
+        let cuts = Vec::from_iter(cut.map(|(end, version)| Cut { node, end, version }));
+        chain = chain.extended_leaving(&root(), Some(era), vec![], vec![], vec![], cuts).unwrap();
+    }
+    let copy = Rosters::from_json(&chain.to_json()).unwrap();
+    assert_eq!((copy.format(), copy.fingerprint()), (Format::Fifth, chain.fingerprint()));
+    let eras = |version| [99, 100, 150, 400].map(|it| copy.era_of_position(version, node, it));
+    assert_eq!([0, 1, 3, 4].map(eras), [[0; 4], [0, 1, 1, 1], [0, 0, 2, 2], [0, 0, 2, 4]]);
+    assert_eq!(copy.era_of_position(4, NodeId(0), 400), 0);
 }

@@ -196,7 +196,10 @@ impl<'w> Inquiry<'_, 'w> {
                     self.list_unseen(node, keys);
                 }
             }
-            Subject::Effects { pattern: None, .. } | Subject::Event { .. } | Subject::Members => {}
+            Subject::Effects { pattern: None, .. }
+            | Subject::Event { .. }
+            | Subject::Members
+            | Subject::OnBranch { .. } => {}
         }
     }
 

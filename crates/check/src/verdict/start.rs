@@ -46,6 +46,7 @@ impl<'w> Graph<'w> {
                 self.list_held(&nodes, pattern)
             }
             Subject::Unseen { .. } => Some(()),
+            Subject::OnBranch { .. } => unreachable!("the verifier has chosen the branch"),
             Subject::Members => {
                 self.list_members();
                 Some(())

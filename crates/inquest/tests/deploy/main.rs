@@ -8,6 +8,7 @@ mod downgrades;
 mod evidence;
 mod founding;
 mod handovers;
+mod histories;
 mod late_disks;
 mod losses;
 mod mistakes;

@@ -83,13 +83,14 @@ impl World {
     }
 
     pub fn begin_era(&mut self, plan: &Plan) {
-        let Plan { era, doubts, notes, branches, .. } = plan.clone();
+        let Plan { era, doubts, notes, branches, cuts, .. } = plan.clone();
         let rosters = self.cluster.rosters().extended_leaving(
             &root_key(),
             Some(era),
             doubts,
             notes,
             branches,
+            cuts,
         );
         for (node, delay_ms) in self.spread(rosters.expect("the plan is valid")) {
             if self.cluster.rosters().duties().is_notary(node) {

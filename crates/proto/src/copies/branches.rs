@@ -48,7 +48,7 @@ pub(crate) fn is_noted(rosters: &Rosters, head: &Signed<Head>) -> bool {
 }
 
 /// The first of the block `numbers` that is not `is_before`, which must hold for a prefix of them.
-pub(crate) fn partition_point(mut numbers: Range<u64>, is_before: impl Fn(u64) -> bool) -> u64 {
+pub fn partition_point(mut numbers: Range<u64>, is_before: impl Fn(u64) -> bool) -> u64 {
     while !numbers.is_empty() {
         let middle = numbers.start.midpoint(numbers.end);
         match is_before(middle) {

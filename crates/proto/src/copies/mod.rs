@@ -16,6 +16,7 @@ mod wholeness;
 mod witness;
 
 pub use audits::{AuditMessage, AuditOutput, Audits, DRAW_EVERY, Grown, LIVE_REPLAYS, Replays};
+pub use branches::partition_point;
 pub(crate) use extension::{extension, leads_to, notes_proof};
 pub(crate) use message::is_oversize;
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};

@@ -304,8 +304,8 @@ impl Salvage {
         }
         if conflicts > 0 {
             tracing::warn!(
-                "{conflicts} keys have another value on a branch that {name} has kept, and nothing \
-                 tells which is the later; see `inquest status`"
+                "a branch that {name} has kept conflicts in {conflicts} of the keys, and nothing \
+                 tells which write is the later; see `inquest status`"
             );
         }
         let (end, is_lost_log) = (branch.end.root, branch.is_lost_log);

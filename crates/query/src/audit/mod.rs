@@ -11,6 +11,7 @@ use std::thread;
 
 use inquest_check::{Certified, Cluster, Evidence, Fault, FaultKind, Refused, Row, Scope};
 use inquest_log::{Log, Read, Unread};
+use inquest_proto::copies::partition_point;
 use inquest_roster::{NodeId, Time};
 use itertools::Itertools;
 
@@ -76,7 +77,7 @@ fn replay(cluster: &Cluster, row: &Row, remote: &Remote, scope: Scope) -> Audit 
         audit.missing.push(format!("its log is sealed only up to {}", head.body.closed));
     }
     let log = Log::new(&head.body, remote);
-    let blocks = blocks_in(&log, scope).unwrap_or_else(|unread| {
+    let blocks = blocks_in(&log, scope, &mut audit.missing).unwrap_or_else(|unread| {
         audit.missing.push(format!("the whole window: {}", reason(unread)));
         0..0
     });
@@ -117,15 +118,32 @@ fn replay(cluster: &Cluster, row: &Row, remote: &Remote, scope: Scope) -> Audit 
     Audit { faults: faults.unique_by(|(fault, _)| fault.offence).collect(), ..audit }
 }
 
-fn blocks_in(log: &Log, scope: Scope) -> Read<Range<u64>> {
+/// Without those at the start that nobody serves, as when they have expired. It lists them as `missing`.
+fn blocks_in(log: &Log, scope: Scope, missing: &mut Vec<String>) -> Read<Range<u64>> {
     let head = log.head();
-    let first = log.position_after(scope.from.minus_ms(1).min(head.closed))?;
-    let end = log.position_after(scope.to.min(head.closed))?;
-    let number = |position| log.block_at(position).map(|block| block.number);
-    let start = if first < head.end { number(first)? } else { head.blocks };
+    let block_after = |time: Time| match log.position_after(time.min(head.closed)) {
+        Ok(position) if position == head.end => Ok(head.blocks),
+        found => match found.and_then(|position| log.block_at(position)) {
+            // The way to a block has no page of an earlier one.
+            Err(Unread::Missing(page) | Unread::Wrong(page)) if page.id.block + 1 < head.blocks => {
+                Ok(page.id.block)
+            }
+            block => block.map(|block| block.number),
+        },
+    };
     // A misdated record could hide from the search, so the block after the window counts too.
-    let stop = if end < head.end { number(end)? + 1 } else { head.blocks };
-    Ok(start.min(stop)..stop)
+    let stop = (block_after(scope.to)? + 1).min(head.blocks);
+    let start = block_after(scope.from.minus_ms(1))?.min(stop);
+    let unserved = |number| {
+        let snapshot = log.block(number).and_then(|it| log.snapshot_before(it.positions.start));
+        snapshot.err().filter(|it| matches!(it, Unread::Missing(_) | Unread::Wrong(_)))
+    };
+    let Some(unread) = (start < stop).then(|| unserved(start)).flatten() else {
+        return Ok(start..stop);
+    };
+    let first = partition_point(start + 1..stop, |number| unserved(number).is_some());
+    missing.push(format!("the window's blocks before {first}: {}", reason(unread)));
+    Ok(first..stop)
 }
 
 fn reason(unread: Unread) -> String {

@@ -41,3 +41,20 @@ fn parts_replay_each_block_once_and_find_a_lie_in_any() {
         assert_eq!(first.map(|it| it.unexplained), (block < BLOCKS).then_some(0), "block {block}");
     }
 }
+
+#[test]
+fn a_window_that_begins_in_expired_blocks_is_replayed_from_the_first_snapshot_that_is_kept() {
+    let stage = lying_in(BLOCKS - 1);
+    let head = stage.head(1);
+    let kept = stage.nodes[1].pages.packed().into_iter().filter(|page| page.id.block >= 4);
+    let pages = inquest_log::PageSet::from_iter(kept);
+    let (scope, mut missing) =
+        (Scope { from: Time(1), to: head.body.closed, lookback_ms: 0 }, vec![]);
+    let blocks = blocks_in(&Log::new(&head.body, &pages), scope, &mut missing).unwrap();
+    assert!(
+        blocks.start > 4 && blocks.end == BLOCKS && missing.len() == 1,
+        "{blocks:?} {missing:?}"
+    );
+    let part = Part::replay(&stage.cluster, &head, &pages, blocks, false, |_| {});
+    assert!(part.missing.is_empty() && !part.found.is_empty(), "{:?}", part.missing);
+}

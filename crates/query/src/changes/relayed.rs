@@ -59,7 +59,7 @@ impl ChangedKey {
         let count = KeyCount {
             key: of_table().filter(is_asked).or_else(|| of_reset().filter(is_asked))?,
             count: self.count,
-            last: self.last.rsplit_once('@')?.1.parse().ok()?,
+            last: inquest_check::answer::parse_event_id(&self.last)?.1,
             until: self.until.parse::<jiff::Timestamp>().ok()?.into(),
         };
         Self::new(node, &count, by, asked, cluster)

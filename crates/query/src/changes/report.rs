@@ -177,7 +177,8 @@ impl ChangedKey {
         cluster: &Cluster,
     ) -> Option<Self> {
         let (program, roster) = (cluster.latest_program(), cluster.roster());
-        let (name, last) = (roster.name(node), event_id(roster, node, it.last));
+        let (name, last) =
+            (roster.name(node), event_id(cluster.rosters(), roster.version, node, it.last));
         let why = Asked { verb: "why".to_owned(), node: Some(name.clone()), ..asked.clone() };
         let (tuple, why) = match reset_peer(&it.key) {
             Some(peer) => {

@@ -12,6 +12,7 @@ const THIRD_FOUNDING: &str = "first roster, format 3";
 const FOUNDING_WITH_RACKS: &str = "first roster and racks";
 const THIRD_CHANGES: &str = "roster changes, format 3";
 const FOURTH_CHANGES: &str = "roster changes, format 4";
+const FIFTH_CHANGES: &str = "roster changes, format 5";
 
 impl Rosters {
     pub fn is_signed(&self, fingerprint: &Hash, signature: &Signature) -> bool {
@@ -41,6 +42,9 @@ impl Rosters {
         } else if let Some(bytes) = of_kind(FOURTH_CHANGES) {
             let (previous, changes, notes, branches) = decode(bytes).ok()?;
             (previous, changes, Notes { branches, ..notes })
+        } else if let Some(bytes) = of_kind(FIFTH_CHANGES) {
+            let (previous, changes, notes, branches, cuts) = decode(bytes).ok()?;
+            (previous, changes, Notes { branches, cuts, ..notes })
         } else {
             let (previous, changes, log_ends): (_, Option<Changes>, _) =
                 decode(of_kind(CHANGES_AND_ENDS)?).ok()?;
@@ -59,13 +63,18 @@ impl Rosters {
     ) -> (&'static str, Vec<u8>) {
         let log_ends = &notes.log_ends;
         match (format, changes) {
-            (Format::Third | Format::Fourth, None) if !notes.racks.is_empty() => {
+            (Format::Third | Format::Fourth | Format::Fifth, None) if !notes.racks.is_empty() => {
                 (FOUNDING_WITH_RACKS, encode(&(self.root, next, &notes.racks)))
             }
-            (Format::Third | Format::Fourth, None) => (THIRD_FOUNDING, encode(&(self.root, next))),
+            (Format::Third | Format::Fourth | Format::Fifth, None) => {
+                (THIRD_FOUNDING, encode(&(self.root, next)))
+            }
             (Format::Third, Some(changes)) => (THIRD_CHANGES, encode(&(previous, changes, notes))),
             (Format::Fourth, Some(changes)) => {
                 (FOURTH_CHANGES, encode(&(previous, changes, notes, &notes.branches)))
+            }
+            (Format::Fifth, Some(changes)) => {
+                (FIFTH_CHANGES, encode(&(previous, changes, notes, &notes.branches, &notes.cuts)))
             }
             _ if !log_ends.is_empty() => (CHANGES_AND_ENDS, encode(&(previous, changes, log_ends))),
             (Format::First, _) => (WHOLE, encode(&(self.root, previous, next))),

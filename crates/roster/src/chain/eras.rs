@@ -3,7 +3,7 @@
 use super::{RosterError, Rosters};
 use crate::amendment::Notes;
 use crate::era::Recovery;
-use crate::{Doubt, Era, LeftBranch, LogEnds, NodeId, Roster, SecretKey, Time};
+use crate::{Cut, Doubt, Era, LeftBranch, LogEnds, NodeId, Position, Roster, SecretKey, Time};
 
 impl Rosters {
     /// This chain with one more version of the same members, in the latest format. `doubts` replace
@@ -15,10 +15,10 @@ impl Rosters {
         doubts: Vec<Doubt>,
         log_ends: LogEnds,
     ) -> Result<Self, RosterError> {
-        self.extended_leaving(root, era, doubts, log_ends, Vec::new())
+        self.extended_leaving(root, era, doubts, log_ends, Vec::new(), Vec::new())
     }
 
-    /// The same, with more `branches` that stay readable.
+    /// The same, with more `branches` that stay readable, and the era's `cuts` by ascending node.
     pub fn extended_leaving(
         &self,
         root: &SecretKey,
@@ -26,10 +26,11 @@ impl Rosters {
         doubts: Vec<Doubt>,
         log_ends: LogEnds,
         branches: Vec<LeftBranch>,
+        cuts: Vec<Cut>,
     ) -> Result<Self, RosterError> {
         let next = Roster { version: self.latest().version + 1, ..self.latest().clone() };
         let recovery = Some(Recovery { era, doubts });
-        let notes = Notes { recovery, branches, ..Notes::of(log_ends) };
+        let notes = Notes { recovery, branches, cuts, ..Notes::of(log_ends) };
         self.extended_with(self.format().max(notes.format()), root, next, notes)
     }
 
@@ -53,6 +54,20 @@ impl Rosters {
     /// The latest version up to `version` that began an era, or else 0.
     pub fn era_of(&self, version: u32) -> u32 {
         self.versions.get(version as usize).map_or(self.last().era, |it| it.era)
+    }
+
+    /// The last era up to `version` that has cut a node's log at or before `position`, or else 0. With that,
+    /// the position names one record on any branch.
+    pub fn era_of_position(&self, mut version: u32, node: NodeId, position: Position) -> u32 {
+        while let era @ 1.. = self.era_of(version) {
+            let cuts = &self.versions[era as usize].notes.cuts;
+            version = match cuts.binary_search_by_key(&node, |cut| cut.node).map(|at| cuts[at]) {
+                Ok(cut) if cut.end <= position => return era,
+                Ok(cut) => cut.version.min(era - 1),
+                Err(_) => era - 1,
+            };
+        }
+        0
     }
 
     /// One in force that covers this time of a node's log.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Format, RosterError, Rosters};
 use crate::amendment::{Changes, Notes};
 use crate::era::Recovery;
-use crate::{LeftBranch, LogEnds, NodeId, PublicKey, Roster, Signature};
+use crate::{Cut, LeftBranch, LogEnds, NodeId, PublicKey, Roster, Signature};
 
 #[derive(Deserialize)]
 struct Label {
@@ -38,6 +38,8 @@ struct Entry {
     racks: Vec<(NodeId, Option<String>)>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     branches: Vec<LeftBranch>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    cuts: Vec<Cut>,
     #[serde(with = "hex")]
     signature: Vec<u8>,
 }
@@ -52,14 +54,15 @@ impl Rosters {
         let file: File = serde_json::from_str(text)?;
         let mut chain = Self::empty(file.root);
         for (number, entry) in (0..).zip(file.versions) {
-            let Entry { roster, changes, log_ends, recovery, racks, branches, signature } = entry;
+            let Entry { roster, changes, log_ends, recovery, racks, branches, cuts, signature } =
+                entry;
             let roster = match (roster, changes, chain.versions.last()) {
                 (Some(roster), None, _) => roster,
                 (None, Some(changes), Some(last)) => changes.applied_to(&last.roster),
                 _ => return Err(RosterError::Unsigned(number)),
             };
             let signature = Signature::from_bytes(&signature).unwrap_or_default();
-            chain.push(roster, Notes { log_ends, recovery, racks, branches }, signature)?;
+            chain.push(roster, Notes { log_ends, recovery, racks, branches, cuts }, signature)?;
         }
         if chain.versions.is_empty() {
             return Err(RosterError::Unsigned(0));
@@ -79,6 +82,7 @@ impl Rosters {
                 recovery: version.notes.recovery.clone(),
                 racks: version.notes.racks.clone(),
                 branches: version.notes.branches.clone(),
+                cuts: version.notes.cuts.clone(),
                 signature: version.signature.as_bytes().to_vec(),
             }
         });

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use inquest_roster::Roster;
+use inquest_roster::{Roster, Rosters};
 use inquest_rules::{Program, Tuple};
 use itertools::Itertools;
 
@@ -17,12 +17,15 @@ const LISTED_BURSTS: usize = 10;
 struct Wording<'w> {
     program: &'w Program,
     roster: &'w Roster,
+    rosters: &'w Rosters,
+    seal: &'w crate::Certified,
 }
 
 impl<'w> Found<'w> {
     pub fn into_verdict(self, graph: Graph<'w>) -> Verdict {
         let (question, roster) = (graph.question, graph.cluster.roster());
-        let words = Wording { program: graph.wording, roster };
+        let (rosters, seal) = (graph.cluster.rosters(), graph.seal);
+        let words = Wording { program: graph.wording, roster, rosters, seal };
         let bodies = graph.vertices.iter().map(|vertex| match vertex.body {
             Body::Observed(it) => Some(Sighting { node: vertex.id.node(), it }),
             _ => None,
@@ -168,7 +171,7 @@ impl Wording<'_> {
     }
 
     fn id(&self, Sighting { node, it }: Sighting) -> String {
-        event_id(self.roster, node, it.position)
+        event_id(self.rosters, self.seal.version_of_log(node), node, it.position)
     }
 
     fn show(&self, tuple: &Tuple) -> String {

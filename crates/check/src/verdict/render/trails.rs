@@ -7,7 +7,7 @@ use super::super::graph::{Body, Graph, Id};
 use super::super::trails::Attempt;
 use super::super::waits::Wait;
 use super::{describe_link, kind_of};
-use crate::answer::{self, Folded, InFlight, Replaced, Retry, event_id};
+use crate::answer::{self, Folded, InFlight, Replaced, Retry};
 use crate::queries::{Burst, Bursts, FEW_VALUES, Follow, SETTLED_MS, Work};
 use crate::{Answer, Subject};
 
@@ -96,12 +96,12 @@ impl Graph<'_> {
     pub(super) fn render_trails(&self, answer: &mut Answer, ids: &[String]) {
         let named = |list: &[usize]| list.iter().map(|&at| ids[at].clone()).collect::<Vec<_>>();
         for (&at, fold) in &self.trails.folds {
-            let id = |&position| event_id(self.roster(), self.vertices[at].id.node(), position);
+            let id = |&position| self.event_id(self.vertices[at].id.node(), position);
             let ids = fold.skipped.iter().take(FOLDED_IDS).map(id).collect();
             answer.vertices[at].folded = Some(Folded { changes: fold.skipped.len(), ids });
         }
         for (at, vertex) in answer.vertices.iter_mut().enumerate() {
-            let id = |position| event_id(self.roster(), self.vertices[at].id.node(), position);
+            let id = |position| self.event_id(self.vertices[at].id.node(), position);
             vertex.folded_causes = self.folded_causes(at).into_iter().map(id).collect();
         }
         for (at, under) in self.shown_behind() {
@@ -154,7 +154,7 @@ impl Graph<'_> {
 
     fn burst(&self, burst: &Burst, ids: &[String]) -> answer::Burst {
         let node = self.question.subject.about().0;
-        let id = |position| node.map(|node| event_id(self.roster(), node, position));
+        let id = |position| node.map(|node| self.event_id(node, position));
         let trails = self.paths_of(burst);
         let sentence = |tuple| self.wording.sentence(tuple, self.roster());
         answer::Burst {
@@ -183,7 +183,7 @@ impl Graph<'_> {
     }
 
     fn retry(&self, at: usize, earlier: &[Attempt], ids: &[String]) -> Retry {
-        let id = |it: &Record| event_id(self.roster(), self.vertices[at].id.node(), it.position);
+        let id = |it: &Record| self.event_id(self.vertices[at].id.node(), it.position);
         let replaced = |&Attempt { made, ended, lapse }: &Attempt| {
             Some(Replaced {
                 id: id(made),
@@ -206,7 +206,7 @@ impl Graph<'_> {
                     (kind, tuple)
                 }
             };
-            let id = event_id(self.roster(), wait.node, *position);
+            let id = self.event_id(wait.node, *position);
             answer::Work { id, kind, tuple, records: *records }
         };
         answer::Wait {

@@ -7,6 +7,7 @@ mod vertices;
 use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::answer::{Change, Kind, Status, Vertex};
+use inquest_check::answer::{event_id, parse_event_id};
 use inquest_check::{Answer, Question};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Pattern, Tuple};
@@ -104,8 +105,8 @@ pub(super) fn window_end(question: &Question, answer: &Answer) -> Time {
 
 /// The record that an id names, also as a message in flight. Absences name none.
 pub(super) fn record_of(truth: &Truth, id: &str) -> Option<(NodeId, Position)> {
-    let (name, position) = id.split_once('@')?;
-    Some((truth.cluster.roster().find(name).ok()?, position.trim_end_matches('>').parse().ok()?))
+    let (name, position, _) = parse_event_id(id.trim_end_matches('>'))?;
+    Some((truth.cluster.roster().find(name).ok()?, position))
 }
 
 /// The id of the trigger that a vertex's record names. A vertex under the digest may lack that edge.
@@ -113,7 +114,8 @@ pub(super) fn logged_trigger(truth: &Truth, vertex: &Vertex) -> Option<String> {
     let (node, position) = record_of(truth, &vertex.id)?;
     match truth.event(node, position)?.cause {
         Cause::Rule { trigger, .. } | Cause::Reset { reset: trigger } => {
-            Some(format!("{}@{trigger}", vertex.node))
+            let rosters = truth.cluster.rosters();
+            Some(event_id(rosters, rosters.latest().version, node, trigger))
         }
         _ => None,
     }

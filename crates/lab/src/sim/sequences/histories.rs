@@ -1,7 +1,8 @@
 //! What questions show of a log that has had several histories.
 
-use inquest_check::{Answer, Subject};
-use inquest_roster::NodeId;
+use inquest_check::{Answer, Question, Scope, Subject};
+use inquest_query::on_other_branches;
+use inquest_roster::{NodeId, Time};
 
 use super::{Kind, NODES, Sequence, Site, Step};
 use crate::sim::plan::Action;
@@ -34,8 +35,7 @@ fn a_branch_that_its_owner_has_set_aside_is_not_read_for_the_time_before_it_bega
 }
 
 #[test]
-#[should_panic(expected = "the sealed write is hidden")]
-fn known_issue_get_shows_both_histories_of_one_date() {
+fn get_shows_both_histories_of_one_date() {
     let mut site = Site::new(1, NODES);
     site.run(20_000);
     let left = site.put_at(OWNER);
@@ -45,12 +45,15 @@ fn known_issue_get_shows_both_histories_of_one_date() {
 
     assert_eq!(site.get(left).tuples.len(), 1);
     assert!(site.history_has(sealed));
-    assert_eq!(site.get(sealed).tuples.len(), 1, "the sealed write is hidden");
+    let time = site.writes[sealed].confirmed.as_ref().unwrap().time;
+    let subject = Subject::Get { node: OWNER, pattern: site.pattern(&site.writes[sealed].text) };
+    let found = site.ask_each_branch(subject, time, time);
+    assert!(found.iter().any(|it| it.tuples.len() == 1), "the sealed write is hidden");
+    assert!(found.iter().all(|it| !it.complete));
 }
 
 #[test]
-#[should_panic(expected = "only `get` reads the branch")]
-fn known_issue_history_reads_a_left_branch() {
+fn history_reads_a_left_branch() {
     let mut site = Site::new(1, NODES);
     let left = site.put_at(OWNER);
     site.play("retire:4 restore-all:3");
@@ -116,6 +119,15 @@ impl Site {
         let write = &self.writes[index];
         let time = write.confirmed.as_ref().unwrap().time;
         let subject = Subject::History { node: write.node, pattern: self.pattern(&write.text) };
-        !self.ask(subject, time.minus_ms(500), time.plus_ms(500)).changes.is_empty()
+        let found = self.ask_each_branch(subject, time.minus_ms(500), time.plus_ms(500));
+        found.iter().any(|answer| !answer.changes.is_empty())
+    }
+
+    /// As the commands do.
+    fn ask_each_branch(&self, subject: Subject, from: Time, to: Time) -> Vec<Answer> {
+        let question = Question { subject, scope: Scope { from, to, lookback_ms: 0 } };
+        let others = on_other_branches(&question, &self.world.cluster);
+        let ask = |Question { subject, scope }| self.ask(subject, scope.from, scope.to);
+        [question].into_iter().chain(others).map(ask).collect()
     }
 }
