@@ -117,6 +117,13 @@ function summary(fleet, states, earlier, failure) {
       el("p", "warning", "Too few notaries replied, so more faults may be proven."),
     fleet.cut_short.length > 0 &&
       el("p", "warning", `Writes may be missing from the log of ${fleet.cut_short.join(", ")}.`),
+    ...(fleet.conflicts ?? []).map((it) =>
+      el(
+        "p",
+        "warning",
+        `Two histories have written ${count(it.count, "key")} at ${it.node}. See inquest status.`,
+      ),
+    ),
     unfed !== "" && el("p", "warning", `A feed has stopped, or is behind, at ${unfed}.`),
     fleet.needs_recovery && el("p", "warning", fleet.needs_recovery),
     el(

@@ -198,6 +198,7 @@ export interface Fleet {
   faults_complete: boolean;
   /** Nodes that are out, and whose logs a restore may have cut short. */
   cut_short: string[];
+  conflicts?: { node: string; count: number }[];
   needs_recovery: string | null;
   nodes: {
     name: string;

@@ -143,7 +143,7 @@ impl Gathering {
                 for (block, _) in fetch.verified(rosters, blocks.clone(), SignedBlock::outline) {
                     next = Some(block.label.previous);
                     earned_ms += MS_PER_BLOCK + block.packed_bytes() as u64 / BYTES_PER_MS;
-                    remnants.add_fetched(block);
+                    remnants.add_fetched(&block);
                 }
                 if let Some((mut keeper, next)) = self.keepers.remove(&from).zip(next) {
                     (keeper.wanted, keeper.next_ask, keeper.timeouts) = (next, Time(0), 0);
@@ -169,13 +169,15 @@ impl Gathering {
         let remnants = match &mut self.remnants {
             Some(remnants) => remnants,
             unread => {
-                let remnants = unread.insert(Remnants::read(&self.store)?);
+                let remnants = unread.insert(Remnants::read(&self.store, sealed)?);
                 let tails = std::mem::take(&mut self.former_tails).into_iter();
                 let trusted = tails.filter(|_| self.former_keys == FormerKeys::Trusted);
                 self.keepers.extend(trusted.map(|(node, tail)| (node, Keeper::at(tail))));
                 remnants
             }
         };
+        // An era may have moved it.
+        remnants.sealed = sealed;
         self.keepers.retain(|&node, keeper| {
             let waited_ms = now.ms_since(*keeper.first_asked.get_or_insert(now));
             let is_awaited = rosters.latest().is_active(node)
@@ -193,8 +195,8 @@ impl Gathering {
         let pages = match &mut self.pages {
             Some(pages) => pages,
             unasked => {
-                remnants.keep_root_page(&sealed)?;
-                let holes = remnants.holes(sealed).into_iter();
+                remnants.keep_root_page()?;
+                let holes = remnants.holes().into_iter();
                 let holes = holes.map(|(start, end)| (start.blocks..end.blocks, end));
                 let (holes, keepers) =
                     (Vec::from_iter(holes), std::mem::take(&mut self.page_keepers));
@@ -202,6 +204,6 @@ impl Gathering {
             }
         };
         let is_done = pages.advance(now, out)?;
-        Ok(self.remnants.take_if(|_| is_done).map(|it| it.remains(sealed)))
+        Ok(self.remnants.take_if(|_| is_done).map(Remnants::remains))
     }
 }

@@ -18,13 +18,15 @@ use crate::copies::is_oversize;
 use crate::recorder::Recorder;
 
 /// The writes that can still be read, back to the latest snapshot among them. A damaged page costs only
-/// its own writes, and one of a snapshot not even those.
+/// its own writes, and one of a snapshot not even those. A block that the sealed log is proven to lack
+/// counts only for keys that no other has, whatever its date.
 pub(crate) struct Remnants {
     store: LogStore,
+    pub sealed: Head,
     /// Of the blocks that keepers have given.
     fetched: PageSet,
-    /// By the time at which each block was closed, and its number.
-    blocks: BTreeMap<(Time, u64), Vec<Stranded>>,
+    /// By the time at which each block was closed, and its number. On one branch both rise together.
+    blocks: BTreeMap<(Time, u64), (Option<Head>, Vec<Stranded>)>,
     /// The latest block that needs no earlier one.
     base: Option<(Time, u64)>,
     /// The head before and after each block that was read, by its number.
@@ -41,9 +43,9 @@ pub(crate) struct Remains {
 }
 
 impl Remnants {
-    pub fn read(store: &LogStore) -> io::Result<Self> {
+    pub fn read(store: &LogStore, sealed: Head) -> io::Result<Self> {
         let (fetched, blocks, base, read) = Default::default();
-        let mut remnants = Self { store: store.clone(), fetched, blocks, base, read };
+        let mut remnants = Self { store: store.clone(), sealed, fetched, blocks, base, read };
         let mut end = u64::MAX;
         store.reread()?;
         while let Some(number) = store.try_last_before(end)?.filter(|_| remnants.base.is_none()) {
@@ -58,14 +60,14 @@ impl Remnants {
         head.blocks > 0 && Some((head.closed, head.blocks)) > self.base
     }
 
-    pub fn add_fetched(&mut self, block: SignedBlock) {
-        self.add(&block, None);
-        block.pages.into_iter().for_each(|page| _ = self.fetched.insert(page));
+    pub fn add_fetched(&mut self, block: &SignedBlock) {
+        block.pages.iter().for_each(|page| _ = self.fetched.insert(page.clone()));
+        self.add(block, None);
     }
 
-    /// Stores the root page of the `sealed` head, if a keeper has given that block.
-    pub fn keep_root_page(&self, sealed: &Head) -> io::Result<()> {
-        let root = sealed.root_page().filter(|root| self.store.stored_page(root).is_none());
+    /// Stores the root page of the sealed head, if a keeper has given that block.
+    pub fn keep_root_page(&self) -> io::Result<()> {
+        let root = self.sealed.root_page().filter(|root| self.store.stored_page(root).is_none());
         let page = root.and_then(|root| self.fetched.page(&root).ok());
         self.store.keep_pages(page.map(|page| page.packed().clone()).as_slice())
     }
@@ -76,19 +78,27 @@ impl Remnants {
         let Some(info) = block.outline_from(&pages).filter(|_| self.may_need(head)) else { return };
         let writes = info.has_snapshot.then(|| standing_in(block, store)).flatten();
         let writes = writes.or_else(|| writes_in(block)).unwrap_or_default();
-        self.read.insert(block.number(), [block.label.previous, *head]);
-        let place = (head.closed, head.blocks);
-        if info.is_self_contained() {
+        let (place, is_left) = ((head.closed, head.blocks), self.is_left(head));
+        self.read.extend((!is_left).then(|| (block.number(), [block.label.previous, *head])));
+        if info.is_self_contained() && !is_left {
             (self.blocks, self.base) = (self.blocks.split_off(&place), Some(place));
         }
-        self.blocks.extend((!writes.is_empty()).then_some((place, writes)));
+        self.blocks.extend((!writes.is_empty()).then_some((place, (Some(*head), writes))));
     }
 
-    /// The heads before and after each run of blocks up to `sealed` that nobody has whole, the latest first.
-    pub fn holes(&self, sealed: Head) -> Vec<(Head, Head)> {
-        let (mut holes, mut end) = (Vec::new(), sealed);
+    /// Whether the pages so far prove that it is on another branch than the sealed head.
+    fn is_left(&self, head: &Head) -> bool {
+        let mut heads = [head, &self.sealed];
+        heads.sort_by_key(|it| it.blocks);
+        let [shorter, longer] = heads;
+        shorter.blocks > 0 && Log::new(longer, self).begins_with(shorter) == Ok(false)
+    }
+
+    /// The heads before and after each run of blocks up to the sealed one that nobody has whole, the latest first.
+    pub fn holes(&self) -> Vec<(Head, Head)> {
+        let (mut holes, mut end) = (Vec::new(), self.sealed);
         let base = self.base.map_or(0, |(_, blocks)| blocks);
-        let read = self.read.range(..sealed.blocks).rev().map(|(_, heads)| *heads);
+        let read = self.read.range(..self.sealed.blocks).rev().map(|(_, heads)| *heads);
         for [previous, head] in read.chain([[Head::EMPTY; 2]]) {
             holes.extend((base.max(head.blocks) < end.blocks).then_some((head, end)));
             end = previous;
@@ -96,17 +106,20 @@ impl Remnants {
         holes
     }
 
-    /// Of the log up to `sealed`.
-    pub fn remains(mut self, sealed: Head) -> Remains {
-        let (holes, mut blocks) = (self.holes(sealed), std::mem::take(&mut self.blocks));
+    pub fn remains(mut self) -> Remains {
+        let (sealed, holes, mut blocks) =
+            (self.sealed, self.holes(), std::mem::take(&mut self.blocks));
         let base = self.base.map_or(0, |(_, blocks)| blocks);
         for (start, end) in &holes {
             let sound = sound_writes(&self, [sealed, *end], start.blocks.max(base)..end.blocks);
-            blocks
-                .extend(sound.into_iter().map(|(it, writes)| ((it.closed, it.number + 1), writes)));
+            blocks.extend(
+                sound.into_iter().map(|(it, writes)| ((it.closed, it.number + 1), (None, writes))),
+            );
         }
         let mut last_writes = LastWrites::default();
-        blocks.into_values().rev().for_each(|writes| last_writes.add_earlier(writes));
+        let mut blocks = Vec::from_iter(blocks.into_values().rev());
+        blocks.sort_by_cached_key(|(head, _)| head.is_some_and(|head| self.is_left(&head)));
+        blocks.into_iter().for_each(|(_, writes)| last_writes.add_earlier(writes));
         let log = Log::new(&sealed, &self);
         let lost_until = holes.first().map_or(0, |(_, end)| end.end);
         let stands = |write: &Stranded| {
@@ -183,5 +196,44 @@ pub(crate) fn carry_past_oversize(
     }
     for write in last_writes.in_order() {
         recorder.restore_at_start(&write);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_log::{Entry, Packer, Record};
+    use inquest_roster::{Incarnation, NodeId, Roster, Signed, Timing};
+    use inquest_rules::{Cause, Event, Program};
+    use inquest_store::{Label, MemoryDisk, Shelf};
+
+    use super::*;
+
+    #[test]
+    fn a_block_of_a_left_branch_overturns_no_sealed_write_although_its_date_is_later() {
+        let (program, timing) = ("input cost(to: int -> cost: int).".to_owned(), Timing::default());
+        let roster = Roster { version: 0, nodes: [].into(), operators: vec![], program, timing };
+        let program = Program::parse(&roster.program).unwrap();
+        let tuple = |text| program.parse_tuple(text, &roster).unwrap();
+        let branch = |writes: &[(_, u64)]| {
+            let mut packer = Packer::new();
+            let block = |&(text, time): &(_, u64)| {
+                let (previous, incarnation) = (packer.head(), Incarnation::default());
+                let event = Event { tuple: tuple(text), present: true, cause: Cause::Input };
+                let (position, entry) = (previous.end, Entry::Event { event, note: None });
+                packer.push(&Record { position, time: Time(time), step: position, entry });
+                let block = packer.close(Time(time), incarnation, 0);
+                let (signer, body, signature) = (NodeId(0), block.head, Default::default());
+                let head = Signed { signer, roster_version: 0, incarnation, body, signature };
+                SignedBlock { label: Label { head, previous }, pages: block.pages }
+            };
+            Vec::from_iter(writes.iter().map(block))
+        };
+        let sealed = branch(&[("cost(0, 1)", 10), ("cost(1, 9)", 20)]);
+        let left = branch(&[("cost(0, 1)", 10), ("cost(1, 7)", 30), ("cost(2, 7)", 40)]);
+        let store = Shelf::open(&MemoryDisk::new(0).folder()).unwrap().log(NodeId(0)).unwrap();
+        let mut remnants = Remnants::read(&store, *sealed[1].head()).unwrap();
+        left.iter().rev().chain(sealed.iter().rev()).for_each(|block| remnants.add_fetched(block));
+        let standing = remnants.remains().standing;
+        assert_eq!(standing, ["cost(0, 1)", "cost(1, 9)", "cost(2, 7)"].map(tuple));
     }
 }
