@@ -144,7 +144,7 @@ fn kept_heads_become_a_doubt_only_from_the_last_one_that_is_sealed() {
 }
 
 #[test]
-fn only_a_recovery_moves_a_halted_cluster_to_the_third_format() {
+fn only_a_recovery_moves_a_halted_cluster_past_the_second_format() {
     let mut site = Site::running_in_the_second_format(8);
     let notaries: Vec<_> = (0..7).map(|number| format!("r-{number}")).collect();
     site.put("r-7", "originate(10.4.0.0/16)");
@@ -156,7 +156,7 @@ fn only_a_recovery_moves_a_halted_cluster_to_the_third_format() {
     });
     assert_eq!(upgrade(&site), (Format::Second, 0));
     site.recover(&notaries);
-    assert_eq!(upgrade(&site), (Format::Third, 1));
+    assert_eq!(upgrade(&site), (Format::Fifth, 1));
     site.sealed_now();
     assert_eq!(site.run(&["get", "r-7", "originate(_)"])["tuples"][0], "originate(10.4.0.0/16)");
 }

@@ -33,6 +33,8 @@ const SPAN_BYTES: usize = 64 << 10;
 const RETRY_MS: u64 = 100;
 /// How soon to try again the gaps that nobody could fill.
 const NEXT_PASS_MS: u64 = 15_000;
+/// The same for the node's own log, since it takes back the writes that a late keeper has there.
+const NEXT_OWN_PASS_MS: u64 = 4_000;
 const MAX_KEPT_SEARCHES: usize = 256;
 
 /// A head that a copy should reach, and has not.
@@ -139,7 +141,9 @@ impl Repair {
             }
             self.hurry(context.now);
         }
-        if context.now >= self.next_pass {
+        let sooner_ms =
+            if store.owner() == context.me { NEXT_PASS_MS - NEXT_OWN_PASS_MS } else { 0 };
+        if context.now.plus_ms(sooner_ms) >= self.next_pass {
             self.due.get_or_insert(context.now);
         }
     }
