@@ -8,7 +8,6 @@
 
 | seeds | what breaks |
 |---|---|
-| sequences `810655 retire:2 retire:0 restore-behind:2 rotate:1`, `721997 accept-loss:0 kill:0 damage:0 retire:0 restore-behind:2`, `9201617 retire:4 rotate:5 restore-leaving-it-down:1 rotate:1` | A write needs `--trust-tail`. |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000000816 with `--lie random` | A partial `why-not` gives the true withdrawal as a lead, but shows no trail from it to the gap. The lead's node lacks later writes. |
@@ -34,7 +33,7 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 ## Read or seen once, and not attempted
 
 - Data: after two unmarked restores, one history can get no `BRANCH`. `roster add` before `recover` exits 1, and lists the node.
-  `audit` reads nothing if its window begins in expired time. An emptied notary reports a false margin.
+  `accept-loss` still orders the blocks of two branches by date, if no page that is left links either to the sealed head. An emptied notary reports a false margin.
 - Answers: The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
   In a partition, a node's past was a gap although its usual witnesses were in reach. A `LIMIT` line of `why-late` said that a hold was lifted, which it was not. `self_reported` in `changes` differs through a gateway.
   Nothing proves that the exit code is as stable as the digest.
@@ -42,7 +41,7 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
   A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.
 - Feeds: `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
 - Recovery: damage in the middle of a notary's journal passes for a torn write, so that disk goes back unmarked.
-  `/ready` gave 200 beside a compacted block that was damaged in all copies. The horizon lagged by 11 and 21 s in the act `old-notaries`, with seeds 2016341 and 2016542, which held when run again.
+  The horizon lagged by 11 and 21 s in the act `old-notaries`, with seeds 2016341 and 2016542, which held when run again.
 - More answers: On 40 starved nodes, two `effects` exited 1 after 110 s.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.

@@ -65,8 +65,8 @@ pub async fn accept_lost_end(
     let Proposal { survey, report, .. } = proposal;
     ensure!(
         dir.root_key_path().exists() && doubts_no_other,
-        "the log of {name} is sound up to {}. To keep that, run `inquest recover --restored {name}` with \
-         the root key, and name any other restored nodes too. To give it up, add --whole-log",
+        "the log of {name} is sound up to {}. To keep that, run this command in the folder that has the \
+         root key, after `inquest recover` if `inquest status` asks for that. To give it up, add --whole-log",
         kept.closed
     );
     Recover { agreed: Some(report), ..recover }.run(dir, true).await?;
