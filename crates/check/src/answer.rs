@@ -13,6 +13,8 @@ pub use self::trails::{Burst, Folded, InFlight, Replaced, Retry, Wait, WaitKind,
 use crate::{ChangeKind, Fault, FaultKind};
 
 pub const ANSWER_VERSION: u32 = 1;
+/// The note of a lead, in place of its author.
+pub const ONLY_NOTED: &str = "its log could not be read, so only its node's sealed notes show it";
 /// The digest hashes vertices in runs of this many, which cores can share.
 const DIGEST_RUN: usize = 2048;
 

@@ -1,17 +1,17 @@
 //! Vertices, outcomes and questions in words.
 
 use inquest_check::ChangeKind;
-use inquest_check::answer::{Asked, Kind, Outcome, RunnerUp, Vertex};
+use inquest_check::answer::{Asked, Kind, ONLY_NOTED, Outcome, RunnerUp, Vertex};
 
 const DEFAULT_LOOKBACK_MS: u64 = 7 * 86_400_000;
 
 /// What the node did, to follow its name.
 pub fn deed(vertex: &Vertex) -> String {
     let is_given = vertex.self_reported && vertex.kind != Kind::Reset && vertex.observed.is_none();
-    // A lead that only the notes show has its reason as its note, and no author.
-    let is_given = is_given && vertex.note != vertex.reason;
     let deed = match &vertex.note {
-        Some(note) if is_given => format!("{} (by {note})", bare_deed(vertex)),
+        Some(note) if is_given && note != ONLY_NOTED => {
+            format!("{} (by {note})", bare_deed(vertex))
+        }
         Some(note) => format!("{} ({note})", bare_deed(vertex)),
         None => bare_deed(vertex),
     };
@@ -147,6 +147,19 @@ pub(super) fn test_mark(vertex: &Vertex) -> &'static str {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_author_follows_by() {
+        let said = |note: &str| {
+            let input = serde_json::json!({
+                "id": "a@1", "node": "a", "time": "", "kind": "input", "tuple": "up(a)",
+                "status": "unverified", "self_reported": true, "causes": [], "note": note,
+            });
+            deed(&serde_json::from_value(input).unwrap())
+        };
+        assert_eq!(said("alice"), "put up(a) (by alice)");
+        assert_eq!(said(ONLY_NOTED), format!("put up(a) ({ONLY_NOTED})"));
+    }
 
     #[test]
     fn a_contrast_starts_one_word_before_the_difference() {

@@ -5,11 +5,10 @@ use std::mem::take;
 
 use inquest_roster::NodeId;
 
+use crate::answer::ONLY_NOTED;
 use crate::verdict::differences::Lawful;
 use crate::verdict::gaps::GapReason;
 use crate::verdict::graph::{Body, Graph, Id, Trust};
-
-const ONLY_NOTED: &str = "its log could not be read, so only its node's sealed notes show it";
 
 impl Graph<'_> {
     pub(super) fn unserved_nodes(&self) -> BTreeSet<NodeId> {
