@@ -32,6 +32,9 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 
 ## Read or seen once, and not attempted
 
+- Defaults: a gateway without a token answers a relay of its own user that adds no header, if that listens on a Unix socket or forks for each connection ([why](who-may-read.md)).
+  Hosts that an earlier release listed without racks keep their witnesses ([why](assumed-racks.md)). A step of the clock after a boot still empties the tap's spool, which leaves a gap.
+  The units in `deploy/` pass `systemd-analyze verify`, and have not run under systemd.
 - Data: after two unmarked restores, one history can get no `BRANCH`. `roster add` before `recover` exits 1, and lists the node.
   `accept-loss` still orders the blocks of two branches by date, if no page that is left links either to the sealed head. An emptied notary reports a false margin.
 - Answers: The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
