@@ -20,6 +20,7 @@ A patch beside an entry has the code that it discusses.
 - [Copies in a fleet that names no racks](assumed-racks.md)
 - [Naming what failed to happen](naming-what-failed-to-happen.md)
 - [A passive tap](a-passive-tap.md)
+- [Observed triggers are chosen by undoing them](observed-triggers-by-undoing.md)
 - [What the tap adds to the wire, so that a trail can go on](what-the-tap-adds.md)
 - [A proof is the set of pages that a reader touched](proofs-are-pages.md)
 - [A question that ran out of time verified a lie](no-status-without-its-check.md)

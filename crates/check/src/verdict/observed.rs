@@ -72,8 +72,8 @@ pub(super) struct Found<'w> {
     causes: Vec<usize>,
     /// The edges to suspects.
     unproven: HashSet<(usize, usize)>,
-    /// The absences that had all their grounds, and that nothing accounts for.
-    withheld: HashSet<usize>,
+    /// The causes that are untested whatever leads to them, such as an absence that had all its grounds.
+    failed: HashSet<usize>,
     /// The changes whose triggers are renewals that ran out, each with its tick.
     lapses: Vec<(usize, Sighting<'w>)>,
     /// By vertex, the changes that were held up on their way to it, latest first.

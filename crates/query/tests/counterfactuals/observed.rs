@@ -74,6 +74,17 @@ fn a_second_change_does_not_hide_the_one_that_mattered() {
     }
 }
 
+/// A hold or a second end may be behind a doubt, and a frozen ban has two reasons to go.
+#[test]
+fn a_hold_is_neither_invented_nor_missed() {
+    for seed in [
+        101_224, 101_480, 101_616, 101_703, 101_704, 101_864, 102_467, 102_473, 103_082, 103_250,
+        103_369, 103_423,
+    ] {
+        assert_story(seed, Noise::draw(seed));
+    }
+}
+
 fn assert_right(seeds: &[u64]) {
     seeds.iter().for_each(|&seed| assert_story(seed, Noise::default()));
 }

@@ -52,7 +52,8 @@ impl<'w> Inquiry<'_, 'w> {
             has_stood = !removal.is_empty();
             this.cause_of(root, removal.into_iter().max_by_key(Sighting::order)?)
         });
-        if obstacles.is_empty() && self.graph.gaps.is_empty() {
+        let mut rests_on_removal = obstacles.is_empty();
+        if rests_on_removal && self.graph.gaps.is_empty() {
             obstacles.extend(took.map(|cause| (Outcome::Withdrawn, Some(cause))));
         }
         obstacles.sort_by_key(|&(_, cause)| (cause.is_none(), cause != took));
@@ -62,9 +63,10 @@ impl<'w> Inquiry<'_, 'w> {
         let is_far_fetched = |it: &Obstacle| it.1.is_some_and(|at| self.far_fetched.contains(&at));
         let mut obstacles = obstacles.into_iter().min_set_by_key(is_far_fetched);
         if obstacles.is_empty() && !echoes.is_empty() {
+            rests_on_removal = true;
             obstacles = took.map_or(echoes, |cause| vec![(Outcome::Withdrawn, Some(cause))]);
         }
-        if obstacles.iter().all(|it| it.1 != took) {
+        if !rests_on_removal || obstacles.is_empty() {
             self.suspects.truncate(suspects);
         }
         self.found.causes.splice(..0, obstacles.iter().filter_map(|&(_, cause)| cause));
@@ -477,7 +479,7 @@ impl<'w> Inquiry<'_, 'w> {
             if let Some(removal) = ended.filter(|it| !it.it.present) {
                 self.suspect_edits(at, removal);
             }
-            self.found.withheld.insert(at);
+            self.found.failed.insert(at);
         }
         (outcome, cause.or(Some(at).filter(|&at| self.graph.vertices[at].trust == Trust::Verified)))
     }

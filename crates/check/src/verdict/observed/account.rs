@@ -395,7 +395,7 @@ impl<'w> Search<'_, '_, 'w> {
             let own = account.grounds.iter_mut().filter(|it| it.is(&choice.best.change));
             own.for_each(|it| *it = choice.trigger);
         }
-        account.held.extend(choice.ending);
+        account.held.extend(choice.endings);
         let is_decisive = ends_here(self.change, choice.trigger);
         if let Some(way) = choice.best.way.filter(|_| choice.best.is_end() && !is_decisive) {
             let standing = way.rows.iter().filter(|it| it.end.is_none()).map(|it| it.start);
@@ -409,8 +409,10 @@ impl<'w> Search<'_, '_, 'w> {
         (account.trigger, account.lapse) = (Some(choice.trigger), choice.lapse);
         (account.rivals, account.fellows) = (choice.rivals, choice.fellows);
         account.is_guess = choice.is_guess;
+        let first_end = choice.best.way.and_then(Way::end).unwrap_or(choice.best.change);
         account.is_by_default = choice.best.is_weak()
-            || choice.best.is_end() && at.ms_since(choice.best.seen()) > PROMPT_MS;
+            || new.1.and_then(Way::end).is_some_and(|end| at.ms_since(end.it.seen()) > PROMPT_MS)
+            || choice.best.is_end() && at.ms_since(first_end.it.seen()) > PROMPT_MS;
         Some(choice.best.rule)
     }
 

@@ -83,7 +83,7 @@ impl<'w> Inquiry<'_, 'w> {
         self.follow_trail(start, change)
     }
 
-    fn was_undone(&mut self, at: usize, by: Time) -> Option<bool> {
+    pub fn was_undone(&mut self, at: usize, by: Time) -> Option<bool> {
         let cause = self.observation(at)?;
         let key = self.program.pattern_of_key(cause.it.tuple.key())?;
         let now = self.peek(|this| this.last(cause.node, &key, by, None)).pop()?.it;

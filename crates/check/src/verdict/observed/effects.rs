@@ -61,7 +61,7 @@ impl<'w> Inquiry<'_, 'w> {
                 let follows = is_possible
                     || account.occasion().iter().chain(&account.held).any(|it| it.is(&cause));
                 let gaps = gaps.iter().map(|gap| Gap { under: Some(at), ..gap.clone() });
-                match is_near || follows {
+                match is_near || follows || account.is_guess || account.basis == Basis::Unknown {
                     true => self.graph.gaps.extend(gaps),
                     false => _ = self.aside(|this| this.graph.gaps.extend(gaps)),
                 }

@@ -49,6 +49,19 @@ impl<'w> Inquiry<'_, 'w> {
                 open.push(vertex);
             }
         }
+        // What took a tuple away may have been mended, while something else keeps it away.
+        if self.observation(root).is_some_and(|it| !it.it.present) {
+            for at in self
+                .found
+                .causes
+                .clone()
+                .into_iter()
+                .filter(|it| causes.iter().any(|other| other != it))
+            {
+                let is_undone = self.was_undone(at, self.scope.to) == Some(true);
+                self.found.failed.extend(is_undone.then_some(at));
+            }
+        }
         let found = &mut self.found;
         let explained = found.net_change.as_mut().or(found.bursts.first_mut());
         explained.into_iter().for_each(|(_, own)| own.extend(&causes));
@@ -180,7 +193,7 @@ impl<'w> Inquiry<'_, 'w> {
         self.needs_to_come(&support, (since, to))
     }
 
-    /// What left a rule nothing to give a key when that went, and what has kept it away until the root.
+    /// What left a rule nothing to give a key when that went, and what has kept it away since.
     fn losses(
         &mut self,
         at: usize,
@@ -190,12 +203,18 @@ impl<'w> Inquiry<'_, 'w> {
     ) -> Vec<(Sighting<'w>, bool)> {
         let (node, went) = (removal.node, removal.it.seen());
         let mut lost = self.lost_grounds(at, (rule, key), node, (since, went));
-        let end =
-            self.graph.root.and_then(|it| self.observation(it)).map_or(went, |it| it.it.seen());
-        if end.ms_since(went) > PROMPT_MS
-            && self.last(node, key, end, None).pop().is_some_and(|it| it.is(&removal))
-        {
-            lost.extend(self.lost_grounds(at, (rule, key), node, (since, end)));
+        let root = self.graph.root.and_then(|it| self.observation(it));
+        // After the root, only what keeps the very same tuple away is known to keep the root's away too.
+        let same = self.program.pattern_of(removal.it.subject());
+        let last = root.filter(|it| !it.it.present && since <= self.scope.from).and(same.as_ref());
+        let times = root.map(|it| (it.it.seen(), key)).into_iter();
+        for (end, head) in times.chain(last.map(|it| (self.scope.to, it))) {
+            let is_away = |this: &mut Self| {
+                this.last(node, key, end, None).pop().is_some_and(|it| it.is(&removal))
+            };
+            if end.ms_since(went) > PROMPT_MS && is_away(self) {
+                lost.extend(self.lost_grounds(at, (rule, head), node, (since, end)));
+            }
         }
         lost
     }

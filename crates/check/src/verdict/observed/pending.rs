@@ -102,8 +102,7 @@ impl<'w> Inquiry<'_, 'w> {
                     open.extend(sources.into_iter().map(|it| (it, None)));
                 }
                 Some(supplies) => {
-                    let updates = supplies.iter().flat_map(|it| self.updates_by(it));
-                    let updates = updates.unique_by(|it| it.value.clone()).collect();
+                    let updates = supplies.iter().flat_map(|it| self.updates_by(it)).collect();
                     self.pending.insert(tuple.order(), updates);
                 }
             }
@@ -123,7 +122,10 @@ impl<'w> Inquiry<'_, 'w> {
             value: support.value_with(self.program, *carrier, it.value.as_ref()),
             ..it
         });
-        updates.filter(|it| it.value.as_ref() != Some(&it.stale.it.tuple)).collect()
+        updates
+            .filter(|it| it.value.as_ref() != Some(&it.stale.it.tuple))
+            .unique_by(|it| it.value.clone())
+            .collect()
     }
 
     /// Whether a tuple came by a rule that let no update pass at some time.

@@ -181,6 +181,17 @@ impl<'w> Inquiry<'_, 'w> {
         self.aside(|this| this.last_before(node, &key, (it.seen(), it.position), None).pop())
     }
 
+    /// The change of the same key after this one, if that came by some time.
+    pub fn next_change(
+        &mut self,
+        Sighting { node, it }: Sighting,
+        by: Time,
+    ) -> Option<Sighting<'w>> {
+        let (key, span) = (self.program.pattern_of_key(it.tuple.key())?, (it.seen().min(by), by));
+        let later = self.aside(|this| this.changes(node, &key, span, by, None))?;
+        later.into_iter().find(|later| later.it.position > it.position)
+    }
+
     /// The changes in a span. What the feed did not see from `covered` on is a gap.
     pub fn changes(
         &mut self,

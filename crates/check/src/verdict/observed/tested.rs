@@ -34,7 +34,7 @@ impl Inquiry<'_, '_> {
             // An origin is a cause, whatever set it off.
             Some(Basis::Unprompted) => !self.expects_trigger(found.bases[at].1),
             Some(Basis::Possible | Basis::Unknown) => true,
-            _ => found.withheld.contains(at),
+            _ => found.failed.contains(at),
         };
         for at in Vec::from_iter(reached.into_iter().filter(|at| !is_open(at))) {
             self.graph.vertices[at].tested = true;

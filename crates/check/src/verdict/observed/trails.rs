@@ -60,8 +60,13 @@ impl<'w> Inquiry<'_, 'w> {
                         this.has_other_cause(rival, &steps[place..], under)
                     })
                 });
-                let Step { account, gaps: own, .. } = &mut steps[place];
+                let Step { account, gaps: own, at, .. } = &mut steps[place];
                 own.extend(gaps);
+                if differs == Some(true) {
+                    own.extend(
+                        self.quietly(|this| this.rely_on([rival], (rival.node, &[]), *at, None)).1,
+                    );
+                }
                 if differs == Some(true) && !rival.is_among(&account.fellows) {
                     account.is_guess = true;
                     account.fellows.push(rival);
@@ -161,7 +166,16 @@ impl<'w> Inquiry<'_, 'w> {
             next += 1;
             let Some(condition) = self.observation(at) else { continue };
             if !self.found.bases.contains_key(&at) && self.has_room(at) {
-                let account = self.account_for_state(condition, stood, at);
+                let mut account = self.account_for_state(condition, stood, at);
+                // What rests on it may have outlived it.
+                let mut stood = stood;
+                if account.basis == Basis::Unexplained
+                    && let Some(Some(end)) =
+                        self.unless_before(6, |this| this.next_change(condition, stood))
+                {
+                    stood = end.it.seen().minus_ms(1).max(condition.it.seen());
+                    account = self.account_for_state(condition, stood, at);
+                }
                 let is_cause = account.basis == Basis::Unexplained
                     && self.aside(|this| this.is_cut_off(at, condition, stood)) != Some(true);
                 self.found.causes.extend(is_cause.then_some(at));

@@ -37,6 +37,26 @@ fn an_edit_just_before_a_withdrawal_is_passed_on_is_not_its_cause() {
 }
 
 #[test]
+fn a_withdrawal_during_a_reset_is_the_cause_once_the_session_is_back() {
+    let mut lab = Lab::converged();
+    let from = lab.stage.now;
+    lab.see(2, r#"session(r-1, "closed here")"#);
+    lab.see(1, r#"session(r-2, "closed by the peer")"#);
+    lab.send(1, &[], false);
+    lab.spread(2, &[], false);
+    lab.play(&[(0, "", 300), (0, "config(second)", 0)]);
+    lab.see(0, &format!("-route({PREFIX}, {})", values(0, &[])));
+    lab.send(0, &[], false);
+    lab.see(1, &format!("-route({PREFIX}, {})", values(0, &[])));
+    lab.play(&[(0, "", 3_000), (1, "session(r-2, up)", 0), (2, "session(r-1, up)", 3_000)]);
+    let to = lab.stage.now;
+    lab.wait(7);
+    let answer = lab.ask_about(lab.route_at(3), from, to);
+    assert_causes(&answer, &["r-2 session", "r-0 config"]);
+    assert!(untested(&answer).contains(&"r-2 session".to_owned()), "{answer:#?}");
+}
+
+#[test]
 fn an_edit_that_filters_a_path_is_the_cause_although_that_is_withdrawn_soon_after() {
     let mut lab = Lab::converged();
     lab.see(1, "config(second)");

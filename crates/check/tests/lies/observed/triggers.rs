@@ -139,6 +139,23 @@ fn a_tuple_that_is_marked_as_stale_and_then_goes_has_one_cause_for_both() {
 }
 
 #[test]
+fn each_change_of_a_copy_that_lags_by_several_has_its_own_cause() {
+    let mut lab = Lab::under(
+        "feed bgp. observed source(-> version: int) from bgp. observed copy(-> version: int) from bgp.
+        explain follow: copy(Version) :- source(Version).",
+    );
+    lab.play(&[(0, "source(1)", 0), (0, "copy(1)", 70_000)]);
+    let causes = ["source(2)", "source(3)", "-source(3)"].map(|change| {
+        lab.play(&[(0, "", 1_000), (0, change, 0)]);
+        format!("r-0@{}", lab.last_position)
+    });
+    for (change, cause) in ["copy(2)", "copy(3)", "-copy(3)"].into_iter().zip(causes) {
+        lab.play(&[(0, "", 7_000), (0, change, 0)]);
+        assert_eq!(lab.why_of(0, "copy").root_causes, [cause], "{change}");
+    }
+}
+
+#[test]
 fn an_edit_that_lay_dormant_is_a_guess_once_the_grounds_are_back() {
     let mut lab = Lab::holding();
     let from = lab.stage.now;

@@ -157,7 +157,10 @@ impl Story {
             let Change { cell: input, before, write: own, .. } = &changes[it];
             let mut writes = self.writes[..=*write].to_vec();
             writes.get_mut(*own).into_iter().for_each(|it| it.1 = *before);
-            let is_needed = Run::of(&self.system, &writes).value(cell) != *value;
+            let undoing = (input.clone(), *before);
+            let is_needed = Run::of(&self.system, &writes).value(cell) != *value
+                || Run::of(&self.system, self.writes.iter().chain([&undoing])).value(cell)
+                    != *value;
             !led.contains(&it) && !is_route && !is_needed && course(&without(input)) == course(&end)
         };
         self.none(named.iter().copied().filter(is_idle), "why --from names a bystander")

@@ -84,10 +84,12 @@ impl<'a, 'w> Candidate<'a, 'w> {
 
 impl<'w> Search<'_, '_, 'w> {
     /// What gave the `new` ways, of which `chosen` is the nearest, and what ended the `old` ones.
+    /// If the key `is_behind`, its old value has no grounds, and its previous change may have lagged too.
     pub(super) fn changes_of_grounds<'a>(
         &self,
         (new, chosen): (&'a [Way<'w>], Option<&'a Way<'w>>),
         old: &'a [Way<'w>],
+        is_behind: bool,
     ) -> Vec<Candidate<'a, 'w>> {
         let mut all = chosen.map_or_else(Vec::new, |way| self.beginnings(new, way, old));
         let is_new = |start: &Sighting| {
@@ -97,11 +99,13 @@ impl<'w> Search<'_, '_, 'w> {
         // What stood by the key's previous change, long ago, has had its effect.
         let settled = self.previous.filter(|&previous| self.at.ms_since(previous) > PATIENCE_MS);
         all.retain(|it| {
-            settled.is_none_or(|at| it.seen() > at.plus_ms(PROMPT_MS))
-                && (self.is_since_previous(&it.change) || is_new(&it.change))
+            is_behind && it.role == Role::Opens
+                || settled.is_none_or(|at| it.seen() > at.plus_ms(PROMPT_MS))
+                    && (self.is_since_previous(&it.change) || is_new(&it.change))
         });
         all.extend(self.endings(old).into_iter().filter(|it| {
-            settled.is_none_or(|at| it.seen() > at) && self.is_since_previous(&it.change)
+            is_behind && it.role == Role::Closes
+                || settled.is_none_or(|at| it.seen() > at) && self.is_since_previous(&it.change)
         }));
         all.retain(|it| self.at.ms_since(it.seen()) <= it.rule.within_ms);
         all

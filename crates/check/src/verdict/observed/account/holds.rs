@@ -16,11 +16,13 @@ use crate::verdict::observed::ways::Way;
 pub(super) struct Release<'w> {
     pub rule: &'w Explanation,
     pub ending: Sighting<'w>,
+    /// A later end of a ground, without which the rule would give the tuple again.
+    pub later: Option<Sighting<'w>>,
     pub lift: Sighting<'w>,
 }
 
 impl<'w> Search<'_, '_, 'w> {
-    /// The changes that waited, latest first, each for the trigger or for one before it in the list.
+    /// The changes that waited, latest first, each for the one before it, or the first for the trigger.
     /// One from before the key's previous change has had its effect.
     pub(super) fn held(&mut self, way: &Way<'w>, trigger: Sighting<'w>) -> Vec<Sighting<'w>> {
         let support = &way.support(self.change);
@@ -45,7 +47,10 @@ impl<'w> Search<'_, '_, 'w> {
         let needed = needed.filter(is_new).collect_vec();
         let mut held = vec![trigger];
         for change in needed.into_iter().sorted_by_key(Sighting::order).rev() {
-            if held.iter().any(|&later| self.waits_for(support, change, later)) {
+            let is_carrier =
+                support.carriers(self.inquiry.program).iter().any(|it| it.has_key_of(&change));
+            let later = &held[if is_carrier { 0 } else { held.len() - 1 }..];
+            if later.iter().any(|&later| self.waits_for(support, change, later)) {
                 held.push(change);
             }
         }
@@ -143,7 +148,12 @@ impl<'w> Search<'_, '_, 'w> {
         let (lifted, delay_ms) = (lift.it.seen(), at.ms_since(lift.it.seen()));
         let is_hold = lifted.ms_since(ending.it.seen()) > delay_ms;
         (is_hold && delay_ms <= way.rule.within_ms && !lift.it.stamp.is_found).then_some(())?;
-        Some(Release { rule: way.rule, ending: self.final_ending(way, ending, lifted)?, lift })
+        let ending = self.final_ending(way, ending, lifted)?;
+        let alone = ways.iter().filter_map(|it| it.part_ends().flatten().exactly_one().ok());
+        let later = alone.max_by_key(Sighting::order).filter(|it| {
+            !it.has_key_of(&ending) && (ending.order()..lift.order()).contains(&it.order())
+        });
+        Some(Release { rule: way.rule, ending, later, lift })
     }
 
     /// A tuple that goes did not wait with a change that would only have given it another value.

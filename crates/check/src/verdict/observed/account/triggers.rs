@@ -22,14 +22,14 @@ pub(super) struct Choice<'a, 'w> {
     pub is_guess: bool,
     /// If the best candidate is a tick, the trigger is the last renewal.
     pub lapse: Option<Lapse<'w>>,
-    /// The end of a ground, if that had to wait for the trigger.
-    pub ending: Option<Sighting<'w>>,
+    /// The ends of grounds that had to wait for the trigger, latest first.
+    pub endings: Vec<Sighting<'w>>,
 }
 
 impl<'a, 'w> Choice<'a, 'w> {
     fn of(best: Candidate<'a, 'w>) -> Self {
         let (trigger, rivals, fellows) = (best.change, Vec::new(), Vec::new());
-        Self { best, trigger, rivals, fellows, is_guess: false, lapse: None, ending: None }
+        Self { best, trigger, rivals, fellows, is_guess: false, lapse: None, endings: Vec::new() }
     }
 }
 
@@ -44,9 +44,10 @@ impl<'w> Search<'_, '_, 'w> {
         let at = self.at;
         let counts =
             |it: &Candidate| (!it.rule.in_order || it.seen() <= at) && !it.change.is_among(barred);
-        let mut all = self.changes_of_grounds(new, old);
-        all.retain(counts);
         let has_grounds = old.iter().any(|it| it.distance_ms(at, at) == 0);
+        let mut all =
+            self.changes_of_grounds(new, old, !has_grounds && self.change.it.before.is_some());
+        all.retain(counts);
         if !has_grounds && all.iter().all(Candidate::is_weak) {
             all.extend(self.end_long_ago().filter(counts));
         }
@@ -61,6 +62,7 @@ impl<'w> Search<'_, '_, 'w> {
             Role::AlsoOpens => opener.is_none(),
             _ => best.is_weak(),
         };
+        let is_unproven = is_unproven || new.1.and_then(Way::missed_by_ms) > Some(AFTER_MS);
         let mut choice = Choice {
             trigger: partner.unwrap_or(best.change),
             rivals: all.iter().filter(|it| self.is_rival(&best, it)).map(|it| it.change).collect(),
@@ -88,7 +90,7 @@ impl<'w> Search<'_, '_, 'w> {
                     own.trigger.order() <= it.lift.order() || own.best.is_weak() && is_prompt
                 })
         });
-        let Some(Release { rule, ending, lift }) = release else { return earlier };
+        let Some(Release { rule, ending, later, lift }) = release else { return earlier };
         let closed = closed.filter(|way| way.end().is_some_and(|it| it.is(&ending)));
         let ends = closed.iter().flat_map(|way| way.part_ends().flatten());
         let block = ends
@@ -101,7 +103,11 @@ impl<'w> Search<'_, '_, 'w> {
         }
         let best = Candidate { change: lift, rule, role: Role::Closes, way: None };
         let rivals = Vec::from_iter((kind == Some(Break::Unclear)).then_some(ending));
-        Some(Choice { ending: Some(ending), rivals, ..Choice::of(best) })
+        Some(Choice {
+            endings: later.into_iter().chain([ending]).collect(),
+            rivals,
+            ..Choice::of(best)
+        })
     }
 
     /// Whether the end of a part of a way would have ended that alone.
