@@ -21,6 +21,8 @@ had been rising too, and had stayed away for longer than it ever had. A peer's o
 
 - The first version dropped every cause under the clock's key. The judge of random rules (seed 10000000046) found a clock that was set back, which ended the lapse, and was dropped with the ticks. Each vertex is now tested by itself.
 - A failed condition's `on` lists all that the rule had matched, not what the condition reads. So a full pool looked like a deadline that had not come yet. Now each record is swapped for its later value, to see whether the condition cares.
+- The last renewal was taken to be the end of its trail. That can be a new link that only let the one heartbeat pass (seed 79000002496), so it must now carry the number.
+- A watermark's wait was counted from when the other sources reached its new value. A source that catches up with the present then seemed to have cost no time. It now counts from when they got as far as the question needs.
 
 ## Late events
 

@@ -9,9 +9,9 @@ use itertools::Itertools;
 
 use super::graph::Graph;
 use super::waits::Wait;
-use crate::TrailQuery;
 use crate::answer::WaitKind;
 use crate::queries::{Follow, TrailFinding};
+use crate::{Subject, TrailQuery};
 
 /// How many steps after a tick may only pass its time on.
 const MAX_STEPS: usize = 6;
@@ -48,6 +48,14 @@ impl<'w> Graph<'w> {
         for at in self.root_causes(&self.cause_paths()) {
             let Some(key) = self.given_key(at) else { continue };
             let lapses = self.deadlines.lapses.iter();
+            // It set off a step of its own, which no renewal was due to prevent.
+            let is_clock = lapses.clone().any(|it| self.given_key(it.tick).as_ref() == Some(&key));
+            if is_clock
+                && lapses.clone().all(|it| it.tick != at)
+                && self.ends_a_trail_from_a_burst(at)
+            {
+                continue;
+            }
             let ended =
                 lapses.clone().positions(|it| self.given_key(it.tick).as_ref() == Some(&key));
             let ended = ended.collect_vec();
@@ -66,6 +74,11 @@ impl<'w> Graph<'w> {
                 self.deadlines.routine.extend(is_no_news.then_some(at));
             }
         }
+    }
+
+    fn ends_a_trail_from_a_burst(&self, at: usize) -> bool {
+        let mut ends = self.trails.burst_ends.iter().flatten();
+        ends.any(|end| self.trails.from.get(end).is_some_and(|it| it.last() == Some(&at)))
     }
 
     fn find_overdue_on(&mut self, trail: &[usize]) -> Option<()> {
@@ -98,7 +111,9 @@ impl<'w> Graph<'w> {
             let Some(cause) = cause.filter(|&it| self.given_key(it) != self.given_key(tick)) else {
                 continue;
             };
-            if self.deadlines.lapses.iter().all(|it| (it.step, it.cause) != (step, cause)) {
+            if self.carries(cause, &renewal.last)
+                && self.deadlines.lapses.iter().all(|it| (it.step, it.cause) != (step, cause))
+            {
                 let was_routine = renewal.was_routine;
                 self.deadlines.lapses.push(Lapse { tick, step, cause, was_routine });
                 self.vertices[cause].tested = true;
@@ -106,6 +121,19 @@ impl<'w> Graph<'w> {
             }
         }
         Some(())
+    }
+
+    /// Whether a cause gave a renewal its number, and did not merely let it pass, as a new link does.
+    fn carries(&mut self, cause: usize, renewal: &Record) -> bool {
+        let table = |record: &Record| Some(record.entry.event()?.tuple.table());
+        let Some((own, renewed)) = self.record_at(cause).and_then(table).zip(table(renewal)) else {
+            return false;
+        };
+        let columns = self.rules.table(renewed).into_iter().flat_map(|it| &it.columns);
+        let mut sources = columns
+            .positions(|it| !it.is_key)
+            .flat_map(|at| self.rules.equated_with((renewed, at)));
+        own == renewed || sources.any(|it| it.0 == own) || self.is_routine(cause)
     }
 
     /// Whether the table of a vertex has a rule in which a number can make a difference. Routes have none.
@@ -137,8 +165,9 @@ impl<'w> Graph<'w> {
         let [node, place] = [cause, step].map(|at| self.vertices[at].id.node());
         let (since, to) = (self.record_at(cause)?.time, self.record_at(tick)?.time);
         let (peer, waits) = (Some(place).filter(|&it| it != node), &mut self.trails.waits);
-        for wait in waits.iter_mut().filter(|it| it.kind == WaitKind::Held && it.to == to) {
-            (wait.node, wait.peer) = (node, peer);
+        // The tick freed nothing that had been due before the last renewal.
+        if waits.iter().any(|it| it.kind == WaitKind::Held && it.to == to) {
+            waits.retain(|it| it.to > to || it.kind == WaitKind::Choice);
         }
         let to = waits.iter().map(|it| it.from).fold(to, Time::min);
         let from = if scope.is_instant() { since } else { since.max(scope.from) };
@@ -163,7 +192,10 @@ impl<'w> Graph<'w> {
             return causes;
         }
         let kept = |at| (!routine.contains(&at)).then_some(at);
-        causes.into_iter().flat_map(|at| overdue(at).chain(kept(at))).unique().collect()
+        let all = causes.into_iter().flat_map(|at| overdue(at).chain(kept(at))).unique();
+        // Any ground of a block would lift it, but only this one failed.
+        let is_why_not = matches!(self.question.subject, Subject::WhyNot { .. });
+        all.sorted_by_key(|&at| is_why_not && self.ran_out(at).is_none()).collect()
     }
 
     /// For a last renewal, when it ran out.

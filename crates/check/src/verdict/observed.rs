@@ -12,6 +12,7 @@ mod doubts;
 mod echoes;
 mod edits;
 mod effects;
+mod missed;
 mod needs;
 mod pending;
 mod reading;

@@ -66,6 +66,7 @@ impl<'w> Graph<'w> {
                 break;
             }
             start = ready;
+            self.trails.held_up.push(ready);
         }
         let paused = self.wait_for_paused_root(&waits);
         let longest_first = |wait: &Wait| Reverse(wait.to.ms_since(wait.from));

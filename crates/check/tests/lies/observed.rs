@@ -1,6 +1,7 @@
 //! Routers in a row, as taps report them: `r-0` - `r-1` - `r-2` - `r-3`. A peer's address is its name.
 
 mod citations;
+mod deadlines;
 mod doubts;
 mod edits;
 mod holds;

@@ -44,6 +44,7 @@ pub(super) struct Writes {
     written: restoring::Written,
     owed: owed::OwedChoices,
     runs: leases::Runs,
+    unleased: leases::Unleased,
 }
 
 impl Recorder {

@@ -46,8 +46,12 @@ input room(-> slots: int).
 choice start(job: text, slot: int).
 derived active(job: text, slot: int).
 derived on_time(job: text, slot: int).
+derived open(job: text, slot: int).
+choice resume(job: text, slot: int).
 rule running: active(Job, Slot) :- start(Job, Slot), not finished(Job, Slot).
 rule punctual: on_time(Job, Slot) :- due(Job, Slot), approved(Job), clock(Now), Now <= Slot + 4, not paused(Job), not active(Job, _).
+rule opening: open(Job, Slot) :- due(Job, Slot), clock(Now), Now >= Slot, Now <= Slot + 4.
+allow relaunch: resume(Job, Slot) :- open(Job, Slot), not active(Job, _).
 allow launch: start(Job, Slot) :- due(Job, Slot), approved(Job), room(Room), Room > 0, clock(Now), Now >= Slot, Now <= Slot + 4, not active(Job, _), not paused(Job).
 nodes 1
 put r-0 due(backup, 2)
@@ -62,11 +66,15 @@ input reader(peer: node).
 input progress(stream: text -> mark: int).
 message latest(peer: node, stream: text -> mark: int).
 derived watermark(stream: text -> mark: int) prefer min mark.
+input window(stream: text, end: int).
+derived fired(stream: text, end: int).
+rule fire: fired(Stream, End) :- window(Stream, End), watermark(Stream, Mark), Mark >= End.
 rule publish: latest(Reader, Stream, Mark) :- reader(Reader), progress(Stream, Mark).
 rule lowest: watermark(Stream, Mark) :- source(Peer), latest(Peer, Stream, Mark).
 nodes 4
 put r-0 source(r-1)
 put r-0 source(r-2)
+put r-0 window(sales, 5)
 put r-1 reader(r-0)
 put r-2 reader(r-0)
 put r-3 reader(r-0)
@@ -139,10 +147,13 @@ fn a_run_that_nothing_kept_from_its_slot_was_not_chosen() {
 }
 
 #[test]
-fn a_derived_tuple_that_missed_its_time_is_blamed_likewise() {
+fn so_is_a_derived_tuple_and_a_choice_whose_deadline_is_in_another_table() {
     let story = schedule("put r-0 start(backup, 2)", "put r-0 finished(backup, 2)");
-    let answer = answer(&story, "why-not r-0 on_time(backup, 10) --from");
-    assert_eq!(causes(&answer), ["r-0 start(backup, 2)"], "{}", screen(&answer));
+    let questions = ["why-not r-0 on_time(backup, 10) --from", "why-not r-0 resume(backup, 10)"];
+    for answer in answers(&story, &questions) {
+        assert_eq!(causes(&answer), ["r-0 start(backup, 2)"], "{}", screen(&answer));
+        assert!(!screen(&answer).contains("CURE"), "{}", screen(&answer));
+    }
 }
 
 #[test]
@@ -154,6 +165,8 @@ input result(run: int, name: text -> code: int).
 derived succeeded(run: int, name: text).
 derived earlier(run: int, name: text -> before: int).
 derived runnable(run: int, name: text).
+choice start(run: int, name: text).
+allow launch: start(Run, Name) :- runnable(Run, Name).
 rule success: succeeded(Run, Name) :- result(Run, Name, 0).
 rule previous: earlier(Run, Name, Run - 1) :- task(Run, Name), past(Name).
 rule free: runnable(Run, Name) :- task(Run, Name), not past(Name).
@@ -164,8 +177,10 @@ put r-0 task(2, load)
 wait 6000
 put r-0 task(3, load)
 "#;
-    let causes = causes(&answer(story, "why-not r-0 runnable(3, load)"));
-    assert!(causes.iter().any(|it| it.starts_with("r-0 result(2, load")), "{causes:?}");
+    for answer in answers(story, &["why-not r-0 runnable(3, load)", "why-not r-0 start(3, load)"]) {
+        let is_named = causes(&answer).iter().any(|it| it.starts_with("r-0 result(2, load"));
+        assert!(is_named, "{}", screen(&answer));
+    }
 }
 
 #[test]
@@ -195,6 +210,18 @@ fn each_idle_source_has_the_time_for_which_it_was_the_last() {
     );
     let answer = answer(&story, "why-late r-0 watermark(sales) --from");
     assert_eq!(["r-3", "r-2"].map(|it| waited(&answer, it) / 1_000), [3, 7], "{}", screen(&answer));
+}
+
+#[test]
+fn a_source_that_catches_up_was_late_since_the_others_got_as_far_as_was_asked() {
+    let marks =
+        (2..=12).map(|mark| format!("put r-1 progress(sales, {mark})\nwait 1000\n")).join("");
+    let story =
+        format!("{WATERMARK}{marks}put r-1 progress(sales, 13)\nput r-2 progress(sales, 13)\n");
+    let questions = ["why-late r-0 watermark(sales) --from", "why-late r-0 fired(sales, 5) --from"];
+    let seconds =
+        answers(&story, &questions).iter().map(|it| waited(it, "r-2") / 1_000).collect_vec();
+    assert_eq!(seconds, [11, 8]);
 }
 
 #[test]

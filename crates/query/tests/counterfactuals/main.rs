@@ -56,7 +56,7 @@ fn gone_names_what_holds_a_tuple_up_under_any_rules() {
 
 #[test]
 fn why_late_has_the_true_waits_under_any_rules() {
-    judge_fixed_seeds(&[Verb::WhyLate]);
+    assert_seldom_marked(&judge_fixed_seeds(&[Verb::WhyLate]), Verb::WhyLate);
 }
 
 #[test]
@@ -76,6 +76,7 @@ fn renewals_and_quotas_alter_no_cause_wait_or_effect() {
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
     assert_seldom_marked(&sweep, Verb::Why);
     assert_seldom_marked(&sweep, Verb::Effects);
+    assert_seldom_marked(&sweep, Verb::WhyLate);
 }
 
 /// One asker runs trials for shortest paths, and then for another table on top of them.
@@ -99,6 +100,7 @@ fn resets_new_rules_addresses_and_large_groups_alter_no_cause_wait_or_effect() {
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
     assert_seldom_marked(&sweep, Verb::Why);
     assert_seldom_marked(&sweep, Verb::Effects);
+    assert_seldom_marked(&sweep, Verb::WhyLate);
 }
 
 #[test]
@@ -151,7 +153,7 @@ fn judge_fixed_seeds(verbs: &[Verb]) -> Sweep {
 fn assert_seldom_marked(sweep: &Sweep, verb: Verb) {
     let most = match verb {
         Verb::WhyNot => 0.06,
-        Verb::Why | Verb::Effects => 0.025,
+        Verb::Why | Verb::WhyLate | Verb::Effects => 0.025,
         _ => 0.01,
     };
     assert!(sweep.marked_share(verb) <= most, "too many are untested: {}", sweep.counts());

@@ -5,9 +5,10 @@
 
 use inquest_log::{Read, Record};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Derivation, Event, Obstacle, Pattern, Program, Tuple, Value};
+use inquest_rules::{Cause, Derivation, Event, Obstacle, Pattern, Program, RuleId, Tuple, Value};
 use itertools::Itertools;
 
+use super::RACE_MS;
 use super::what_if::{Swap, WhatIf, held_in, tuple_in};
 use crate::View;
 use crate::view::{gallop, message_in};
@@ -28,6 +29,8 @@ pub(crate) struct Pace {
     pub given: Record,
     /// Latest first: by how much, and after how many milliseconds.
     rises: Vec<(u64, u64)>,
+    /// The key had no value before.
+    is_first: bool,
 }
 
 /// A tuple that would have kept a step from happening, had its number kept up with a clock.
@@ -38,7 +41,7 @@ pub(crate) struct Overdue {
     pub was_routine: bool,
 }
 
-/// A deadline that passed while a tuple was absent.
+/// How things stood with an absent tuple when its deadline passed.
 #[derive(Debug)]
 pub(crate) struct Missed {
     pub tick: Record,
@@ -46,18 +49,23 @@ pub(crate) struct Missed {
     pub reasons: Vec<Record>,
     /// It is a choice, and the rules allowed it.
     pub was_allowed: bool,
+    /// It was there until that tick. What rests on it may not have been.
+    pub had_stood: bool,
 }
 
 impl Pace {
     pub(super) fn read(view: &View, position: Position) -> Read<Self> {
         let program = view.cluster.latest_program();
         let mut later = view.cause(position)?;
-        let mut values = vec![later.clone()];
+        let (mut values, mut is_first) = (vec![later.clone()], false);
         for _ in 0..PACE_RECORDS {
             let Some(new) = tuple_in(&later).filter(|_| later.position >= view.floor) else {
                 break;
             };
-            let Some(earlier) = view.standing(new.key(), later.position)? else { break };
+            let Some(earlier) = view.standing(new.key(), later.position)? else {
+                is_first = values.len() == 1;
+                break;
+            };
             match tuple_in(&earlier) {
                 _ if earlier.position >= later.position => break,
                 Some(old) if old == new => _ = values.pop(),
@@ -70,7 +78,7 @@ impl Pace {
         let rises = values.array_windows().filter_map(|[new, old]| {
             Some((rise(program, tuple_in(old)?, tuple_in(new)?)?, new.time.ms_since(old.time)))
         });
-        Ok(Self { rises: rises.collect(), given: values.swap_remove(0) })
+        Ok(Self { rises: rises.collect(), given: values.swap_remove(0), is_first })
     }
 
     pub fn is_routine(&self) -> bool {
@@ -123,8 +131,11 @@ impl Overdue {
             let pace = Pace::read(view, last.position)?;
             let is_overdue = pace.is_overdue_at(record.time);
             // A peer's first word may be all that there is of a lease.
-            let is_first_word = pace.rises.is_empty() && message_in(&last).is_some();
-            if is_overdue || is_first_word && !only_moves && !clock.has_jumped() {
+            let is_first_word = pace.is_first && message_in(&last).is_some() && !only_moves;
+            let has_waited = record.time.ms_since(pace.given.time) >= RACE_MS;
+            let is_news =
+                (is_overdue || is_first_word) && (pace.is_routine() || !clock.has_jumped());
+            if has_waited && is_news {
                 found.push(Self { was_routine: pace.is_routine(), last: pace.given });
             }
         }
@@ -166,33 +177,32 @@ fn would_have_kept(
 }
 
 impl Missed {
-    /// The latest that keeps a pattern from having a match at some time.
-    pub(super) fn read(view: &View, pattern: &Pattern, time: Time) -> Read<Option<Self>> {
+    /// The latest that keeps a pattern from having a match at some time, or else that of a given tick.
+    pub(super) fn read(
+        view: &View,
+        pattern: &Pattern,
+        time: Time,
+        tick: Option<Position>,
+    ) -> Read<Option<Self>> {
         let (end, program) = (view.position_after(time)?, view.program_at_time(time)?);
-        let mut now = WhatIf::new(view, program, pattern.clone(), end);
-        let (ways, mut ticks) = (now.ways([])?, Vec::new());
-        let failed = ways.iter().flat_map(|way| way.obstacles.iter().map(move |it| (way, it)));
-        let tested =
-            failed.flat_map(|(way, it)| tested_by(it).iter().map(move |&on| (way, it, on)));
-        for (way, condition, on) in tested.take(MAX_TRIED) {
-            if Pace::read(view, on)?.is_routine()
-                && let Some(tick) = crossing(view, &mut now, condition, &view.cause(on)?)?
-            {
-                ticks.push((tick, way.rule));
-            }
-        }
-        let Some((tick, rule)) = ticks.into_iter().max_by_key(|it| it.0.position) else {
-            return Ok(None);
-        };
-        let mut then = WhatIf::new(view, program, pattern.clone(), tick.step);
-        let mut ways = then.ways([])?;
-        ways.retain(|way| way.rule == rule);
-        let Some(way) = ways.into_iter().min_by_key(|way| way.obstacles.len()) else {
-            return Ok(None);
+        let (tick, rule) = match tick {
+            Some(tick) => (view.cause(tick)?, None),
+            None => match last_crossing(view, WhatIf::new(view, program, pattern.clone(), end))? {
+                Some((tick, rule)) => (tick, Some(rule)),
+                None => return Ok(None),
+            },
         };
         if !view.live(pattern, tick.step)?.is_empty() {
-            return Ok(None);
+            return Ok(Some(Self {
+                tick,
+                reasons: Vec::new(),
+                was_allowed: false,
+                had_stood: true,
+            }));
         }
+        let mut then = WhatIf::new(view, program, pattern.clone(), tick.step);
+        let ways = then.ways([])?.into_iter().filter(|way| rule.is_none_or(|it| way.rule == it));
+        let Some(way) = ways.min_by_key(|way| way.obstacles.len()) else { return Ok(None) };
         let mut reasons = Vec::new();
         for obstacle in &way.obstacles {
             match obstacle {
@@ -211,8 +221,24 @@ impl Missed {
         // A clock that jumps over all the time that there was is the cause itself.
         let key = |it: &Record| it.entry.key().map(|it| it.0);
         let was_due = reasons.iter().all(|it| key(it) != key(&tick));
-        Ok(was_due.then_some(Self { tick, reasons, was_allowed: way.obstacles.is_empty() }))
+        let was_allowed = way.obstacles.is_empty();
+        Ok(was_due.then_some(Self { tick, reasons, was_allowed, had_stood: false }))
     }
+}
+
+/// Of the conditions that fail `now`, the last that a clock has crossed: that tick, and the condition's rule.
+fn last_crossing(view: &View, mut now: WhatIf) -> Read<Option<(Record, RuleId)>> {
+    let (ways, mut ticks) = (now.ways([])?, Vec::new());
+    let failed = ways.iter().flat_map(|way| way.obstacles.iter().map(move |it| (way, it)));
+    let tested = failed.flat_map(|(way, it)| tested_by(it).iter().map(move |&on| (way, it, on)));
+    for (way, condition, on) in tested.take(MAX_TRIED) {
+        if Pace::read(view, on)?.is_routine()
+            && let Some(tick) = crossing(view, &mut now, condition, &view.cause(on)?)?
+        {
+            ticks.push((tick, way.rule));
+        }
+    }
+    Ok(ticks.into_iter().max_by_key(|it| it.0.position))
 }
 
 /// The records that a condition `tested` back `then`, and whose values at `end` would have altered it.
@@ -284,7 +310,7 @@ fn support_of(record: &Record) -> Option<&[Position]> {
 }
 
 /// By how much the first number that differs went up.
-fn rise(program: &Program, old: &Tuple, new: &Tuple) -> Option<u64> {
+pub(crate) fn rise(program: &Program, old: &Tuple, new: &Tuple) -> Option<u64> {
     let pairs = program.values(old).into_iter().zip(program.values(new));
     let mut numbers = pairs.filter_map(|pair| match pair {
         (Some(Value::Int(old)), Some(Value::Int(new))) if old != new => Some(new.checked_sub(old)),

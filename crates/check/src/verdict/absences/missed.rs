@@ -1,13 +1,14 @@
 //! Where only a clock keeps a tuple away, the cause is what did so until the deadline passed.
 
+use foldhash::HashSet;
 use itertools::Itertools;
 
 use super::Reason;
 use crate::TrailQuery;
 use crate::answer::Outcome;
 use crate::cap::Cap;
-use crate::queries::{Missed, TrailFinding};
-use crate::verdict::graph::Graph;
+use crate::queries::{Missed, RACE_MS, TrailFinding};
+use crate::verdict::graph::{Graph, Id};
 
 const DEADLINES: Cap = Cap::new(8, "only {} of the conditions that fail were taken for deadlines");
 
@@ -23,19 +24,30 @@ impl<'w> Graph<'w> {
         ticks.first()?;
         let refused = self.why_not.refusals.iter().map(|it| it.0).unique();
         let (first, mut found, mut passed) = (self.vertices.len(), Vec::new(), None);
-        for at in DEADLINES.take(refused, self.cluster, &mut self.trails.limits) {
-            let asked = Box::new((self.pattern_of(at)?.clone(), self.question.scope.to));
+        let refused = DEADLINES.take(refused, self.cluster, &mut self.trails.limits);
+        let (mut due, mut seen) =
+            (refused.into_iter().map(|at| (at, None)).collect_vec(), HashSet::default());
+        while let Some((at, tick)) = due.pop() {
+            let asked = Box::new((self.pattern_of(at)?.clone(), self.question.scope.to, tick));
             let node = self.vertices[at].id.node();
-            if let Some(TrailFinding::Missed(Some(missed))) =
-                self.trail_query(node, TrailQuery::Missed(asked), Some(at))
-            {
+            let found_here = self.trail_query(node, TrailQuery::Missed(asked), Some(at));
+            let Some(TrailFinding::Missed(Some(missed))) = found_here.filter(|_| seen.insert(at))
+            else {
+                continue;
+            };
+            if missed.had_stood {
+                let above = self.vertices[..first].iter().positions(|it| {
+                    matches!(it.id, Id::Absent(own, _) if own == node) && it.next.contains(&at)
+                });
+                due.extend(above.map(|at| (at, Some(missed.tick.position))));
+            } else {
                 found.extend(self.reasons_for_missing(at, missed));
                 passed = Some(passed.unwrap_or(missed.tick.time).min(missed.tick.time));
             }
         }
         self.note_tentative(first);
         found.iter().for_each(|it| self.vertices[it.2].tested = true);
-        let passed = passed?.minus_ms(crate::queries::RACE_MS);
+        let passed = passed?.minus_ms(RACE_MS);
         let is_tick =
             |at| ticks.contains(&at) && self.step_at(at).is_some_and(|it| it.record.time >= passed);
         found.extend(self.why_not.reasons.iter().filter(|it| !is_tick(it.2)));

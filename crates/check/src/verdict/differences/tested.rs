@@ -57,7 +57,10 @@ impl Graph<'_> {
         }
         let (gaps, limits) = (self.gaps.len(), self.trails.limits.clone());
         match self.question.subject {
-            Subject::Burst { .. } | Subject::Why { .. } | Subject::Event { .. } => {
+            Subject::Burst { .. }
+            | Subject::Why { .. }
+            | Subject::Event { .. }
+            | Subject::WhyLate { .. } => {
                 self.test_causes();
             }
             // The tuple did come, or go.

@@ -236,7 +236,11 @@ impl<'w> Inquiry<'_, 'w> {
         if has_grounds {
             return obstacles;
         }
-        obstacles.extend(self.turned_down(at, failed, &removals));
+        let missed = |this: &mut Self| this.missed_deadline(at, node, pattern, &failed);
+        match removals.is_empty().then(|| self.unless_before(6, missed)?).flatten() {
+            Some(missed) => obstacles.extend(missed),
+            None => obstacles.extend(self.turned_down(at, failed, &removals)),
+        }
         if obstacles.is_empty() {
             let bars =
                 self.unless_before(5, |this| this.bars_to_origins(at, node, pattern)).flatten();

@@ -86,6 +86,12 @@ impl<'w> Found<'w> {
             Subject::WhyLate { .. } => {
                 let waits = self.delays.iter().filter_map(|delay| {
                     let wait = words.wait(bodies[delay.from]?, bodies[delay.to]?)?;
+                    // The time until a renewal ran out is that of whoever gave it.
+                    if delay.held.is_none() && self.lapses.iter().any(|it| it.0 == delay.to) {
+                        let (kind, node) = (WaitKind::Held, roster.name(bodies[delay.from]?.node));
+                        let peer = Some(wait.node.clone()).filter(|it| *it != node);
+                        return Some(Wait { kind, node, peer, ..wait });
+                    }
                     let Some(held) = delay.held else { return Some(wait) };
                     let (kind, vertex) = (WaitKind::Held, words.id(bodies[held]?));
                     Some(Wait { kind, vertex, peer: None, ..wait })

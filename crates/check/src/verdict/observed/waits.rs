@@ -6,6 +6,8 @@ use inquest_rules::Pattern;
 
 use super::Inquiry;
 use super::reading::Sighting;
+use super::trials::share;
+use crate::answer::Basis;
 use crate::queries::{Observation, RACE_MS};
 use crate::verdict::graph::Id;
 
@@ -39,6 +41,33 @@ impl<'w> Inquiry<'_, 'w> {
             }
             next = Some(to);
         }
+        if self.graph.cluster.may_lack_pages(6) {
+            return;
+        }
+        // Nothing says since when a change was due if nothing that was seen set it off.
+        let basis = trail.last().and_then(|end| self.found.bases.get(end));
+        self.found.more_waits |= matches!(basis, Some((Basis::Unprompted | Basis::Unexplained, _)));
+        self.admit_last_ground(&trail);
+    }
+
+    /// Without a window, nothing says whether the ground that came last was awaited. So where nothing else took
+    /// time, the answer must not say that nothing did.
+    fn admit_last_ground(&mut self, trail: &[usize]) -> Option<()> {
+        let [root, cause] = [trail.first()?, trail.last()?].map(|&at| self.observation(at));
+        let (root, began) = (root?, cause?.it.seen());
+        (self.scope.is_instant() && root.it.seen().ms_since(began) < RACE_MS).then_some(())?;
+        let supports = trail.iter().filter_map(|at| self.found.supports.get(at));
+        let carriers = supports.flat_map(|it| it.carriers(self.program));
+        let ready = carriers.filter(|it| {
+            !it.it.stamp.is_found
+                && share(self.program, &root.it.tuple, &it.it.tuple).contains(&true)
+        });
+        let since =
+            ready.map(|it| it.it.seen()).filter(|&it| began.ms_since(it) >= RACE_MS).max()?;
+        self.previous(root)?.is_none_or(|it| it.it.seen() < since).then_some(())?;
+        self.graph.note_last_input(since);
+        self.found.more_waits = true;
+        Some(())
     }
 
     /// What was held up on its way to a vertex, unless the trigger had itself been held up for longer.

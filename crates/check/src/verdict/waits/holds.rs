@@ -9,7 +9,7 @@ use super::Wait;
 use crate::TrailQuery;
 use crate::answer::WaitKind;
 use crate::queries::{
-    Ban, Hold, HoldQuery, Period, RACE_MS, Step, TrailFinding, is_appearance, is_better,
+    Awaited, Ban, Hold, HoldQuery, Period, RACE_MS, Step, TrailFinding, is_appearance, is_better,
 };
 use crate::verdict::graph::Graph;
 use crate::verdict::trails::Trail;
@@ -53,7 +53,9 @@ impl<'w> Graph<'w> {
             {
                 return Some((index, held));
             }
-            if let Some(held) = self.since_checker(6, |it| it.behind_laggard(wait)).flatten() {
+            if let Some(held) =
+                self.since_checker(6, |it| it.behind_laggard(wait, &above[..index])).flatten()
+            {
                 return Some((index, held));
             }
             let held = match self.is_choice(vertex) {
@@ -68,7 +70,7 @@ impl<'w> Graph<'w> {
         });
         // All steps are asked about at once.
         let Some((mut index, mut held)) = held.collect_vec().into_iter().next() else {
-            self.since_checker(6, |it| it.admit_last_input(trail, to));
+            self.admit_last_input(trail, to);
             return None;
         };
         if held.had_effect {
@@ -110,26 +112,32 @@ impl<'w> Graph<'w> {
         self.trails.has_more_waits = true;
     }
 
+    pub fn note_last_input(&mut self, since: Time) {
+        self.trails.limits.insert(format!(
+            "all else was ready from {since} on; if its last input was due, start a window before that to count the wait"
+        ));
+        self.trails.has_more_waits = true;
+    }
+
     /// Without a window, nothing says whether the input that came last was awaited. So where nothing else took
     /// time, the answer must not say that nothing did.
     fn admit_last_input(&mut self, trail: &[usize], to: Time) -> Option<()> {
         let is_prompt = self.step_at(self.root?)?.record.time.ms_since(to) < RACE_MS;
-        (is_prompt && self.question.scope.is_instant()).then_some(())?;
+        (is_prompt && self.question.scope.is_instant() && !self.cluster.may_lack_pages(6))
+            .then_some(())?;
         let holds = trail.iter().filter_map(|&at| {
             self.step_at(at).filter(|it| !it.is_in_loop(self.cluster) && !self.is_choice(at))?;
             self.hold(at, to, true, TrailQuery::Hold)
         });
         let since = holds.map(|it| it.since).max()?;
         (self.had_arrived_until() < Some(since)).then_some(())?;
-        self.trails.limits.insert(format!(
-            "all else was ready from {since} on; if its last input was due, start a window before that to count the wait"
-        ));
-        self.trails.has_more_waits = true;
+        self.note_last_input(since);
         Some(())
     }
 
-    /// For a step to a worse value, which all other candidates had reached before.
-    fn behind_laggard(&mut self, wait: Wait<'w>) -> Option<Held<'w>> {
+    /// For a step to a worse value, which all other candidates had reached before. The steps `above` it say how far
+    /// it had to get.
+    fn behind_laggard(&mut self, wait: Wait<'w>, above: &[usize]) -> Option<Held<'w>> {
         let step =
             self.step_at(wait.vertex).filter(|it| it.is_flip && !it.is_in_loop(self.cluster))?;
         let (new, program) =
@@ -137,8 +145,22 @@ impl<'w> Graph<'w> {
         let selects = program.table(new.table())?.selects() && !self.is_choice(wait.vertex);
         (selects && is_better(program, step.before.as_ref()?, new)).then_some(())?;
         let (node, position) = self.place_of(wait.vertex)?;
-        let found =
-            self.trail_query(node, TrailQuery::Laggard(position, wait.to), Some(wait.vertex))?;
+        let result = above.last().and_then(|&at| self.step_at(at)).filter(|it| {
+            let event = it.record.entry.event();
+            event.is_some_and(|it| matches!(it.cause, Cause::Rule { .. }) && is_appearance(it))
+        });
+        let is_any = self.question.subject.about().1.is_some_and(|it| it.keys_only() == *it)
+            && self.step_at(self.root?)?.is_flip;
+        let awaited = match result {
+            Some(step) => Awaited::Result(step.record.position),
+            None if is_any => Awaited::AnyStep,
+            None => Awaited::NewValue,
+        };
+        let found = self.trail_query(
+            node,
+            TrailQuery::Laggard(position, wait.to, awaited),
+            Some(wait.vertex),
+        )?;
         let TrailFinding::Hold(Some(hold)) = found else { return None };
         let waits = vec![Wait { from: hold.since, ..wait }];
         let is_late = self.had_arrived_until() < Some(hold.since);
@@ -311,13 +333,17 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// When the root's key last lost the very value that it gets. What comes back was not late.
+    /// When the root's key last lost the very value that it gets. What comes back was not late, unless it had only
+    /// stood within one write.
     pub(super) fn had_arrived_until(&mut self) -> Option<Time> {
         let event = self.step_at(self.root?)?.record.entry.event()?;
         let is_same = |record: &Record| {
             record.entry.event().is_some_and(|it| it.present && it.tuple == event.tuple)
         };
         let earlier = self.earlier(self.root?).array_windows();
-        earlier.rev().find(|[held, _]| is_same(held)).map(|[_, lost]| lost.time)
+        earlier
+            .rev()
+            .find(|[held, lost]| is_same(held) && held.time < lost.time)
+            .map(|[_, lost]| lost.time)
     }
 }

@@ -52,11 +52,11 @@ fn a_run_does_not_go_on_past_a_write_that_never_reached_the_log() {
     assert!(give(&mut wire, 2, None, SINCE, 1), "a new connection may give it again");
 }
 
-/// Gives `o(n, a)` as seen at a time, under a lease that begins at `since`. Returns its stamp and reason.
+/// Gives `o(n)` a new value, as seen at a time, under a lease that begins at `since`. Returns its stamp and reason.
 fn see(wire: &mut Wire, n: u64, seen: Time, since: Option<Time>) -> (Stamp, String) {
     let (program, roster) = (wire.cluster.latest_program(), wire.cluster.roster());
     let lease = since.map(|since| format!("f({}, {}, {n})", since.0, seen.0));
-    let texts = lease.into_iter().chain([format!("o({n}, a)")]);
+    let texts = lease.into_iter().chain([format!("o({n}, a{})", wire.now.0)]);
     let tuples = texts.map(|text| (program.parse_tuple(&text, roster).unwrap(), true)).collect();
     let mut author = Author { who: String::new(), why: String::new() };
     Stamp { seen, ..Stamp::default() }.append_to(&mut author.who);
@@ -88,4 +88,13 @@ fn no_change_is_dated_in_time_that_a_lease_has_covered() {
         wire.run(2_000);
     }
     assert_eq!(see(&mut wire, 5, leased.plus_ms(1), None).0.seen, leased.plus_ms(1));
+}
+
+#[test]
+fn ahead_of_the_lease_only_the_changes_of_one_key_keep_their_order() {
+    let mut wire = node();
+    let [early, late] = [1_000, 100].map(|ms| wire.now.minus_ms(ms));
+    let dates =
+        [(1, late), (2, early), (1, early)].map(|(n, seen)| see(&mut wire, n, seen, None).0.seen);
+    assert_eq!(dates, [late, early, late]);
 }

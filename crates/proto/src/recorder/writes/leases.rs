@@ -2,7 +2,7 @@
 //! with the batches that were already on their way. And answers may have been given about all time
 //! that a lease has covered, so neither a change nor a later lease is ever dated within it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use inquest_check::observed::Stamp;
 use inquest_roster::Time;
@@ -14,12 +14,40 @@ use crate::Author;
 
 /// A batch may be this late just because the machine's clock was corrected.
 const SLIGHTLY_LATE_MS: u64 = 250;
+const MAX_UNLEASED_KEYS: usize = 1 << 16;
 
 const ENDED: &str = "the node lacks a part of this run of the feed; begin another with a later \
                      `since`, and give the whole tables";
 
 /// For each feed whose run is unbroken, its last write.
 pub(super) type Runs = BTreeMap<TableId, u64>;
+
+/// When the keys last changed that batches without a lease have given. A key's changes keep their order.
+#[derive(Default)]
+pub(super) struct Unleased {
+    seen: HashMap<Tuple, Time>,
+    /// It stands for the keys that did not fit.
+    floor: Time,
+}
+
+impl Unleased {
+    /// The time of a batch that was `seen` then, or the later one that its keys already have.
+    fn date(&mut self, seen: Time, tuples: &[(Tuple, bool)], is_leased: bool) -> Time {
+        if is_leased && self.seen.is_empty() {
+            return seen.max(self.floor);
+        }
+        let keys = tuples.iter().map(|(tuple, _)| tuple.key_only());
+        let earlier = keys.clone().filter_map(|key| self.seen.get(&key).copied());
+        let seen = earlier.fold(seen.max(self.floor), Time::max);
+        self.seen.extend(keys.filter(|_| !is_leased).map(|key| (key, seen)));
+        if self.seen.len() > MAX_UNLEASED_KEYS {
+            let times = self.seen.values().copied().sorted_unstable().collect_vec();
+            self.floor = times[times.len() / 2];
+            self.seen.retain(|_, seen| *seen > self.floor);
+        }
+        seen
+    }
+}
 
 pub(super) struct Lease {
     feed: TableId,
@@ -74,6 +102,9 @@ impl Recorder {
         let leased =
             feeds.unique().filter_map(|feed| self.last_lease(feed)).map(|it| Time(it.until));
         let until = leased.fold(stamp.seen, Time::max);
+        let is_leased =
+            tuples.first().and_then(|it| self.lease(&it.0)).is_some_and(|it| it.until >= until.0);
+        let until = self.writes.unleased.date(until, tuples, is_leased);
         let (mut who, mut why) = (text.to_owned(), author.why.clone());
         if until.ms_since(stamp.seen) > SLIGHTLY_LATE_MS {
             let late = format!("reported late, with the time {}", stamp.seen);

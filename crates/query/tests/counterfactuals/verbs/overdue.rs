@@ -48,6 +48,6 @@ impl Hearing<'_> {
         };
         let renewed =
             |by| Some(Row::from_iter(rest.iter().cloned().chain([Value::Int(number + by)])));
-        (1..=16).any(|by| held((key.clone(), renewed(by))) != held(past.changes[at].done()))
+        (1..=64).any(|by| held((key.clone(), renewed(by))) != held(past.changes[at].done()))
     }
 }

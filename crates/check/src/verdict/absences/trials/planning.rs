@@ -104,12 +104,19 @@ impl<'w> Graph<'w> {
         });
         let inputs = inputs.filter_map(|it| Some((it.2, self.given_keys(it.2)?))).collect_vec();
         inputs.first()?;
+        let is_choice = |at| self.pattern_of(at).is_some_and(|it| self.is_choice_table(it));
+        let awaits_choice = is_blocked
+            && !self.cluster.may_lack_pages(6)
+            && self.why_not.needed.iter().any(|&at| is_choice(at));
         let (unsearched, mut found) = (self.unsearched, Vec::new());
         let mut planner = self.planner(root, inputs.iter().map(|it| it.1.0).collect())?;
         for (at, keys) in &inputs {
             let mut own = planner.edits_of(keys);
             own.retain(|edit| is_within(edit, keys));
-            if planner.has_short_cure(&own) == Ok(true) {
+            // A longer one also makes the choices that the input allows.
+            if planner.has_short_cure(&own) == Ok(true)
+                || awaits_choice && planner.attempt(&own) == Ok(true)
+            {
                 found.push((Reason::NeverWired, None, *at));
             }
         }

@@ -45,7 +45,8 @@ impl<'w> Graph<'w> {
         let allowed = self.trails.tests.allowed.iter();
         let mut grounds = allowed.filter_map(|(it, by)| vertex(it).zip(vertex(by))).collect_vec();
         // One step is explained by its own trail, whatever came of it.
-        let has_trials = self.question.follow() == Follow::Standing && self.needs_trials_at(root);
+        let has_trials = matches!(self.question.follow(), Follow::Standing | Follow::Triggers)
+            && self.needs_trials_at(root);
         let mut trials_left = MAX_TRIALS;
         for link in self.links_to_causes() {
             if passed.contains(&link.cause) || link.is_direct && self.has_failed(link, has_trials) {
@@ -108,6 +109,7 @@ impl<'w> Graph<'w> {
     /// The links on all trails, those from the asked key first.
     fn links_to_causes(&self) -> Vec<Link> {
         let ends = self.root.iter().chain(self.trails.burst_ends.iter().flatten());
+        let ends = ends.chain(&self.trails.held_up);
         let mut starts = ends.map(|&end| (end, end, true)).collect_vec();
         // What a reset kept back would have gone on the same way.
         let mut behind = HashMap::<_, Vec<_>>::default();
