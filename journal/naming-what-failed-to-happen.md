@@ -33,4 +33,4 @@ Looking ahead for late events would let a complete answer change. So the node da
 ## Feeds that go stale
 
 `Feed` renews by itself, so a poller that hung kept its lease. Turning that off by default would have made every quiet feed of 0.5.0 partial.
-It now learns the pace of an application that polls, and stops renewing when a poll is overdue. A subscription that dies silently cannot be told from a quiet one; such a feed needs `renews=False`.
+It now learns the pace of an application that polls, and stops renewing when a poll is overdue. Counting every repeated `replace` as a poll left an application that replaces its table on each change with a gap for ever, so only calls that bring no news count. A subscription that dies silently cannot be told from a quiet one; such a feed needs `renews=False`.

@@ -45,6 +45,9 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 - Feeds: `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
 - Recovery: damage in the middle of a notary's journal passes for a torn write, so that disk goes back unmarked.
   The horizon lagged by 11 and 21 s in the act `old-notaries`, with seeds 2016341 and 2016542, which held when run again.
+- Dask and feeds: `why-not` of a task whose input was cancelled ends at its own release, and one that waits for a task in `no-worker` ends at that wait. `why-late` does not name a task that had the worker's only thread.
+  A `Feed` with the default `renews` vouches for a subscription that died silently, and for a hung poller whose rows had changed at each poll. A table that it has yet to give counts as empty inside rules, and wholly if the feed began with `observe`.
+  A restart of the node forgets the times of changes that no lease has covered yet, so a later one of the same key can still go back.
 - More answers: On 40 starved nodes, two `effects` exited 1 after 110 s.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.

@@ -122,11 +122,10 @@ class Recorder(SchedulerPlugin):
         # A task that was done, or not needed, has not been waiting since then.
         is_fresh = start == "released" and self._stimuli.get(key) != stimulus_id
         cites = [] if start == "memory" or is_fresh else cites
+        death = [self._last_worker[1]] if stimulus_id == self._last_worker[0] else []
         if finish == "forgotten" or task is None:
-            return self._give(key, None, cites)
-        row, cites = self._task_row(key), cites if key in self._order else []
-        if stimulus_id == self._last_worker[0]:
-            cites.append(self._last_worker[1])
+            return self._give(key, None, cites + death)
+        row, cites = self._task_row(key), (cites if key in self._order else []) + death
         failed = (
             [it for it in task.dependencies if it.state == "erred"] if finish == "erred" else []
         )
@@ -135,8 +134,8 @@ class Recorder(SchedulerPlugin):
                 max((it.key for it in inputs), key=lambda it: self._order.get(it, 0))
             )
         elif finish == "processing":
-            death, arrival = self._arrivals.get(row[2], ("", -1))
-            worker = death if self._order.get(key, 0) <= arrival else fact("worker", row[2])
+            replaced, arrival = self._arrivals.get(row[2], ("", -1))
+            worker = replaced if self._order.get(key, 0) <= arrival else fact("worker", row[2])
             cites.append(self._freed.get(row[2], worker) if start == "queued" else worker)
         self._give(key, row, cites, task_name((finish == "erred" and task.exception_text) or ""))
         self._order[key], self._stimuli[key] = self._changes, stimulus_id

@@ -59,7 +59,7 @@ class Feed:
     is the time until it has replaced each table in which an earlier feed left tuples.
 
     It vouches for the tables while this process runs. An application that polls its source shows
-    that by calling `renew` again and again, or only ever `replace`. If such a call is then
+    that by calling `renew`, or `replace` with the same rows, again and again. If such a call is
     overdue, the time until the next is a gap. With `renews` false, it vouches only up to the last
     call of `observe`, `replace` or `renew`. A feed that begins with `replace` does not vouch for a
     table before it has given it.
@@ -183,9 +183,9 @@ class Feed:
             batch = _Batch(self._last, self._seen, has_stalled, **content)
             self._given |= batch.tables()
             if batch.whole:
-                self._polls.replaced(batch.whole[0], batch.seen)
+                self._polls.replaced(*batch.whole, batch.seen)
             elif batch.edits:
-                self._polls.observed()
+                self._polls.observed(batch.seen)
             self._replaced.update(batch.whole[:1] if batch.whole else ())
             self._unsent.append(batch)
             self._has_begun = True

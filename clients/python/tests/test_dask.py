@@ -227,6 +227,9 @@ class Dask(Recorded):
         with self.recorded(1) as client:
             wait(load := client.submit(work, 0, key="load"), PATIENCE)
             wait(broken := client.submit(work, -1, load, key="broken"), PATIENCE)
+            chain = {("chain", it): (work, 0, ("chain", it - 1)) for it in (1, 2)}
+            chain |= {("chain", 0): (work, -1, None)}
+            wait(_last := client.get(chain, ("chain", 2), sync=False), PATIENCE)
             _futures = [
                 client.submit(work, 0, broken, key="after"),
                 client.submit(work, 0, load, key="train", resources={"GPU": 1}),
@@ -237,6 +240,7 @@ class Dask(Recorded):
                 ("train", "filtered", "task(train, no-worker"),
                 ("slow", "not_chosen", "task(slow, processing"),
                 ("after", "filtered", "task(broken, erred"),
+                ("chain/2", "filtered", "task(chain/0, erred"),
             ):
                 answer = self.ask("why-not", "s", f"task({task}, memory, _)")
                 self.assertEqual((answer["outcome"], len(answer["root_causes"])), (outcome, 1))

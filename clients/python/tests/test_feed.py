@@ -22,7 +22,7 @@ from test_node import HOST, INQUEST, PATIENCE, free_ports
 from inquest_client import Feed, InquestError, Node, drop, fact, put
 from inquest_client.connection import Connection
 from inquest_client.feed import STALL_MS
-from inquest_client.polls import ROUTINE
+from inquest_client.polls import ROUTINE, Polls
 from inquest_client.spelling import differences
 
 RULES = Path(__file__).parents[3] / "programs/dask.rules"
@@ -374,12 +374,21 @@ class Feeds(OneNode):
         for poll in polls:
             with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed") as logs:
                 feed.replace("worker", [])
-                for _ in range(ROUTINE):
+                for _ in range(ROUTINE + 1):
+                    time.sleep(STALL_MS / 1_000 / (ROUTINE - 0.5))
                     poll(feed)
                 self.wait_until(lambda: logs.records)
                 stale = now()
                 poll(feed)
                 self.assertEqual([self.whole("worker", at) for at in (stale, now())], [None, []])
+
+    def test_calls_that_bring_news_or_come_in_a_burst_are_no_polls(self) -> None:
+        polls = Polls(STALL_MS)
+        for call in range(1, 20):
+            polls.replaced("changing", [[call]], call * 1_000)
+            polls.replaced("repeated", [], call)
+            polls.renewed(call)
+        self.assertFalse(polls.is_overdue(10**9))
 
     def test_a_late_event_leaves_an_earlier_answer_true(self) -> None:
         def give(name: str, seen: str) -> None:

@@ -47,9 +47,10 @@ impl<'w> Graph<'w> {
         }
         self.note_tentative(first);
         found.iter().for_each(|it| self.vertices[it.2].tested = true);
-        let passed = passed?.minus_ms(RACE_MS);
+        let passed = passed?.plus_ms(RACE_MS);
+        // Unless the clock has gone on since, it may have been set just that once.
         let is_tick =
-            |at| ticks.contains(&at) && self.step_at(at).is_some_and(|it| it.record.time >= passed);
+            |at| ticks.contains(&at) && self.step_at(at).is_some_and(|it| it.record.time > passed);
         found.extend(self.why_not.reasons.iter().filter(|it| !is_tick(it.2)));
         found.first()?;
         self.why_not.reasons = found.into_iter().unique_by(|it| it.2).collect();

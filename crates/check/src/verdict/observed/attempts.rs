@@ -71,7 +71,7 @@ impl<'w> Inquiry<'_, 'w> {
         }
         let is_alike =
             |it: &Sighting| it.it.present && self.state(&it.it.tuple) == self.state(&last.it.tuple);
-        trail.iter().take_while(|it| is_alike(&it.1)).last().map(|it| it.0)
+        prompt.iter().rfind(|it| is_alike(&it.1)).map(|it| it.0)
     }
 
     /// The first column of a tuple's value.

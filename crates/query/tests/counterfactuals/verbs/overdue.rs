@@ -26,6 +26,13 @@ impl Hearing<'_> {
                     self.causes.push(Cause { vertex, change: Some(at) });
                 }
             }
+            // It may be a cause in its own right too, as when it began the spell that ran out.
+            let is_own = |it: usize| {
+                !self.named().contains(&it) && past.bears_on(it, &span, &self.question.pattern)
+            };
+            if cause.change.is_some_and(|it| span.contains(&it) && is_own(it)) {
+                self.causes.push(cause);
+            }
         }
         Ok(self)
     }

@@ -13,7 +13,17 @@ impl Hearing<'_> {
     pub(super) fn cures_work(&self, is_to_stand: bool) -> Ruling {
         let answer = self.answer;
         let is_tested = self.causes.iter().any(|it| !it.vertex.is_untested());
-        require(answer.cure.is_empty() != is_tested, "has a cure or a tested cause alone", "")?;
+        // What failed to happen before a deadline has a test of its own, and the past has no cure.
+        let is_past = answer.cure.is_empty()
+            && answer.vertices.iter().any(|it| {
+                it.ran_out.is_some()
+                    || it.note.as_ref().is_some_and(|it| it.contains("its time ran out"))
+            });
+        require(
+            answer.cure.is_empty() != is_tested || is_past,
+            "has a cure or a tested cause alone",
+            "",
+        )?;
         // A cure may have a part for a node that has had none in the story.
         let model = Model::new(self.past.model.program.clone(), self.played.fleet_size());
         for cure in self.cures() {
