@@ -108,12 +108,11 @@ impl<'w> Graph<'w> {
             self.follow_further(start);
             let trail = &self.trails.from[&start];
             let cause = self.direct_cause(trail).filter(|_| self.first_doubt(trail).is_none());
-            let Some(cause) = cause.filter(|&it| self.given_key(it) != self.given_key(tick)) else {
-                continue;
-            };
-            if self.carries(cause, &renewal.last)
-                && self.deadlines.lapses.iter().all(|it| (it.step, it.cause) != (step, cause))
+            let Some(cause) = cause else { continue };
+            if self.given_key(cause) == self.given_key(tick) || !self.carries(cause, &renewal.last)
             {
+                self.trails.replaced.push(start);
+            } else if self.deadlines.lapses.iter().all(|it| (it.step, it.cause) != (step, cause)) {
                 let was_routine = renewal.was_routine;
                 self.deadlines.lapses.push(Lapse { tick, step, cause, was_routine });
                 self.vertices[cause].tested = true;
