@@ -21,6 +21,8 @@ A lost *end* is accepted by an era that goes back to the last whole block. That 
 If nothing is left that links the log to its past, no record says which blocks the node had when it went on. A late keeper's put may then be of a key that those dropped, so only a copy that reaches the last sealed head gives writes back.
 
 `/ready` gives 200 beside a block that is damaged in every copy. That is meant: it says that replacing this disk loses nothing more, and a 503 would stop every rolling restart until the loss is accepted. `COPIES` and its alert report the hole.
+We first left it at that. But beside a *compacted* block the 200 was false: the rest of its span cannot be rebuilt, and still counted as held. On real processes, replacing the four disks in turn lost a write that only the owner had whole.
+Such blocks now count as missing before a hole is given up, so witnesses fetch them whole.
 
 ## Tests
 

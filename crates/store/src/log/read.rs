@@ -317,13 +317,21 @@ impl LogStore {
 
 impl State {
     pub(super) fn note_damage(&mut self, number: u64, is_unreadable: bool) {
-        if self.damaged.len() < MAX_DAMAGED_BLOCKS && self.damaged.insert(number) {
+        if self.note_missing(number) {
             self.unreadable.extend(is_unreadable.then_some(number));
-            self.whole_from = self.whole_from.max(number + 1);
-            self.set_back(number);
             if self.newly_damaged.len() < MAX_DAMAGED_BLOCKS {
                 self.newly_damaged.push(number);
             }
         }
+    }
+
+    /// Whether that is news.
+    pub(super) fn note_missing(&mut self, number: u64) -> bool {
+        let is_news = self.damaged.len() < MAX_DAMAGED_BLOCKS && self.damaged.insert(number);
+        if is_news {
+            self.whole_from = self.whole_from.max(number + 1);
+            self.set_back(number);
+        }
+        is_news
     }
 }

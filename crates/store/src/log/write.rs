@@ -93,6 +93,7 @@ impl LogStore {
             };
             run.iter().filter(differs).try_for_each(|block| self.forget(block.number()))?;
             self.write(first.number(), |segment| segment.write_inner(run))?;
+            self.narrow_holes(first.number());
             self.retain_loose(|n| !(last.number()..=first.number()).contains(&n))?;
             let mut state = self.0.state.lock();
             state.damaged.retain(|n| !(last.number()..=first.number()).contains(n));

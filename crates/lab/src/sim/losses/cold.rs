@@ -10,6 +10,7 @@ use inquest_roster::{COPIES, NodeId};
 use inquest_store::{Disk, LogStore};
 
 use super::{Action, Stop, Trial};
+use crate::sim::host::Process;
 use crate::sim::world::World;
 
 #[test]
@@ -166,6 +167,32 @@ fn the_accepted_loss_of_a_cold_block_costs_only_its_span() {
     assert!(!status.awaits_lost_data && status.holders.len() >= COPIES, "{status:?}");
     assert!(trial.has_gap(old.closed, &[]));
     assert!([first, last].iter().all(|&time| trial.answers(time, &[])[0].complete));
+}
+
+/// Only the owner has the rest of its span whole.
+#[test]
+fn a_cold_block_that_is_damaged_in_every_copy_costs_no_other_when_disks_are_replaced() {
+    let (mut trial, old) = Trial::with_cold_copies(44);
+    let (owner, witnesses) = (trial.owner, trial.witnesses());
+    let own = copy(&trial.world, owner, owner).unwrap();
+    let later = Vec::from_iter(
+        (old.blocks..own.head().unwrap().body.blocks).map(|it| own.label(it).unwrap().head),
+    );
+    let damaged = own.label(old.blocks - 1).unwrap().head;
+    drop(own);
+    trial.damage_the_parity();
+    let keepers = Vec::from_iter([owner].into_iter().chain(witnesses.iter().copied()));
+    for &keeper in &keepers {
+        assert!(trial.world.host(keeper).disk.flip_in(damaged.signature.as_bytes()));
+        assert_eq!(copy(&trial.world, keeper, owner).unwrap().check(old.blocks - 1), None);
+    }
+    assert!(copy(&trial.world, witnesses[0], owner).unwrap().is_stranded(old.blocks));
+    trial.run(2_000);
+    let is_ready = |it: &Process| it.refilling.as_ref().is_some_and(Vec::is_empty);
+    trial.wait(|world| world.hosts.iter().flat_map(|it| &it.process).all(is_ready));
+    keepers.iter().for_each(|&keeper| trial.replace_disk(keeper));
+    let own = copy(&trial.world, owner, owner).unwrap();
+    assert!(later.iter().all(|head| own.block_of(&head.body).is_some()));
 }
 
 impl Trial {

@@ -51,9 +51,10 @@ pub(super) fn is_under(store: &LogStore, later: &Head, block: &SignedBlock) -> O
     Log::new(later, &Both(store, block.page_set())).begins_with(block.head()).ok()
 }
 
-/// Whether the block that ends in `head` is to be kept, and is missing or damaged.
+/// Whether the block that ends in `head` is to be kept, and is missing, damaged or cannot be rebuilt.
 pub(super) fn lacks(store: &LogStore, head: &Head) -> bool {
-    head.blocks > store.floor() && !(store.has(head) && store.check(head.blocks - 1).is_some())
+    let is_sound = |number| store.check(number).is_some() && !store.is_stranded(number);
+    head.blocks > store.floor() && !(store.has(head) && is_sound(head.blocks - 1))
 }
 
 /// A store's pages, and a peer's.

@@ -466,7 +466,10 @@ impl Repair {
             self.denied_gaps.iter().any(|gap| gap.start <= hole.start && hole.end <= gap.end)
         };
         let holes = left_gaps.then(|| store.holes());
-        if let Some(holes) = holes.filter(|holes| holes.iter().all(is_denied)) {
+        if let Some(holes) = holes.filter(|holes| holes.iter().all(is_denied))
+            && (holes == store.given_up()
+                || holes.iter().filter(|it| store.widen_hole(it)).count() == 0)
+        {
             store.give_up(holes);
         }
         let rests = match &self.passed_target {

@@ -26,7 +26,9 @@ impl Unreadable {
         }
         let key = (fetch.owner, fetch.head.blocks - 1);
         let is_other = store.label(key.1).is_some_and(|it| it.head.body.root != fetch.head.root);
-        if is_other || store.is_complete() && store.is_stranded(key.1) {
+        // It counts as missing once nobody could fill the hole below it.
+        let has_searched = || store.is_complete() || store.last_before(key.1 + 1) != Some(key.1);
+        if is_other || has_searched() && store.is_stranded(key.1) {
             return true;
         }
         if let Ok(block) = store.try_block(key.1) {
