@@ -175,6 +175,7 @@ A patch beside an entry has the code that it discusses.
 - [Review of the tests that changed for 0.5.0](runs/review-of-changed-tests-0.5.0.md)
 - [History runs at 3682a922](runs/history-runs-at-3682a922.md)
 - [Review of the judges that changed after 3682a922](runs/review-of-changed-judges-0.5.0.md)
+- [Review of marked restores](runs/review-of-marked-restores.md)
 
 ## Bug stories
 
