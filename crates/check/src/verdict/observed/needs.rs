@@ -10,6 +10,7 @@ use super::Inquiry;
 use super::account::PROMPT_MS;
 use super::reading::{Around, Sighting, Spell};
 use super::trials::Support;
+use crate::verdict::graph::Id;
 
 /// One key has an earlier value again.
 struct Restored<'a, 'w, O> {
@@ -40,9 +41,8 @@ impl<'w> Inquiry<'_, 'w> {
                 let is_tick = self.found.lapses.iter().any(|(_, tick)| tick.has_key_of(&need));
                 let need =
                     own.filter(|it| it.has_key_of(&need)).or_else(|| self.before_blips(need));
-                let Some(need) = need.filter(|_| !is_tick).map(|it| self.whole(it)) else {
-                    continue;
-                };
+                let need = need.filter(|it| !is_tick && is_seen_since(it, since));
+                let Some(need) = need.map(|it| self.whole(it)) else { continue };
                 let vertex = self.vertex(need, Some(at));
                 let cause = self.follow_trail(vertex, need);
                 causes.extend(cause.filter(|&it| self.only_comes_back(it, since) != Some(true)));
@@ -167,11 +167,27 @@ impl<'w> Inquiry<'_, 'w> {
         for (loss, is_backup) in lost.unwrap_or_default() {
             // The rules know no preferences, so they cannot say that the key would have taken it.
             match is_backup {
+                true if self.follows_from(at, loss) => {}
                 true => self.suspect(at, loss),
                 false => needs.push(loss),
             }
         }
         Some(needs)
+    }
+
+    /// Whether the trail of a change comes to the vertex `at`, or to one that rests on it. A feed
+    /// may see such an effect first.
+    fn follows_from(&mut self, at: usize, change: Sighting<'w>) -> bool {
+        let change = self.whole(change);
+        let steps = self.peek(|this| this.trace(change, at)).into_iter().map(|it| it.change);
+        let met = steps.filter_map(|it| self.graph.index_of(&Id::Record(it.node, it.it.position)));
+        let (mut open, mut reached) = (met.collect_vec(), HashSet::default());
+        while let Some(next) = open.pop() {
+            if reached.insert(next) {
+                open.extend(&self.graph.vertices[next].next);
+            }
+        }
+        reached.contains(&at)
     }
 
     /// The changes in a span after which a tuple's rule would have let an update pass again.

@@ -275,3 +275,38 @@ fn a_route_that_is_marked_as_stale_and_later_ends_leads_to_its_closed_session_bo
         assert_causes(&lab.why_route(1, PREFIX), &["r-0 session"]);
     }
 }
+
+#[test]
+fn a_session_that_came_up_before_the_window_is_no_cause_of_a_flap_in_it() {
+    let mut lab = Lab::converged();
+    let from = lab.stage.now;
+    lab.shut(0, 1, &[(0, 1)]);
+    lab.spread(1, &[], false);
+    lab.stage.now = lab.stage.now.plus_ms(800);
+    lab.see(1, "session(r-0, up)");
+    lab.see(0, "session(r-1, up)");
+    lab.tell(PREFIX, (0, 1), &[65_000]);
+    lab.spread(1, &[65_000], true);
+    let to = lab.stage.now;
+    lab.wait(7);
+    assert_causes(&lab.ask_about(lab.route_at(3), from, to), &["r-0 session", "r-0 session"]);
+}
+
+/// `r-2` passes the loss on to `r-3`, whose reply is back before `r-2` tells its tap.
+#[test]
+fn a_backup_that_goes_as_an_effect_of_the_loss_is_not_among_its_causes() {
+    let mut lab = Lab::converged();
+    lab.tell(PREFIX, (3, 2), &[65_003, 65_002, 65_001, 65_000]);
+    lab.wait(70);
+    let from = lab.stage.now;
+    lab.shut(1, 2, &[(1, 2)]);
+    lab.tell(PREFIX, (2, 3), &[]);
+    lab.lose(PREFIX, 3);
+    lab.tell(PREFIX, (3, 2), &[]);
+    lab.lose(PREFIX, 2);
+    let to = lab.stage.now;
+    lab.wait(7);
+    for node in [2, 3] {
+        assert_causes(&lab.ask_about(lab.route_at(node), from, to), &["r-1 session"]);
+    }
+}
