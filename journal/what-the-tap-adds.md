@@ -30,6 +30,12 @@ With `not looped(…)` instead, `why-not` would name the echo as a blocker. The 
 `changed heard(_, Peer, …)` would read a whole leak, and would match the withdrawals that the reset itself causes. The tap logs the last new prefix as `excess` instead.
 It cannot know which prefix passed the limit, since import policy may have refused some.
 
+## Edits that are no guess
+
+In an independent test, all nine incidents whose cause was an edit were marked as guesses, and so looked just like the one that blamed an unused prefix list.
+An edit could be taken as tested if it merely names the prefix or the peer, but an unused list can name the prefix too. So only two statements count, whose effect no policy can change:
+an own prefix, and a shutdown. Each is logged as a tuple that cites the edit. A change of a route map stays a guess, since testing it means running the policy.
+
 ## New tables beside old rules
 
 The tap leaves out the tables that the node's greeting lacks, and asks for a new greeting every 5 s. Starting a new run at a change of rules would have been simpler, but leaves every session blind.

@@ -5,8 +5,10 @@ mod export;
 mod frr;
 mod redaction;
 mod snapshot;
+mod statements;
 mod withholding;
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::net::IpAddr;
 use std::process::{Command, Stdio};
@@ -17,6 +19,7 @@ use std::time::{Duration, Instant};
 use inquest_roster::Time;
 
 use self::snapshot::Snapshot;
+use self::statements::{changed, statements};
 use self::withholding::{hides_own_routes, withholding};
 use crate::Config;
 use crate::observer::Input;
@@ -46,6 +49,7 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
     let (path, mut outputs) = (config.spool.join(FILE), Outputs::default());
     let (mut last, mut last_read) = (Snapshot::read(&path), None::<Instant>);
     let (mut policy, mut policy_due) = (None, Instant::now());
+    let mut stated = BTreeSet::new();
     loop {
         let started = Instant::now();
         let late = (last_read.unwrap_or(started) + LATE, || {
@@ -62,7 +66,14 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
             }
             let difference = last.map(|last| last.difference(&new)).unwrap_or_default();
             let is_found = last_read.is_none_or(|it| it.elapsed() > LATE);
-            give(Sighting::Config { digest: new.digest(), difference, is_found });
+            let (digest, earlier) =
+                (new.digest(), std::mem::replace(&mut stated, statements(text)));
+            give(match is_found {
+                true => Sighting::Config { digest, difference, is_found },
+                false => {
+                    Sighting::Edit { digest, difference, statements: changed(&earlier, &stated) }
+                }
+            });
             give(withholding(text));
             if let Err(error) = new.write(&path) {
                 tracing::warn!("cannot write {}: {error}", path.display());

@@ -36,6 +36,8 @@ struct Batch<'a> {
     seen: u64,
     found: bool,
     why: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cites: Option<Value>,
     lease: Lease,
 }
 
@@ -177,14 +179,15 @@ impl Feeder<'_> {
                 parts.map(move |part| (group, part))
             }))
             .into_iter();
-            while let Some((Changes { found, why, .. }, changes)) = parts.next() {
+            while let Some((Changes { found, why, cites_config, .. }, changes)) = parts.next() {
                 let sequence = if parts.len() == 0 { records.offset } else { start };
                 (id, renewed) = (id + 1, seen);
                 self.open.lock().insert(id, sequence);
                 let lease = Lease { feed: FEED, since: since.0, sequence };
+                let cites = cites_config.then(|| json!([{"key": "config()"}]));
                 serde_json::to_writer(
                     &mut lines,
-                    &Batch { id, changes, seen: seen.0, found: *found, why, lease },
+                    &Batch { id, changes, seen: seen.0, found: *found, why, cites, lease },
                 )?;
                 lines.write_all(b"\n")?;
             }

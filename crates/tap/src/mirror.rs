@@ -19,13 +19,14 @@ use self::conditions::Watch;
 use self::untold::Untold;
 use crate::bgp::{is_prefix_limit, is_timeout};
 use crate::sighting::{
-    Attributes, Destination, Export, Family, NO_PACKET, Need, Policy, Rib, Sighting,
+    Attributes, Destination, Export, Family, NO_PACKET, Need, Policy, Rib, Sighting, Statement,
 };
 
 pub const TABLES: [&str; 8] =
     ["route", "heard", "sent", "session", "neighbor", "config", "blind", "unadvertised"];
 /// The rules of release 0.5.0 lack these.
-pub const OPTIONAL_TABLES: [&str; 4] = ["condition", "excess", "rewrite", "unreachable"];
+pub const OPTIONAL_TABLES: [&str; 6] =
+    ["condition", "excess", "rewrite", "unreachable", "network", "shutdown"];
 /// A daemon closes a session this soon after the prefix that passed its limit.
 const LIMIT_MS: u64 = 2_000;
 const NO_ADVERTISE: Community = Community::Standard(0xffff_ff02);
@@ -50,6 +51,8 @@ pub struct Changes {
     pub found: bool,
     #[serde(skip_serializing_if = "String::is_empty")]
     pub why: String,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cites_config: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -80,6 +83,8 @@ pub struct Mirror {
     /// Whether the sighting at hand is inside a [`Sighting::Found`], and inside a [`Sighting::Cut`].
     is_found: bool,
     is_cut: bool,
+    /// Whether the changes at hand are the statements of an edit.
+    cites_config: bool,
     /// Set if only a new run can make the best paths whole.
     pub needs_new_run: bool,
 }
@@ -288,6 +293,19 @@ impl Mirror {
             Sighting::Config { digest, difference, is_found } => {
                 self.set("config", &[], Some(&[&digest]), is_found, &difference)
             }
+            Sighting::Edit { digest, difference, statements } => {
+                self.set("config", &[], Some(&[&digest]), false, &difference);
+                self.cites_config = true;
+                for (statement, is_added) in statements {
+                    let (table, key) = match statement {
+                        Statement::Network(prefix) => ("network", prefix.to_string()),
+                        Statement::Shutdown(peer) => ("shutdown", peer.to_string()),
+                    };
+                    let edit = if is_added { "added" } else { "removed" };
+                    self.set(table, &[&key], Some(&[edit]), false, "");
+                }
+                self.cites_config = false;
+            }
             Sighting::ConfigUnread(reason) => {
                 self.set_unseen("config", "this router", reason.as_deref())
             }
@@ -447,9 +465,17 @@ impl Mirror {
 
     fn push(&mut self, change: Change, found: bool, why: &str) {
         let (found, why) = (found || self.is_found, if self.is_cut { CUT } else { why });
-        match self.out.last_mut().filter(|last| last.found == found && last.why == why) {
+        let cites_config = self.cites_config;
+        let is_alike =
+            |it: &&mut Changes| (it.found, &*it.why, it.cites_config) == (found, why, cites_config);
+        match self.out.last_mut().filter(is_alike) {
             Some(last) => last.changes.push(change),
-            None => self.out.push(Changes { changes: vec![change], found, why: why.to_owned() }),
+            None => self.out.push(Changes {
+                changes: vec![change],
+                found,
+                why: why.to_owned(),
+                cites_config,
+            }),
         }
     }
 }

@@ -65,6 +65,21 @@ pub enum Sighting {
     },
     /// It is given again now and then, since the node does not hold all of it.
     Policy(Policy),
+    /// A new configuration, with the statements that it adds (true) and removes.
+    Edit {
+        digest: String,
+        difference: String,
+        statements: Vec<(Statement, bool)>,
+    },
+}
+
+/// A statement whose effect needs no policy to tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Statement {
+    /// The router has this prefix as its own.
+    Network(IpNet),
+    /// It has no session with this peer.
+    Shutdown(IpAddr),
 }
 
 /// What the daemon's configuration says beside [`Sighting::Withholds`].

@@ -1,6 +1,7 @@
 //! What the tap adds so that a trail can go on: conditions, limits and the reasons of a reset.
 
 use super::*;
+use crate::sighting::Statement;
 
 const DEFAULT_IF_UP: &str = "neighbor 192.0.2.6 default-originate route-map UP
     ip prefix-list L permit 10.0.0.0/8 le 16\nroute-map UP permit 10\n match ip address prefix-list L";
@@ -82,4 +83,15 @@ fn a_prefix_limit_names_the_last_new_prefix_unless_that_is_old() {
         wire.send(false, &encode(3, body));
         assert_eq!(wire.take()[0] == r#"excess("192.0.2.2","10.2.0.0/16","0")"#, is_named);
     }
+}
+
+#[test]
+fn the_statements_of_an_edit_follow_it_and_cite_it() {
+    let statements = vec![(Statement::Network("10.4.0.0/16".parse().unwrap()), false)];
+    let edit = Sighting::Edit { digest: "new".into(), difference: String::new(), statements };
+    let groups = Mirror::default().apply(Time(1), vec![edit]);
+    let given = groups.iter().map(|it| (&it.changes[..], it.cites_config)).collect_vec();
+    let [config, network] = [r#"config("new")"#, r#"network("10.4.0.0/16","removed")"#]
+        .map(|it| [Change::Put(it.into())]);
+    assert_eq!(given, [(&config[..], false), (&network[..], true)]);
 }

@@ -34,6 +34,14 @@ impl Lab {
         ways.iter().for_each(|&way| self.tell(PREFIX, way, &[]));
     }
 
+    /// A new configuration, with a statement that cites it.
+    fn edit(&mut self, node: usize, statement: &str) {
+        let (seen, config) = (self.stage.now, self.stage.pattern("config"));
+        self.give(node, Stamp { seen, ..Stamp::default() }, "config(edited)");
+        let cites = [(id(node), config.prefix().into())].into_iter().collect();
+        self.give(node, Stamp { seen, is_found: false, cites }, statement);
+    }
+
     fn why_route(&mut self, node: usize, prefix: &str) -> Answer {
         let pattern = self.stage.pattern(&format!("route({prefix})"));
         self.ask(Subject::Burst { node: id(node), pattern })
@@ -308,5 +316,42 @@ fn a_backup_that_goes_as_an_effect_of_the_loss_is_not_among_its_causes() {
     lab.wait(7);
     for node in [2, 3] {
         assert_causes(&lab.ask_about(lab.route_at(node), from, to), &["r-1 session"]);
+    }
+}
+
+#[test]
+fn an_edit_is_tested_if_it_has_the_statement_for_that_prefix_or_session() {
+    for (statement, is_shut, is_tested) in [
+        (&*format!("network({PREFIX}, removed)"), false, true),
+        ("network(172.16.0.0/16, removed)", false, false),
+        ("shutdown(r-1, added)", true, true),
+        ("shutdown(isp, added)", true, false),
+    ] {
+        let mut lab = Lab::converged();
+        if is_shut {
+            lab.shut(0, 1, &[(0, 1)]);
+        }
+        lab.spread(usize::from(is_shut), &[], false);
+        lab.edit(0, statement);
+        for answer in [lab.why(), lab.why_not()] {
+            assert_causes(&answer, &["r-0 config"]);
+            let is_marked = answer.vertices.iter().any(|it| it.is_untested());
+            assert_eq!(!is_marked, is_tested, "{statement}: {answer:#?}");
+        }
+    }
+}
+
+#[test]
+fn the_end_of_a_shutdown_brings_a_session_up_once() {
+    let mut lab = Lab::new();
+    lab.shut(0, 1, &[]);
+    lab.wait(20);
+    lab.edit(0, "shutdown(r-1, removed)");
+    for cause in ["r-0 config", "r-0 session"] {
+        lab.wait(20);
+        lab.see(0, "session(r-1, up)");
+        lab.see(1, "session(r-0, up)");
+        assert_causes(&lab.why_of(1, "session(r-0)"), &[cause]);
+        lab.shut(0, 1, &[]);
     }
 }

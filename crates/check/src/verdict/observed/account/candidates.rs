@@ -254,7 +254,12 @@ impl<'w> Search<'_, '_, 'w> {
                 } else {
                     Role::Declared
                 };
-                all.push(Candidate { change, rule, role, way: None });
+                // One that came before the key's previous change has had its effect.
+                let is_spent = role == Role::Declared
+                    && rule.within_ms > PATIENCE_MS
+                    && !rule.in_step
+                    && !self.is_since_previous(&change);
+                all.extend((!is_spent).then_some(Candidate { change, rule, role, way: None }));
             }
         }
         let since = self.previous.map(|at| at.plus_ms(AFTER_MS));
