@@ -49,6 +49,8 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
   A `Feed` with the default `renews` vouches for a subscription that died silently, and for a hung poller whose rows had changed at each poll. A table that it has yet to give counts as empty inside rules, and wholly if the feed began with `observe`.
   A restart of the node forgets the times of changes that no lease has covered yet, so a later one of the same key can still go back.
 - More answers: On 40 starved nodes, two `effects` exited 1 after 110 s.
+- Routers: `why-not` about a next hop can add, as untested, a BIRD that does not send a route back to where it came from, and that router's edits (4 of 163 questions about random incidents on real daemons).
+  A filter that is added to the tap's session shows only after 5 s without `show_config`. A session that BIRD's `disabled` shuts is still a guess.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.
 

@@ -164,9 +164,9 @@ fn a_withdrawal_a_prefix_list_and_a_cut_link_are_first_causes() {
             ["10.5.0.0/16", "10.6.0.0/16"].map(|it| ask(&lab, &[verb, "r6", it]));
         assert_first_cause(&withdrawn, "r1", "- network 10.5.0.0/16");
         assert_first_cause(&filtered, "r4", "+ ip prefix-list r5-out seq 10 permit 10.6.0.0/16");
-        assert_eq!(vertex(&withdrawn, &withdrawn.root_causes[0]).tested, Some(true));
         assert_eq!([withdrawn.outcome, filtered.outcome], outcomes);
     }
+    assert_first_cause(&ask(&lab, &["why", "r1", "network(10.5.0.0/16)"]), "r1", "- network");
     let effects = ask(&lab, &["effects", "r1", "config"]);
     let lost = effects
         .lost

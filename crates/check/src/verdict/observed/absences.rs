@@ -479,10 +479,17 @@ impl<'w> Inquiry<'_, 'w> {
         };
         let is_later = |it: &Sighting| rows.iter().all(|row| row.start.it.seen() <= it.it.seen());
         let cause = ended.filter(is_later).and_then(|ended| self.cause_of(at, ended));
-        if cause.is_none() {
-            if let Some(removal) = ended.filter(|it| !it.it.present) {
+        if let Some(removal) = ended.filter(|it| !it.it.present) {
+            let vertex = self.graph.index_of(&Id::Record(node, removal.it.position));
+            if cause.is_none() || vertex.is_some_and(|it| self.was_refusal(it)) {
                 self.suspect_edits(at, removal);
             }
+            // That the trigger also stands as a ground makes a guess no surer.
+            let guess = vertex.filter(|it| self.found.guesses.contains(it));
+            let trigger = guess.and_then(|it| self.graph.vertices[it].trigger);
+            self.found.unproven.extend(trigger.map(|it| (at, it)));
+        }
+        if cause.is_none() {
             self.found.failed.insert(at);
         }
         (outcome, cause.or(Some(at).filter(|&at| self.graph.vertices[at].trust == Trust::Verified)))

@@ -39,10 +39,36 @@ impl<'w> Inquiry<'_, 'w> {
                 });
                 rows.find(|rows| rows.iter().any(|it| it.start.order() > step.order()))
             };
-            if self.unless_before(6, |this| this.aside(is_withheld)).flatten().flatten().is_some() {
+            if self.unless_before(6, |this| this.aside(is_withheld)).flatten().flatten().is_some()
+                || self.was_refusal(at)
+            {
                 self.suspect_edits(at, step);
             }
         }
+    }
+
+    /// Whether the trigger of a removal's vertex is a ground that was [refused](Self::is_refused).
+    pub fn was_refusal(&mut self, at: usize) -> bool {
+        let trigger = self.graph.vertices[at].trigger.and_then(|it| self.observation(it));
+        self.observation(at).zip(trigger).is_some_and(|(removal, it)| self.is_refused(removal, it))
+    }
+
+    /// Whether a tuple went although the new value of its `ground` would give the key another. The
+    /// rules do not say why the daemon refused that, so an edit may be the reason.
+    pub fn is_refused(&mut self, removal: Sighting<'w>, ground: Sighting<'w>) -> bool {
+        let is_replaced = !removal.it.present && ground.it.present && ground.node == removal.node;
+        if !is_replaced || self.edit_rules(removal).next().is_none() {
+            return false;
+        }
+        let look = |this: &mut Self| {
+            let (key, at) =
+                (this.program.pattern_of_key(removal.it.tuple.key())?, removal.it.seen());
+            let mut branches = this
+                .grounding(&key)
+                .flat_map(|it| this.at_instant(it, removal.node, &key, at, None));
+            branches.find(|it| matches!(it, Branch::Holds { rows, .. } if rows.iter().any(|it| it.start.is(&ground))))
+        };
+        self.unless_before(6, |this| this.aside(look)).flatten().flatten().is_some()
     }
 
     fn edits_since(&mut self, at: usize, removal: Sighting<'w>, since: Time) -> Vec<Sighting<'w>> {

@@ -355,3 +355,38 @@ fn the_end_of_a_shutdown_brings_a_session_up_once() {
         lab.shut(0, 1, &[]);
     }
 }
+
+/// The new filter acts only when the path is announced again, with other attributes.
+#[test]
+fn an_edit_is_named_if_a_path_is_replaced_by_one_that_the_router_refuses() {
+    for wait_s in [2, 100] {
+        let mut lab = Lab::upstream();
+        lab.wait(70);
+        let from = lab.stage.now;
+        lab.see(1, "config(second)");
+        lab.wait(wait_s);
+        lab.select(PREFIX, 0, 9, &[]);
+        lab.tell(PREFIX, (0, 1), &[65_000, 65_000]);
+        lab.lose(PREFIX, 1);
+        let (to, pattern) = (lab.stage.now, lab.stage.pattern(ROUTE));
+        let mut answers = vec![lab.ask(Subject::WhyNot { node: id(1), pattern })];
+        answers.push(lab.ask_about(lab.route_at(1), from, to));
+        answers.extend((wait_s == 2).then(|| lab.why_route(1, PREFIX)));
+        for answer in answers {
+            assert_causes(&answer, &["r-0 route", "r-1 config"]);
+            let marked = answer.vertices.iter().filter(|it| it.is_untested()).count();
+            assert_eq!(marked, if wait_s == 2 { 2 } else { 1 }, "{answer:#?}");
+        }
+    }
+}
+
+#[test]
+fn the_edit_that_added_a_prefix_is_no_rival_of_the_one_that_removes_it() {
+    let mut lab = Lab::new();
+    lab.spread(0, &[], true);
+    lab.see(0, "config(second)");
+    lab.wait(8);
+    lab.spread(0, &[], false);
+    lab.edit(0, &format!("network({PREFIX}, removed)"));
+    assert_causes(&lab.why(), &["r-0 config"]);
+}

@@ -63,9 +63,17 @@ impl<'w> Search<'_, '_, 'w> {
             _ => best.is_weak(),
         };
         let is_unproven = is_unproven || new.1.and_then(Way::missed_by_ms) > Some(AFTER_MS);
+        let is_edit = |it: &Candidate| {
+            it.role == Role::Edit && !it.change.it.stamp.is_found && self.is_unspent(&it.change)
+        };
+        let edits = all.iter().filter(|it| is_edit(it)).map(|it| it.change).collect_vec();
+        let is_refused =
+            best.is_end() && !edits.is_empty() && self.inquiry.is_refused(self.change, best.change);
+        let is_rival =
+            |it: &&Candidate| self.is_rival(&best, it) || is_refused && it.change.is_among(&edits);
         let mut choice = Choice {
             trigger: partner.unwrap_or(best.change),
-            rivals: all.iter().filter(|it| self.is_rival(&best, it)).map(|it| it.change).collect(),
+            rivals: all.iter().filter(is_rival).map(|it| it.change).collect(),
             fellows: self.fellows(&best, &all),
             is_guess: partner.is_none() && (is_unproven || self.has_twin(&best)),
             ..Choice::of(best)
@@ -187,7 +195,8 @@ impl<'w> Search<'_, '_, 'w> {
                 age_ms(best) > PATIENCE_MS && age_ms(other) <= AFTER_MS
             }
             (Role::Declared, Role::Declared | Role::Closes) => came,
-            (Role::Declared | Role::Silent, Role::Edit) => true,
+            (Role::Declared, Role::Edit) => self.is_unspent(&other.change),
+            (Role::Silent, Role::Edit) => true,
             (Role::Opens, Role::Edit) => {
                 let is_first = self.change.it.before.is_none();
                 is_first && best.seen() <= self.at && self.cost(other) < self.cost(best)
@@ -211,6 +220,11 @@ impl<'w> Search<'_, '_, 'w> {
         trigger.is_some_and(|it| it.it.seen() <= self.at && !it.is(&self.change))
     }
 
+    /// Whether an edit is too late to have set off the key's previous change.
+    fn is_unspent(&self, edit: &Sighting) -> bool {
+        self.previous.is_none_or(|at| edit.it.seen() > at.plus_ms(PROMPT_MS))
+    }
+
     /// The other edits of the same key. Any since this key's previous change may be the one that mattered.
     fn fellows(&self, best: &Candidate, all: &[Candidate<'_, 'w>]) -> Vec<Sighting<'w>> {
         let is_fellow = |it: &Sighting| {
@@ -218,7 +232,7 @@ impl<'w> Search<'_, '_, 'w> {
                 && it.has_key_of(&best.change)
                 && !it.is(&best.change)
                 && it.it.seen() <= self.at.plus_ms(PROMPT_MS)
-                && self.previous.is_none_or(|at| it.it.seen() > at.plus_ms(PROMPT_MS))
+                && self.is_unspent(it)
         };
         let fellows = all.iter().map(|it| it.change).filter(is_fellow);
         fellows.sorted_by_key(Sighting::order).rev().dedup_by(Sighting::is).collect()
