@@ -19,6 +19,7 @@ A patch beside an entry has the code that it discusses.
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)
 - [Copies in a fleet that names no racks](assumed-racks.md)
 - [Naming what failed to happen](naming-what-failed-to-happen.md)
+- [Testing each cause of `why`, and each effect](testing-each-cause.md)
 - [A passive tap](a-passive-tap.md)
 - [Observed triggers are chosen by undoing them](observed-triggers-by-undoing.md)
 - [What the tap adds to the wire, so that a trail can go on](what-the-tap-adds.md)

@@ -15,7 +15,8 @@
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
 | `rr16` 25000000371 | `why-not` calls a short count never originated. |
-| `rr` 97000260, 20008002434, and the cases in `counterfactuals/known_issues` | Other verbs have a bystander or omit a change. |
+| `rr` 79000002334 | `why` of an address omits two changes that cancel out, and so keep the shorter prefix that it falls back on at its value. That prefix has no burst, and gets no trials. The named cause is right and suffices. |
+| `rr` 79000003134 | An address had a short spell with each of two prefixes. `why` explains the last, and does not name what began the other. The judge may be too strict, since a burst is of one prefix. |
 | `ignored_inputs::sweep` 1021, 1249, 1374; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |

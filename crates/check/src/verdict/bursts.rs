@@ -134,6 +134,23 @@ impl<'w> Graph<'w> {
         Some(matches!(found, TrailFinding::Senders(up, _) if up.contains(&sender)))
     }
 
+    /// Whether a vertex opens a session whose receiver had reset the one before within the window.
+    pub fn follows_new_reset(&mut self, at: usize) -> bool {
+        let Some(&Record { time, entry: Entry::Open { peer }, .. }) =
+            self.step_at(at).map(|it| &it.record)
+        else {
+            return false;
+        };
+        let scope = self.question.scope;
+        let period =
+            Period { since: scope.from.minus_ms(1).max(scope.cutoff()), until: time.minus_ms(1) };
+        let query = TrailQuery::LastReset(Box::new((self.vertices[at].id.node(), period)));
+        let ask = |it: &mut Self| {
+            (period.since < period.until).then(|| it.trail_query(peer, query, Some(at)))?
+        };
+        matches!(self.since_checker(6, ask), Some(Some(TrailFinding::Record(Some(_)))))
+    }
+
     /// Notes the last burst's causes that had been undone when the window opened, but for its last change's.
     pub fn find_undone(&mut self) -> Option<()> {
         let (scope, bursts) = (self.question.scope, self.trails.bursts?);

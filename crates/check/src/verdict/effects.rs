@@ -371,7 +371,7 @@ impl<'w> Graph<'w> {
             }
             true => (has_trials || reads_key_alone, source.is_flip),
             false => (
-                has_trials,
+                has_trials || reads_key_alone && source.is_flip && !self.cluster.may_lack_pages(6),
                 is_unknown
                     || source.is_flip
                     || source.before.is_some()

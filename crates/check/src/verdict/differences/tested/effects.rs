@@ -31,6 +31,8 @@ enum Reach {
     Renewal,
     /// See [`Tried::Shared`].
     Shared,
+    /// It follows from a value that another change brought in. The old one would have gone in any case.
+    Fallback,
     Change,
     /// It follows from a choice, which the trials around the root keep as it was made.
     Chosen,
@@ -64,13 +66,9 @@ impl<'w> Graph<'w> {
     fn spread(&self, tried: &[Tried], mut assume: impl FnMut(usize) -> bool) -> Vec<Reach> {
         let own = |at: usize| match tried[at] {
             _ if self.place_of(at).is_some_and(|it| self.trails.tests.passed.contains(&it)) => {
-                if self.is_choice(at) {
-                    Reach::Chosen
-                } else {
-                    Reach::Change
-                }
+                self.reach_if_needed(at)
             }
-            Tried::Needed if !self.only_renews(at) => Reach::Change,
+            Tried::Needed if !self.only_renews(at) => self.reach_if_needed(at),
             Tried::Shared if !self.only_renews(at) => Reach::Shared,
             _ => Reach::None,
         };
@@ -81,14 +79,7 @@ impl<'w> Graph<'w> {
             let behind = self.trails.unshown.get(&at).into_iter().flatten();
             for &next in self.vertices[at].next.iter().chain(behind) {
                 let found = self.reach_of(at, reach[at], next, tried[next]).or_else(|| {
-                    let is_open = reach[next] == Reach::None && assume(next);
-                    is_open.then(|| {
-                        if self.is_choice(next) {
-                            Reach::Chosen
-                        } else {
-                            reach[at].max(Reach::Change)
-                        }
-                    })
+                    (reach[next] == Reach::None && assume(next)).then(|| self.reach_if_needed(next))
                 });
                 if let Some(found) = found.filter(|&it| it > reach[next]) {
                     reach[next] = found;
@@ -99,10 +90,20 @@ impl<'w> Graph<'w> {
         reach
     }
 
+    fn reach_if_needed(&self, at: usize) -> Reach {
+        let is_flip = self.step_at(at).is_some_and(|it| it.is_flip);
+        match self.vertices[at].trigger {
+            _ if self.is_choice(at) => Reach::Chosen,
+            None if is_flip => Reach::Fallback,
+            _ => Reach::Change,
+        }
+    }
+
     /// What an edge passes on. None if that takes a trial.
     fn reach_of(&self, at: usize, reach: Reach, next: usize, tried: Tried) -> Option<Reach> {
         let is_prompt = self.vertices[next].trigger == Some(at) && !self.is_choice(next);
         let is_arrival = self.step_at(next).is_none_or(|it| message_in(&it.record).is_some());
+        let event = self.step_at(next).and_then(|it| it.record.entry.event());
         let needs_trials = || self.needs_trials_at(next);
         Some(match (reach, tried) {
             _ if self.only_renews(next) => Reach::Renewal,
@@ -111,12 +112,16 @@ impl<'w> Graph<'w> {
             }
             (Reach::Renewal, _) if is_prompt && is_arrival => Reach::Renewal,
             (Reach::Renewal, _) => return (!needs_trials()).then_some(Reach::None),
-            (Reach::Shared | Reach::Change, Tried::Anyway) => Reach::None,
+            (Reach::Shared | Reach::Fallback | Reach::Change, Tried::Anyway) => Reach::None,
             (Reach::Change, Tried::Shared) => Reach::Shared,
             (Reach::Shared, _) if !is_arrival && needs_trials() => return None,
+            (Reach::Fallback, _) if !is_arrival && event.is_some_and(|it| !it.present) => {
+                return None;
+            }
             _ if is_prompt => reach,
             _ if needs_trials() && !self.cannot_do_without(at, next) => return None,
             _ if self.is_choice(next) => Reach::Chosen,
+            (Reach::Change, _) => self.reach_if_needed(next),
             _ => reach,
         })
     }

@@ -1,7 +1,6 @@
 //! Tests the causes that a burst is left with, on the trials that have weighed them.
 
 use foldhash::HashSet;
-use itertools::Itertools;
 
 use super::Trial;
 use crate::verdict::differences::past::Unfit;
@@ -13,6 +12,8 @@ pub(in crate::verdict::differences) struct Tested {
     pub passed: Vec<Place>,
     /// The changes that made no difference in any trial.
     pub failed: Vec<Place>,
+    /// The causes that were undone and made again, and that stand for a key which the others cannot do without.
+    pub vital: Vec<Place>,
     /// The causes together do not give the new value.
     pub falls_short: bool,
     /// The new value needs a message that the trials take as it was logged.
@@ -41,6 +42,16 @@ impl Trial<'_> {
             let Ok(matters) = matters else { continue };
             let list = if matters { &mut tested.passed } else { &mut tested.failed };
             list.extend(self.changes()[one].place());
+        }
+        let rest = self.beside(&causes);
+        for one in causes.ones() {
+            let key = self.trials.set_of(self.trials.of_its_key(one));
+            if !self.is_last_of_its_key(one)
+                && key.intersection_count(&causes) == 1
+                && self.differ(&[&rest | &key, rest.clone()]) == Ok(true)
+            {
+                tested.vital.extend(self.changes()[one].place());
+            }
         }
         tested.falls_short = self.are_enough(&causes) == Ok(false);
         let pins = self.those(|it| it.origin == Origin::Group(Group::Unexplained));
@@ -85,9 +96,7 @@ impl Trial<'_> {
 
     /// The changes after the burst may have kept its value in place, so they are tried both ways.
     fn are_enough(&mut self, causes: &Set) -> Result<bool, Unfit> {
-        let own = causes.ones().flat_map(|one| self.trials.of_its_key(one)).collect_vec();
-        let records = self.those(|it| it.place().is_some());
-        let (rest, late) = (minus(&records, &self.trials.set_of(own)), self.late());
+        let (rest, late) = (self.beside(causes), self.late());
         for undone in [rest.clone(), minus(&rest, &late), &rest | &minus(&late, causes)] {
             if self.without(&undone)? == self.change.after {
                 return Ok(true);
