@@ -114,6 +114,20 @@ fn a_cause_that_made_no_settled_difference_is_marked() {
     assert_eq!(marked(&answer), [("r-0", "reset(r-2)")]);
 }
 
+#[test]
+fn a_loss_that_came_before_the_asked_change_is_marked() {
+    let mut stage = quiet(&[(0, 1, 1), (1, 2, 1)]);
+    stage.put(1, &format!("deny(r-2, {PREFIX})"));
+    stage.settle();
+    stage.close(60);
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    let answer = effects(&stage, 0, ORIGIN);
+    let losses = answer.vertices.iter().filter(|it| it.kind == Kind::Disappear);
+    let losses = losses.map(|it| (&*it.node, it.is_untested())).sorted().collect_vec();
+    assert_eq!(losses, [("r-0", false), ("r-1", false), ("r-2", true)]);
+}
+
 /// The manual's example, with no pause between its lines.
 #[test]
 fn what_stood_before_a_spell_did_not_end_it() {

@@ -17,7 +17,7 @@ enum Tried {
     Needed,
     /// The root alone would have given it, but so would another change.
     Shared,
-    /// Another change gave it, and the root would not have.
+    /// Another change gave it before the root came, or the root would not have given it.
     Anyway,
     /// It only passed, or came later.
     Unknown,
@@ -182,6 +182,7 @@ impl<'w> Graph<'w> {
             let may_return = message_in(&first.record).is_some()
                 || first.before.as_ref() == event.present.then_some(&event.tuple);
             tried[at] = match (in_fact, alone.contains(&[false, true])) {
+                ([true, true], _) if self.step_at(at)?.record.time < began => Tried::Anyway,
                 ([true, true], true) => Tried::Shared,
                 ([false, true], _) | (_, true) => Tried::Needed,
                 ([true, true], _) if !may_return => Tried::Anyway,
