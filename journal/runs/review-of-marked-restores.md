@@ -35,3 +35,5 @@ The 22 simulator tests that now mark their restores were also run with the marks
 | The judge of sequences | With marks: no fork, and no doubt of a sound log | Stricter |
 | The operator of sequences | It runs `recover --backup` again if later marks hid an unmarked restore. | Weaker: it knows what `status` does not say. The manual's limits have that row. |
 | Five `known_issue_` tests | They pass. | Checked against their assertions |
+
+Naming a marked node that is down makes the restore count as unmarked, so every log is in doubt from its start. The runbook names no node, and then only the tails are.

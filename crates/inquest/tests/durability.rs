@@ -625,7 +625,7 @@ fn copy_of_r0(data: &Path) -> inquest_store::LogStore {
     inquest_store::Shelf::open(&folder).unwrap().log(inquest_roster::NodeId(0)).unwrap()
 }
 
-/// A byte in the block that has the last write but one.
+/// A byte in the header of the block that has the last write but one. Without that, none of its records can be read.
 fn position_of_a_write(file: &Path) -> u64 {
     let bytes = fs::read(file).unwrap();
     let slots = bytes[..32 << 10].as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot));
@@ -634,7 +634,11 @@ fn position_of_a_write(file: &Path) -> u64 {
         log.label(number).is_some_and(|it| it.head.body.events > it.previous.events)
     };
     let frames: Vec<_> = (0..).zip(slots).filter(has_events).collect();
-    frames[frames.len() - 2].1 + 200
+    let (number, start) = frames[frames.len() - 2];
+    let header = &log.block(number).unwrap().pages[1].bytes;
+    start
+        + bytes[start as usize..].windows(header.len()).position(|it| *it == header[..]).unwrap()
+            as u64
 }
 
 fn flip(file: &Path, offset: u64) {
