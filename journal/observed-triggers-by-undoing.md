@@ -25,5 +25,5 @@ An edit that only time links stays untested, even if it is the only one. A word 
 - `--gone` had no judge. It said of a frozen copy that its grounds still stood, if a second ground had gone within a minute.
 
 **The judge** now asks `--gone`, and draws ticks, edits and stalls before half of the systems' effects, a blind feed in a quarter, and five times the delay in a quarter.
-A wrong cause is a mistake there even if it is marked. It has one new allowance, from [the definition](../docs/causes.md#why): a change is no bystander if undoing it alone changes the value.
+A wrong cause is a mistake there even if it is marked. It has one new allowance, from [the definition](../docs/causes.md#why): a change is no bystander if undoing it, or its input's changes in the window, changes the value.
 It draws no skewed clocks, no citations and no choice among several grounds. Fixed stories cover those.

@@ -51,6 +51,7 @@ fn judge_seeds(seeds: Range<u64>) {
     }
     assert!(wrong.is_empty(), "there are wrong answers");
     assert!(marked * 100 <= right.len(), "over 1% of the answers are marked");
+    assert!(partial * 5 <= right.len(), "over 20% of the answers are partial");
 }
 
 /// A ban ends during a pause, a source is left during one, and the end of one brings a failing value.
@@ -79,7 +80,7 @@ fn a_second_change_does_not_hide_the_one_that_mattered() {
 fn a_hold_is_neither_invented_nor_missed() {
     for seed in [
         101_224, 101_480, 101_616, 101_703, 101_704, 101_864, 102_467, 102_473, 103_082, 103_250,
-        103_369, 103_423,
+        103_369, 103_423, 7_000_022, 7_000_215, 7_001_534,
     ] {
         assert_story(seed, Noise::draw(seed));
     }

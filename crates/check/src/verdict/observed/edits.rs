@@ -39,9 +39,14 @@ impl<'w> Inquiry<'_, 'w> {
                 });
                 rows.find(|rows| rows.iter().any(|it| it.start.order() > step.order()))
             };
-            if self.unless_before(6, |this| this.aside(is_withheld)).flatten().flatten().is_some()
-                || self.was_refusal(at)
-            {
+            let rows = self.unless_before(6, |this| this.aside(is_withheld)).flatten().flatten();
+            if rows.is_some() || self.was_refusal(at) {
+                self.rely_on(
+                    rows.iter().flatten().map(|it| it.start),
+                    (step.node, &[]),
+                    to,
+                    Some(at),
+                );
                 self.suspect_edits(at, step);
             }
         }

@@ -2,7 +2,7 @@
 
 use inquest_roster::NodeId;
 use inquest_rules::explain::{Branch, Explanation, Observations};
-use inquest_rules::{Pattern, Tuple};
+use inquest_rules::{Pattern, Tuple, Value};
 use itertools::Itertools;
 
 use super::Inquiry;
@@ -26,7 +26,16 @@ impl<'w> Inquiry<'_, 'w> {
         asked: &Pattern,
         failed: &[Spell<'w>],
     ) -> Option<Vec<(Outcome, Option<usize>)>> {
-        let clocks = failed.iter().map(|it| it.start).filter(|&it| self.has_risen_twice(it));
+        // A number that belongs to the tuple, such as its limit, is no clock.
+        let (program, own) = (self.program, self.program.pattern_values(asked));
+        let is_own = |it: &Sighting| {
+            program
+                .values(&it.it.tuple)
+                .iter()
+                .any(|it| it.is_some() && own.contains(it) && !matches!(it, Some(Value::Int(_))))
+        };
+        let clocks = failed.iter().map(|it| it.start).filter(|it| !is_own(it));
+        let clocks = clocks.filter(|&it| self.has_risen_twice(it));
         let clocks =
             clocks.collect_vec().into_iter().cartesian_product(self.grounding(asked).collect_vec());
         let passed = clocks.filter_map(|(clock, rule)| {

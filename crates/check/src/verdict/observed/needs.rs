@@ -45,6 +45,7 @@ impl<'w> Inquiry<'_, 'w> {
                 let Some(need) = need.map(|it| self.whole(it)) else { continue };
                 let vertex = self.vertex(need, Some(at));
                 let cause = self.follow_trail(vertex, need);
+                let cause = cause.filter(|&it| !self.has_passed(it, root));
                 causes.extend(cause.filter(|&it| self.only_comes_back(it, since) != Some(true)));
                 open.push(vertex);
             }
@@ -282,6 +283,17 @@ impl<'w> Inquiry<'_, 'w> {
     fn end_of(&mut self, tuple: Sighting<'w>, by: Time) -> Option<Sighting<'w>> {
         let key = self.program.pattern_of_key(tuple.it.tuple.key())?;
         self.aside(|this| this.last(tuple.node, &key, by, None))?.pop().filter(|it| !it.is(&tuple))
+    }
+
+    /// Whether a change came after the root and was itself replaced in the window. Edits add up, so none is.
+    fn has_passed(&mut self, at: usize, root: usize) -> bool {
+        let is_guess =
+            self.found.guesses.iter().any(|&it| self.graph.vertices[it].trigger == Some(at));
+        self.observation(at).zip(self.observation(root)).is_some_and(|(change, root)| {
+            !is_guess
+                && change.order() > root.order()
+                && self.next_change(change, self.scope.to).is_some()
+        })
     }
 
     /// Whether a change leaves its key as it was before some time.

@@ -142,12 +142,15 @@ fn a_tuple_that_is_marked_as_stale_and_then_goes_has_one_cause_for_both() {
 fn each_change_of_a_copy_that_lags_by_several_has_its_own_cause() {
     let mut lab = Lab::under(
         "feed bgp. observed source(-> version: int) from bgp. observed copy(-> version: int) from bgp.
-        explain follow: copy(Version) :- source(Version).",
+        observed stall() from bgp.
+        explain follow: copy(Version) :- source(Version), not stall().",
     );
     lab.play(&[(0, "source(1)", 0), (0, "copy(1)", 70_000)]);
     let causes = ["source(2)", "source(3)", "-source(3)"].map(|change| {
         lab.play(&[(0, "", 1_000), (0, change, 0)]);
-        format!("r-0@{}", lab.last_position)
+        let cause = format!("r-0@{}", lab.last_position);
+        lab.play(&[(0, "", 500), (0, "stall()", 300), (0, "-stall()", 0)]);
+        cause
     });
     for (change, cause) in ["copy(2)", "copy(3)", "-copy(3)"].into_iter().zip(causes) {
         lab.play(&[(0, "", 7_000), (0, change, 0)]);

@@ -157,10 +157,13 @@ impl Story {
             let Change { cell: input, before, write: own, .. } = &changes[it];
             let mut writes = self.writes[..=*write].to_vec();
             writes.get_mut(*own).into_iter().for_each(|it| it.1 = *before);
-            let undoing = (input.clone(), *before);
+            // At the window's end it may be undone alone, or with the input's other changes.
+            let mut undoings =
+                [*before, start.value(input)].map(|old| (input.clone(), old)).into_iter();
             let is_needed = Run::of(&self.system, &writes).value(cell) != *value
-                || Run::of(&self.system, self.writes.iter().chain([&undoing])).value(cell)
-                    != *value;
+                || undoings.any(|it| {
+                    Run::of(&self.system, self.writes.iter().chain([&it])).value(cell) != *value
+                });
             !led.contains(&it) && !is_route && !is_needed && course(&without(input)) == course(&end)
         };
         self.none(named.iter().copied().filter(is_idle), "why --from names a bystander")

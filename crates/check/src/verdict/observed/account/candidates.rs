@@ -91,7 +91,7 @@ impl<'w> Search<'_, '_, 'w> {
         old: &'a [Way<'w>],
         is_behind: bool,
     ) -> Vec<Candidate<'a, 'w>> {
-        let mut all = chosen.map_or_else(Vec::new, |way| self.beginnings(new, way, old));
+        let mut all = chosen.map_or_else(Vec::new, |way| self.beginnings(new, way, old, is_behind));
         let is_new = |start: &Sighting| {
             self.change.it.before.is_some()
                 && !old.iter().flat_map(Way::starts).any(|it| it.is(start))
@@ -116,6 +116,7 @@ impl<'w> Search<'_, '_, 'w> {
         new: &'a [Way<'w>],
         chosen: &'a Way<'w>,
         old: &[Way<'w>],
+        is_behind: bool,
     ) -> Vec<Candidate<'a, 'w>> {
         let periods = Period::all(new, Some(chosen));
         let is_chosen = |it: &Period| it.ways.iter().any(|&way| std::ptr::eq(way, chosen));
@@ -128,7 +129,7 @@ impl<'w> Search<'_, '_, 'w> {
             // If the change that opened a period was itself undone, the next one took its place.
             let has_lasted =
                 earlier.opener().zip(earlier.closer()).is_some_and(|it| !it.0.has_key_of(&it.1));
-            match self.break_between(earlier, &periods[later]) {
+            match self.break_between(earlier, &periods[later], is_behind) {
                 Some(Break::Harmless) if has_lasted => first = later - 1,
                 Some(Break::Harmless) => {}
                 kind => {
@@ -160,9 +161,9 @@ impl<'w> Search<'_, '_, 'w> {
     }
 
     /// None unless the tuple was already due in the earlier period.
-    fn break_between(&self, earlier: &Period, later: &Period) -> Option<Break> {
+    fn break_between(&self, earlier: &Period, later: &Period, is_behind: bool) -> Option<Break> {
         let (due, from, until) = (earlier.opener()?, earlier.closer()?, later.opener()?);
-        let is_awaited = self.previous.is_none_or(|at| at < due.it.seen())
+        let is_awaited = (is_behind || self.previous.is_none_or(|at| at < due.it.seen()))
             && self.at.ms_since(due.it.seen()) <= later.closing.rule.within_ms;
         (earlier.rank() == later.rank() && is_awaited)
             .then(|| Break::of(due.it.seen(), (from.it.seen(), until.it.seen()), self.at))
