@@ -29,7 +29,7 @@ A cause that fails is marked and stays. Of the marked answers that were read, mo
 |---|---|
 | The short cut for shortest paths checked only the newest rules. Under old rules that read the paths, a node derived nothing, so the upgrade seemed needed. | `Shape::of` checks each version. |
 | New rules counted as a change only if they altered a derived table, so a trial put a choice to the old ones. | `Program::allows_alike` |
-| `effects` never asked whether a link was down, and sent over it what the root had replaced. | It asks about each link with an untaken message. |
+| `effects` never asked whether a link was down, and sent over it what the root had replaced. | It asks about the link of each belief that differs in the trial and has not changed in the log. |
 | A peer that was given up after the burst was left out, even where only its link was down. | It is followed if its log shows that it ran on. Otherwise there is a `LIMIT` line. |
 
 ## Three smaller choices
@@ -40,5 +40,6 @@ A cause that fails is marked and stays. Of the marked answers that were read, mo
 
 ## Sweeps
 
-The first 52,013 fresh questions had 16 finds. Eight were of [deadlines](naming-what-failed-to-happen.md) or their judge, six led to the five last fixes, and two are [open](open-bugs.md).
+The first 52,013 fresh questions had 16 finds. Eight were of [deadlines](naming-what-failed-to-happen.md) or their judge, six led to five more fixes, and two are [open](open-bugs.md).
+The next 51,011 had 12: five of deadlines, four that were then mended, and three open ones. The last fixes were run only on the fixed seeds and the examples.
 In `lab bench incident` on 48 nodes with 5% liars, no `why` of 200 questions was marked.

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use super::past::{Keys, Past, Unfit};
 use super::search::Place;
 use super::tested::AroundRoot;
-use super::trials::{Change, End, Trials};
+use super::trials::{Change, End};
 use crate::queries::{Course, Period, QUIET_MS, RACE_MS, SETTLED_MS};
 use crate::verdict::graph::{Graph, Id};
 
@@ -201,6 +201,12 @@ impl Spread<'_, '_> {
                             || turn.time >= began && turn.tuple.is_none()
                     })
                 });
+                if keys.1.is_message()
+                    && !key.is_outgoing()
+                    && last.is_none_or(|turn| turn.time < input.time)
+                {
+                    self.ask_about_link(keys.0, key.peer())?;
+                }
                 // The same value can stand from a send that its sender has lost.
                 if last.is_some_and(|turn| turn.sent_at.is_some() && turn.time < input.time)
                     && self.graph.has(&Id::InFlight(above.0, above.1))
@@ -267,7 +273,6 @@ impl Spread<'_, '_> {
         let Some(own) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
             return Ok(Default::default());
         };
-        self.ask_about_links(&trials)?;
         let changed = trials.differences(&trials.set_of([own]));
         self.graph.spend(input.0, trials.spent() as usize);
         let changed = changed?.into_iter().map(|(node, key)| ((node, key.key().to_vec()), key));
@@ -281,12 +286,11 @@ impl Spread<'_, '_> {
         Ok((changed.collect(), is_undoing, began.unwrap_or(time)))
     }
 
-    /// A message that was not taken may have had no link to come by, and then no other would have come.
-    fn ask_about_links(&mut self, trials: &Trials) -> Result<(), Unfit> {
-        for it in trials.untaken.iter().filter(|_| !self.graph.cluster.may_lack_pages(6)) {
-            let is_new = !self.past.knows_link(it.node, it.key.peer());
-            self.past.hears(self.graph, it.node, it.key.peer())?;
-            self.has_grown |= is_new && self.past.knows_link(it.node, it.key.peer());
+    /// A belief that has not changed since the input may have had no link to come by, and then no other would have.
+    fn ask_about_link(&mut self, node: NodeId, sender: NodeId) -> Result<(), Unfit> {
+        if !self.past.knows_link(node, sender) && !self.graph.cluster.may_lack_pages(6) {
+            self.past.hears(self.graph, node, sender)?;
+            self.has_grown |= self.past.knows_link(node, sender);
         }
         Ok(())
     }

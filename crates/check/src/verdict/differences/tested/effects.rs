@@ -64,11 +64,12 @@ impl<'w> Graph<'w> {
 
     /// `assume` says whether a vertex passes that only a trial of its own can decide.
     fn spread(&self, tried: &[Tried], mut assume: impl FnMut(usize) -> bool) -> Vec<Reach> {
+        let if_needed = self.reaches_if_needed();
         let own = |at: usize| match tried[at] {
             _ if self.place_of(at).is_some_and(|it| self.trails.tests.passed.contains(&it)) => {
-                self.reach_if_needed(at)
+                if_needed[at]
             }
-            Tried::Needed if !self.only_renews(at) => self.reach_if_needed(at),
+            Tried::Needed if !self.only_renews(at) => if_needed[at],
             Tried::Shared if !self.only_renews(at) => Reach::Shared,
             _ => Reach::None,
         };
@@ -78,9 +79,10 @@ impl<'w> Graph<'w> {
         while let Some(at) = due.pop() {
             let behind = self.trails.unshown.get(&at).into_iter().flatten();
             for &next in self.vertices[at].next.iter().chain(behind) {
-                let found = self.reach_of(at, reach[at], next, tried[next]).or_else(|| {
-                    (reach[next] == Reach::None && assume(next)).then(|| self.reach_if_needed(next))
-                });
+                let found =
+                    self.reach_of((at, reach[at]), next, tried[next], if_needed[next]).or_else(
+                        || (reach[next] == Reach::None && assume(next)).then(|| if_needed[next]),
+                    );
                 if let Some(found) = found.filter(|&it| it > reach[next]) {
                     reach[next] = found;
                     due.push(next);
@@ -90,17 +92,29 @@ impl<'w> Graph<'w> {
         reach
     }
 
-    fn reach_if_needed(&self, at: usize) -> Reach {
-        let is_flip = self.step_at(at).is_some_and(|it| it.is_flip);
-        match self.vertices[at].trigger {
-            _ if self.is_choice(at) => Reach::Chosen,
-            None if is_flip => Reach::Fallback,
-            _ => Reach::Change,
+    /// For each vertex, how far it reaches if a trial shows that it needed the root. Triggers come first.
+    fn reaches_if_needed(&self) -> Vec<Reach> {
+        let mut all = Vec::with_capacity(self.vertices.len());
+        for (at, vertex) in self.vertices.iter().enumerate() {
+            let is_flip = self.root != Some(at) && self.step_at(at).is_some_and(|it| it.is_flip);
+            all.push(match vertex.trigger {
+                _ if self.is_choice(at) => Reach::Chosen,
+                None if is_flip => Reach::Fallback,
+                Some(trigger) if all.get(trigger) == Some(&Reach::Fallback) => Reach::Fallback,
+                _ => Reach::Change,
+            });
         }
+        all
     }
 
     /// What an edge passes on. None if that takes a trial.
-    fn reach_of(&self, at: usize, reach: Reach, next: usize, tried: Tried) -> Option<Reach> {
+    fn reach_of(
+        &self,
+        (at, reach): (usize, Reach),
+        next: usize,
+        tried: Tried,
+        if_needed: Reach,
+    ) -> Option<Reach> {
         let is_prompt = self.vertices[next].trigger == Some(at) && !self.is_choice(next);
         let is_arrival = self.step_at(next).is_none_or(|it| message_in(&it.record).is_some());
         let event = self.step_at(next).and_then(|it| it.record.entry.event());
@@ -121,7 +135,7 @@ impl<'w> Graph<'w> {
             _ if is_prompt => reach,
             _ if needs_trials() && !self.cannot_do_without(at, next) => return None,
             _ if self.is_choice(next) => Reach::Chosen,
-            (Reach::Change, _) => self.reach_if_needed(next),
+            (Reach::Change, _) => if_needed,
             _ => reach,
         })
     }
