@@ -142,6 +142,7 @@ A patch beside an entry has the code that it discusses.
 - [A model review of the one rule](review-of-the-rule.md)
 - [An independent review of the tests that 0.4.0 changed](runs/review-of-changed-tests-0.4.0.md)
 - [Costs of the smaller answers](runs/costs-of-the-smaller-answers.md)
+- [Fifteen new incidents on real daemons](runs/new-incidents-on-real-daemons.md)
 - [The variants of `incident`](runs/harder-incidents.md)
 - [Costs of 0.4.0](runs/costs-of-0.4.0.md)
 - [The last 5,000 seeds of 0.4.0](runs/the-last-seeds-of-0.4.0.md)

@@ -36,6 +36,8 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 
 ## Read or seen once, and not attempted
 
+- Routers: after a leak that was filtered again, a window's `why` lists the leak as a tested cause of a path that does not need it. A path that lost the selection upstream has the outcome `filtered`.
+  Edits of route maps are always marked. [The runs](runs/new-incidents-on-real-daemons.md#what-is-left) have the rest.
 - Defaults: a gateway without a token answers a relay of its own user that adds no header, if that listens on a Unix socket or forks for each connection ([why](who-may-read.md)).
   Hosts that an earlier release listed without racks keep their witnesses ([why](assumed-racks.md)). A step of the clock after a boot still empties the tap's spool, which leaves a gap.
   The units in `deploy/` pass `systemd-analyze verify`, and have not run under systemd.
