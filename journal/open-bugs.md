@@ -19,6 +19,8 @@
 | `rr16` 80100001027 | `why` omits a reset that kept a fallback away. It came a millisecond before the cause and dropped only another message, so the peer counts as silent all along. The named cause is right. |
 | `rr` 80300002459 | `why` calls a reset tested that did set the loss off, but was mended at once, after which another cause took over. The judge wants only that one. |
 | `rr` 80000001723 | A link is put and dropped in one tick, just after a reset took a route. `effects` of the drop omits that loss. The judge may be too strict, since the loss came first. |
+| `rr` 81000002307 | Both directions of a link are reset, and one is mended. `effects` omits a later loss that depends on the change. Untraced. |
+| `rr` 81000003309 | A filter is dropped just before new rules that ignore it. `effects` calls a later route tested, although it would have come anyway. Routes have no trials, so citing an effect is enough. |
 | `rr` 79000003134 | An address had a short spell with each of two prefixes. `why` explains the last, and does not name what began the other. The judge may be too strict, since a burst is of one prefix. |
 | `ignored_inputs::sweep` 1021, 1249, 1374; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |

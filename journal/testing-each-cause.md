@@ -41,5 +41,5 @@ A cause that fails is marked and stays. Of the marked answers that were read, mo
 ## Sweeps
 
 The first 52,013 fresh questions had 16 finds. Eight were of [deadlines](naming-what-failed-to-happen.md) or their judge, six led to five more fixes, and two are [open](open-bugs.md).
-The next 51,011 had 12: five of deadlines, four that were then mended, and three open ones. The last fixes were run only on the fixed seeds and the examples.
+The next 51,011 had 12: five of deadlines, four that were then mended, and three open ones. After the last fixes, 8,001 further `effects` had two, which are open too.
 In `lab bench incident` on 48 nodes with 5% liars, no `why` of 200 questions was marked.
