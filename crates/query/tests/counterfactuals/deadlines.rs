@@ -123,6 +123,23 @@ fn a_clock_that_jumps_is_the_cause_itself() {
 }
 
 #[test]
+fn a_usage_that_climbs_past_its_quota_is_no_clock() {
+    let rules = "
+input usage(tenant: text -> used: int).
+input quota(tenant: text -> most: int).
+derived writable(tenant: text).
+rule fits: writable(Tenant) :- usage(Tenant, Used), quota(Tenant, Most), Used <= Most.
+nodes 1
+";
+    let steps = [("quota", 6..=8), ("usage", 1..=9)].into_iter();
+    let mut steps = steps.flat_map(|(table, all)| {
+        all.map(move |it| format!("put r-0 {table}(a, {it})\nwait 2000\n"))
+    });
+    let answer = answer(&format!("{rules}{}", steps.join("")), "why r-0 writable(a)");
+    assert_eq!(causes(&answer), ["r-0 usage(a, 9)"]);
+}
+
+#[test]
 fn a_run_that_missed_its_slot_is_blamed_on_what_was_in_its_way_then() {
     for (before, after, cause) in [
         ("put r-0 start(backup, 2)", "put r-0 finished(backup, 2)", "r-0 start(backup, 2)"),

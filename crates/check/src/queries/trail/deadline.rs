@@ -105,6 +105,10 @@ impl Overdue {
         else {
             return Ok(Vec::new());
         };
+        let program = view.cluster.latest_program();
+        if belongs_to(program, ticked, &program.values(&event.tuple)) {
+            return Ok(Vec::new());
+        }
         let (new, old) = match event.cause {
             Cause::Rule { ref support, replaces, .. } => {
                 (support, replaces.map(|it| view.cause(it.min(position))).transpose()?)
@@ -187,7 +191,11 @@ impl Missed {
         let (end, program) = (view.position_after(time)?, view.program_at_time(time)?);
         let (tick, rule) = match tick {
             Some(tick) => (view.cause(tick)?, None),
-            None => match last_crossing(view, WhatIf::new(view, program, pattern.clone(), end))? {
+            None => match last_crossing(
+                view,
+                pattern,
+                WhatIf::new(view, program, pattern.clone(), end),
+            )? {
                 Some((tick, rule)) => (tick, Some(rule)),
                 None => return Ok(None),
             },
@@ -227,13 +235,17 @@ impl Missed {
 }
 
 /// Of the conditions that fail `now`, the last that a clock has crossed: that tick, and the condition's rule.
-fn last_crossing(view: &View, mut now: WhatIf) -> Read<Option<(Record, RuleId)>> {
+fn last_crossing(view: &View, asked: &Pattern, mut now: WhatIf) -> Read<Option<(Record, RuleId)>> {
+    let program = view.cluster.latest_program();
     let (ways, mut ticks) = (now.ways([])?, Vec::new());
     let failed = ways.iter().flat_map(|way| way.obstacles.iter().map(move |it| (way, it)));
     let tested = failed.flat_map(|(way, it)| tested_by(it).iter().map(move |&on| (way, it, on)));
     for (way, condition, on) in tested.take(MAX_TRIED) {
-        if Pace::read(view, on)?.is_routine()
-            && let Some(tick) = crossing(view, &mut now, condition, &view.cause(on)?)?
+        let clock = view.cause(on)?;
+        if tuple_in(&clock)
+            .is_some_and(|it| !belongs_to(program, it, &program.pattern_values(asked)))
+            && Pace::read(view, on)?.is_routine()
+            && let Some(tick) = crossing(view, &mut now, condition, &clock)?
         {
             ticks.push((tick, way.rule));
         }
@@ -289,6 +301,11 @@ fn crossing(
         }
         _ => Ok(None),
     }
+}
+
+/// Whether a tuple's key names one of a thing's values. A number of the thing itself, such as its usage, is no clock.
+fn belongs_to(program: &Program, tuple: &Tuple, thing: &[Option<Value>]) -> bool {
+    program.values(&tuple.key_only()).iter().any(|it| it.is_some() && thing.contains(it))
 }
 
 fn tested_by(obstacle: &Obstacle) -> &[Position] {
