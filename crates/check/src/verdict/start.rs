@@ -70,9 +70,8 @@ impl<'w> Graph<'w> {
         let changes = self.list_changes(node, query, self.question.scope)?;
         let change = changes.latest.iter().find(|change| Some(change.position) == changes.lead);
         let late = change.filter(|_| matches!(self.question.subject, Subject::WhyLate { .. }));
-        let late = late
-            .and_then(|last| self.since_checker(6, |it| it.late_change(node, pattern, last))?);
-        self.root = late.or(changes.lead).and_then(|position| self.record(node, position, None));
+        let lead = late.map_or(changes.lead, |last| self.late_change(node, pattern, last));
+        self.root = lead.and_then(|position| self.record(node, position, None));
         // A record must read the same as where it is a cause. Earlier checkers gave it the old value here.
         let keeps_old = |&at: &usize| match self.step_at(at).and_then(|it| it.record.entry.event())
         {
@@ -82,7 +81,7 @@ impl<'w> Graph<'w> {
             }
             _ => true,
         };
-        if let Some(root) = self.root.filter(|at| late.is_none() && keeps_old(at)) {
+        if let Some(root) = self.root.filter(|at| lead == changes.lead && keeps_old(at)) {
             self.vertices[root].before = change.and_then(|change| change.before.as_ref());
         }
         // Of many keys, the answer speaks of what lies upstream only for the one that it explains.

@@ -92,7 +92,7 @@ impl<'w> Graph<'w> {
     }
 
     /// The change to explain, given the window's last. A question that names a value is about when that came,
-    /// even if it has gone since.
+    /// even if it has gone since. None if the log does not tell which change that is.
     pub fn late_change(
         &mut self,
         node: NodeId,
@@ -100,12 +100,19 @@ impl<'w> Graph<'w> {
         last: &Changed,
     ) -> Option<Position> {
         let is_ended = last.kind == ChangeKind::Disappear || !asked.matches(&last.tuple);
-        (is_ended && asked.keys_only() != *asked && !asked.address()).then_some(())?;
+        if !is_ended
+            || asked.keys_only() == *asked
+            || asked.address()
+            || self.cluster.may_lack_pages(6)
+        {
+            return Some(last.position);
+        }
         let (scope, query) = (self.question.scope, TrailQuery::Gave(last.position));
-        let TrailFinding::Record(Some(gave)) = self.trail_query(node, query, None)? else {
-            return None;
+        let from = if scope.is_instant() { scope.cutoff() } else { scope.from };
+        let gave = match self.trail_query(node, query, None)? {
+            TrailFinding::Record(Some(gave)) if gave.time >= from => gave,
+            _ => return Some(last.position),
         };
-        (gave.time >= if scope.is_instant() { scope.cutoff() } else { scope.from }).then_some(())?;
         let keys = self.cluster.latest_program().pattern_of_key(last.tuple.key())?;
         let trust = self.verify_span(node, &keys, gave.time, last.time, None);
         self.doubt_question(node, trust);
