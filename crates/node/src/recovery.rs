@@ -24,7 +24,7 @@ pub fn mark_restored(config: &Config) -> anyhow::Result<()> {
         config.data.display()
     );
     let folder = Folder::open(&config.data)?;
-    roster::is_claimed(&folder, read_rosters(&config.roster)?.cluster(), &config.name)?;
+    roster::claim_restored(&folder, read_rosters(&config.roster)?.cluster(), &config.name)?;
     Ok(inquest_proto::mark_restored(&folder)?)
 }
 

@@ -25,6 +25,8 @@ pub(crate) const IDENTITY: &str = "identity";
 /// Follows the node's name in that file. Release 0.4.0 would misread the folder, and refuses it for this
 /// name, which it prints.
 const LAYOUT: &str = " in a format that needs inquest 0.5.0 or later";
+/// The same in a restored folder, whose mark release 0.5.0 would ignore.
+const MARKED_LAYOUT: &str = " in a format that needs inquest 0.6.0 or later";
 const SAVED: &str = "roster";
 const SEALED: &str = "sealed-version";
 
@@ -208,12 +210,20 @@ fn claim(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The same for a folder that is about to be marked as restored.
+pub(crate) fn claim_restored(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<()> {
+    is_claimed(folder, cluster, name)?;
+    Ok(folder.save(IDENTITY, &encode(&(cluster, format!("{name}{MARKED_LAYOUT}"))))?)
+}
+
 /// Whether the folder is this node's, in the present layout. Fails if it is another's, or a later release's.
-pub(crate) fn is_claimed(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<bool> {
+fn is_claimed(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<bool> {
     let Some(bytes) = folder.load(IDENTITY)? else { return Ok(false) };
     let owner = match decode::<(Hash, &str)>(&bytes)? {
         (other, _) if other != cluster => "a node of another cluster",
-        (_, other) if other == format!("{name}{LAYOUT}") => return Ok(true),
+        (_, other) if matches!(other.strip_prefix(name), Some(LAYOUT | MARKED_LAYOUT)) => {
+            return Ok(true);
+        }
         (_, other) if other == name => return Ok(false),
         (_, other) => match other.split_once(' ') {
             Some((owner, _)) if owner == name => {

@@ -34,3 +34,12 @@ fn a_folder_of_a_later_release_is_refused() {
     site.start("r-0");
     assert!(site.await_exit("r-0").contains("needs inquest 9.0.0 or later; install that"));
 }
+
+/// Release 0.5.0 would ignore the mark, and vote.
+#[test]
+fn a_folder_that_is_marked_as_restored_is_closed_to_earlier_releases() {
+    let site = marked("r-0 in a format that needs inquest 0.5.0 or later");
+    site.run(&["restore", "r-0"]);
+    let mark = Folder::open(site.path("nodes/r-0")).unwrap().load("identity").unwrap().unwrap();
+    assert!(decode::<(Hash, &str)>(&mark).unwrap().1.contains("needs inquest 0.6.0"));
+}

@@ -26,7 +26,7 @@ pub(super) struct Write {
 pub(super) struct Confirmation {
     pub time: Time,
     pub block: Signed<Head>,
-    /// The witnesses and notaries of that time that have kept their disks since.
+    /// The witnesses and running notaries of that time that have kept their disks since.
     pub provers: Vec<NodeId>,
     /// Whether the operator has accepted a loss of its node while that could not have taken it from a keeper.
     pub was_out_of_reach: bool,
@@ -68,6 +68,7 @@ impl Site {
             let last = log.position_after(time).unwrap() - 1;
             let block = store.label(log.block_at(last).unwrap().number).unwrap().head;
             let notaries = self.world.cluster.rosters().duties().notaries().iter().copied();
+            let notaries = notaries.filter(|&it| self.process(it).is_some());
             let provers =
                 self.keepers(node).into_iter().skip(1).take(COPIES).chain(notaries).collect();
             let write = self.writes.iter_mut().find(|it| it.change == changes[0]).unwrap();
