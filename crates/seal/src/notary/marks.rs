@@ -8,7 +8,7 @@
 //! | More notaries than a quorum leaves out, plus the liars, say that they are no further. | A correct one of them would have signed any later seal, and has shown its lock. |
 //! | A seal has this process's own incarnation. | The seal is later than all that an earlier process signed. |
 //! | An operator hands it the table of an era. | The era doubts whatever may be lost. |
-//! | Its disk was empty, every notary has answered, and nobody has shown a seal. | The cluster is being founded. |
+//! | It is one of the first notaries, its disk was empty, all have answered, and nobody has shown a seal. | The cluster is being founded. |
 //!
 //! No timeout ends the wait. The mark is saved with the votes, and stays until the node records.
 
@@ -59,7 +59,7 @@ impl Notary {
         if self.is_recording() && (has_caught_up || !self.has_seat_ahead()) {
             self.set_mark(Some(Mark::Lifted));
         } else if !self.seeks_sound_notaries() || !has_caught_up {
-        } else if self.may_be_founding() {
+        } else if self.may_be_founding() && self.is_seated() {
             if self.canvass.is_none() && self.listening.is_none() {
                 self.set_mark(None);
             }
