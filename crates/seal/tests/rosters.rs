@@ -34,7 +34,7 @@ fn every_key_can_be_replaced_while_the_fleet_is_down() {
 }
 
 /// Three founders are retired. Then this many notaries get new keys, and all of them start on empty
-/// disks or on a backup from before. They wait for an era, and no row goes back.
+/// disks or on a marked backup from before. They wait for an era, and no row goes back.
 fn assert_seals_after_a_rebuild(new_keys: usize, has_backup: bool) {
     let mut fleet = Fleet::healthy(16, 1);
     let disks = fleet.machines.iter().map(|it| has_backup.then(|| it.disk.clone()));
@@ -51,6 +51,7 @@ fn assert_seals_after_a_rebuild(new_keys: usize, has_backup: bool) {
     spread(&mut fleet, 1.0);
     for &node in &notaries {
         fleet.machine(node).disk = disks[node.index()].clone();
+        fleet.machine(node).disk.appended.extend(has_backup.then(Saved::restore_mark));
         fleet.start(node);
     }
     fleet.run_until(10_000, Fleet::is_halted);
