@@ -30,6 +30,7 @@ The prototype tried two exceptions to the wide doubt: to count a node that lacks
 
 - I removed the shrinking of old doubts with the rest of the inference. A log whose tail was then trusted, or came back from a late disk, stayed a gap although it was whole.
   It needs no dates: a doubt that begins at the very end of a log that has stood still can shrink, and a fork's doubt is made to begin a millisecond before.
+  My first version let any later block fill it, even one from after the recovery, and so hid a loss (sequence 56202801).
 - I counted every lifted mark as a mark. But when all notaries start empty and found the cluster anew, the other nodes lift theirs in the second history. A lifted mark now counts only if the log has an earlier incarnation.
 - I let any empty notary found the cluster once nobody had shown it a seal. One that joined later ignores seals from before its seat, so it lost its mark, and its lost log got no doubt. The sweep found that (56100173).
 - I dropped the refusal of `accept-loss` after a cold start, which rested on outages. A late disk that showed an unmarked restore then had its conflict wiped by that era. It now keeps it, and asks for a recovery.
