@@ -10,6 +10,7 @@
 |---|---|
 | sequence `56201731 start-in-turn:2 restore-notaries:1 compact:3 damage:0 replace-disks:2 restore-behind:0` | A write is a gap, and the judge says that its last copy was not destroyed by a fault. It lay above a damaged block of a branch that got no `BRANCH`, and then every disk was replaced. |
 | sequence `56100355 marks:3 retire:6 accept-loss:5 restore-all:3 rebuild:4 restore-most:3 rotate:3 wipe-keepers:3 damage:3` | A write under a former key needs `--trust-tail`, since the next block is damaged. |
+| sequence `56203597 marks:9 add:9 rebuild:0 restore-most:9 rotate:9 expire:9` | A write under a former key needs `--trust-tail`, although a node that saw its seal kept its disk. It is a gap until then. Untraced. |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000000816 with `--lie random` | A partial `why-not` gives the true withdrawal as a lead, but shows no trail from it to the gap. The lead's node lacks later writes. |
