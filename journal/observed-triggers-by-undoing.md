@@ -27,3 +27,5 @@ An edit that only time links stays untested, even if it is the only one. A word 
 **The judge** now asks `--gone`, and draws ticks, edits and stalls before half of the systems' effects, a blind feed in a quarter, and five times the delay in a quarter.
 A wrong cause is a mistake there even if it is marked. It has one new allowance, from [the definition](../docs/causes.md#why): a change is no bystander if undoing it, or its input's changes in the window, changes the value.
 It draws no skewed clocks, no citations and no choice among several grounds. Fixed stories cover those.
+
+The last sweep of fresh seeds had 7 wrong answers in 54,826, which [the open bugs](open-bugs.md) list. 105 right answers had an untested cause, and 7,668 a gap for a blind feed.

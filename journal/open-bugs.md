@@ -32,6 +32,8 @@
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
+| `observed::sweep` 8101083, 8101886 | `effects` omits what a new source brought behind a closed gate, with no mark. `why` names an undone change, as untested. The 2,300 systems from 8100000 had 7 wrong answers in 54,826: two such omissions, and five bystanders of `why`, of which four were not read and may be unmarked. |
+| Observed tables, read and not staged | A key that lags by several changes is `UNSEEN` if it goes and comes back, and `effects` then omits it. An edit that only time links is untested even if it is the only one. |
 
 ## Shown on real processes, and not fixed
 

@@ -86,6 +86,19 @@ fn a_hold_is_neither_invented_nor_missed() {
     }
 }
 
+/// `effects` of a new source omits what it brought over a minute later, behind a closed gate. `why` over a
+/// window names, as untested, an undone change that had ended a ban.
+#[test]
+fn known_issue_a_second_gate_can_hide_what_a_change_did() {
+    for seed in [8_101_083, 8_101_886] {
+        let rulings = Story::draw(seed, Noise::draw(seed)).judge();
+        let mistakes = rulings.into_iter().filter_map(Result::err).collect_vec();
+        assert!(!mistakes.is_empty(), "seed {seed} holds now");
+        let mut bystanders = mistakes.iter().filter(|it| it.kind.ends_with("bystander"));
+        assert!(bystanders.all(|it| it.detail.contains("UNTESTED")), "seed {seed} has no mark");
+    }
+}
+
 fn assert_right(seeds: &[u64]) {
     seeds.iter().for_each(|&seed| assert_story(seed, Noise::default()));
 }

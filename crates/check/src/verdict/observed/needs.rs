@@ -50,6 +50,12 @@ impl<'w> Inquiry<'_, 'w> {
                 open.push(vertex);
             }
         }
+        // What ended a block may have been undone, while something else keeps that from coming back.
+        let came = self.observation(root).map_or(self.scope.to, |it| it.it.seen());
+        for &at in causes.iter().filter(|it| !self.found.causes.contains(it)).collect_vec() {
+            let is_undone = self.was_undone(at, came) == Some(true);
+            self.found.failed.extend(is_undone.then_some(at));
+        }
         // What took a tuple away may have been mended, while something else keeps it away.
         if self.observation(root).is_some_and(|it| !it.it.present) {
             for at in self
