@@ -25,6 +25,7 @@ Mistakes in the 900 stories from seed 1000. Each row includes those above it, ex
 | With both: pin each lasting belief of a trail's node, present or absent. **Dropped.** | about 45 | under 10 |
 | In place of those two: pin the lasting beliefs that are present, and follow the trail of each lost one that would have won | 1 | 6 |
 | Take the beliefs of every node in the answer, and read the logs behind a pinned belief | 1 | 3 |
+| Follow only one of the lost beliefs that came from an origin which the trials know to be gone | 1 | 2 |
 
 The search through the logs failed because it follows only the offer that the old value came over. It does not see a backup that a node upstream lost
 earlier, and the search for leads stopped as soon as the model was content.
@@ -38,4 +39,10 @@ One miss had nothing to do with notes. Once the asked node's belief was pinned, 
 Two lookups of one instant at each node in the answer, in the wave that fetches the notes. More is read only where a belief is off the model.
 Hunts are left alone: their trails pass many liars, and their leads come from the trials.
 
-The three causes that are still left out are behind a liar that the answer names. They are in [open bugs](open-bugs.md).
+Without the last row, every belief that had passed a liar was followed after a withdrawal. On 300 nodes the median `why` of one then took 420 ms in place of 150.
+Leaving all such beliefs out lost a cause (story 1815), and so did leaving out those that pass any needed change (1667).
+
+The first version linked the lost belief straight to the question. The simulator's judge refused that link, and showed that a message which was merely in flight at the
+window's start could add a cause. The trail is now followed aside, and only a cause inside the period is added.
+
+The two causes that are still left out are behind a liar that the answer names. They are in [open bugs](open-bugs.md).

@@ -26,7 +26,7 @@
 | `rr` 81000003309 | A filter is dropped just before new rules that ignore it. `effects` calls a later route tested, although it would have come anyway. Routes have no trials, so citing an effect is enough. |
 | `rr` 79000003134 | An address had a short spell with each of two prefixes. `why` explains the last, and does not name what began the other. The judge may be too strict, since a burst is of one prefix. |
 | `rr` 10000400272, 10000400278, 20000400060, 20000400062, 20000400562 | `why-not` has a wrong outcome, a bystander or too few causes. In 20000400060 and 20000400562 it names a heartbeat that came after its deadline, and the judge asks for the clock too. The others are untraced. |
-| `ignored_inputs::sweep` 1021, 1249, 1374; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
+| `ignored_inputs::sweep` 1021, 1249; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |

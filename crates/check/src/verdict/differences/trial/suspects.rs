@@ -39,16 +39,32 @@ impl Trial<'_> {
         })
     }
 
-    /// Those of some beliefs with which the key would have another value, had they lasted.
+    /// Those of some beliefs with which the key would have another value, had they lasted. Each comes with
+    /// the nodes that it names. Where the trials know that one of those has lost a source, such as an origin,
+    /// the first belief stands for all that name it, and is marked.
     pub fn would_win(
         &mut self,
-        beliefs: Vec<(NodeId, Tuple)>,
-    ) -> Result<Vec<(NodeId, Tuple)>, Unfit> {
-        let mut winners = Vec::new();
-        for (node, belief) in beliefs {
+        beliefs: Vec<(NodeId, Tuple, Vec<NodeId>)>,
+    ) -> Result<Vec<(NodeId, Tuple, bool)>, Unfit> {
+        let named = BTreeSet::from_iter(beliefs.iter().flat_map(|it| it.2.iter().copied()));
+        let actual = self.outcome(&self.trials.none(), &[])?;
+        let (mut changed, mut winners) = (BTreeSet::new(), Vec::new());
+        for one in self.those(|it| it.place().is_some_and(|it| named.contains(&it.0))).ones() {
+            let is_source = matches!(&self.trials.parts_of(one)[..],
+                [(_, Edit::Given(key, Some(_)))] if self.names.nodes_named(key).count() == 0);
+            if is_source && self.outcome(&self.trials.set_of([one]), &[])? != actual {
+                changed.extend(self.trials.changes()[one].place().map(|it| it.0));
+            }
+        }
+        let mut met = BTreeSet::new();
+        for (node, belief, path) in beliefs {
             let pin = Edit::Pin(belief.key_only(), Some(Pin::Always(Some(belief.clone()))));
-            if self.outcome(&self.trials.none(), &[(node, pin)])? != self.change.after {
-                winners.push((node, belief));
+            let source = path.into_iter().find(|it| changed.contains(it));
+            if source.is_none_or(|it| !met.contains(&it))
+                && self.outcome(&self.trials.none(), &[(node, pin)])? != self.change.after
+            {
+                met.extend(source);
+                winners.push((node, belief, source.is_some()));
             }
         }
         Ok(winners)

@@ -32,6 +32,15 @@ pub(super) struct Believed {
     beliefs: BTreeMap<(NodeId, Tuple), [Option<Tuple>; 2]>,
 }
 
+/// The beliefs that the model lacks, that have ended, and that would have won.
+#[derive(Default)]
+pub(super) struct Unmodelled {
+    /// The records that ended them.
+    pub ends: Vec<Place>,
+    /// Whether one of them came from a source that the trials do not know to be lost.
+    pub is_news: bool,
+}
+
 impl<'w> Undoing<'w> {
     /// Asks for the beliefs of the nodes that the answer shows, those on the last change's trails first.
     pub(super) fn believed(&self, graph: &mut Graph<'w>, past: &mut Past<'w>) -> Believed {
@@ -60,18 +69,17 @@ impl<'w> Undoing<'w> {
         believed
     }
 
-    /// The first trials on the notes, with the lasting beliefs as the logs have them. Also gives the records
-    /// that ended the other beliefs which they lack, if those would have won.
+    /// The first trials on the notes, with the lasting beliefs as the logs have them.
     pub(super) fn first_round(
         &self,
         graph: &mut Graph<'w>,
         past: &mut Past<'w>,
         believed: Believed,
-    ) -> Result<(Round<'w>, Vec<Place>), Unfit> {
+    ) -> Result<(Round<'w>, Unmodelled), Unfit> {
         let Believed { nodes, beliefs } = believed;
         let mut round = self.round(graph, past, End::Last)?;
         if nodes.is_empty() {
-            return Ok((round, Vec::new()));
+            return Ok((round, Unmodelled::default()));
         }
         let modelled =
             round.step(("first", nodes.clone()), move |it, _| it.first_beliefs(&nodes))?;
@@ -89,12 +97,17 @@ impl<'w> Undoing<'w> {
         if is_pinned || !graph.wanted.is_empty() {
             round = self.round(graph, past, End::Last)?;
         }
-        if !ended.is_empty() {
-            ended = round.step(("would win", ended.clone()), move |it, _| it.would_win(ended))?;
+        if ended.is_empty() {
+            return Ok((round, Unmodelled::default()));
         }
-        let ends =
-            ended.iter().filter_map(|(node, it)| Some((*node, past.end_of(graph, *node, it)?)));
-        Ok((round, ends.collect()))
+        let paths = ended.iter().map(|(node, it)| (*node, it.clone(), graph.nodes_in(it)));
+        let paths = paths.collect_vec();
+        let winners = round.step(("would win", ended), move |it, _| it.would_win(paths))?;
+        let is_foreseen = winners.iter().all(|it| it.2);
+        let ends = winners
+            .iter()
+            .filter_map(|(node, it, _)| Some((*node, past.end_of(graph, *node, it)?)));
+        Ok((round, Unmodelled { ends: ends.collect(), is_news: !is_foreseen }))
     }
 
     /// Holds a sender's log against its rules, where that lacks the send which the trials expect.
