@@ -33,6 +33,7 @@ A patch beside an entry has the code that it discusses.
 - [A tuple that cites an input need not depend on it](effects-and-other-grounds.md)
 - [Three witnesses rebuild a wiped node's log](three-witnesses-rebuild.md)
 - [What old history costs each verb](history-that-an-answer-does-not-show.md)
+- [A why-not runs a cure for each cause](why-not-tests-its-causes.md)
 - [A why-not that does not grow with the fleet](why-not-in-a-large-fleet.md)
 - [A why-not reads one path, and not its peers](why-not-along-one-path.md)
 - [The slowest why-nots, and one that covers the fleet](slowest-why-nots.md)

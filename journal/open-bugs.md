@@ -17,7 +17,6 @@
 | `sim` 47000001161 | An equivocator's untaken send is verified in one complete `why`, and faulty under a later seal. Both name the liar for the same offence, so the judge sees no new evidence. Probably its batch was sealed in between. In no test. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
-| `rr16` 25000000371 | `why-not` calls a short count never originated. |
 | `rr` 79000002334 | `why` of an address omits two changes that cancel out, and so keep the shorter prefix that it falls back on at its value. That prefix has no burst, and gets no trials. The named cause is right and suffices. |
 | `rr16` 80100001027 | `why` omits a reset that kept a fallback away. It came a millisecond before the cause and dropped only another message, so the peer counts as silent all along. The named cause is right. |
 | `rr` 80300002459 | `why` calls a reset tested that did set the loss off, but was mended at once, after which another cause took over. The judge wants only that one. |
@@ -27,6 +26,8 @@
 | `rr` 79000003134 | An address had a short spell with each of two prefixes. `why` explains the last, and does not name what began the other. The judge may be too strict, since a burst is of one prefix. |
 | `rr` 10000400272, 10000400278, 20000400060, 20000400062, 20000400562 | `why-not` has a wrong outcome, a bystander or too few causes. In 20000400060 and 20000400562 it names a heartbeat that came after its deadline, and the judge asks for the clock too. The others are untraced. |
 | `ignored_inputs::sweep` 1021, 1249; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
+| `rr16` 60000100055 | `why-not` about an advert omits a lifted filter that turned the sender's route round. The cure of the cause that it names has that edit. |
+| `rr` 700200239 | `why-not` says `never_originated` of an input that one rule lacks, while another rule has the thing, and waits for a choice and a count. Its cause and its cure are right. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
@@ -62,6 +63,9 @@ Independent tests of `d22b1fee` repeated each with a control. The causes were re
 - Dask and feeds: `why-not` of a task whose input was cancelled ends at its own release, and one that waits for a task in `no-worker` ends at that wait. `why-late` does not name a task that had the worker's only thread.
   A `Feed` with the default `renews` vouches for a subscription that died silently, and for a hung poller whose rows had changed at each poll. A table that it has yet to give counts as empty inside rules, and wholly if the feed began with `observe`.
   A restart of the node forgets the times of changes that no lease has covered yet, so a later one of the same key can still go back.
+- `why-not`: the inputs of an excluded node are never tested. Where two cures each need two values that never stood, the inputs of only one may be named.
+  Its test makes it slower. On 300 nodes the median for a hung task went from 60 to 750 ms, untraced. That for a dropped filter went from under 0.7 s to 2.5 to 8 s, before the test's guessing was bounded, and was not measured again.
+  The judge checks only the cures of questions about addresses, or beside resets or changes of rules, and not whether a cause is left out.
 - More answers: On 40 starved nodes, two `effects` exited 1 after 110 s.
 - Routers: `why-not` about a next hop can add, as untested, a BIRD that does not send a route back to where it came from, and that router's edits (4 of 163 questions about random incidents on real daemons).
   A filter that is added to the tap's session shows only after 5 s without `show_config`. A session that BIRD's `disabled` shuts is still a guess.

@@ -4,13 +4,15 @@ mod furthest;
 mod premises;
 mod ways;
 
+use std::cmp::Ordering;
+
 use foldhash::HashSet;
 use inquest_roster::{NodeId, Position};
 
 pub use self::premises::Needs;
 pub use self::ways::Way;
 use crate::evaluate::Reader;
-use crate::expr::{Env, Slots};
+use crate::expr::{Env, Expr, Slots};
 use crate::plan::{Goal, Plan, Probe, Start, Step};
 use crate::rule::{Check, Filter, Rule};
 use crate::solve::{Outcome, Scratch, Solver, Source};
@@ -30,8 +32,15 @@ pub enum Obstacle {
     TooFew(Pattern),
     /// The rule needs the record `by` to be absent.
     Blocked { rule: RuleId, by: Position },
-    /// The rule's condition `text` is false of the records `on`, which give it these `values`.
-    Condition { rule: RuleId, text: String, on: Support, values: Vec<(String, Value)> },
+    /// The rule's condition `text` is false of the records `on`, which give it these `values`. If it
+    /// compares two numbers, `order` is that of its left side to its right one.
+    Condition {
+        rule: RuleId,
+        text: String,
+        on: Support,
+        values: Vec<(String, Value)>,
+        order: Option<Ordering>,
+    },
     /// With the count or the `every` in `text`, the rule would cite too many records.
     TooWide { rule: RuleId, text: String },
     /// The rules give a tuple that matches, but prefer another for its key.
@@ -175,7 +184,8 @@ impl Program {
         }
         if into.is_empty() {
             let values = values_in(solver, filter, binds);
-            into.push(Obstacle::Condition { rule, text: filter.text.clone(), on, values });
+            let order = (!binds).then(|| order_in(solver, &filter.check)).flatten();
+            into.push(Obstacle::Condition { rule, text: filter.text.clone(), on, values, order });
         }
         into
     }
@@ -213,6 +223,18 @@ fn values_in<S: Source>(
         values.extend(solver.total(rows, *of).1.map(|total| (name.to_owned(), Value::Int(total))));
     }
     values
+}
+
+fn order_in<S: Source>(solver: &mut Solver<S>, check: &Check) -> Option<Ordering> {
+    let env = &mut solver.scratch.env;
+    let mut number = |side: &Expr| side.eval(env).map(|it| read_int(env.at(it)));
+    let sides = match check {
+        Check::Test { left, right, .. } => [number(left), number(right)],
+        Check::Let { slot, value } => [number(value), number(&Expr::Slot(*slot))],
+        Check::Count { slot, rows, of } => [number(&Expr::Slot(*slot)), solver.total(rows, *of).1],
+        Check::Not(_) | Check::Every { .. } => return None,
+    };
+    Some(sides[0]?.cmp(&sides[1]?))
 }
 
 /// Whether a check that has stopped a rule did so for its size, or would once it passed.

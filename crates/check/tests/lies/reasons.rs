@@ -12,6 +12,7 @@ mod programs;
 mod selections;
 mod standing;
 mod staying;
+mod tested;
 
 use std::collections::BTreeSet;
 

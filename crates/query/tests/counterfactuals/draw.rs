@@ -81,11 +81,17 @@ pub fn case(seed: u64) -> Case {
         author.episode(start);
     }
     author.ask(start);
-    // The judge of absences knows no resets or changes of rules.
-    if matches!(extra, Some(Extra::Resets | Extra::NewRules)) {
-        author.case.questions.retain(|it| !matches!(it.verb, Verb::WhyNot | Verb::Gone));
-    }
-    author.case.questions.truncate(MAX_QUESTIONS);
+    // Beside resets, changes of rules and addresses, only the cures of absences are judged. So those come on top.
+    let has_events = matches!(extra, Some(Extra::Resets | Extra::NewRules));
+    let (questions, absences) = (&mut author.case.questions, [Verb::WhyNot, Verb::Gone]);
+    let mut more =
+        questions.extract_if(.., |it| has_events && absences.contains(&it.verb)).collect_vec();
+    let addresses = questions.iter().filter(|it| it.pattern.address().is_some()).take(2);
+    more.extend(
+        addresses.cartesian_product(absences).map(|(it, verb)| Question { verb, ..it.clone() }),
+    );
+    questions.truncate(MAX_QUESTIONS);
+    questions.extend(more.into_iter().unique());
     author.case
 }
 

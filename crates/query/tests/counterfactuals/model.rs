@@ -184,6 +184,13 @@ impl Fleet {
         self.0[node].rows(table)
     }
 
+    /// Whether a node holds a match, or else sends one.
+    pub fn has(&self, pattern: &Pattern, is_sent: bool) -> bool {
+        let node = &self.0[pattern.node];
+        let rows = if is_sent { &node.sent } else { &node.held }.get(&pattern.table);
+        rows.into_iter().flatten().any(|row| pattern.matches(row))
+    }
+
     pub fn select(&self, pattern: &Pattern) -> Vec<Row> {
         let rows = self.rows(pattern.node, &pattern.table).iter();
         pattern.longest(rows.filter(|row| pattern.matches(row)).cloned().collect())

@@ -240,6 +240,7 @@ impl Graph<'_> {
         // A value that was made up fails some condition, and no input is to blame for that.
         leaves.retain(|it| lies.is_empty() || it.0 != Reason::Condition);
         leaves = self.behind_dead_ends(leaves, &cycles, &ways);
+        leaves.splice(..0, self.lacked_by_counts(&leaves, &ways));
         if confirmed.is_none() {
             confirmed = self.rehearsed(&leaves);
             // A trial cannot mend a link, or make a message arrive.
@@ -258,7 +259,10 @@ impl Graph<'_> {
         if let Some(confirmed) = confirmed.filter(|_| !self.is_about_staying()) {
             leaves = self.confirm(root, leaves, &confirmed, &ways);
             leaves.extend(self.lacked_by_other_rules(root, &leaves, &ways).unwrap_or_default());
+            self.excuse_removals(&mut leaves);
+            self.note_further_members(&mut leaves);
         }
+        leaves = self.behind_cycles(root, &leaves, &ways).unwrap_or(leaves);
         self.why_not.sources = self.sources_among(&leaves, root, &ways);
         leaves = match self.is_about_staying() {
             true => self.with_grounds(leaves),
@@ -622,7 +626,7 @@ impl Graph<'_> {
 
 /// Gives each absence that waits for itself a way that ends there. Returns each of them with one that
 /// it waits for.
-fn cut_cycles(ways: &mut Vec<Way>, root: usize, vertices: usize) -> Vec<(usize, usize)> {
+pub(super) fn cut_cycles(ways: &mut Vec<Way>, root: usize, vertices: usize) -> Vec<(usize, usize)> {
     let search = Search::new(ways);
     let curable = search.curable();
     let stuck = search.under(Goal::Vertex(root), |goal| !curable.contains(&goal));

@@ -1,12 +1,10 @@
 //! What a why-not gets wrong in a fleet of over 16 nodes.
 
-use inquest_check::Subject;
 use inquest_log::Message;
 use inquest_rules::{Cause, STANDARD};
 
 use crate::bursts::ORIGIN;
-use crate::reasons::mesh;
-use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
+use crate::stage::{Conduct, PREFIX, ROUTE, Stage};
 
 #[test]
 #[should_panic(expected = "the answer is partial")]
@@ -21,18 +19,6 @@ fn known_issue_a_dead_node_that_was_cut_off_is_no_gap() {
     let answer = stage.why_not(2, ROUTE);
     assert_eq!(answer.root_causes, [withdrawal]);
     assert!(answer.complete, "the answer is partial");
-}
-
-#[test]
-#[should_panic(expected = "ran out of work")]
-fn known_issue_the_search_for_a_hop_and_a_cost_comes_to_an_end() {
-    let mut stage = Stage::of(40, STANDARD, &mesh(40));
-    stage.put(0, ORIGIN);
-    stage.wait(7);
-    let pattern = stage.pattern(&format!("route({PREFIX}, r-19, 30)"));
-    let mut walk = stage.start(stage.question(Subject::WhyNot { node: id(20), pattern }));
-    let answer = walk.run(|source, request| stage.reply(source, request)).answer;
-    assert!(answer.is_clean() && answer.limits.is_empty(), "{:?}", answer.limits);
 }
 
 /// Until it is back, a node that is only cut off looks like the dead one above.

@@ -25,6 +25,10 @@ impl Hearing<'_> {
         self.causes_stand()?;
         self.cures_work(true)?;
         self.outcome_fits_first_cause()?;
+        if self.answer.outcome == Some(Outcome::Unknown) {
+            let cure = self.all_remedies().into_iter().find(|it| cures.is_cure([it]));
+            forbid("calls unknown what one of its causes would cure", cure.as_ref().map(show))?;
+        }
         let mut alone =
             past.keys(&(0..past.end())).filter_map(|key| past.last_of(key)).collect_vec();
         alone.retain(|&it| cures.is_cure([&past.changes[it].undone()]));
@@ -305,6 +309,12 @@ fn a_dropped_choice_that_no_cure_needs_is_not_called_tested_in_a_large_fleet() {
     assert_right(24_000_000_769, 16);
 }
 
+/// The cure has a node send what comes back to it, by a node that the answer does not show.
+#[test]
+fn a_cure_in_a_large_fleet_counts_what_any_peer_would_send() {
+    assert_right(700_300_121, 16);
+}
+
 fn assert_right(seed: u64, idle: usize) {
     let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
@@ -312,14 +322,6 @@ fn assert_right(seed: u64, idle: usize) {
 
 /// Another rule waits for a choice that is allowed.
 #[test]
-fn known_issue_what_a_short_count_holds_back_is_called_never_originated() {
-    assert_wrong(&[(25_000_000_371, 16)]);
-}
-
-/// Each seed comes with a number of idle nodes.
-fn assert_wrong(seeds: &[(u64, usize)]) {
-    for &(seed, idle) in seeds {
-        let sweep = crate::sweep::Sweep::run(seed, 1, &[crate::case::Verb::WhyNot], idle);
-        assert!(!sweep.finds.is_empty(), "seed {seed} is answered rightly now");
-    }
+fn what_a_short_count_holds_back_is_not_called_never_originated() {
+    assert_right(25_000_000_371, 16);
 }

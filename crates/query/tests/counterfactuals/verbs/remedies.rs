@@ -1,18 +1,33 @@
 //! The cures that an answer returns must work in the judge's own model, and need each of their edits.
 
-use inquest_check::answer::{self, Action};
+use inquest_check::answer::{self, Action, Outcome, Vertex};
 use itertools::Itertools;
 
 use super::{Cause, Hearing, Mistake, Ruling, forbid, require};
-use crate::events::{CUT, UPGRADED};
+use crate::case::Verb;
+use crate::events::{CUT, UPGRADED, is_event};
 use crate::facts::{Edit, Given, Key, Pattern, edited};
-use crate::model::Model;
+use crate::model::{Fleet, Model};
 
 impl Hearing<'_> {
+    /// The search for omitted causes knows no resets, changes of rules or addresses.
+    pub(super) fn has_only_its_cures_judged(&self) -> bool {
+        let mut tables = self.past.model.program.tables.iter();
+        tables.any(|it| is_event(&it.name)) || self.question.pattern.address().is_some()
+    }
+
+    pub(super) fn cures_alone(&self) -> Ruling {
+        match self.answer.outcome {
+            Some(Outcome::Happened) => Ok(()),
+            _ => self.cures_work(self.question.verb == Verb::WhyNot),
+        }
+    }
+
     /// The tuple is to stand after each cure, or else to be gone.
     pub(super) fn cures_work(&self, is_to_stand: bool) -> Ruling {
         let answer = self.answer;
-        let is_tested = self.causes.iter().any(|it| !it.vertex.is_untested());
+        let tested = answer.vertices.iter().filter(|it| it.tested == Some(true));
+        let is_tested = tested.clone().next().is_some();
         // What failed to happen before a deadline has a test of its own, and the past has no cure.
         let is_past = answer.cure.is_empty()
             && answer.vertices.iter().any(|it| {
@@ -26,42 +41,56 @@ impl Hearing<'_> {
         )?;
         // A cure may have a part for a node that has had none in the story.
         let model = Model::new(self.past.model.program.clone(), self.played.fleet_size());
+        let mut refused =
+            tested.clone().filter_map(|it| Some((it, self.refused_tuple(it)?))).collect_vec();
         for cure in self.cures() {
             let text = cure.iter().join("; ");
             let steps: Vec<_> = cure.iter().map(|it| self.edits_for(it)).try_collect()?;
             let works = |left_out: Option<usize>| {
                 let rest = steps.iter().enumerate().filter(|it| Some(it.0) != left_out);
-                self.stands_after(&model, rest.flat_map(|it| it.1)) == is_to_stand
+                self.value(&self.after(&model, rest.flat_map(|it| it.1))).is_some() == is_to_stand
             };
             require(works(None), "has a cure that does not work", &text)?;
+            let fleet = self.after(&model, steps.iter().flatten());
+            refused.retain(|(_, (tuple, is_sent))| !fleet.has(tuple, *is_sent));
             let spare = (0..cure.len()).find(|&at| works(Some(at)));
             forbid(
                 "has a cure with a needless edit",
                 spare.map(|at| format!("{}, in {text}", cure[at])),
             )?;
             for (edit, edits) in cure.iter().zip(&steps).filter(|it| it.0.cause.is_some()) {
-                let cause =
-                    self.causes.iter().find(|it| Some(&it.vertex.id) == edit.cause.as_ref());
+                let cause = tested.clone().find(|it| Some(&it.id) == edit.cause.as_ref());
                 let fits = cause.is_some_and(|it| edits.iter().any(|edit| self.undoes(edit, it)));
                 require(fits, "has an edit that does not undo its cause", edit.to_string())?;
             }
         }
-        Ok(())
+        forbid(
+            "calls a refusal tested that no cure ends",
+            refused.first().map(|it| it.0.tuple.clone()),
+        )
+    }
+
+    /// The derived tuple or message whose absence a cause is, and whether it would be sent.
+    fn refused_tuple(&self, vertex: &Vertex) -> Option<(Pattern, bool)> {
+        let tuple = Pattern::parse(&vertex.node, &vertex.tuple.replace("(to ", "("));
+        let tuple = tuple.filter(|_| vertex.kind == answer::Kind::Absent)?;
+        let is_given = self.past.model.program.find(&tuple.table)?.is_given();
+        (!is_given).then(|| (tuple, vertex.tuple.contains("(to ")))
     }
 
     /// Whether a cure that the answer returns undoes a cause.
     pub(super) fn has_a_cure(&self, cause: &Cause) -> bool {
         let edits = self.cures().flatten().flat_map(|it| self.edits_for(it)).flatten();
-        edits.into_iter().any(|edit| self.undoes(&edit, cause))
+        edits.into_iter().any(|edit| self.undoes(&edit, cause.vertex))
     }
 
     fn cures(&self) -> impl Iterator<Item = &Vec<answer::Edit>> {
         [&self.answer.cure].into_iter().chain(&self.answer.other_cures).filter(|it| !it.is_empty())
     }
 
-    fn undoes(&self, (key, row): &Edit, Cause { vertex, change }: &Cause) -> bool {
-        match change {
-            Some(change) => self.past.changes[*change].key == *key,
+    fn undoes(&self, (key, row): &Edit, vertex: &Vertex) -> bool {
+        match self.past.changes.iter().find(|it| it.id == vertex.id) {
+            Some(change) => change.key == *key,
             None => Pattern::parse(&vertex.node, &vertex.tuple).is_some_and(|absent| {
                 absent.covers(key) && row.as_ref().is_some_and(|row| absent.matches(row))
             }),
@@ -69,7 +98,7 @@ impl Hearing<'_> {
     }
 
     /// The choices come last and in their order, each as soon as the rules allow it.
-    fn stands_after<'e>(&self, model: &Model, edits: impl Iterator<Item = &'e Edit>) -> bool {
+    fn after<'e>(&self, model: &Model, edits: impl Iterator<Item = &'e Edit>) -> Fleet {
         let (mut choices, inputs): (Vec<_>, Vec<_>) =
             edits.partition(|(key, row)| row.is_some() && self.past.is_choice(key));
         let mut given = edited(&self.present(model), inputs);
@@ -82,7 +111,7 @@ impl Hearing<'_> {
                 !is_made
             });
             if choices.len() == count {
-                return self.value(&model.settle(&given)).is_some();
+                return model.settle(&given);
             }
         }
     }

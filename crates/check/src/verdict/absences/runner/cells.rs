@@ -194,10 +194,17 @@ impl<'g, 'w> Runner<'g, 'w> {
             HISTORIES.take(changes, self.graph.cluster, &mut self.graph.why_not.unrewound)
         {
             let key = self.program().pattern_of_key(change.key.key())?;
-            let at = self.cell(node, &key);
-            self.cells[at].premises = self.premises(node, &key);
+            self.read_history(node, &key);
         }
         Some(())
+    }
+
+    /// The same for one key. Without notes, all that is loaded has its history.
+    pub fn read_history(&mut self, node: NodeId, key: &Pattern) {
+        if self.fleet.is_some() && key.is_exact() {
+            let at = self.cell(node, key);
+            self.cells[at].premises = self.premises(node, key);
+        }
     }
 
     /// Gives an excluded node the inputs with which its log ended, and its links.

@@ -27,6 +27,10 @@ impl<'w> Runner<'_, 'w> {
         self.is_read() && !self.cells.iter().any(|cell| self.graph.is_choice_table(&cell.keys))
     }
 
+    pub fn has_shortest_paths(&self) -> bool {
+        self.model.slice().has_shortest_paths()
+    }
+
     /// The rules of the node that was asked.
     pub fn program(&self) -> &'w Program {
         self.model.rules(self.cells[0].node).unwrap_or(self.graph.cluster.latest_program())

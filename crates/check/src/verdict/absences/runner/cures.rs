@@ -37,7 +37,7 @@ pub(super) struct Testing {
     held_back: Vec<HeldBack>,
     /// The nodes that stood still, and that make no choice until a link from them is back.
     paused: Vec<NodeId>,
-    /// In a large fleet, only these are asked whether they would send what any node may.
+    /// In a large fleet under plain rules, only these are asked whether they would send what any node may.
     speakers: Vec<NodeId>,
     /// Whether each link that has been met is down.
     is_down: HashMap<Link, bool>,
@@ -250,7 +250,7 @@ impl<'g, 'w> Runner<'g, 'w> {
         let is_large = self.graph.cluster.roster().members().nth(SMALL_FLEET).is_some();
         self.testing
             .as_ref()
-            .filter(|_| is_large && keys.peer().is_none())
+            .filter(|_| is_large && keys.peer().is_none() && self.is_plain())
             .is_none_or(|it| it.speakers.contains(&peer) || rows.iter().any(|it| it.peer() == peer))
     }
 

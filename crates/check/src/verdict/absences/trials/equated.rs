@@ -16,14 +16,18 @@ const VALUES: Cap = Cap::new(
 /// The part of the work that is left which they may take.
 const WORK_SHARE: usize = 4;
 
+/// For one search among the values of inputs.
+pub(super) struct Budget {
+    tried: usize,
+    most_work: usize,
+}
+
 impl Trials<'_, '_> {
     /// Adds to what is wanted of each standing input such a value, if it is a cure alone.
     pub(super) fn want_equated_values(&mut self) -> Option<()> {
         (!self.runner.graph.cluster.may_lack_pages(5)).then_some(())?;
-        let (program, spent) = (self.runner.program(), self.runner.work);
-        let most_work =
-            spent + self.runner.graph.verifier.max_tried.saturating_sub(spent) / WORK_SHARE;
-        let (rows, mut by_column, mut count) = (self.runner.tuples(), HashMap::default(), 0);
+        let (program, mut budget) = (self.runner.program(), self.value_budget());
+        let (rows, mut by_column) = (self.runner.tuples(), HashMap::default());
         for at in self.order() {
             let Some((node, change)) = self.suspects[at].change.clone() else { continue };
             let Some(now) = &change.now else { continue };
@@ -38,8 +42,7 @@ impl Trials<'_, '_> {
                     if edit.to == change.now || self.suspects[at].wanted.contains(&edit) {
                         continue;
                     }
-                    count += 1;
-                    self.may_try(count, most_work).then_some(())?;
+                    self.may_try(&mut budget).then_some(())?;
                     if self.is_cured_by(std::slice::from_ref(&edit)) == Ok(true) {
                         self.suspects[at].wanted.push(edit);
                         break;
@@ -50,11 +53,17 @@ impl Trials<'_, '_> {
         Some(())
     }
 
-    /// If not, the answer says so.
-    fn may_try(&mut self, count: usize, most_work: usize) -> bool {
-        let (has_work, graph) = (self.runner.work <= most_work, &mut *self.runner.graph);
+    pub(super) fn value_budget(&self) -> Budget {
+        let (spent, most) = (self.runner.work, self.runner.graph.verifier.max_tried);
+        Budget { tried: 0, most_work: spent + most.saturating_sub(spent) / WORK_SHARE }
+    }
+
+    /// Counts one more value. If it may not be tried, the answer says so.
+    pub(super) fn may_try(&mut self, budget: &mut Budget) -> bool {
+        budget.tried += 1;
+        let (has_work, graph) = (self.runner.work <= budget.most_work, &mut *self.runner.graph);
         graph.why_not.is_cut_short |= !has_work;
-        has_work && !VALUES.is_exceeded_by(count, graph.cluster, &mut graph.trails.limits)
+        has_work && !VALUES.is_exceeded_by(budget.tried, graph.cluster, &mut graph.trails.limits)
     }
 }
 

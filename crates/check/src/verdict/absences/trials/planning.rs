@@ -287,7 +287,9 @@ impl<'w> Graph<'w> {
                 cures.any(|cure| cure.iter().any(|it| is_within(it, keys)))
             };
             let mut attempts = Ok(false);
-            for _ in (0..ATTEMPTS_FOR_ONE).filter(|_| longest > 2 && !own.is_empty()) {
+            let is_steered = planner.only_steers() && planner.runner.graph.ended().is_none();
+            let most = if is_steered { 1 } else { ATTEMPTS_FOR_ONE };
+            for _ in (0..most).filter(|_| longest > 2 && !own.is_empty()) {
                 if attempts.is_ok() && !counts(&planner) {
                     attempts = planner.attempt(&own);
                 }
@@ -347,6 +349,9 @@ impl Planner<'_, '_> {
             let mut found =
                 self.cures.len() + CURES_COMPARED * usize::from(self.has_short_cure(&edits)?);
             self.likely = likely;
+            if self.only_steers() && found < CURES_COMPARED {
+                found += CURES_COMPARED * usize::from(self.attempt(&[])?);
+            }
             for attempt in 1.. {
                 let is_enough = match found {
                     0 if is_expected => FRUITLESS.is_exceeded_by(attempt, cluster, &mut limits),
@@ -359,7 +364,9 @@ impl Planner<'_, '_> {
             }
             Ok(())
         };
-        (seek() != Err(Stop::Unread)).then_some(limits)
+        let ended = seek();
+        self.runner.graph.why_not.is_incurable |= ended.is_ok() && self.cures.is_empty();
+        (ended != Err(Stop::Unread)).then_some(limits)
     }
 
     /// Looks for cures among the `named` causes in which one takes a value of a column that it is equated with.

@@ -10,13 +10,14 @@ mod tester;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use inquest_rules::{Pattern, Program};
+use inquest_rules::{Pattern, Program, Value};
 use itertools::Itertools;
 
-use self::causes::Cause;
+use self::causes::{Cause, Thing};
 use self::tester::Tester;
 use super::super::Reason;
 use super::super::runner::{Edit, Remedy, Stop};
+use super::values::huge_guess;
 use crate::answer::{self, Action, Outcome};
 use crate::notes::FleetNotes;
 use crate::verdict::gaps::Gap;
@@ -24,6 +25,9 @@ use crate::verdict::graph::{Body, Graph};
 
 /// Among more causes than this, no cure is sought for one that takes just some of the others.
 const FEW_CAUSES: usize = 48;
+/// In a cure of up to so many edits, each other cause is tried in place of each.
+const SHORT_CURE: usize = 4;
+const MAX_NUMBER: usize = 255;
 
 /// What the search leaves for the test, and what that has shown.
 #[derive(Default)]
@@ -87,6 +91,9 @@ impl<'w> Graph<'w> {
 
     /// A cause that has passed comes before one that has failed. If none has, the outcome is not established.
     fn go_by_tests(&mut self, causes: &[Cause]) {
+        // The absence of a tuple that a condition refuses says all there is to say, with or without a cure.
+        let causes =
+            causes.iter().filter(|it| !matches!(it.thing, Thing::Refused(_))).collect_vec();
         let failed = causes.iter().map(|it| it.at).filter(|&at| !self.vertices[at].tested);
         let failed: HashSet<_> = failed.collect();
         if failed.len() < causes.len() {
@@ -152,7 +159,7 @@ struct Found {
 impl Tester<'_, '_> {
     /// The answer had so many `gaps` before. None while a finding is wanted.
     fn test_all(mut self, gaps: usize) -> Option<Found> {
-        let ended = self.seek_cures();
+        let ended = self.seek_cures().and_then(|()| self.tighten_first());
         self.graph().wanted.is_empty().then_some(())?;
         let is_read = self.graph().gaps[gaps..].iter().all(|it| self.is_cut_off(it.node));
         let cures = std::mem::take(&mut self.cures);
@@ -163,30 +170,132 @@ impl Tester<'_, '_> {
         Some(Found { causes: self.causes, cures, is_whole: is_whole && is_read })
     }
 
-    /// The cheap and likely cures come first. Most answers need no others.
     fn seek_cures(&mut self) -> Result<(), Stop> {
         let suggested = std::mem::take(&mut self.graph_mut().why_not.tests.suggested);
+        self.try_likely(&suggested)?;
+        // A message that has not arrived may be on its way, or kept back for good, so a cure in either case counts.
+        if self.causes.iter().any(|it| !it.has_passed) && self.hold_back_all()? {
+            self.try_likely(&suggested)?;
+        }
+        if self.causes.len() <= FEW_CAUSES {
+            self.each(|it| it.runner.mend_at_once());
+            let most_work = self.most_for_guessing();
+            self.for_each_left(|tester, at| tester.plan(at, most_work))?;
+        }
+        for at in 0..self.causes.len().min(SHORT_CURE) {
+            if self.cures.is_empty() {
+                self.try_numbered(at)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The cheap and likely cures come first. Most answers need no others.
+    fn try_likely(&mut self, suggested: &[Vec<Edit>]) -> Result<(), Stop> {
         for cure in suggested.iter().unique().sorted_by_key(|it| it.len()) {
             self.try_suggested(&cure.iter().map(|it| self.remedy(it.clone())).collect_vec())?;
         }
         let firsts = self.causes.iter().filter_map(|it| it.first_remedy.clone());
         let firsts = firsts.unique().collect_vec();
         self.for_each_left(|tester, at| {
-            let own = Vec::from_iter(tester.causes[at].first_remedy.clone());
+            let Some(own) = tester.causes[at].first_remedy.clone().map(|it| [it]) else {
+                return Ok(());
+            };
             tester.try_with_what_is_due(&own, &own)?;
             if at == 0 && !tester.causes[at].has_passed && firsts.len() > 1 {
                 tester.try_with_what_is_due(&own, &firsts)?;
             }
             Ok(())
         })?;
+        self.for_each_left(Self::try_in_place_of_another)?;
         self.try_supports()?;
-        self.for_each_left(|tester, at| tester.try_each_remedy(at, &[]))?;
+        let most_work = self.most_for_guessing();
+        self.for_each_left(|tester, at| match tester.work() > most_work {
+            true => Ok(()),
+            false => tester.try_each_remedy(at, &[]),
+        })?;
         if self.causes.len() <= FEW_CAUSES {
             self.for_each_left(|tester, at| {
+                if tester.work() > most_work || tester.remedies_of(at).is_empty() {
+                    return Ok(());
+                }
                 let others = tester.most_that_fail(at, &firsts)?;
                 tester.try_each_remedy(at, &others)
             })?;
-            self.for_each_left(Self::plan)?;
+        }
+        Ok(())
+    }
+
+    /// Where nothing else has been a cure, an absent input may need a number in its key that no guess has.
+    fn try_numbered(&mut self, at: usize) -> Result<(), Stop> {
+        let Thing::Given((node, keys)) = &self.causes[at].thing else { return Ok(()) };
+        let (node, keys) = (*node, keys.clone());
+        let edits = self.each(|it| it.values.new_members(node, &keys, MAX_NUMBER).collect_vec());
+        for edit in edits.into_iter().flatten().filter(|_| !keys.is_exact()) {
+            if let Some(cure) = self.run(&[Remedy::Edit(edit)])? {
+                return self.note(cure);
+            }
+        }
+        Ok(())
+    }
+
+    /// Any one of many filters may be lifted beside the withdrawal that they all share.
+    fn try_in_place_of_another(&mut self, at: usize) -> Result<(), Stop> {
+        let first = self.cures.first().map(|it| it.0.clone()).filter(|it| it.len() <= SHORT_CURE);
+        let Some((first, own)) = first.zip(self.causes[at].first_remedy.clone()) else {
+            return Ok(());
+        };
+        for place in (0..first.len()).rev().filter(|_| first.len() > 1) {
+            if !self.causes[at].has_passed {
+                let mut cure = first.clone();
+                cure[place] = own.clone();
+                self.try_with_what_is_due(std::slice::from_ref(&own), &cure)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Trials guess at huge numbers. The cure that is shown gets the least that will do.
+    fn tighten_first(&mut self) -> Result<(), Stop> {
+        let first = self.cures.iter().position_min_by_key(|it| it.1.iter().min());
+        let Some(first) = first else { return Ok(()) };
+        let (mut cure, names) =
+            (self.cures[first].0.clone(), self.graph().cluster.latest_program());
+        for at in 0..cure.len() {
+            let Remedy::Edit(edit @ Edit { to: Some(tuple), .. }) = &cure[at].clone() else {
+                continue;
+            };
+            let mut values = names.values(tuple).into_iter().flatten().collect_vec();
+            let Some((column, mut high)) = values
+                .iter()
+                .enumerate()
+                .rev()
+                .find_map(|(column, it)| Some((column, huge_guess(it)?)))
+            else {
+                continue;
+            };
+            let mut low = 0;
+            while low + 1 < high {
+                let (middle, mut smaller) = (low.midpoint(high), cure.clone());
+                values[column] = Value::Int(middle);
+                smaller[at] = Remedy::Edit(Edit {
+                    to: names.tuple(tuple.table(), &values).ok(),
+                    ..edit.clone()
+                });
+                match self.run(&smaller)?.is_some_and(|it| it == smaller) {
+                    true => (high, cure) = (middle, smaller),
+                    false => low = middle,
+                }
+            }
+        }
+        let shows = |tester: &Self, cure: &[Remedy]| {
+            cure.iter().flat_map(|it| tester.undone_by(it)).collect_vec()
+        };
+        if cure != self.cures[first].0
+            && shows(self, &cure) == shows(self, &self.cures[first].0)
+            && self.pared(cure.clone(), &[])? == cure
+        {
+            self.cures[first].0 = cure;
         }
         Ok(())
     }
@@ -263,19 +372,21 @@ impl Tester<'_, '_> {
     fn try_with_what_is_due(&mut self, own: &[Remedy], cure: &[Remedy]) -> Result<(), Stop> {
         if let Some(cure) = self.run_with_what_is_due(cure, None)? {
             let cure = self.pared(cure, own)?;
-            self.note(cure);
+            self.note(cure)?;
         }
         Ok(())
     }
 
     /// Keeps a cure that needs each of its edits, if it shows a further cause.
-    fn note(&mut self, cure: Vec<Remedy>) {
+    fn note(&mut self, cure: Vec<Remedy>) -> Result<(), Stop> {
         let mut shows = cure.iter().flat_map(|it| self.undone_by(it)).unique().collect_vec();
         shows.retain(|&at| self.causes[at].reason != Reason::Unreachable);
+        shows.extend(self.refusals_ended_by(&cure)?);
         if shows.iter().any(|&at| !self.causes[at].has_passed) {
             shows.iter().for_each(|&at| self.causes[at].has_passed = true);
             self.cures.push((cure, shows));
         }
+        Ok(())
     }
 
     fn describe(&mut self, cure: &[Remedy], shows: Vec<usize>) -> Cure {

@@ -213,6 +213,11 @@ impl<'w> Values<'w> {
     }
 }
 
+/// A number that only stands for "more than enough".
+pub(super) fn huge_guess(value: &Value) -> Option<u64> {
+    NUMBERS.into_iter().find(|&it| it >= 1 << 20 && *value == Value::Int(it))
+}
+
 fn columns(program: &Program, table: TableId) -> &[Column] {
     program.table(table).map_or(&[], |table| &table.columns)
 }

@@ -5,7 +5,9 @@
 //! again. No rule says which peer or value will do in the end, so each attempt draws its own, from a
 //! fixed seed. What it builds counts only if a trial bears it out.
 
-use foldhash::HashMap;
+mod steering;
+
+use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Kind, Obstacle, Pattern, RuleId, Table, TableId, Tuple, Type, Value, Way};
 use itertools::Itertools;
@@ -40,6 +42,8 @@ pub(in super::super) struct Planner<'g, 'w> {
     pub cures: Vec<Vec<Edit>>,
     known_edits: HashMap<Place, Vec<Edit>>,
     random: ChaCha8Rng,
+    /// The first edits of the attempts that were not drawn.
+    steered: HashSet<Option<Edit>>,
     /// The edits of this attempt, of which so many are to stay, its steps, and the tuples that it is after.
     plan: Vec<Edit>,
     kept: usize,
@@ -67,6 +71,7 @@ impl<'g, 'w> Planner<'g, 'w> {
             cures,
             known_edits,
             random,
+            steered: HashSet::default(),
             plan,
             kept,
             steps,
@@ -128,8 +133,36 @@ impl<'g, 'w> Planner<'g, 'w> {
     /// Makes one attempt, which begins with one of the edits `own` if there are any. Returns whether it
     /// has found a cure, and one that needs that edit.
     pub fn attempt(&mut self, own: &[Edit]) -> Result<bool, Stop> {
-        self.plan = Vec::from_iter(self.pick(own).cloned());
+        let first = own.first().cloned();
+        let is_steered = self.can_steer() && self.steered.insert(first.clone());
+        self.plan = Vec::from_iter(if is_steered { first } else { self.pick(own).cloned() });
         (self.kept, self.steps) = (self.plan.len(), 0);
+        if is_steered { self.steer() } else { self.draw() }?;
+        let plan = self.plan.clone();
+        if !self.is_cure(&plan)? {
+            return Ok(false);
+        }
+        let cure = self.pared(plan)?;
+        let is_needed = own.is_empty() || cure.iter().any(|it| own.contains(it));
+        if !self.cures.contains(&cure) {
+            self.keep(cure);
+        }
+        Ok(is_needed)
+    }
+
+    /// Whether the question is about a value of a shortest path.
+    fn can_steer(&self) -> bool {
+        let asked = &self.asked.1;
+        self.runner.has_shortest_paths() && asked.is_exact() && asked.keys_only() != *asked
+    }
+
+    /// In a large fleet, no drawn attempt would then do better.
+    pub fn only_steers(&self) -> bool {
+        self.can_steer() && !self.runner.has_all_inputs()
+    }
+
+    /// Adds some of the likely edits to the plan, and then what the rules lack.
+    fn draw(&mut self) -> Result<(), Stop> {
         let share = self.below(4);
         for edits in self.likely.clone() {
             if self.below(3) < share
@@ -148,16 +181,7 @@ impl<'g, 'w> Planner<'g, 'w> {
         self.run()?;
         self.goals.clear();
         self.rules.clear();
-        let plan = self.bring(self.asked.clone()).map(|_| self.plan.clone())?;
-        if !self.is_cure(&plan)? {
-            return Ok(false);
-        }
-        let cure = self.pared(plan)?;
-        let is_needed = own.is_empty() || cure.iter().any(|it| own.contains(it));
-        if !self.cures.contains(&cure) {
-            self.keep(cure);
-        }
-        Ok(is_needed)
+        self.bring(self.asked.clone()).map(drop)
     }
 
     pub fn keep(&mut self, cure: Vec<Edit>) {
@@ -295,6 +319,11 @@ impl<'g, 'w> Planner<'g, 'w> {
                     self.values.meet(values.iter().map(|it| &it.1), &goal.1);
                     on.iter().chain(&way.counted).copied().collect()
                 }
+                Obstacle::Outranked { candidate, winner } if self.below(2) == 0 => {
+                    let sides = [winner, candidate]
+                        .map(|it| it.support.iter().map(|&at| rows[at as usize].clone()).collect());
+                    return self.cut_off(node, sides);
+                }
                 Obstacle::Outranked { candidate, winner } => {
                     [&winner.support[..], &candidate.support].concat()
                 }
@@ -305,6 +334,13 @@ impl<'g, 'w> Planner<'g, 'w> {
             return self.alter(goal, blamed, is_blocked);
         }
         Ok(())
+    }
+
+    /// Takes away the nearest input that a winner rests on, and the loser does not. No detour leads round that.
+    fn cut_off(&mut self, node: NodeId, sides: [Vec<Tuple>; 2]) -> Result<(), Stop> {
+        let [winner, loser] = sides.map(|it| self.runner.inputs_under(node, it));
+        let own = winner.into_iter().find(|it| !loser.contains(it));
+        self.make(own.map(|(node, it)| Edit { node, key: it.key_only(), to: None }))
     }
 
     /// The tuples that may be members of an `every`, and that would take a missing one with them.
@@ -345,7 +381,9 @@ impl<'g, 'w> Planner<'g, 'w> {
     }
 
     fn give(&mut self, place @ (node, pattern): &Place) -> Result<(), Stop> {
-        let mut edits = self.edits_of(place);
+        let is_choice = self.runner.graph.is_choice_table(pattern);
+        let mut edits = Vec::from_iter(is_choice.then(|| self.allowed_choice(place)).flatten());
+        edits.extend(self.edits_of(place));
         edits.extend(self.values.fills(*node, pattern));
         edits.retain(|edit| {
             let to = edit.to.as_ref().filter(|it| pattern.matches(it));

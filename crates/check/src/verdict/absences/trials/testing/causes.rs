@@ -10,7 +10,7 @@ use super::super::super::runner::{Edit, HeldBack, Remedy};
 use super::super::planning::{Place, is_within};
 use crate::verdict::graph::{Body, Graph};
 
-/// A cause that a cure can undo. A condition that no input lifts is none.
+/// A cause that can be tested.
 pub(super) struct Cause {
     pub at: usize,
     pub reason: Reason,
@@ -23,6 +23,8 @@ pub(super) struct Cause {
 pub(super) enum Thing {
     /// The keys of an input or a choice, or the tuples that are absent.
     Given(Place),
+    /// The tuples that a condition refuses.
+    Refused(Place),
     Reset(Link),
     Undelivered(HeldBack),
     NewRules,
@@ -37,7 +39,7 @@ impl Graph<'_> {
             let first_remedy = match &thing {
                 Thing::Given((node, _)) => self.undoing(reason, *node, at).map(Remedy::Edit),
                 Thing::Reset(link) => Some(Remedy::Reconnect(*link)),
-                Thing::Undelivered(_) => None,
+                Thing::Refused(_) | Thing::Undelivered(_) => None,
                 Thing::NewRules => Some(Remedy::RestoreRules),
             };
             Some(Cause { at, reason, thing, first_remedy, has_passed: false })
@@ -62,6 +64,11 @@ impl Graph<'_> {
             }
             (Reason::Reset | Reason::Excluded, Body::Absence) => {
                 Some(Thing::Reset((node, keys?.peer()?)))
+            }
+            (Reason::Condition, Body::Absence)
+                if !self.is_given(keys?) && self.root != Some(at) =>
+            {
+                Some(Thing::Refused((node, keys?.clone())))
             }
             (_, Body::Step(step)) => match step.record.entry {
                 Entry::Reset { peer, .. } => Some(Thing::Reset((node, peer))),

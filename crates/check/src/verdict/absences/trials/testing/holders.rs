@@ -10,20 +10,30 @@ use super::super::super::runner::{Edit, Remedy, Stop};
 use super::super::planning::Planner;
 use super::Tester;
 
+const FIRST_CURES: usize = 8;
+
 impl Tester<'_, '_> {
-    /// Tries the way that the tuple takes, and each that it takes when the first cure lacks an edit.
+    /// Tries the way that the tuple takes, and each that it takes when one of the first cures lacks an edit.
     pub(super) fn try_supports(&mut self) -> Result<(), Stop> {
-        let cure = self.cures.first().map(|it| it.0.clone()).unwrap_or_default();
-        let others = (0..cure.len()).map(|at| [&cure[..at], &cure[at + 1..]].concat());
-        for gone in [Vec::new()].into_iter().chain(others).unique() {
-            if self.is_staying() && self.causes.iter().any(|it| !it.has_passed) {
-                self.try_support_without(gone)?;
+        self.try_support_without(Vec::new())?;
+        for at in 0..FIRST_CURES {
+            let cure = self
+                .cures
+                .get(at)
+                .map(|it| it.0.clone())
+                .filter(|it| it.len() > 1)
+                .unwrap_or_default();
+            for spared in 0..cure.len() {
+                self.try_support_without([&cure[..spared], &cure[spared + 1..]].concat())?;
             }
         }
         Ok(())
     }
 
     fn try_support_without(&mut self, gone: Vec<Remedy>) -> Result<(), Stop> {
+        if !self.is_staying() || self.causes.iter().all(|it| it.has_passed) {
+            return Ok(());
+        }
         let (matches, _) = self.matches_after(&gone)?;
         let support = self.each(|planner| {
             let own =

@@ -13,6 +13,8 @@ use crate::verdict::graph::{Graph, Id};
 
 /// The test may take one of so many parts of the work that trials may.
 const WORK_SHARE: usize = 2;
+/// In a large fleet, the search for cures that no trial has suggested may take such a part.
+const PLANNING_SHARE: usize = 64;
 /// A longer cure is not run again without each of its edits, if there is a quicker way.
 const FEW_EDITS: usize = 8;
 /// Of the nodes with a cause, so many are asked for what any node may send.
@@ -65,7 +67,7 @@ impl<'g, 'w> Tester<'g, 'w> {
         planners.first_mut()?.runner.graph.0 = Some(graph);
         let by_node = (0..causes.len()).into_group_map_by(|&at| match causes[at].thing {
             Thing::Given((node, _)) | Thing::Reset((node, _)) => Some(node),
-            Thing::Undelivered(_) | Thing::NewRules => None,
+            Thing::Refused(_) | Thing::Undelivered(_) | Thing::NewRules => None,
         });
         let (cures, deliveries, choices) = Default::default();
         let mut tester = Self {
@@ -220,6 +222,13 @@ impl<'g, 'w> Tester<'g, 'w> {
         let mut all = Vec::from_iter(self.causes[at].first_remedy.clone());
         if let Thing::Given(place) = &self.causes[at].thing {
             let place = place.clone();
+            if self.causes[at].reason == Reason::NotChosen {
+                let allowed = self.each(|it| {
+                    it.runner.trial_of(&[], None).ok().and_then(|_| it.allowed_choice(&place))
+                });
+                all.extend(allowed.into_iter().flatten().map(Remedy::Edit));
+            }
+            self.each(|it| it.runner.read_history(place.0, &place.1));
             let edits = self.each(|it| it.edits_of(&place)).into_iter().flatten();
             all.extend(edits.filter(|it| is_within(it, &place)).map(Remedy::Edit));
         } else {
@@ -364,9 +373,47 @@ impl<'g, 'w> Tester<'g, 'w> {
         Ok(self.run(&rest)?.map(|rest| *cure = rest).is_some())
     }
 
+    /// From now on no belief that lags catches up. Returns whether that is new, and leaves the tuple as it is.
+    pub fn hold_back_all(&mut self) -> Result<bool, Stop> {
+        let lags =
+            self.each(|it| !it.runner.keeps_lag() && it.runner.keep_lag(true)).contains(&true);
+        let is_of_use = lags && self.run(&[])?.is_none();
+        if lags && !is_of_use {
+            self.each(|it| it.runner.keep_lag(false));
+        }
+        Ok(is_of_use)
+    }
+
+    /// The places of the causes that are refused tuples, and that a cure lets pass.
+    pub fn refusals_ended_by(&mut self, cure: &[Remedy]) -> Result<Vec<usize>, Stop> {
+        let refused = self.causes.iter().enumerate().filter_map(|(at, it)| match &it.thing {
+            Thing::Refused(place) if !it.has_passed => Some((at, place.clone())),
+            _ => None,
+        });
+        let mut refused = refused.collect_vec();
+        if !refused.is_empty() {
+            self.run(cure)?;
+        }
+        refused.retain(|(_, (node, tuple))| {
+            self.each(|it| it.runner.holds(*node, tuple)).contains(&true)
+        });
+        Ok(refused.into_iter().map(|it| it.0).collect())
+    }
+
+    /// The work at which a search for cures that nothing suggests ends. A large fleet has ever more ways to try.
+    pub fn most_for_guessing(&self) -> usize {
+        let share = if self.has_all_inputs() { 1 } else { PLANNING_SHARE };
+        let most = self.graph().verifier.max_tried / share;
+        self.work() + most
+    }
+
+    pub fn work(&self) -> usize {
+        self.planners.iter().map(|it| it.runner.work).sum()
+    }
+
     /// Has the planner build a cure around a cause.
-    pub fn plan(&mut self, at: usize) -> Result<(), Stop> {
-        if self.is_staying() || self.causes[at].reason == Reason::Unreachable {
+    pub fn plan(&mut self, at: usize, most_work: usize) -> Result<(), Stop> {
+        if self.is_staying() {
             return Ok(());
         }
         let own = self.remedies_of(at);
@@ -374,6 +421,9 @@ impl<'g, 'w> Tester<'g, 'w> {
         let likely = self.causes.iter().filter_map(|it| it.first_remedy.as_ref()?.edit());
         let likely = likely.map(|it| vec![it.clone()]).collect_vec();
         for (_, prefix) in (0..ATTEMPTS_FOR_ONE).cartesian_product(0..self.planners.len()) {
+            if self.causes[at].has_passed || self.work() > most_work {
+                break;
+            }
             let (old_rules, planner) = (self.old_rules, self.planner(prefix));
             // Its trials keep the links and the rules of the last one.
             let links = planner.runner.severed().into_iter().map(Remedy::Reconnect);
@@ -390,10 +440,10 @@ impl<'g, 'w> Tester<'g, 'w> {
             if let Some(cure) = planner.cures.get(known).cloned() {
                 let cure =
                     cure.into_iter().map(|it| self.remedy(it)).chain(given.clone()).collect_vec();
-                self.try_suggested(&cure)?;
-            }
-            if self.causes[at].has_passed {
-                break;
+                match own.is_empty() {
+                    true => self.try_with_what_is_due(&[], &cure)?,
+                    false => self.try_suggested(&cure)?,
+                }
             }
         }
         Ok(())
