@@ -237,7 +237,8 @@ mod tests {
         ] {
             let when = read(text, WINTER).unwrap();
             assert_eq!(when.first, Time(1_799_032_327_000), "{text}");
-            assert!([0, 999].contains(&when.last.ms_since(when.first)), "{text}");
+            let is_exact = [".000", ",000", "1799032327000"].iter().any(|it| text.contains(it));
+            assert_eq!(when.last.ms_since(when.first), if is_exact { 0 } else { 999 }, "{text}");
         }
     }
 

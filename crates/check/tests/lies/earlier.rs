@@ -46,7 +46,7 @@ fn effects_say_that_a_lie_is_older_than_their_window() {
     let (mut stage, before) = after_a_false_withdrawal();
     let after = stage.now;
     stage.wait(7);
-    let [wide, narrow] = [before.minus_ms(1), after]
+    let [wide, narrow] = [before, after]
         .map(|from| since(&stage, Subject::Effects { node: id(2), pattern: None }, from));
     assert!(
         wide.tainted.iter().flatten().any(|it| it.starts_with("r-4@")) && wide.limits.is_empty()

@@ -18,13 +18,11 @@ use crate::verbs::with_a_fallback;
 const SAVED: &[u8] = include_bytes!("older/0.4.0.jsonl.zst");
 
 /// Those that were labelled true, and whose conclusions a later fix has shown to be wrong.
-const WRONG_AFTER_ALL: &[&str] = &[
-    // Its trigger is a guess beside a ground that is in doubt, and it has no gap on that path.
-    "why observed.a_blind_tap_makes_no_false_origin_and_its_stale_tuples_mark_nobody-1-f41b3c",
-];
+const WRONG_AFTER_ALL: &[&str] = &[];
 
 /// True ones, for which today's search reads a page that 0.4.0 did not, or does not draw one of their edges.
-const SHORT_PROOFS: [&str; 11] = [
+const SHORT_PROOFS: [&str; 12] = [
+    "why observed.a_blind_tap_makes_no_false_origin_and_its_stale_tuples_mark_nobody-1-f41b3c",
     "why why-503304868",
     "why-late why-late-504468427",
     "why-not rr-22-98a1b4",

@@ -21,6 +21,7 @@ use crate::sweep::on_all_cores;
 
 #[test]
 fn answers_about_observed_tables_are_true_in_any_system() {
+    assert_right(&Vec::from_iter(0..40));
     judge_seeds(0..60);
 }
 

@@ -98,6 +98,7 @@ impl Story {
         {
             let mut tested = answer.root_causes.iter().filter(is_tested);
             require(!tested.any(is_noise), "a harmless change is a tested cause")?;
+            require(answer.faults.is_empty(), "a partial answer names a node")?;
             return Ok(Grade::Partial);
         }
         require(!answer.root_causes.iter().any(is_noise), "a harmless change is a cause")?;
@@ -160,10 +161,11 @@ impl Story {
             // At the window's end it may be undone alone, or with the input's other changes.
             let mut undoings =
                 [*before, start.value(input)].map(|old| (input.clone(), old)).into_iter();
-            let is_needed = Run::of(&self.system, &writes).value(cell) != *value
+            let changes_it = Run::of(&self.system, &writes).value(cell) != *value
                 || undoings.any(|it| {
                     Run::of(&self.system, self.writes.iter().chain([&it])).value(cell) != *value
                 });
+            let is_needed = *own >= self.first && changes_it;
             !led.contains(&it) && !is_route && !is_needed && course(&without(input)) == course(&end)
         };
         self.none(named.iter().copied().filter(is_idle), "why --from names a bystander")

@@ -43,15 +43,20 @@ impl Hearing<'_> {
         own.take_while(|it| it.before.is_some() && it.before < it.after).nth(1).is_some()
     }
 
-    /// Whether the fleet would have held something else at a moment, had a cause been renewed.
+    /// Whether something that bears on the question would have been otherwise at a moment, had a cause been renewed.
     fn would_matter(&self, cause: &Cause, moment: usize) -> bool {
         let (past, Some(at)) = (self.past, cause.change) else { return false };
         let (key, Some(row)) = past.changes[at].done() else { return false };
         let Some((&Value::Int(number), rest)) = row.split_last() else { return false };
         // Tuples that only pass the number on differ in their values, and not in their keys.
+        let reach = past.reach([self.question.pattern.clone()]);
+        let counts = |key: &_| cause.vertex.is_untested() || reach.has(key);
         let held = |edit: Edit| {
             let fleet = past.with(moment, [&edit]);
-            (past.model.results(&fleet).into_keys().sorted().collect_vec(), self.value(&fleet))
+            (
+                past.model.results(&fleet).into_keys().filter(counts).sorted().collect_vec(),
+                self.value(&fleet),
+            )
         };
         let renewed =
             |by| Some(Row::from_iter(rest.iter().cloned().chain([Value::Int(number + by)])));
