@@ -36,13 +36,6 @@
 | `observed::sweep` 8101083, 8101886 | `effects` omits what a new source brought behind a closed gate, with no mark. `why` names an undone change, as untested. The 2,300 systems from 8100000 had 7 wrong answers in 54,826: two such omissions, and five bystanders of `why`, of which four were not read and may be unmarked. |
 | Observed tables, read and not staged | A key that lags by several changes is `UNSEEN` if it goes and comes back, and `effects` then omits it. An edit that only time links is untested even if it is the only one. |
 
-## Shown on real processes, and not fixed
-
-Independent tests of `d22b1fee` repeated each with a control. The causes were read, not proven.
-
-| bug | likely cause |
-|---|---|
-
 ## Read or seen once, and not attempted
 
 - Routers: after a leak that was filtered again, a window's `why` lists the leak as a tested cause of a path that does not need it. A path that lost the selection upstream has the outcome `filtered`.
