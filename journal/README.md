@@ -179,6 +179,7 @@ A patch beside an entry has the code that it discusses.
 - [History runs at 3682a922](runs/history-runs-at-3682a922.md)
 - [Review of the judges that changed after 3682a922](runs/review-of-changed-judges-0.5.0.md)
 - [Review of marked restores](runs/review-of-marked-restores.md)
+- [Review of the judges that changed for 0.6.0](runs/review-of-changed-judges-0.6.0.md)
 
 ## Bug stories
 

@@ -39,7 +39,7 @@ One miss had nothing to do with notes. Once the asked node's belief was pinned, 
 Two lookups of one instant at each node in the answer, in the wave that fetches the notes. More is read only where a belief is off the model.
 Hunts are left alone: their trails pass many liars, and their leads come from the trials.
 
-Without the last row, every belief that had passed a liar was followed after a withdrawal. On 300 nodes the median `why` of one then took 420 ms in place of 150.
+Without the last row, every belief that had passed a liar was followed after a withdrawal. On 300 nodes the median `why` of one then took 420 ms in place of 150. With it, that is 120 to 150 ms.
 Leaving all such beliefs out lost a cause (story 1815), and so did leaving out those that pass any needed change (1667).
 
 The first version linked the lost belief straight to the question. The simulator's judge refused that link, and showed that a message which was merely in flight at the

@@ -32,6 +32,10 @@
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
+| `lab bench incident --nodes 300 --rate 100 --window-s 20 --qps 6 --seconds 30`, 560110 | In one run of six, two answers had no lead behind the liar `r-3`, although correct logs reach the cause. One was a `why-not` with the outcome `happened`. They were not kept. Six runs of 0.5.0 had none. |
+| `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
+| `lab bench incident` on 300 nodes, on 0.5.0 | A `why` over a window showed a reset and an origin as leads behind a liar, and not the planted cost rise. The route had fallen back 29 times after the origin stalled. Untraced. |
+| `rr` 80000000178, 80000001680, 80200000068, 80200000396, 80200002228 | Wrong answers with a `ran_out` cause, on a build before its last fixes. Not run again. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
 | `observed::sweep` 8101083, 8101886 | `effects` omits what a new source brought behind a closed gate, with no mark. `why` names an undone change, as untested. The 2,300 systems from 8100000 had 7 wrong answers in 54,826: two such omissions, and five bystanders of `why`, of which four were not read and may be unmarked. |
 | Observed tables, read and not staged | A key that lags by several changes is `UNSEEN` if it goes and comes back, and `effects` then omits it. An edit that only time links is untested even if it is the only one. |
@@ -59,17 +63,20 @@
 - `why-not`: the inputs of an excluded node are never tested. Where two cures each need two values that never stood, the inputs of only one may be named.
   Its test makes it slower. On 300 nodes the median for a hung task went from 60 to 750 ms, untraced. That for a dropped filter went from under 0.7 s to 2.5 to 8 s, before the test's guessing was bounded, and was not measured again.
   The judge checks only the cures of questions about addresses, or beside resets or changes of rules, and not whether a cause is left out.
-- More answers: On 40 starved nodes, two `effects` exited 1 after 110 s.
+- Observed tables: a copy that lags two changes behind its source, beside a blip of its upstream that was undone, was blamed on that blip as a tested cause. No fix was confirmed.
+  A `why-not` about a `no-export` path has an untested cause that it did not have.
+- More answers: `effects` of a withdrawal listed a loss from 59 ms before it. No fix was confirmed. On 40 starved nodes, two `effects` exited 1 after 110 s.
 - Routers: `why-not` about a next hop can add, as untested, a BIRD that does not send a route back to where it came from, and that router's edits (4 of 163 questions about random incidents on real daemons).
   A filter that is added to the tap's session shows only after 5 s without `show_config`. A session that BIRD's `disabled` shuts is still a guess.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
-- Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.
+- Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0. [A later one](runs/review-of-changed-judges-0.6.0.md) found that a partial answer beside a blind feed is not checked for bystanders.
+  Nobody else has read the last edits to the judges of sequences (`a0474143` to `ab78182c`) and of `why-not` (`ff7ada21`).
 
 ## Sweeps that are owed
 
-| sweep | run since `a59c6cc9`, on changing builds |
+| sweep | run since 0.5.0, on changing builds |
 |---|---|
-| All sequences of four steps, and 5,000 seeds | All 29,791 of three steps, of which 8 failed; 1,000 of four, of which 1 did; 12,500 seeds, of which 64 did. Most are mended. All of four steps would take about 180 core-hours. |
-| 20,000 simulator seeds | 1,452, of which 18 broke, 16 by a needless doubt |
-| 200,000 random questions | About 56,500 on derived tables, of which 39 were wrong, and 68,700 on observed ones, of which 12 were |
-| 50 history runs in a row, and 10 on 24 nodes | 107 on a busy host, of which 20 failed, and 4, of which 2 failed |
+| 5,000 sequences on one build | 5,350, of which 1,000 at `ab78182c`. They found four silent losses, which are mended, and no stale value. None has run since the last of those fixes. |
+| 20,000 simulator seeds | 240, at `45ee0cb4`, of which none broke |
+| 100,000 random questions with no unmarked wrong cause | About 111,000 `why` and `effects`, with 30 finds; 13,500 `why-not`s, with 4; 12,000 of all verbs beside deadlines, with 5; 54,826 on observed tables, with 7. Those that are left are above. |
+| 50 history runs in a row, and 10 on 24 nodes | Only those of CI |

@@ -227,6 +227,7 @@ class Dask(Recorded):
         with self.recorded(1) as client:
             wait(load := client.submit(work, 0, key="load"), PATIENCE)
             wait(broken := client.submit(work, -1, load, key="broken"), PATIENCE)
+            chain: dict[tuple[str, int], object]
             chain = {("chain", it): (work, 0, ("chain", it - 1)) for it in (1, 2)}
             chain |= {("chain", 0): (work, -1, None)}
             wait(_last := client.get(chain, ("chain", 2), sync=False), PATIENCE)
