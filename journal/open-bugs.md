@@ -28,6 +28,9 @@
 | `ignored_inputs::sweep` 1021, 1249; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
 | `rr16` 60000100055 | `why-not` about an advert omits a lifted filter that turned the sender's route round. The cure of the cause that it names has that edit. |
 | `rr` 700200239 | `why-not` says `never_originated` of an input that one rule lacks, while another rule has the thing, and waits for a choice and a count. Its cause and its cure are right. |
+| An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later, direct one had 30 more vertices, none verified, than the gateway's. Untraced; it may come from [following lost beliefs](logs-overrule-the-notes.md). |
+| The same | A liar's send in flight was verified in one complete `effects`, and faulty in a later one that names the same offences. Probably as in `sim` 47000001161. |
+| The same, act `old-notaries` | It restores without marks or `--backup`, so all earlier answers turn partial, as designed. Two saved answers then disagreed with `check`, probably for the same reason. The act has not run with `inquest restore`. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
