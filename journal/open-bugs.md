@@ -11,6 +11,7 @@
 | sequence `56201731 start-in-turn:2 restore-notaries:1 compact:3 damage:0 replace-disks:2 restore-behind:0` | A write is a gap, and the judge says that its last copy was not destroyed by a fault. It lay above a damaged block of a branch that got no `BRANCH`, and then every disk was replaced. |
 | sequence `56100355 marks:3 retire:6 accept-loss:5 restore-all:3 rebuild:4 restore-most:3 rotate:3 wipe-keepers:3 damage:3` | A write under a former key needs `--trust-tail`, since the next block is damaged. |
 | sequence `56203597 marks:9 add:9 rebuild:0 restore-most:9 rotate:9 expire:9` | A write under a former key needs `--trust-tail`, although a node that saw its seal kept its disk. It is a gap until then. Untraced. |
+| sequence `56304796 restart:0 restore-all:7 wipe:7 kill:7 backup:8 expire:7 add:0 restore-most:9 damage:7` | A write is a gap, although five nodes have its block. Untraced. |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000000816 with `--lie random` | A partial `why-not` gives the true withdrawal as a lead, but shows no trail from it to the gap. The lead's node lacks later writes. |
@@ -73,13 +74,11 @@
   A filter that is added to the tap's session shows only after 5 s without `show_config`. A session that BIRD's `disabled` shuts is still a guess.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0. [A later one](runs/review-of-changed-judges-0.6.0.md) found that a partial answer beside a blind feed is not checked for bystanders.
-  Nobody else has read the last edits to the judges of sequences (`a0474143` to `ab78182c`) and of `why-not` (`ff7ada21`).
 
 ## Sweeps that are owed
 
 | sweep | run since 0.5.0, on changing builds |
 |---|---|
-| 5,000 sequences on one build | 5,350, of which 1,000 at `ab78182c`. They found four silent losses, which are mended, and no stale value. None has run since the last of those fixes. |
 | 20,000 simulator seeds | 240, at `45ee0cb4`, of which none broke |
 | 100,000 random questions with no unmarked wrong cause | About 111,000 `why` and `effects`, with 30 finds; 13,500 `why-not`s, with 4; 12,000 of all verbs beside deadlines, with 5; 54,826 on observed tables, with 7. Those that are left are above. |
 | 50 history runs in a row, and 10 on 24 nodes | Only those of CI |

@@ -54,3 +54,15 @@ One is neither fixed nor marked: the false cost in notes, which follows the chan
 ## What was done about it
 
 Rows 2, 3, 4, 6 and 7 are as strict again. Row 5's answer is a known issue. Row 1 now refuses a fault; its check for bystanders is still owed.
+
+## The edits after that
+
+Another model read the later edits to the judges of sequences, `why-not` and observed tables, up to `ffb9cb2d`. It found that no silent loss could newly pass, and three checks too loose. All three are mended.
+
+| judge | what passed |
+|---|---|
+| Sequences | A needless doubt of an added node that had recorded, and was waiting |
+| `cures_alone` | Any outcome `happened` |
+| The pin of two observed stories | Any kind of mistake, and a bystander whose answer had some other mark |
+
+At `ffb9cb2d`, the 5,000 sequences from seed 56300000 lost no write silently and showed no stale value. One left a write as a gap (56304796).

@@ -91,12 +91,17 @@ fn a_hold_is_neither_invented_nor_missed() {
 /// window names, as untested, an undone change that had ended a ban.
 #[test]
 fn known_issue_a_second_gate_can_hide_what_a_change_did() {
-    for seed in [8_101_083, 8_101_886] {
+    for (seed, kind) in
+        [(8_101_083, "effects omits a change"), (8_101_886, "why --from names a bystander")]
+    {
         let rulings = Story::draw(seed, Noise::draw(seed)).judge();
         let mistakes = rulings.into_iter().filter_map(Result::err).collect_vec();
-        assert!(!mistakes.is_empty(), "seed {seed} holds now");
+        assert_eq!(mistakes.iter().map(|it| it.kind).unique().collect_vec(), [kind], "seed {seed}");
         let mut bystanders = mistakes.iter().filter(|it| it.kind.ends_with("bystander"));
-        assert!(bystanders.all(|it| it.detail.contains("UNTESTED")), "seed {seed} has no mark");
+        assert!(
+            bystanders.all(|it| it.detail.starts_with("untested: ")),
+            "seed {seed} has no mark"
+        );
     }
 }
 

@@ -70,9 +70,11 @@ impl Story {
         let subject = verb(id(cell.node), self.lab.stage.pattern(&cell.show(value)));
         let is_stay = matches!(subject, Subject::WhyStill { .. });
         let answer = self.lab.ask_about(subject, from, self.window.1);
-        self.grade(&answer, is_stay, judge).map_err(|it| Mistake {
-            detail: format!("{}\n{}\n{}", it.detail, self.text(), screen(&answer)),
-            ..it
+        let is_marked = |id: &str| answer.vertices.iter().any(|it| it.id == id && it.is_untested());
+        self.grade(&answer, is_stay, judge).map_err(|it| {
+            let mark = if it.detail.split(' ').all(is_marked) { "untested: " } else { "" };
+            let detail = format!("{mark}{}\n{}\n{}", it.detail, self.text(), screen(&answer));
+            Mistake { detail, ..it }
         })
     }
 

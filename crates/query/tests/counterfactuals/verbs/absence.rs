@@ -141,7 +141,7 @@ impl Hearing<'_> {
     }
 
     /// Whether there was a match as the window began, and after each change in it.
-    fn presence(&self) -> Vec<bool> {
+    pub(super) fn presence(&self) -> Vec<bool> {
         let pattern = &self.question.pattern;
         let logged = self.played.logged(pattern).into_iter().filter(|it| it.0 >= self.from);
         let logged = logged.map(|(_, row)| row.is_some_and(|row| pattern.matches(&row)));

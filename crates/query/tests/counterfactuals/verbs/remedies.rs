@@ -18,7 +18,16 @@ impl Hearing<'_> {
 
     pub(super) fn cures_alone(&self) -> Ruling {
         match self.answer.outcome {
-            Some(Outcome::Happened) => Ok(()),
+            Some(Outcome::Happened) => {
+                let presence = self.presence();
+                let has_happened = match self.question.verb {
+                    Verb::WhyNot => presence.contains(&true),
+                    _ => {
+                        presence.iter().tuple_windows().any(|(&earlier, &later)| earlier && !later)
+                    }
+                };
+                require(has_happened, "has a wrong outcome", "it did not happen")
+            }
             _ => self.cures_work(self.question.verb == Verb::WhyNot),
         }
     }
