@@ -3,8 +3,10 @@
 //! Notaries only accept a head that extends the last, so any later seal gives the same past.
 
 mod certificate;
+mod header;
 mod loss;
 mod row;
+mod summary;
 mod table;
 
 use std::sync::{Arc, OnceLock};
@@ -14,41 +16,18 @@ use inquest_roster::{Hash, NodeId, Rosters, Signed, Signer, Time};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use serde::de::{Error, SeqAccess};
 use serde::{Deserialize, Serialize};
 
 pub use certificate::{Certificate, Phase, Vote};
+pub use header::Header;
 pub use loss::{LossKind, SealedLoss};
 pub use row::Row;
+pub use summary::Summary;
 pub use table::{Table, Tree};
 
 /// How many signatures one thread checks at a time.
 const BATCH: usize = 128;
-
-/// What notaries agree on. A vote names its [`Header::hash`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Header {
-    /// Counts from 1.
-    pub height: u64,
-    /// Near the median of the notaries' clocks. Always increases.
-    pub time: Time,
-    /// Every node that is not overdue has sealed its log up to here. Never decreases.
-    pub horizon: Time,
-    /// The version whose notaries sign this seal.
-    pub roster_version: u32,
-    /// The version whose notaries sign the next one. No head in the table is under a later one.
-    pub next_roster_version: u32,
-    /// The root of the table's [`Tree`].
-    pub table: Hash,
-    /// The hash of the changes since the seal before. Only notaries use it.
-    pub changes: Hash,
-    /// The round in which `leader` first proposed this seal.
-    pub round: u32,
-    pub leader: NodeId,
-    /// What the leader's successors are drawn from. Only notaries use it.
-    pub lot: Hash,
-    /// Nodes that failed as leader, the latest last.
-    pub passed_over: Vec<NodeId>,
-}
 
 /// A seal as stored and sent. It means nothing until [`Seal::certify`] passes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,28 +78,6 @@ pub enum Uncertified {
     Former,
     #[error("the seal has a head that its node did not sign; its notaries are former ones, or lie")]
     Head,
-}
-
-impl Header {
-    pub fn hash(&self) -> Hash {
-        Hash::of_value("seal", self)
-    }
-
-    /// The later of two seals has the higher rank. An era overrules every seal before it.
-    pub fn rank(&self, rosters: &Rosters) -> (u32, Time, u64) {
-        (rosters.era_of(self.roster_version), self.time, self.height)
-    }
-
-    /// Whether it is of an earlier era than the roster's latest.
-    pub fn is_superseded(&self, rosters: &Rosters) -> bool {
-        rosters.era().is_some_and(|(version, _)| self.roster_version < version)
-    }
-
-    /// Whether a later era had begun before that time. Only notaries that have missed it, or were rolled back
-    /// past it, seal such a time.
-    pub fn is_superseded_at(&self, time: Time, rosters: &Rosters) -> bool {
-        rosters.era_after(self.roster_version).is_some_and(|era| era.time < time)
-    }
 }
 
 impl Seal {
@@ -182,6 +139,7 @@ impl Seal {
             leader: NodeId(0),
             lot: Hash::default(),
             passed_over: Vec::new(),
+            summary: Summary::is_signed_under(version, rosters).then(Summary::default),
         };
         let vote = Vote { height, round: 0, phase: Phase::Precommit, header: header.hash() };
         let notaries = signers.into_iter().filter(|signer| rosters.duties().is_notary(signer.node));
@@ -303,4 +261,8 @@ impl Excerpt {
         }
         self.certificate.verify(&self.header, Phase::Precommit, rosters)
     }
+}
+
+fn next_field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("a seal is cut short"))
 }

@@ -185,7 +185,7 @@ impl RequestHandler {
                 };
                 invalid(reason.to_string())
             }
-            Request::NewestFormat => Response::NewestFormat(Format::NEWEST_READ as u32),
+            Request::NewestFormat => Response::NewestFormat(Format::LATEST as u32),
             Request::Reserved0(never)
             | Request::Reserved7(never)
             | Request::Reserved8(never)

@@ -37,7 +37,8 @@ pub enum Format {
     Third = 3,
     /// It adds only [left branches](crate::LeftBranch), and a chain moves to it only for one of those.
     Fourth = 4,
-    /// It adds only [cuts](crate::Cut), and a chain moves to it only for one of those.
+    /// No release up to 0.5.0 reads it. It adds [cuts](crate::Cut), and switches on the formats of
+    /// seals and logs that those do not read.
     Fifth = 5,
 }
 
@@ -78,10 +79,8 @@ pub enum RosterError {
 }
 
 impl Format {
-    /// That of a new or upgraded cluster.
-    pub const LATEST: Self = Self::Third;
-    /// The last that this release reads.
-    pub const NEWEST_READ: Self = Self::Fifth;
+    /// That of a new or upgraded cluster, and the last that this release reads.
+    pub const LATEST: Self = Self::Fifth;
 }
 
 impl Rosters {
@@ -365,13 +364,14 @@ impl Rosters {
         let (format, fingerprint) = all
             .into_iter()
             .filter(|&format| notes.format() <= format)
-            .filter(|&format| last.map_or(format <= Format::LATEST, |last| last.format <= format))
+            .filter(|&format| last.map_or(format != Format::Fourth, |last| last.format <= format))
             .map(|format| {
                 (format, self.fingerprint_with(format, &roster, changes.as_ref(), &notes))
             })
             .find(|(_, hash)| self.is_signed(hash, &signature))
             .ok_or(RosterError::Unsigned(version))?;
-        if last.is_none() && (notes.recovery.is_some() || !notes.log_ends.is_empty()) {
+        // The first version's fingerprint covers no other notes.
+        if last.is_none() && notes != (Notes { racks: notes.racks.clone(), ..Notes::default() }) {
             return Err(RosterError::Unsigned(version));
         }
         self.admits(&roster, changes.as_ref())

@@ -238,6 +238,7 @@ mod tests {
             leader: NOTARY,
             lot: hash,
             passed_over: Vec::new(),
+            summary: None,
         }
     }
 

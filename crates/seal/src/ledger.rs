@@ -412,6 +412,7 @@ fn era_header(version: u32, era: &Era) -> Header {
         leader: NodeId(0),
         lot: era.table,
         passed_over: Vec::new(),
+        summary: None,
     }
 }
 

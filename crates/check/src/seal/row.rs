@@ -12,7 +12,7 @@ use inquest_roster::{NodeId, Signed, Time};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::SealedLoss;
+use super::{SealedLoss, next_field};
 
 /// No late span is empty.
 const HAS_LOSSES: (Time, Time) = (Time(0), Time(0));
@@ -85,20 +85,16 @@ impl<'de> Visitor<'de> for Fields {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Row, A::Error> {
-        let mut row = Row::new(next(&mut fields)?, next(&mut fields)?);
-        (row.holders_since, row.late) = (next(&mut fields)?, next(&mut fields)?);
+        let mut row = Row::new(next_field(&mut fields)?, next_field(&mut fields)?);
+        (row.holders_since, row.late) = (next_field(&mut fields)?, next_field(&mut fields)?);
         if row.late.pop_if(|last| *last == HAS_NOTES).is_some() {
-            (row.lost, row.notes) = (next(&mut fields)?, Some(next(&mut fields)?));
+            (row.lost, row.notes) = (next_field(&mut fields)?, Some(next_field(&mut fields)?));
         } else if row.late.pop_if(|last| *last == HAS_LOSSES).is_some() {
-            row.lost = next(&mut fields)?;
+            row.lost = next_field(&mut fields)?;
             if row.lost.is_empty() {
                 return Err(A::Error::custom("a row announces losses and has none"));
             }
         }
         Ok(row)
     }
-}
-
-fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| A::Error::custom("a row is cut short"))
 }

@@ -140,8 +140,8 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     let may_write = |key| roster.operators.iter().any(|it| it.key == key && it.may_write);
     let mut operators = pending().flat_map(|it| &it.operators);
     let ends_writes = !missed.is_empty() && operators.any(|it| it.may_write && !may_write(it.key));
-    let is_upgrade = rosters.format() >= Format::LATEST
-        && !rosters.has_format(in_office.version, Format::LATEST);
+    let is_upgrade = rosters.format() >= Format::Third
+        && !rosters.has_format(in_office.version, rosters.format());
     let must_seal = !leaving.is_empty() || ends_writes || is_upgrade;
     let (awaited, needs_outgoing) = (step.awaited(), step.needs_outgoing());
     if must_seal && awaited.is_empty() && !is_sealed_soon(survey, rosters).await {
@@ -178,7 +178,7 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
 pub async fn catch_up(survey: &Survey) {
     let rosters = &survey.rosters;
     let is_behind = |it: &Running| it.version() < rosters.latest().version;
-    let is_readable = survey.on_old_release(rosters.latest()).is_empty();
+    let is_readable = survey.on_old_release(rosters.latest(), rosters.format()).is_empty();
     if is_readable
         && check_format(survey, rosters).is_ok()
         && survey.running.values().any(is_behind)

@@ -98,8 +98,8 @@ impl<'a> Step<'a> {
         if !is_urgent && 2 * absent.len() >= seats {
             return Err(Obstacle::Minority(seats - absent.len(), seats, down()));
         }
-        let outdated = survey.on_old_release(new);
-        if self.format >= Format::LATEST && !outdated.is_empty() {
+        let outdated = survey.on_old_release(new, self.format);
+        if !outdated.is_empty() {
             return Err(Obstacle::OldRelease(names(new, &outdated)));
         }
         if old.nodes == new.nodes && self.keeps_racks {

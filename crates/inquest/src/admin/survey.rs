@@ -38,8 +38,8 @@ pub struct Running {
     /// Knows the node by the key and address at which it answered.
     pub client: Client,
     pub holdings: Holdings,
-    /// Whether it runs the previous release, which cannot read the latest roster format.
-    is_outdated: bool,
+    /// The last roster format that it says it reads.
+    newest_format: u32,
 }
 
 impl Running {
@@ -88,11 +88,12 @@ impl Survey {
         self.rosters.version(version).unwrap_or(self.rosters.latest())
     }
 
-    /// The nodes that `roster` lists as active, and that run the previous release. None can take
-    /// part once the cluster is in the latest format, whatever a liar pretends.
-    pub fn on_old_release(&self, roster: &Roster) -> Vec<NodeId> {
-        let may_take_part = !self.rosters.has_format(self.in_force(), Format::LATEST);
-        let old = self.running.iter().filter(|(_, it)| may_take_part && it.is_outdated);
+    /// The nodes that `roster` lists as active, and whose release cannot read `format`. None can
+    /// take part once the cluster is in that format, whatever a liar pretends.
+    pub fn on_old_release(&self, roster: &Roster, format: Format) -> Vec<NodeId> {
+        let may_take_part = !self.rosters.has_format(self.in_force(), format);
+        let is_old = |it: &Running| may_take_part && it.newest_format < format as u32;
+        let old = self.running.iter().filter(|(_, it)| is_old(it));
         old.map(|(&node, _)| node).filter(|&node| roster.is_active(node)).collect()
     }
 
@@ -250,11 +251,15 @@ async fn ask_version(client: &Client, node: NodeId) -> Option<Running> {
     let Ok(Response::Holdings(holdings)) = call(client, node, &Request::Holdings).await else {
         return None;
     };
-    let is_outdated = !client.rosters().has_format(holdings.roster_version, Format::LATEST)
-        && match call(client, node, &Request::NewestFormat).await {
-            Ok(Response::NewestFormat(format)) => format < Format::LATEST as u32,
-            Err(CallError::Refused(refusal)) if refusal == Refusal::unreadable() => true,
+    let newest_format = match client.rosters().format_at(holdings.roster_version) {
+        Some(Format::LATEST) => Format::LATEST as u32,
+        used => match call(client, node, &Request::NewestFormat).await {
+            Ok(Response::NewestFormat(format)) => format,
+            Err(CallError::Refused(refusal)) if refusal == Refusal::unreadable() => {
+                used.unwrap_or(Format::Second).max(Format::Second) as u32
+            }
             _ => return None,
-        };
-    Some(Running { client: client.clone(), holdings, is_outdated })
+        },
+    };
+    Some(Running { client: client.clone(), holdings, newest_format })
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use inquest_net::Dir;
-use inquest_roster::{Format, Roster};
+use inquest_roster::Format;
 use serde_json::json;
 
 use super::inventory::Inventories;
@@ -27,20 +27,23 @@ pub enum Presence {
 pub async fn upgrade(dir: &Dir, presence: Presence) -> Result<Outcome> {
     let root = Root::take(dir)?;
     let mut survey = Survey::take(dir).await?;
-    let (base, mut hindrance) = (survey.rosters.clone(), hindrance(&survey, presence));
+    let base = survey.rosters.clone();
+    let mut reachable = [Format::LATEST, Format::Third].into_iter();
+    let reachable = reachable.find(|&format| hindrance(&survey, format, presence).is_none());
+    let mut format = reachable.unwrap_or(Format::Second);
+    let mut hindrance = hindrance(&survey, Format::LATEST, presence);
     // Doubts that are worked out from a stale table would be too wide, and for good.
-    if hindrance.is_none() && base.format() < Format::LATEST && !is_sealing(&mut survey).await {
-        hindrance = Some("get sealing going (see `inquest status`)".into());
+    if reachable > Some(base.format()) && !is_sealing(&mut survey).await {
+        format = Format::Second;
+        hindrance.get_or_insert("get sealing going (see `inquest status`)".into());
     }
-    let format = if hindrance.is_some() { Format::Second } else { Format::LATEST };
     let next = if format <= base.format() {
         base.clone()
-    } else if format == Format::Second {
-        let same = Roster { version: base.latest().version + 1, ..base.latest().clone() };
-        base.extended_in(format, &root.key, same)?
-    } else {
+    } else if base.format() < Format::Third && Format::Third <= format {
         let doubts = inherited::doubts(&survey, &Inventories::take(&survey).await).await?;
-        base.extended_recovering(&root.key, None, doubts, Vec::new())?
+        base.upgraded(format, &root.key, Some(doubts))?
+    } else {
+        base.upgraded(format, &root.key, None)?
     };
     let (format, version) = (next.format(), next.latest().version);
     let is_unsent = !survey.running.is_empty() && !next.has_format(survey.in_force(), format);
@@ -59,10 +62,10 @@ pub async fn upgrade(dir: &Dir, presence: Presence) -> Result<Outcome> {
     Ok((lines.join("\n"), value))
 }
 
-/// What has to be done before the latest format can be signed, if anything.
-fn hindrance(survey: &Survey, presence: Presence) -> Option<String> {
+/// What has to be done before `format` can be signed, if anything.
+fn hindrance(survey: &Survey, format: Format, presence: Presence) -> Option<String> {
     let (roster, duties) = (survey.rosters.latest(), survey.rosters.duties());
-    let old = survey.on_old_release(roster);
+    let old = survey.on_old_release(roster, format);
     if !old.is_empty() {
         return Some(format!("install this release on {}", names(roster, &old)));
     }

@@ -15,12 +15,15 @@ use crate::site::{Site, eventually};
 const NAMES: [&str; 4] = ["r-0", "r-1", "r-2", "r-3"];
 
 /// Answers roster commands as a node of 0.3.0 with these holdings does, and does nothing else.
-struct OldNode(Response);
+struct OldNode(Response, Format);
 
 impl Handler for OldNode {
     fn call(&self, call: Call) {
         call.responder.send(&match decode(&call.request) {
             Ok(Request::Holdings | Request::Amend { .. }) => self.0.clone(),
+            Ok(Request::NewestFormat) if self.1 > Format::Second => {
+                Response::NewestFormat(self.1 as u32)
+            }
             _ => Response::Refused(Refusal::unreadable()),
         });
     }
@@ -39,9 +42,9 @@ impl Handler for OldNode {
 }
 
 /// Puts an [`OldNode`] in the place of `name`, until the runtime is dropped.
-fn downgrade(site: &mut Site, name: &str) -> Runtime {
+fn downgrade(site: &mut Site, name: &str, reads: Format) -> Runtime {
     let (old, rosters) =
-        (OldNode(site.call(name, &Request::Holdings).unwrap()), site.dir.rosters().unwrap());
+        (OldNode(site.call(name, &Request::Holdings).unwrap(), reads), site.dir.rosters().unwrap());
     site.kill(name);
     let address = rosters.latest().member(site.node(name)).unwrap().address.clone();
     let (key, runtime) = (read_key(&site.dir.key_path(name)).unwrap(), Runtime::new().unwrap());
@@ -77,9 +80,9 @@ fn upgrade(site: &Site) -> (Format, u32) {
 }
 
 #[test]
-fn a_roster_moves_to_the_third_format_only_on_request_and_once_no_old_node_runs() {
+fn a_roster_moves_to_the_latest_format_only_on_request_and_once_no_old_node_runs() {
     let mut site = read_only();
-    let old = downgrade(&mut site, "r-3");
+    let old = downgrade(&mut site, "r-3", Format::Second);
     assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Second, 1); 2]);
     assert_eq!(site.run(&["roster", "hold", "7"])["adopted"], 4);
 
@@ -88,8 +91,30 @@ fn a_roster_moves_to_the_third_format_only_on_request_and_once_no_old_node_runs(
     NAMES.iter().for_each(|name| site.await_ready(name));
     site.run(&["roster", "hold", "8"]);
     assert_eq!(site.dir.rosters().unwrap().format(), Format::Second);
-    assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Third, 4); 2]);
+    assert_eq!([upgrade(&site), upgrade(&site)], [(Format::LATEST, 4); 2]);
     site.assert_nobody_is_accused();
+}
+
+#[test]
+fn the_fifth_format_waits_for_the_last_node_of_0_5_0_and_keeps_the_doubts_in_force() {
+    let mut site = Site::running_in_the_second_format(5);
+    let (at, rosters) = (site.sealed_now(), site.dir.rosters().unwrap());
+    let key = read_key(&site.dir.key_path("r-0")).unwrap();
+    let signer = Signer::new(key, &rosters, site.node("r-0"), Incarnation([7; 8]));
+    let loss = Evidence::LostSpan(signer.sign(LostSpan { from: at.minus_ms(5), until: at }));
+    site.call("r-3", &Request::Accuse(Box::new(loss))).unwrap();
+    site.sealed_now();
+    let old = downgrade(&mut site, "r-4", Format::Fourth);
+    site.command(&["roster", "upgrade"]).output().unwrap();
+    let third = site.dir.rosters().unwrap();
+    assert_eq!((third.format(), third.doubts().len()), (Format::Third, 1));
+
+    drop(old);
+    site.start("r-4");
+    site.await_ready("r-4");
+    assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Fifth, 2); 2]);
+    assert_eq!(site.dir.rosters().unwrap().doubts(), third.doubts());
+    site.put("r-4", "originate(10.4.0.0/16)");
 }
 
 #[test]
@@ -170,7 +195,7 @@ fn a_roster_moves_no_further_than_the_second_format_while_no_node_answers() {
 #[test]
 fn a_version_in_the_third_format_is_not_pushed_beside_an_old_node() {
     let mut site = Site::running_in_the_second_format(4);
-    let _old = downgrade(&mut site, "r-3");
+    let _old = downgrade(&mut site, "r-3", Format::Second);
     let root = read_key(&site.dir.root_key_path()).unwrap();
     let third = site.dir.rosters().unwrap().extended_recovering(&root, None, vec![], vec![]);
     site.dir.keep_rosters(&third.unwrap()).unwrap();
@@ -212,8 +237,8 @@ fn a_version_in_the_first_format_that_no_running_node_has_is_not_pushed() {
 fn a_liar_that_poses_as_an_old_node_holds_up_the_upgrade_only_until_its_quarantine() {
     let mut site = Site::running_in_the_second_format(4);
     site.sealed_now();
-    let _liar = downgrade(&mut site, "r-3");
+    let _liar = downgrade(&mut site, "r-3", Format::Second);
     assert_eq!(upgrade(&site), (Format::Second, 0));
     assert_eq!(site.run(&["roster", "quarantine", "r-3"])["adopted"], 3);
-    assert_eq!(upgrade(&site), (Format::Third, 2));
+    assert_eq!(upgrade(&site), (Format::LATEST, 2));
 }

@@ -10,6 +10,7 @@ const CHANGES: &str = "roster changes";
 const CHANGES_AND_ENDS: &str = "roster changes and log ends";
 const THIRD_FOUNDING: &str = "first roster, format 3";
 const FOUNDING_WITH_RACKS: &str = "first roster and racks";
+const FIFTH_FOUNDING: &str = "first roster, format 5";
 const THIRD_CHANGES: &str = "roster changes, format 3";
 const FOURTH_CHANGES: &str = "roster changes, format 4";
 const FIFTH_CHANGES: &str = "roster changes, format 5";
@@ -63,12 +64,11 @@ impl Rosters {
     ) -> (&'static str, Vec<u8>) {
         let log_ends = &notes.log_ends;
         match (format, changes) {
-            (Format::Third | Format::Fourth | Format::Fifth, None) if !notes.racks.is_empty() => {
+            (Format::Fifth, None) => (FIFTH_FOUNDING, encode(&(self.root, next, &notes.racks))),
+            (Format::Third | Format::Fourth, None) if !notes.racks.is_empty() => {
                 (FOUNDING_WITH_RACKS, encode(&(self.root, next, &notes.racks)))
             }
-            (Format::Third | Format::Fourth | Format::Fifth, None) => {
-                (THIRD_FOUNDING, encode(&(self.root, next)))
-            }
+            (Format::Third | Format::Fourth, None) => (THIRD_FOUNDING, encode(&(self.root, next))),
             (Format::Third, Some(changes)) => (THIRD_CHANGES, encode(&(previous, changes, notes))),
             (Format::Fourth, Some(changes)) => {
                 (FOURTH_CHANGES, encode(&(previous, changes, notes, &notes.branches)))

@@ -1,13 +1,26 @@
 //! The eras of a chain, and the doubts in force.
 
-use super::{RosterError, Rosters};
+use super::{Format, RosterError, Rosters};
 use crate::amendment::Notes;
 use crate::era::Recovery;
 use crate::{Cut, Doubt, Era, LeftBranch, LogEnds, NodeId, Position, Roster, SecretKey, Time};
 
 impl Rosters {
-    /// This chain with one more version of the same members, in the latest format. `doubts` replace
+    /// This chain with one more version of the same members, in a later `format`. `doubts` replace
     /// those in force.
+    pub fn upgraded(
+        &self,
+        format: Format,
+        root: &SecretKey,
+        doubts: Option<Vec<Doubt>>,
+    ) -> Result<Self, RosterError> {
+        let next = Roster { version: self.latest().version + 1, ..self.latest().clone() };
+        let recovery = doubts.map(|doubts| Recovery { era: None, doubts });
+        self.extended_with(format, root, next, Notes { recovery, ..Notes::default() })
+    }
+
+    /// This chain with one more version of the same members, in the third format or its own.
+    /// `doubts` replace those in force.
     pub fn extended_recovering(
         &self,
         root: &SecretKey,

@@ -48,7 +48,7 @@ impl Rosters {
     pub fn from_json(text: &str) -> Result<Self, RosterError> {
         let text = text.trim_start_matches('\u{feff}');
         let Label { format } = serde_json::from_str(text)?;
-        if !(Format::First as u32..=Format::NEWEST_READ as u32).contains(&format) {
+        if !(Format::First as u32..=Format::LATEST as u32).contains(&format) {
             return Err(RosterError::Format(format));
         }
         let file: File = serde_json::from_str(text)?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::seal::{Header, Vote};
+use inquest_check::seal::{Header, Summary, Vote};
 use inquest_roster::{Hash, NodeId, Signed, Time};
 
 use super::Notary;
@@ -136,6 +136,7 @@ impl Notary {
             leader,
             lot: lot?,
             passed_over: self.height.committee.passed_over(round),
+            summary: Summary::is_signed_under(version, &self.rosters).then(Summary::default),
         })
     }
 
