@@ -2,12 +2,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use inquest_log::notes::{NoteShelf, Plan};
-use inquest_log::{Read, Unread};
 use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
 use crate::Memo;
-use crate::verdict::Drawing;
 
 /// The most pages of notes that an asker keeps. Once they are read, they take about four times as much.
 const NOTES_BYTES: usize = 256 << 20;
@@ -20,17 +18,7 @@ pub struct Cluster {
     programs: Vec<Arc<Program>>,
     memo: Memo,
     notes: Arc<NoteShelf>,
-    older_proof: Option<Arc<OlderProof>>,
-    /// Set if it may lack the pages of newer searches.
-    is_lenient: bool,
     pub(crate) highest_cap: usize,
-}
-
-/// The proof under check was saved by an earlier [`CHECKER`](crate::CHECKER).
-#[derive(Debug)]
-struct OlderProof {
-    checker: u32,
-    drawing: Drawing,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -54,15 +42,7 @@ impl Cluster {
         }
         let notes = NoteShelf::new(NOTES_BYTES / rosters.latest().nodes.len().max(1));
         let notes = Arc::new(notes.with_overflow(NOTES_OVERFLOW_BYTES));
-        Ok(Self {
-            rosters,
-            programs,
-            memo: Memo::default(),
-            notes,
-            older_proof: None,
-            is_lenient: false,
-            highest_cap: usize::MAX,
-        })
+        Ok(Self { rosters, programs, memo: Memo::default(), notes, highest_cap: usize::MAX })
     }
 
     /// The same cluster, in which no search goes further than this. It lets small tests meet every cap.
@@ -78,47 +58,6 @@ impl Cluster {
     /// For an asker: the same cluster, which remembers the signatures that have passed.
     pub fn remembering(self) -> Self {
         Self { rosters: self.rosters.remembering_signatures(), ..self }
-    }
-
-    /// For the check of one file that an earlier checker saved. It shares no findings with other questions.
-    pub(crate) fn for_answer_of(self, checker: u32, saved: &crate::Answer) -> Self {
-        let drawing = Drawing::of(&saved.vertices, &self);
-        let older_proof = Some(Arc::new(OlderProof { checker, drawing }));
-        Self { older_proof, memo: Memo::default(), ..self }
-    }
-
-    /// The same, but newer searches go only as far as the file's pages.
-    pub(crate) fn lenient(self) -> Self {
-        Self { is_lenient: true, memo: Memo::default(), ..self }
-    }
-
-    /// What that file shows.
-    pub(crate) fn drawing(&self) -> Option<&Drawing> {
-        Some(&self.older_proof.as_ref()?.drawing)
-    }
-
-    /// Whether the answer is to be drawn as it was before that checker. This must change no conclusion.
-    pub(crate) fn is_drawn_before(&self, checker: u32) -> bool {
-        self.older_proof.as_ref().is_some_and(|it| it.checker < checker)
-    }
-
-    /// Whether a [lenient](Self::lenient) check is to go as it went before that checker.
-    pub(crate) fn is_proof_before(&self, checker: u32) -> bool {
-        self.is_lenient && self.is_drawn_before(checker)
-    }
-
-    /// Whether a search that checker `first` added may do without a page that it lacks. The check of a
-    /// vertex that the file shows never may.
-    pub(crate) fn may_lack_pages(&self, first: u32) -> bool {
-        self.is_proof_before(first)
-    }
-
-    /// What checker `first` was the first to read, or the default if an older proof lacks its pages.
-    pub(crate) fn since_checker<T: Default>(&self, first: u32, read: Read<T>) -> Read<T> {
-        match read {
-            Err(Unread::Missing(_)) if self.may_lack_pages(first) => Ok(T::default()),
-            read => read,
-        }
     }
 
     /// What all questions under this cluster and its clones share.
@@ -144,8 +83,6 @@ impl Cluster {
             programs,
             memo: self.memo.clone(),
             notes: self.notes.clone(),
-            older_proof: self.older_proof.clone(),
-            is_lenient: self.is_lenient,
         })
     }
 
@@ -180,14 +117,9 @@ impl Cluster {
         known.map(|roster| roster.timing.hold_ms).max().unwrap_or(u64::MAX)
     }
 
-    /// The latest roster version that bears on a log under `version`. Earlier checkers went by all.
-    pub(crate) fn last_to_count(&self, version: u32) -> u32 {
-        if self.is_proof_before(5) { self.roster().version } else { version }
-    }
-
     /// The longest hold time that a node knew, if that is the same all through a log under `version`.
     pub(crate) fn unraised_hold_ms(&self, version: u32) -> Option<u64> {
-        let [first, last] = [0, version].map(|it| self.longest_hold_ms(self.last_to_count(it)));
+        let [first, last] = [0, version].map(|it| self.longest_hold_ms(it));
         (first == last).then_some(last)
     }
 

@@ -117,10 +117,7 @@ impl Absence {
             absence.standing = held_before(view, pattern, end)?;
         }
         if swept.from > scope.from {
-            let whole = Sweep::new(view, scope, pattern).run().map(Some);
-            if let Some((whole, _)) = view.cluster.since_checker(5, whole)? {
-                absence.widen_to(whole);
-            }
+            absence.widen_to(Sweep::new(view, scope, pattern).run()?.0);
         }
         if stood.is_some() && !absence.ways.is_empty() && floods_at(view, scope, pattern)? {
             absence.narrow(view.node(), view.program_at_time(scope.to)?);

@@ -66,13 +66,11 @@ impl Replay {
             return Ok(Self::default());
         };
         let end = Moment { before: view.step_end(last)?, time: view.log.record(last)?.time };
-        let is_older_proof = view.cluster.is_proof_before(5);
-        if !is_older_proof {
-            let block = view.log.block_at(last)?;
-            let after_loss = if block.origin > 0 { block.origin + 1 } else { 0 };
-            let bounds = block.positions.start.max(view.floor).max(after_loss)..block.positions.end;
-            steps.iter_mut().try_for_each(|step| step.follow(view, start.before, &bounds))?;
-        }
+
+        let block = view.log.block_at(last)?;
+        let after_loss = if block.origin > 0 { block.origin + 1 } else { 0 };
+        let bounds = block.positions.start.max(view.floor).max(after_loss)..block.positions.end;
+        steps.iter_mut().try_for_each(|step| step.follow(view, start.before, &bounds))?;
         let moments = steps.iter().flat_map(Spanned::moments).chain([end]);
         let moments = moments.sorted_unstable().dedup().collect_vec();
         let (start, end) = (moments[0], moments[moments.len() - 1]);
@@ -93,19 +91,19 @@ impl Replay {
             let [first, inside] = [link(start.before)?, link(start.before + 1)?];
             differs_inside |= inside != first && inside.is_none_or(|it| it.position < start.before);
         }
-        cell.is_false |= differs_inside || is_older_proof && follows_a_reset(view, start)?;
+        cell.is_false |= differs_inside;
         // Both ends of an account are settled at their own times, which must enclose each step's.
         let is_within = |time: Time| (start.time..=end.time).contains(&time);
         cell.is_false |= !moments.iter().all(|it| is_within(it.time));
         if let Some(reads) = &mut cell.reads {
             (reads.unsteady, reads.first_inner) =
                 (unsteady(view, &cell.beliefs)?, cell.beliefs.len());
-            if !cell.is_false && !is_older_proof {
+            if !cell.is_false {
                 let peers = out_of_order(view, &cell.beliefs, &moments)?;
                 reads.unsteady.extend(cell.beliefs.iter().positions(|it| peers.contains(&it.peer)));
             }
         }
-        if !cell.is_false && !is_older_proof {
+        if !cell.is_false {
             cell.beliefs.extend(inner_accounts(view, &cell.beliefs, &moments)?);
         }
         Ok(cell)
@@ -222,17 +220,6 @@ fn out_of_order(view: &View, accounts: &[Beliefs], moments: &[Moment]) -> Read<H
         }
     }
     Ok(peers)
-}
-
-/// Whether a link was reset earlier in the same millisecond. An older proof has the pages of each step's
-/// own check there.
-fn follows_a_reset(view: &View, start: Moment) -> Read<bool> {
-    let earlier = view.log.block_at(start.before)?.positions.start..start.before;
-    if earlier.is_empty() || !view.log.has_directory(start.before)? {
-        return Ok(false);
-    }
-    let Some(reset) = view.log.resets(None, earlier, 1)?.pop() else { return Ok(false) };
-    Ok(view.log.record(reset.position)?.time == start.time)
 }
 
 /// A step's own check shows that its links were up at its moment. An account does that for a whole

@@ -5,7 +5,7 @@ use std::mem::take;
 
 use rayon::prelude::*;
 
-use super::{Rejected, redrawn};
+use super::Rejected;
 use crate::Answer;
 use crate::answer::Accusation;
 
@@ -56,10 +56,6 @@ pub(super) fn answers(
         rayon::spawn(move || drop(saved));
         return Ok(Match::Exact);
     };
-    if is_intact && is_older && redrawn::is_proven_by(&saved, proven) {
-        redrawn::take_graph(saved, proven);
-        return Ok(Match::Redrawn);
-    }
     match difference(&mut facts(saved), &mut facts(proven.clone())) {
         None if is_intact => Ok(Match::Reworded),
         None => Err(Rejected::Differs(in_words)),

@@ -14,10 +14,7 @@ pub struct Unconfirmed {
 impl Unconfirmed {
     /// The cluster under which to ask again, so that all of the file's vertices are checked.
     pub fn drawn_in(&self, cluster: &Cluster) -> Cluster {
-        match self.checker < super::CHECKER {
-            true => cluster.clone().for_answer_of(self.checker, &self.saved),
-            false => cluster.clone(),
-        }
+        cluster.clone()
     }
 }
 

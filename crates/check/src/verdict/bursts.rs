@@ -96,8 +96,7 @@ impl<'w> Graph<'w> {
         let reset = self.direct_cause(trail).filter(|at| trail.last() == Some(at))?;
         let is_plain = matches!(self.step_at(reset)?.record.entry, Entry::Reset { .. })
             && self.first_doubt(trail).is_none();
-        let is_mended = |it: &mut Self| is_plain && it.was_mended(change, reset) == Some(true);
-        self.since_checker(5, is_mended)?.then_some(reset)
+        (is_plain && self.was_mended(change, reset) == Some(true)).then_some(reset)
     }
 
     /// The input at which a window's net change began, if that was undone before the change was over. While a key
@@ -111,8 +110,7 @@ impl<'w> Graph<'w> {
             && self.step_at(input)?.record.entry.event().is_some()
             && trails.iter().all(|it| self.first_doubt(it).is_none())
             && !first.iter().chain(last).any(|&at| self.is_choice(at));
-        let undone = |it: &mut Self| is_plain && it.was_undone_by(input, change.to) == Some(true);
-        self.since_checker(5, undone)?.then_some(input)
+        (is_plain && self.was_undone_by(input, change.to) == Some(true)).then_some(input)
     }
 
     /// For the vertex of a reset or a new session: whether that link was up at the change's other end.
@@ -120,11 +118,7 @@ impl<'w> Graph<'w> {
         let (node, scope) = (self.vertices[reset].id.node(), self.question.scope);
         let (receiver, sender, other_end) = match self.step_at(reset)?.record.entry {
             Entry::Reset { peer, .. } if change.spans_window => (node, peer, scope.to),
-            Entry::Reset { peer, .. }
-                if change.before != change.after && !self.cluster.may_lack_pages(5) =>
-            {
-                (node, peer, change.to)
-            }
+            Entry::Reset { peer, .. } if change.before != change.after => (node, peer, change.to),
             Entry::Open { peer } if change.spans_window => {
                 (peer, node, scope.from.minus_ms(1).max(scope.cutoff()))
             }
@@ -145,10 +139,11 @@ impl<'w> Graph<'w> {
         let period =
             Period { since: scope.from.minus_ms(1).max(scope.cutoff()), until: time.minus_ms(1) };
         let query = TrailQuery::LastReset(Box::new((self.vertices[at].id.node(), period)));
-        let ask = |it: &mut Self| {
-            (period.since < period.until).then(|| it.trail_query(peer, query, Some(at)))?
-        };
-        matches!(self.since_checker(6, ask), Some(Some(TrailFinding::Record(Some(_)))))
+        period.since < period.until
+            && matches!(
+                self.trail_query(peer, query, Some(at)),
+                Some(TrailFinding::Record(Some(_)))
+            )
     }
 
     /// Notes the last burst's causes that had been undone when the window opened, but for its last change's.

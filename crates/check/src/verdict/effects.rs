@@ -145,7 +145,6 @@ impl<'w> Graph<'w> {
     /// Whether the sender's roster excluded the receiver, whose log had ended by then and will not go on.
     fn was_sent_to_a_leaver(&mut self, send: &Step, peer: NodeId) -> bool {
         self.cluster.rosters().excludes(peer, send.roster_version)
-            && !self.cluster.is_proof_before(5)
             && self.stays_out(peer)
             && self.sealed_until(peer) < Some(send.record.time)
     }
@@ -371,7 +370,7 @@ impl<'w> Graph<'w> {
             }
             true => (has_trials || reads_key_alone, source.is_flip),
             false => (
-                has_trials || reads_key_alone && source.is_flip && !self.cluster.may_lack_pages(6),
+                has_trials || reads_key_alone && source.is_flip,
                 is_unknown
                     || source.is_flip
                     || source.before.is_some()
@@ -384,8 +383,7 @@ impl<'w> Graph<'w> {
             may_be_tried && (any_value_may_do || is_spare(read))
                 || is_unknown && (is_spare(read) || program.is_ranged_over(rule, root))
         };
-        let is_in_doubt = may_be_tried && had_another_value
-            || has_other_ways() && !self.cluster.may_lack_pages(5);
+        let is_in_doubt = may_be_tried && had_another_value || has_other_ways();
         is_in_doubt.then_some(&step.record)
     }
 

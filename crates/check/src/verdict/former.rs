@@ -31,7 +31,7 @@ impl Graph<'_> {
             aside.verify_span(node, keys, from, to, None);
         }
         self.wanted.append(&mut aside.wanted);
-        self.since_checker(5, |it| it.gaps.extend(aside.gaps.into_iter().filter(Gap::lacks_pages)));
+        self.gaps.extend(aside.gaps.into_iter().filter(Gap::lacks_pages));
         for (fault, evidence, under) in aside.faults {
             if fault.kind == FaultKind::Lied && !self.has_lied(fault.node) {
                 self.admit_fault(fault, evidence, under);

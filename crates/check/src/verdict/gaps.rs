@@ -127,21 +127,6 @@ impl Graph<'_> {
         }
     }
 
-    /// Runs a check that this [`CHECKER`](crate::CHECKER) was the first to make. A proof that an earlier one
-    /// saved is put to it as far as its pages go. If they end, that is no gap, and the result is none.
-    pub fn since_checker<T>(
-        &mut self,
-        first: u32,
-        check: impl FnOnce(&mut Self) -> T,
-    ) -> Option<T> {
-        let earlier = self.gaps.len();
-        let found = check(self);
-        let (all, cluster) = (self.gaps.len(), self.cluster);
-        let is_excused = |gap: &mut Gap| gap.lacks_pages() && cluster.may_lack_pages(first);
-        self.gaps.extract_if(earlier.., is_excused).for_each(drop);
-        (self.gaps.len() == all).then_some(found)
-    }
-
     /// Runs a check. If any lookup in it was cut short or not served, it verifies nothing, whatever
     /// it has made of the rest: that lookup may be the one that proves a lie.
     pub fn in_full(&mut self, check: impl FnOnce(&mut Self) -> Trust) -> Trust {

@@ -45,11 +45,8 @@ impl<'w> Graph<'w> {
     pub fn owners(&self) -> HashSet<NodeId> {
         let vertices = self.vertices.iter().map(|vertex| vertex.id.node());
         let listed = self.held.iter().map(|(node, _)| *node);
-        let (asked, pattern) = self.question.subject.about();
-        let table = pattern.and_then(|it| self.cluster.latest_program().table(it.table()));
-        // That it holds nothing is its word too. Earlier checkers said so only of observations.
-        let counts = table.is_some_and(|it| it.is_observed()) || !self.cluster.is_drawn_before(5);
-        let listed = listed.chain(asked.filter(|_| counts));
+        // That the asked node holds nothing is its word too.
+        let listed = listed.chain(self.question.subject.about().0);
         vertices.chain(listed).chain(self.changes.map(|(node, _)| node)).collect()
     }
 
@@ -57,8 +54,7 @@ impl<'w> Graph<'w> {
     pub fn known_liars(&self, owners: &HashSet<NodeId>) -> Vec<&'w Arc<KnownLie>> {
         let is_named =
             |node| self.faults.iter().any(|(it, ..)| (it.node, it.kind) == (node, FaultKind::Lied));
-        let is_relied_on =
-            |node| self.relied_on.contains(&node) && !self.cluster.is_drawn_before(5);
+        let is_relied_on = |node| self.relied_on.contains(&node);
         let is_news = |node| (owners.contains(&node) || is_relied_on(node)) && !is_named(node);
         let lies = self.known.iter().filter(|lie| lie.fault().kind == FaultKind::Lied);
         let lies = lies.filter(|lie| is_news(lie.fault().node));

@@ -175,8 +175,8 @@ impl<'w> Inquiry<'_, 'w> {
             }
             Subject::WhyLate { node, ref pattern } => {
                 if let Some(last) = self.list_changes(node, pattern, None) {
-                    let change = self.unless_before(6, |it| it.late_change(last, pattern));
-                    self.explain_root(change.flatten().unwrap_or(last));
+                    let change = self.late_change(last, pattern);
+                    self.explain_root(change.unwrap_or(last));
                 }
             }
             Subject::Burst { node, ref pattern } => {

@@ -31,7 +31,7 @@ impl<'w> Graph<'w> {
         self.rules = rules;
         match &self.question.subject {
             Subject::WhyNot { pattern, .. } | Subject::WhyStill { pattern, .. } => {
-                self.sort_newer_rules(pattern, self.cluster.last_to_count(version))
+                self.sort_newer_rules(pattern, version)
             }
             _ => Some(()),
         }

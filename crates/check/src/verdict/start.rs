@@ -72,12 +72,12 @@ impl<'w> Graph<'w> {
         let late = change.filter(|_| matches!(self.question.subject, Subject::WhyLate { .. }));
         let lead = late.map_or(changes.lead, |last| self.late_change(node, pattern, last));
         self.root = lead.and_then(|position| self.record(node, position, None));
-        // A record must read the same as where it is a cause. Earlier checkers gave it the old value here.
+        // A record must read the same as where it is a cause.
         let keeps_old = |&at: &usize| match self.step_at(at).and_then(|it| it.record.entry.event())
         {
-            Some(Event { cause: Cause::Receive { .. }, .. }) => self.cluster.is_drawn_before(5),
+            Some(Event { cause: Cause::Receive { .. }, .. }) => false,
             Some(Event { cause: Cause::Input | Cause::Choice { .. }, present: true, .. }) => {
-                self.forward || self.cluster.is_drawn_before(6)
+                self.forward
             }
             _ => true,
         };

@@ -100,11 +100,7 @@ impl<'w> Graph<'w> {
         last: &Changed,
     ) -> Option<Position> {
         let is_ended = last.kind == ChangeKind::Disappear || !asked.matches(&last.tuple);
-        if !is_ended
-            || asked.keys_only() == *asked
-            || asked.address()
-            || self.cluster.may_lack_pages(6)
-        {
+        if !is_ended || asked.keys_only() == *asked || asked.address() {
             return Some(last.position);
         }
         let (scope, query) = (self.question.scope, TrailQuery::Gave(last.position));
@@ -179,7 +175,6 @@ impl<'w> Graph<'w> {
         // The new session ended that wait, as the end of a filter does a hold.
         if wait.kind == WaitKind::Reset
             && let Some(session) = self.vertices[at].trigger.and_then(|it| self.step_at(it))
-            && !self.cluster.may_lack_pages(5)
         {
             self.add_branch(at, &session.record);
         }
@@ -294,7 +289,7 @@ impl<'w> Graph<'w> {
         if held.entry.event()?.tuple == record.entry.event()?.tuple {
             return Some(lost.time.max(due));
         }
-        let went = self.since_checker(5, Self::had_arrived_until)??;
+        let went = self.had_arrived_until()?;
         (lost.time..lost.time.plus_ms(RACE_MS)).contains(&went).then_some(lost.time)
     }
 

@@ -67,11 +67,7 @@ pub(super) fn dropped(
         return Ok(None);
     };
     for position in reset.position + 1..end {
-        let record = match view.log.record(position).map(Some) {
-            record if dropped.is_empty() => record?,
-            record => view.cluster.since_checker(5, record)?,
-        };
-        let Some(Record { entry, time, .. }) = record else { break };
+        let Record { entry, time, .. } = view.log.record(position)?;
         if entry.opens_step()
             || DROPPED.is_exceeded_by(dropped.len() + 1, view.cluster, &mut limits)
         {

@@ -211,14 +211,7 @@ impl Bursts {
                 continue;
             };
             let start = view.search_start(opened, scope.to)?;
-            if !view
-                .cluster
-                .since_checker(
-                    5,
-                    address::shows_at_an_end(view, scope, pattern, last, start).map(Some),
-                )?
-                .unwrap_or(true)
-            {
+            if !address::shows_at_an_end(view, scope, pattern, last, start)? {
                 continue;
             }
             let under_way = of_key.find(|it| it.is_cut || it.first < start).map(|it| it.last);
@@ -366,9 +359,7 @@ impl Burst {
         }
         for (value, before) in [&mut self.before, &mut self.after].into_iter().zip(ends) {
             // Its first change may have come while a longer prefix hid it.
-            let may_be_hidden = || {
-                is_in_key(pattern) && self.first >= view.floor && !view.cluster.may_lack_pages(5)
-            };
+            let may_be_hidden = || is_in_key(pattern) && self.first >= view.floor;
             if (value.is_none() || may_be_hidden())
                 && pattern.address()
                 && let Some(keys) = longest_match(view, &pattern.keys_only(), before)?

@@ -154,7 +154,7 @@ impl<'a> Search<'a> {
             count += 1;
             let tuple = tuple_in(&record).filter(|_| position >= self.view.floor);
             let earlier = tuple.map_or(Ok(None), |it| self.view.standing(it.key(), position));
-            match self.view.cluster.since_checker(5, earlier)? {
+            match earlier? {
                 Some(earlier)
                     if tuple_in(&earlier) == tuple
                         && !RENEWALS.is_exceeded_by(count, self.view.cluster, &mut self.limits) =>
@@ -192,16 +192,14 @@ impl<'a> Search<'a> {
         }
         let Some((old, end)) = ended else { return Ok(None) };
         let Some(Event { tuple, .. }) = old.entry.event() else { return Ok(None) };
-        if self.allows(tuple, end)?.0
-            || self.view.cluster.since_checker(5, self.is_only_in_its_own_way(tuple, end))?
-        {
+        if self.allows(tuple, end)?.0 || self.is_only_in_its_own_way(tuple, end)? {
             return self.lost_result(&old, end);
         }
         let mut lapse = self.turns(tuple, old.position + 1..end, 1)?.pop();
         self.spares_itself = true;
         let apart = self.turns(tuple, old.position + 1..end, 1);
         self.spares_itself = false;
-        lapse = self.view.cluster.since_checker(5, apart)?.pop().or(lapse);
+        lapse = apart?.pop().or(lapse);
         if lapse.is_some() { Ok(lapse) } else { self.lost_result(&old, end) }
     }
 
@@ -257,9 +255,6 @@ impl<'a> Search<'a> {
                     cause_of(last.position)?
                 && trigger.max(result) < last.position
                 && (cites_choice(result)? || fell_back(last)?)
-                // Earlier checkers left out what the application had removed by another choice.
-                && !(matches!(cause_of(trigger)?, Some(Cause::Choice { .. }))
-                    && view.cluster.may_lack_pages(5))
             {
                 return Ok(Some(removal));
             }
@@ -282,7 +277,7 @@ impl<'a> Search<'a> {
             read.extend(self.allows(choice, start)?.1);
         }
         let (mut read, mut turns) = (BTreeSet::from_iter(read), Vec::new());
-        let upgrades = self.view.cluster.since_checker(5, self.upgrades(start..end))?;
+        let upgrades = self.upgrades(start..end)?;
         // In an earlier state the rules may read further keys, whose changes can be turns too.
         for _ in 0..MAX_PASSES {
             let (known, (changes, is_cut)) = (read.len(), self.changes(read.clone(), start..end)?);
@@ -335,11 +330,8 @@ impl<'a> Search<'a> {
         if self.view.cluster.only_program().is_some() {
             return Ok(self.program);
         }
-        let rules = self.view.log.record(position).and_then(|record| {
-            let is_upgrade = matches!(record.entry, Entry::Upgrade { .. });
-            self.view.program_at(position.saturating_sub(is_upgrade.into())).map(Some)
-        });
-        Ok(self.view.cluster.since_checker(5, rules)?.unwrap_or(self.program))
+        let is_upgrade = matches!(self.view.log.record(position)?.entry, Entry::Upgrade { .. });
+        self.view.program_at(position.saturating_sub(is_upgrade.into()))
     }
 
     /// The latest changes to some keys, latest first, and whether there may be more.

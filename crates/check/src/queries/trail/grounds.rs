@@ -68,12 +68,10 @@ impl Grounds {
     }
 }
 
-/// An older proof may have only some of the records that it cites, and one of those can be enough.
+/// One unfit record among those that it cites is enough, even if the others cannot be had.
 fn is_baseless(view: &View, position: Position, event: &Event) -> Read<bool> {
     let found = Claim::DoesNotFollow { position }.holds(view);
-    if let (Err(Unread::Missing(_)), Cause::Rule { rule, support, .. }) = (found, &event.cause)
-        && view.cluster.may_lack_pages(5)
-    {
+    if let (Err(Unread::Missing(_)), Cause::Rule { rule, support, .. }) = (found, &event.cause) {
         let program = view.program_at(position)?;
         let is_unfit =
             |it: &Event| !program.may_rest_on(view.node(), &event.tuple, *rule, &it.tuple);

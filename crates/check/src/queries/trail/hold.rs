@@ -71,7 +71,7 @@ impl HoldQuery {
         };
         let needs_value =
             self.topic.is_some() && !has_refused && !can_be_held_up(view, &record, event)?;
-        if needs_value && !view.cluster.since_checker(5, was_forbidden(view, &record, event))? {
+        if needs_value && !was_forbidden(view, &record, event)? {
             return Ok(None);
         }
         let end = view.search_start(self.until.minus_ms(1).min(record.time), record.time)?;
@@ -205,16 +205,13 @@ impl Rewind<'_> {
             {
                 return Ok(Some(record));
             }
-            let earlier = view.cluster.since_checker(5, view.standing(tuple.key(), position))?;
+            let earlier = view.standing(tuple.key(), position)?;
             let other = earlier.as_ref().and_then(held_in).filter(|it| it.0 < position);
             let before = other.as_ref().map(|it| it.0);
             let swap = Swap { key: tuple.key().into(), actual: held_in(&record), other };
             let came_late = position >= end && before.is_none();
             rows += size * usize::from(swap.is_real() && !came_late);
-            if came_late
-                || swap.is_real()
-                    && !view.cluster.since_checker(5, self.take_back(vec![swap], position))?
-            {
+            if came_late || swap.is_real() && !self.take_back(vec![swap], position)? {
                 if position < end {
                     return Ok(Some(record));
                 } else if self.on_topic.remove(tuple.key()) && self.on_topic.is_empty() {

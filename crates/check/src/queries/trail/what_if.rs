@@ -165,7 +165,7 @@ impl Facts for Swapped<'_, '_> {
     type Error = Unread;
 
     fn solves_sums(&self) -> bool {
-        !self.state.view.cluster.is_proof_before(5)
+        true
     }
 
     fn matching(&mut self, pattern: &Pattern) -> Read<Rows> {

@@ -88,7 +88,7 @@ impl<'w> Graph<'w> {
         let (notes, links) = (self.noted(own), self.noted(shared.clone()));
         let (mut notes, links) = (notes?, links?);
         let has_cuts = !self.cut_ends(roster, [&links, &notes]).is_empty();
-        if !self.filters_in(&notes).is_empty() || has_cuts && !self.cluster.may_lack_pages(5) {
+        if !self.filters_in(&notes).is_empty() || has_cuts {
             notes = self.load_fleet(roster, &asked)?.0.own;
         }
         let is_new = |it: &&Noted| !found.cures.contains(&(it.node, it.position));

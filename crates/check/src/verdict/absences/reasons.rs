@@ -410,13 +410,6 @@ impl Graph<'_> {
     /// None if the others are not to be doubted.
     fn rehearsed(&mut self, causes: &[Leaf]) -> Option<HashSet<usize>> {
         let outset = self.why_not.outset.filter(|it| it.is_recursive)?;
-        // Earlier checkers sought no whole cure for an address, nor in a large fleet beside only conditions.
-        let is_address = self.question.subject.about().1.is_some_and(Pattern::address);
-        if (is_address || self.floods() && causes.iter().all(|it| it.0 == Reason::Condition))
-            && self.cluster.may_lack_pages(5)
-        {
-            return None;
-        }
         // Nearly any cost bears on a next hop, so a whole cure for one takes long to find or rule out.
         let values = |it| self.cluster.latest_program().pattern_values(it).into_iter();
         let keys = outset.pattern.keys_only();

@@ -25,7 +25,7 @@ impl Graph<'_> {
         let reasons = causes.iter().map(|it| it.0).filter(|&it| it != Reason::NotChosen);
         (reasons.map(is_absent).all_equal_value() == Ok(true) && !self.is_about_staying())
             .then_some(())?;
-        (self.refused_at().is_none() && !self.cluster.may_lack_pages(6)).then_some(())?;
+        self.refused_at().is_none().then_some(())?;
         let is_incurable = self.why_not.is_incurable && self.why_not.tests.suggested.is_empty();
         let leaves = ways.iter().flat_map(|way| &way.leaves).filter(|it| is_absent(it.0));
         let absent: HashSet<_> = leaves.map(|it| Goal::Vertex(it.1)).collect();

@@ -53,7 +53,7 @@ impl<'w> Graph<'w> {
             let choices = named.iter().filter_map(made).collect_vec();
             let allowed = match self.rules.needs_trials(change.keys.table()) {
                 true => self.needed_to_allow(&choices, last)?,
-                false => self.since_checker(6, |it| it.lifts_that_allowed(&choices, last))??,
+                false => self.lifts_that_allowed(&choices, last)?,
             };
             let mut needed = BTreeSet::from_iter(allowed.iter().map(|it| it.1));
             self.trails.tests.allowed.extend(allowed);

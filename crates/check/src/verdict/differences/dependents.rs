@@ -76,9 +76,8 @@ impl Graph<'_> {
     /// values or follow from them. Gives the values that had come and gone.
     fn add_dependents_at(&mut self, until: Time, passing: &[&Passing]) -> Option<Vec<Passing>> {
         let root = self.root?;
-        let may_focus = self.cluster.only_program().is_some() || !self.cluster.is_proof_before(5);
         let Found { dependents, passing, inevitable, choices } =
-            self.find_dependents(until, passing, may_focus && !passing.is_empty())?;
+            self.find_dependents(until, passing, !passing.is_empty())?;
         self.rule_out(inevitable);
         self.add_waiting();
         let vertex =
@@ -234,7 +233,6 @@ impl Spread<'_, '_> {
             it.time >= began
                 && it.sent_at.is_none()
                 && !self.graph.has(&Id::Record(node, it.position))
-                && !self.graph.cluster.may_lack_pages(5)
         })?;
         let of = |program: &Program| program.sources_and_choices(node, &keys);
         let sources = self.past.under_any_rules(self.graph, node, of).ok()?.into_iter();
@@ -258,8 +256,7 @@ impl Spread<'_, '_> {
             all.retain(|keys| is_choice(program, keys) && program.may_hinder(keys, key));
             all
         };
-        let mut all = self.past.under_any_rules(self.graph, node, hindered).ok()?;
-        all.retain(|_| !self.graph.cluster.may_lack_pages(5));
+        let all = self.past.under_any_rules(self.graph, node, hindered).ok()?;
         let all = all.into_iter().filter_map(|it| self.past.courses(self.graph, &(node, it)).ok());
         let turns = all.flat_map(|it| it.values()).flat_map(|it| &it.turns);
         let made = turns.filter(|it| it.tuple.is_some() && it.time >= self.input.1.time);
@@ -288,7 +285,7 @@ impl Spread<'_, '_> {
 
     /// A belief that has not changed since the input may have had no link to come by, and then no other would have.
     fn ask_about_link(&mut self, node: NodeId, sender: NodeId) -> Result<(), Unfit> {
-        if !self.past.knows_link(node, sender) && !self.graph.cluster.may_lack_pages(6) {
+        if !self.past.knows_link(node, sender) {
             self.past.hears(self.graph, node, sender)?;
             self.has_grown |= self.past.knows_link(node, sender);
         }

@@ -58,7 +58,7 @@ impl<'w> Graph<'w> {
         mut records: Vec<Later<'w>>,
         has_other_grounds: bool,
     ) -> Vec<Later<'w>> {
-        let unmoved = self.since_checker(5, |graph| graph.unmoved(&records)).flatten();
+        let unmoved = self.unmoved(&records);
         self.trails.onward.has_untried |= unmoved.is_none() && !records.is_empty();
         let unmoved = unmoved.unwrap_or_default();
         records.retain(|&(_, node, record)| {
@@ -128,7 +128,7 @@ impl<'w> Graph<'w> {
                     // A trial may undo a change of rules.
                     let all =
                         (0..).map_while(|version| self.cluster.program(version)).map(|it| &**it);
-                    let all = all.filter(|_| !self.cluster.may_lack_pages(6)).chain([program]);
+                    let all = all.chain([program]);
                     let choice = program.pattern_of_key(tuple.key())?;
                     let all = all.unique_by(|&it| std::ptr::from_ref(it));
                     all.flat_map(|it| it.read_for(node, &choice)).unique().collect()

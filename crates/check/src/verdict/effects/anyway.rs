@@ -16,9 +16,7 @@ impl Graph<'_> {
         let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
         let first = self.place_of(chain.take(self.vertices.len()).last()?)?;
         let (time, began) = (self.step_at(at)?.record.time, self.undoable_root()?.1.time);
-        (time < began && !self.cluster.may_lack_pages(5)
-            || self.trails.onward.inevitable.contains(&first))
-        .then_some(())?;
+        (time < began || self.trails.onward.inevitable.contains(&first)).then_some(())?;
         let Cause::Rule { replaces, .. } = self.ground(removal).ok()?.entry.event()?.cause else {
             return None;
         };
@@ -30,7 +28,7 @@ impl Graph<'_> {
         let keys = self.cluster.latest_program().pattern_of_key(event.tuple.key())?;
         let since = raced.max(self.question.scope.cutoff());
         let query = TrailQuery::Courses(Box::new((keys, Period { since, until: since })));
-        let held = self.since_checker(5, |it| it.trail_query(removal.0, query, Some(at)))??;
+        let held = self.trail_query(removal.0, query, Some(at))?;
         Some(matches!(held, TrailFinding::Courses(it) if it.values().all(|it| it.first.is_none())))
     }
 
@@ -46,7 +44,7 @@ impl Graph<'_> {
             && vertex.runner_up.is_none()
             && !self.trails.behind.contains_key(&at)
             && program.table(event.tuple.table())?.selects();
-        is_only_fallback.then_some(()).filter(|()| !self.cluster.may_lack_pages(5))?;
+        is_only_fallback.then_some(())?;
         let removed = self.ground(removal).ok()?.entry.event()?;
         Some(!program.may_hinder(&program.pattern_of_key(removed.tuple.key())?, &event.tuple))
     }
@@ -62,12 +60,9 @@ impl Graph<'_> {
             && step.record.time <= root.time.plus_ms(RACE_MS)
             && self.cluster.program(step.roster_version)?.needs_trials(sent.table());
         let query = may_skip.then_some(TrailQuery::Carried(step.record.position))?;
-        let carried = self.since_checker(5, |it| it.trail_query(node, query, Some(at)))??;
+        let carried = self.trail_query(node, query, Some(at))?;
         let TrailFinding::Records(carried) = carried else { return None };
         let earlier = carried.iter().rev().duplicates_by(|it| it.entry.key().map(|it| it.0));
-        Some(
-            earlier.into_iter().any(|it| it.position < root.position)
-                && !self.cluster.may_lack_pages(5),
-        )
+        Some(earlier.into_iter().any(|it| it.position < root.position))
     }
 }

@@ -20,9 +20,7 @@ impl<'w> Graph<'w> {
 
     /// Names the node if a query finds an offence in its log.
     pub fn seek_offence(&mut self, node: NodeId, query: LogQuery, under: Option<usize>) {
-        if let Some(Some(Finding::Offence(Some(claim)))) =
-            self.since_checker(5, |graph| graph.query(node, query, under))
-        {
+        if let Some(Finding::Offence(Some(claim))) = self.query(node, query, under) {
             self.convict(node, claim, under);
         }
     }

@@ -18,7 +18,7 @@ impl Graph<'_> {
 
     pub(super) fn find_noted_leads(&mut self, runs: &mut [Lawful]) {
         let unserved = self.unserved_nodes();
-        if !unserved.is_empty() && self.wanted.is_empty() && !self.cluster.is_proof_before(5) {
+        if !unserved.is_empty() && self.wanted.is_empty() {
             self.trails.noted = runs.iter_mut().flat_map(|it| it.noted_causes(&unserved)).collect();
         }
     }

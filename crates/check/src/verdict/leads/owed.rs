@@ -96,9 +96,7 @@ struct Lawful<'g, 'w> {
 impl<'w> Graph<'w> {
     /// Adds a search for each tuple that a liar should have let go, in a `why-not --gone`.
     pub(super) fn add_kept(&mut self, searches: &mut Searches) {
-        if !matches!(self.question.subject, Subject::WhyStill { .. })
-            || self.cluster.may_lack_pages(6)
-        {
+        if !matches!(self.question.subject, Subject::WhyStill { .. }) {
             return;
         }
         for at in 0..self.vertices.len() {

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use inquest_log::Unread;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Model, Pattern, Program, Tuple, Type, Value};
 use itertools::Itertools;
@@ -15,7 +14,7 @@ use itertools::Itertools;
 use super::difference;
 use crate::LogQuery;
 use crate::cap::Cap;
-use crate::notes::{FleetNotes, NotesQuery, Unknown, mirror_image};
+use crate::notes::{FleetNotes, NotesQuery, mirror_image};
 use crate::verdict::MAX_TRIED;
 use crate::verdict::graph::Graph;
 
@@ -176,7 +175,6 @@ impl Graph<'_> {
                 && self.seal.row(node).is_some()
                 && self.notes_in_log(node, query).is_some_and(|found| match found {
                     Ok(found) => difference(node, found, notes, since).is_some(),
-                    Err(Unknown::Unread(Unread::Missing(_))) => !self.is_left_out_of_proof(node),
                     Err(_) => true,
                 })
         });

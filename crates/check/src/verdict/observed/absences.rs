@@ -177,8 +177,7 @@ impl<'w> Inquiry<'_, 'w> {
             standing.iter().find(|it| it.end.is_none() && keys.is_exact()).map(|it| it.start);
         let removals = self.removals(at, node, pattern);
         self.check_absence(at);
-        let ended = |this: &mut Self| this.end_of_attempt(at, node, pattern, !removals.is_empty());
-        if let Some(ended) = self.unless_before(6, ended).flatten() {
+        if let Some(ended) = self.end_of_attempt(at, node, pattern, !removals.is_empty()) {
             return vec![ended];
         }
 
@@ -236,14 +235,16 @@ impl<'w> Inquiry<'_, 'w> {
         if has_grounds {
             return obstacles;
         }
-        let missed = |this: &mut Self| this.missed_deadline(at, node, pattern, &failed);
-        match removals.is_empty().then(|| self.unless_before(6, missed)?).flatten() {
+        match removals
+            .is_empty()
+            .then(|| self.missed_deadline(at, node, pattern, &failed))
+            .flatten()
+        {
             Some(missed) => obstacles.extend(missed),
             None => obstacles.extend(self.turned_down(at, failed, &removals)),
         }
         if obstacles.is_empty() {
-            let bars =
-                self.unless_before(5, |this| this.bars_to_origins(at, node, pattern)).flatten();
+            let bars = self.bars_to_origins(at, node, pattern);
             obstacles = self.in_the_way(at, &bars.unwrap_or_default(), Outcome::Filtered);
         }
         if (begins_here || !is_lacking) && obstacles.is_empty() {
@@ -307,10 +308,8 @@ impl<'w> Inquiry<'_, 'w> {
         node: NodeId,
         head: &Pattern,
     ) -> bool {
-        let branches = self
-            .unless_before(5, |this| this.hindrances(rule, node, head, this.scope.to, Some(at)));
-        let mut branches = branches.into_iter().flatten();
-        branches.any(|it| matches!(it, Branch::Holds { negated, .. } if !negated.is_empty()))
+        let branches = self.hindrances(rule, node, head, self.scope.to, Some(at));
+        branches.iter().any(|it| matches!(it, Branch::Holds { negated, .. } if !negated.is_empty()))
     }
 
     /// Adds the absences that keep an update away, and returns the obstacles to a removal.
@@ -344,12 +343,10 @@ impl<'w> Inquiry<'_, 'w> {
                     branches.iter().any(|it| matches!(it, Branch::Holds { .. }))
                 })
             };
-            let removal = self.unless_before(6, |this| {
-                this.aside(|this| {
-                    let earlier = this.history(at, last).into_iter().rev();
-                    earlier.take(MAX_CHANGES_SINCE_ORIGIN).find(|it| is_origin(this, it))
-                })?
-            })??;
+            let removal = self.aside(|this| {
+                let earlier = this.history(at, last).into_iter().rev();
+                earlier.take(MAX_CHANGES_SINCE_ORIGIN).find(|it| is_origin(this, it))
+            })?;
             self.ended_origin(at, rule, removal)
         })
     }
@@ -383,8 +380,7 @@ impl<'w> Inquiry<'_, 'w> {
     ) -> Vec<Obstacle> {
         let removal = removals.iter().copied().max_by_key(Sighting::order);
         let removal = removal.filter(|_| !failed.is_empty());
-        let earlier =
-            removal.and_then(|it| Some((it, self.unless_before(5, |this| this.history(at, it))?)));
+        let earlier = removal.map(|it| (it, self.history(at, it)));
         let came = earlier.and_then(|(removal, all)| {
             all.into_iter().rfind(|it| it.it.position < removal.it.position)
         });
@@ -392,10 +388,7 @@ impl<'w> Inquiry<'_, 'w> {
         let rows = failed.into_iter().max_set_by_key(is_new).into_iter().map(|it| it.start);
         // Of a clock and a deadline that it has passed, the cause is the deadline.
         let lapse = removal.and_then(|it| {
-            let account = self.unless_before(6, |this| {
-                this.aside(|this| this.account_for_change(it, it.it.seen(), &[it], at))
-            })??;
-            account.lapse
+            self.aside(|this| this.account_for_change(it, it.it.seen(), &[it], at)).lapse
         });
         let rows = rows
             .map(|row| lapse.filter(|it| it.tick.has_key_of(&row)).map_or(row, |it| it.renewal));
@@ -443,8 +436,7 @@ impl<'w> Inquiry<'_, 'w> {
             }
             met.push(step);
             if source.is_some() {
-                cause =
-                    self.unless_before(6, |this| this.cause_of_obstacle(at, step)).unwrap_or(cause);
+                cause = self.cause_of_obstacle(at, step);
             }
             at = self.vertex(step, Some(at));
         }
@@ -519,7 +511,7 @@ impl<'w> Inquiry<'_, 'w> {
         match last {
             _ if last.it.present && pattern.matches(&last.it.tuple) => None,
             _ if ends_one(&last) => Some(last),
-            _ => self.unless_before(5, |it| it.history(under, last))?.into_iter().rfind(ends_one),
+            _ => self.history(under, last).into_iter().rfind(ends_one),
         }
     }
 

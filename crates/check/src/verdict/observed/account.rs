@@ -238,13 +238,9 @@ impl<'w> Inquiry<'_, 'w> {
             // What passes for an origin may rest on, or follow, something that was not seen.
             let matters = rests_on_absence || account.basis == Basis::Origin;
             if matters && (*node != change.node || keys.table() != change.it.tuple.table()) {
-                let doubt = |this: &mut Self| match *only_changes && !rests_on_absence {
-                    true => this.doubt_if_lasting(*node, keys, at, under),
-                    false => this.doubt(*node, keys, (at, at), Some(under)),
-                };
-                match rests_on_absence {
-                    true => doubt(self),
-                    false => _ = self.unless_before(5, doubt),
+                match *only_changes && !rests_on_absence {
+                    true => self.doubt_if_lasting(*node, keys, at, under),
+                    false => self.doubt(*node, keys, (at, at), Some(under)),
                 }
             }
         }
@@ -312,14 +308,8 @@ impl<'w> Search<'_, '_, 'w> {
     fn without_grounds(&mut self, barred: Option<&[Sighting]>) -> Account<'w> {
         let (change, at, under) = (self.change, self.at, self.under);
         let may_be_stale = change.it.before.is_some() && barred.is_some();
-        let ending =
-            |this: &mut Inquiry<'_, 'w>| this.aside(|this| this.end_of_grounds(under, change, at));
-        match may_be_stale
-            .then(|| self.inquiry.unless_before(6, ending))
-            .flatten()
-            .flatten()
-            .flatten()
-        {
+        let ending = || self.inquiry.aside(|this| this.end_of_grounds(under, change, at));
+        match may_be_stale.then(ending).flatten() {
             Some((ending, rule))
                 if ending.order() < change.order()
                     && !ending.is_among(barred.unwrap_or_default()) =>
@@ -352,7 +342,7 @@ impl<'w> Search<'_, '_, 'w> {
             let edits = search.declared(&[]).into_iter().filter(|it| it.role == Role::Edit);
             edits.map(|it| it.change).filter(is_in_time).collect()
         };
-        self.inquiry.unless_before(6, |it| it.aside(edits)).flatten().unwrap_or_default()
+        self.inquiry.aside(edits)
     }
 
     fn rest_on(&self, account: &mut Account<'w>, way: Option<&Way<'w>>) {

@@ -41,19 +41,16 @@ impl<'w> Inquiry<'_, 'w> {
         at: Time,
         under: Option<usize>,
     ) {
-        self.unless_before(6, |this| {
-            for ground in grounds {
-                let Some(tuple) = this.program.pattern_of(ground.it.subject()) else { continue };
-                let is_fresh =
-                    !ground.it.stamp.is_found && at.ms_since(ground.it.seen()) <= AFTER_MS;
-                for way in this.doubts(ground.node, &tuple, (at, at), under) {
-                    if !is_fresh || way.start().is_some_and(|it| it.order() > ground.order()) {
-                        this.note_doubt(ground.node, &way, under);
-                    }
+        for ground in grounds {
+            let Some(tuple) = self.program.pattern_of(ground.it.subject()) else { continue };
+            let is_fresh = !ground.it.stamp.is_found && at.ms_since(ground.it.seen()) <= AFTER_MS;
+            for way in self.doubts(ground.node, &tuple, (at, at), under) {
+                if !is_fresh || way.start().is_some_and(|it| it.order() > ground.order()) {
+                    self.note_doubt(ground.node, &way, under);
                 }
             }
-            negated.iter().for_each(|not| this.doubt(node, not, (at, at), under));
-        });
+        }
+        negated.iter().for_each(|not| self.doubt(node, not, (at, at), under));
     }
 
     fn doubts(

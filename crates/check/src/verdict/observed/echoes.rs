@@ -28,7 +28,7 @@ impl<'w> Inquiry<'_, 'w> {
             }
             false
         };
-        self.unless_before(6, |this| this.aside(leads_back)) == Some(Some(true))
+        self.aside(leads_back)
     }
 
     fn first_way(&mut self, of: Sighting, tuple: &Pattern, at: Time) -> Option<Vec<Spell<'w>>> {

@@ -12,11 +12,9 @@ impl<'w> Inquiry<'_, 'w> {
     /// Lists as possible causes of `at` the edits that were made after the tuple that a `removal` took
     /// away had come.
     pub fn suspect_edits(&mut self, at: usize, removal: Sighting<'w>) {
-        let edits = self.unless_before(6, |this| {
-            let since = this.previous(removal)??.it.seen();
-            this.aside(|this| this.edits_since(at, removal, since))
-        });
-        edits.flatten().into_iter().flatten().rev().for_each(|edit| self.suspect(at, edit));
+        let Some(since) = self.previous(removal).map(|it| it.it.seen()) else { return };
+        let edits = self.aside(|this| this.edits_since(at, removal, since));
+        edits.into_iter().rev().for_each(|edit| self.suspect(at, edit));
     }
 
     /// The same for each removal on the way to the `root`, if the tuple's grounds stand again.
@@ -39,7 +37,7 @@ impl<'w> Inquiry<'_, 'w> {
                 });
                 rows.find(|rows| rows.iter().any(|it| it.start.order() > step.order()))
             };
-            let rows = self.unless_before(6, |this| this.aside(is_withheld)).flatten().flatten();
+            let rows = self.aside(is_withheld);
             if rows.is_some() || self.was_refusal(at) {
                 self.rely_on(
                     rows.iter().flatten().map(|it| it.start),
@@ -73,7 +71,7 @@ impl<'w> Inquiry<'_, 'w> {
                 .flat_map(|it| this.at_instant(it, removal.node, &key, at, None));
             branches.find(|it| matches!(it, Branch::Holds { rows, .. } if rows.iter().any(|it| it.start.is(&ground))))
         };
-        self.unless_before(6, |this| this.aside(look)).flatten().flatten().is_some()
+        self.aside(look).is_some()
     }
 
     fn edits_since(&mut self, at: usize, removal: Sighting<'w>, since: Time) -> Vec<Sighting<'w>> {

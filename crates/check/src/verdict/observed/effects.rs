@@ -63,7 +63,7 @@ impl<'w> Inquiry<'_, 'w> {
                 let gaps = gaps.iter().map(|gap| Gap { under: Some(at), ..gap.clone() });
                 match is_near || follows || account.is_guess || account.basis == Basis::Unknown {
                     true => self.graph.gaps.extend(gaps),
-                    false => _ = self.aside(|this| this.graph.gaps.extend(gaps)),
+                    false => self.aside(|this| this.graph.gaps.extend(gaps)),
                 }
                 if follows {
                     let basis = if is_possible { Basis::Possible } else { account.basis };
@@ -128,7 +128,7 @@ impl<'w> Inquiry<'_, 'w> {
                     if (is_cut || is_open || missed.is_some()) && may_wait && !holds(self, false) {
                         let reason = GapReason::Limit(TOO_MANY);
                         gaps.extend(is_cut.then_some(Gap { node, under: Some(at), reason }));
-                        self.unless_before(5, |this| this.graph.gaps.extend(gaps));
+                        self.graph.gaps.extend(gaps);
                         missed.into_iter().for_each(|&it| self.note_found(it, at));
                     } else {
                         self.aside(|this| this.graph.gaps.extend(gaps));
@@ -155,7 +155,7 @@ impl<'w> Inquiry<'_, 'w> {
                 false => program.explained_by(rule, node, tuple, seen),
             })
         });
-        branches.is_none_or(|all| all.iter().any(|it| matches!(it, Branch::Holds { .. })))
+        branches.iter().any(|it| matches!(it, Branch::Holds { .. }))
     }
 
     /// The changes that a rule or a citation may link to `cause` at once.
@@ -204,9 +204,9 @@ impl<'w> Inquiry<'_, 'w> {
             };
             // The cause may have been reported late.
             let before = (since.minus_ms(AFTER_MS), since);
-            let early = self.unless_before(6, |this| this.changes(node, keys, before, since, None));
+            let early = self.changes(node, keys, before, since, None);
             let later = self.changes(node, keys, (since, to), since, None);
-            changes.extend(early.into_iter().flatten().chain(later).filter(cites));
+            changes.extend(early.into_iter().chain(later).filter(cites));
         }
         if std::mem::take(&mut self.found.more_changes) {
             self.graph.gap(cause.node, Some(at), GapReason::Limit(TOO_MANY));

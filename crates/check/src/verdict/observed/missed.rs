@@ -81,7 +81,7 @@ impl<'w> Inquiry<'_, 'w> {
             it.it.before.as_ref().is_some_and(|old| rise(program, old, &it.it.tuple).is_some())
         };
         let last = self.whole(row);
-        rises(&last) && self.previous(last).flatten().as_ref().is_some_and(rises)
+        rises(&last) && self.previous(last).as_ref().is_some_and(rises)
     }
 
     /// The tick since which no value of a clock would have passed a rule's conditions.

@@ -83,18 +83,12 @@ impl<'w> Inquiry<'_, 'w> {
         let mut change = change;
         loop {
             let (seen, value) = (change.it.seen(), change.it.present.then_some(&change.it.tuple));
-            let near = self.unless_before(6, |this| {
-                this.aside(|this| {
-                    this.changes(change.node, &key, (seen.minus_ms(PROMPT_MS), seen), seen, None)
-                })
+            let near = self.aside(|this| {
+                this.changes(change.node, &key, (seen.minus_ms(PROMPT_MS), seen), seen, None)
             });
-            let undone = near
-                .flatten()
-                .into_iter()
-                .flatten()
-                .rfind(|it| it.it.position < change.it.position);
+            let undone = near.into_iter().rfind(|it| it.it.position < change.it.position);
             match undone.filter(|it| it.it.before.as_ref() == value) {
-                Some(undone) => change = self.previous(undone).unwrap_or(Some(undone))?,
+                Some(undone) => change = self.previous(undone)?,
                 None => return Some(change),
             }
         }
@@ -103,7 +97,7 @@ impl<'w> Inquiry<'_, 'w> {
     /// None if that is the window's start. Between equal ends, it is the root's own change that counts.
     fn start_of_difference(&mut self, root: usize) -> Option<Time> {
         self.only_comes_back(root, self.scope.from)?.then_some(())?;
-        let previous = self.previous(self.observation(root)?)??;
+        let previous = self.previous(self.observation(root)?)?;
         Some(previous.it.seen().plus_ms(1))
     }
 
@@ -122,7 +116,7 @@ impl<'w> Inquiry<'_, 'w> {
             }
         }
         for not in &support.negated {
-            let blocks = self.stood_before(node, &not.keys_only(), since).unwrap_or_default();
+            let blocks = self.stood_before(node, &not.keys_only(), since);
             for block in blocks.into_iter().filter(|it| not.matches(&it.start.it.tuple)) {
                 needs.extend(self.end_of(block.start, to));
             }
@@ -144,11 +138,11 @@ impl<'w> Inquiry<'_, 'w> {
             return ground;
         };
         let span = (since, ground.it.seen());
-        let earlier = self.unless_before(6, |this| {
-            this.aside(|this| this.changes(ground.node, &key, span, span.1, None))
-        });
-        let mut earlier = earlier.flatten().into_iter().flatten();
-        earlier.rfind(|it| it.it.position < ground.it.position && is_first(it)).unwrap_or(ground)
+        let earlier = self.aside(|this| this.changes(ground.node, &key, span, span.1, None));
+        earlier
+            .into_iter()
+            .rfind(|it| it.it.position < ground.it.position && is_first(it))
+            .unwrap_or(ground)
     }
 
     /// The changes without each of which the rules would still give the key a value, and those that
@@ -165,12 +159,9 @@ impl<'w> Inquiry<'_, 'w> {
         let old = self.value_before(removal, since)??;
         let name = self.found.bases.get(&at).and_then(|it| it.1);
         let rule = self.grounding(&key).find(|rule| name == Some(&*rule.name) && !rule.is_origin());
-        let mut needs = self.aside(|this| this.lifts(at, old, (since, it.seen())))?;
-        let lost = rule.and_then(|rule| {
-            self.unless_before(6, |this| {
-                this.aside(|this| this.losses(at, (rule, &key), removal, since))
-            })?
-        });
+        let mut needs = self.aside(|this| this.lifts(at, old, (since, it.seen())));
+        let lost =
+            rule.map(|rule| self.aside(|this| this.losses(at, (rule, &key), removal, since)));
         for (loss, is_backup) in lost.unwrap_or_default() {
             // The rules know no preferences, so they cannot say that the key would have taken it.
             match is_backup {
@@ -288,7 +279,7 @@ impl<'w> Inquiry<'_, 'w> {
     /// The last change of a tuple's key by some time, unless that is the tuple itself.
     fn end_of(&mut self, tuple: Sighting<'w>, by: Time) -> Option<Sighting<'w>> {
         let key = self.program.pattern_of_key(tuple.it.tuple.key())?;
-        self.aside(|this| this.last(tuple.node, &key, by, None))?.pop().filter(|it| !it.is(&tuple))
+        self.aside(|this| this.last(tuple.node, &key, by, None)).pop().filter(|it| !it.is(&tuple))
     }
 
     /// Whether a change came after the root and was itself replaced in the window. Edits add up, so none is.
@@ -311,10 +302,10 @@ impl<'w> Inquiry<'_, 'w> {
 
     fn value_before(&mut self, of: Sighting, time: Time) -> Option<Option<Sighting<'w>>> {
         let key = self.program.pattern_of_key(of.it.tuple.key())?;
-        Some(self.stood_before(of.node, &key, time)?.pop().map(|it| it.start))
+        Some(self.stood_before(of.node, &key, time).pop().map(|it| it.start))
     }
 
-    fn stood_before(&mut self, node: NodeId, keys: &Pattern, time: Time) -> Option<Vec<Spell<'w>>> {
+    fn stood_before(&mut self, node: NodeId, keys: &Pattern, time: Time) -> Vec<Spell<'w>> {
         self.aside(|this| this.standing(node, keys, time.minus_ms(1)))
     }
 }

@@ -47,7 +47,7 @@ impl<'w> Inquiry<'_, 'w> {
     ) -> Vec<Update<'w>> {
         let rows = failed.iter().chain(&*blockers).map(|it| it.start).unique_by(Sighting::order);
         let pending = self.aside(|this| rows.flat_map(|it| this.pending(at, it)).collect_vec());
-        let awaited = self.helpful(at, (rule, head), &pending.unwrap_or_default());
+        let awaited = self.helpful(at, (rule, head), &pending);
         let is_stale = |row: &Spell| awaited.iter().any(|it| it.stale.is(&row.start));
         blockers.retain(|it| !is_stale(it));
         if failed.iter().any(is_stale) {

@@ -100,20 +100,14 @@ impl<'w> Inquiry<'_, 'w> {
         self.quietly(|this| this.without_doubts(look)).0
     }
 
-    /// For a look that this checker was the `first` to take. None if an older proof lacks a page for it.
-    pub fn unless_before<T>(&mut self, first: u32, look: impl FnOnce(&mut Self) -> T) -> Option<T> {
-        let (found, gaps) = self.quietly(look);
-        self.graph.since_checker(first, |graph| graph.gaps.extend(gaps)).map(|()| found)
-    }
-
-    /// For a look at other times than those in question: what a feed missed then is no gap. None if
-    /// an older proof lacks a page for it.
-    pub fn aside<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> Option<T> {
+    /// For a look at other times than those in question: what a feed missed then is no gap.
+    pub fn aside<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> T {
         let kept = (self.found.unsearched, self.found.more_changes);
         let (found, mut gaps) = self.quietly(|this| this.without_doubts(look));
         (self.found.unsearched, self.found.more_changes) = kept;
         gaps.retain(|it| it.retry() || it.is_undone_lookup());
-        self.graph.since_checker(5, |graph| graph.gaps.extend(gaps)).map(|()| found)
+        self.graph.gaps.extend(gaps);
+        found
     }
 
     /// Each key's last change. The time since then that the feed did not see is a gap.
@@ -175,8 +169,8 @@ impl<'w> Inquiry<'_, 'w> {
         seen.observations.iter().map(|it| Sighting { node, it }).collect()
     }
 
-    /// The change of the same key before this one, however long ago. None if an older proof does not tell.
-    pub fn previous(&mut self, Sighting { node, it }: Sighting) -> Option<Option<Sighting<'w>>> {
+    /// The change of the same key before this one, however long ago.
+    pub fn previous(&mut self, Sighting { node, it }: Sighting) -> Option<Sighting<'w>> {
         let key = self.program.pattern_of_key(it.tuple.key())?;
         self.aside(|this| this.last_before(node, &key, (it.seen(), it.position), None).pop())
     }
@@ -188,7 +182,7 @@ impl<'w> Inquiry<'_, 'w> {
         by: Time,
     ) -> Option<Sighting<'w>> {
         let (key, span) = (self.program.pattern_of_key(it.tuple.key())?, (it.seen().min(by), by));
-        let later = self.aside(|this| this.changes(node, &key, span, by, None))?;
+        let later = self.aside(|this| this.changes(node, &key, span, by, None));
         later.into_iter().find(|later| later.it.position > it.position)
     }
 

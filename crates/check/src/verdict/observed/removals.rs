@@ -19,8 +19,8 @@ impl<'w> Inquiry<'_, 'w> {
     /// The root cause of a `removal` that an absence rests on. It is untested if the tuple would not have helped.
     pub fn cause_of_removal(&mut self, at: usize, removal: Sighting<'w>) -> Option<usize> {
         let vertex = self.vertex(removal, Some(at));
-        let fails = self.unless_before(6, |this| this.aside(|this| this.would_fail(at, removal)));
-        self.found.unproven.extend((fails == Some(Some(Some(true)))).then_some((at, vertex)));
+        let fails = self.aside(|this| this.would_fail(at, removal));
+        self.found.unproven.extend((fails == Some(true)).then_some((at, vertex)));
         self.follow_trail(vertex, removal)
     }
 

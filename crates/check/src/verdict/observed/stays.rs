@@ -159,16 +159,11 @@ impl<'w> Inquiry<'_, 'w> {
         }
         // A tuple that does not fit may stand beside the one that went.
         for Lookup { node, keys, .. } in lookups.iter().filter(|it| !it.keys.is_exact()) {
-            changes.extend(
-                self.unless_before(6, |this| this.last(*node, keys, by, Some(under)))
-                    .into_iter()
-                    .flatten(),
-            );
+            changes.extend(self.last(*node, keys, by, Some(under)));
         }
         self.last_end_among(under, held, &tuple, changes).or_else(|| {
             // A rule stops at the first ground that it lacks, and another may have gone before that one.
-            let changes =
-                self.unless_before(6, |this| this.changes_of_first_grounds(under, held, by))?;
+            let changes = self.changes_of_first_grounds(under, held, by);
             self.last_end_among(under, held, &tuple, changes)
         })
     }
@@ -182,7 +177,7 @@ impl<'w> Inquiry<'_, 'w> {
     ) -> Vec<Sighting<'w>> {
         let came = held.it.seen().max(self.scope.cutoff());
         let support = self.aside(|this| this.account_for_state(held, came, under).support);
-        let Some(Support { grounds, negated, .. }) = support.flatten() else { return Vec::new() };
+        let Some(Support { grounds, negated, .. }) = support else { return Vec::new() };
         let keys = grounds
             .iter()
             .filter_map(|it| Some((it.node, self.program.pattern_of_key(it.it.tuple.key())?)));
@@ -209,15 +204,11 @@ impl<'w> Inquiry<'_, 'w> {
             let seen = change.it.seen();
             if !is_later(&change) {
                 let former = former.as_ref()?;
-                self.previous(held)??.order().lt(&change.order()).then_some(())?;
-                self.unless_before(6, |this| {
-                    this.rule_that_gives(under, held, former, seen.minus_ms(1))
-                })??;
+                self.previous(held)?.order().lt(&change.order()).then_some(())?;
+                self.rule_that_gives(under, held, former, seen.minus_ms(1))?;
             }
             let rule = self.rule_that_gives(under, held, tuple, seen.minus_ms(1))?;
-            let after =
-                self.unless_before(6, |this| this.rule_that_gives(under, held, tuple, seen));
-            after.flatten().is_none().then_some((change, rule))
+            self.rule_that_gives(under, held, tuple, seen).is_none().then_some((change, rule))
         })
     }
 

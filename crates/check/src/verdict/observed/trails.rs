@@ -55,19 +55,16 @@ impl<'w> Inquiry<'_, 'w> {
         let mut steps = self.walk(change, under);
         for place in 0..steps.len() {
             for rival in std::mem::take(&mut steps[place].account.rivals) {
-                let (differs, gaps) = self.quietly(|this| {
-                    this.unless_before(6, |this| {
-                        this.has_other_cause(rival, &steps[place..], under)
-                    })
-                });
+                let (differs, gaps) =
+                    self.quietly(|this| this.has_other_cause(rival, &steps[place..], under));
                 let Step { account, gaps: own, at, .. } = &mut steps[place];
                 own.extend(gaps);
-                if differs == Some(true) {
+                if differs {
                     own.extend(
                         self.quietly(|this| this.rely_on([rival], (rival.node, &[]), *at, None)).1,
                     );
                 }
-                if differs == Some(true) && !rival.is_among(&account.fellows) {
+                if differs && !rival.is_among(&account.fellows) {
                     account.is_guess = true;
                     account.fellows.push(rival);
                 }
@@ -170,14 +167,13 @@ impl<'w> Inquiry<'_, 'w> {
                 // What rests on it may have outlived it.
                 let mut stood = stood;
                 if account.basis == Basis::Unexplained
-                    && let Some(Some(end)) =
-                        self.unless_before(6, |this| this.next_change(condition, stood))
+                    && let Some(end) = self.next_change(condition, stood)
                 {
                     stood = end.it.seen().minus_ms(1).max(condition.it.seen());
                     account = self.account_for_state(condition, stood, at);
                 }
                 let is_cause = account.basis == Basis::Unexplained
-                    && self.aside(|this| this.is_cut_off(at, condition, stood)) != Some(true);
+                    && !self.aside(|this| this.is_cut_off(at, condition, stood));
                 self.found.causes.extend(is_cause.then_some(at));
                 self.link(at, account, stood);
             }

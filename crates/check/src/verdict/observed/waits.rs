@@ -41,9 +41,6 @@ impl<'w> Inquiry<'_, 'w> {
             }
             next = Some(to);
         }
-        if self.graph.cluster.may_lack_pages(6) {
-            return;
-        }
         // Nothing says since when a change was due if nothing that was seen set it off.
         let basis = trail.last().and_then(|end| self.found.bases.get(end));
         self.found.more_waits |= matches!(basis, Some((Basis::Unprompted | Basis::Unexplained, _)));
@@ -64,7 +61,7 @@ impl<'w> Inquiry<'_, 'w> {
         });
         let since =
             ready.map(|it| it.it.seen()).filter(|&it| began.ms_since(it) >= RACE_MS).max()?;
-        self.previous(root)?.is_none_or(|it| it.it.seen() < since).then_some(())?;
+        self.previous(root).is_none_or(|it| it.it.seen() < since).then_some(())?;
         self.graph.note_last_input(since);
         self.found.more_waits = true;
         Some(())
@@ -116,7 +113,7 @@ impl<'w> Inquiry<'_, 'w> {
     /// The previous change of a key, if this one cites it.
     fn goes_on_from(&mut self, change: Sighting<'w>) -> Option<Sighting<'w>> {
         change.it.stamp.cites.iter().find(|it| is_own_key(change, it))?;
-        self.unless_before(6, |this| this.previous(change))??
+        self.previous(change)
     }
 
     /// The change to explain, if that is not the window's `last`. A question that names a value is about when
@@ -136,7 +133,7 @@ impl<'w> Inquiry<'_, 'w> {
                 return Some(change);
             }
             let previous =
-                self.previous(change)?.filter(|it| it.it.seen() >= from && before.is_some());
+                self.previous(change).filter(|it| it.it.seen() >= from && before.is_some());
             let is_prompt = previous.is_some_and(|it| stamp.seen.ms_since(it.it.seen()) < RACE_MS);
             let is_idle =
                 stamp.cites.iter().all(|it| is_prompt && !present && is_own_key(change, it));

@@ -68,19 +68,15 @@ impl Graph<'_> {
             starts.retain(|&Unshown { place, .. }| {
                 !self.has(&Id::Record(place.0, place.1)) && started.insert(place)
             });
-            // An older answer made no such trace, and its `CHECKS` line says so.
             let mut limits = Limits::new();
             if starts.is_empty() || CHOICES.is_exceeded_by(passed, self.cluster, &mut limits) {
-                limits.retain(|_| !self.cluster.may_lack_pages(5));
                 return self.trails.limits.append(&mut limits);
             }
         }
     }
 
     fn trace_from(&mut self, start: &Unshown, trace: &mut Trace) {
-        let mut flaws = Vec::new();
-        self.since_checker(5, |graph| flaws = graph.flaws_under(start, trace));
-        for flaw in flaws {
+        for flaw in self.flaws_under(start, trace) {
             if !self.has_lied(flaw.0) {
                 self.examine_flaw(flaw, start.under);
             }

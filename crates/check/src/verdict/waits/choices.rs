@@ -36,8 +36,7 @@ impl<'w> Graph<'w> {
             let limit = "only the last attempts are listed, and the time of any before them counts as the chooser's";
             self.trails.limits.insert(limit.to_owned());
         }
-        let input = self.since_checker(6, |it| it.last_input_of_retry(&leg.trail, first.made.time));
-        let input = input.flatten();
+        let input = self.last_input_of_retry(&leg.trail, first.made.time);
         let began = input.and_then(|it| self.step_at(it)).map_or(Time(0), |it| it.record.time);
         let mut add = |wait: Wait<'w>| leg.add(Wait { from: wait.from.max(began), ..wait });
         for Attempt { made, ended, lapse } in attempts {

@@ -47,15 +47,10 @@ impl<'w> Graph<'w> {
             let is_own = index >= known;
             let was_blocked = is_lifted || is_own && self.was_unblocked(vertex);
             is_lifted = self.lifts_a_block(vertex, was_blocked) == Some(true);
-            if let Some(held) = is_own
-                .then(|| self.since_checker(5, |it| it.refused(wait, &above[..index]))?)
-                .flatten()
-            {
+            if let Some(held) = is_own.then(|| self.refused(wait, &above[..index])).flatten() {
                 return Some((index, held));
             }
-            if let Some(held) =
-                self.since_checker(6, |it| it.behind_laggard(wait, &above[..index])).flatten()
-            {
+            if let Some(held) = self.behind_laggard(wait, &above[..index]) {
                 return Some((index, held));
             }
             let held = match self.is_choice(vertex) {
@@ -74,7 +69,7 @@ impl<'w> Graph<'w> {
             return None;
         };
         if held.had_effect {
-            self.since_checker(5, |it| it.count_earlier_holds(&above[..=index], &mut held));
+            self.count_earlier_holds(&above[..=index], &mut held);
         }
         let mut since = held.waits.last()?.from;
         if let Some((later, hold)) = self.last_ready(&above[..=index], since, to) {
@@ -123,8 +118,7 @@ impl<'w> Graph<'w> {
     /// time, the answer must not say that nothing did.
     fn admit_last_input(&mut self, trail: &[usize], to: Time) -> Option<()> {
         let is_prompt = self.step_at(self.root?)?.record.time.ms_since(to) < RACE_MS;
-        (is_prompt && self.question.scope.is_instant() && !self.cluster.may_lack_pages(6))
-            .then_some(())?;
+        (is_prompt && self.question.scope.is_instant()).then_some(())?;
         let holds = trail.iter().filter_map(|&at| {
             self.step_at(at).filter(|it| !it.is_in_loop(self.cluster) && !self.is_choice(at))?;
             self.hold(at, to, true, TrailQuery::Hold)

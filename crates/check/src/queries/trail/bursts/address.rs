@@ -24,15 +24,14 @@ impl Bursts {
         pattern: &Pattern,
     ) -> Read<()> {
         let Some(main) = self.main().filter(|_| is_in_key(pattern)) else { return Ok(()) };
-        let spans_window = main.spans_window()
-            || view.cluster.since_checker(5, has_another_value(view, scope, pattern))?;
+        let spans_window = main.spans_window() || has_another_value(view, scope, pattern)?;
         let beside = main.of_other_prefixes(view, scope, pattern, spans_window)?;
         let mut unseen = Vec::new();
         if spans_window || main.before != main.after {
             let address = pattern.keys_only();
             let is_after = |keys: &Pattern| main.after.iter().any(|it| keys.matches_key(it.key()));
             let at_end = || longest_match(view, &address, view.position_after(scope.to)?);
-            let in_force = view.cluster.since_checker(5, spans_window.then(at_end).transpose())?;
+            let in_force = spans_window.then(at_end).transpose()?;
             let in_force =
                 in_force.unwrap_or_else(|| address.covering().into_iter().find(is_after));
             let explained =
@@ -78,11 +77,6 @@ impl Burst {
         pattern: &Pattern,
         spans_window: bool,
     ) -> Read<Vec<Self>> {
-        // Earlier checkers looked only if the main burst's prefix had gone.
-        let has_fallen_back = self.is_gone && self.before != self.after;
-        if !has_fallen_back && view.cluster.may_lack_pages(5) {
-            return Ok(Vec::new());
-        }
         let (from, to) = match spans_window {
             true => (scope.from, scope.to),
             false => (self.from.minus_ms(QUIET_MS), self.to),

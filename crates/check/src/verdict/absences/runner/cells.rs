@@ -181,8 +181,6 @@ impl<'g, 'w> Runner<'g, 'w> {
         let needs_trials = self.program().needs_trials(self.cells[0].keys.table());
         let (ended, shown) = (self.graph.ended()?, self.graph.owners());
         let reads_all = needs_trials || self.graph.why_not.needs_trials;
-        // Earlier checkers read none otherwise.
-        (reads_all || !self.graph.cluster.may_lack_pages(5)).then_some(())?;
         let mut changes = self.last_changes();
         changes.retain(|(node, it)| {
             it.time >= ended.minus_ms(MAX_REWIND_MS)

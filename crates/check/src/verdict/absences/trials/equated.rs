@@ -25,7 +25,6 @@ pub(super) struct Budget {
 impl Trials<'_, '_> {
     /// Adds to what is wanted of each standing input such a value, if it is a cure alone.
     pub(super) fn want_equated_values(&mut self) -> Option<()> {
-        (!self.runner.graph.cluster.may_lack_pages(5)).then_some(())?;
         let (program, mut budget) = (self.runner.program(), self.value_budget());
         let (rows, mut by_column) = (self.runner.tuples(), HashMap::default());
         for at in self.order() {

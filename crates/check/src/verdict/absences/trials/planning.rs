@@ -84,14 +84,12 @@ impl<'w> Graph<'w> {
         causes: &[Leaf],
         ways: &[Way],
     ) -> Option<Vec<Leaf>> {
-        let is_tried = self.ended().is_none() && !self.cluster.may_lack_pages(5);
-        (is_tried && self.wanted.is_empty()).then_some(())?;
+        (self.ended().is_none() && self.wanted.is_empty()).then_some(())?;
         let refused: HashSet<_> = self.why_not.refusals.iter().map(|it| it.0).collect();
         let (search, none) = (Search::new(ways), HashSet::default());
         // The search itself names such an input if the rule reads it, and not a table that is derived from it.
         let is_blocked = causes.iter().any(|it| it.0 == Reason::Blocked) && !self.is_recursive();
-        let is_indirect =
-            |at| is_blocked && self.given_keys(at).is_none() && !self.cluster.may_lack_pages(6);
+        let is_indirect = |at| is_blocked && self.given_keys(at).is_none();
         let lacks = self.why_not.sole_lacks.iter();
         let lacks = lacks.filter(|it| refused.contains(&it.0) || is_indirect(it.1)).collect_vec();
         let lacks = lacks.into_iter().map(|it| it.1).unique();
@@ -105,9 +103,7 @@ impl<'w> Graph<'w> {
         let inputs = inputs.filter_map(|it| Some((it.2, self.given_keys(it.2)?))).collect_vec();
         inputs.first()?;
         let is_choice = |at| self.pattern_of(at).is_some_and(|it| self.is_choice_table(it));
-        let awaits_choice = is_blocked
-            && !self.cluster.may_lack_pages(6)
-            && self.why_not.needed.iter().any(|&at| is_choice(at));
+        let awaits_choice = is_blocked && self.why_not.needed.iter().any(|&at| is_choice(at));
         let (unsearched, mut found) = (self.unsearched, Vec::new());
         let mut planner = self.planner(root, inputs.iter().map(|it| it.1.0).collect())?;
         for (at, keys) in &inputs {
@@ -250,7 +246,6 @@ impl<'w> Graph<'w> {
                 && causes.iter().all(seems_enough)
                 && planner.likely.iter().all(|edits| !edits.is_empty());
             if planner.cures.iter().all(|it| !unnamed(it).is_empty())
-                && !planner.runner.graph.cluster.may_lack_pages(5)
                 && planner.seek_equated(&named) == Err(Stop::Unread)
             {
                 return None;

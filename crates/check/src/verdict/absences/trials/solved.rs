@@ -41,8 +41,7 @@ impl Trials<'_, '_> {
     /// Tries the standing inputs that have been no cure with any other value.
     pub(super) fn try_solved_values(&mut self) -> Option<()> {
         let (program, graph) = (self.runner.program(), &*self.runner.graph);
-        (program.needs_trials(self.asked.table()) && !graph.cluster.may_lack_pages(6))
-            .then_some(())?;
+        program.needs_trials(self.asked.table()).then_some(())?;
         let refused = graph.why_not.refusals.iter().map(|it| it.0).unique().take(MAX_WATCHED);
         let refused = refused
             .filter_map(|at| Some((graph.vertices[at].id.node(), graph.pattern_of(at)?.clone())));

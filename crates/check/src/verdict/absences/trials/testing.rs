@@ -61,7 +61,7 @@ impl<'w> Graph<'w> {
     pub(in crate::verdict) fn test_cures(&mut self) -> Option<()> {
         let root = self.root.filter(|&it| matches!(self.vertices[it].body, Body::Absence))?;
         let is_last_try = self.wanted.is_empty() && self.put_aside.is_empty();
-        (is_last_try && !self.cluster.may_lack_pages(6)).then_some(())?;
+        is_last_try.then_some(())?;
         let causes = self.causes_to_test();
         causes.first()?;
         let (gaps, faults) = (self.gaps.len(), self.faults.len());

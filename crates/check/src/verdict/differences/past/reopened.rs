@@ -40,8 +40,8 @@ impl<'w> Past<'w> {
         (receiver, sender): Ends,
     ) -> Option<(Place, Time)> {
         let &place = self.reopened_at(graph, receiver).iter().find(|it| it.0 == sender)?;
-        let step = |it: &mut Graph<'w>| it.query(sender, LogQuery::step(place.1), Some(self.under));
-        let Finding::Step(step) = graph.since_checker(5, step)?? else { return None };
+        let step = graph.query(sender, LogQuery::step(place.1), Some(self.under));
+        let Finding::Step(step) = step? else { return None };
         (step.record.entry == Entry::Open { peer: receiver }
             && step.record.time > self.period.since)
             .then_some((place, step.record.time))
@@ -49,8 +49,8 @@ impl<'w> Past<'w> {
 
     fn reopened_at(&self, graph: &mut Graph<'w>, receiver: NodeId) -> &'w [(NodeId, Position)] {
         let query = TrailQuery::Reopened(self.period);
-        match graph.since_checker(5, |it| it.trail_query(receiver, query, Some(self.under))) {
-            Some(Some(TrailFinding::Reopened(sessions))) => sessions,
+        match graph.trail_query(receiver, query, Some(self.under)) {
+            Some(TrailFinding::Reopened(sessions)) => sessions,
             _ => &[],
         }
     }

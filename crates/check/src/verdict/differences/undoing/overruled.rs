@@ -48,7 +48,6 @@ impl<'w> Undoing<'w> {
         if self.change.before == self.change.after
             || !self.change.is_in_loop
             || graph.ends_in_a_hunt()
-            || graph.cluster.may_lack_pages(6)
         {
             return Believed::default();
         }
@@ -119,6 +118,6 @@ impl<'w> Undoing<'w> {
         send: &Pattern,
     ) {
         let until = past.period.until;
-        graph.since_checker(6, |it| it.verify_span(sender, send, until, until, Some(self.under)));
+        graph.verify_span(sender, send, until, until, Some(self.under));
     }
 }

@@ -33,9 +33,8 @@ impl<'w> Inquiry<'_, 'w> {
         let nearest_ms = others.map(|it| at.ms_since(it.it.seen())).min();
         let mut doubtful = Vec::new();
         for cited in &mut all {
-            let late =
-                self.unless_before(6, |it| it.reported_late(change, cited, nearest_ms, under));
-            let Some(late) = late.flatten().filter(|it| !it.is_among(barred)) else { continue };
+            let late = self.reported_late(change, cited, nearest_ms, under);
+            let Some(late) = late.filter(|it| !it.is_among(barred)) else { continue };
             if cited.last.replace(late).is_some_and(|it| !self.was_cited_before(change, it)) {
                 doubtful.push(late);
             }
@@ -92,7 +91,7 @@ impl<'w> Inquiry<'_, 'w> {
 
     /// Whether the key's previous change, long ago, had the same citation and could mean only `cited`.
     fn was_cited_before(&mut self, change: Sighting<'w>, cited: Sighting) -> bool {
-        self.previous(change).flatten().is_some_and(|Sighting { it: previous, .. }| {
+        self.previous(change).is_some_and(|Sighting { it: previous, .. }| {
             let mut cites = previous.stamp.cites.iter();
             cites.any(|(node, key)| *node == cited.node && key[..] == *cited.it.tuple.key())
                 && cited.it.seen() <= previous.seen().plus_ms(PROMPT_MS)

@@ -38,9 +38,9 @@ impl<'w> Search<'_, '_, 'w> {
         let compared = way.support(self.change).compared(program, tuple, (clock, failing));
         let renewal =
             compared.into_iter().filter(|it| !it.is(&clock)).max_by_key(Sighting::order)?;
-        (self.last_rises(tick, ROUTINE)?.len() == ROUTINE).then_some(())?;
+        (self.last_rises(tick, ROUTINE).len() == ROUTINE).then_some(())?;
 
-        let renewals = self.last_rises(renewal, RENEWALS)?;
+        let renewals = self.last_rises(renewal, RENEWALS);
         let was_routine = renewals.len() >= ROUTINE;
         let times = [tick].into_iter().chain(renewals).map(|it| it.it.seen());
         let mut pauses_ms = times.tuple_windows().map(|(later, earlier)| later.ms_since(earlier));
@@ -52,16 +52,14 @@ impl<'w> Search<'_, '_, 'w> {
     }
 
     /// Up to `count` changes of a key in a row that raised it, from the `last` one back.
-    fn last_rises(&mut self, last: Sighting<'w>, count: usize) -> Option<Vec<Sighting<'w>>> {
-        self.inquiry.unless_before(6, |this| {
-            let (mut all, mut next) = (Vec::new(), Some(this.whole(last)));
-            while let Some(change) = next.filter(|it| all.len() < count && rises(this.program, it))
-            {
-                all.push(change);
-                next = this.previous(change).flatten();
-            }
-            all
-        })
+    fn last_rises(&mut self, last: Sighting<'w>, count: usize) -> Vec<Sighting<'w>> {
+        let this = &mut *self.inquiry;
+        let (mut all, mut next) = (Vec::new(), Some(this.whole(last)));
+        while let Some(change) = next.filter(|it| all.len() < count && rises(this.program, it)) {
+            all.push(change);
+            next = this.previous(change);
+        }
+        all
     }
 }
 

@@ -34,7 +34,7 @@ impl<'w> Search<'_, '_, 'w> {
         if !may_hold_up_a_lift && !grounds.any(|&it| self.waits_for(support, it, trigger)) {
             return Vec::new();
         }
-        let Some(previous) = self.inquiry.previous(self.change) else { return Vec::new() };
+        let previous = self.inquiry.previous(self.change);
         let is_new =
             |it: &Sighting| previous.is_none_or(|previous| previous.it.seen() < it.it.seen());
         let mut needed = self.needed(support, |it| is_new(it) && is_earlier(it));
@@ -100,7 +100,7 @@ impl<'w> Search<'_, '_, 'w> {
             }
             undone = trial;
             if change.is(ground) {
-                *changes = self.inquiry.aside(|it| it.history(under, change)).unwrap_or_default();
+                *changes = self.inquiry.aside(|it| it.history(under, change));
                 changes.retain(|it| it.it.position < change.it.position && counts(it));
             }
         }
@@ -114,7 +114,7 @@ impl<'w> Search<'_, '_, 'w> {
             let last = this.last(node, &not.keys_only(), by, None).into_iter();
             last.filter_map(|it| this.end_of_match(under, it, not)).max_by_key(Sighting::order)
         };
-        self.inquiry.unless_before(6, |this| this.aside(lifts))??
+        self.inquiry.aside(lifts)
     }
 
     /// None unless the old tuple went much sooner after the lift than after the end of its ground.
@@ -167,8 +167,8 @@ impl<'w> Search<'_, '_, 'w> {
         let Some(row) = row.filter(|_| !self.change.it.present) else { return Some(first) };
         let (program, span) = (self.inquiry.program, (first.it.seen(), by));
         let key = program.pattern_of_key(first.it.tuple.key())?;
-        let later = self.inquiry.aside(|this| this.changes(first.node, &key, span, by, None))?;
-        let support = way.support(self.inquiry.previous(self.change)??);
+        let later = self.inquiry.aside(|this| this.changes(first.node, &key, span, by, None));
+        let support = way.support(self.inquiry.previous(self.change)?);
         let gives = |value| support.value_with(program, row.start, value).is_some();
         Some(later.into_iter().rfind(|it| gives(it.it.before.as_ref())).unwrap_or(first))
     }
@@ -180,24 +180,22 @@ impl<'w> Search<'_, '_, 'w> {
         rules.first()?;
         let since = self
             .inquiry
-            .previous(self.change)??
+            .previous(self.change)?
             .it
             .seen()
             .max(closed.map_or(Time(0), |it| it.it.seen()));
         let span = (since.min(self.at).minus_ms(AFTER_MS), self.at);
         let (node, under, mut ways) = (self.change.node, Some(self.under), Vec::new());
-        self.inquiry.unless_before(5, |inquiry| {
-            let lookups = &mut Vec::new();
-            for (rank, rule) in rules.into_iter().enumerate() {
+        let (inquiry, lookups) = (&mut *self.inquiry, &mut Vec::new());
+        for (rank, rule) in rules.into_iter().enumerate() {
+            let mut around = Around { inquiry, span, under, lookups };
+            for branch in around.run(node, |it, seen| it.explain(rule, node, &head, seen)) {
+                let Branch::Holds { rows, negated, .. } = branch else { continue };
                 let mut around = Around { inquiry, span, under, lookups };
-                for branch in around.run(node, |it, seen| it.explain(rule, node, &head, seen)) {
-                    let Branch::Holds { rows, negated, .. } = branch else { continue };
-                    let mut around = Around { inquiry, span, under, lookups };
-                    let last = negated.iter().filter_map(|it| around.vacancies(node, it).pop());
-                    ways.push(Way { rule, rank, rows, vacancies: last.collect(), negated });
-                }
+                let last = negated.iter().filter_map(|it| around.vacancies(node, it).pop());
+                ways.push(Way { rule, rank, rows, vacancies: last.collect(), negated });
             }
-        })?;
+        }
         Some(ways)
     }
 }

@@ -134,10 +134,8 @@ impl<'w> Search<'_, '_, 'w> {
         let (change, at, under) = (self.change, self.at, self.under);
         let old = self.inquiry.program.pattern_of(change.it.before.as_ref()?)?;
         self.inquiry.grounding(&old).find(|it| !it.is_origin())?;
-        let (change, rule) = self.inquiry.unless_before(6, |inquiry| {
-            let held = inquiry.previous(change)??;
-            inquiry.aside(|inquiry| inquiry.end_of_grounds(under, held, at))?
-        })??;
+        let held = self.inquiry.previous(change)?;
+        let (change, rule) = self.inquiry.aside(|it| it.end_of_grounds(under, held, at))?;
         Some(Candidate { change, rule, role: Role::Closes, way: None })
     }
 
