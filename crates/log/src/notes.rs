@@ -11,6 +11,7 @@
 mod audit;
 mod book;
 mod chain;
+pub mod fleet;
 mod page;
 mod proof;
 mod shelf;

@@ -13,22 +13,22 @@ use crate::{
     Unread,
 };
 
-const REPORT_BYTES: usize = 12 << 10;
+pub(super) const REPORT_BYTES: usize = 12 << 10;
 const INPUTS: [u8; 3] = [1, 2, 3];
 const MESSAGES: u8 = 4;
 
 /// A log of random inputs, sends, batches and resets, with a block each second.
-struct Writing {
-    rng: ChaCha8Rng,
+pub(super) struct Writing {
+    pub rng: ChaCha8Rng,
     packer: Packer,
     pages: PageSet,
-    plan: Plan,
+    pub plan: Plan,
     heads: Vec<Head>,
     signer: Signer,
 }
 
 impl Writing {
-    fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let key = SecretKey::from_seed([1; 32]);
         let (name, address, standing) =
             ("r-0".into(), "host:1".into(), inquest_roster::Standing::Active);
@@ -54,7 +54,7 @@ impl Writing {
         }
     }
 
-    fn entries(&mut self) -> Vec<Entry> {
+    pub fn entries(&mut self) -> Vec<Entry> {
         let (rng, mut entries) = (&mut self.rng, Vec::new());
         let event = |key: &[u8], value: u8, present: bool, cause| {
             let tuple = Tuple::new(key, &[value][..usize::from(present)]);
@@ -122,7 +122,7 @@ impl Writing {
         packer.close(time, Incarnation::default(), (time.0 / 37_000) as u32)
     }
 
-    fn write(&mut self, entries: &[Entry]) -> Block {
+    pub fn write(&mut self, entries: &[Entry]) -> Block {
         let block = Self::pack(&mut self.packer, self.plan, entries);
         self.pages.extend(block.pages.clone());
         self.heads.push(block.head);
@@ -159,7 +159,7 @@ impl Writing {
         log
     }
 
-    fn log(&self) -> Log<'_> {
+    pub fn log(&self) -> Log<'_> {
         Log::new(&self.packer.head(), &self.pages)
     }
 
