@@ -34,7 +34,7 @@ const HAS_BEFORE: u8 = 2;
 const OVERHEAD_BYTES: usize = 6;
 
 /// A part of the log, over all nodes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Topic {
     Lags,
     /// Resets, and their ends.
@@ -49,6 +49,8 @@ pub enum Topic {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Filed {
+    /// It takes the place of the node's last entry that has the same.
+    pub topic: Short,
     pub node: NodeId,
     /// From when it holds.
     pub at: Time,
@@ -194,7 +196,7 @@ impl Entry {
             }
             _ => return None,
         };
-        Some(Filed { node, at, fact })
+        Some(Filed { topic: topic.clone(), node, at, fact })
     }
 }
 

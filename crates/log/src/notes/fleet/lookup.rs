@@ -29,6 +29,13 @@ pub struct Lookup {
     pub to: Time,
 }
 
+/// The top pages of a snapshot, and of the changes since in their order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trees {
+    pub snapshot: Option<PageRef>,
+    pub changes: Vec<PageRef>,
+}
+
 /// Both lists are by topic, and then by node and time.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Found {
@@ -60,24 +67,38 @@ pub struct FleetRequest {
 impl Lookup {
     /// None if the log began after `from`.
     pub fn read(&self, pages: &dyn Pages) -> Read<Option<Found>> {
+        let Some(trees) = self.trees(pages)? else { return Ok(None) };
+        let entries = self.sorted(trees.all(), pages)?;
+        let standing = filed(entry::standing(&entries, self.from))?;
+        Ok(Some(Found { standing, later: filed(entries.iter().filter(|it| it.at > self.from))? }))
+    }
+
+    /// Those that tell about the period. None if the log began after `from`.
+    pub fn trees(&self, pages: &dyn Pages) -> Read<Option<Trees>> {
+        self.find_trees(pages, &mut bounded(|_| Ok(())))
+    }
+
+    /// All entries of the topics in these trees, up to `to`. They are by topic, and then by node and time.
+    pub fn entries(&self, trees: &[PageRef], pages: &dyn Pages) -> Read<Vec<Filed>> {
+        filed(self.sorted(trees.iter().copied(), pages)?.iter())
+    }
+
+    /// Touches the pages that [`Self::read`] does, and decodes no entries.
+    pub fn touch(&self, pages: &dyn Pages) -> Read<()> {
+        self.walk(pages, &mut bounded(|_| Ok(())))
+    }
+
+    fn sorted(&self, trees: impl Iterator<Item = PageRef>, pages: &dyn Pages) -> Read<Vec<Entry>> {
         let (prefixes, mut entries) = (self.prefixes(), Vec::new());
         let is_wanted = |entry: &Entry| {
             let nearest = prefixes[..prefixes.partition_point(|it| *it <= entry.topic)].last();
             entry.at <= self.to && nearest.is_some_and(|it| entry.topic.starts_with(it))
         };
-        let mut left = MAX_READ_BYTES;
-        let mut visit = |page: &Page| add_entries(page.content(), is_wanted, &mut entries);
-        if !self.walk(pages, &prefixes, &mut left, &mut visit)? {
-            return Ok(None);
-        }
+        let mut visit = bounded(|page| add_entries(page.content(), is_wanted, &mut entries));
+        trees.into_iter().try_for_each(|top| descend(pages, top, &prefixes, &mut visit))?;
+        drop(visit);
         entry::sort(&mut entries);
-        let standing = filed(entry::standing(&entries, self.from))?;
-        Ok(Some(Found { standing, later: filed(entries.iter().filter(|it| it.at > self.from))? }))
-    }
-
-    /// Touches the pages that [`Self::read`] does, and decodes no entries.
-    pub fn touch(&self, pages: &dyn Pages) -> Read<()> {
-        self.walk(pages, &self.prefixes(), &mut { MAX_READ_BYTES }, &mut |_| Ok(())).map(drop)
+        Ok(entries)
     }
 
     /// Sorted, and none starts with another.
@@ -88,52 +109,49 @@ impl Lookup {
         all
     }
 
-    /// Visits the snapshot before `from`, and then the changes in their order. False if there is none.
-    fn walk(
+    fn walk(&self, pages: &dyn Pages, visit: &mut dyn FnMut(&Page) -> Read<()>) -> Read<()> {
+        let (trees, prefixes) = (self.find_trees(pages, visit)?, self.prefixes());
+        trees.iter().flat_map(Trees::all).try_for_each(|top| descend(pages, top, &prefixes, visit))
+    }
+
+    fn find_trees(
         &self,
         pages: &dyn Pages,
-        prefixes: &[Short],
-        left: &mut usize,
         visit: &mut dyn FnMut(&Page) -> Read<()>,
-    ) -> Read<bool> {
-        let mut visit = |page: &Page| {
-            let bytes = page.content().len().max(MIN_PAGE_BYTES);
-            *left = left.checked_sub(bytes).ok_or(Unread::TooLarge)?;
-            visit(page)
-        };
-        let mut read = |reference: &PageRef| {
-            fetch(pages, reference).and_then(|page| {
-                visit(&page)?;
-                Ok(page)
-            })
-        };
+    ) -> Read<Option<Trees>> {
+        let &Self { from, to, .. } = self;
+        let mut read = |at: &PageRef| fetch(pages, at).and_then(|page| visit(&page).map(|()| page));
         let head: Head = value_in(read(&self.head)?.content(), Part::Head)?;
-        if self.from < head.times.since {
-            return Ok(false);
+        if from < head.times.since {
+            return Ok(None);
         }
         let mut items_in = |list: &PageRef| {
             let all: Vec<Item> = value_in(read(list)?.content(), Part::Contents)?;
-            let bears =
-                |it: &Item| self.from < it.end && (it.start < self.to || it.start <= self.from);
+            let bears = |it: &Item| from < it.end && (it.start < to || it.start <= from);
             Read::Ok(all.into_iter().filter(bears).rev())
         };
-        let (start, mut trees, mut pending) = (head.times.start, Vec::new(), Vec::new());
-        if let Some(contents) = head.contents.filter(|_| self.from < start) {
+        let (start, mut pending) = (head.times.start, Vec::new());
+        let mut trees = Trees { snapshot: head.snapshot, changes: Vec::new() };
+        if let Some(contents) = head.contents.filter(|_| from < start) {
             pending.extend(items_in(&contents)?);
         }
         while let Some(item) = pending.pop() {
             match item.below {
                 Below::List { page, .. } => pending.extend(items_in(&page)?),
                 Below::Segment { snapshot, changes } => {
-                    trees.extend(snapshot.filter(|_| item.start <= self.from));
-                    trees.extend(changes);
+                    trees.snapshot = if item.start <= from { snapshot } else { trees.snapshot };
+                    trees.changes.extend(changes);
                 }
             }
         }
-        trees.extend(head.snapshot.filter(|_| start <= self.from));
-        trees.extend(head.runs.iter().filter(|_| start < self.to));
-        trees.into_iter().try_for_each(|top| descend(pages, top, prefixes, &mut visit))?;
-        Ok(true)
+        trees.changes.extend(head.runs.iter().filter(|_| start < to));
+        Ok(Some(trees))
+    }
+}
+
+impl Trees {
+    fn all(&self) -> impl Iterator<Item = PageRef> {
+        self.snapshot.iter().chain(&self.changes).copied()
     }
 }
 
@@ -145,7 +163,7 @@ impl Found {
         all.extend(self.later.iter().take_while(is_lag));
         all.sort_by_key(|it| it.node);
         let mut lags = Vec::<Lag>::new();
-        for &Filed { node, at, ref fact } in all {
+        for &Filed { node, at, ref fact, .. } in all {
             match (fact, lags.last_mut()) {
                 (&Fact::Lag { is_frozen }, _) => {
                     lags.push(Lag { node, after: at.minus_ms(1), until: None, is_frozen })
@@ -186,28 +204,32 @@ impl FleetRequest {
             next.is_some_and(|run| run.contains(&id))
         };
         let (touched, mut sent) = (Touched::new(pages), foldhash::HashSet::default());
-        let (mut reply, mut room, mut left) = (Vec::new(), REPLY_BYTES, MAX_READ_BYTES);
-        let mut send = |page: &Page| {
+        let (mut reply, mut room) = (Vec::new(), REPLY_BYTES);
+        let mut send = bounded(|page| {
             if !is_held(page.id()) && sent.insert(page.id()) {
                 reply.push(page.packed().clone());
                 room = room.checked_sub(page.content().len()).ok_or(Unread::TooLarge)?;
             }
             Ok(())
-        };
-        for lookup in self.lookups.iter().filter(|it| it.topics.len() <= MAX_TOPICS) {
-            if lookup.walk(&touched, &lookup.prefixes(), &mut left, &mut send)
-                == Err(Unread::TooLarge)
-            {
-                break;
-            }
-        }
+        });
+        let mut lookups = self.lookups.iter().filter(|it| it.topics.len() <= MAX_TOPICS);
+        lookups.find(|lookup| lookup.walk(&touched, &mut send) == Err(Unread::TooLarge));
+        drop(send);
         reply
     }
 }
 
+fn bounded(mut visit: impl FnMut(&Page) -> Read<()>) -> impl FnMut(&Page) -> Read<()> {
+    let mut left = MAX_READ_BYTES;
+    move |page| {
+        left =
+            left.checked_sub(page.content().len().max(MIN_PAGE_BYTES)).ok_or(Unread::TooLarge)?;
+        visit(page)
+    }
+}
+
 fn filed<'a>(entries: impl Iterator<Item = &'a Entry>) -> Read<Vec<Filed>> {
-    let (mut all, mut last) =
-        (Vec::with_capacity(entries.size_hint().1.unwrap_or(0).min(1 << 12)), None);
+    let (mut all, mut last) = (Vec::with_capacity(entries.size_hint().0), None);
     for entry in entries {
         let filed = entry.filed(last.replace(entry).zip(all.last()));
         all.push(filed.ok_or(MALFORMED)?);
