@@ -39,12 +39,12 @@ const WAIT_FOR_PLACE: Duration = Duration::from_secs(5);
 const HANG_UP_POLL: Duration = Duration::from_millis(100);
 const MAX_LINE_BYTES: u64 = 4 << 20;
 const CHANGES_PER_LINE: usize = 2_048;
-/// Lines that wait for the application to read them, and batches that wait to be logged.
+/// Lines that wait for the application to read them.
 const MAX_QUEUED: usize = 1_024;
 /// One application's changes that wait to be logged, or whose rejections wait to be read.
 const MAX_OPEN_CHANGES: usize = 8 * MAX_WRITE_TUPLES;
 /// Beyond this many, as in a long partition, a batch is reported as unconfirmed at once.
-const MAX_UNCONFIRMED: usize = 100_000;
+const MAX_UNCONFIRMED: usize = 1_000_000;
 
 /// A batch's id, how many leases go before its changes, its ticket, and its room.
 type Submitted = (u64, usize, Ticket, OwnedSemaphorePermit);
@@ -108,7 +108,7 @@ async fn refuse(mut stream: UnixStream) -> io::Result<()> {
 async fn converse(app: App, stream: PlainStream, turn: Turn) -> io::Result<()> {
     let (mut reader, writer) = UnixStream::from_std(stream)?.into_split();
     let (replies, outgoing) = mpsc::channel(MAX_QUEUED);
-    let (submitted, to_log) = mpsc::channel(MAX_QUEUED);
+    let (submitted, to_log) = mpsc::channel(MAX_OPEN_CHANGES);
     let (logged, to_confirm) = mpsc::channel(MAX_UNCONFIRMED);
     let (watches, watched) = mpsc::channel(1);
     let _ = replies.try_send(Outgoing::hello(&app));

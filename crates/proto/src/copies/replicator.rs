@@ -1,5 +1,6 @@
 //! The owner's side of copying: stores each block, offers it, and says when it is safe.
 
+mod backlog;
 mod candidate;
 mod challenge;
 mod overload;
@@ -20,6 +21,7 @@ use inquest_store::{Label, LogStore, SignedBlock};
 
 use super::wholeness::{Hole, retained_holes};
 use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
+use backlog::Backlog;
 use candidate::Candidate;
 use challenge::CHALLENGE_EVERY_MS;
 use overload::Brake;
@@ -64,6 +66,7 @@ pub struct Replicator {
     /// The blocks of the last row that went to witnesses which it does not name.
     proven: u64,
     reserve: Reserve,
+    backlog: Backlog,
     shortage: Shortage,
     spread: Spread,
     next_review: Option<Time>,
@@ -101,6 +104,7 @@ impl Replicator {
             parting: Parting::new(),
             proven: 0,
             reserve: Reserve::default(),
+            backlog: Backlog::default(),
             shortage: Shortage::default(),
             spread: Spread::default(),
             next_review: None,
@@ -424,6 +428,7 @@ impl Replicator {
         }
         self.promise.reported(&head.body, &holders);
         self.reserve.release(head.body.blocks);
+        self.backlog.release(head.body.blocks);
         self.copied = Some(Copied { head, holders });
     }
 }

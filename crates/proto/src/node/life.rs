@@ -213,6 +213,7 @@ impl Life {
         {
             self.recorder.confirm(&saved, out);
         }
+        self.recorder.set_witnesses_lag(self.keeper.replicator.outruns_witnesses());
         let Some(copied) = self.keeper.replicator.copied() else { return Ok(None) };
         let earlier = self.last_head_under(admitted, sealed, &copied.head);
         let signed = earlier.as_ref().unwrap_or(&copied.head);

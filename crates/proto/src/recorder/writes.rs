@@ -2,6 +2,7 @@
 
 mod leases;
 mod owed;
+mod pace;
 mod restoring;
 
 use std::collections::VecDeque;
@@ -19,9 +20,6 @@ use crate::{Author, Change, MAX_WRITE_TUPLES, Outcome, Output, Refusal, Step, Wr
 
 /// The most writes that wait for witnesses, as they do in a partition.
 const MAX_UNCONFIRMED_WRITES: usize = 1 << 20;
-/// While its peers lag, a node takes one write in this time. Not taking any would let a liar that
-/// acknowledges slowly silence the application.
-const STRAINED_WRITE_MS: u64 = 250;
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -35,10 +33,7 @@ pub(super) struct Writes {
     watches: Vec<(u64, Vec<TableId>)>,
     /// Writes that came while log time was behind the clock.
     deferred: Vec<Write>,
-    last_taken: Time,
-    /// Whether most peers lag.
-    strained: bool,
-    resting: bool,
+    pace: pace::Pace,
     /// While a client's write is being logged.
     spent: Option<Spent>,
     written: restoring::Written,
@@ -50,7 +45,7 @@ pub(super) struct Writes {
 impl Recorder {
     pub fn has_room(&self) -> bool {
         self.halt.is_some() && !self.hurried
-            || !self.writes.resting
+            || !self.writes.pace.is_resting()
                 && !self.scribe.is_block_crowded()
                 && !self.catch_up.is_waiting
                 && self.scribe.owed() < MAX_TICK_RECORDS
@@ -86,6 +81,7 @@ impl Recorder {
 
     fn log_write(&mut self, now: Moment, Write { id, mut tuples, author, urgent, follows }: Write) {
         let (mut refused, start) = (Vec::new(), self.scribe.engine.stored_bytes());
+        let logged_before = self.scribe.block_bytes();
         self.writes.spent = Some(Spent::default());
         let lease = self.lease_of(&mut tuples);
         let mut unleased = lease.as_ref().and_then(|lease| self.why_not_renew(lease, follows));
@@ -114,12 +110,18 @@ impl Recorder {
             .unsynced
             .push(Output::Written { id, outcome: Outcome::Logged { time, refused } });
         self.writes.unconfirmed.push_back((id, time));
-        (self.writes.last_taken, self.writes.resting) = (now.steady, self.writes.strained);
+        self.writes.pace.took(now.steady, self.scribe.block_bytes().saturating_sub(logged_before));
         if urgent {
             self.writes.last_urgent = Some(time);
             self.next_close = self.next_close.min(self.last_close.plus_ms(EARLY_CLOSE_MS));
         }
         self.want(now.steady);
+    }
+
+    pub fn set_witnesses_lag(&mut self, lag: bool) {
+        if std::mem::replace(&mut self.writes.pace.witnesses_lag, lag) && !lag {
+            self.want(Time(0));
+        }
     }
 
     /// Whether an urgent write waits for the seal of a head beyond the `sealed` one.
@@ -191,10 +193,8 @@ impl Recorder {
                 .filter(|link| link.sender.strain(now.steady, &timing) == strain)
                 .count()
         };
-        let rested = self.writes.last_taken.plus_ms(STRAINED_WRITE_MS);
-        self.writes.strained = count(Strain::Lagging) >= count(Strain::KeepingUp).max(1);
-        self.writes.resting = self.writes.strained && now.steady < rested;
-        if self.writes.resting {
+        self.writes.pace.peers_lag = count(Strain::Lagging) >= count(Strain::KeepingUp).max(1);
+        if let Some(rested) = self.writes.pace.review(now.steady) {
             self.want(rested);
         }
     }

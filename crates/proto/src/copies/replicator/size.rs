@@ -20,6 +20,7 @@ impl Replicator {
     }
 
     pub(super) fn weigh(&mut self, block: &SignedBlock) {
+        self.backlog.add(block);
         let sizes = [
             ("packed", block.packed_bytes(), self.block_limit),
             ("unpacked", block.content_bytes(), MAX_CONTENT_BYTES),
