@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::judge::{Case, Expected, Mark};
 use super::options::Shape;
+use super::stage::Run;
 use super::{Bench, shapes};
 use crate::workflow::{Task, Workflow};
 
@@ -27,22 +28,21 @@ impl Bench {
         let (mut workers, down) = (self.truth.carriers(), self.truth.down());
         let mut liars = self.lab.nodes();
         liars.retain(|node| !workers.contains(node) && !down.contains(node));
-        let trials: Vec<_> =
-            liars.iter().map(|&liar| (liar, self.any_correct(), self.any_correct())).collect();
-        let trials = trials.into_iter().map(async |(liar, coordinator, other)| {
+        let trial = |&liar: &NodeId| {
+            let (coordinator, other) = (self.any_correct(), self.any_correct());
             let task = |index: usize, parents, node| Task::new(format!("t{index}"), parents, node);
             let own = (1..=TRIAL_TASKS).map(|index| task(index, vec![0], Some(liar)));
             let last = task(TRIAL_TASKS + 1, (1..=TRIAL_TASKS).collect(), Some(other));
             let tasks: Vec<_> =
                 [task(0, Vec::new(), Some(other))].into_iter().chain(own).chain([last]).collect();
-            let (job, count) = (format!("trial-{:x}", crate::new_seed()), tasks.len());
-            self.lab.submit(coordinator, &job, Workflow { tasks }, false).await?;
-            let ended = self.lab.finishes(coordinator, &job, count, TRIAL_WAIT).await?;
-            anyhow::Ok(ended.then_some(liar))
-        });
-        let able: Vec<_> = futures::future::try_join_all(trials).await?;
+            let name = format!("trial-{:x}", self.fresh_number());
+            Run { coordinator, name, due: tasks.len(), workflow: Workflow { tasks } }
+        };
+        let trials: Vec<_> = liars.iter().map(trial).collect();
+        let ended = self.run_at_once(&trials, TRIAL_WAIT).await?;
+        let able = liars.into_iter().zip(ended).filter_map(|(liar, ended)| ended.then_some(liar));
         // Their links keep failing, so what they hold of a job keeps coming and going.
-        workers.extend(able.into_iter().flatten().filter(|&it| !self.truth.breaks_links(it)));
+        workers.extend(able.filter(|&it| !self.truth.breaks_links(it)));
         let lying = workers.len() - self.truth.correct().len();
         self.figures.put("liars_that_run_tasks", lying);
         Ok(self.workers.insert(workers).clone())

@@ -22,13 +22,14 @@ mod published;
 mod region;
 mod shapes;
 mod sighting;
+mod stage;
 mod workloads;
 mod wrong;
 
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 pub use figures::Figures;
 use incident::Planted;
 use inquest_net::Dir;
@@ -39,11 +40,10 @@ use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 use wrong::WrongAnswers;
 
-use crate::cluster::{self, Blueprint, Lab, Site};
+use crate::cluster::{self, Lab, Site};
 use crate::load::prefix_count;
 use crate::orders::Usage;
 use crate::sim::Past;
-use crate::topology::Topology;
 
 const FILL_WAIT: Duration = Duration::from_secs(600);
 /// How long the pace gets to settle once the prefixes are in.
@@ -53,7 +53,12 @@ const SETTLE: Duration = Duration::from_secs(10);
 pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     let seed = options.seed.unwrap_or_else(crate::new_seed);
     if options.workload == Workload::Cost {
-        let usage = Planted::read(options.incidents.as_deref().context("give --incidents")?)?.usage;
+        let Some(path) = options.incidents.as_deref().filter(|path| path.exists()) else {
+            return incident::cost_of_new_fleet(dir, options, seed).await;
+        };
+        let is_sized = options.nodes.is_some() || options.topology.is_some();
+        ensure!(!is_sized, "{} has its fleet; give a new name for another", path.display());
+        let usage = Planted::read(path)?.usage;
         return Bench::new(dir, Lab::open(dir)?, options, seed, &usage)?.run().await;
     }
     let needs_its_own = options.nodes.is_some()
@@ -73,28 +78,15 @@ pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     }
 
     ensure!(options.incidents.is_none(), "--incidents needs a cluster that is running in --dir");
-    let topology = match &options.topology {
-        Some(path) => Topology::read(path)?,
-        None => Topology::scale_free(options.own_nodes(), seed),
-    };
-    let nodes = topology.names.len();
-    let mut blueprint = Blueprint {
-        machines: options.machines(),
-        // The liars of `lies` start later, so that their exposure can be timed.
-        liar_percent: if options.workload == Workload::Lies { 0.0 } else { options.own_liars() },
-        placement: options.placement,
-        ..Blueprint::standard(topology, seed)
-    };
-    blueprint.plan.prefixes = options.prefixes;
+    let blueprint = options.blueprint(seed)?;
+    let nodes = blueprint.plan.topology.names.len();
     let options = Options { rate: Some(options.own_rate()), ..options };
     eprintln!("starting {nodes} nodes, seed {seed}");
     // Under `dir`, because the system's folder for scratch files may be in memory.
     cluster::with_scratch(dir.path(), &blueprint, async |lab| {
         if options.workload == Workload::Old {
             // Its nodes start only once their past is written.
-            let lies = |node| lab.plan.liars.get(&node).copied().into_iter().collect();
-            let usage = (0..nodes).map(|node| Some(Usage { lies: lies(node), ..Usage::default() }));
-            let usage: Vec<_> = usage.collect();
+            let usage = planned_usage(&lab);
             return Bench::new(dir, lab, options, seed, &usage)?.run().await;
         }
         lab.bring_up().await?;
@@ -102,6 +94,15 @@ pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
         Bench::new(dir, lab, options, seed, &usage)?.run().await
     })
     .await
+}
+
+/// What the nodes of a cluster that is not running would say of themselves.
+fn planned_usage(lab: &Lab) -> Vec<Option<Usage>> {
+    let usage = |node: NodeId| {
+        let lies = lab.plan.liars.get(&node.index()).copied().into_iter().collect();
+        Some(Usage { lies, rate: lab.plan.rate, ..Usage::default() })
+    };
+    lab.nodes().into_iter().map(usage).collect()
 }
 
 struct Bench {
@@ -172,7 +173,7 @@ impl Bench {
         figures.put("added_round_trip_ms", self.options.round_trip_ms());
         match self.options.workload {
             Workload::Incident => self.incident().await?,
-            Workload::Cost => self.cost()?,
+            Workload::Cost => self.cost().await?,
             Workload::Everyday => self.everyday().await?,
             Workload::Wide | Workload::Deep => self.large().await?,
             Workload::Absent => self.absent().await?,

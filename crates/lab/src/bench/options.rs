@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use clap::{ValueEnum, value_parser};
 
+use crate::cluster::Blueprint;
 use crate::lies::{Kind, Placement};
-use crate::topology::MAX_NODES;
+use crate::topology::{MAX_NODES, Topology};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -17,7 +18,7 @@ pub struct Options {
     /// Start a cluster with this topology: GraphML, GML, or lines of `r-0 r-1 COST`
     #[arg(long, value_name = "FILE", conflicts_with = "nodes")]
     pub topology: Option<PathBuf>,
-    /// The standard load [default: 20000 for record, 100 for lies, else 2000; a running cluster keeps its own]
+    /// The standard load [default: 20000 for record, 100 for lies and cost, else 2000; a running cluster keeps its own]
     #[arg(long, value_name = "EVENTS_PER_NODE_PER_S")]
     pub rate: Option<u32>,
     /// How many prefixes the load churns [default: half the rate, and at most 10,000]
@@ -68,8 +69,8 @@ pub struct Options {
     /// incident: the length of each question's window
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u32).range(1..=3_600))]
     pub window_s: u32,
-    /// incident, cost: ask about the incidents in this file. If it does not exist, incident plants some and saves them there
-    #[arg(long, value_name = "FILE", required_if_eq("workload", "cost"))]
+    /// incident, cost: ask about the incidents in this file. If it does not exist, they plant some and save them there
+    #[arg(long, value_name = "FILE")]
     pub incidents: Option<PathBuf>,
     /// incident, cost: ask only the questions whose kind has this in its name, such as why_not or link_cut
     #[arg(long, value_name = "TEXT")]
@@ -156,7 +157,7 @@ pub struct Options {
 pub enum Workload {
     /// Withdrawals, cuts, deaths and stuck jobs, asked about on a schedule
     Incident,
-    /// The CPU and bytes of incident questions, asked in this process of a stopped cluster's folders
+    /// The CPU and bytes of incident questions, asked in this process of a stopped or simulated fleet
     Cost,
     /// Flips, disappearances and why-nots, on a schedule
     Everyday,
@@ -191,7 +192,24 @@ pub enum Shape {
 }
 
 impl Options {
-    pub(super) fn own_nodes(&self) -> usize {
+    /// The cluster that a benchmark makes for itself.
+    pub(super) fn blueprint(&self, seed: u64) -> anyhow::Result<Blueprint> {
+        let topology = match &self.topology {
+            Some(path) => Topology::read(path)?,
+            None => Topology::scale_free(self.own_nodes(), seed),
+        };
+        let mut blueprint = Blueprint {
+            machines: self.machines(),
+            // The liars of `lies` start later, so that their exposure can be timed.
+            liar_percent: if self.workload == Workload::Lies { 0.0 } else { self.own_liars() },
+            placement: self.placement,
+            ..Blueprint::standard(topology, seed)
+        };
+        blueprint.plan.prefixes = self.prefixes;
+        Ok(blueprint)
+    }
+
+    fn own_nodes(&self) -> usize {
         let usual = match self.workload {
             Workload::Old => 20,
             Workload::Lies => 100,
@@ -211,7 +229,7 @@ impl Options {
     pub(super) fn own_rate(&self) -> u32 {
         self.rate.unwrap_or(match self.workload {
             Workload::Record => 20_000,
-            Workload::Lies => 100,
+            Workload::Lies | Workload::Cost => 100,
             _ => 2_000,
         })
     }

@@ -159,7 +159,7 @@ impl Bench {
         self.truth.down().into_iter().for_each(|node| oracle.isolate(node.index()));
         let mut plots = Vec::new();
         for _ in 0..count {
-            let (prefix, oracle) = (self.fresh_prefix(), oracle.clone());
+            let (prefix, oracle) = (self.fresh_prefix(32), oracle.clone());
             let mut plot = Plot { prefix, oracle, given: Arc::default(), pending: Vec::new() };
             for link in &flapping {
                 plot.deny(self, link.a, link.b);
@@ -226,13 +226,6 @@ impl Bench {
         Ok(program.show(&tuple?, roster))
     }
 
-    pub(super) async fn pause(&mut self, span: Duration) {
-        match self.past.get_mut() {
-            Some(past) => past.run(span.as_millis() as u64),
-            None => tokio::time::sleep(span).await,
-        }
-    }
-
     /// Waits out the longest chase among so many nodes.
     pub(super) async fn wait_out_chase(&mut self, nodes: usize) {
         let timing = self.lab.roster().timing;
@@ -250,9 +243,9 @@ impl Bench {
         Ok(self.scope(from, to))
     }
 
-    /// From a range that the load keeps out of. Not from the seed, so that two runs on one cluster
-    /// do not collide.
-    fn fresh_prefix(&self) -> IpNet {
-        IpNet::new_assert(Ipv4Addr::from_bits(rand::random_range(240 << 24..255 << 24)).into(), 32)
+    /// From a range that the load keeps out of.
+    pub(super) fn fresh_prefix(&mut self, length: u8) -> IpNet {
+        let bits = (240 << 24) + (self.fresh_number() % (15 << 24)) as u32;
+        IpNet::new_assert(Ipv4Addr::from_bits(bits).into(), length).trunc()
     }
 }

@@ -4,7 +4,7 @@
 //! cheaply, stops a planted change from ever happening at nodes whose true path avoids it.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{Context, Result};
@@ -17,7 +17,7 @@ use crate::oracle::Route;
 use crate::orders::{Order, Report};
 
 /// How long routing gets to agree with the oracle. After that the questions are asked as they are.
-const AGREEMENT_WAIT: Duration = Duration::from_secs(30);
+const AGREEMENT_WAIT_MS: u64 = 30_000;
 const REPLY_WAIT: Duration = Duration::from_secs(5);
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
@@ -62,7 +62,7 @@ impl Bench {
     /// Fills in `held`, once every route is the oracle's or is spoiled. Returns the span of the
     /// nodes' clocks at which they were read.
     pub(super) async fn sight(&mut self, sightings: &mut [&mut Sighting]) -> Result<(Time, Time)> {
-        let (faithful, started) = (self.truth.carriers(), Instant::now());
+        let (faithful, started) = (self.truth.carriers(), self.now());
         let (mut open, mut clocks): (Vec<_>, _) = (sightings.iter_mut().collect(), Vec::new());
         loop {
             let mut wanted = BTreeMap::<_, Vec<_>>::new();
@@ -83,7 +83,7 @@ impl Bench {
                 one.held != one.due && !one.is_spoiled(&faithful)
             });
             let Some(first) = open.first() else { break };
-            if started.elapsed() > AGREEMENT_WAIT {
+            if self.now().ms_since(started) > AGREEMENT_WAIT_MS {
                 eprintln!("{} routes cannot be confirmed, such as {first:?}", open.len());
                 break;
             }
@@ -94,7 +94,7 @@ impl Bench {
     }
 
     /// The clock and the routes of each node that answers.
-    async fn routes_held(
+    pub(super) async fn routes_held(
         &self,
         wanted: BTreeMap<NodeId, Vec<IpNet>>,
     ) -> HashMap<NodeId, (Time, HashMap<IpNet, Route>)> {

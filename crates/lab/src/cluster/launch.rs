@@ -9,7 +9,6 @@ use inquest_roster::{NodeId, Time};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Blueprint, Lab, POLL, Plan, STEP_WAIT, Site, process};
-use crate::lies::{Kind, Lie};
 use crate::orders::Order;
 
 /// Ends the nodes that run from `dir`, and returns how many there were. Their data stays.
@@ -171,10 +170,8 @@ impl Lab {
         if self.plan.rate > 0 {
             self.order(node, &Order::Rate(self.plan.rate)).await?;
         }
-        if let Some(&kind) = self.plan.liars.get(&node.index()) {
-            let forges_costs = |kind: &&Kind| matches!(kind, Kind::FalseSend | Kind::FalseReceipt);
-            let slight = self.plan.liars.values().filter(forges_costs).count() > 1;
-            self.order(node, &Order::Lie(Lie { slight, ..kind.into() })).await?;
+        if let Some(lie) = self.plan.lie_of(node) {
+            self.order(node, &Order::Lie(lie)).await?;
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use super::{Hosts, node_id, process};
-use crate::lies::{Kind, Placement};
+use crate::lies::{Kind, Lie, Placement};
 use crate::topology::Topology;
 
 /// Everything that the lab writes in a folder.
@@ -107,6 +107,13 @@ impl Plan {
         let stalling = kinds.iter().position(|kind| STALLING.contains(kind)).unwrap_or(0);
         kinds.swap(0, stalling);
         liars.into_iter().map(NodeId::index).zip(kinds.into_iter().cycle()).collect()
+    }
+
+    /// What a node tells from the start, if it lies.
+    pub(crate) fn lie_of(&self, node: NodeId) -> Option<Lie> {
+        let forges_costs = |kind: &&Kind| matches!(kind, Kind::FalseSend | Kind::FalseReceipt);
+        let slight = self.liars.values().filter(forges_costs).count() > 1;
+        self.liars.get(&node.index()).map(|&kind| Lie { slight, ..kind.into() })
     }
 
     pub fn names(&self) -> Vec<&str> {

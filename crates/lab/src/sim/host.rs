@@ -149,6 +149,15 @@ impl Process {
         }
     }
 
+    /// Clears a timer if it is due. One that was set again meanwhile is not.
+    pub fn take_timer(&mut self, role: Role, now: Time) -> bool {
+        let is_due = self.timers[role as usize] <= now;
+        if is_due {
+            self.timers[role as usize] = NEVER;
+        }
+        is_due
+    }
+
     /// In true time.
     pub fn deadline(&mut self, role: Role) -> Time {
         let deadline = self.machine(role).next_deadline();

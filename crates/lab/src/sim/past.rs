@@ -8,21 +8,23 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use inquest_check::Cluster;
+use anyhow::{Context, Result, ensure};
+use inquest_check::{Cluster, Seal};
 use inquest_net::{Change, read_key};
 use inquest_roster::{NodeId, Time};
 use inquest_store::Disk;
 use ipnet::IpNet;
 
-use super::host::Host;
+use super::host::{Compromise, Host};
 use super::network::Network;
 use super::world::World;
 use crate::cluster::Lab;
 use crate::load::Load;
 use crate::oracle::Route;
 use crate::orders::as_route;
+use crate::scheduler::Job;
 use crate::seeded;
+use crate::workflow::Workflow;
 
 const STEP_MS: u64 = 250;
 const START_LIMIT_MS: u64 = 60_000;
@@ -43,7 +45,9 @@ impl Past {
         for node in lab.nodes() {
             let key = read_key(&lab.dir.key_path(&lab.name(node)))?;
             let host = Host::new(node, key, &cluster, seed);
-            hosts.push(Host { snapshot_floor: Some(SNAPSHOT_FLOOR), ..host });
+            let liar = lab.plan.liars.get(&node.index());
+            let liar = liar.map(|&kind| Compromise { kind, has_begun: false, lives: Vec::new() });
+            hosts.push(Host { snapshot_floor: Some(SNAPSHOT_FLOOR), liar, ..host });
             loads.push(Load::new(&lab.plan, node.index(), rate, time));
         }
         let network = Network::new(seeded(seed, "network", 0));
@@ -85,10 +89,65 @@ impl Past {
                 }
                 self.world.wake_application(node);
             }
-            self.world.run_until(self.now().plus_ms(STEP_MS));
-            // Nobody judges this run, and the record of it would outgrow the logs.
-            self.world.history = Default::default();
+            self.step();
         }
+    }
+
+    /// Runs the load until `done`, or for `limit_ms`.
+    pub fn wait(&mut self, limit_ms: u64, done: impl Fn(&Self) -> bool) {
+        let end = self.now().plus_ms(limit_ms);
+        while !done(self) && self.now() < end {
+            self.run(STEP_MS);
+        }
+    }
+
+    fn step(&mut self) {
+        self.world.run_on_all_cores(self.now().plus_ms(STEP_MS));
+        // Nobody judges this run, and the record of it would outgrow the logs.
+        self.world.history = Default::default();
+    }
+
+    /// The liars of the plan begin. They stop again when the fleet is switched off.
+    pub fn start_lying(&self) {
+        for host in &self.world.hosts {
+            let liar = host.liar.as_ref().and_then(|it| it.lives.last());
+            if let Some((liar, lie)) = liar.zip(self.lab.plan.lie_of(host.me)) {
+                liar.tell(lie);
+            }
+        }
+    }
+
+    pub fn kill(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|&node| self.world.host(node).process = None);
+    }
+
+    /// Starts a job whose tasks are all pinned.
+    pub fn submit(&mut self, coordinator: NodeId, name: &str, workflow: Workflow) -> Result<()> {
+        for task in workflow.tasks.iter().filter(|task| task.run_ms > 0) {
+            let worker = self.world.host(task.worker.context("a task has no worker")?);
+            let own = workflow.tasks.iter().filter(|it| it.worker == task.worker);
+            let run_ms = own.map(|it| (it.id.clone(), it.run_ms)).collect();
+            worker.application.scheduler.stage(name.to_owned(), run_ms);
+        }
+        let (name, workers, now) = (name.to_owned(), vec![coordinator], self.now());
+        let job = Job { name, workflow, workers, retry: false, passing: false };
+        let scheduler = &mut self.world.host(coordinator).application.scheduler;
+        scheduler.submit(now, job).map_err(anyhow::Error::msg)
+    }
+
+    pub fn finished_tasks(&self, coordinator: NodeId, job: &str) -> usize {
+        let scheduler = &self.world.hosts[coordinator.index()].application.scheduler;
+        scheduler.progress(job, |node| self.lab.name(node)).map_or(0, |it| it.finished)
+    }
+
+    /// Runs until `notary` has a seal whose horizon covers `time`.
+    pub fn seal_covering(&mut self, notary: NodeId, time: Time) -> Result<Arc<Seal>> {
+        let seal = |past: &Self| {
+            let seal = past.world.hosts[notary.index()].process.as_ref()?.seal.clone();
+            seal.filter(|it| it.horizon() >= time)
+        };
+        self.wait(START_LIMIT_MS, |past| seal(past).is_some());
+        Ok(seal(self).context("the simulated fleet has stopped sealing")?.seal().clone())
     }
 
     /// Switches the fleet off, and on again at `time`.
@@ -96,9 +155,11 @@ impl Past {
         self.switch_off();
         self.world.run_until(time);
         self.world.nodes().for_each(|node| self.world.start(node));
-        let all_record = |world: &World| world.nodes().all(|node| world.is_recording(node));
-        let started = self.world.run_while_waiting(START_LIMIT_MS, all_record);
-        ensure!(started, "the simulated fleet did not start at {time}");
+        while !self.world.nodes().all(|node| self.world.is_recording(node)) {
+            let waited_ms = self.now().ms_since(time);
+            ensure!(waited_ms < START_LIMIT_MS, "the simulated fleet did not start at {time}");
+            self.step();
+        }
         Ok(())
     }
 

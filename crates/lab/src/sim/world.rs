@@ -1,5 +1,7 @@
 //! Every node of a cluster under one virtual clock.
 
+mod rounds;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -193,12 +195,10 @@ impl World {
                 input.roles().iter().for_each(|&role| self.drive(node, role, input.clone()));
             }
             Happening::Timer(role) => {
-                let Some(process) =
-                    host.process.as_mut().filter(|p| p.timers[role as usize] <= now)
-                else {
+                let Some(process) = &mut host.process else { return };
+                if !process.take_timer(role, now) {
                     return;
-                };
-                process.timers[role as usize] = NEVER;
+                }
                 if process.deadline(role) <= now {
                     self.drive(node, role, Input::Timer);
                 }
@@ -214,7 +214,13 @@ impl World {
             (host.clocks(now), matches!(input, Input::Timer), Vec::new());
         let Some(process) = &mut host.process else { return };
         process.machine(role).handle(clocks, input, &mut outputs);
-        if is_timer {
+        self.follow_up(node, role, is_timer, outputs);
+    }
+
+    /// Acts on what a machine has made of an input.
+    fn follow_up(&mut self, node: NodeId, role: Role, is_timer: bool, outputs: Vec<Output>) {
+        let now = self.now;
+        if let Some(process) = self.hosts[node.index()].process.as_mut().filter(|_| is_timer) {
             let overdue = process.deadline(role) <= now;
             let spins = &mut process.spins[role as usize];
             *spins = if overdue { *spins + 1 } else { 0 };

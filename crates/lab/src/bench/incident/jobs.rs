@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Ask, Incident};
 use crate::bench::judge::{Expected, Mark};
+use crate::bench::stage::Run;
 use crate::bench::{Bench, shapes};
 use crate::cluster::node_id;
 use crate::workflow::Workflow;
@@ -79,16 +80,16 @@ impl Bench {
             if fate == Fate::Hangs {
                 workflow.tasks[task].run_ms = u32::MAX;
             }
-            let name = format!("incident-{:x}", crate::new_seed());
-            jobs.push(Job { fate, name, coordinator, workflow, task, time: Time::now() });
+            let name = format!("incident-{:x}", self.fresh_number());
+            jobs.push(Job { fate, name, coordinator, workflow, task, time: self.now() });
         }
-        let runs = jobs.iter().map(async |job| {
-            self.lab.submit(job.coordinator, &job.name, job.workflow.clone(), false).await?;
+        let runs = jobs.iter().map(|job| {
             let stuck = if job.fate == Fate::Hangs { job.downstream().len() } else { 0 };
             let due = job.workflow.tasks.len() - stuck;
-            self.lab.finishes(job.coordinator, &job.name, due, RUN_WAIT).await
+            let (name, workflow) = (job.name.clone(), job.workflow.clone());
+            Run { coordinator: job.coordinator, name, workflow, due }
         });
-        let mut ran = futures::future::try_join_all(runs).await?.into_iter();
+        let mut ran = self.run_at_once(&Vec::from_iter(runs), RUN_WAIT).await?.into_iter();
         jobs.retain(|job| {
             let ran = ran.next() == Some(true);
             if !ran {

@@ -1,11 +1,10 @@
 //! Routing incidents. Each has a prefix of its own, and the oracle says which nodes it touches.
 
 use std::collections::HashSet;
-use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use inquest_check::answer::Kind as VertexKind;
 use inquest_roster::{NodeId, Time};
 use ipnet::IpNet;
@@ -20,7 +19,6 @@ use crate::bench::{Bench, region};
 use crate::cluster::node_id;
 use crate::load::routes::flapping_links;
 use crate::oracle::{Oracle, Route};
-use crate::orders::{Order, Report};
 use crate::topology::Link;
 
 /// The most nodes that are asked about one incident.
@@ -160,7 +158,7 @@ impl Bench {
             }
         }
         self.write_inputs(std::mem::take(&mut all.pending)).await?;
-        tokio::time::sleep(SPREAD).await;
+        self.pause(SPREAD).await;
         Ok(all)
     }
 
@@ -169,9 +167,9 @@ impl Bench {
         let mut plots: Vec<_> = (0..all.plots.len()).collect();
         plots.retain(|&index| all.plots[index].change.moves_every_prefix());
         let inputs = self.prepare(all, &plots).await?;
-        let time = Time::now();
+        let time = self.now();
         let victims = all.victims();
-        self.lab.kill(&victims).await?;
+        self.kill(&victims).await?;
         self.truth.goes_down(&victims, time);
         let time = time.min(self.write_inputs(inputs.concat()).await?);
         plots.into_iter().for_each(|index| all.plots[index].time = time);
@@ -183,7 +181,9 @@ impl Bench {
         plots.retain(|&index| !all.plots[index].change.moves_every_prefix());
         let inputs = self.prepare(all, &plots).await?;
         let writes = inputs.into_iter().map(|inputs| self.write_inputs(inputs));
-        let times = staggered(writes, BETWEEN_INCIDENTS).await?;
+        // Under the virtual clock, each write takes its own time.
+        let gap = if self.past.lock().is_some() { Duration::ZERO } else { BETWEEN_INCIDENTS };
+        let times = staggered(writes, gap).await?;
         plots.into_iter().zip(times).for_each(|(index, time)| all.plots[index].time = time);
         Ok(())
     }
@@ -231,11 +231,10 @@ impl Bench {
     async fn covered(&mut self, all: &Plots) -> Result<Vec<IpNet>> {
         let shorter = |prefix: &IpNet| std::iter::successors(prefix.supernet(), IpNet::supernet);
         let mut prefixes: Vec<_> = all.plots.iter().map(|plot| plot.prefix).collect();
-        let (node, order) =
-            (self.any_correct(), Order::Routes(prefixes.iter().flat_map(shorter).collect()));
-        if let Report::Routes(_, held) = self.lab.order(node, &order).await? {
-            prefixes.retain(|prefix| shorter(prefix).any(|it| held.contains_key(&it)));
-        }
+        let wanted = [(self.any_correct(), prefixes.iter().flat_map(shorter).collect())];
+        let replies = self.routes_held(wanted.into()).await;
+        let (_, held) = replies.values().next().context("a correct node does not answer")?;
+        prefixes.retain(|prefix| shorter(prefix).any(|it| held.contains_key(&it)));
         Ok(prefixes)
     }
 
@@ -364,11 +363,9 @@ impl Bench {
     }
 
     fn announce(&mut self, all: &mut Plots, change: Change, origin: usize) -> usize {
-        // Not from the seed, so that two runs on one cluster do not collide.
-        let address = Ipv4Addr::from_bits(rand::random_range(240 << 24..255 << 24));
         all.plots.push(Plot {
             change,
-            prefix: IpNet::new_assert(address.into(), PREFIX_LENGTH).trunc(),
+            prefix: self.fresh_prefix(PREFIX_LENGTH),
             origin,
             causes: Vec::new(),
             given: HashSet::new(),

@@ -1,0 +1,78 @@
+//! Where causes are planted: in the running cluster, or in a [past](Past) under the virtual clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use inquest_check::Seal;
+use inquest_query::Asker;
+use inquest_roster::{NodeId, Time};
+use rand::Rng;
+
+use super::Bench;
+use crate::workflow::Workflow;
+
+/// A job whose tasks are all pinned, and how many of them should finish.
+pub(super) struct Run {
+    pub coordinator: NodeId,
+    pub name: String,
+    pub workflow: Workflow,
+    pub due: usize,
+}
+
+impl Bench {
+    pub(super) fn now(&self) -> Time {
+        self.past.lock().as_ref().map_or_else(Time::now, |past| past.now())
+    }
+
+    pub(super) async fn pause(&self, span: Duration) {
+        if let Some(past) = &mut *self.past.lock() {
+            return past.run(span.as_millis() as u64);
+        }
+        tokio::time::sleep(span).await;
+    }
+
+    pub(super) async fn kill(&self, nodes: &[NodeId]) -> Result<()> {
+        if let Some(past) = &mut *self.past.lock() {
+            past.kill(nodes);
+            return Ok(());
+        }
+        self.lab.kill(nodes).await
+    }
+
+    /// For a name or an address. On a running cluster it is not from the seed, so that two runs do not collide.
+    pub(super) fn fresh_number(&mut self) -> u64 {
+        if self.past.get_mut().is_some() { self.rng.random() } else { crate::new_seed() }
+    }
+
+    /// Runs the jobs at once, and says of each whether it got that far within `patience`.
+    pub(super) async fn run_at_once(&self, runs: &[Run], patience: Duration) -> Result<Vec<bool>> {
+        if let Some(past) = &mut *self.past.lock() {
+            for run in runs {
+                past.submit(run.coordinator, &run.name, run.workflow.clone())?;
+            }
+            let has_run = |past: &super::Past, run: &Run| {
+                past.finished_tasks(run.coordinator, &run.name) >= run.due
+            };
+            past.wait(patience.as_millis() as u64, |past| runs.iter().all(|it| has_run(past, it)));
+            return Ok(runs.iter().map(|run| has_run(past, run)).collect());
+        }
+        let runs = runs.iter().map(async |Run { coordinator, name, workflow, due }| {
+            self.lab.submit(*coordinator, name, workflow.clone(), false).await?;
+            self.lab.finishes(*coordinator, name, *due, patience).await
+        });
+        try_join_all(runs).await
+    }
+
+    /// Waits for a seal whose horizon covers `time`.
+    pub(super) async fn seal_covering(&mut self, time: Time) -> Result<Arc<Seal>> {
+        self.pause(Duration::from_millis(time.ms_since(self.now()))).await;
+        let notary = self.notaries()[0];
+        if let Some(past) = self.past.get_mut() {
+            return past.seal_covering(notary, time);
+        }
+        self.lab.sealed(notary, time).await?;
+        Ok(Asker::open(&self.lab.dir)?.seal().await?.seal().clone())
+    }
+}
