@@ -54,7 +54,7 @@
 - Data: after two unmarked restores, one history can get no `BRANCH`. `roster add` before `recover` exits 1, and lists the node.
   `accept-loss` still orders the blocks of two branches by date, if no page that is left links either to the sealed head. An emptied notary reports a false margin.
 - Answers: The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
-  In a partition, a node's past was a gap although its usual witnesses were in reach. A `LIMIT` line of `why-late` said that a hold was lifted, which it was not. `self_reported` in `changes` differs through a gateway.
+  In a partition, a node's past was a gap although its usual witnesses were in reach. A `LIMIT` line of `why-late` said that a hold was lifted, which it was not.
   Nothing proves that the exit code is as stable as the digest.
 - Availability: a lying keeper holds up a restored node, and a lying leader can leave out the notes of a few nodes. The horizon was 20 s behind after all notaries were restored.
   A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.

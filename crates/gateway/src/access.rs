@@ -13,11 +13,12 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use inquest_check::answer::event_id;
 use inquest_check::{Cluster, Question, Subject};
+use inquest_net::Outcome;
 
 use crate::guard::Client;
 
 /// Probes, and the small steps that go with a question, would bury the questions.
-const ROUTINE: [&str; 9] = [
+const ROUTINE: [&str; 10] = [
     "/ready",
     "/metrics",
     "/api/status",
@@ -27,6 +28,7 @@ const ROUTINE: [&str; 9] = [
     "/api/progress",
     "/api/leads",
     "/api/parts",
+    "/api/relay",
 ];
 /// How much of any text that a client chooses is logged.
 const MAX_CHARS: usize = 1_000;
@@ -35,11 +37,27 @@ const MAX_CHARS: usize = 1_000;
 #[derive(Clone, Default)]
 pub(crate) struct Asked(Arc<OnceLock<String>>);
 
-/// Logged when it is dropped, so also if the client hangs up.
-struct Line {
+/// Who sent a request.
+#[derive(Clone)]
+pub(crate) struct Caller {
     client: Client,
     /// What a proxy, or anybody else, says of the client's address.
     forwarded_for: Option<String>,
+}
+
+/// What a client has done through the relay. The question and its outcome are the client's word.
+pub(crate) struct Relayed<'a> {
+    pub question: Option<&'a str>,
+    pub outcome: Option<Outcome>,
+    pub began: Instant,
+    /// The names of the logs that it has read since its last line, and the size of all replies.
+    pub logs: &'a dyn Fn() -> String,
+    pub bytes: u64,
+}
+
+/// Logged when it is dropped, so also if the client hangs up.
+struct Line {
+    caller: Caller,
     request: String,
     is_routine: bool,
     asked: Asked,
@@ -55,9 +73,9 @@ pub(crate) async fn log(
     next: Next,
 ) -> Response {
     let forwarded_for = request.headers().get("x-forwarded-for");
+    let forwarded_for = forwarded_for.map(|it| brief(&String::from_utf8_lossy(it.as_bytes())));
     let mut line = Line {
-        client,
-        forwarded_for: forwarded_for.map(|it| brief(&String::from_utf8_lossy(it.as_bytes()))),
+        caller: Caller { client, forwarded_for },
         request: brief(&format!("{} {}", request.method(), request.uri())),
         is_routine: ROUTINE.contains(&request.uri().path()),
         asked: Asked::default(),
@@ -66,6 +84,7 @@ pub(crate) async fn log(
         unsent_bytes: 0,
     };
     request.extensions_mut().insert(line.asked.clone());
+    request.extensions_mut().insert(line.caller.clone());
     let response = next.run(request).await;
     line.status = Some(response.status().as_u16());
     let length =
@@ -85,18 +104,43 @@ impl Line {
 }
 
 impl Asked {
-    pub fn set(&self, Question { subject, scope }: &Question, cluster: &Cluster) {
-        let (roster, (node, pattern)) = (cluster.roster(), subject.about());
-        let node = match *subject {
-            Subject::Event { node, position } => {
-                Some(event_id(cluster.rosters(), roster.version, node, position))
-            }
-            _ => node.map(|node| roster.name(node)),
-        };
-        let tuple = pattern.map(|it| cluster.latest_program().show_pattern(it, roster));
-        let about: String = node.into_iter().chain(tuple).map(|word| format!(" {word}")).collect();
-        let text = format!("{}{about} --from {} --to {}", subject.verb(), scope.from, scope.to);
-        self.0.get_or_init(|| brief(&text));
+    pub fn set(&self, question: &Question, cluster: &Cluster) {
+        self.0.get_or_init(|| describe(question, cluster));
+    }
+}
+
+pub(crate) fn describe(Question { subject, scope }: &Question, cluster: &Cluster) -> String {
+    let (roster, (node, pattern)) = (cluster.roster(), subject.about());
+    let node = match *subject {
+        Subject::Event { node, position } => {
+            Some(event_id(cluster.rosters(), roster.version, node, position))
+        }
+        _ => node.map(|node| roster.name(node)),
+    };
+    let tuple = pattern.map(|it| cluster.latest_program().show_pattern(it, roster));
+    let about: String = node.into_iter().chain(tuple).map(|word| format!(" {word}")).collect();
+    brief(&format!("{}{about} --from {} --to {}", subject.verb(), scope.from, scope.to))
+}
+
+impl Caller {
+    pub fn log_relayed(&self, relayed: &Relayed) {
+        tracing::info!(
+            client = self.client.address.map(tracing::field::display),
+            user = self.client.user,
+            forwarded_for = self.forwarded_for.as_deref(),
+            request = "GET /api/relay",
+            question = relayed.question,
+            logs = (relayed.logs)(),
+            bytes = relayed.bytes,
+            ms = relayed.began.elapsed().as_millis(),
+            "{}",
+            match relayed.outcome {
+                Some(Outcome::Answered { .. }) => "served",
+                Some(Outcome::Refused) => "refused",
+                Some(Outcome::Abandoned) => "abandoned",
+                None => "relayed",
+            },
+        );
     }
 }
 
@@ -108,9 +152,9 @@ impl Drop for Line {
         }
         // Texts are logged in quotes and with escapes, so no client can make up a line.
         tracing::info!(
-            client = self.client.address.map(tracing::field::display),
-            user = self.client.user,
-            forwarded_for = self.forwarded_for.as_deref(),
+            client = self.caller.client.address.map(tracing::field::display),
+            user = self.caller.client.user,
+            forwarded_for = self.caller.forwarded_for.as_deref(),
             request = self.request.as_str(),
             question = self.asked.0.get().map(String::as_str),
             status = self.status,

@@ -40,6 +40,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/changes", get(changes))
         .route("/api/tables", get(tables))
         .route("/api/horizon", get(horizon))
+        .route("/api/relay", get(crate::relay::upgrade))
         .route("/api/proof", post(proof))
         .route("/api/parts", post(parts))
         .route("/api/notes", post(notes))

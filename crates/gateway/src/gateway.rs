@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use inquest_check::notes::LeftOut;
 use inquest_check::{Question, Subject};
 use inquest_find::Outlet;
+use inquest_net::Outcome;
 use inquest_node::monitor::{Histogram, Monitored, Page};
 use inquest_query::{Asker, Inquiry, Size, Stage, in_lane};
 use inquest_roster::{NodeId, Time, encode};
@@ -17,6 +18,7 @@ use tokio::sync::SetOnce;
 
 use crate::admission::{Admission, Place};
 use crate::outbox::Outboxes;
+use crate::relay::Relaying;
 use crate::server::TurnedAway;
 use crate::sharing::{Progress, Sharing};
 use crate::{Limits, Problem};
@@ -36,6 +38,7 @@ pub(crate) struct Gateway {
     pub dropped_lines: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     pub notes: LeftOut,
     pub outboxes: Outboxes,
+    pub relaying: Relaying,
     admission: Admission,
     walks: Sharing<Result<Arc<Inquiry>, Problem>>,
     counts: Mutex<Counts>,
@@ -59,6 +62,7 @@ impl Gateway {
         let (dropped_lines, notes, walks, counts) = Default::default();
         Self {
             turned_away: Arc::default(),
+            relaying: Relaying::new(&asker),
             asker,
             operator,
             dropped_lines,
@@ -191,6 +195,19 @@ impl Gateway {
         counts.naming_liars += u64::from(inquiry.answer.names_a_liar());
     }
 
+    /// On the word of the client that ran the question.
+    pub fn count_relayed(&self, outcome: Outcome) {
+        let mut counts = self.counts.lock();
+        match outcome {
+            Outcome::Answered { is_complete, names_a_liar } => {
+                counts.partial += u64::from(!is_complete);
+                counts.naming_liars += u64::from(names_a_liar);
+            }
+            Outcome::Abandoned => counts.abandoned += 1,
+            Outcome::Refused => {}
+        }
+    }
+
     fn lag_ms(&self) -> Option<u64> {
         self.counts.lock().horizon.map(|horizon| Time::now().ms_since(horizon))
     }
@@ -224,6 +241,7 @@ impl Monitored for Gateway {
             self.turned_away.load(Relaxed),
         );
         page.add("gateway_abandoned_total", "Questions whose client left", counts.abandoned);
+        self.relaying.measure(page);
         let parts = self.outboxes.parts.load(Relaxed);
         page.add("gateway_parts_total", "Parts of proofs that were sent during their walk", parts);
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();

@@ -21,7 +21,7 @@ use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 
-use crate::relays::{Servers, serves_a_stranger};
+use crate::proxies::{Servers, serves_a_stranger};
 use crate::{Cause, Problem, sockets};
 
 const MIN_TOKEN_CHARS: usize = 16;

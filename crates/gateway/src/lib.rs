@@ -1,7 +1,7 @@
 //! The HTTP API and the web page, and the client that uses a gateway without trusting it.
 //!
 //! A request passes `guard`, waits its turn in `admission`, is asked in `api` and written out by
-//! `format`. A gateway only reads: it gives no inputs, whatever its key may do.
+//! `format`. A near client runs its questions itself, through the `relay`. A gateway only reads: it gives no inputs, whatever its key may do.
 
 mod access;
 mod admission;
@@ -13,7 +13,8 @@ mod guard;
 mod outbox;
 mod page;
 mod problem;
-mod relays;
+mod proxies;
+mod relay;
 mod remote;
 mod replies;
 mod server;
@@ -26,5 +27,5 @@ mod transfer;
 pub use admission::Limits;
 pub use guard::{ShortToken, Token};
 pub use problem::{Cause, Problem};
-pub use remote::{Remote, RemoteError};
+pub use remote::{Answered, Remote, RemoteError};
 pub use server::{ListenError, Server};

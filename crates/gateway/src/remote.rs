@@ -1,9 +1,11 @@
-//! Asking through a gateway without trusting it. It sends only a proof, and the answer is worked
-//! out here. A false gateway can refuse, or leave pages out, which shows as a gap.
+//! Asking through a gateway without trusting it. It passes on the nodes' replies, or else sends a
+//! proof, and the answer is worked out here. A false gateway can refuse, or leave pages out, which
+//! shows as a gap.
 
 mod asking;
 mod notes;
 mod parts;
+mod relayed;
 
 use std::error::Error;
 use std::io;
@@ -20,8 +22,8 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected};
 use inquest_net::Lead;
-use inquest_query::Stage;
-use inquest_roster::{NodeId, Rosters, Time, decode, encode};
+use inquest_query::{AskError, Inquiry, Stage, save_answer};
+use inquest_roster::{NodeId, Rosters, SecretKey, Time, decode, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustls::crypto::aws_lc_rs;
@@ -53,6 +55,19 @@ pub struct Remote {
     asked: Arc<AtomicUsize>,
     /// Held during a fetch of notes, so that many questions share one.
     notes_turn: Arc<tokio::sync::Mutex<()>>,
+    relay: Arc<Mutex<Option<relayed::Attempt>>>,
+}
+
+/// An answer that has been checked here.
+pub struct Answered {
+    pub answer: Answer,
+    basis: Basis,
+}
+
+enum Basis {
+    /// Its proof is written only if it is wanted.
+    Walked(Box<Inquiry>),
+    Sent(Box<Proof>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +96,31 @@ pub enum RemoteError {
     Stale(Time),
     #[error("the gateway's proof does not check: {0}")]
     Rejected(Rejected),
+    /// From a question that ran here.
+    #[error(transparent)]
+    Ask(AskError),
+}
+
+impl Answered {
+    pub fn proof(&self) -> Proof {
+        match &self.basis {
+            Basis::Walked(inquiry) => inquiry.proof(),
+            Basis::Sent(proof) => Proof::clone(proof),
+        }
+    }
+
+    /// The text of a saved answer.
+    pub fn save(&self, cluster: &Cluster, key: &SecretKey) -> String {
+        save_answer(&self.answer, &self.proof(), cluster, key)
+    }
+
+    fn walked(inquiry: Result<Inquiry, AskError>) -> Result<Self, RemoteError> {
+        let mut inquiry = inquiry.map_err(RemoteError::Ask)?;
+        Ok(Self {
+            answer: std::mem::take(&mut inquiry.answer),
+            basis: Basis::Walked(inquiry.into()),
+        })
+    }
 }
 
 impl Remote {
@@ -108,6 +148,7 @@ impl Remote {
             seals: Arc::default(),
             asked: Arc::default(),
             notes_turn: Arc::default(),
+            relay: Arc::default(),
             cluster: Arc::new(Mutex::new(Arc::new(cluster.remembering()))),
         })
     }
@@ -122,9 +163,17 @@ impl Remote {
         let offered = Rosters::from_json(&String::from_utf8_lossy(&text)).ok();
         let newer = offered.filter(|offered| offered.extends(self.cluster().rosters()));
         if let Some(Ok(cluster)) = newer.map(Cluster::new) {
-            *self.cluster.lock() = Arc::new(cluster.remembering());
+            self.adopt(Arc::new(cluster.remembering()));
         }
         Ok(())
+    }
+
+    /// Takes `cluster` if it has newer roster versions.
+    fn adopt(&self, cluster: Arc<Cluster>) {
+        let known = &mut *self.cluster.lock();
+        if cluster.rosters().supersedes(known.rosters()) {
+            *known = cluster;
+        }
     }
 
     pub async fn is_ready(&self) -> bool {
@@ -162,14 +211,24 @@ impl Remote {
         }
     }
 
-    /// Like [`Remote::ask`], telling `watch` now and then how far the gateway says that it has got. None
-    /// means that its part is done.
+    pub async fn ask(&self, question: &Question) -> Result<Answered, RemoteError> {
+        match self.ask_relayed(question, |_| {}).await {
+            Some(inquiry) => Answered::walked(inquiry),
+            None => self.ask_for_proof(question).await,
+        }
+    }
+
+    /// Like [`Remote::ask`], telling `watch` now and then how far the question has got. None means that
+    /// the gateway has done its part of a proof.
     pub async fn ask_watched(
         &self,
         question: &Question,
         watch: impl Fn(Option<Stage>),
-    ) -> Result<(Answer, Proof), RemoteError> {
-        let mut answer = std::pin::pin!(self.ask(question));
+    ) -> Result<Answered, RemoteError> {
+        if let Some(inquiry) = self.ask_relayed(question, |stage| watch(Some(stage))).await {
+            return Answered::walked(inquiry);
+        }
+        let mut answer = std::pin::pin!(self.ask_for_proof(question));
         loop {
             let stage = async {
                 tokio::time::sleep(PROGRESS_EVERY).await;

@@ -191,6 +191,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Send + 'static, routes: 
         .max_buf_size(MAX_HEAD_BYTES)
         .max_header_size(MAX_HEAD_BYTES)
         .serve_connection(TokioIo::new(Box::pin(stream)), service)
+        .with_upgrades()
         .await;
 }
 

@@ -78,7 +78,7 @@ impl Source for Remote {
         self.leads(times).await
     }
 
-    /// No proof comes with it, so no count is taken as verified.
+    /// No proof comes with it, so the counts that the gateway has proven are proven again here.
     async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, RemoteError> {
         let node = question.node.map(|node| self.cluster().roster().name(node));
         let path = |clock: &str| {
@@ -101,10 +101,10 @@ impl Source for Remote {
         if changes.seal.roster != self.cluster().rosters().fingerprint().to_string() {
             self.refresh_roster().await?;
         }
-        changes.relayed(question, &self.cluster()).ok_or(RemoteError::OtherQuestion)
+        changes.relayed(question, self).await.ok_or(RemoteError::OtherQuestion)
     }
 
     async fn answer(&self, question: Question) -> Result<Answer, RemoteError> {
-        Ok(self.ask(&question).await?.0)
+        Ok(self.ask(&question).await?.answer)
     }
 }

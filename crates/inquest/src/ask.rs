@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use inquest_check::{Answer, ChangeKind, Cluster, save_answer};
+use inquest_check::{Answer, ChangeKind, Cluster};
 use inquest_gateway::Remote;
 use inquest_net::Dir;
 use inquest_query::screen::Screen;
@@ -130,10 +130,9 @@ struct Handling {
 
 #[derive(clap::Args)]
 pub struct Via {
-    /// Ask through `inquest serve` at this URL. A proof is still checked here
-    // Saves the handshakes and round trips to the nodes. Off because it needs a running gateway,
-    // and the proof is checked twice: medians of 100 and 277 ms against 29 and 49 ms for a warm
-    // asker (journal/gateway.md). Turn it on when the nodes are far away or out of reach.
+    /// Ask through `inquest serve` at this URL. The answer is still checked here
+    // Saves the handshakes with the nodes, and needs no key. Off because it needs a running gateway
+    // (journal/check-once.md). Turn it on in a large fleet, or when the nodes are far away.
     #[arg(long, value_name = "URL", env = "INQUEST_GATEWAY")]
     gateway: Option<String>,
     #[command(flatten)]
@@ -146,7 +145,11 @@ pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<Exit
     let save = save.map(|path| Destination::new(&path, Kind::Answer)).transpose()?;
     match via.gateway(dir)? {
         None => ask_nodes(verb, query, save, dir, json).await,
-        Some(remote) => ask_gateway(&remote, verb, query, save, dir, json).await,
+        Some(remote) => {
+            let ended = ask_gateway(&remote, verb, query, save, dir, json).await;
+            remote.flush().await;
+            ended
+        }
     }
 }
 
@@ -190,6 +193,7 @@ async fn ask_gateway(
 ) -> anyhow::Result<ExitCode> {
     let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
     let (began, known) = (Instant::now(), remote.cluster());
+    remote.prepare();
     let typed = Typed::read(remote, verb, query, &local_now()).await??;
     let bar = spinner()?;
     let asked = async {
@@ -200,16 +204,17 @@ async fn ask_gateway(
     };
     let asked = unless_starved(began, showing_cause(remote, &typed, asked, &bar)).await;
     bar.finish_and_clear();
-    let (answer, proof) = asked??;
-    report(&answer, &typed.review(remote, &answer).await?, typed.names_clock, json)?;
-    let rosters = remote.cluster().rosters().clone();
-    if rosters.supersedes(known.rosters()) {
-        let _best_effort = dir.keep_rosters(&rosters);
+    let answered = asked??;
+    let (answer, review) = (&answered.answer, typed.review(remote, &answered.answer).await?);
+    report(answer, &review, typed.names_clock, json)?;
+    let cluster = remote.cluster();
+    if cluster.rosters().supersedes(known.rosters()) {
+        let _best_effort = dir.keep_rosters(cluster.rosters());
     }
     if let Some((file, key)) = save.zip(key) {
-        file.write(&save_answer(&answer, &proof, &rosters, &key))?;
+        file.write(&answered.save(&cluster, &key))?;
     }
-    Ok(exit::of_answer(&answer))
+    Ok(exit::of_answer(answer))
 }
 
 /// It shows only on a terminal.

@@ -29,7 +29,12 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let (began, now) = (Instant::now(), crate::ask::local_now());
     let changes = match args.via.gateway(dir)? {
         None => unless_starved(began, ask_changes(&Asker::open(dir)?, query, &now)).await???,
-        Some(remote) => unless_starved(began, ask_changes(&remote, query, &now)).await???,
+        Some(remote) => {
+            remote.prepare();
+            let changes = unless_starved(began, ask_changes(&remote, query, &now)).await;
+            remote.flush().await;
+            changes???
+        }
     };
     if json {
         exit::print_json(&changes)?;

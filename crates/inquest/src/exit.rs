@@ -40,7 +40,11 @@ pub fn of_error(error: &anyhow::Error) -> u8 {
     if let Some(RemoteError::Stale(_)) = error.downcast_ref() {
         return TOO_NEW;
     }
-    match error.downcast_ref() {
+    let relayed = match error.downcast_ref() {
+        Some(RemoteError::Ask(error)) => Some(error),
+        _ => None,
+    };
+    match relayed.or(error.downcast_ref()) {
         Some(AskError::Refused { refused: Refused::TooNew { .. }, .. } | AskError::Unsealed(_)) => {
             TOO_NEW
         }
@@ -49,6 +53,14 @@ pub fn of_error(error: &anyhow::Error) -> u8 {
         _ if error.is::<BadQuery>() || error.is::<UnknownNode>() => USAGE,
         _ => ERROR,
     }
+}
+
+/// Ends the process without the C library's exit handlers. Threads may still be in a handshake, and the
+/// TLS library's handler takes their random generators apart.
+pub fn at_once(code: ExitCode) -> ! {
+    let _reported_by_printed = io::stdout().flush();
+    let number = (0..=u8::MAX).find(|&number| ExitCode::from(number) == code);
+    signal_hook::low_level::exit(number.unwrap_or(ERROR).into())
 }
 
 /// Ends the process with help, or with what was wrong with the arguments.

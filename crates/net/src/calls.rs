@@ -153,12 +153,15 @@ pub(crate) fn numbered(number: u32, body: &impl Serialize, can_wait: bool) -> (L
     let mut message = Vec::with_capacity(256);
     message.extend(number.to_le_bytes());
     let message = postcard::to_io(body, message).expect("our types always serialize");
-    let lane = match message.len() {
+    (lane_for(message.len(), can_wait), message.into())
+}
+
+pub(crate) fn lane_for(bytes: usize, can_wait: bool) -> Lane {
+    match bytes {
         _ if can_wait => Lane::Gossip,
         ..=QUICK_BYTES => Lane::Quick,
         _ => Lane::Bulk,
-    };
-    (lane, message.into())
+    }
 }
 
 pub(crate) fn bare(number: u32) -> Bytes {

@@ -12,20 +12,31 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
-use crate::calls::{PING, bare, numbered, split_number};
+use crate::calls::{PING, bare, lane_for, split_number};
 use crate::outbox::Outbox;
 use crate::tls::{Dialer, explain};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Wire};
-use crate::{Refusal, Request, Response};
+use crate::{Refusal, Request, Response, Tunnel};
 
 /// For this long after a failure, calls fail without another attempt to connect.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How often [`Client::lately_failed`] looks whether a node is back.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
 
-/// Calls nodes over one warm connection each. Cheap to clone; clones share the connections.
+/// Calls nodes over one warm connection each, or through a gateway. Cheap to clone; clones share the
+/// connections.
 #[derive(Clone)]
-pub struct Client(Arc<Pool>);
+pub struct Client {
+    /// Each line ends when this is dropped, or no longer lists its node as it did.
+    rosters: Arc<watch::Sender<Rosters>>,
+    way: Way,
+}
+
+#[derive(Clone)]
+enum Way {
+    Direct(Arc<Pool>),
+    Relayed(Tunnel),
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClientOptions {
@@ -51,8 +62,7 @@ pub struct Exchange {
 }
 
 struct Pool {
-    /// Each line ends when this is dropped, or no longer lists its node as it did.
-    rosters: watch::Sender<Rosters>,
+    rosters: watch::Receiver<Rosters>,
     lines: RwLock<HashMap<NodeId, Arc<Line>>>,
     transport: Arc<Transport>,
 }
@@ -78,6 +88,7 @@ struct LineState {
     owed: u64,
     /// When it was pinged, if nothing has come from the node since, on this line or an earlier one.
     pinged: Option<Instant>,
+    listeners: Vec<oneshot::Sender<()>>,
     /// Whether the line before this one failed, and this one is not yet up.
     doubtful: bool,
     failed: Option<(Instant, CallError)>,
@@ -94,11 +105,14 @@ impl Client {
     pub fn with_options(rosters: Rosters, key: SecretKey, options: ClientOptions) -> Self {
         let dialer = Dialer::new(key, rosters.cluster());
         let transport = Arc::new(Transport { dialer, wire: Wire::default(), options });
-        Self(Arc::new(Pool {
-            rosters: watch::Sender::new(rosters),
-            lines: RwLock::default(),
-            transport,
-        }))
+        let (sender, rosters) = watch::channel(rosters);
+        let pool = Pool { rosters, lines: RwLock::default(), transport };
+        Self { rosters: sender.into(), way: Way::Direct(pool.into()) }
+    }
+
+    /// One that needs no key, and can only read. Its replies may be the gateway's inventions.
+    pub fn relayed(rosters: Rosters, tunnel: Tunnel) -> Self {
+        Self { rosters: watch::Sender::new(rosters).into(), way: Way::Relayed(tunnel) }
     }
 
     /// Fails at once for a node that is down, but waits for a slow one as long as the caller does.
@@ -109,59 +123,110 @@ impl Client {
 
     /// Like [`Client::call`], leaving it to the caller where a long reply is decoded.
     pub async fn exchange(&self, node: NodeId, request: &Request) -> Result<Exchange, CallError> {
-        let called = self.line(node, RETRY_AFTER).call(request).await;
-        self.0.transport.travel(1).await;
-        let (sent, reply) = called?;
+        let request_bytes = Bytes::from(inquest_roster::encode(request));
+        let sent = request_bytes.len();
+        let reply = self.pass_on(node, request_bytes, request.can_wait()).await?;
         Ok(Exchange { bytes: sent + reply.len(), reply })
+    }
+
+    /// The same for a request that is encoded already.
+    pub(crate) async fn pass_on(
+        &self,
+        node: NodeId,
+        request: Bytes,
+        can_wait: bool,
+    ) -> Result<Bytes, CallError> {
+        if size_of::<u32>() + request.len() > MAX_MESSAGE_BYTES {
+            let reason = "the request is over the length limit; send less at a time";
+            return Err(CallError::Refused(Refusal::Invalid(reason.into())));
+        }
+        match &self.way {
+            Way::Direct(pool) => {
+                let reply = pool.line(node, RETRY_AFTER).call(request, can_wait).await;
+                pool.transport.travel(1).await;
+                reply
+            }
+            Way::Relayed(tunnel) => tunnel.call(node, request, can_wait).await,
+        }
     }
 
     /// Starts connecting, so that a later call does not wait for the handshake.
     pub fn warm(&self, node: NodeId) {
-        self.line(node, RETRY_AFTER);
+        if let Way::Direct(pool) = &self.way {
+            pool.line(node, RETRY_AFTER);
+        }
     }
 
     /// Asks for a sign of life, unless one is owed already.
     pub fn ping(&self, node: NodeId) {
-        let line = self.line(node, RETRY_AFTER);
-        let mut state = line.state.lock();
-        if state.pinged.is_none() {
-            state.pinged = Some(Instant::now());
-            line.send_bare(&mut state, PING);
+        match &self.way {
+            Way::Direct(pool) => pool.line(node, RETRY_AFTER).ping(None),
+            Way::Relayed(tunnel) => tunnel.ping(node),
+        }
+    }
+
+    /// Pings, and returns once something has come from `node`. A relay is not relayed itself, so only
+    /// a direct client ever returns.
+    pub(crate) async fn sign_of_life(&self, node: NodeId) {
+        let Way::Direct(pool) = &self.way else { return std::future::pending().await };
+        loop {
+            let (listener, heard) = oneshot::channel();
+            pool.line(node, RETRY_AFTER).ping(Some(listener));
+            if heard.await.is_ok() {
+                return;
+            }
+            sleep(PROBE_AFTER).await;
         }
     }
 
     /// How long a ping has gone without anything coming from `node`.
     pub fn silence(&self, node: NodeId) -> Duration {
-        let pinged = self.0.lines.read().get(&node).and_then(|line| line.state.lock().pinged);
+        let pinged = match &self.way {
+            Way::Direct(pool) => pool.lines.read().get(&node).and_then(|it| it.state.lock().pinged),
+            Way::Relayed(tunnel) => tunnel.silent_since(node),
+        };
         pinged.map(|at| at.elapsed()).unwrap_or_default()
     }
 
     /// The nodes that it has ever tried to reach.
     pub fn called(&self) -> Vec<NodeId> {
-        self.0.lines.read().keys().copied().collect()
+        match &self.way {
+            Way::Direct(pool) => pool.lines.read().keys().copied().collect(),
+            Way::Relayed(tunnel) => tunnel.called(),
+        }
     }
 
     /// Whether the last connection to `node`, or attempt at one, failed. If so it tries again in
     /// the background, so a caller that avoids the node still learns when it is back.
+    /// Through a gateway, it also holds for a node that the gateway would ask last.
     pub fn lately_failed(&self, node: NodeId) -> bool {
-        let failed = self.0.lines.read().get(&node).is_some_and(|line| {
+        let pool = match &self.way {
+            Way::Direct(pool) => pool,
+            Way::Relayed(tunnel) => return tunnel.avoids(node),
+        };
+        let failed = pool.lines.read().get(&node).is_some_and(|line| {
             let state = line.state.lock();
             state.doubtful || state.failed.is_some()
         });
         if failed && Handle::try_current().is_ok() {
-            self.line(node, PROBE_AFTER);
+            pool.line(node, PROBE_AFTER);
         }
         failed
     }
 
     pub fn rosters(&self) -> Rosters {
-        self.0.rosters.borrow().clone()
+        self.rosters.borrow().clone()
+    }
+
+    /// Whether the roster lists `node`.
+    pub(crate) fn knows(&self, node: NodeId) -> bool {
+        self.rosters.borrow().latest().member(node).is_some()
     }
 
     /// Takes `rosters` if it is a longer form of the chain that this client has.
     pub fn adopt(&self, rosters: &Rosters) -> bool {
         let before = self.rosters();
-        let longer = self.0.rosters.send_if_modified(|own| {
+        let longer = self.rosters.send_if_modified(|own| {
             let longer = rosters.supersedes(own);
             if longer {
                 *own = rosters.clone();
@@ -170,17 +235,17 @@ impl Client {
         });
         // The next call to a node that has changed must not meet the failure of the last.
         let (before, after) = (before.latest(), rosters.latest());
-        self.0
-            .lines
-            .write()
-            .retain(|&node, _| !longer || !has_moved(before.member(node), after.member(node)));
+        if let Way::Direct(pool) = &self.way {
+            let stays = |node| !longer || !has_moved(before.member(node), after.member(node));
+            pool.lines.write().retain(|&node, _| stays(node));
+        }
         longer
     }
 
     /// Asks `node` for roster versions that this client lacks, and adopts them if the root signed
     /// them. Returns the longer chain, if there is one.
     pub async fn refresh_rosters(&self, node: NodeId) -> Result<Option<Rosters>, CallError> {
-        let known = self.0.rosters.borrow().latest().version;
+        let known = self.rosters.borrow().latest().version;
         // Adopting a page may end the line, so all are fetched first.
         let mut chain = self.rosters();
         loop {
@@ -203,16 +268,18 @@ impl Client {
         }
         .ok_or(CallError::Garbled)
     }
+}
 
+impl Pool {
     /// The line to `node`; a new one if there is none, or the last failed `patience` ago.
     fn line(&self, node: NodeId, patience: Duration) -> Arc<Line> {
         let usable = |line: &&Arc<Line>| {
             line.state.lock().failed.as_ref().is_none_or(|(at, _)| at.elapsed() < patience)
         };
-        if let Some(line) = self.0.lines.read().get(&node).filter(usable) {
+        if let Some(line) = self.lines.read().get(&node).filter(usable) {
             return line.clone();
         }
-        let mut lines = self.0.lines.write();
+        let mut lines = self.lines.write();
         if let Some(line) = lines.get(&node).filter(usable) {
             return line.clone();
         }
@@ -225,7 +292,7 @@ impl Client {
             }
         }
         drop(lines);
-        let (rosters, transport) = (self.0.rosters.subscribe(), self.0.transport.clone());
+        let (rosters, transport) = (self.rosters.clone(), self.transport.clone());
         tokio::spawn(Running(line.clone()).run(node, rosters, transport));
         line
     }
@@ -287,8 +354,7 @@ impl Drop for Running {
 }
 
 impl Line {
-    /// Gives the length of the request, and the reply.
-    async fn call(&self, request: &Request) -> Result<(usize, Bytes), CallError> {
+    async fn call(&self, request: Bytes, can_wait: bool) -> Result<Bytes, CallError> {
         let (sender, reply) = oneshot::channel();
         let waiting = {
             let mut state = self.state.lock();
@@ -301,19 +367,27 @@ impl Line {
             state.waiting.insert(number, sender);
             Waiting(self, number)
         };
-        let can_wait = matches!(request, Request::Read(read) if read.can_wait);
-        let (lane, message) = numbered(waiting.1, request, can_wait);
-        let sent = message.len();
-        if sent > MAX_MESSAGE_BYTES {
-            let reason = "the request is over the length limit; send less at a time";
-            return Err(CallError::Refused(Refusal::Invalid(reason.into())));
-        }
-        if !self.outbox.push(lane, message) {
+        let message = [&waiting.1.to_le_bytes(), &request[..]].concat();
+        drop(request);
+        if !self.outbox.push(lane_for(message.len(), can_wait), message.into()) {
             return Err(CallError::Refused(Refusal::Busy));
         }
-        reply.await.map(|reply| (sent, reply)).map_err(|_| {
+        reply.await.map_err(|_| {
             self.state.lock().failed.as_ref().map_or(CallError::Garbled, |(_, error)| error.clone())
         })
+    }
+
+    /// `listener` is told of the next message, or dropped if the line fails first.
+    fn ping(&self, listener: Option<oneshot::Sender<()>>) {
+        let state = &mut *self.state.lock();
+        if state.failed.is_none() {
+            state.listeners.retain(|it| !it.is_closed());
+            state.listeners.extend(listener);
+        }
+        if state.pinged.is_none() {
+            state.pinged = Some(Instant::now());
+            self.send_bare(state, PING);
+        }
     }
 
     async fn connect(&self, member: &Member, transport: &Transport) -> io::Error {
@@ -345,6 +419,7 @@ impl Line {
         let unasked = || io::Error::other("sent replies that nobody asked for");
         state.owed = state.owed.checked_sub(1).ok_or_else(unasked)?;
         state.pinged = None;
+        state.listeners.drain(..).for_each(|listener| _ = listener.send(()));
         let caller = state.waiting.remove(&number);
         drop(state);
         if let Some(caller) = caller {
@@ -362,6 +437,7 @@ impl Line {
         let mut state = self.state.lock();
         state.failed.get_or_insert((Instant::now(), CallError::Unreachable(reason)));
         state.waiting.clear();
+        state.listeners.clear();
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A node's [`Mesh`] carries its messages to other nodes and takes calls from operators, who make
 //! them through a [`Client`] with the keys in a [`Dir`]. Every connection is mutual TLS 1.3.
+//! A client without a key can read through a gateway's [`Relay`].
 
 mod calls;
 mod client;
@@ -13,6 +14,7 @@ mod mesh;
 mod offers;
 mod outbox;
 mod partials;
+mod relay;
 mod request;
 mod resolver;
 mod shifts;
@@ -28,6 +30,7 @@ pub use dir::{
 pub use directory::Former;
 pub use mesh::{Handler, LONGEST_BACKOFF, Mesh};
 pub use offers::SHORT_OFFER_BYTES;
+pub use relay::{Announced, Host, Outcome, RELAY_PROTOCOL, Relay, Tunnel};
 pub use request::{Change, Holdings, Refusal, Request, Response, Status, Written};
 pub use shifts::{Lead, Shift, ShiftKind, Shifts};
 pub use wire::{Lane, MAX_MESSAGE_BYTES, Traffic};

@@ -31,9 +31,18 @@ struct Queue {
 impl Outbox {
     /// Returns false, and drops the message, if its lane is full.
     pub fn push(&self, lane: Lane, message: Bytes) -> bool {
+        self.push_below(LANE_BYTES, lane, message)
+    }
+
+    /// For a caller that has its own limit on what waits here.
+    pub fn push_counted_elsewhere(&self, lane: Lane, message: Bytes) {
+        self.push_below(usize::MAX, lane, message);
+    }
+
+    fn push_below(&self, most_bytes: usize, lane: Lane, message: Bytes) -> bool {
         let mut lanes = self.lanes.lock();
         let queue = &mut lanes[lane as usize];
-        if queue.bytes >= LANE_BYTES {
+        if queue.bytes >= most_bytes {
             return false;
         }
         queue.bytes += message.len() + OVERHEAD_BYTES;

@@ -128,6 +128,74 @@ pub enum Request {
     Mark,
 }
 
+impl Request {
+    /// Whether it changes nothing at the node, and is of use to a question. A gateway passes on no other.
+    pub fn only_reads(&self) -> bool {
+        match self {
+            Self::Seal { .. }
+            | Self::Status
+            | Self::Faults { .. }
+            | Self::Blocks { .. }
+            | Self::LogTime
+            | Self::Count(_)
+            | Self::Read(_)
+            | Self::Liars
+            | Self::LiesOf(_)
+            | Self::Amendments { .. }
+            | Self::Shifts
+            | Self::Seen { .. }
+            | Self::Rollbacks
+            | Self::Sealing
+            | Self::Notes(_) => true,
+            Self::Write { .. }
+            | Self::Accuse(_)
+            | Self::Custom(_)
+            | Self::AcceptLoss { .. }
+            | Self::AcceptLossTrusting { .. }
+            | Self::Amend { .. }
+            | Self::EraTable(_)
+            | Self::Holdings
+            | Self::HasWhole { .. }
+            | Self::NewestFormat
+            | Self::Inventory
+            | Self::Links(_)
+            | Self::Losses { .. }
+            | Self::BlockOf { .. }
+            | Self::EarlierRows(_)
+            | Self::Holes(_)
+            | Self::Conflicts
+            | Self::NotaryFault
+            | Self::Mark
+            | Self::Reserved0(_)
+            | Self::Reserved7(_)
+            | Self::Reserved8(_)
+            | Self::Reserved23(_) => false,
+        }
+    }
+
+    /// The log whose pages or counts it asks for.
+    pub(crate) fn log(&self) -> Option<NodeId> {
+        match self {
+            Self::Blocks { owner, .. } => Some(*owner),
+            Self::Count(count) => Some(count.head.signer),
+            Self::Read(read) => Some(read.head.signer),
+            _ => None,
+        }
+    }
+
+    /// The same for an encoded [`Request::Read`], from its first bytes. None for any other request.
+    pub(crate) fn log_to_read(encoded: &[u8]) -> Option<NodeId> {
+        const READ: u32 = 13;
+        let ((variant, log), _) = postcard::take_from_bytes::<(u32, NodeId)>(encoded).ok()?;
+        (variant == READ).then_some(log)
+    }
+
+    /// Whether it is part of a large question, and so gives way to others.
+    pub(crate) fn can_wait(&self) -> bool {
+        matches!(self, Self::Read(read) if read.can_wait)
+    }
+}
+
 /// Nothing in a response is to be believed until the caller has checked it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {

@@ -5,13 +5,13 @@ use inquest_check::answer::Stats;
 use inquest_check::seal::Header;
 use inquest_check::{
     Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject,
-    Unconfirmed, save_answer,
+    Unconfirmed,
 };
 use inquest_find::Outlet;
 use inquest_net::{
     CallError, Change, Client, Dir, DirError, Lead, Refusal, Request, Response, Written,
 };
-use inquest_roster::{NodeId, SecretKey, Time};
+use inquest_roster::{NodeId, Rosters, SecretKey, Time};
 use rand::seq::IndexedRandom;
 use tracing::{Instrument, debug, debug_span};
 
@@ -76,11 +76,20 @@ impl Asker {
         Self::new(client, key, None)
     }
 
+    /// The same, for a caller that has parsed the client's rosters, and shares what `cluster` remembers.
+    pub fn sharing(client: Client, key: SecretKey, cluster: &Cluster) -> Self {
+        Self::of(client, key, Seals::new(cluster.clone(), None))
+    }
+
     fn new(client: Client, key: SecretKey, dir: Option<Dir>) -> Result<Self, AskError> {
         let seals = Seals::new(Cluster::new(client.rosters())?, dir);
+        Ok(Self::of(client, key, seals))
+    }
+
+    fn of(client: Client, key: SecretKey, seals: Seals) -> Self {
         let (pinned, walker) = (Pinned::default(), Walker::new(client.clone()));
         let leads = Leads::default();
-        Ok(Self(Arc::new(Inner { client, key, seals, pinned, leads, walker })))
+        Self(Arc::new(Inner { client, key, seals, pinned, leads, walker }))
     }
 
     /// Lets as many large questions run at once as a machine with this much memory has room and cores for.
@@ -119,6 +128,28 @@ impl Asker {
             return Err(AskError::Refused { refused, stalled: true });
         }
         Ok(seal)
+    }
+
+    /// Takes up roster versions that were learned elsewhere.
+    pub async fn adopt(&self, rosters: &Rosters) {
+        if rosters.supersedes(self.cluster().rosters()) {
+            self.client().adopt(rosters);
+            self.0.seals.catch_up(self.client()).await;
+        }
+    }
+
+    /// The seal at hand, if no notary would have a much newer one.
+    pub fn fresh_seal(&self) -> Option<Certified> {
+        self.0.seals.at_hand().filter(|_| self.has_fresh_seal())
+    }
+
+    /// The nodes that it would not ask first, each with how long it has left a ping unanswered.
+    pub fn avoided(&self) -> Vec<(NodeId, Duration)> {
+        let (cluster, sources) = (self.cluster(), self.sources());
+        let is_avoided =
+            |&it: &NodeId| sources.comes_last(it, false) || sources.is_suspect(it, false);
+        let avoided = cluster.roster().active().filter(is_avoided);
+        avoided.map(|node| (node, self.client().silence(node))).collect()
     }
 
     pub(crate) fn has_fresh_seal(&self) -> bool {
@@ -272,13 +303,18 @@ impl Asker {
 
     /// The text of a saved answer, under this operator's signature.
     pub fn save(&self, answer: &Answer, proof: &Proof) -> String {
-        // Pages that came after a log was given up may fill a gap, and the file must match its proof.
-        let may_differ = !answer.complete && !proof.was_only_cut();
-        let fuller = may_differ.then(|| proof.check(&self.cluster()).ok()).flatten();
-        let fuller = fuller.map(|mut fuller| {
-            fuller.answer.stats = Stats { nodes: fuller.answer.stats.nodes, ..answer.stats };
-            fuller.answer
-        });
-        save_answer(fuller.as_ref().unwrap_or(answer), proof, self.cluster().rosters(), &self.0.key)
+        save_answer(answer, proof, &self.cluster(), &self.0.key)
     }
+}
+
+/// The text of a saved answer, under the signature of `key`.
+pub fn save_answer(answer: &Answer, proof: &Proof, cluster: &Cluster, key: &SecretKey) -> String {
+    // Pages that came after a log was given up may fill a gap, and the file must match its proof.
+    let may_differ = !answer.complete && !proof.was_only_cut();
+    let fuller = may_differ.then(|| proof.check(cluster).ok()).flatten();
+    let fuller = fuller.map(|mut fuller| {
+        fuller.answer.stats = Stats { nodes: fuller.answer.stats.nodes, ..answer.stats };
+        fuller.answer
+    });
+    inquest_check::save_answer(fuller.as_ref().unwrap_or(answer), proof, cluster.rosters(), key)
 }

@@ -45,7 +45,7 @@ mod unserved;
 mod walking;
 mod when;
 
-pub use asker::{AskError, Asker};
+pub use asker::{AskError, Asker, save_answer};
 pub use audit::Audit;
 pub use cache::Shared as SharedCache;
 pub use changes::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, ask_changes};

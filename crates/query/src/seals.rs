@@ -165,7 +165,13 @@ impl Seals {
         self.learn(client);
     }
 
-    fn at_hand(&self) -> Option<Certified> {
+    /// Takes up the client's roster.
+    pub async fn catch_up(&self, client: &Client) {
+        let _turn = self.refreshing.lock().await;
+        self.learn(client);
+    }
+
+    pub fn at_hand(&self) -> Option<Certified> {
         let known = self.known.lock();
         let is_slow = known.refreshing_since.is_some_and(|since| since.elapsed() > HEAD_START);
         let age = if is_slow { REUSE_MEANWHILE } else { REUSE };

@@ -1,4 +1,4 @@
-//! One question, from its request to its checked answer.
+//! One question that the gateway runs, from its request to its checked proof.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures_util::future::{Either, select};
 use http_body_util::Full;
 use inquest_check::seal::Uncertified;
-use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
+use inquest_check::{Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
 use inquest_query::{behind, in_front};
 use inquest_roster::{decode, encode};
 use itertools::Itertools;
 
-use super::{Remote, RemoteError};
+use super::{Answered, Basis, Remote, RemoteError};
 use crate::format::Proven;
 use crate::outbox::{PARTS, TICKET};
 
@@ -29,7 +29,8 @@ pub(super) struct Sealed {
 }
 
 impl Remote {
-    pub async fn ask(&self, question: &Question) -> Result<(Answer, Proof), RemoteError> {
+    /// Has the gateway run the question, and checks its proof.
+    pub async fn ask_for_proof(&self, question: &Question) -> Result<Answered, RemoteError> {
         self.asked.fetch_add(1, Relaxed);
         let (Proven { proof, hints, stats }, sealed) = match self.prove_in_parts(question).await {
             Ok(Some(reply)) => reply,
@@ -42,7 +43,7 @@ impl Remote {
             let checked = proof.check_knowing(&cluster, Some(sealed.seal), hints);
             let (Verdict { mut answer, .. }, _) = checked.map_err(RemoteError::Rejected)?;
             (answer.stats.bytes, answer.stats.round_trips) = (stats.bytes, stats.round_trips);
-            Ok((answer, proof))
+            Ok(Answered { answer, basis: Basis::Sent(proof.into()) })
         };
         if gives_way { behind(check).await } else { in_front(check).await }
     }

@@ -8,7 +8,7 @@ use inquest_roster::Time;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::common::root_causes;
+use crate::common::{eventually, root_causes};
 use crate::http::{Gateway, replaying};
 use crate::{ROUTE, routed};
 
@@ -85,7 +85,7 @@ fn the_busiest_key_comes_first_with_the_command_that_explains_it() {
     assert_eq!(keys(&past), flaps);
     let mut listed = past["keys"].as_array().unwrap().iter();
     assert!(listed.any(|key| key["node"] == "r-4" && key["counted_by"].is_string()), "{past}");
-    let reset = crate::common::eventually(|| {
+    let reset = eventually(|| {
         let ran = cluster.ask(&["changes", "--from", &later]);
         if ran.stdout.contains("reset(r-4)") { Ok(ran) } else { Err(ran.to_string()) }
     });
@@ -186,4 +186,27 @@ fn a_parameter_that_would_be_ignored_is_refused() {
         let reply = gateway.get(&format!("/api/{asked}&node=r-3&tuple={ROUTE}&at={at}"));
         assert_eq!(reply.status, 400, "{asked}");
     }
+}
+
+#[test]
+fn a_count_is_verified_through_a_gateway_only_if_it_is_the_sealed_one() {
+    let (cluster, at) = routed();
+    let gateway = Gateway::start(&cluster, &[]);
+    let is_verified = |url: &str| {
+        let ran = cluster.ask(&["changes", "originate", "--to", &at, "--gateway", url]).ok().json();
+        assert_eq!(ran["keys"][0], ran["tuples"][0]["busiest"]);
+        ran["keys"][0]["self_reported"] == false
+    };
+    // A proof that takes long is left out, by any way.
+    for url in ["", &gateway.url, &gateway.far_away()] {
+        eventually(|| is_verified(url).then_some(()).ok_or(format!("a proof through `{url}`")));
+    }
+    let doubled = gateway.behind(|_, bytes| {
+        let (honest, false_) = (br#""count":1,"#, br#""count":2,"#);
+        while let Some(at) = bytes.windows(honest.len()).position(|it| it == honest) {
+            bytes[at..at + honest.len()].copy_from_slice(false_);
+        }
+        true
+    });
+    assert!(!is_verified(&doubled));
 }

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -23,15 +24,51 @@ pub struct Reply {
 
 impl Gateway {
     pub fn start(cluster: &Cluster, options: &[&str]) -> Self {
+        Self::logging_to(Stdio::inherit(), cluster, options)
+    }
+
+    pub fn logging_to(log: Stdio, cluster: &Cluster, options: &[&str]) -> Self {
         let mut command = command(cluster.dir());
         command.args(["serve", "--listen", "127.0.0.1:0", "--json"]).args(options);
-        command.stdout(Stdio::piped());
+        command.stdout(Stdio::piped()).stderr(log);
         let (mut process, mut line) = (command.spawn().unwrap(), String::new());
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
         let said: Value = serde_json::from_str(&line).unwrap();
         let gateway = Self { url: said["url"].as_str().unwrap().to_owned(), process };
         gateway.await_text("/ready", "answering");
         gateway
+    }
+
+    /// The value of a metric, named without `inquest_gateway_`.
+    pub fn metric(&self, name: &str) -> f64 {
+        let (page, start) = (self.get("/metrics").text(), format!("inquest_gateway_{name} "));
+        page.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
+    }
+
+    /// A URL at which it is too far away to relay.
+    pub fn far_away(&self) -> String {
+        self.behind(|_, _| {
+            std::thread::sleep(Duration::from_millis(10));
+            true
+        })
+    }
+
+    /// A URL at which all that it sends passes `edit`, with its place in the connection. False hangs up.
+    pub fn behind(
+        &self,
+        edit: impl FnMut(usize, &mut [u8]) -> bool + Clone + Send + 'static,
+    ) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let address = self.url.trim_start_matches("http://").to_owned();
+        std::thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let Ok(server) = TcpStream::connect(&address) else { return };
+                pass_on(&client, &server, |_, _| true);
+                pass_on(&server, &client, edit.clone());
+            }
+        });
+        url
     }
 
     pub fn get(&self, path: &str) -> Reply {
@@ -98,6 +135,25 @@ impl Reply {
     }
 }
 
+fn pass_on(
+    from: &TcpStream,
+    to: &TcpStream,
+    mut edit: impl FnMut(usize, &mut [u8]) -> bool + Send + 'static,
+) {
+    let [mut from, mut to] = [from, to].map(|it| it.try_clone().unwrap());
+    to.set_nodelay(true).unwrap();
+    std::thread::spawn(move || {
+        let (mut buffer, mut place) = (vec![0; 1 << 20], 0);
+        while let Ok(length @ 1..) = from.read(&mut buffer)
+            && edit(place, &mut buffer[..length])
+            && to.write_all(&buffer[..length]).is_ok()
+        {
+            place += length;
+        }
+        let _ = to.shutdown(Shutdown::Both);
+    });
+}
+
 /// The URL of a false gateway, which gives `body` to the first request for a proof.
 pub fn replaying(body: Vec<u8>) -> String {
     replaying_cut(body, &[])
@@ -121,13 +177,13 @@ pub fn replaying_cut(body: Vec<u8>, cuts: &'static [usize]) -> String {
     url
 }
 
-/// Hangs up on requests for leads and for parts.
+/// Hangs up on requests for leads, for parts and for the relay.
 fn next_request(listener: &TcpListener) -> TcpStream {
     const LEADS: &[u8] = b"POST /api/leads";
     loop {
         let (mut stream, mut start) = (listener.accept().unwrap().0, [0; LEADS.len()]);
         if stream.read_exact(&mut start).is_ok()
-            && ![LEADS, b"POST /api/parts"].contains(&&start[..])
+            && ![LEADS, b"POST /api/parts", b"GET /api/relay "].contains(&&start[..])
         {
             return stream;
         }

@@ -6,6 +6,7 @@ mod common;
 mod exports;
 mod http;
 mod proxy;
+mod relay;
 mod slow_clients;
 mod typing;
 
@@ -32,6 +33,7 @@ fn routed() -> (Cluster, String) {
 fn every_question_has_one_digest_by_every_way() {
     let (cluster, at) = routed();
     let gateway = Gateway::start(&cluster, &[]);
+    let far = gateway.far_away();
     let only_roster = tempfile::tempdir().unwrap();
     std::fs::copy(cluster.path("roster.json"), only_roster.path().join("roster.json")).unwrap();
     let event = cluster.ask(&["why", "r-3", ROUTE, "--at", &at]).ok().answer().root.unwrap();
@@ -50,14 +52,22 @@ fn every_question_has_one_digest_by_every_way() {
         let command = [command, &["--at", &at, "--json"]].concat();
         let digest = cluster.run(&command).ok().answer().digest;
         assert_eq!(gateway.get(&format!("/api/{path}")).json()["digest"], digest, "{path}");
-        let through = [&command[..], &["--gateway", &gateway.url]].concat();
-        assert_eq!(inquest(only_roster.path(), &through).ok().answer().digest, digest, "{path}");
+        for url in [&gateway.url, &far] {
+            let through = [&command[..], &["--gateway", url]].concat();
+            assert_eq!(
+                inquest(only_roster.path(), &through).ok().answer().digest,
+                digest,
+                "{path}"
+            );
+        }
     }
 
-    let saved = cluster.path("through.json");
-    cluster.run(&["why", "r-3", ROUTE, "--gateway", &gateway.url, "--save", &saved]).ok();
+    let [near, distant] = [("near.json", &gateway.url), ("far.json", &far)].map(|(name, url)| {
+        cluster.run(&["why", "r-3", ROUTE, "--gateway", url, "--save", &cluster.path(name)]).ok();
+        cluster.path(name)
+    });
     let served = gateway.get(&format!("/api/why?{about}&format=saved"));
-    for file in [saved, cluster.file("served.json", served.body)] {
+    for file in [near, distant, cluster.file("served.json", served.body)] {
         cluster.run(&["check", &file]).ok();
     }
     assert!(gateway.get(&format!("/api/why?{about}&format=text")).text().contains("CAUSE   r-0"));
@@ -94,9 +104,11 @@ fn a_mistake_gets_its_cause_and_a_fix() {
             assert!(reply.json()["error"].as_str().unwrap().contains(error), "{path}");
         }
     }
-    let ask = |at| cluster.run(&["get", "r-1", ROUTE, "--at", at, "--gateway", &gateway.url]);
-    ask("2999-01-01T00:00:00Z").exits(5);
-    ask("2001-01-01T00:00:00Z").exits(6);
+    for url in [&gateway.url, &gateway.far_away()] {
+        let ask = |at| cluster.run(&["get", "r-1", ROUTE, "--at", at, "--gateway", url]);
+        ask("2999-01-01T00:00:00Z").exits(5);
+        ask("2001-01-01T00:00:00Z").exits(6);
+    }
 }
 
 #[test]
@@ -123,6 +135,12 @@ fn a_gateway_answers_its_own_machine_or_whoever_has_the_token() {
         assert_eq!(guarded.get(path).refusal(), (401, "token".into()), "{path}");
         assert_eq!(guarded.get_with(path, &bearer).status, 200, "{path}");
     }
+    let upgrade = format!("Connection: upgrade\r\nUpgrade: {}", inquest_net::RELAY_PROTOCOL);
+    let relay = |gateway: &Gateway, host| {
+        gateway.get_with("/api/relay", &format!("Host: {host}\r\n{upgrade}"))
+    };
+    assert_eq!(relay(&guarded, "localhost").refusal(), (401, "token".into()));
+    assert_eq!(relay(&local, "rebound.example").refusal(), (403, "foreign".into()));
     let ask = ["get", "r-3", ROUTE, "--at", &at, "--gateway", &guarded.url];
     assert!(cluster.run(&ask).exits(1).stderr.contains("INQUEST_TOKEN"));
     cluster.run(&[&ask[..], &["--token-file", &token]].concat()).ok();
@@ -216,7 +234,9 @@ fn a_bystander_that_hides_its_log_leaves_a_job_complete_by_every_way() {
     let question = ["why", "r-1", "ready(j, t)", "--at", &at, "--json"];
     let direct = cluster.run(&question).ok().answer();
     assert_eq!(direct.stats.nodes, 2);
-    let through = [&question[..], &["--gateway", &gateway.url, "--save", &saved]].concat();
-    assert_eq!(cluster.run(&through).ok().answer().digest, direct.digest);
-    cluster.run(&["check", &saved]).ok();
+    for url in [&gateway.url, &gateway.far_away()] {
+        let through = [&question[..], &["--gateway", url, "--save", &saved]].concat();
+        assert_eq!(cluster.run(&through).ok().answer().digest, direct.digest);
+        cluster.run(&["check", &saved]).ok();
+    }
 }

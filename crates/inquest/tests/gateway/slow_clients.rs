@@ -42,7 +42,8 @@ fn a_proof_that_comes_in_parts_is_checked_and_saved_whole() {
     let (cluster, at) = after_chain(1_000);
     let (gateway, saved) = (Gateway::start(&cluster, &[]), cluster.path("parts.json"));
     let ask = ["why", "r-0", "done(j)", "--at", &at];
-    let through = [&ask[..], &["--gateway", &gateway.url, "--save", &saved]].concat();
+    let url = gateway.far_away();
+    let through = [&ask[..], &["--gateway", &url, "--save", &saved]].concat();
     assert_eq!(cluster.ask(&through).ok().answer().digest, cluster.ask(&ask).ok().answer().digest);
     assert!(!gateway.get("/metrics").text().contains("inquest_gateway_parts_total 0\n"));
     cluster.run(&["check", &saved]).ok();

@@ -1,18 +1,54 @@
 //! `changes` through a gateway, which may misstate the counts and nothing else.
 
-use inquest_check::Cluster;
+use std::time::Duration;
+
+use futures_util::future::join_all;
 use inquest_check::answer::Asked;
+use inquest_check::{Cluster, Scope};
 use inquest_find::KeyCount;
 use inquest_log::LinkKey;
 use inquest_rules::find_node;
+use itertools::Itertools;
+use tokio::time::timeout;
 
 use super::report::command;
-use super::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, RESET};
+use super::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, PROVEN, RESET, SealedCount};
+use crate::Source;
+
+/// A correct gateway proves the counts of a few leaders, and of those that take a liar's place.
+const MAX_CLAIMS: usize = 4 * PROVEN;
+/// The gateway has just read the same pages.
+const PROOF_WAIT: Duration = Duration::from_secs(5);
+
+/// That a key changed so often at a node.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Claim {
+    node: String,
+    tuple: String,
+    count: u64,
+}
 
 impl Changes {
     /// A gateway's reply, written anew from its numbers. None if it is about another question, or
     /// lists a node or key that this one is not about.
-    pub fn relayed(self, question: &ChangesQuestion, cluster: &Cluster) -> Option<Self> {
+    ///
+    /// The counts that it calls proven are proven again through `source`.
+    pub async fn relayed(self, question: &ChangesQuestion, source: &impl Source) -> Option<Self> {
+        let keys = self.tuples.iter().map(|it| &it.busiest).chain(&self.keys);
+        let claimed = keys.filter(|it| !it.self_reported).map(ChangedKey::claim);
+        let claimed = claimed.unique().take(MAX_CLAIMS).collect_vec();
+        let mut changes = self.rewritten(question, &source.cluster())?;
+        let prove = async |claim: Claim| {
+            let is_proven = timeout(PROOF_WAIT, claim.holds(source, question.scope)).await;
+            is_proven.ok().flatten()?.then_some(claim)
+        };
+        let proven = join_all(claimed.into_iter().map(prove)).await;
+        let keys = changes.tuples.iter_mut().map(|it| &mut it.busiest).chain(&mut changes.keys);
+        keys.for_each(|key| key.self_reported = !proven.contains(&Some(key.claim())));
+        Some(changes)
+    }
+
+    fn rewritten(self, question: &ChangesQuestion, cluster: &Cluster) -> Option<Self> {
         let asked = question.asked(cluster);
         if asked != (Asked { lookback_ms: asked.lookback_ms, ..self.question }) {
             return None;
@@ -29,7 +65,7 @@ impl Changes {
             tuples: self.tuples.iter().map(tuple).collect::<Option<_>>()?,
             command: command(&typed),
             notes: vec![
-                "the gateway passed these counts on, and they were not checked here".into(),
+                "the gateway passed these counts on, and only those marked as verified were checked here".into(),
             ],
             question: asked,
             ..self
@@ -37,7 +73,22 @@ impl Changes {
     }
 }
 
+impl Claim {
+    /// None if the node's history cannot be had.
+    async fn holds(&self, source: &impl Source, window: Scope) -> Option<bool> {
+        let cluster = source.cluster();
+        let node = find_node(cluster.roster(), &self.node).ok()?;
+        let key = cluster.latest_program().parse_pattern(&self.tuple, cluster.roster()).ok()?;
+        let sealed = SealedCount::read(source, node, key, window).await?;
+        Some([sealed.least, sealed.most] == [self.count; 2])
+    }
+}
+
 impl ChangedKey {
+    fn claim(&self) -> Claim {
+        Claim { node: self.node.clone(), tuple: self.tuple.clone(), count: self.count }
+    }
+
     fn relayed(
         &self,
         question: &ChangesQuestion,
