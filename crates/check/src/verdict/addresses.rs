@@ -3,11 +3,11 @@
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
 
-use super::graph::{Graph, Trust};
+use super::prover::{Prover, Trust};
 use crate::queries::Finding;
 use crate::{LogQuery, Task};
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// The pattern with an address replaced by its longest match at the end of the window. Also
     /// gives the prefixes that the node must have lacked for that to be so.
     pub fn resolve(

@@ -8,12 +8,12 @@ use inquest_roster::{Format, NodeId, Position, Signed, Time};
 use itertools::Itertools;
 
 use super::accounts::UNREAD_LINKS;
-use super::graph::{Graph, Trust};
+use super::prover::{Prover, Trust};
 use crate::queries::Finding;
 use crate::rule::{Beliefs, Moment};
 use crate::{Claim, Link, LogQuery};
 
-impl Graph<'_> {
+impl Prover<'_> {
     /// When the node went away, if that keeps a `link` which would have run out by the moment.
     pub fn away_since(
         &mut self,

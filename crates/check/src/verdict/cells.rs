@@ -9,7 +9,7 @@ use inquest_roster::{NodeId, Position};
 use itertools::Itertools;
 
 use super::check::Compared;
-use super::graph::{Graph, Id, Trust, Vertex};
+use super::prover::{Id, Prover, Trust, Vertex};
 use super::retry::Retry;
 use crate::queries::{Finding, Step};
 use crate::rule::{MAX_CELL_STEPS, Replayed};
@@ -53,7 +53,7 @@ impl<'w> Cells<'w> {
     }
 }
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// A blank graph that checks steps one by one, if cells have acquitted any beside a liar, a gap or a
     /// doubt. In a large answer, that is only at the nodes which have one.
     pub fn without_doubtful_cells(&self) -> Option<Self> {

@@ -3,10 +3,10 @@
 
 use inquest_rules::Kind;
 
-use super::graph::Graph;
+use super::prover::Prover;
 use crate::{LogQuery, Window};
 
-impl Graph<'_> {
+impl Prover<'_> {
     pub fn check_directories(&mut self) -> Option<()> {
         let (asked, pattern) = self.question.subject.about();
         let (keys, to) = (pattern?.keys_only(), self.question.scope.to);

@@ -127,7 +127,7 @@ impl<'w> Graph<'w> {
                 // Its receive may have been lost.
                 if self.cluster.seals_losses() {
                     let from = step.record.time.min(self.question.scope.to);
-                    self.note_losses_in(peer, Scope { from, ..self.question.scope });
+                    self.prover.note_losses_in(peer, Scope { from, ..self.prover.question.scope });
                 }
                 self.in_flight(at, node, &step.record)
             }
@@ -441,7 +441,7 @@ impl<'w> Graph<'w> {
     /// `effect` is a record of the vertex's own node.
     fn add_effect(&mut self, at: usize, effect: Position) -> Option<usize> {
         let position = self.step_at(at)?.record.position;
-        let effect = self.record(self.vertices[at].id.node(), effect, Some(at))?;
+        let effect = self.prover.record(self.prover.vertices[at].id.node(), effect, Some(at))?;
         self.vertices[at].next.push(effect);
         if self.step_at(effect)?.local_causes().first() == Some(&position) {
             self.vertices[effect].trigger = Some(at);

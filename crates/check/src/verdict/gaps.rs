@@ -4,7 +4,7 @@ use std::fmt;
 
 use inquest_roster::{NodeId, Time};
 
-use super::graph::{Graph, Trust};
+use super::prover::{Prover, Trust};
 use crate::queries::Loss;
 use crate::{Cut, LostSpan};
 
@@ -103,7 +103,7 @@ impl Gap {
     }
 }
 
-impl Graph<'_> {
+impl Prover<'_> {
     pub fn gap(&mut self, node: NodeId, under: Option<usize>, reason: GapReason) {
         let gap = Gap { node, under, reason };
         if gap.is_undone_lookup() {
@@ -117,11 +117,9 @@ impl Graph<'_> {
         self.gaps.iter().any(Gap::lacks_pages)
     }
 
-    /// Runs a search that goes on by a default where it lacks a lookup. The complete answer may go another
+    /// For a search that goes on by a default where it lacks a lookup. The complete answer may go another
     /// way there, so nothing that the search adds from then on is verified.
-    pub fn deciding(&mut self, search: impl FnOnce(&mut Self)) {
-        self.guessed_from = None;
-        search(self);
+    pub fn doubt_guessed(&mut self) {
         for vertex in self.vertices.iter_mut().skip(self.guessed_from.unwrap_or(usize::MAX)) {
             vertex.trust.lower_to(Trust::listed("a lookup that led to it could not be made"));
         }

@@ -6,10 +6,10 @@ use foldhash::HashSet;
 use inquest_roster::NodeId;
 use itertools::Itertools;
 
-use super::graph::{Graph, Id};
+use super::prover::{Id, Prover};
 use crate::{Fault, FaultKind, KnownLie};
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// A lie that disproves a record of the answer is a fault of the answer.
     pub fn admit_known(&mut self) {
         for lie in self.known {

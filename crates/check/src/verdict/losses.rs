@@ -11,7 +11,7 @@ use inquest_roster::{NodeId, Position, Time};
 use itertools::Itertools;
 
 use super::gaps::GapReason;
-use super::graph::{Body, Graph, Trust};
+use super::prover::{Body, Prover, Trust};
 use crate::losses::{loss_of_page, loss_of_window, raises_of_retention, span_at};
 use crate::queries::{Finding, Holding, Left, WhyNotFinding};
 use crate::{FaultKind, KnownLie, LogQuery, LostSpan, Scope, Subject, Task, Verifier, lost_spans};
@@ -19,7 +19,7 @@ use crate::{FaultKind, KnownLie, LogQuery, LostSpan, Scope, Subject, Task, Verif
 /// How many times of a log are read to tell when it took up a roster version.
 const MAX_HALVINGS: usize = 16;
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// Lists the losses in the window, at the nodes that the question or the answer is about.
     pub fn note_losses(&mut self) {
         let Verifier { doubts, lost_seals, .. } = self.verifier;

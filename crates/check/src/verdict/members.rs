@@ -10,7 +10,7 @@ use inquest_roster::{Format, NodeId, Roster, Time};
 use itertools::Itertools;
 
 use super::gaps::GapReason;
-use super::graph::Graph;
+use super::prover::Prover;
 use crate::queries::Finding;
 use crate::{LogQuery, Task};
 
@@ -46,7 +46,7 @@ impl Vote {
     }
 }
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// The nodes that were active at the end of the window. Empty while a finding is wanted.
     pub fn fleet(&mut self) -> Vec<NodeId> {
         let Some(last) = self.in_force(self.question.scope.to) else { return Vec::new() };
@@ -54,7 +54,7 @@ impl<'w> Graph<'w> {
     }
 
     /// The nodes that are out at the end of the window and whose logs reach into it, each with its
-    /// [end](Graph::end_of_excluded).
+    /// [end](Prover::end_of_excluded).
     pub fn leavers(&mut self) -> Vec<(NodeId, Time)> {
         let (scope, rosters) = (self.question.scope, self.cluster.rosters());
         let Some(last) = self.in_force(scope.to) else { return Vec::new() };

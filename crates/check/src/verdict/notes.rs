@@ -21,7 +21,7 @@ pub(super) use self::models::{End, Models};
 pub(super) use self::suspects::{Costs, MAX_REGIONS, disagree, region, with_numbers};
 use super::differences::{Outcomes, Steps};
 use super::gaps::GapReason;
-use super::graph::Graph;
+use super::prover::Prover;
 use crate::notes::{Chain, Chains, Flat, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
 use crate::queries::{Finding, NodeNotes};
 use crate::{LogQuery, Scope, Task, lost_spans};
@@ -40,7 +40,7 @@ pub(crate) struct NotesRead {
 /// The nodes whose pages nobody has served, in order.
 type Unserved = Vec<(NodeId, Unknown)>;
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// None while a finding is wanted.
     pub fn fleet_notes(&mut self, query: &NotesQuery) -> Option<Arc<FleetNotes>> {
         if let Some(known) = self.verifier.notes.found.lock().get(query) {

@@ -4,7 +4,7 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, Program, Slice};
 use itertools::Itertools;
 
-use super::graph::Graph;
+use super::graph::{Graph, Prover};
 use crate::cluster::longest_transit_ms;
 use crate::queries::Finding;
 use crate::{LogQuery, Subject, Task};
@@ -57,13 +57,6 @@ impl<'w> Graph<'w> {
         Some(())
     }
 
-    /// The roster version of a node at the end of the window. It lists no gap.
-    fn logged_version(&mut self, node: NodeId) -> Option<u32> {
-        let task = Task::Query(LogQuery::Version(self.question.scope.to));
-        let Ok(Finding::Version(first, covering)) = self.find(node, &task)? else { return None };
-        Some(covering.unwrap_or(*first))
-    }
-
     /// Each once, the oldest first.
     fn programs_up_to(&self, version: u32) -> Vec<&'w Program> {
         let programs = (0..=version).map_while(|it| Some(&**self.cluster.program(it)?));
@@ -83,6 +76,15 @@ impl<'w> Graph<'w> {
         let mut pairs = programs.cartesian_product(slice.messages());
         pairs.any(|(program, keys)| program.is_taken_from_anyone(keys.table()))
     }
+}
+
+impl<'w> Prover<'w> {
+    /// The roster version of a node at the end of the window. It lists no gap.
+    fn logged_version(&mut self, node: NodeId) -> Option<u32> {
+        let task = Task::Query(LogQuery::Version(self.question.scope.to));
+        let Ok(Finding::Version(first, covering)) = self.find(node, &task)? else { return None };
+        Some(covering.unwrap_or(*first))
+    }
 
     /// The longest hold time that a node knew at the end of the window. If its log does not tell, the
     /// caller meets the same gap.
@@ -97,7 +99,7 @@ impl<'w> Graph<'w> {
         longest_transit_ms(self.longest_hold_at(node))
     }
 
-    /// The rules that `node` was under at `time`. As with [`Graph::query`], none means that a finding
+    /// The rules that `node` was under at `time`. As with [`Prover::query`], none means that a finding
     /// is wanted, or that a gap has been listed under the vertex.
     pub fn program_at(
         &mut self,

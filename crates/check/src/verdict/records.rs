@@ -4,7 +4,7 @@ use inquest_log::{Message, Unread};
 use inquest_roster::{NodeId, Time};
 
 use super::gaps::GapReason;
-use super::graph::{Body, Graph, Id, Trust};
+use super::prover::{Body, Id, Prover, Trust};
 use super::retry::Retry;
 use crate::queries::{Finding, Source, Step};
 use crate::view::{message_in, message_out};
@@ -22,7 +22,8 @@ pub(super) enum Named<'w> {
     Other(Time),
 }
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
+    /// In `effects`, which records follow from it is for the search to find.
     pub fn expand_record(&mut self, at: usize, node: NodeId) {
         let Body::Step(step) = self.vertices[at].body else { return };
         if self.forward {
@@ -33,7 +34,7 @@ impl<'w> Graph<'w> {
                 let lack = lack.map(|lack| self.without_send(node, position, lack));
                 self.vertices[at].trust.lower_to(lack.unwrap_or(Trust::Verified));
             }
-            return self.follow_effects(at, node, step);
+            return;
         }
         if let Some(message) = message_in(&step.record).filter(|_| !step.standing) {
             let send = self.send_of(at, node, step, message);
@@ -188,6 +189,15 @@ impl<'w> Graph<'w> {
         }
         self.vertices[send].trust.replace_doubt(trust);
         Some(send)
+    }
+
+    /// Signatures show which end lied about a receive. If the sender did, what it signed is added.
+    pub fn settle_receive(&mut self, at: usize) -> Option<()> {
+        let (node, step) = (self.vertices[at].id.node(), self.step_at(at)?);
+        let signed = self.send_of(at, node, step, message_in(&step.record)?)?;
+        self.vertices[at].trigger = Some(signed);
+        self.vertices[signed].next.push(at);
+        Some(())
     }
 }
 

@@ -6,7 +6,7 @@
 use inquest_roster::{NodeId, Position};
 use itertools::Itertools;
 
-use super::graph::Graph;
+use super::prover::Prover;
 use crate::rule::{Beliefs, Moment};
 use crate::{LogQuery, Task};
 
@@ -34,7 +34,7 @@ impl Retries {
     }
 }
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// Runs a check, and notes it if the graph is large and the check lacks a finding.
     pub fn or_retry<T>(
         &mut self,

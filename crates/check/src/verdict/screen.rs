@@ -11,7 +11,7 @@ use inquest_roster::{NodeId, Position};
 use rayon::prelude::*;
 
 use super::gaps::Gap;
-use super::graph::{Graph, Trust};
+use super::prover::{Prover, Trust};
 use crate::queries::Finding;
 use crate::rule::{Beliefs, Replay};
 use crate::{LogQuery, Task};
@@ -62,7 +62,7 @@ impl Screenings {
     }
 }
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// None if its work would pass the verdict's limit.
     pub fn screened(
         &mut self,

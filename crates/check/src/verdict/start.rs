@@ -149,14 +149,23 @@ impl<'w> Graph<'w> {
             let held = state.held.iter().filter_map(|record| record.entry.event());
             self.held.extend(held.map(|event| (node, &event.tuple)));
             self.question_state(node, pattern);
-            self.verify_patterns(node, others.iter().filter(can_be_hidden), self.question.scope.to);
+            self.prover.verify_patterns(
+                node,
+                others.iter().filter(can_be_hidden),
+                self.prover.question.scope.to,
+            );
         }
         Some(())
     }
 
     /// Checks what the node held at the end of the window, here and upstream.
     pub fn question_state(&mut self, node: NodeId, pattern: &Pattern) -> Option<()> {
-        let trust = self.verify_upstream(node, pattern, self.question.scope.to, self.root);
+        let trust = self.prover.verify_upstream(
+            node,
+            pattern,
+            self.prover.question.scope.to,
+            self.prover.root,
+        );
         self.doubt_question(node, trust);
         Some(())
     }

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::findings::Findings;
-use super::graph::Graph;
+use super::prover::Prover;
 use crate::notes::{Chains, Span};
 use crate::queries::Finding;
 use crate::rule::Strangers;
@@ -34,7 +34,7 @@ pub(crate) fn asked_of_strangers(
 ) -> Vec<(NodeId, Task)> {
     findings.close();
     let wanted = |&(node, cell): &&(NodeId, LogQuery)| {
-        let mut blank = Graph::new(verifier, findings);
+        let mut blank = Prover::new(verifier, findings);
         if let Some(Finding::Replay(replay)) = blank.peek(*node, &Task::Query(cell.clone())) {
             let kinds = replay.strangers.iter().unique_by(|it| (it.keys.table(), &it.heard));
             kinds.for_each(|strangers| _ = blank.unquiet_among(strangers));
@@ -46,7 +46,7 @@ pub(crate) fn asked_of_strangers(
     wanted.into_iter().filter(is_quiet).unique().collect()
 }
 
-impl Graph<'_> {
+impl Prover<'_> {
     /// The nodes that it has not heard from, and that are not known to have been quiet.
     pub(super) fn unquiet_among(&mut self, strangers: &Strangers) -> Vec<NodeId> {
         let window =

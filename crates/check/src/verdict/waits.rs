@@ -209,8 +209,11 @@ impl<'w> Graph<'w> {
                 entry: Entry::Reset { peer, reason: ResetReason::Silent },
                 ..
             }) = record
-                && let Some(&TrailFinding::Stall { until, .. }) =
-                    self.trail_query(self.vertices[at].id.node(), TrailQuery::Stall(time), Some(at))
+                && let Some(&TrailFinding::Stall { until, .. }) = self.prover.trail_query(
+                    self.prover.vertices[at].id.node(),
+                    TrailQuery::Stall(time),
+                    Some(at),
+                )
                 && until > time.plus_ms(PAUSE_MS)
             {
                 let is_excluded = self.came_back_without(self.vertices[at].id.node(), until, peer);

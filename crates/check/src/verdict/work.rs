@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use inquest_roster::NodeId;
 
 use super::gaps::{Gap, GapReason};
-use super::graph::{Graph, Trust};
+use super::prover::{Prover, Trust};
 use super::screen::Screening;
 use crate::{Cut, Task};
 
@@ -18,7 +18,7 @@ pub(crate) const MAX_COMPARED: usize = 32_000_000;
 /// How many cells and rows all trials of one answer may read.
 pub(crate) const MAX_TRIED: usize = 1 << 25;
 
-impl Graph<'_> {
+impl Prover<'_> {
     /// Counts one pass over so many of a node's messages. Past the limit, lists a gap instead.
     pub fn charge(
         &mut self,

@@ -141,9 +141,9 @@ impl<'w> Graph<'w> {
     fn note_standstills(&mut self) {
         let leaves = self.why_not.ways.iter().flat_map(|way| &way.leaves);
         for at in leaves.filter(|it| it.0 == Reason::NotChosen).map(|it| it.1).unique() {
-            let vertex = &mut self.vertices[at];
+            let vertex = &mut self.prover.vertices[at];
             if self.why_not.stood_still.contains(&vertex.id.node()) {
-                let name = self.cluster.roster().name(vertex.id.node());
+                let name = self.prover.cluster.roster().name(vertex.id.node());
                 vertex.add_note(format!("{name} was paused or down"));
             }
         }

@@ -181,9 +181,9 @@ impl<'w> Graph<'w> {
         beliefs: Vec<(NodeId, Tuple)>,
     ) -> Option<Vec<(NodeId, Tuple, Option<Tuple>)>> {
         let unlike = beliefs.into_iter().filter_map(|(node, key)| {
-            let state = self.state(
+            let state = self.prover.state(
                 node,
-                &self.cluster.latest_program().pattern_of_key(key.key())?,
+                &self.prover.cluster.latest_program().pattern_of_key(key.key())?,
                 Some(root),
             )?;
             let logged = state.held.first().and_then(|it| Some(it.entry.event()?.tuple.clone()));

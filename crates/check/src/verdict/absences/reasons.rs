@@ -314,7 +314,7 @@ impl Graph<'_> {
         let unused: HashSet<_> = unused.collect();
         let mut has_the_thing = |at: usize| {
             let Id::Absent(node, keys) = self.vertices[at].id.clone() else { return None };
-            let program = self.program_at(node, self.question.scope.to, Some(at))?;
+            let program = self.prover.program_at(node, self.prover.question.scope.to, Some(at))?;
             let read = self.absence(node, &keys, Some(at))?.read.iter();
             let joined = read.filter(|it| program.is_joined(it.1.table()));
             joined.flat_map(|it| program.values(&it.1)).flatten().find(|it| subject.contains(it))
@@ -484,7 +484,11 @@ impl Graph<'_> {
     /// The absent inputs among some causes that another node might have supplied. That is not so if
     /// every way needs one of those nodes' own.
     fn sources_among(&mut self, causes: &[Leaf], root: usize, ways: &[Way]) -> Vec<usize> {
-        let program = self.program_at(self.vertices[root].id.node(), self.question.scope.to, None);
+        let program = self.prover.program_at(
+            self.prover.vertices[root].id.node(),
+            self.prover.question.scope.to,
+            None,
+        );
         let never_given = causes.iter().filter(|it| it.0 == Reason::NeverGiven).map(|it| it.2);
         let is_sent =
             |it: &Pattern| program.is_none_or(|program| program.reaches_peers(it.table()));

@@ -102,7 +102,7 @@ impl Graph<'_> {
     ) -> Option<Rehearsal> {
         let read = &self.absence(node, pattern, Some(at))?.read;
         let mut rows = self.rows(read, gone, come);
-        let program = self.program_at(node, self.question.scope.to, Some(at))?;
+        let program = self.prover.program_at(node, self.prover.question.scope.to, Some(at))?;
         let Ok(ways) = program.ways(node, pattern, &mut rows);
         let given = ways.iter().find_map(|way| match &way.obstacles[..] {
             [Obstacle::Owed(owed)] if pattern.matches(&owed.tuple) => Some(owed.tuple.clone()),

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use crate::verdict::graph::Trust;
+use crate::verdict::prover::Trust;
 
 #[derive(Debug)]
 pub(in crate::verdict) struct Mark(Trust);

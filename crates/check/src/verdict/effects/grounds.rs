@@ -149,7 +149,7 @@ impl<'w> Graph<'w> {
             }
             Ok(_) | Err(Unread::Malformed(_)) => Err(Need::Possible),
             Err(error) => {
-                self.unread(node, task, error, self.root);
+                self.prover.unread(node, task, error, self.prover.root);
                 Err(Need::Unread)
             }
         }
@@ -182,7 +182,7 @@ impl<'w> Graph<'w> {
 
     fn empty_model(&mut self) -> Option<Model<'w>> {
         let (node, root) = self.undoable_root()?;
-        let program = self.program_at(node, root.time, self.root)?;
+        let program = self.prover.program_at(node, root.time, self.prover.root)?;
         let tables = program.tables().iter().filter_map(|it| program.pattern(it.id, &[]).ok());
         let slice = Slice::new(&[program], &tables.collect_vec());
         let mut model = Model::new(slice, self.cluster.roster().nodes.len());

@@ -7,12 +7,12 @@ use inquest_roster::{NodeId, Time};
 
 use crate::queries::Finding;
 use crate::verdict::gaps::GapReason;
-use crate::verdict::graph::Graph;
+use crate::verdict::prover::Prover;
 use crate::{Kept, KnownLie, LogQuery, LostSeal, LostSpan, Scope, Task};
 
 const ALL_TIME: LostSpan = LostSpan { from: Time(0), until: Time(u64::MAX) };
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     pub(super) fn note_listed_losses(&mut self, node: NodeId, scope: Scope) {
         self.lost_seals_of(node).for_each(|lost| self.look_for_skipped_time(node, lost, &scope));
         let mut spans_by_key = HashMap::<_, usize>::default();

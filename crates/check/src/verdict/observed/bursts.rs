@@ -48,7 +48,7 @@ impl<'w> Inquiry<'_, 'w> {
     fn compare_ends(&mut self, changes: &[Sighting<'w>], burst: &[Sighting]) {
         if self.found.more_changes {
             let reason = GapReason::Limit("it changed too often to compare the window's ends");
-            self.graph.gap(burst[0].node, self.graph.root, reason);
+            self.graph.prover.gap(burst[0].node, self.graph.prover.root, reason);
         }
         let steps = lasting(changes);
         let (Some(first), Some(last)) = (steps.first(), steps.last()) else { return };

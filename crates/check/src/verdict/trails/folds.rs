@@ -98,7 +98,7 @@ impl<'w> Graph<'w> {
             };
             let (key, after) = (Box::new(event.tuple.key().into()), record.position);
             let query = TrailQuery::NextSend { key, after, time };
-            match self.trail_query(self.vertices[at].id.node(), query, Some(at)) {
+            match self.prover.trail_query(self.prover.vertices[at].id.node(), query, Some(at)) {
                 Some(TrailFinding::Record(Some(next)))
                     if time.ms_since(next.time) >= QUIET_MS && began_it(next.time) =>
                 {
@@ -189,7 +189,9 @@ impl<'w> Graph<'w> {
                     self.trails.dead_ends.push(at);
                     continue;
                 }
-                Some(None) if at != root => self.unsealed(self.vertices[at].id.node(), Some(at)),
+                Some(None) if at != root => {
+                    self.prover.unsealed(self.prover.vertices[at].id.node(), Some(at))
+                }
                 Some(_) => self.unfold(at),
                 None if step.standing => {}
                 None => {

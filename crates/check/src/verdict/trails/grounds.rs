@@ -178,17 +178,17 @@ impl Graph<'_> {
 
     /// Checks a record that the answer has no place for, and keeps the faults and gaps.
     fn check_aside(&mut self, node: NodeId, position: Position, under: Option<usize>) {
-        let mut aside = self.blank();
+        let mut aside = Graph::new(self.blank());
         (aside.forward, aside.work) = (false, self.work);
         aside.convictions = std::mem::take(&mut self.convictions);
         aside.faults = self.faults.clone();
         let flawed = aside.record(node, position, None);
         aside.expand_from(0);
-        (self.convictions, self.work) = (aside.convictions, aside.work);
+        (self.convictions, self.work) = (std::mem::take(&mut aside.convictions), aside.work);
         self.wanted.append(&mut aside.wanted);
-        self.read.extend(aside.read);
-        self.gaps.extend(aside.gaps.into_iter().map(|gap| Gap { under, ..gap }));
-        for (fault, evidence, _) in aside.faults.into_iter().skip(self.faults.len()) {
+        self.read.extend(aside.prover.read.drain());
+        self.gaps.extend(aside.prover.gaps.drain(..).map(|gap| Gap { under, ..gap }));
+        for (fault, evidence, _) in aside.prover.faults.drain(..).skip(self.faults.len()) {
             self.admit_fault(fault, evidence, under);
         }
         if let Some(flawed) = flawed {

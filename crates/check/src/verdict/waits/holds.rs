@@ -321,7 +321,7 @@ impl<'w> Graph<'w> {
         let position = self.step_at(at).filter(|step| step.rule.is_some())?.record.position;
         let topic = Some(self.step_at(self.root?)?.record.entry.key()?.0).filter(|_| needs_topic);
         let query = query(HoldQuery { position, until, topic }.into());
-        match self.trail_query(self.vertices[at].id.node(), query, Some(at))? {
+        match self.prover.trail_query(self.prover.vertices[at].id.node(), query, Some(at))? {
             TrailFinding::Hold(hold) => hold.as_deref(),
             _ => None,
         }

@@ -31,7 +31,7 @@ impl<'w> Graph<'w> {
         send.entry.event().filter(|event| event.tuple.is_outgoing())?;
         let trigger = &self.step_at(self.vertices[at].trigger?)?.record;
         let (key, query) = (trigger.entry.event()?.tuple.key(), TrailQuery::Carried(send.position));
-        let found = self.trail_query(self.vertices[at].id.node(), query, Some(at))?;
+        let found = self.prover.trail_query(self.prover.vertices[at].id.node(), query, Some(at))?;
         let TrailFinding::Records(changes) = found else { return None };
         changes.iter().rfind(|it| {
             it.position < trigger.position

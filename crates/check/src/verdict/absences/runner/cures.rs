@@ -291,7 +291,7 @@ impl Graph<'_> {
     /// end one by a way that the search does not see.
     fn staying_under(&mut self, root: usize, keys: &Pattern) -> Option<HashMap<Pattern, Tuple>> {
         let node = self.vertices[root].id.node();
-        let program = self.program_at(node, self.question.scope.to, Some(root))?;
+        let program = self.prover.program_at(node, self.prover.question.scope.to, Some(root))?;
         (is_plain(program, keys)
             && !self.is_about_staying()
             && self.kind_of(keys)? == Kind::Derived)

@@ -44,7 +44,7 @@ impl Graph<'_> {
     ) -> Vec<Leaf> {
         let node = self.vertices[root].id.node();
         let asked = self.why_not.in_force.or(self.pattern_of(root)).cloned();
-        let program = self.program_at(node, self.question.scope.to, Some(root));
+        let program = self.prover.program_at(node, self.prover.question.scope.to, Some(root));
         let Some((asked, program)) = asked.zip(program) else { return proposed };
         let is_recursive = program.is_recursive(asked.table());
         let is_tried = is_recursive || program.needs_trials(asked.table());

@@ -38,7 +38,7 @@ impl<'w> Graph<'w> {
             false => is_refused.then_some(Time(0))?,
         };
         let node = self.vertices[root].id.node();
-        let program = self.program_at(node, self.question.scope.to, Some(root))?;
+        let program = self.prover.program_at(node, self.prover.question.scope.to, Some(root))?;
         let runner = Runner::caught_up(self, root, &asked);
         let winner = runner.candidates(false).into_iter().next();
         let mut trials = Trials::new(runner, asked);

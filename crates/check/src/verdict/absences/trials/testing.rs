@@ -70,8 +70,8 @@ impl<'w> Graph<'w> {
         let found = Tester::new(self, root, causes).and_then(|it| it.test_all(gaps));
         // Otherwise whoever serves the pages could choose which causes pass.
         let new = self.gaps.split_off(gaps).into_iter().filter(Gap::lacks_pages);
-        let new = new.filter(|new| self.gaps.iter().all(|it| it.node != new.node));
-        self.gaps.extend(new.unique_by(|it| it.node).collect_vec());
+        let new = new.filter(|new| self.prover.gaps.iter().all(|it| it.node != new.node));
+        self.prover.gaps.extend(new.unique_by(|it| it.node).collect_vec());
         (self.trails.limits, self.unsearched, self.has_asked_fleet) = before;
         self.faults.truncate(faults);
         self.note_if_cut_short();
@@ -110,7 +110,7 @@ impl<'w> Graph<'w> {
     fn pass_grounds(&mut self) {
         for &(ground, choice) in &self.why_not.tests.grounds {
             let is_cause = self.vertices[choice].next.iter().any(|&it| self.vertices[it].tested);
-            self.vertices[ground].tested |= is_cause;
+            self.prover.vertices[ground].tested |= is_cause;
         }
     }
 

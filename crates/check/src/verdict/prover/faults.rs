@@ -3,7 +3,7 @@
 use inquest_log::Unread;
 use inquest_roster::NodeId;
 
-use super::{DoubtKind, Graph, Id, Trust};
+use super::{DoubtKind, Id, Prover, Trust};
 use crate::queries::Finding;
 use crate::verdict::NO_EVIDENCE;
 use crate::verdict::gaps::GapReason;
@@ -12,7 +12,7 @@ use crate::{Claim, Evidence, Fault, FaultKind, LogQuery, Task};
 /// Once a liar is named, further claims that hold against it only mark their vertices.
 const MAX_PROOFS_PER_NODE: usize = 3;
 
-impl<'w> Graph<'w> {
+impl<'w> Prover<'w> {
     /// The trust left to a step of `node`, given a claim that holds against it.
     pub fn convict(&mut self, node: NodeId, claim: &Claim, under: Option<usize>) -> Trust {
         self.convict_by(node, Task::Prove(Box::new(claim.clone())), under)
