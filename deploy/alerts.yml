@@ -1,4 +1,4 @@
-# Prometheus alerting rules. See docs/deploy.md, and alerts.test.yml for their tests.
+# Prometheus alerting rules. See docs/monitoring.md, and alerts.test.yml for their tests.
 # Scrape nodes under a job whose name begins with "inquest". With several clusters, give each a job of
 # its own, or a `cluster` label.
 groups:

@@ -12,7 +12,7 @@ version=$("$stage/bin/inquest" --version)
 name="inquest-${version##* }-$(rustc -vV | sed -n 's/^host: //p')"
 mkdir -p "$stage/$name" dist
 mv "$stage/bin/inquest" "$stage/$name/"
-git archive HEAD README.md CHANGELOG.md clients deploy docs programs | tar -x -C "$stage/$name"
+git archive HEAD README.md CHANGELOG.md CONTRIBUTING.md clients deploy docs programs | tar -x -C "$stage/$name"
 
 tar -czf "dist/$name.tar.gz" -C "$stage" "$name"
 (cd dist && shasum -a 256 "$name.tar.gz" > "$name.tar.gz.sha256")

@@ -1,4 +1,4 @@
-// The gateway's JSON, as far as the page reads it. docs/questions.md describes each field.
+// The gateway's JSON, as far as the page reads it. docs/reference.md describes each field.
 
 export type Status = "verified" | "unverified" | "faulty";
 

@@ -1,4 +1,4 @@
-//! An answer as clients see it. docs/questions.md describes each field.
+//! An answer as clients see it. docs/reference.md describes each field.
 
 mod cures;
 mod trails;

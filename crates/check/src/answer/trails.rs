@@ -1,4 +1,4 @@
-//! Bursts, folds and waits, as clients see them. docs/questions.md describes each field.
+//! Bursts, folds and waits, as clients see them. docs/reference.md describes each field.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! `inquest recover`, as `docs/failures.md` describes it.
+//! `inquest recover`, as `docs/runbooks.md` describes it.
 
 use std::fs;
 

@@ -1,4 +1,4 @@
-//! The application stream: JSON lines on a Unix socket. `docs/rules.md` has the protocol.
+//! The application stream: JSON lines on a Unix socket. `docs/applications.md` has the protocol.
 
 mod backlogs;
 mod lines;

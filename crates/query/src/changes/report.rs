@@ -1,4 +1,4 @@
-//! The answer to `changes` as clients see it. docs/questions.md describes each field.
+//! The answer to `changes` as clients see it. docs/reference.md describes each field.
 
 use std::cmp::Reverse;
 
