@@ -27,6 +27,6 @@ pub use family::{Family, Wanted};
 pub use job::{Job, Progress, keepers};
 pub use outlet::Outlet;
 pub use path::Hop;
-pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve, serve_until};
+pub use serve::{MAX_REPLY_BYTES, QUERIES, Reply, Request, serve, serve_until};
 pub use sharing::Fetch;
 pub use walk::Walk;

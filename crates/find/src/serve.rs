@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use foldhash::HashMap;
 use inquest_check::{CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
 use inquest_log::{Hashed, Head, Page, PageId, PageRef, Pages, Parcel, Read, Unread};
-use inquest_roster::{Never, Signed, Signer, Time};
+use inquest_roster::{Signed, Signer, Time};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
@@ -18,6 +18,12 @@ use crate::family::Members;
 use crate::sample::{SAMPLED_TASKS, run_enough};
 use crate::{Family, Hop};
 
+/// The version of a [`Request`]'s encoding. A node refuses any other, and is then asked for whole blocks.
+///
+/// Raise it only when the bytes of an existing task, family or hop change. A new kind goes at the end of its
+/// enum, and costs whole blocks only of the logs that are asked it. A task that reads other pages raises only
+/// [`CHECKER`], and costs only the blocks of those pages. Releases up to 0.5.0 sent their `CHECKER` here.
+pub const QUERIES: u32 = 6;
 /// A reply stops at the first page past this size. The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
 /// A request holds on to so much of the pages that it reads and does not send.
@@ -50,8 +56,8 @@ pub struct Request {
     pub hops: Vec<Hop>,
     /// Pages that the asker has, in order.
     pub have: Vec<PageId>,
-    /// The asker's [`CHECKER`], or 0 if the tasks read the same pages in every release.
-    pub checker: u32,
+    /// The asker's [`QUERIES`], or 0 if every release encodes and reads these tasks alike.
+    pub queries: u32,
     /// Whether it is part of a huge question, and so should give way to other work.
     pub can_wait: bool,
 }
@@ -61,8 +67,9 @@ pub struct Reply {
     pub pages: Parcel,
     /// The owner signs for what it serves, so that a rewritten page convicts it.
     pub served: Option<Signed<Served>>,
-    /// Keeps the later fields in their places.
-    pub reserved: Option<Never>,
+    /// The node's [`CHECKER`], unless the request's `queries` is 0. Another than the asker's may have picked
+    /// too few pages.
+    pub checker: Option<u32>,
     /// Added by an owner whose store found one of the pages damaged.
     pub damaged: Option<Signed<Damaged>>,
     /// Where the walk is likely to go next.
@@ -70,10 +77,9 @@ pub struct Reply {
 }
 
 impl Request {
-    /// Whether this release would pick the pages that the asker reads. If not, the asker takes
-    /// whole blocks.
+    /// Whether its tasks mean here what they mean to the asker. If not, the asker takes whole blocks.
     pub fn is_understood(&self) -> bool {
-        [0, CHECKER].contains(&self.checker)
+        [0, QUERIES].contains(&self.queries)
     }
 
     /// About how many tasks it takes to serve.
@@ -134,10 +140,11 @@ pub fn serve_until(
 
     let mut pages = Parcel::from_iter(&touched.listed.into_inner().to_send);
     let listed = Vec::from_iter(pages.hashed().map(|page| (page.id, page.hash)));
-    if request.checker != CHECKER {
+    let checker = (request.queries == QUERIES).then_some(CHECKER);
+    if checker.is_none() {
         pages.forget_hashes();
     }
-    let mut reply = Reply { pages, hops: next_hops, ..Reply::default() };
+    let mut reply = Reply { pages, checker, hops: next_hops, ..Reply::default() };
     if signs && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }

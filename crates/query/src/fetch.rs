@@ -25,7 +25,7 @@ use tracing::debug;
 use crate::allowance::Allowance;
 use crate::lane::{Lane, Size};
 use crate::latency::{Pace, prompt};
-use crate::read::{Served, read};
+use crate::read::{Served, read, read_blocks};
 use crate::sources::{Call, Reply, Sources};
 
 /// How long a job waits for sources that are late while the whole fleet is, or [`BUSY_HOLDERS`] are.
@@ -71,6 +71,8 @@ struct Race<'a> {
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
     /// The sources that cannot be reached, or have no copy.
     failed: Vec<NodeId>,
+    /// Those that run another checker, and have not picked the pages that this one lacks.
+    by_blocks: Vec<NodeId>,
     next_start: Instant,
     crowd_until: Instant,
     deadline: Instant,
@@ -195,6 +197,7 @@ impl<'a> Race<'a> {
             calls: Vec::new(),
             replies: FuturesUnordered::new(),
             failed: Vec::new(),
+            by_blocks: Vec::new(),
             next_start: now,
             crowd_until: now + CROWD_WAIT[usize::from(is_large)],
             deadline: now + CROWD_PATIENCE,
@@ -228,6 +231,13 @@ impl<'a> Race<'a> {
             match progress {
                 None => self.failed.push(source),
                 Some(Progress::None) => latency.back_off(source, bytes > SMALL_REPLY_BYTES),
+                Some(Progress::OtherChecker) => {
+                    if bytes > SMALL_REPLY_BYTES {
+                        latency.back_off(source, true);
+                    }
+                    self.by_blocks.push(source);
+                    self.untried.push_front(source);
+                }
                 Some(Progress::Partial) => advanced = true,
                 Some(Progress::Padded) => {
                     latency.back_off(source, true);
@@ -320,8 +330,11 @@ impl<'a> Race<'a> {
         let head_start = growth * call.head_start();
         let tasks = request.tasks.len();
         debug!(log = job.node().0, source = source.0, tasks, ?head_start, "asked");
-        let reply = read(sources.client().clone(), source, request, job.lacking_blocks());
-        self.replies.push(Box::pin(reply));
+        let (client, blocks) = (sources.client().clone(), job.lacking_blocks());
+        self.replies.push(match self.by_blocks.contains(&source) {
+            true => Box::pin(read_blocks(client, source, job.node(), blocks)),
+            false => Box::pin(read(client, source, request, blocks)),
+        });
         self.next_start = call.started + head_start;
         self.calls.push(call);
     }

@@ -17,7 +17,7 @@ pub(crate) enum Served {
     Blocks(Vec<Exchange>),
 }
 
-/// A node of another release cannot tell which pages a request needs. It is asked for `blocks`,
+/// A node of another release may not understand the request. It is asked for `blocks`,
 /// whole, which is slow but lets a fleet be questioned while it is being upgraded.
 pub(crate) async fn read(
     client: Client,
@@ -26,15 +26,23 @@ pub(crate) async fn read(
     blocks: Vec<u64>,
 ) -> (NodeId, Result<Served, CallError>) {
     let owner = request.head.signer;
-    let served = match exchange(&client, source, Request::Read(Box::new(request))).await {
+    match exchange(&client, source, Request::Read(Box::new(request))).await {
         Ok(reply) if reply.is(Refusal::unreadable()) => {
-            let block = |from: u64| Request::Blocks { owner, from, until: from.saturating_add(1) };
-            let calls = blocks.into_iter().map(|number| exchange(&client, source, block(number)));
-            try_join_all(calls).await.map(Served::Blocks)
+            read_blocks(client, source, owner, blocks).await
         }
-        reply => reply.map(Served::Pages),
-    };
-    (source, served)
+        reply => (source, reply.map(Served::Pages)),
+    }
+}
+
+pub(crate) async fn read_blocks(
+    client: Client,
+    source: NodeId,
+    owner: NodeId,
+    blocks: Vec<u64>,
+) -> (NodeId, Result<Served, CallError>) {
+    let block = |from: u64| Request::Blocks { owner, from, until: from.saturating_add(1) };
+    let calls = blocks.into_iter().map(|number| exchange(&client, source, block(number)));
+    (source, try_join_all(calls).await.map(Served::Blocks))
 }
 
 /// A request that is no part of a question.
@@ -47,7 +55,7 @@ pub(crate) fn bare_request(head: &Signed<Head>, tasks: Vec<Task>) -> inquest_fin
         families: Vec::new(),
         hops: Vec::new(),
         have: Vec::new(),
-        checker: 0,
+        queries: 0,
         can_wait: false,
     }
 }

@@ -93,7 +93,7 @@ impl Remote {
             families: Vec::new(),
             hops: Vec::new(),
             have: Vec::new(),
-            checker: 0,
+            queries: 0,
             can_wait: true,
         };
         let Response::Read(reply) = self.call(self.owner, &Request::Read(request.into()))? else {

@@ -1,20 +1,21 @@
-//! A job against holders on loopback that are up and slow.
+//! A job against holders on loopback that are slow, or of another release.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use inquest_check::{Cluster, Question, Row, Scope, Seal, Subject};
-use inquest_find::Walk;
-use inquest_log::Head;
+use inquest_check::{CHECKER, Cluster, Question, Row, Scope, Seal, Subject};
+use inquest_find::{Reply, Walk};
+use inquest_log::{Head, Packer};
 use inquest_net::{Client, Former, Handler, Mesh, Request, Response};
 use inquest_roster::{
-    Hash, Incarnation, Member, Operator, Roster, Rosters, SecretKey, Signer, Standing, Time,
-    Timing, decode,
+    Format, Hash, Incarnation, Member, Operator, Roster, Rosters, SecretKey, Signer, Standing,
+    Time, Timing, decode,
 };
 use tokio::net::TcpListener;
 
 use super::*;
 use crate::allowance::Deadlines;
+use crate::scripted;
 
 const NODES: u8 = 4;
 const OPERATOR: u8 = 101;
@@ -73,17 +74,23 @@ async fn busy_fleet(has_worked: &Arc<AtomicBool>) -> Rosters {
     rosters
 }
 
-fn first_job(rosters: &Rosters) -> Job {
-    let (cluster, at) = (Cluster::new(rosters.clone()).unwrap(), Time(1_000_000_000));
+/// A `get` from logs that all have this head.
+fn walk_under(head: Head, rosters: &Rosters) -> Walk {
+    let (cluster, at) = (Cluster::new(rosters.clone()).unwrap(), head.closed);
     let signer = |it| Signer::new(key(it), rosters, NodeId(it.into()), Incarnation::default());
     let signers: Vec<_> = (0..NODES).map(signer).collect();
-    let head = Head { blocks: 1, end: 1, closed: at, root: Hash([1; 32]), events: 0 };
     let rows = signers.iter().map(|signer| Row::new(signer.sign(head), Vec::new()));
     let seal = Seal::signed_by(&signers, rosters, 1, at, rows).certify(rosters).unwrap();
     let pattern = cluster.latest_program().parse_pattern("link(_)", cluster.roster()).unwrap();
     let subject = Subject::Get { node: NodeId(0), pattern };
     let question = Question { subject, scope: Scope { from: at, to: at, lookback_ms: 0 } };
-    let mut walk = Walk::new(cluster.into(), seal, question).unwrap();
+    Walk::new(cluster.into(), seal, question).unwrap()
+}
+
+fn first_job(rosters: &Rosters) -> Job {
+    let head =
+        Head { blocks: 1, end: 1, closed: Time(1_000_000_000), root: Hash([1; 32]), events: 0 };
+    let mut walk = walk_under(head, rosters);
     assert!(walk.conclude().is_none());
     walk.jobs().remove(0)
 }
@@ -117,4 +124,42 @@ async fn a_late_owner_costs_one_wait_while_hedges_are_spare() {
     assert_eq!(asked_once_late().await, usize::from(NODES));
     while fetcher.sources.latency(false).take_hedges(1) {}
     assert_eq!(asked_once_late().await, 1);
+}
+
+/// Asks nodes with empty logs, which pick no pages and say that they run this checker. Gives whether the
+/// answer is complete, and how many blocks they were asked for.
+async fn ask_nodes_of(checker: u32) -> (bool, usize) {
+    let (listeners, rosters) = scripted::found(Format::LATEST, NODES.into()).await;
+    let (at, asked) = (Time(1_000_000_000), Arc::new(AtomicUsize::new(0)));
+    let block = Packer::new().close(at, Incarnation::default(), 0);
+    for (node, listener) in listeners.into_iter().enumerate() {
+        let (pages, asked) = (block.pages.clone(), asked.clone());
+        scripted::serve(node, &rosters, listener, move |call| {
+            call.responder.send(&match decode(&call.request).unwrap() {
+                Request::Blocks { .. } => {
+                    asked.fetch_add(1, Relaxed);
+                    Response::Blocks(vec![pages.clone()])
+                }
+                _ => Response::Read(Reply { checker: Some(checker), ..Reply::default() }.into()),
+            });
+        });
+    }
+    let sources = Sources::new(Client::new(rosters.clone(), scripted::key(scripted::OPERATOR)));
+    let fetcher = Fetcher::new(sources, Lane::default(), Deadlines::starting_now().attempt());
+    let mut walk = walk_under(block.head, &rosters);
+    loop {
+        let jobs = walk.jobs();
+        if let Some(verdict) = jobs.is_empty().then(|| walk.conclude()).flatten() {
+            return (verdict.answer.complete, asked.load(Relaxed));
+        }
+        for job in jobs {
+            walk.finish(fetcher.complete(job).await);
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_a_node_of_another_checker_that_picks_too_few_pages_is_asked_for_blocks() {
+    assert!(matches!(ask_nodes_of(CHECKER + 1).await, (true, 1..)));
+    assert_eq!(ask_nodes_of(CHECKER).await, (false, 0));
 }
