@@ -263,6 +263,9 @@ impl Excerpt {
     }
 }
 
-fn next_field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+/// For a type whose later fields depend on its earlier ones.
+pub fn next_field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
     fields.next_element()?.ok_or_else(|| A::Error::custom("a seal is cut short"))
 }

@@ -126,6 +126,8 @@ pub enum Request {
     NotaryFault,
     /// Gives [`Response::Mark`].
     Mark,
+    /// Pages of the log of the fleet's notes, which a notary has. Gives [`Response::FleetNotes`].
+    FleetNotes(inquest_log::notes::fleet::FleetRequest),
 }
 
 impl Request {
@@ -140,6 +142,7 @@ impl Request {
             | Self::Count(_)
             | Self::Read(_)
             | Self::Liars
+            | Self::FleetNotes(_)
             | Self::LiesOf(_)
             | Self::Amendments { .. }
             | Self::Shifts
@@ -249,6 +252,7 @@ pub enum Response {
     NotaryFault(Option<String>),
     /// None unless the node's disk has been empty or restored.
     Mark(Option<Mark>),
+    FleetNotes(#[serde(with = "inquest_log::parcel")] Vec<Packed>),
 }
 
 /// A node's own word on what is on its disk.

@@ -47,6 +47,7 @@ pub struct RequestHandler {
     pub(crate) board: Arc<Board>,
     pub(crate) key: SecretKey,
     pub(crate) shelf: Shelf,
+    pub(crate) notes: inquest_store::FleetShelf,
     pub(crate) app: App,
     /// Takes evidence and rosters from operators as it does from peers.
     pub(crate) gossip: Arc<gossip::Handles>,
@@ -148,6 +149,7 @@ impl RequestHandler {
             Request::Inventory => self.with_sealing(|sealing| self.inventory(sealing)),
             Request::BlockOf { owner, head } => self.block_of(*owner, head),
             Request::Notes(wanted) => Response::Notes(board.notes.serve(wanted)),
+            Request::FleetNotes(wanted) => Response::FleetNotes(wanted.serve(&self.notes.reader())),
             Request::EarlierRows(nodes) => self.earlier_rows(nodes),
             Request::NotaryFault => Response::NotaryFault(board.notary_disk_fault()),
             Request::Holes(row) => Response::Holes(loss::holes(board, &self.shelf, row)),

@@ -139,7 +139,7 @@ impl<'a> Crew<'a> {
             (Request::Read(_) | Request::Blocks { .. } | Request::Count(_), _)
             | (Request::Notes(_) | Request::Losses { .. } | Request::BlockOf { .. }, _)
             | (Request::Write { .. } | Request::AcceptLoss { .. } | Request::Liars, _)
-            | (Request::AcceptLossTrusting { .. }, _)
+            | (Request::AcceptLossTrusting { .. } | Request::FleetNotes(_), _)
                 if may_be_behind(handler) =>
             {
                 return put_off(handler.clone(), call);

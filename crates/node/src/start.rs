@@ -120,6 +120,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         board: driving.board.clone(),
         key,
         shelf,
+        notes: machines.notes.clone(),
         app: app.clone(),
         gossip: gossiping.clone(),
         waiting: Arc::new(Semaphore::new(handler::MAX_WAITING)),

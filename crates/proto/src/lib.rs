@@ -15,6 +15,7 @@ mod node;
 mod recorder;
 mod salvage;
 pub mod survey;
+mod volumes;
 
 pub use app::{Author, Change, Counters, MAX_WRITE_TUPLES, Outcome, Phase, Refusal, Status, Write};
 pub use auditor::Auditor;
@@ -26,3 +27,4 @@ pub use message::Message;
 pub use node::{Boot, Config, Node, mark_restored};
 pub use recorder::{Aside, Tuning};
 pub use salvage::FormerKeys;
+pub use volumes::VolumeMessage;

@@ -54,7 +54,7 @@ pub enum Role {
     Witness,
     /// Votes on seals. Idle while the roster gives the node no such duty.
     Notary,
-    /// Replays the witness's copies, and finds evidence.
+    /// Replays the witness's copies, and finds evidence. At a notary, it also keeps the fleet's notes.
     Auditor,
 }
 
@@ -95,6 +95,8 @@ pub enum Input {
     SavedRow(Arc<inquest_check::seal::Excerpt>),
     /// From the witness, for the auditor.
     Grown(Grown),
+    /// From the notary, for the auditor: the last volume of the fleet's notes, whenever it changes.
+    LastVolume(inquest_log::notes::fleet::VolumeRef),
 }
 
 impl Input {
@@ -106,7 +108,7 @@ impl Input {
             Self::AcceptLoss(..) | Self::RolledBack(_) | Self::Connected(_) => &[Role::Owner],
             Self::Seal(_) | Self::SavedRow(_) => &[Role::Witness],
             Self::Announced(_) => &[Role::Witness, Role::Notary],
-            Self::Grown(_) => &[Role::Auditor],
+            Self::Grown(_) | Self::LastVolume(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),
         }
     }

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::copies::CopyMessage;
-use crate::{LinkMessage, Role};
+use crate::{LinkMessage, Role, VolumeMessage};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     Link(LinkMessage),
     Copy(CopyMessage),
     Seal(inquest_seal::Message),
+    Volume(VolumeMessage),
 }
 
 impl Message {
@@ -18,7 +19,7 @@ impl Message {
         match self {
             Self::Link(_) => &[Role::Owner],
             Self::Copy(message) if message.is_for_owner() => &[Role::Owner],
-            Self::Copy(CopyMessage::Audit(_)) => &[Role::Auditor],
+            Self::Copy(CopyMessage::Audit(_)) | Self::Volume(_) => &[Role::Auditor],
             Self::Copy(_) => &[Role::Witness],
             Self::Seal(message) if message.is_for_reporter() => &[Role::Owner],
             Self::Seal(_) => &[Role::Notary],
@@ -44,6 +45,7 @@ impl Message {
             Self::Link(_) => false,
             Self::Copy(message) => message.is_bulk(),
             Self::Seal(message) => message.is_bulk(),
+            Self::Volume(_) => true,
         }
     }
 }

@@ -5,15 +5,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use inquest_check::seal::{Certificate, Excerpt, Header, Row, Seal, SealedLoss, Table, Tree};
+use inquest_log::notes::fleet::{Arrival, Carried};
 use inquest_log::notes::{NotesPage, NotesProof, report_bytes};
 use inquest_log::{Abridged, Extension, Head};
 use inquest_roster::{
     Era, Format, Hash, NodeId, Roster, Rosters, Signed, Standing, Time, decode, encode,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::intervals::Intervals;
-use crate::{Admission, Holding, Report};
+use crate::{Admission, FleetLog, Holding, Report};
 
 /// A row lists this many holders at most, present and earlier ones together.
 pub(crate) const MAX_HOLDERS: usize = 9;
@@ -23,10 +23,12 @@ const LOT_PROOF_BYTES: usize = 80;
 const MAX_LOSS_AHEAD_MS: u64 = 60_000;
 
 /// A seal, with what it takes to check the next one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ledger {
     pub seal: Arc<Seal>,
     pub peaks: Peaks,
+    /// The open segment of the fleet's notes. The seal has its hash.
+    pub notes: Carried,
 }
 
 /// For each row, the peaks of that log's history tree. They are two thirds of a whole extension
@@ -41,6 +43,7 @@ pub(crate) struct Tip {
     pub rosters: Rosters,
     /// The pages that came with the seal, until they are handed on.
     pub notes: NewNotes,
+    pub fleet_log: Option<FleetLog>,
 }
 
 /// Pages of notes, each with the node that wrote it.
@@ -63,6 +66,7 @@ pub(crate) struct Draft {
     pub tree: Tree,
     peaks: Peaks,
     notes: NewNotes,
+    pub fleet_log: Option<FleetLog>,
     /// Whether a change is under a key that is [no longer listed](Tip::lists). No correct notary
     /// votes for that, but it can follow a seal of notaries that run an earlier release.
     pub has_former_key: bool,
@@ -72,7 +76,11 @@ impl Ledger {
     /// What the notaries of roster `version` start from. The root key vouches for it, so it has no certificate.
     pub(crate) fn of_era(version: u32, era: &Era, table: Table, peaks: Peaks) -> Self {
         let (header, certificate) = (era_header(version, era), Certificate::default());
-        Self { seal: Arc::new(Seal { header, certificate, table }), peaks }
+        Self {
+            seal: Arc::new(Seal { header, certificate, table }),
+            peaks,
+            notes: Carried::default(),
+        }
     }
 
     /// Whether the roster names this header as the start of an era.
@@ -97,14 +105,15 @@ impl Tip {
             table,
             peaks: Peaks::new(),
             notes: Vec::new(),
+            fleet_log: None,
             has_former_key: false,
         };
         Self::drafted(header, Certificate::default(), draft, rosters)
     }
 
-    /// None unless the seal is certified or begins an era, and the peaks are those of its rows.
+    /// None unless the seal is certified or begins an era, and the peaks and notes are those that it names.
     pub fn checked(ledger: Arc<Ledger>, rosters: &Rosters) -> Option<Self> {
-        let Ledger { seal, peaks } = &*ledger;
+        let Ledger { seal, peaks, .. } = &*ledger;
         if !ledger.begins_era(rosters) {
             Seal::clone(seal).certify(rosters).ok()?;
         }
@@ -116,7 +125,8 @@ impl Tip {
         let whole = tree.root() == seal.header.table
             && peaks.len() == seal.table.rows().count()
             && seal.table.rows().all(fits);
-        whole.then(|| Self { tree, ledger, rosters: rosters.clone(), notes: Vec::new() })
+        let fleet_log = whole.then(|| FleetLog::of(&ledger))??;
+        Some(Self { tree, ledger, rosters: rosters.clone(), notes: Vec::new(), fleet_log })
     }
 
     pub fn drafted(
@@ -126,8 +136,10 @@ impl Tip {
         rosters: &Rosters,
     ) -> Self {
         let seal = Arc::new(Seal { header, certificate, table: draft.table });
-        let ledger = Arc::new(Ledger { seal, peaks: draft.peaks });
-        Self { ledger, tree: draft.tree, rosters: rosters.clone(), notes: draft.notes }
+        let Draft { tree, peaks, notes, fleet_log, .. } = draft;
+        let carried = fleet_log.as_ref().map(|log| log.builder.carried()).unwrap_or_default();
+        let ledger = Arc::new(Ledger { seal, peaks, notes: carried });
+        Self { ledger, tree, rosters: rosters.clone(), notes, fleet_log }
     }
 
     /// Whether notaries have signed it.
@@ -265,7 +277,7 @@ impl Tip {
             sound.then(|| (self.table().clone(), self.ledger.peaks.clone()))?;
         // Time that the horizon has not passed is nobody's delay: no quorum was there to seal it.
         let late_until = time.minus_ms(Row::LATE_MS).min(self.header().horizon);
-        let mut pages = Vec::new();
+        let (mut pages, mut arrivals) = (Vec::new(), Vec::new());
         for (head, abridged) in heads {
             let extension = abridged.clone().restored(self.peaks_of(head.signer))?;
             peaks.insert(head.signer, Arc::new(self.peaks_after(head, &extension)?));
@@ -273,13 +285,13 @@ impl Tip {
                 Some(old) => advanced(old, head, late_until),
                 None => Row::new(head.clone(), Vec::new()),
             };
-            if let Ok(at) = notes.binary_search_by_key(&head.signer, |(node, _)| *node)
-                && let Some((sealed, new)) =
-                    notes[at].1.check(row.notes.as_ref(), &head.body, &extension)
-            {
-                row.notes = Some(sealed);
-                pages.extend(new.into_iter().map(|page| (head.signer, page)));
-            }
+            let at = notes.binary_search_by_key(&head.signer, |(node, _)| *node).ok();
+            let check = |at: usize| notes[at].1.check(row.notes.as_ref(), &head.body, &extension);
+            let (sealed, new) = at.and_then(check).unzip();
+            row.notes = sealed.or(row.notes);
+            pages.extend(new.iter().flatten().map(|page| (head.signer, page.clone())));
+            let old = table.row(head.signer).map(|old| (old.head.body.closed, old.notes));
+            arrivals.push(Arrival::new(head.signer, old, head.body.closed, new));
             table.insert(row);
         }
         for holding in holdings {
@@ -294,7 +306,15 @@ impl Tip {
         }
         let all_listed = heads.iter().all(|(head, _)| self.lists(head))
             && holdings.iter().all(|holding| self.lists(holding));
-        Some(Draft { tree: table.tree(), table, peaks, notes: pages, has_former_key: !all_listed })
+        let fleet_log = FleetLog::after(self, time, &arrivals);
+        Some(Draft {
+            tree: table.tree(),
+            table,
+            peaks,
+            notes: pages,
+            fleet_log,
+            has_former_key: !all_listed,
+        })
     }
 
     /// The least time that an active node has closed, unless it is overdue.
@@ -337,6 +357,14 @@ impl Tip {
     fn versions_for(&self, node: NodeId) -> RangeInclusive<u32> {
         let oldest = self.table().row(node).map_or(0, |row| row.head.roster_version);
         oldest..=self.header().next_roster_version
+    }
+}
+
+impl Draft {
+    /// Whether a header that is known to be decided is for this.
+    pub fn fits(&self, header: &Header) -> bool {
+        self.tree.root() == header.table
+            && self.fleet_log.as_ref().and_then(|log| log.builder.head()) == header.notes()
     }
 }
 

@@ -12,7 +12,7 @@ use inquest_roster::{Rosters, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Changes, Ledger, Tip, hash_changes};
-use crate::{Conflict, Mark, Milestone, Quorum, Rollback, WitnessedRow};
+use crate::{Conflict, FleetLog, Mark, Milestone, Quorum, Rollback, WitnessedRow};
 
 /// What a notary has saved: the last [`Save::Base`], and each [`Save::Append`] since.
 #[derive(Clone, Debug, Default)]
@@ -64,6 +64,8 @@ pub(crate) struct Loaded {
     pub entries: Vec<Entry>,
     /// Those that hold at every height.
     pub remembered: Vec<Entry>,
+    /// As of each seal that the journal has.
+    pub fleet_logs: Vec<FleetLog>,
     /// See [`Entry::Skipped`].
     skipped: Option<Arc<Excerpt>>,
 }
@@ -95,7 +97,9 @@ impl Saved {
         let is_sound = is_genesis || tip.is_some();
         let (entries, remembered) =
             (Vec::new(), Vec::from_iter((!is_sound).then_some(Entry::Mark(Mark::Empty))));
-        let mut loaded = Loaded { tip: tip.unwrap_or(genesis), entries, remembered, skipped: None };
+        let tip = tip.unwrap_or(genesis);
+        let fleet_logs = Vec::from_iter(tip.fleet_log.clone());
+        let mut loaded = Loaded { tip, entries, remembered, fleet_logs, skipped: None };
         for entry in in_base.unwrap_or_default() {
             loaded.take(entry, is_sound, rosters);
         }
@@ -129,6 +133,7 @@ impl Loaded {
             Entry::Skipped(to) => self.skipped = Some(to),
             Entry::Decided(decided) => {
                 if let Some(next) = self.replay(&decided, rosters) {
+                    self.fleet_logs.extend(next.fleet_log.clone());
                     (self.tip, self.skipped, self.entries) = (next, None, Vec::new());
                 }
             }
@@ -150,8 +155,7 @@ impl Loaded {
             return Tip::checked(Arc::new(Ledger { seal, ..base }), rosters);
         };
         let draft = self.tip.draft(&changes, header.time)?;
-        (draft.tree.root() == header.table)
-            .then(|| Tip::drafted(header.clone(), votes.clone(), draft, rosters))
+        draft.fits(header).then(|| Tip::drafted(header.clone(), votes.clone(), draft, rosters))
     }
 }
 

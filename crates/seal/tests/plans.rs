@@ -346,8 +346,13 @@ impl Scene {
         let peaks = Log::new(&tail.body, &branch.pages).extension(tail.body.blocks).unwrap();
         let sealing = Sealing {
             seen: Some(Arc::new(seal.excerpt(NodeId(node as u16)))),
-            ledger: has_table
-                .then(|| Arc::new(Ledger { seal, peaks: [(OWNER, peaks.into())].into() })),
+            ledger: has_table.then(|| {
+                Arc::new(Ledger {
+                    seal,
+                    peaks: [(OWNER, peaks.into())].into(),
+                    notes: Default::default(),
+                })
+            }),
             ..Sealing::default()
         };
         let copy = LogCopy {

@@ -7,6 +7,7 @@
 mod block;
 mod cold;
 mod disk;
+mod fleet_notes;
 mod folder;
 mod journal;
 mod log;
@@ -16,6 +17,7 @@ mod shelf;
 
 pub use block::{Label, MAX_BLOCK_BYTES, SignedBlock};
 pub use disk::{Disk, DiskFile, RealDisk};
+pub use fleet_notes::FleetShelf;
 pub use folder::Folder;
 pub use journal::Journal;
 pub use log::LogStore;

@@ -41,6 +41,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// The head of the log of the fleet's notes.
+    pub fn notes(&self) -> Option<inquest_log::PageRef> {
+        self.summary.as_ref()?.notes
+    }
+
     pub fn hash(&self) -> Hash {
         Hash::of_value("seal", self)
     }

@@ -24,6 +24,7 @@ pub(super) fn is_question(request: &Request) -> bool {
         Request::Read(_)
             | Request::Count(_)
             | Request::Notes(_)
+            | Request::FleetNotes(_)
             | Request::Blocks { .. }
             | Request::Seal { .. }
             | Request::Faults { .. }

@@ -135,6 +135,7 @@ impl Writer {
         let Some(plan) = self.plan else { return (self.last, self.state) = (None, None) };
         let goes_on = self.state.as_ref().is_some_and(|state| state.tables == plan.tables);
         let last = self.last.as_ref().and_then(|page| page.body().ok());
+        // A new roster version may begin a log of the fleet's notes, which needs a checkpoint.
         let is_owed = has_snapshot || last.is_none_or(|last| last.roster_version != roster_version);
         if self.state.is_none() && !is_owed {
             return;
@@ -162,7 +163,7 @@ impl Writer {
         let [checkpoint, since] = self.sizes;
         let is_due = since >= checkpoint.max(MIN_BYTES_BETWEEN_CHECKPOINTS);
         let mut body = Body { roster_version, changes, book: None };
-        if is_due || has_snapshot || body.changes.is_none() {
+        if is_due || is_owed || body.changes.is_none() {
             state.forget_until(span[1].minus_ms(plan.keep_ms));
             body.book = Some(state.book()).filter(|book| fits(encode(book)));
             if body.book.is_none() {

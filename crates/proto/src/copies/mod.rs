@@ -25,6 +25,7 @@ pub use replicator::{Copied, Replicator};
 pub(crate) use wholeness::Hole;
 pub(crate) use wholeness::first_hidden;
 pub use wholeness::{Wholeness, owed_losses};
+pub(crate) use witness::ageing::aged_until;
 pub(crate) use witness::loose_pages::PageSearch;
 pub(crate) use witness::{HeldRow, LastRow};
 pub use witness::{Keeping, WHOLE_MS, Witness, WitnessOutput};

@@ -2,7 +2,7 @@
 //! to those who may read them, and lets them expire.
 
 mod absences;
-mod ageing;
+pub(super) mod ageing;
 mod budget;
 mod compactor;
 mod crossing;

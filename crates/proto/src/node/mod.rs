@@ -21,11 +21,12 @@ use std::sync::Arc;
 
 use inquest_check::Cluster;
 use inquest_roster::{Incarnation, NodeId, SecretKey, Signer, Time};
-use inquest_store::{Folder, Shelf};
+use inquest_store::{FleetShelf, Folder, Shelf};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::copies::{Audits, Witness};
+use crate::volumes::Volumes;
 use crate::{Conduct, Input, Machine, Now, Output, Role, Tuning};
 pub use boot::Boot;
 use notary::NotaryMachine;
@@ -54,6 +55,8 @@ pub struct Node {
     pub auditor: Box<dyn Machine>,
     /// Every log that the node stores. It can be read at once, and from any thread.
     pub shelf: Shelf,
+    /// The same for what it has of the fleet's notes.
+    pub notes: FleetShelf,
 }
 
 impl Node {
@@ -72,6 +75,7 @@ impl Node {
             Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?.with_tuning(tuning);
         let audits =
             Audits::new(cluster.clone(), me, shelf.clone(), data.clone(), tuning.replay_bytes);
+        let notes = FleetShelf::open(data);
         let notary = NotaryMachine::new(
             credentials(),
             data.subfolder(notary::FOLDER)?,
@@ -79,13 +83,17 @@ impl Node {
             tuning.aside,
             boot,
             tuning.listen_ms,
+            notes.clone(),
         );
+        let volumes =
+            Volumes::new(me, cluster.clone(), notes.clone(), shelf.log(me)?, credentials().rng);
         Ok(Self {
             owner: Conducted::boxed(Role::Owner, owner, &conduct),
             witness: Conducted::boxed(Role::Witness, witness, &conduct),
             notary: Conducted::boxed(Role::Notary, notary, &conduct),
-            auditor: Conducted::boxed(Role::Auditor, audits, &conduct),
+            auditor: Conducted::boxed(Role::Auditor, Both(audits, volumes), &conduct),
             shelf,
+            notes,
         })
     }
 }
@@ -102,6 +110,25 @@ impl Credentials {
     fn fresh_signer(&mut self) -> Signer {
         let incarnation = Incarnation(self.rng.random());
         Signer::new(self.key.clone(), self.cluster.rosters(), self.me, incarnation)
+    }
+}
+
+/// Two machines on one thread. Each gets a timer only if it is due.
+struct Both<A, B>(A, B);
+
+impl<A: Machine, B: Machine> Machine for Both<A, B> {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
+        let is_timer = matches!(input, Input::Timer);
+        if !is_timer || self.1.next_deadline() <= now.steady {
+            self.1.handle(now, input.clone(), out);
+        }
+        if !is_timer || self.0.next_deadline() <= now.steady {
+            self.0.handle(now, input, out);
+        }
+    }
+
+    fn next_deadline(&self) -> Time {
+        self.0.next_deadline().min(self.1.next_deadline())
     }
 }
 

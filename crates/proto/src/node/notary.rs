@@ -6,9 +6,10 @@ use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{Cluster, Evidence, Seal};
+use inquest_log::notes::fleet::VolumeRef;
 use inquest_roster::{Hash, Time};
-use inquest_seal::{Notary, NotaryOutput, Save, Saved, Sealing};
-use inquest_store::{Folder, Journal};
+use inquest_seal::{FleetLog, Notary, NotaryOutput, Save, Saved, Sealing};
+use inquest_store::{FleetShelf, Folder, Journal};
 
 use super::abandoned::Abandoned;
 use super::boot::{Anchor, Boot};
@@ -49,6 +50,9 @@ pub(super) struct NotaryMachine {
     sealing: Option<Arc<Sealing>>,
     /// When to say next for whom a notary without a seal waits.
     complain_at: Option<Time>,
+    notes: FleetShelf,
+    /// As in the last [`Input::LastVolume`].
+    last_volume: Option<VolumeRef>,
 }
 
 struct Running {
@@ -61,6 +65,7 @@ struct Running {
 struct Files {
     folder: Folder,
     journal: Journal,
+    notes: FleetShelf,
     anchor: Option<Anchor>,
 }
 
@@ -85,6 +90,7 @@ impl NotaryMachine {
         aside: Aside,
         boot: Boot,
         listen_ms: u64,
+        notes: FleetShelf,
     ) -> Self {
         credentials.cluster = remembering(&credentials.cluster);
         Self {
@@ -103,6 +109,8 @@ impl NotaryMachine {
             has_told_own_row: false,
             sealing: None,
             complain_at: None,
+            notes,
+            last_volume: None,
         }
     }
 
@@ -143,6 +151,10 @@ impl NotaryMachine {
                 out.extend(stuck.map(|_| Output::CannotSaveVotes));
             }
             _ => {}
+        }
+        let last = shelve(&mut said, &self.notes);
+        if let Some(last) = last.filter(|&it| self.last_volume.replace(it) != Some(it)) {
+            out.push(Output::Local(Input::LastVolume(last)));
         }
         let send = |(to, message)| Output::Send { to, message: Message::Seal(message) };
         out.extend(said.sends.into_iter().map(send));
@@ -199,7 +211,8 @@ impl NotaryMachine {
         if let Some(clock) = self.anchor.or(anchor).and_then(|it| it.read(self.boot, now.steady)) {
             notary.continue_clock(clock);
         }
-        let files = Files { folder: self.folder.clone(), journal, anchor };
+        let files =
+            Files { folder: self.folder.clone(), journal, notes: self.notes.clone(), anchor };
         Ok(Running { notary, files: Some(files), writing: None })
     }
 }
@@ -227,6 +240,7 @@ impl Running {
         }
         let Some(saves) = self.notary.start_saving(now) else { return Ok(false) };
         let mut files = self.files.take().expect("the last write has given the files back");
+        shelve(said, &files.notes);
         let (tell, done) = channel();
         let anchor = self.notary.clock(now).map(|clock| Anchor::new(boot, now.steady, clock));
         aside(Box::new(move || drop(tell.send(files.write(saves, anchor).map(|()| files)))));
@@ -253,6 +267,8 @@ impl Files {
         for save in saves {
             match save {
                 Save::Base(base) => {
+                    // The journal could give these again. A failure stops nothing: others have them too.
+                    let _ = self.notes.write();
                     self.folder.save(BASE_FILE, &base)?;
                     self.journal.reset(journal_base(&base));
                 }
@@ -291,6 +307,19 @@ impl Machine for NotaryMachine {
 /// A notary meets a head in a report and in the proposal, and a vote in a decision and in the seal.
 fn remembering(cluster: &Cluster) -> Arc<Cluster> {
     Arc::new(cluster.clone().remembering())
+}
+
+/// Gives the last volume. To shelve the same again costs little.
+fn shelve(said: &mut NotaryOutput, shelf: &FleetShelf) -> Option<VolumeRef> {
+    for FleetLog { builder, volume } in &mut said.fleet_logs {
+        volume
+            .take()
+            .into_iter()
+            .filter(|it| !shelf.has(&it.reference))
+            .for_each(|it| shelf.add(it));
+        shelf.publish(builder);
+    }
+    said.fleet_logs.last()?.builder.last_volume()
 }
 
 fn load(folder: &Folder) -> io::Result<(Saved, Journal)> {

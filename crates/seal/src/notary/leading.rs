@@ -136,7 +136,9 @@ impl Notary {
             leader,
             lot: lot?,
             passed_over: self.height.committee.passed_over(round),
-            summary: Summary::is_signed_under(version, &self.rosters).then(Summary::default),
+            summary: Summary::is_signed_under(version, &self.rosters).then(|| Summary {
+                notes: draft.fleet_log.as_ref().and_then(|log| log.builder.head()),
+            }),
         })
     }
 

@@ -112,7 +112,7 @@ impl Notary {
             Some((checked, draft)) if checked == header.hash() => Some(draft),
             _ => Changes::decode(&changes).and_then(|it| self.tip.draft(&it, header.time)),
         };
-        let Some(draft) = draft.filter(|draft| draft.tree.root() == header.table) else {
+        let Some(draft) = draft.filter(|draft| draft.fits(header)) else {
             // Only a damaged table of our own leads here. Another notary's seal replaces it.
             self.height.decision = None;
             return self.suspect_behind();
@@ -125,6 +125,7 @@ impl Notary {
 
     pub(super) fn take_tip(&mut self, mut tip: Tip, changes: Option<Bytes>) {
         self.out.notes.append(&mut tip.notes);
+        self.out.fleet_logs.extend(tip.fleet_log.clone());
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
         let followed = changes.is_some();

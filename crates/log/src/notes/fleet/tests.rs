@@ -151,15 +151,7 @@ impl Fleet {
 }
 
 fn pages_in(volume: &Volume) -> Vec<Packed> {
-    let page = |index| {
-        let read = |at: u64, out: &mut [u8]| {
-            out.copy_from_slice(&volume.bytes[at as usize..][..out.len()]);
-            Some(())
-        };
-        let place = Volume::place_of(index, read).unwrap();
-        let bytes = volume.bytes.slice(place.start as usize..place.end as usize);
-        Packed { id: PageId::new(volume.reference.height, index), bytes }
-    };
+    let page = |index| volume.page_in_memory(PageId::new(volume.reference.height, index)).unwrap();
     (0..VolumeHeader::of(&volume.bytes).unwrap().pages).map(page).collect()
 }
 

@@ -6,13 +6,14 @@
 //!
 //! Numbers are little-endian. Each volume names the one before, and the head names the last.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use inquest_roster::{Hash, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::Packed;
+use crate::{Packed, PageId};
+
+/// More than a leaf takes with the largest entry.
+const MAX_PAGE_BYTES: u32 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct VolumeRef {
@@ -61,15 +62,22 @@ impl Volume {
         (hash_of(&bytes) == reference.hash).then_some(Self { reference, bytes })
     }
 
-    /// Where a page is. `read` fills its buffer from an offset.
-    pub fn place_of(
-        index: u32,
-        read: impl FnOnce(u64, &mut [u8]) -> Option<()>,
-    ) -> Option<Range<u64>> {
+    /// The page of a stored volume that has this id's index. `read` fills its buffer from an offset.
+    pub fn page(id: PageId, read: impl Fn(u64, &mut [u8]) -> Option<()>) -> Option<Packed> {
         let mut ends = [[0; 4]; 2];
-        read(VolumeHeader::BYTES as u64 + 4 * u64::from(index), ends.as_flattened_mut())?;
-        let [start, end] = ends.map(u32::from_le_bytes).map(u64::from);
-        (start < end && end - start <= crate::MAX_PAGE_BYTES as u64).then_some(start..end)
+        read(VolumeHeader::BYTES as u64 + 4 * u64::from(id.index), ends.as_flattened_mut())?;
+        let [start, end] = ends.map(u32::from_le_bytes);
+        let length = end.checked_sub(start).filter(|&length| length <= MAX_PAGE_BYTES)?;
+        let mut bytes = vec![0; length as usize];
+        read(start.into(), &mut bytes)?;
+        Some(Packed { id, bytes: bytes.into() })
+    }
+
+    pub fn page_in_memory(&self, id: PageId) -> Option<Packed> {
+        Self::page(id, |offset, buffer| {
+            buffer.copy_from_slice(self.bytes.get(offset as usize..)?.get(..buffer.len())?);
+            Some(())
+        })
     }
 }
 

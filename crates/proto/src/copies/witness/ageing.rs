@@ -13,7 +13,7 @@ const STRIDES: u64 = 256;
 const SLACK: u64 = 2;
 
 /// The latest time since which `store` shows its owner to have run for `age_ms`, if it has one.
-pub(super) fn aged_until(store: &LogStore, age_ms: u64, block_ms: u64) -> Option<Time> {
+pub(crate) fn aged_until(store: &LogStore, age_ms: u64, block_ms: u64) -> Option<Time> {
     let stride = (age_ms / block_ms.max(1) / STRIDES).max(1);
     let (first, mut later, mut ran_ms) = (store.first()?, store.head()?.body, 0);
     while ran_ms < age_ms && later.blocks > first + 1 {
