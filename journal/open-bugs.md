@@ -15,7 +15,6 @@
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000000816 with `--lie random` | A partial `why-not` gives the true withdrawal as a lead, but shows no trail from it to the gap. The lead's node lacks later writes. |
-| `sim` 47000001161 | An equivocator's untaken send is verified in one complete `why`, and faulty under a later seal. Both name the liar for the same offence, so the judge sees no new evidence. Probably its batch was sealed in between. In no test. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
 | `rr` 79000002334 | `why` of an address omits two changes that cancel out, and so keep the shorter prefix that it falls back on at its value. That prefix has no burst, and gets no trials. The named cause is right and suffices. |
@@ -30,7 +29,6 @@
 | `rr16` 60000100055 | `why-not` about an advert omits a lifted filter that turned the sender's route round. The cure of the cause that it names has that edit. |
 | `rr` 700200239 | `why-not` says `never_originated` of an input that one rule lacks, while another rule has the thing, and waits for a choice and a count. Its cause and its cure are right. |
 | An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later, direct one had 30 more vertices, none verified, than the gateway's. Untraced; it may come from [following lost beliefs](logs-overrule-the-notes.md). |
-| The same | A liar's send in flight was verified in one complete `effects`, and faulty in a later one that names the same offences. Probably as in `sim` 47000001161. |
 | The same, act `old-notaries` | It restores without marks or `--backup`, so all earlier answers turn partial, as designed. Two saved answers then disagreed with `check`, probably for the same reason. The act has not run with `inquest restore`. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |

@@ -66,6 +66,7 @@ CHECKS: list[Check] = [
     answers.gaps_are_listed,
     repeats.asking_again_only_fills_in,
     gaps.gaps_fill_after_healing,
+    gaps.only_the_silent_are_cut_off,
     gaps.an_accepted_loss_is_listed,
     answers.exit_codes_match,
     progress.service_goes_on,

@@ -19,6 +19,8 @@ from typing import Any, NamedTuple
 Json = dict[str, Any]
 
 QUESTIONS = ("why", "why-not", "why-late", "effects", "history", "get", "find")
+#: Only the node that served a page can be caught at these offences.
+IN_SERVING = ("false-reply", "damage")
 WRITES = ("put", "drop")
 #: A `get` with no time, asked just after a write.
 READ_BACK = "read-back"
@@ -119,9 +121,19 @@ class Call:
 
     @property
     def clean(self) -> bool:
-        """Complete, with no fault and every vertex verified."""
+        """Complete, with no fault that bears on it and every vertex verified."""
         verified = all(vertex.status == "verified" for vertex in self.vertices)
-        return self.complete and verified and not self.reply.get("faults")
+        return self.complete and verified and not self.bearing_faults
+
+    @property
+    def bearing_faults(self) -> list[Json]:
+        """All but those of nodes that only served bad pages, and of which nothing is shown."""
+        faults: list[Json] = self.reply.get("faults", [])
+        if self.verb not in QUESTIONS:
+            return faults
+        holders = self.reply.get("nodes", [])[: len(self.reply.get("tuples", []))]
+        shown = {self.args.get("node"), *holders, *(vertex.node for vertex in self.vertices)}
+        return [f for f in faults if f["offence"] not in IN_SERVING or f["node"] in shown]
 
     @property
     def is_quick_write(self) -> bool:

@@ -113,6 +113,7 @@ export interface Answer {
   nearest: Change[];
   vertices: Vertex[];
   missing: Gap[];
+  cut_off?: string[];
   faults: Fault[];
   known_liars?: Fault[];
   bursts?: Burst[];

@@ -18,6 +18,7 @@ const SPREAD_MS = 60_000;
 const PUNCTUATION = /([\s(),[\]]+)/;
 /** How many values and separators of a tuple are compared. */
 const MAX_MARKED = 400;
+const IN_SERVING = ["false-reply", "damage"];
 
 /** @param {Graph} graph @param {Select} select */
 export function verdict(graph, select) {
@@ -48,13 +49,21 @@ export function verdict(graph, select) {
 }
 
 /** Whether the command would exit 0. @param {Answer} answer */
-export function isClean({ complete, faults, vertices }) {
-  return complete && faults.length === 0 && vertices.every(({ status }) => status === "verified");
+export function isClean(answer) {
+  const isVerified = answer.vertices.every(({ status }) => status === "verified");
+  return answer.complete && isVerified && bearingFaults(answer).length === 0;
+}
+
+/** All but those of nodes that only served bad pages, and are not shown. @param {Answer} answer */
+function bearingFaults({ faults, question, nodes, tuples, vertices }) {
+  const shown = [question.node, ...nodes.slice(0, tuples.length), ...vertices.map((it) => it.node)];
+  return faults.filter((it) => !IN_SERVING.includes(it.offence) || shown.includes(it.node));
 }
 
 /** The end of a heading, if the answer proves a lie. @param {Answer} answer */
-export function accused({ faults }) {
-  const liars = named(faults.filter(({ kind }) => kind === "lied").map(({ node }) => node));
+export function accused(answer) {
+  const lies = bearingFaults(answer).filter(({ kind }) => kind === "lied");
+  const liars = named(lies.map(({ node }) => node));
   return liars !== "" && el("span", "accused", ` · ${liars} lied`);
 }
 
@@ -62,6 +71,7 @@ export function accused({ faults }) {
 export function trustFacts(answer) {
   return [
     ["Trust", trust(answer)],
+    ["Cut off", answer.cut_off && named(answer.cut_off)],
     ["Faults", faults(answer.faults, place)],
     ["Known liars", faults(answer.known_liars ?? [], () => "nothing read here is disproved")],
   ];

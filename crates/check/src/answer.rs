@@ -3,6 +3,8 @@
 mod cures;
 mod trails;
 
+use std::collections::BTreeMap;
+
 use foldhash::HashSet;
 use inquest_roster::{Hash, NodeId, Position, Roster, Rosters};
 use rayon::prelude::*;
@@ -15,6 +17,8 @@ use crate::{ChangeKind, Fault, FaultKind};
 pub const ANSWER_VERSION: u32 = 1;
 /// The note of a lead, in place of its author.
 pub const ONLY_NOTED: &str = "its log could not be read, so only its node's sealed notes show it";
+/// Only the node that served a page can be caught at these.
+pub const OFFENCES_IN_SERVING: [&str; 2] = ["false-reply", "damage"];
 /// The digest hashes vertices in runs of this many, which cores can share.
 const DIGEST_RUN: usize = 2048;
 
@@ -103,6 +107,12 @@ pub struct Answer {
     /// Nearest to the question first.
     pub vertices: Vec<Vertex>,
     pub missing: Vec<Gap>,
+    /// Nodes that were silent at the end of the window, and whose unsealed ends the answer did not need.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cut_off: Vec<String>,
+    /// For each of those, the time as of which its inputs count.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub silent_since: BTreeMap<String, String>,
     pub faults: Vec<Accusation>,
     /// Proven liars whose records it shows, although none of those is disproved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -350,10 +360,24 @@ impl Answer {
         self.faults.iter().any(|fault| fault.kind == FaultKind::Lied)
     }
 
-    /// Complete, with nobody at fault, and with every vertex verified.
+    /// Whether it names a liar that [bears on it](Self::is_affected_by).
+    pub fn meets_a_liar(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::Lied && self.is_affected_by(fault))
+    }
+
+    /// False if the node has only served bad pages, and the answer shows nothing of its log. Whether it
+    /// is caught at that depends on who was asked for the pages.
+    pub fn is_affected_by(&self, Accusation { node, offence, .. }: &Accusation) -> bool {
+        !OFFENCES_IN_SERVING.contains(&offence.as_str())
+            || self.question.node.as_ref() == Some(node)
+            || self.nodes.iter().take(self.tuples.len()).any(|holder| holder == node)
+            || self.vertices.iter().any(|vertex| vertex.node == *node)
+    }
+
+    /// Complete, with no fault that bears on it, and with every vertex verified.
     pub fn is_clean(&self) -> bool {
         let verified = self.vertices.iter().all(|vertex| vertex.status == Status::Verified);
-        self.complete && verified && self.faults.is_empty()
+        self.complete && verified && !self.faults.iter().any(|fault| self.is_affected_by(fault))
     }
 
     /// Gives `tested` to each cause and each effect. `passed` is in the order of the vertices.

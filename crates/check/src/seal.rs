@@ -3,8 +3,10 @@
 //! Notaries only accept a head that extends the last, so any later seal gives the same past.
 
 mod certificate;
+mod cut_off;
 mod header;
 mod loss;
+mod outline;
 mod row;
 mod summary;
 mod table;
@@ -20,8 +22,10 @@ use serde::de::{Error, SeqAccess};
 use serde::{Deserialize, Serialize};
 
 pub use certificate::{Certificate, Phase, Vote};
+pub use cut_off::CutOff;
 pub use header::Header;
 pub use loss::{LossKind, SealedLoss};
+pub use outline::Outline;
 pub use row::Row;
 pub use summary::Summary;
 pub use table::{Table, Tree};
@@ -43,6 +47,8 @@ pub struct Certified {
     seal: Arc<Seal>,
     /// The nodes whose rows list a loss.
     with_losses: Arc<[NodeId]>,
+    /// The same for cut-offs.
+    with_cut_offs: Arc<[NodeId]>,
     /// Where the logs end, in order.
     ends: Arc<OnceLock<Vec<Time>>>,
     /// The nodes whose heads have been checked too.
@@ -105,11 +111,13 @@ impl Seal {
         if self.table.tree().root() != self.header.table {
             return Err(Uncertified::Table);
         }
-        let with_losses = self.table.rows().filter(|row| !row.lost.is_empty());
-        let with_losses = with_losses.map(|row| row.head.signer).collect();
+        let those = |have: fn(&Row) -> bool| {
+            self.table.rows().filter(|row| have(row)).map(|row| row.head.signer).collect()
+        };
         Ok(Certified {
+            with_losses: those(|row| !row.lost.is_empty()),
+            with_cut_offs: those(|row| !row.cut_off.is_empty()),
             seal: Arc::new(self),
-            with_losses,
             ends: Arc::default(),
             signed: Arc::default(),
             left_row: None,
@@ -139,7 +147,8 @@ impl Seal {
             leader: NodeId(0),
             lot: Hash::default(),
             passed_over: Vec::new(),
-            summary: Summary::is_signed_under(version, rosters).then(Summary::default),
+            summary: Summary::is_signed_under(version, rosters)
+                .then(|| Summary::of(&table, horizon, None)),
         };
         let vote = Vote { height, round: 0, phase: Phase::Precommit, header: header.hash() };
         let notaries = signers.into_iter().filter(|signer| rosters.duties().is_notary(signer.node));
@@ -194,6 +203,17 @@ impl Certified {
     /// The nodes whose rows list a loss.
     pub(crate) fn with_losses(&self) -> &[NodeId] {
         &self.with_losses
+    }
+
+    /// Since when a node was silent, if it was cut off at `time`. Past the horizon, that is not settled.
+    pub fn cut_off_since(&self, node: NodeId, time: Time) -> Option<Time> {
+        self.with_cut_offs.binary_search(&node).ok().filter(|_| time <= self.horizon())?;
+        Some(self.seal.table.row(node)?.cut_off.iter().find(|it| it.covers(time))?.after)
+    }
+
+    /// The same for all such nodes, in order.
+    pub fn cut_off_at(&self, time: Time) -> impl Iterator<Item = (NodeId, Time)> {
+        self.with_cut_offs.iter().filter_map(move |&it| Some((it, self.cut_off_since(it, time)?)))
     }
 
     /// Whether it lists each loss that a later seal does.

@@ -21,7 +21,7 @@ const TOO_OLD: u8 = 6;
 static UNWRITTEN: OnceLock<io::Error> = OnceLock::new();
 
 pub fn of_answer(answer: &Answer) -> ExitCode {
-    match (answer.names_a_liar(), answer.is_clean()) {
+    match (answer.meets_a_liar(), answer.is_clean()) {
         (true, _) => LIAR.into(),
         (false, false) => INCOMPLETE.into(),
         (false, true) => ExitCode::SUCCESS,

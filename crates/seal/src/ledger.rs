@@ -304,6 +304,7 @@ impl Tip {
             admission.body.0.iter().for_each(|&loss| row.admit(loss));
             table.insert(row);
         }
+        crate::cut_offs::update(&mut table, self.header(), time, &self.rosters);
         let all_listed = heads.iter().all(|(head, _)| self.lists(head))
             && holdings.iter().all(|holding| self.lists(holding));
         let fleet_log = FleetLog::after(self, time, &arrivals);

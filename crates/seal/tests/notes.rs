@@ -76,7 +76,10 @@ fn a_notary_that_passes_on_heads_without_notes_keeps_none_out_and_unseats_no_lea
         fleet.machine(liar).lie = Some(Lie::LeavesOutNotes);
         for _ in 0..30 {
             fleet.run(1_000);
-            assert!(fleet.leader() == leader && all_are_in_step(&fleet), "seed {seed}");
+            // Any node can leave out its own.
+            let mut others =
+                fleet.promises.latest().table.rows().filter(|it| it.head.signer != liar);
+            assert!(fleet.leader() == leader && others.all(is_in_step), "seed {seed}");
         }
     }
 }
@@ -113,6 +116,9 @@ fn row(fleet: &Fleet) -> Row {
 }
 
 fn all_are_in_step(fleet: &Fleet) -> bool {
-    let is_in_step = |row: &Row| row.notes.is_some_and(|it| it.until == row.head.body.closed);
     fleet.promises.latest().table.rows().all(is_in_step)
+}
+
+fn is_in_step(row: &Row) -> bool {
+    row.notes.is_some_and(|it| it.until == row.head.body.closed)
 }

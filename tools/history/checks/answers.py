@@ -71,7 +71,7 @@ def exit_codes_match(history: History) -> Findings:
 
 
 def due_code(answer: Call) -> int:
-    has_a_liar = any(fault["kind"] == "lied" for fault in answer.reply.get("faults", []))
+    has_a_liar = any(fault["kind"] == "lied" for fault in answer.bearing_faults)
     return 4 if has_a_liar else 0 if answer.clean else 3
 
 

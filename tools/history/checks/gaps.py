@@ -11,6 +11,9 @@ from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
 from .bursts import QUIET_S
 
+#: How far the horizon must pass a node for it to be cut off.
+CUT_OFF_S = 18
+
 
 def gaps_fill_after_healing(history: History) -> Findings:
     """Each gap is one that a fault explains for now, or one that cannot be helped."""
@@ -21,6 +24,26 @@ def gaps_fill_after_healing(history: History) -> Findings:
         gaps = [gap for gap in gaps if not _may_stay(gap, call, timeline)]
         gaps = [gap for gap in gaps if not _is_in_doubt(gap, call, timeline)]
         yield f"[{call}] still lacks {gaps[0]}" if gaps else None
+
+
+def only_the_silent_are_cut_off(history: History) -> Findings:
+    """A node that is cut off sealed nothing more until the horizon had passed the window, and 18 s.
+
+    The answer has no gap there, and shows nothing that the node logged meanwhile.
+    """
+    statuses = [call for call in history.of("status") if call.reply]
+    for answer in history.answers():
+        for node in answer.reply.get("cut_off", []):
+            since = seconds(answer.reply["silent_since"][node])
+            passed = max(seconds(answer.args["to"]), since + CUT_OFF_S)
+            earlier = (s for s in statuses if seconds(s.reply["horizon"]) < passed)
+            rows = (row for s in earlier for row in s.reply["nodes"] if row["name"] == node)
+            ends = [row["sealed_until"] for row in rows if row["sealed_until"]]
+            shown = [vertex.time for vertex in answer.vertices if vertex.node == node]
+            held = all(seconds(time) <= since for time in ends + shown) and all(
+                gap["node"] != node for gap in answer.reply["missing"]
+            )
+            yield None if held else f"[{answer}] lists {node} as cut off"
 
 
 def an_accepted_loss_is_listed(history: History) -> Findings:
@@ -88,7 +111,7 @@ def _is_passing(gap: Json, call: Call, timeline: Timeline) -> bool:
 
 def _is_a_flooders_delay(gap: Json, call: Call, timeline: Timeline) -> bool:
     """A liar that floods seals late. `status` must agree on its end, and later show more."""
-    end = re.search(r"only up to (\S+)$", gap["reason"])
+    end = re.search(r"only up to ([^\s,]+)(, and has been silent since)?$", gap["reason"])
     is_flooding = "flood" in timeline.setup.liars.get(gap["node"], [])
     if not (end and is_flooding and gap.get("retry", True)):
         return False

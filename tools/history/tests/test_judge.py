@@ -36,9 +36,8 @@ class JudgeTest(unittest.TestCase):
     def test_a_good_record_passes_and_meets_every_check(self) -> None:
         self.assertEqual(self.broken(), set())
         idle = [check.__name__ for check in CHECKS if not [*check(self.history)]]
-        self.assertEqual(
-            idle, ["an_accepted_loss_is_listed", "a_pause_of_the_fleet_adds_no_copies"]
-        )
+        rare = ["only_the_silent_are_cut_off", "an_accepted_loss_is_listed"]
+        self.assertEqual(idle, [*rare, "a_pause_of_the_fleet_adds_no_copies"])
         self.assertTrue(self.passes())
 
     def test_an_empty_record_does_not_pass(self) -> None:
@@ -682,6 +681,19 @@ class JudgeTest(unittest.TestCase):
     def test_a_partial_answer_that_exits_0(self) -> None:
         self.calls["partial"].code = 0
         self.caught_by("exit_codes_match")
+
+    def test_a_bad_page_changes_the_exit_code_only_if_its_node_is_shown(self) -> None:
+        served = {**LIED, "offence": "false-reply"}
+        self.calls["why"].reply["faults"] = [served]
+        self.assertNotIn("exit_codes_match", self.broken())
+        served["node"] = "r-0"
+        self.caught_by("exit_codes_match")
+
+    def test_a_node_that_was_sealing_is_listed_as_cut_off(self) -> None:
+        self.calls["why"].reply |= {"cut_off": ["r-3"], "silent_since": {"r-3": rfc3339(30)}}
+        self.assertEqual(self.broken(), set())
+        self.calls["why"].reply["silent_since"] = {"r-3": rfc3339(29)}
+        self.caught_by("only_the_silent_are_cut_off")
 
     def test_a_crash(self) -> None:
         self.calls["partial"].code, self.calls["partial"].reply = 101, {}

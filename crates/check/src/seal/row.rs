@@ -2,7 +2,8 @@
 //!
 //! A row without losses is encoded as its first four fields. Any other has [`HAS_LOSSES`] as its last
 //! late span, and then the losses. So rows from before there were losses keep their hashes. A row
-//! with notes has [`HAS_NOTES`] there, and then its losses, if any, and its notes.
+//! with notes has [`HAS_NOTES`] there, and then its losses, if any, and its notes. One with cut-offs
+//! has [`HAS_CUT_OFFS`], and then all its other fields.
 
 use std::fmt;
 
@@ -12,11 +13,12 @@ use inquest_roster::{NodeId, Signed, Time};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{SealedLoss, next_field};
+use super::{CutOff, SealedLoss, next_field};
 
 /// No late span is empty.
 const HAS_LOSSES: (Time, Time) = (Time(0), Time(0));
 const HAS_NOTES: (Time, Time) = (Time(1), Time(0));
+const HAS_CUT_OFFS: (Time, Time) = (Time(2), Time(0));
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
@@ -30,6 +32,8 @@ pub struct Row {
     /// By kind, and then by time. It only grows.
     pub lost: Vec<SealedLoss>,
     pub notes: Option<SealedNotes>,
+    /// Oldest first. Only the last can be open.
+    pub cut_off: Vec<CutOff>,
 }
 
 impl Row {
@@ -37,12 +41,18 @@ impl Row {
     pub const LATE_MS: u64 = 10_000;
 
     pub fn new(head: Signed<Head>, holders: Vec<NodeId>) -> Self {
-        Self { head, holders, holders_since: 0, late: Vec::new(), lost: Vec::new(), notes: None }
+        let (holders_since, late, lost, notes, cut_off) = Default::default();
+        Self { head, holders, holders_since, late, lost, notes, cut_off }
     }
 
     /// Whether any of the time from `from` to `to` was sealed late.
     pub fn was_late(&self, from: Time, to: Time) -> bool {
         self.late.iter().any(|&(after, until)| after < to && from <= until)
+    }
+
+    /// Whether its node is cut off, and has not been heard from since.
+    pub fn is_silent(&self) -> bool {
+        self.cut_off.last().is_some_and(|last| last.until.is_none())
     }
 
     pub fn shows(&self, loss: &SealedLoss) -> bool {
@@ -56,7 +66,12 @@ impl Row {
 
 impl Serialize for Row {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { head, holders, holders_since, late, lost, notes } = self;
+        let Self { head, holders, holders_since, late, lost, notes, cut_off } = self;
+        if !cut_off.is_empty() {
+            let late = [late, &[HAS_CUT_OFFS][..]].concat();
+            return (head, holders, holders_since, late, lost, notes, cut_off)
+                .serialize(serializer);
+        }
         if let Some(notes) = notes {
             let late = [late, &[HAS_NOTES][..]].concat();
             return (head, holders, holders_since, late, lost, notes).serialize(serializer);
@@ -71,7 +86,7 @@ impl Serialize for Row {
 
 impl<'de> Deserialize<'de> for Row {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(6, Fields)
+        deserializer.deserialize_tuple(7, Fields)
     }
 }
 
@@ -87,7 +102,13 @@ impl<'de> Visitor<'de> for Fields {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Row, A::Error> {
         let mut row = Row::new(next_field(&mut fields)?, next_field(&mut fields)?);
         (row.holders_since, row.late) = (next_field(&mut fields)?, next_field(&mut fields)?);
-        if row.late.pop_if(|last| *last == HAS_NOTES).is_some() {
+        if row.late.pop_if(|last| *last == HAS_CUT_OFFS).is_some() {
+            (row.lost, row.notes) = (next_field(&mut fields)?, next_field(&mut fields)?);
+            row.cut_off = next_field(&mut fields)?;
+            if row.cut_off.is_empty() {
+                return Err(A::Error::custom("a row announces cut-offs and has none"));
+            }
+        } else if row.late.pop_if(|last| *last == HAS_NOTES).is_some() {
             (row.lost, row.notes) = (next_field(&mut fields)?, Some(next_field(&mut fields)?));
         } else if row.late.pop_if(|last| *last == HAS_LOSSES).is_some() {
             row.lost = next_field(&mut fields)?;

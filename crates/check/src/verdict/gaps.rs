@@ -32,8 +32,11 @@ pub(super) enum GapReason {
     Unsealed {
         end: Option<Time>,
         is_excluded: bool,
+        is_silent: bool,
         retry: bool,
     },
+    /// It only makes a search wary, and no answer lists it. See [`cut_offs`](super::cut_offs).
+    CutOff,
     Malformed(&'static str),
     /// A loss that the log itself records.
     LoggedLoss(Loss),
@@ -89,7 +92,7 @@ impl Gap {
     pub fn retry(&self) -> bool {
         use GapReason::*;
         match self.reason {
-            Unserved(_) | LostSeal(_) | LossesUnknown | RolledBack => true,
+            Unserved(_) | LostSeal(_) | LossesUnknown | RolledBack | CutOff => true,
             Cut(cut) => cut == crate::Cut::OutOfTime,
             TooLargeToCompare { retry }
             | Unsealed { retry, .. }
@@ -153,9 +156,11 @@ impl fmt::Display for GapReason {
                 "its part is too large to compare with its peers' logs; narrow the question"
             }
             Self::Unsealed { end: None, .. } => "it has sealed nothing",
-            Self::Unsealed { end: Some(end), is_excluded: false, .. } => {
-                return write!(f, "it has sealed its log only up to {end}");
+            Self::Unsealed { end: Some(end), is_excluded: false, is_silent, .. } => {
+                let since = if *is_silent { ", and has been silent since" } else { "" };
+                return write!(f, "it has sealed its log only up to {end}{since}");
             }
+            Self::CutOff => "it was cut off",
             Self::Unsealed { end: Some(end), .. } => {
                 return write!(f, "the roster excludes it, and its log ends at {end}");
             }

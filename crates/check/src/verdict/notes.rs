@@ -7,7 +7,7 @@
 mod models;
 mod suspects;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
@@ -34,8 +34,11 @@ pub(crate) struct NotesRead {
     pub chains: Mutex<BTreeMap<Span, Arc<Chains>>>,
     pub outcomes: Outcomes,
     pub steps: Steps,
-    found: Mutex<HashMap<NotesQuery, Arc<FleetNotes>>>,
+    found: Mutex<HashMap<Asked, Arc<FleetNotes>>>,
 }
+
+/// With the nodes that were cut off, and whose later notes count all the same.
+type Asked = (NotesQuery, BTreeSet<NodeId>);
 
 /// The nodes whose pages nobody has served, in order.
 type Unserved = Vec<(NodeId, Unknown)>;
@@ -43,7 +46,8 @@ type Unserved = Vec<(NodeId, Unknown)>;
 impl<'w> Prover<'w> {
     /// None while a finding is wanted.
     pub fn fleet_notes(&mut self, query: &NotesQuery) -> Option<Arc<FleetNotes>> {
-        if let Some(known) = self.verifier.notes.found.lock().get(query) {
+        let key = (query.clone(), self.cut_offs.needed.clone());
+        if let Some(known) = self.verifier.notes.found.lock().get(&key) {
             self.keep_misnoted(query, known);
             return Some(known.clone());
         }
@@ -53,7 +57,7 @@ impl<'w> Prover<'w> {
         let fleet = self.gather(query, &chains, &unserved)?;
         // A page that nobody has served may yet come for another task.
         if !fleet.unknown.iter().any(|(_, unknown)| matches!(unknown, Unknown::Unread(_))) {
-            self.verifier.notes.found.lock().insert(query.clone(), fleet.clone());
+            self.verifier.notes.found.lock().insert(key, fleet.clone());
         }
         self.keep_misnoted(query, &fleet);
         Some(fleet)
@@ -88,11 +92,16 @@ impl<'w> Prover<'w> {
                 && chain.covering([query.from, query.to]).is_none()
         };
         in_logs.extend(chains.nodes.iter().filter(is_in_log).map(|(node, _)| node));
+        let is_back = |&(node, since): &(NodeId, Time)| {
+            self.cut_off_since(node).is_some()
+                && self.seal.row(node).is_some_and(|row| row.head.body.closed > since)
+        };
+        in_logs.extend(self.seal.cut_off_at(self.question.scope.to).filter(is_back).map(|it| it.0));
         in_logs.sort_unstable();
         let period = Scope { from: query.from, to: query.to, lookback_ms: 0 };
         let (mut from_logs, mut all_unknown) = (Vec::new(), Vec::new());
         for (row, &(node, ref chain)) in self.seal.rows().zip(&chains.nodes) {
-            let end = row.head.body.closed;
+            let end = self.noted_until(node);
             let unknown = match chain {
                 Chain::Lacking(_) => {
                     let at = unserved.binary_search_by_key(&node, |&(node, _)| node).ok();
@@ -160,7 +169,8 @@ impl<'w> Prover<'w> {
         let is_unread = |it: &&(NodeId, Unknown)| !matches!(it.1, Unknown::Unsealed { .. });
         nodes.retain(|&node| fleet.unknown.iter().filter(is_unread).all(|it| it.0 != node));
         for row in nodes.iter().filter_map(|&node| self.seal.row(node)) {
-            let (node, query) = (row.head.signer, Box::new(query.until(row.head.body.closed)));
+            let (node, query) =
+                (row.head.signer, Box::new(query.until(self.noted_until(row.head.signer))));
             let since = query.since;
             match self.notes_in_log(node, LogQuery::Notes(query)) {
                 Some(Ok(notes)) => {

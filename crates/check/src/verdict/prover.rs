@@ -16,6 +16,7 @@ pub(super) use self::trust::{Doubt, DoubtKind, Trust};
 pub(super) use self::vertex::{Body, Id, Vertex};
 use super::cells::Cells;
 use super::check::Compared;
+use super::cut_offs::CutOffs;
 use super::findings::Findings;
 use super::gaps::{Gap, GapReason};
 use super::retry::Retry;
@@ -67,6 +68,7 @@ pub(super) struct Prover<'w> {
     /// Where a question without a root starts.
     pub starts: Vec<usize>,
     pub gaps: Vec<Gap>,
+    pub cut_offs: CutOffs,
     /// See [`Prover::doubt_guessed`].
     pub guessed_from: Option<usize>,
     /// Each with the vertex that it was found under.
@@ -120,6 +122,7 @@ impl<'w> Prover<'w> {
             root: None,
             starts: Vec::new(),
             gaps: Vec::new(),
+            cut_offs: CutOffs::default(),
             guessed_from: None,
             faults: Vec::new(),
             disproved: Vec::new(),
@@ -141,7 +144,11 @@ impl<'w> Prover<'w> {
     }
 
     pub fn blank(&self) -> Self {
-        Self { rules: self.rules, ..Self::new(self.verifier, self.findings) }
+        Self {
+            rules: self.rules,
+            cut_offs: self.cut_offs.blank(),
+            ..Self::new(self.verifier, self.findings)
+        }
     }
 
     /// Whether it has noted nothing that could bear on a later check, or that an answer shows.
@@ -262,7 +269,8 @@ impl<'w> Prover<'w> {
 
     fn list_log_end(&mut self, node: NodeId, under: Option<usize>, retry: bool) {
         let (end, is_excluded) = (self.sealed_until(node), self.is_out(node));
-        self.gap(node, under, GapReason::Unsealed { end, is_excluded, retry });
+        let is_silent = self.seal.row(node).is_some_and(|row| row.is_silent());
+        self.gap(node, under, GapReason::Unsealed { end, is_excluded, is_silent, retry });
     }
 
     pub fn state(

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::bursts::ORIGIN;
 use crate::stage::{Conduct, ROUTE, Stage, id};
 
-const LATE: usize = 5;
+pub const LATE: usize = 5;
 
 /// Ends with messages on their way. The late node is paused, or runs on and ends no block. Gives when the
 /// changes began, and the peers that have reset that node.
@@ -98,8 +98,7 @@ fn an_unsealed_node_that_runs_on_changes_no_complete_answer() {
 
 /// The late node has begun to originate the prefix, and its offer is still on its way.
 #[test]
-#[should_panic(expected = "another answer")]
-fn known_issue_an_offer_that_an_unsealed_node_had_just_sent_adds_no_vertex() {
+fn an_offer_that_an_unsealed_node_had_just_sent_adds_no_vertex() {
     only_fills_in([1797], false);
 }
 

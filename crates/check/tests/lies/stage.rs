@@ -55,6 +55,7 @@ pub struct Node {
     pub extra_records: u64,
     /// What its row admits.
     pub lost: Vec<SealedLoss>,
+    pub cut_off: Vec<inquest_check::seal::CutOff>,
     pub notes: Option<SealedNotes>,
     /// Changes its pages of notes.
     pub misnotes: Option<fn(&mut Body)>,
@@ -109,6 +110,7 @@ impl Node {
             skew_ms: 0,
             extra_records: 0,
             lost: Vec::new(),
+            cut_off: Vec::new(),
             notes: None,
             misnotes: None,
             is_dead: false,
@@ -493,6 +495,7 @@ impl Stage {
             (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
         let rows = (0..self.nodes.len()).map(|node| Row {
             lost: self.nodes[node].lost.clone(),
+            cut_off: self.nodes[node].cut_off.clone(),
             notes: self.nodes[node].notes,
             ..Row::new(self.head(node), Vec::new())
         });

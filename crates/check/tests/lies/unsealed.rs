@@ -80,13 +80,26 @@ fn a_node_whose_best_offer_would_lose_is_no_gap() {
     });
 }
 
-/// As an origin it would win, but what it offers to `r-3` shows that it is none.
+/// As an origin it would win. What it offers to `r-3` shows that it was none, but its next offer may
+/// be on its way.
 #[test]
-fn a_node_that_passes_the_route_on_is_no_gap() {
-    assert_no_gap(|stage| {
+fn a_node_that_passes_the_route_on_is_a_gap_only_until_it_is_cut_off() {
+    let story: Story = |stage| {
         stage.put(1, "link(r-0, 50)");
         stage.put(0, ORIGIN);
-    });
+    };
+    assert!(answers(|_| {}, story).iter().all(|[early, _]| gaps(early) == [("r-2", true)]));
+    for lag in [7, 1] {
+        let mut stage = Stage::new(&LINKS);
+        stage.wait(7);
+        stage.cut_off(2);
+        let [early, whole] = before_and_after_sealing(stage, &[2], (1, ROUTE), |stage| {
+            stage.wait(lag);
+            story(stage);
+        });
+        assert!(early.is_clean() && !early.root_causes.is_empty(), "{early:#?}");
+        assert_eq!((early.digest, early.root_causes), (whole.digest, whole.root_causes));
+    }
 }
 
 /// In both stories the peer of `r-3` hears nothing from it, so no answer may tell them apart.
@@ -214,6 +227,7 @@ fn before_and_after_sealing(
     story: impl FnOnce(&mut Stage),
 ) -> [Answer; 2] {
     let row = |stage: &Stage, node: usize| Row {
+        cut_off: stage.nodes[node].cut_off.clone(),
         notes: stage.nodes[node].notes,
         ..Row::new(stage.head(node), Vec::new())
     };

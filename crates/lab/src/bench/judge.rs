@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use inquest_check::answer::{Answer, Burst, Kind, Outcome, Status, Vertex};
-use inquest_check::{FaultKind, Question, Subject};
+use inquest_check::{FaultKind, Question, Row, Subject};
 use inquest_roster::{COPIES, NodeId, Rosters, Time};
 use serde::{Deserialize, Serialize};
 
@@ -206,6 +206,11 @@ impl Truth {
                 gap.node, gap.reason
             ));
         }
+        if let Some(node) =
+            answer.cut_off.iter().find(|it| !self.may_be_silent(it, question.scope.to))
+        {
+            return Verdict::Wrong(format!("{node} is listed as cut off, and was running"));
+        }
         if let Some(cause) = expected.every_cause.iter().find(|it| !it.is_named_by(answer)) {
             return Verdict::Wrong(format!("{cause:?} is neither a root cause nor a lead"));
         }
@@ -267,6 +272,15 @@ impl Truth {
                 let condition = |witness| self.condition(&self.rosters.latest().name(witness));
                 witnesses.all(|witness| condition(witness) != Some(Condition::Correct))
             }
+        }
+    }
+
+    /// A node's last seconds are not sealed, so it is silent from a little before it goes down.
+    fn may_be_silent(&self, name: &str, at: Time) -> bool {
+        match self.condition(name) {
+            None | Some(Condition::Correct) => false,
+            Some(Condition::DownSince(since)) => since.minus_ms(Row::LATE_MS) <= at,
+            Some(_) => true,
         }
     }
 

@@ -24,6 +24,8 @@ pub(super) struct History {
     era: u32,
     /// Each seal of that era by height, and when it first appeared.
     pub seals: BTreeMap<u64, (Time, Certified)>,
+    /// For each overdue node and end of its log, the latest horizon that passed it by, in any era.
+    pub passed_by: BTreeMap<(NodeId, Time), Time>,
     /// The heights at which two different seals appeared.
     pub forks: BTreeSet<u64>,
     /// Nodes whose disk was wiped, rolled back or damaged.
@@ -85,6 +87,10 @@ impl History {
             self.seals.clear();
             self.is_rolled_back = false;
             self.rollback.iter_mut().for_each(|rollback| rollback.ended = now);
+        }
+        for row in seal.rows().filter(|row| seal.is_overdue(row.head.signer)) {
+            let latest = self.passed_by.entry((row.head.signer, row.head.body.closed)).or_default();
+            *latest = seal.horizon().max(*latest);
         }
         let (_, known) = self.seals.entry(seal.height()).or_insert_with(|| (now, seal.clone()));
         if known.seal().header != seal.seal().header && !self.is_rolled_back {

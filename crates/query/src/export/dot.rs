@@ -33,6 +33,10 @@ pub fn dot(answer: &Answer) -> String {
             let _ = writeln!(text, "  gap{index} -> {} [style=dashed];", label_of(under));
         }
     }
+    for (index, (node, since)) in answer.silent_since.iter().enumerate() {
+        let label = label(&[format!("CUT OFF {node}"), format!("silent since {since}")]);
+        let _ = writeln!(text, "  cut_off{index} [label={label}, style=dotted];");
+    }
     for (index, limit) in answer.limits.iter().enumerate() {
         let _ =
             writeln!(text, "  limit{index} [label={}, style=dashed];", label(&["LIMIT", limit]));

@@ -39,6 +39,11 @@ pub fn prov(answer: &Answer) -> Value {
         let under = gap.under.as_ref().map_or("answer:summary".into(), |id| name("vertex", id));
         document.derive(&under, &id, "Missing");
     }
+    for (index, (node, since)) in answer.silent_since.iter().enumerate() {
+        let label = format!("CUT OFF: silent since {since}");
+        let fields = json!({ "prov:type": term("CutOff"), "prov:label": label });
+        document.add_entity(&format!("answer:cutOff{index}"), node, fields);
+    }
     for (index, limit) in answer.limits.iter().enumerate() {
         let id = format!("answer:limit{index}");
         document.add("entity", &id, json!({ "prov:type": term("Limit"), "prov:label": limit }));

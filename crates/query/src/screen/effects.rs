@@ -7,7 +7,7 @@ use inquest_check::answer::{Kind, Status, Vertex};
 use itertools::Itertools;
 
 use super::trail::Row;
-use super::{LISTED, NAMED, Screen, UNFOLDED, deed, words};
+use super::{LISTED, Screen, UNFOLDED, deed, named, words};
 
 impl<'a> Screen<'a> {
     pub(super) fn effects(&mut self) {
@@ -122,11 +122,8 @@ impl<'a> Screen<'a> {
         let tables =
             tables.into_iter().sorted_by_key(|(table, rows)| (Reverse(rows.len()), *table));
         let lines = tables.map(|(table, rows)| {
-            let nodes: Vec<_> = rows.iter().map(|vertex| &vertex.node).unique().collect();
-            let more = nodes.len().checked_sub(NAMED).filter(|&more| more > 0);
-            let more = more.map(|more| format!(" and {more} more")).unwrap_or_default();
-            let (table, nodes) = (table.unwrap_or_default(), nodes.iter().take(NAMED).join(", "));
-            (label, format!("{} of {table}, on {nodes}{more}", rows.len()))
+            let nodes = named(rows.iter().map(|vertex| &vertex.node).unique());
+            (label, format!("{} of {}, on {nodes}", rows.len(), table.unwrap_or_default()))
         });
         self.some_of(lines.collect(), "tables");
     }

@@ -307,11 +307,23 @@ impl<'a> Screen<'a> {
             parts.extend(Some(count(status)).filter(|&n| n > 0).map(|n| format!("{n} {word}")));
         }
         self.line("TRUST", parts.join("; "));
-        let faults = answer.faults.iter().unique_by(|fault| (&fault.node, fault.kind));
-        let faults = faults.sorted_by_key(|fault| !fault.on_trigger_path).map(|fault| {
+        let faults = answer.faults.iter().sorted_by_key(|fault| !fault.on_trigger_path);
+        let faults = faults.unique_by(|fault| (&fault.node, fault.kind));
+        let (near, background): (Vec<_>, Vec<_>) = faults.partition(|it| it.on_trigger_path);
+        let line = |fault: &&Accusation| {
             (fault_label(fault), format!("{} ({})", fault.summary, place(fault.on_trigger_path)))
-        });
-        self.some_of(faults.collect(), "faults");
+        };
+        self.some_of(near.iter().map(line).collect(), "faults");
+        for label in background.iter().map(|it| fault_label(it)).unique() {
+            let faults = background.iter().filter(|it| fault_label(it) == label).collect_vec();
+            if let [fault] = faults[..] {
+                self.line(label, line(fault).1);
+            } else {
+                let nodes = named(faults.iter().map(|it| &it.node));
+                self.line(label, format!("{nodes} ({}; --json says how)", place(false)));
+                self.fold(faults.into_iter().map(line));
+            }
+        }
         let known = answer.known_liars.iter().flatten().map(|lie| {
             (
                 "KNOWN",
@@ -339,11 +351,19 @@ impl<'a> Screen<'a> {
             ("GAP", format!("{}{under}: {} ({place}; {retry})", gap.node, gap.reason))
         });
         self.some_of(gaps.collect(), "nodes with gaps");
-        if !answer.late.is_empty() {
+        if let Some(since) = answer.silent_since.values().min() {
+            let (nodes, since) = (named(&answer.cut_off), self.clock(since, "%T"));
+            let since = match answer.cut_off.len() {
+                1 => since,
+                _ => format!("{since} or later"),
+            };
             self.line(
-                "LATE",
-                format!("sealed late: {}", answer.late.iter().take(NAMED).join(", ")),
+                "CUT OFF",
+                format!("{nodes}: silent since {since}, and not needed for this answer"),
             );
+        }
+        if !answer.late.is_empty() {
+            self.line("LATE", format!("sealed late: {}", named(&answer.late)));
         }
     }
 
@@ -432,6 +452,16 @@ impl<'a> Screen<'a> {
 pub fn fault_in_full(fault: &Accusation) -> String {
     let statements = fault.statements.iter().map(|text| format!("        - {}\n", printable(text)));
     format!("{:<7} {}\n{}", fault_label(fault), printable(&fault.summary), statements.format(""))
+}
+
+/// The first few, and how many more there are.
+fn named<'n>(nodes: impl IntoIterator<Item = &'n String>) -> String {
+    let mut nodes = nodes.into_iter();
+    let first = nodes.by_ref().take(NAMED).join(", ");
+    match nodes.count() {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
 }
 
 fn fault_label(fault: &Accusation) -> &'static str {

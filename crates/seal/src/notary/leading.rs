@@ -138,6 +138,7 @@ impl Notary {
             passed_over: self.height.committee.passed_over(round),
             summary: Summary::is_signed_under(version, &self.rosters).then(|| Summary {
                 notes: draft.fleet_log.as_ref().and_then(|log| log.builder.head()),
+                ..Summary::of(&draft.table, time, Some(self.tip.header()))
             }),
         })
     }

@@ -27,7 +27,8 @@ impl<'w> Graph<'w> {
         let mut named = self.nodes_in(tuple);
         named.retain(|&it| roster.is_active(it));
         let is_unknown = |node: NodeId| notes.unknown.iter().any(|it| it.0 == node);
-        sources.retain(|it| !is_unknown(it.node));
+        sources.retain(|it| !is_unknown(it.node) || self.cut_off_since(it.node).is_some());
+        let silent = named.iter().copied().filter(|&it| is_unknown(it)).collect_vec();
         if sources.iter().any(|it| it.what.is_standing_input()) {
             return Some(false);
         }
@@ -36,7 +37,15 @@ impl<'w> Graph<'w> {
                 let key = self.cluster.latest_program().pattern_of_key(tuple.key())?;
                 self.absence(*node, &key, Some(under)).is_none_or(|it| it.standing.is_empty())
             }
-            _ => named.into_iter().any(is_unknown),
+            _ => {
+                // The source may be any of these, so the path rests on their word.
+                let cut_off = silent.iter().filter(|&&it| self.cut_off_since(it).is_some());
+                cut_off
+                    .collect_vec()
+                    .into_iter()
+                    .for_each(|&it| self.prover.unsealed(it, self.prover.root));
+                !silent.is_empty()
+            }
         };
         self.doubt_notes(roster, &[&notes], |_| is_lost);
         Some(is_lost)

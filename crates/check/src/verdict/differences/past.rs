@@ -427,7 +427,7 @@ impl<'w> Past<'w> {
     ) -> Result<&'w TrailFinding, Unfit> {
         // The seal says that, with no wait for a node that may be dead.
         let is_past_the_end = matches!(&query, TrailQuery::Courses(it)
-            if graph.seal.row(node).is_some_and(|row| row.head.body.closed < it.1.until));
+            if graph.noted_until(node) < it.1.until);
         let (task, until) = (Task::Query(query.into()), self.period.until);
         let found = match graph.end_before_return(node) {
             Some(end) if end < until => Err(Unread::Unsealed),

@@ -49,6 +49,23 @@ impl<'w> Prover<'w> {
         self.prove_by(node, claims.into_iter().map(|claim| Task::Prove(Box::new(claim))), under)
     }
 
+    /// The same for one claim, whose fault is listed even beside another for the same offence.
+    pub fn prove_apart(
+        &mut self,
+        node: NodeId,
+        claim: &Claim,
+        under: Option<usize>,
+    ) -> Option<Trust> {
+        let found = self.find(node, &Task::Prove(Box::new(claim.clone())))?;
+        let Ok(Finding::Proof(Some(proof))) = found else { return None };
+        let (evidence, fault) = &**proof;
+        let trust = self.admit_fault(fault.clone(), evidence, under);
+        if fault.kind == FaultKind::Lied && self.faults.iter().all(|(known, ..)| known != fault) {
+            self.faults.push((fault.clone(), evidence, under));
+        }
+        Some(trust)
+    }
+
     /// Whether the claims show that the node has lost data, and nothing else. It is not named for that.
     /// Beside such a loss, a claim that cannot be read is a gap.
     pub fn is_only_a_loss(&mut self, node: NodeId, claims: &[Claim], under: Option<usize>) -> bool {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use inquest_check::answer::{Accusation, Status, Vertex};
+use inquest_check::answer::{Accusation, OFFENCES_IN_SERVING, Status, Vertex};
 use inquest_check::{Answer, Subject};
 use inquest_roster::NodeId;
 
@@ -12,9 +12,6 @@ use super::falsehoods::{record_of, window_end};
 use super::no_false_green::is_authentic;
 use super::{Case, Finding};
 use crate::sim::asking::Asked;
-
-/// Only the node that served a page can be caught at these.
-const OFFENCES_IN_SERVING: [&str; 2] = ["false-reply", "damage"];
 
 pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged) -> Vec<Finding> {
     let first = answers.complete_answer(asked.number).filter(|_| answer.complete);
@@ -85,18 +82,20 @@ fn has_new_evidence(answers: &Answers, earlier: &Asked, later: &Asked) -> bool {
     if answer.faults.iter().filter_map(named).any(|node| later.known.contains(&node)) {
         return true;
     }
-    let is_new = |fault: &&Accusation| {
-        let is_same = |old: &Accusation| (&old.node, &old.offence) == (&fault.node, &fault.offence);
-        !first.faults.iter().any(is_same)
-    };
-    let mut liars = answer.faults.iter().filter(is_new).filter_map(named);
     let end = window_end(&later.question, answer);
-    earlier.sealed != later.sealed
-        && liars.any(|liar| {
-            answers.truth.liars.contains(&liar)
-                && (answers.truth.was_unsettled(liar, end, &earlier.sealed)
-                    || has_newly_disproved_send(answers, liar, earlier, later))
-        })
+    let is_new = |fault: &Accusation| {
+        let Some(liar) = named(fault).filter(|it| answers.truth.liars.contains(it)) else {
+            return false;
+        };
+        let mut alike = first
+            .faults
+            .iter()
+            .filter(|it| (&it.node, &it.offence) == (&fault.node, &fault.offence));
+        alike.clone().next().is_none() && answers.truth.was_unsettled(liar, end, &earlier.sealed)
+            || alike.all(|it| it.statements != fault.statements)
+                && has_newly_disproved_send(answers, liar, earlier, later)
+    };
+    earlier.sealed != later.sealed && answer.faults.iter().any(is_new)
 }
 
 /// Whether the later answer marks a send of the liar as faulty, and the batch that disproves it is

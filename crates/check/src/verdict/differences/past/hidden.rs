@@ -77,6 +77,10 @@ impl<'w> Past<'w> {
     pub fn hidden(&self, graph: &mut Graph<'w>) -> Vec<Hidden<'w>> {
         let mut nodes = self.hidden_members(graph);
         nodes.retain(|node| self.logs.get(node).is_none_or(Option::is_none));
+        if !graph.cut_offs.is_wary() {
+            let is_unsealed = |node| matches!(self.unknown[&node], Unknown::Unsealed { .. });
+            nodes.retain(|&node| !(is_unsealed(node) && graph.spares(node, Some(self.under))));
+        }
         if nodes.is_empty() {
             return Vec::new();
         }
