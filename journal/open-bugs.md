@@ -25,7 +25,6 @@
 | `rr` 81000003309 | A filter is dropped just before new rules that ignore it. `effects` calls a later route tested, although it would have come anyway. Routes have no trials, so citing an effect is enough. |
 | `rr` 79000003134 | An address had a short spell with each of two prefixes. `why` explains the last, and does not name what began the other. The judge may be too strict, since a burst is of one prefix. |
 | `rr` 10000400272, 10000400278, 20000400060, 20000400062, 20000400562 | `why-not` has a wrong outcome, a bystander or too few causes. In 20000400060 and 20000400562 it names a heartbeat that came after its deadline, and the judge asks for the clock too. The others are untraced. |
-| `ignored_inputs::sweep` 1021, 1249; 1452 | The liar is named, and a change behind it that only its lie made needed is no lead. In 1452 the lie bears only on the time after the change, and the judge is probably too strict. |
 | `rr16` 60000100055 | `why-not` about an advert omits a lifted filter that turned the sender's route round. The cure of the cause that it names has that edit. |
 | `rr` 700200239 | `why-not` says `never_originated` of an input that one rule lacks, while another rule has the thing, and waits for a choice and a count. Its cause and its cure are right. |
 | An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later, direct one had 30 more vertices, none verified, than the gateway's. Untraced; it may come from [following lost beliefs](logs-overrule-the-notes.md). |

@@ -6,10 +6,13 @@ use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
 use crate::Memo;
+use crate::notes::FleetPages;
 
 /// The most pages of notes that an asker keeps. Once they are read, they take about four times as much.
 const NOTES_BYTES: usize = 256 << 20;
 const NOTES_OVERFLOW_BYTES: usize = 128 << 20;
+/// The same for the notaries' log. Each request names them all.
+const FLEET_PAGES_BYTES: usize = 16 << 20;
 
 /// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -18,6 +21,7 @@ pub struct Cluster {
     programs: Vec<Arc<Program>>,
     memo: Memo,
     notes: Arc<NoteShelf>,
+    fleet_pages: Arc<FleetPages>,
     pub(crate) highest_cap: usize,
 }
 
@@ -42,7 +46,8 @@ impl Cluster {
         }
         let notes = NoteShelf::new(NOTES_BYTES / rosters.latest().nodes.len().max(1));
         let notes = Arc::new(notes.with_overflow(NOTES_OVERFLOW_BYTES));
-        Ok(Self { rosters, programs, memo: Memo::default(), notes, highest_cap: usize::MAX })
+        let (memo, fleet_pages) = (Memo::default(), Arc::new(FleetPages::new(FLEET_PAGES_BYTES)));
+        Ok(Self { rosters, programs, memo, notes, fleet_pages, highest_cap: usize::MAX })
     }
 
     /// The same cluster, in which no search goes further than this. It lets small tests meet every cap.
@@ -52,7 +57,8 @@ impl Cluster {
 
     /// The same cluster with nothing at hand, and with room for so many bytes of each node's notes.
     pub fn with_room_for_notes(self, bytes: usize) -> Self {
-        Self { notes: Arc::new(NoteShelf::new(bytes)), memo: Memo::default(), ..self }
+        let fleet_pages = Arc::new(FleetPages::new(bytes));
+        Self { notes: Arc::new(NoteShelf::new(bytes)), fleet_pages, memo: Memo::default(), ..self }
     }
 
     /// For an asker: the same cluster, which remembers the signatures that have passed.
@@ -70,6 +76,11 @@ impl Cluster {
         &self.notes
     }
 
+    /// The same of the notaries' log.
+    pub fn fleet_pages(&self) -> &FleetPages {
+        &self.fleet_pages
+    }
+
     pub fn rosters(&self) -> &Rosters {
         &self.rosters
     }
@@ -83,6 +94,7 @@ impl Cluster {
             programs,
             memo: self.memo.clone(),
             notes: self.notes.clone(),
+            fleet_pages: self.fleet_pages.clone(),
         })
     }
 

@@ -2,15 +2,18 @@
 
 mod chains;
 mod fetch;
+mod filed;
 mod flat;
 mod index;
 mod own;
 mod pairs;
 mod relay;
+mod selection;
 mod unreturned;
 
 use inquest_log::Unread;
 pub use inquest_log::notes::Note;
+pub use inquest_log::notes::fleet::Lookup;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::chains::Chain;
 pub use self::chains::{Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
+pub(crate) use self::filed::{Either, Reading};
+pub use self::filed::{FleetFetch, FleetPages, likely_lookups};
 pub(crate) use self::flat::Flat;
 pub(crate) use self::index::mirror_image;
 pub(crate) use self::own::{in_own_pages, misnoted, omits_receiver};
@@ -46,6 +51,9 @@ pub struct FleetNotes {
     pub unknown: Vec<(NodeId, Unknown)>,
     /// Set if some log was not searched for removals and resets up to this time.
     pub unsearched: Option<Time>,
+    /// Whether they are compared with records only where a log on the trail contradicts them. It takes the
+    /// notaries' log: before that, a liar could name some notes in its row and others in its headers.
+    pub(crate) is_own_word: bool,
     /// For each node whose records have taken the place of its notes, a position at which they differ.
     pub(crate) misnoted: Vec<(NodeId, Position)>,
     index: index::Index,

@@ -133,6 +133,17 @@ impl Seal {
         horizon: Time,
         rows: impl IntoIterator<Item = Row>,
     ) -> Self {
+        Self::signed_with_notes(signers, rosters, (height, horizon), rows, None)
+    }
+
+    /// The same, with the head of a log of the fleet's notes.
+    pub fn signed_with_notes<'a>(
+        signers: impl IntoIterator<Item = &'a Signer>,
+        rosters: &Rosters,
+        (height, horizon): (u64, Time),
+        rows: impl IntoIterator<Item = Row>,
+        notes: Option<inquest_log::PageRef>,
+    ) -> Self {
         let table: Table = rows.into_iter().collect();
         let version = rosters.latest().version;
         let header = Header {
@@ -148,7 +159,7 @@ impl Seal {
             lot: Hash::default(),
             passed_over: Vec::new(),
             summary: Summary::is_signed_under(version, rosters)
-                .then(|| Summary::of(&table, horizon, None)),
+                .then(|| Summary { notes, ..Summary::of(&table, horizon, None) }),
         };
         let vote = Vote { height, round: 0, phase: Phase::Precommit, header: header.hash() };
         let notaries = signers.into_iter().filter(|signer| rosters.duties().is_notary(signer.node));
@@ -159,6 +170,11 @@ impl Seal {
 }
 
 impl Certified {
+    /// The head of the notaries' log of the fleet's notes.
+    pub fn fleet_notes(&self) -> Option<inquest_log::PageRef> {
+        self.seal().header.notes()
+    }
+
     pub fn height(&self) -> u64 {
         self.seal.header.height
     }

@@ -1,4 +1,7 @@
-//! Fetching the fleet's notes from notaries, which have the recent ones of every node.
+//! Fetching the fleet's notes from notaries. They serve their own log of them, and for the time before that
+//! the recent pages of every node's chain.
+
+mod filed;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,9 +13,11 @@ use inquest_check::{Certified, Cluster, Question, Scope, Subject};
 use inquest_net::{Client, Request, Response};
 use inquest_roster::{Hash, NodeId, Time};
 use inquest_rules::{Kind, Table};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
 
+pub(crate) use self::filed::Lookups;
 use crate::hedge::{Race, Turn};
 use crate::lane::{Size, in_lane};
 use crate::liveness::is_down;
@@ -40,15 +45,10 @@ pub(crate) struct Notes {
     fetched_ahead: Cache<(Hash, Span), ()>,
     /// What was fetched ahead for a question, and is yet to be counted as its own.
     bytes_ahead: AtomicUsize,
-    /// Held during a fetch, so that many questions share one.
-    turn: tokio::sync::Mutex<Followed>,
-}
-
-#[derive(Default)]
-struct Followed {
-    until: Time,
+    /// Held during a fetch, so that many questions share one. It says how far the chains have been followed.
+    turn: tokio::sync::Mutex<Time>,
     /// The notary that last had all that was asked for.
-    helpful: Option<NodeId>,
+    helpful: Mutex<Option<NodeId>>,
 }
 
 /// What a fetch took.
@@ -60,8 +60,9 @@ pub(crate) struct Fetched {
 
 impl Notes {
     pub fn new(client: Client) -> Arc<Self> {
-        let (has_any, bytes_ahead, turn) = Default::default();
-        Arc::new(Self { client, has_any, fetched_ahead: Cache::new(SPANS_KEPT), bytes_ahead, turn })
+        let (has_any, bytes_ahead, turn, helpful) = Default::default();
+        let fetched_ahead = Cache::new(SPANS_KEPT);
+        Arc::new(Self { client, has_any, fetched_ahead, bytes_ahead, turn, helpful })
     }
 
     /// Call this when a question starts, so that its notes come while it reads its trail.
@@ -118,6 +119,9 @@ impl Notes {
         span: Span,
         is_for_trials: bool,
     ) {
+        if seal.fleet_notes().is_some() {
+            return;
+        }
         self.has_any.store(true, Relaxed);
         let key = (seal.seal().header.table, span);
         let _once = self.fetched_ahead.get_or_insert_with(&key, || {
@@ -144,25 +148,24 @@ impl Notes {
         seal: &Certified,
         spans: Vec<Span>,
     ) -> Fetched {
-        self.fetch_in_turn(&mut *self.turn.lock().await, cluster, seal, spans, Chains::on_shelf)
-            .await
+        let _turn = self.turn.lock().await;
+        self.fetch_in_turn(cluster, seal, spans, Chains::on_shelf).await
     }
 
     /// Fetches what has come with the seals up to this one, before any question needs it.
     pub async fn follow(&self, cluster: &Arc<Cluster>, seal: &Certified) {
         self.has_any.store(true, Relaxed);
         let followed = &mut *self.turn.lock().await;
-        let (from, to) = (followed.until.max(seal.time().minus_ms(FOLLOWED_MS)), seal.horizon());
-        if from < to {
+        let (from, to) = ((*followed).max(seal.time().minus_ms(FOLLOWED_MS)), seal.horizon());
+        if from < to && seal.fleet_notes().is_none() {
             let span = Span::under(seal, [from, seal.time()], from);
-            self.fetch_in_turn(followed, cluster, seal, vec![span], Chains::in_passing).await;
-            followed.until = to;
+            self.fetch_in_turn(cluster, seal, vec![span], Chains::in_passing).await;
+            *followed = to;
         }
     }
 
     async fn fetch_in_turn(
         &self,
-        followed: &mut Followed,
         cluster: &Arc<Cluster>,
         seal: &Certified,
         spans: Vec<Span>,
@@ -178,12 +181,7 @@ impl Notes {
             })
         };
         let (mut request, _) = lacking(None).await;
-        let mut notaries = cluster.rosters().duties().notaries().to_vec();
-        notaries.shuffle(&mut rand::rng());
-        notaries
-            .sort_by_cached_key(|&it| (is_down(&self.client, it), Some(it) != followed.helpful));
-        notaries.truncate(MAX_ASKED);
-        notaries.reverse();
+        let mut notaries = self.notaries(cluster, MAX_ASKED);
         let call = async |notary, request: Arc<NotesRequest>, trips: u32| {
             (
                 notary,
@@ -211,13 +209,22 @@ impl Notes {
                     let new;
                     (request, new) = lacking(Some((asked, reply))).await;
                     fruitless += usize::from(new == 0);
-                    followed.helpful = request.is_none().then_some(notary);
+                    *self.helpful.lock() = request.is_none().then_some(notary);
                 }
                 Turn::Reply(_) => {}
                 Turn::Over => break,
             }
         }
         fetched
+    }
+
+    /// The best to ask come last.
+    fn notaries(&self, cluster: &Cluster, most: usize) -> Vec<NodeId> {
+        let (mut all, helpful) =
+            (cluster.rosters().duties().notaries().to_vec(), *self.helpful.lock());
+        all.shuffle(&mut rand::rng());
+        all.sort_by_cached_key(|&it| (is_down(&self.client, it), Some(it) != helpful));
+        all.into_iter().take(most).rev().collect()
     }
 }
 

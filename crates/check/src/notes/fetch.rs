@@ -10,6 +10,9 @@ use inquest_roster::{NodeId, Time};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::LogCheck;
+use crate::queries::Finding;
+
 /// One request names at most so many walks. A reply ends at the first page beyond so many bytes.
 const MAX_WANTED: usize = 1 << 13;
 const REPLY_BYTES: usize = 12 << 20;
@@ -136,5 +139,15 @@ impl NotesReply {
     /// The bytes of its pages.
     pub fn bytes(&self) -> usize {
         self.pages.iter().map(|page| page.bytes.len()).sum()
+    }
+}
+
+impl LogCheck {
+    /// Whether it has been asked for pages of notes and nothing else, and has found them all.
+    pub fn has_only_found_note_pages(&self) -> bool {
+        let has_pages = |task| matches!(self.agenda.found(task), Some(Ok(it)) if matches!(**it, Finding::NotePages(_)));
+        self.finished() > 0
+            && self.finished_before_cut().is_none()
+            && self.finished_tasks().all(has_pages)
     }
 }

@@ -8,14 +8,15 @@ use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inquest_log::notes::{Dated, NotesPage, Period};
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Kind, Pattern, Program, TableId};
+use inquest_rules::{Program, TableId};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+use super::selection::Selection;
 use super::{FleetNotes, Note, Noted, NotesQuery};
 
 /// Its key is secret, so nobody can make two lists of notes share a fingerprint.
@@ -91,16 +92,7 @@ impl Flat {
 
     /// In order: the nodes that do not note all that the query asks for, or not as far back.
     pub fn falling_short(&self, query: &NotesQuery, program: &Program) -> Vec<NodeId> {
-        let own = || query.keys.iter().map(Pattern::table);
-        let is_message =
-            |&id: &TableId| program.table(id).is_some_and(|it| it.kind == Kind::Message);
-        let needed =
-            program.joined_with(own()).into_iter().filter(is_message).chain(own()).collect_vec();
-        let is_short = |tables: &BTreeMap<TableId, Time>| {
-            needed
-                .iter()
-                .any(|table| tables.get(table).is_none_or(|&kept_after| kept_after > query.since))
-        };
+        let is_short = query.is_beyond(program);
         let alike = self.parts.chunk_by(|one, other| Arc::ptr_eq(&one.book, &other.book));
         alike.filter(|parts| is_short(&parts[0].book)).flatten().map(|it| it.node).collect()
     }
@@ -128,28 +120,8 @@ impl Flat {
 
     /// What a query asks for, of all nodes but those in `apart`, which are in order. The changes are by node.
     pub fn pick(&self, query: &NotesQuery, apart: &[NodeId]) -> FleetNotes {
-        let &NotesQuery { since, from, to, .. } = query;
-        let (exact, others): (Vec<_>, Vec<_>) = query.plain_keys().partition(Pattern::is_exact);
-        let exact: HashSet<_> = exact.iter().filter_map(Pattern::exact_key).collect();
-        let others = BTreeMap::from_iter(others.into_iter().into_group_map_by(Pattern::table));
-        let is_asked = |entry: &&Entry| {
-            let Noted { time, ref what, .. } = entry.noted;
-            let is_listed = match what {
-                Note::Input { tuple, present, .. } => {
-                    (*present || time > since)
-                        && (others
-                            .get(&tuple.table())
-                            .into_iter()
-                            .flatten()
-                            .any(|keys| keys.matches_key(tuple.key()))
-                            || exact.contains(tuple.key()))
-                }
-                Note::Reset { .. } => time > since,
-                // The end of a reset is listed only if that is.
-                Note::Opened { .. } => time > from && entry.previous > since,
-            };
-            is_listed && time <= to
-        };
+        let (selection, from) = (Selection::new(query), query.from);
+        let is_asked = |it: &&Entry| selection.has(&it.noted.what, it.noted.time, it.previous);
         let (tables, mut picked) = (tables_of(query), Vec::new());
         for part in self.parts.iter().filter(|it| apart.binary_search(&it.node).is_err()) {
             let (known, entries) = (picked.len(), tables.iter().flat_map(|&it| part.table(it).0));
@@ -158,12 +130,7 @@ impl Flat {
         }
         let mut fleet =
             FleetNotes { earlier: Vec::with_capacity(picked.len()), ..FleetNotes::default() };
-        for mut noted in picked.into_iter().map(|it| it.noted.clone()) {
-            if let Note::Input { before, .. } = &mut noted.what {
-                before.take_if(|_| noted.time <= since);
-            }
-            if noted.time <= from { &mut fleet.earlier } else { &mut fleet.changes }.push(noted);
-        }
+        picked.into_iter().for_each(|it| selection.add(it.noted.clone(), &mut fleet));
         fleet
     }
 

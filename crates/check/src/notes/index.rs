@@ -76,6 +76,12 @@ impl FleetNotes {
         })
     }
 
+    /// The node of each input.
+    pub(crate) fn givers(&self) -> impl Iterator<Item = NodeId> {
+        let all = self.earlier.iter().chain(&self.changes);
+        all.filter(|it| matches!(it.what, Note::Input { .. })).map(|it| it.node)
+    }
+
     /// Those that its earlier notes have values of.
     pub(crate) fn tables(&self) -> &[TableId] {
         let all = || self.earlier.iter().flat_map(Noted::values).map(Tuple::table);

@@ -256,11 +256,11 @@ impl<'w> Prover<'w> {
 
     fn votes(&mut self, time: Time) -> Option<BTreeMap<NodeId, Vote>> {
         let (task, wanted) = (Task::Query(LogQuery::Version(time)), self.wanted.len());
-        let (mut votes, chains) = (BTreeMap::new(), self.chains_at(time)?);
+        let (mut votes, noted) = (BTreeMap::new(), self.versions_at(time)?);
         for head in self.seal.rows().map(|row| &row.head) {
             let vote = if head.body.closed < time {
                 Vote::AtLeast(head.roster_version)
-            } else if let Some(version) = chains.roster_version(head.signer, time) {
+            } else if let Some(version) = noted.of(head.signer) {
                 Vote::Under(version)
             } else {
                 match self.find(head.signer, &task) {

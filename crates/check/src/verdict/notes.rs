@@ -1,10 +1,13 @@
 //! What every node has noted. Notes make no vertex, and a node whose notes are unknown is no gap
 //! until a caller says that it matters.
 //!
-//! False notes can hide a cause at another node. So the log is read beside notes that leave out a
-//! link which its other end has, and `suspects` says where else.
+//! They come from the notaries' log, and are then their nodes' own word. For earlier times they come from
+//! each node's chain, and the log is read beside notes that leave out a link which its other end has.
+//! `suspects` says where else.
 
+mod filed;
 mod models;
+mod offers;
 mod suspects;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,16 +16,19 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use inquest_log::notes::NoteShelf;
 use inquest_log::{PageRef, Unread};
-use inquest_roster::{Hash, NodeId, Position, Time};
+use inquest_roster::{Format, Hash, NodeId, Position, Time};
 use inquest_rules::Tuple;
 use parking_lot::Mutex;
 
+pub(crate) use self::filed::Lookups;
+pub(super) use self::filed::Unfiled;
 pub(super) use self::models::{End, Models};
+pub(super) use self::offers::unnoted_offers;
 pub(super) use self::suspects::{Costs, MAX_REGIONS, disagree, region, with_numbers};
 use super::differences::{Outcomes, Steps};
 use super::gaps::GapReason;
 use super::prover::Prover;
-use crate::notes::{Chain, Chains, Flat, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
+use crate::notes::{Chain, Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
 use crate::queries::{Finding, NodeNotes};
 use crate::{LogQuery, Scope, Task, lost_spans};
 
@@ -32,6 +38,9 @@ pub(crate) struct NotesRead {
     /// The pages of a proof, which then stand in for the cluster's shelf.
     pub offered: Option<NoteShelf>,
     pub chains: Mutex<BTreeMap<Span, Arc<Chains>>>,
+    pub lookups: Lookups,
+    /// The logs that were asked whether they had sent anything, since the notaries lack their notes.
+    pub unfiled: Mutex<HashSet<NodeId>>,
     pub outcomes: Outcomes,
     pub steps: Steps,
     found: Mutex<HashMap<Asked, Arc<FleetNotes>>>,
@@ -39,6 +48,12 @@ pub(crate) struct NotesRead {
 
 /// With the nodes that were cut off, and whose later notes count all the same.
 type Asked = (NotesQuery, BTreeSet<NodeId>);
+
+/// The roster version of each node's block that covers one time, as far as notes tell.
+pub(super) enum Versions {
+    Filed(Vec<(NodeId, u32)>),
+    Chained(Arc<Chains>, Time),
+}
 
 /// The nodes whose pages nobody has served, in order.
 type Unserved = Vec<(NodeId, Unknown)>;
@@ -51,12 +66,11 @@ impl<'w> Prover<'w> {
             self.keep_misnoted(query, known);
             return Some(known.clone());
         }
-        let ended_by = query.since.min(self.question.scope.cutoff());
-        let span = Span::under(self.seal, [query.from, query.to], ended_by);
-        let (chains, unserved) = self.chains(span)?;
-        let fleet = self.gather(query, &chains, &unserved)?;
+        let filed = self.filed_notes(query)?;
+        let is_withheld = self.is_withheld(&filed);
+        let fleet = filed.ok().or_else(|| self.chained_notes(query))?;
         // A page that nobody has served may yet come for another task.
-        if !fleet.unknown.iter().any(|(_, unknown)| matches!(unknown, Unknown::Unread(_))) {
+        if !is_withheld && !fleet.unknown.iter().any(|it| matches!(it.1, Unknown::Unread(_))) {
             self.verifier.notes.found.lock().insert(key, fleet.clone());
         }
         self.keep_misnoted(query, &fleet);
@@ -78,13 +92,15 @@ impl<'w> Prover<'w> {
         }
     }
 
-    fn gather(
-        &mut self,
-        query: &NotesQuery,
-        chains: &Chains,
-        unserved: &Unserved,
-    ) -> Option<Arc<FleetNotes>> {
-        let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
+    /// Lists the gap, if so.
+    pub(super) fn is_withheld<T>(&mut self, filed: &Result<T, Unfiled>) -> bool {
+        matches!(filed, Err(Unfiled::Withheld)).then(|| self.notes_withheld()).is_some()
+    }
+
+    fn chained_notes(&mut self, query: &NotesQuery) -> Option<Arc<FleetNotes>> {
+        let ended_by = query.since.min(self.question.scope.cutoff());
+        let span = Span::under(self.seal, [query.from, query.to], ended_by);
+        let (chains, unserved) = self.chains(span)?;
         let flat = chains.flat(self.cluster.memo());
         let mut in_logs = flat.falling_short(query, self.rules);
         let is_in_log = |(_, chain): &&(NodeId, Chain)| {
@@ -92,70 +108,88 @@ impl<'w> Prover<'w> {
                 && chain.covering([query.from, query.to]).is_none()
         };
         in_logs.extend(chains.nodes.iter().filter(is_in_log).map(|(node, _)| node));
+        in_logs.extend(self.back_since_cut_off());
+        // Such a cluster has chains in place of the notaries' log only after a recovery, which must change no answer.
+        let is_own_word = self.cluster.rosters().has_format(0, Format::Fifth);
+        let name = (Hash::of_value("chained notes", &flat.name_of(query)), is_own_word);
+        let mut fleet =
+            self.put_together(query, in_logs, unserved, name, |it| flat.pick(query, it))?;
+        if is_own_word {
+            return Some(fleet);
+        }
+        let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
+        let names = self.cluster.latest_program();
+        let mut suspects = fleet.unreturned(query, names, flat, chains.nodes.len()).to_vec();
+        suspects.retain(|&node| reaches(&chains, node));
+        self.compare_with_records(suspects, query, &mut fleet);
+        self.read = read;
+        (self.wanted.len() == wanted).then_some(fleet)
+    }
+
+    /// Adds the notes that some nodes have only `in_logs` to those that it can `pick` for all others.
+    ///
+    /// All queries that come to the same notes share them, and so share what is worked out from them. `name` tells
+    /// what is picked for these keys.
+    fn put_together(
+        &mut self,
+        query: &NotesQuery,
+        mut in_logs: Vec<NodeId>,
+        mut unknown: Unserved,
+        (name, is_own_word): (Hash, bool),
+        pick: impl FnOnce(&[NodeId]) -> FleetNotes,
+    ) -> Option<Arc<FleetNotes>> {
+        in_logs.sort_unstable();
+        in_logs.dedup();
+        let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
+        let mut from_logs = Vec::new();
+        let seal = self.seal;
+        for &node in in_logs.iter().filter(|&&node| seal.row(node).is_some()) {
+            let query = query.until(self.noted_until(node));
+            match self.notes_in_log(node, LogQuery::NotesAsWritten(Box::new(query))) {
+                Some(Ok(notes)) => from_logs.push(notes),
+                Some(Err(reason)) => unknown.push((node, reason)),
+                None => {}
+            }
+        }
+        self.read = read;
+        (self.wanted.len() == wanted).then_some(())?;
+        unknown.extend(self.ended_or_lost(query));
+        unknown.sort_by_key(|it| it.0);
+        unknown.dedup_by_key(|it| it.0);
+        let (memo, version) = (self.cluster.memo(), self.cluster.roster().version);
+        let key = Hash::of_value("notes", &(version, &query.keys, name, &in_logs, &from_logs));
+        Some(memo.get::<FleetNotes>(key).filter(|it| it.unknown == unknown).unwrap_or_else(|| {
+            let mut fleet = pick(&in_logs);
+            from_logs.iter().for_each(|notes| add(notes, &mut fleet));
+            (fleet.unknown, fleet.is_own_word) = (unknown, is_own_word);
+            fleet.sort();
+            let bytes = (fleet.earlier.len() + fleet.changes.len()) * size_of::<Noted>();
+            memo.keep(key, fleet, bytes)
+        }))
+    }
+
+    /// The nodes that count as cut off, although they have sealed more since.
+    fn back_since_cut_off(&self) -> impl Iterator<Item = NodeId> {
         let is_back = |&(node, since): &(NodeId, Time)| {
             self.cut_off_since(node).is_some()
                 && self.seal.row(node).is_some_and(|row| row.head.body.closed > since)
         };
-        in_logs.extend(self.seal.cut_off_at(self.question.scope.to).filter(is_back).map(|it| it.0));
-        in_logs.sort_unstable();
+        self.seal.cut_off_at(self.question.scope.to).filter(is_back).map(|it| it.0)
+    }
+
+    /// The nodes whose logs end before a query does, or have lost a part of its period.
+    fn ended_or_lost(&self, query: &NotesQuery) -> Vec<(NodeId, Unknown)> {
         let period = Scope { from: query.from, to: query.to, lookback_ms: 0 };
-        let (mut from_logs, mut all_unknown) = (Vec::new(), Vec::new());
-        for (row, &(node, ref chain)) in self.seal.rows().zip(&chains.nodes) {
+        let unknown = self.seal.rows().filter_map(|row| {
+            let node = row.head.signer;
             let end = self.noted_until(node);
-            let unknown = match chain {
-                Chain::Lacking(_) => {
-                    let at = unserved.binary_search_by_key(&node, |&(node, _)| node).ok();
-                    at.map(|at| unserved[at].1)
-                }
-                _ if in_logs.binary_search(&node).is_ok() => {
-                    let read = LogQuery::NotesAsWritten(Box::new(query.until(end)));
-                    let found = self.notes_in_log(node, read);
-                    found.and_then(|found| found.map(|notes| from_logs.push(notes)).err())
-                }
-                _ => None,
-            };
             let doubts = self.verifier.doubts.get(&node).map_or(&[][..], Vec::as_slice);
             let may_lack = !(doubts.is_empty() && row.lost.is_empty())
                 && lost_spans(node, doubts, self.seal).any(|span| span.bears_on(&period));
-            let unknown = unknown
-                .or(may_lack.then_some(Unknown::Lost))
-                .or((end < query.to).then_some(Unknown::Unsealed { end }));
-            all_unknown.extend(unknown.map(|unknown| (node, unknown)));
-        }
-        let fleet = (self.wanted.len() == wanted).then(|| {
-            let mut fleet = self.put_together(query, flat, &in_logs, &from_logs, all_unknown);
-            let mut suspects = fleet
-                .unreturned(query, self.cluster.latest_program(), flat, chains.nodes.len())
-                .to_vec();
-            suspects.retain(|&node| reaches(chains, node));
-            self.compare_with_records(suspects, query, &mut fleet);
-            fleet
+            let unsealed = (end < query.to).then_some(Unknown::Unsealed { end });
+            Some((node, may_lack.then_some(Unknown::Lost).or(unsealed)?))
         });
-        self.read = read;
-        fleet.filter(|_| self.wanted.len() == wanted)
-    }
-
-    /// All queries that come to the same notes share them, and so share what is worked out from them.
-    fn put_together(
-        &self,
-        query: &NotesQuery,
-        flat: &Flat,
-        in_logs: &[NodeId],
-        from_logs: &[&NodeNotes],
-        unknown: Vec<(NodeId, Unknown)>,
-    ) -> Arc<FleetNotes> {
-        let (memo, size) =
-            (self.cluster.memo(), (self.cluster.roster().version, self.seal.rows().count()));
-        let key =
-            Hash::of_value("notes", &(size, &query.keys, flat.name_of(query), in_logs, from_logs));
-        memo.get::<FleetNotes>(key).filter(|it| it.unknown == unknown).unwrap_or_else(|| {
-            let mut fleet = flat.pick(query, in_logs);
-            from_logs.iter().for_each(|notes| add(notes, &mut fleet));
-            fleet.unknown = unknown;
-            fleet.sort();
-            let bytes = (fleet.earlier.len() + fleet.changes.len()) * size_of::<Noted>();
-            memo.keep(key, fleet, bytes)
-        })
+        unknown.collect()
     }
 
     /// Takes the records of some nodes in place of their notes, where those are false. True notes are kept,
@@ -205,10 +239,16 @@ impl<'w> Prover<'w> {
         })
     }
 
-    /// Every node's pages for one instant.
-    pub(super) fn chains_at(&mut self, time: Time) -> Option<Arc<Chains>> {
-        let ended_by = self.question.scope.cutoff().min(time);
-        Some(self.chains(Span::under(self.seal, [time; 2], ended_by))?.0)
+    pub(super) fn versions_at(&mut self, time: Time) -> Option<Versions> {
+        let filed = self.filed_versions(time)?;
+        self.is_withheld(&filed);
+        filed.ok().map(Versions::Filed).or_else(|| {
+            let ended_by = self.question.scope.cutoff().min(time);
+            Some(Versions::Chained(
+                self.chains(Span::under(self.seal, [time; 2], ended_by))?.0,
+                time,
+            ))
+        })
     }
 
     /// Every node's pages for a span. What is not at hand is asked of that node's log, and it is None
@@ -283,6 +323,16 @@ impl<'w> Prover<'w> {
             }
         };
         self.gap(node, under, reason);
+    }
+}
+
+impl Versions {
+    /// None if that may be its first block.
+    pub fn of(&self, node: NodeId) -> Option<u32> {
+        match self {
+            Self::Filed(all) => all.binary_search_by_key(&node, |it| it.0).ok().map(|at| all[at].1),
+            Self::Chained(chains, time) => chains.roster_version(node, *time),
+        }
     }
 }
 

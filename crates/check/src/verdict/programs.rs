@@ -45,10 +45,10 @@ impl<'w> Graph<'w> {
         let mut later = self.programs_up_to(u32::MAX).split_off(known.len());
         later.retain(|it| slice.differs_between(self.rules, it));
         later.first()?;
-        let chains = self.chains_at(to)?;
+        let versions = self.versions_at(to)?;
         let (read, mut in_force) = (std::mem::take(&mut self.read), Vec::new());
         for head in self.seal.rows().map(|row| &row.head).filter(|it| it.roster_version > version) {
-            let noted = chains.roster_version(head.signer, to);
+            let noted = versions.of(head.signer);
             let own = noted.or_else(|| self.logged_version(head.signer));
             let Some(program) = own.and_then(|it| cluster.program(it)) else { continue };
             in_force.extend(later.extract_if(.., |it| std::ptr::eq(*it, &**program)));
@@ -133,10 +133,9 @@ impl<'w> Prover<'w> {
         if let Some(program) = cluster.only_program() {
             return vec![Some(program); nodes.len()];
         }
-        let Some(chains) = self.chains_at(time) else { return vec![None; nodes.len()] };
+        let Some(versions) = self.versions_at(time) else { return vec![None; nodes.len()] };
         let program = |&node: &NodeId| {
-            let noted =
-                chains.roster_version(node, time).and_then(|version| cluster.rules(version));
+            let noted = versions.of(node).and_then(|version| cluster.rules(version));
             noted.map(|(program, _)| program).or_else(|| self.program_at(node, time, under))
         };
         nodes.iter().map(program).collect()

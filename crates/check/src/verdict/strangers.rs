@@ -10,6 +10,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::findings::Findings;
+use super::notes::Unfiled;
 use super::prover::Prover;
 use crate::notes::{Chains, Span};
 use crate::queries::Finding;
@@ -18,7 +19,9 @@ use crate::{LogQuery, Row, Scope, Task, Verifier, Window};
 
 /// What the fleet says to one question about who was quiet. Many steps ask the same.
 pub(super) struct Unquiet {
+    /// None if the notaries' log tells.
     chains: Option<Arc<Chains>>,
+    is_withheld: bool,
     /// Among those whose notes do not tell.
     nodes: Vec<NodeId>,
     /// One of the findings that it lacks.
@@ -59,13 +62,12 @@ impl Prover<'_> {
             self.findings.unquiet.write().insert(question.clone(), unquiet.clone());
             unquiet
         });
-        let Unquiet { chains, nodes, pending } = &*unquiet;
+        let Unquiet { nodes, pending, .. } = &*unquiet;
         let is_stranger = |node: &NodeId| strangers.heard.binary_search(node).is_err();
         let mut nodes = nodes.iter().copied().filter(is_stranger).collect_vec();
         self.wanted.extend(pending.clone());
-        let senders =
-            chains.iter().flat_map(|it| it.senders(strangers.node, window.keys.table(), window.to));
-        let senders = senders.dedup().filter(is_stranger).collect_vec();
+        let mut senders = self.noted_senders(&unquiet, strangers.node, &window).unwrap_or_default();
+        senders.retain(is_stranger);
         // The same notes must give the same answer, whether a row leads to them or only the log does.
         let to_it = Window { keys: window.keys.with_peer(strangers.node), ..window };
         let in_notes = Task::Query(LogQuery::QuietInNotes(Box::new(to_it)));
@@ -81,14 +83,46 @@ impl Prover<'_> {
 
     fn ask_fleet(&mut self, question: &Task, window: &Window) -> Unquiet {
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
-        let silent_by = window.from.minus_ms(self.cluster.longest_hold_ms(u32::MAX));
-        let chains = self.chains(Span::under(self.seal, [window.from, window.to], silent_by));
-        let chains = chains.map(|(chains, _)| chains);
-        let unnoted = chains.iter().flat_map(|chains| chains.unnoted([window.from, window.to]));
-        let nodes = unnoted.filter(|&node| self.is_unquiet(node, question, window.from)).collect();
+        let (times, mut chains) = ([window.from, window.to], None);
+        let filed = self.unfiled_nodes(times);
+        let is_withheld = filed == Some(Err(Unfiled::Withheld));
+        let mut nodes = match filed {
+            Some(Err(_)) => {
+                chains = self.chains_of_senders(window);
+                chains.iter().flat_map(|it| it.unnoted(times)).collect()
+            }
+            filed => filed.and_then(Result::ok).unwrap_or_default(),
+        };
+        self.verifier.notes.unfiled.lock().extend(nodes.iter().filter(|_| chains.is_none()));
+        nodes.retain(|&node| self.is_unquiet(node, question, window.from));
         // They are counted once, at the end.
         self.read = read;
-        Unquiet { chains, nodes, pending: self.wanted.get(wanted).cloned() }
+        Unquiet { chains, is_withheld, nodes, pending: self.wanted.get(wanted).cloned() }
+    }
+
+    /// The nodes whose notes say that they may have sent a receiver something.
+    fn noted_senders(
+        &mut self,
+        fleet: &Unquiet,
+        receiver: NodeId,
+        window: &Window,
+    ) -> Option<Vec<NodeId>> {
+        let table = window.keys.table();
+        let filed = match &fleet.chains {
+            Some(_) if fleet.is_withheld => Err(Unfiled::Withheld),
+            Some(_) => Err(Unfiled::Earlier),
+            None => self.filed_senders((receiver, table), [window.from, window.to])?,
+        };
+        self.is_withheld(&filed);
+        filed.ok().or_else(|| {
+            let chains = fleet.chains.clone().or_else(|| self.chains_of_senders(window))?;
+            Some(chains.senders(receiver, table, window.to).dedup().collect())
+        })
+    }
+
+    fn chains_of_senders(&mut self, window: &Window) -> Option<Arc<Chains>> {
+        let silent_by = window.from.minus_ms(self.cluster.longest_hold_ms(u32::MAX));
+        Some(self.chains(Span::under(self.seal, [window.from, window.to], silent_by))?.0)
     }
 
     /// False also while the finding is wanted.
@@ -99,7 +133,10 @@ impl Prover<'_> {
 
     /// The logs that a question to the fleet has read for lack of their notes.
     pub(super) fn unnoted_logs(&self) -> Vec<NodeId> {
-        let Scope { from, to, .. } = self.question.scope;
+        let (notes, Scope { from, to, .. }) = (&self.verifier.notes, self.question.scope);
+        if notes.chains.lock().is_empty() {
+            return notes.unfiled.lock().iter().copied().collect();
+        }
         let is_noted =
             |row: &&Row| row.notes.is_some_and(|it| it.covers(from, to.min(row.head.body.closed)));
         self.seal.rows().filter(|row| !is_noted(row)).map(|row| row.head.signer).collect()

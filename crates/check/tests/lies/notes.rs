@@ -1,6 +1,7 @@
 //! The fleet's notes: what they list, and who is unknown.
 
 mod false_notes;
+mod filed;
 mod garbled;
 mod ignored_inputs;
 mod scale;
@@ -13,7 +14,7 @@ use inquest_check::notes::{
 };
 use inquest_check::{Claim, Cluster, Evidence};
 use inquest_log::notes::{Body, NoteShelf, NotesPage};
-use inquest_roster::{Standing, Time, decode, encode};
+use inquest_roster::{Format, Standing, Time, decode, encode};
 use rand::{Rng, SeedableRng};
 
 use crate::stage::{PREFIX, Stage, id};
@@ -124,9 +125,22 @@ fn an_unsealed_node_is_unknown_and_keeps_its_last_inputs() {
     assert_eq!(notes.unknown, [(id(2), Unknown::Unsealed { end: stage.head(2).body.closed })]);
 }
 
+/// As [`Stage::converged`].
+fn chain_in(format: Format) -> Stage {
+    let mut stage = Stage::in_format(format, 5, inquest_rules::STANDARD, &CHAIN);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.settle();
+    stage.wait(1);
+    stage
+}
+
 /// Also gives the times of its changes.
-fn eventful(rng: &mut impl Rng, misnotes: Option<fn(&mut Body)>) -> (Stage, Vec<Time>) {
-    let mut stage = Stage::converged(&CHAIN);
+fn eventful(
+    rng: &mut impl Rng,
+    misnotes: Option<fn(&mut Body)>,
+    format: Format,
+) -> (Stage, Vec<Time>) {
+    let mut stage = chain_in(format);
     stage.nodes.iter_mut().for_each(|node| node.misnotes = misnotes);
     let mut times = vec![stage.now];
     for _ in 0..40 {
@@ -155,11 +169,11 @@ fn eventful(rng: &mut impl Rng, misnotes: Option<fn(&mut Body)>) -> (Stage, Vec<
 
 #[test]
 fn pages_of_notes_give_what_the_logs_give_and_take_no_request() {
-    for seed in 0..20 {
+    for (seed, format) in (0..20).flat_map(|it| [(it, Format::Fourth), (it, Format::Fifth)]) {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let overflow = |body: &mut Body| (body.changes, body.book) = (None, None);
-        let (only_records, _) = eventful(&mut rng.clone(), Some(overflow));
-        let (mut stage, times) = eventful(&mut rng, None);
+        let (only_records, _) = eventful(&mut rng.clone(), Some(overflow), format);
+        let (mut stage, times) = eventful(&mut rng, None, format);
         stage.follow_notes();
         for _ in 0..10 {
             let mut at = [(); 3].map(|()| times[rng.random_range(0..times.len())]);
@@ -184,7 +198,7 @@ fn pages_of_notes_give_what_the_logs_give_and_take_no_request() {
 
 #[test]
 fn a_node_that_hides_its_log_is_known_by_the_pages_that_notaries_have() {
-    let mut stage = Stage::converged(&CHAIN);
+    let mut stage = chain_in(Format::Fourth);
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
     let (keys, now) = (["originate(_)"], stage.now.minus_ms(1));
     assert!(
@@ -215,8 +229,8 @@ fn a_withdrawal_that_the_notes_leave_out_is_an_offence() {
 }
 
 /// `r-0` places a task on `r-1`, after a while in which nothing happens.
-fn job_among(nodes: usize) -> Stage {
-    let mut stage = Stage::of(nodes, inquest_rules::STANDARD, &[]);
+fn job_among(format: Format, nodes: usize) -> Stage {
+    let mut stage = Stage::in_format(format, nodes, inquest_rules::STANDARD, &[]);
     stage.wait(60);
     for input in ["task(j, t)", "job(j)", "place(j, t, r-1, 1)"] {
         stage.put(0, input);
@@ -227,7 +241,7 @@ fn job_among(nodes: usize) -> Stage {
 
 #[test]
 fn a_job_reads_only_the_logs_that_took_part_and_its_saved_proof_has_the_notes() {
-    let mut stage = job_among(12);
+    let mut stage = job_among(Format::Fourth, 12);
     stage.follow_notes();
     stage.meddle = Box::new(|_, request, reply| {
         assert!(request.head.signer <= id(1), "{request:?}");
@@ -252,7 +266,7 @@ fn a_job_reads_only_the_logs_that_took_part_and_its_saved_proof_has_the_notes() 
 
 #[test]
 fn notes_that_outgrow_both_shelves_still_reach_a_gateways_client() {
-    let mut stage = job_among(12);
+    let mut stage = job_among(Format::Fourth, 12);
     let [gateway, client] = [(); 2].map(|()| Cluster::clone(&stage.cluster).with_room_for_notes(0));
     stage.cluster = gateway.into();
     let subject = Subject::Why { node: id(1), pattern: stage.pattern("ready(j, t)"), change: None };
@@ -334,7 +348,7 @@ fn the_members_of_a_time_are_known_without_reading_a_log() {
 /// Its row still names pages that went with the log. To ask again would not bring them back.
 #[test]
 fn notes_that_were_lost_with_a_whole_log_are_a_permanent_gap() {
-    let mut stage = Stage::converged(&CHAIN);
+    let mut stage = chain_in(Format::Fourth);
     let (notes, then) = (stage.nodes[0].notes, stage.now.minus_ms(1));
     crate::spans::start_empty(&mut stage, true);
     stage.close(1_000);

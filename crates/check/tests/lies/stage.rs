@@ -5,12 +5,14 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use inquest_check::answer::{Kind, Status, Vertex};
+use inquest_check::notes::FleetPages;
 use inquest_check::seal::SealedLoss;
 use inquest_check::{Answer, Cluster, Question, Row, Scope, Seal, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
-use inquest_log::notes::{Body, Plan, SealedNotes};
+use inquest_log::notes::{Body, Plan, SealedNotes, fleet};
 use inquest_log::{
-    Batch, Commitment, Cursor, Entry, Head, Log, Message, Packer, PageSet, Record, Span,
+    Batch, Commitment, Cursor, Entry, Head, Log, Message, Packed, Packer, PageRef, PageSet, Record,
+    Span,
 };
 use inquest_roster::{
     Format, Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer,
@@ -48,6 +50,8 @@ pub struct Node {
     pub engine: Engine,
     pub packer: Packer,
     pub pages: PageSet,
+    /// The same as its blocks ended, whatever is lost or hidden later. Notaries took their notes from these.
+    first_pages: PageSet,
     pub records: Vec<Record>,
     /// How far ahead of the stage's clock it dates its records.
     pub skew_ms: i64,
@@ -106,6 +110,7 @@ impl Node {
             engine: Engine::new(cluster.latest_program().clone(), id(index)),
             packer: Packer::new().with_snapshot_floor(4),
             pages: PageSet::new(),
+            first_pages: PageSet::new(),
             records: Vec::new(),
             skew_ms: 0,
             extra_records: 0,
@@ -442,11 +447,14 @@ impl Stage {
 
     pub fn close_block(&mut self, node: usize, closed: Time) {
         if !self.nodes[node].is_dead && self.is_awake(node) {
-            let Node { packer, pages, signer, notes, misnotes, .. } = &mut self.nodes[node];
+            let Node { packer, pages, first_pages, signer, notes, misnotes, .. } =
+                &mut self.nodes[node];
             let plan = self.cluster.plan_for_notes(signer.roster_version);
             packer.set_supplemented(plan.is_some());
             packer.plan_notes(plan.map(|plan| Plan { edit: *misnotes, ..plan }));
-            pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
+            let new = packer.close(closed, signer.incarnation, signer.roster_version).pages;
+            first_pages.extend(new.clone());
+            pages.extend(new);
             *notes =
                 SealedNotes::after(*notes, &Log::new(&packer.head(), pages), self.cluster.roster());
         }
@@ -491,17 +499,36 @@ impl Stage {
 
     /// A walk under a seal of every node's latest head.
     pub fn start(&self, question: Question) -> Walk {
-        let (rosters, signers) =
-            (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
-        let rows = (0..self.nodes.len()).map(|node| Row {
+        self.start_under(self.rows(), question)
+    }
+
+    pub fn rows(&self) -> Vec<Row> {
+        let row = |node: usize| Row {
             lost: self.nodes[node].lost.clone(),
             cut_off: self.nodes[node].cut_off.clone(),
             notes: self.nodes[node].notes,
             ..Row::new(self.head(node), Vec::new())
-        });
-        let seal = Seal::signed_by(signers, rosters, 1, self.now.minus_ms(1), rows);
+        };
+        (0..self.nodes.len()).map(row).collect()
+    }
+
+    pub fn start_under(&self, rows: Vec<Row>, question: Question) -> Walk {
+        let (rosters, signers) =
+            (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
+        let (head, pages) = self.fleet_log(&rows);
+        self.cluster.fleet_pages().extend(FleetPages::unpack(&pages).all());
+        let seal =
+            Seal::signed_with_notes(signers, rosters, (1, self.now.minus_ms(1)), rows, Some(head));
 
         Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap()
+    }
+
+    /// The head and pages of the notaries' log, had they taken each block as it ended.
+    pub fn fleet_log(&self, rows: &[Row]) -> (PageRef, Vec<Packed>) {
+        let logs = rows.iter().zip(&self.nodes);
+        let logs =
+            logs.map(|(row, node)| (row.head.signer, Log::new(&row.head.body, &node.first_pages)));
+        fleet::of_logs(self.cluster.roster(), logs)
     }
 
     /// Where every page is served, the answer must not depend on which steps share a cell, or on

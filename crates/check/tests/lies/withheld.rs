@@ -112,6 +112,11 @@ pub fn without_each_page(stage: &Stage, log: usize, question: Question) -> Vec<A
     let walk = stage.start(question.clone());
     let seal = walk.proof().seal.as_ref().clone().certify(stage.cluster.rosters()).unwrap();
     let verifier = Verifier::new(stage.cluster.clone(), seal, question).unwrap();
+    // Each proof then has the notaries' pages too.
+    let keys = ["link(_)", "originate(_)", "deny(_, _)"].map(|it| stage.pattern(it)).into();
+    let all =
+        inquest_check::notes::NotesQuery { keys, to: stage.now.minus_ms(1), ..Default::default() };
+    verifier.fleet_notes([], &all).ok();
     let whole = |node: usize| Excerpt {
         pages: loose(&stage.nodes[node].pages).into(),
         ..Excerpt::default()

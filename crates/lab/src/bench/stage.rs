@@ -3,9 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use anyhow::Result;
 use futures::future::try_join_all;
+use inquest_check::Cluster;
 use inquest_check::Seal;
+use inquest_check::notes::{FleetFetch, Lookup};
+use inquest_log::notes::fleet::Topic;
+use inquest_log::{Key, Packed, PageSet};
+use inquest_net::{Request, Response};
 use inquest_query::Asker;
 use inquest_roster::{NodeId, Time};
 use rand::Rng;
@@ -63,6 +69,38 @@ impl Bench {
             self.lab.finishes(*coordinator, name, *due, patience).await
         });
         try_join_all(runs).await
+    }
+
+    /// All pages of the notaries' log under a seal. A stopped notary has the latest only in its journal.
+    pub(super) async fn fleet_notes(&mut self, seal: &Seal) -> Result<Vec<Packed>> {
+        let Some(head) = seal.header.notes() else { return Ok(Vec::new()) };
+        let whole = [
+            Topic::Lags,
+            Topic::Sessions,
+            Topic::Plans,
+            Topic::Versions,
+            Topic::Inputs(Key::new()),
+        ];
+        let topics = self.lab.nodes().into_iter().map(Topic::Sent).chain(whole).collect();
+        let cluster = Cluster::new(self.lab.rosters.clone())?;
+        let lookup = Lookup { head, topics, from: Time(0), to: seal.header.time };
+        let (mut fetch, mut all) = (FleetFetch::new(&cluster, vec![lookup]), Vec::new());
+        let mut notaries = self.notaries().to_vec();
+        while let Some(request) = fetch.request(&cluster) {
+            let notary = *notaries.last().context("no notary serves the fleet's notes")?;
+            let pages = match self.past.get_mut() {
+                Some(past) => past.fleet_notes(&request),
+                None => match self.lab.call(notary, &Request::FleetNotes(request)).await {
+                    Ok(Response::FleetNotes(pages)) => pages,
+                    _ => Vec::new(),
+                },
+            };
+            match fetch.accept(&cluster, &pages) {
+                true => all.extend(pages),
+                false => _ = notaries.pop(),
+            }
+        }
+        Ok(PageSet::from_iter(all).packed())
     }
 
     /// Waits for a seal whose horizon covers `time`.

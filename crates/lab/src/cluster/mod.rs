@@ -134,7 +134,7 @@ impl Lab {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
-    async fn call(&self, node: NodeId, request: &Request) -> Result<Response> {
+    pub(crate) async fn call(&self, node: NodeId, request: &Request) -> Result<Response> {
         let reply = tokio::time::timeout(CALL_WAIT, self.client.call(node, request)).await;
         let name = self.name(node);
         match reply.with_context(|| format!("{name} does not answer"))? {

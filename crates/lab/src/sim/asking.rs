@@ -8,7 +8,8 @@ use inquest_check::{
     Answer, Certified, Cluster, Evidence, FaultKind, KnownLie, Question, Scope, Subject, Verdict,
 };
 use inquest_find::{Reply, Request, Walk, serve};
-use inquest_log::Record;
+use inquest_log::notes::fleet::FleetRequest;
+use inquest_log::{Packed, Record};
 use inquest_net::Response;
 use inquest_roster::{NodeId, Position, Signer, Time, decode};
 use inquest_rules::{Kind, Pattern, Tuple};
@@ -17,6 +18,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
+use super::host::Host;
 use super::plan::{JOB, PREFIXES};
 use super::truth::{SealedLog, sealed_records};
 use super::world::World;
@@ -66,7 +68,7 @@ impl Asked {
     ) -> Self {
         let Verdict { answer, evidence } = &self.verdict;
         let regroup = match self.number % 6 {
-            _ if answer.missing.iter().any(|gap| gap.reason.contains("served its log")) => None,
+            _ if answer.missing.iter().any(|gap| gap.reason.contains("served")) => None,
             _ if evidence.iter().any(|it| !matches!(it, Evidence::Log { .. })) => None,
             0 => Some(Walk::as_if_large as fn(Walk) -> Walk),
             3 => Some(Walk::without_cells as _),
@@ -251,10 +253,11 @@ pub(super) fn ask(
     unreachable: &[NodeId],
     calm: bool,
 ) -> Option<Asked> {
-    let asked =
-        ask_through(&world.cluster, seal, number, question, calm, &[], |source, request| {
-            reply(world, source, request).filter(|_| !unreachable.contains(&source))
-        })?;
+    let in_reach = |source, request: &Request| {
+        reply(world, source, request).filter(|_| !unreachable.contains(&source))
+    };
+    let sources = (in_reach, notaries(world, unreachable));
+    let asked = ask_through(&world.cluster, seal, number, question, calm, &[], sources)?;
     Some(asked.with_other_cells(&world.cluster, seal, |source, it| true_reply(world, source, it)))
 }
 
@@ -272,9 +275,34 @@ pub(super) fn ask_knowing(
     let lies =
         first_of_each.filter_map(|it| KnownLie::check(it.clone(), &world.cluster).map(Arc::new));
     let lies = Some(lies.collect_vec()).filter(|lies| !lies.is_empty())?;
-    ask_through(&world.cluster, seal, number, question, false, &lies, |source, request| {
-        reply(world, source, request)
-    })
+    ask_through(&world.cluster, seal, number, question, false, &lies, everyone(world))
+}
+
+/// The replies of nodes, and those of notaries.
+pub(super) fn everyone(
+    world: &World,
+) -> (impl Fn(NodeId, &Request) -> Option<Reply>, impl Fn(&FleetRequest) -> Vec<Packed>) {
+    (|source, request: &Request| reply(world, source, request), notaries(world, &[]))
+}
+
+/// What all notaries in reach send together.
+pub(super) fn notaries(
+    world: &World,
+    unreachable: &[NodeId],
+) -> impl Fn(&FleetRequest) -> Vec<Packed> {
+    move |request| {
+        let all = world.cluster.rosters().duties().notaries().iter();
+        let replies = all.filter(|it| !unreachable.contains(it)).filter_map(|notary| {
+            let host = world.hosts.get(notary.index()).filter(|it| it.paused_until <= world.now)?;
+            let honest =
+                Response::FleetNotes(request.serve(&host.process.as_ref()?.node.notes.reader()));
+            match as_told(host, inquest_net::Request::FleetNotes(request.clone()), honest)? {
+                Response::FleetNotes(pages) => Some(pages),
+                _ => None,
+            }
+        });
+        replies.flatten().collect()
+    }
 }
 
 pub(super) fn ask_through(
@@ -284,7 +312,10 @@ pub(super) fn ask_through(
     question: &Question,
     calm: bool,
     lies: &[Arc<KnownLie>],
-    reply: impl Fn(NodeId, &Request) -> Option<Reply>,
+    (reply, notaries): (
+        impl Fn(NodeId, &Request) -> Option<Reply>,
+        impl Fn(&FleetRequest) -> Vec<Packed>,
+    ),
 ) -> Option<Asked> {
     if !matches!(question.subject, Subject::Event { .. }) {
         inquest_check::Refused::unless_retained(question.scope.from, seal.time(), seal, cluster)
@@ -293,7 +324,8 @@ pub(super) fn ask_through(
     let mut walk = Walk::new(cluster.clone(), seal.clone(), question.clone()).ok()?;
     lies.iter().for_each(|lie| _ = walk.know(lie.clone()));
     let liars = lies.iter().filter(|lie| lie.fault().kind == FaultKind::Lied);
-    let (verdict, known) = (walk.run(reply), liars.map(|lie| lie.fault().node).collect());
+    let (verdict, known) =
+        (walk.run_with_notary(reply, notaries), liars.map(|lie| lie.fault().node).collect());
     let is_worth_checking = !verdict.answer.is_clean() || number.is_multiple_of(8);
     let checks_offline = is_worth_checking.then(|| {
         let offline = walk.proof().check(cluster);
@@ -317,16 +349,23 @@ fn true_reply(world: &World, source: NodeId, request: &Request) -> Option<Reply>
 
 pub(super) fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {
     let (honest, host) = (true_reply(world, source, request)?, &world.hosts[source.index()]);
+    let request = inquest_net::Request::Read(request.clone().into());
+    let Response::Read(reply) = as_told(host, request, Response::Read(honest.into()))? else {
+        return None;
+    };
+    Some(*reply)
+}
+
+/// What a liar makes of a true response.
+fn as_told(host: &Host, request: inquest_net::Request, honest: Response) -> Option<Response> {
     let Some(liar) = host.liar.as_ref().and_then(|liar| liar.lives.last()) else {
         return Some(honest);
     };
-    let response = match liar
-        .answer(&inquest_net::Request::Read(request.clone().into()), Response::Read(honest.into()))
-    {
-        inquest_node::Reply::Now(response) | inquest_node::Reply::After(_, response) => response,
-        inquest_node::Reply::Raw(bytes) => decode(&bytes).ok()?,
-        inquest_node::Reply::Never => return None,
-    };
-    let Response::Read(reply) = response else { return None };
-    Some(*reply)
+    match liar.answer(&request, honest) {
+        inquest_node::Reply::Now(response) | inquest_node::Reply::After(_, response) => {
+            Some(response)
+        }
+        inquest_node::Reply::Raw(bytes) => decode(&bytes).ok(),
+        inquest_node::Reply::Never => None,
+    }
 }

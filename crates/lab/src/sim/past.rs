@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use inquest_check::{Cluster, Seal};
+use inquest_log::Packed;
+use inquest_log::notes::fleet::FleetRequest;
 use inquest_net::{Change, read_key};
 use inquest_roster::{NodeId, Time};
 use inquest_store::Disk;
@@ -148,6 +150,11 @@ impl Past {
         };
         self.wait(START_LIMIT_MS, |past| seal(past).is_some());
         Ok(seal(self).context("the simulated fleet has stopped sealing")?.seal().clone())
+    }
+
+    /// What the notaries send for it.
+    pub fn fleet_notes(&self, request: &FleetRequest) -> Vec<Packed> {
+        super::asking::notaries(&self.world, &[])(request)
     }
 
     /// Switches the fleet off, and on again at `time`.

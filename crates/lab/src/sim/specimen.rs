@@ -94,11 +94,12 @@ impl Specimen {
         let (mut calls, mut answers) = (Vec::new(), Vec::new());
         for question in &self.questions {
             let mut walk = self.walk(question);
-            let verdict = walk.run(|source, request| {
+            let call = |source, request: &inquest_find::Request| {
                 let reply = reply(world, source, request)?;
                 calls.push((request.clone(), reply.clone()));
                 Some(reply)
-            });
+            };
+            let verdict = walk.run_with_notary(call, super::asking::notaries(world, &[]));
             answers.push((verdict.answer, walk.proof()));
         }
         let calls = calls.into_iter();

@@ -159,6 +159,23 @@ impl<'a> History<'a> {
         gone.map(|it| self.without_repeats(it.clone())).collect()
     }
 
+    /// The last value of each belief that some keys depend on, and that has ended since a time.
+    pub fn ended_offers(&self, keys: &Pattern, since: Time) -> Read<Vec<Tuple>> {
+        let (view, mut offers) = (self.view, Vec::new());
+        let start = view.block_by_time(since)?.start.max(view.floor).min(self.end);
+        let reach = Reach { only_last: true, snapshots: SNAPSHOTS_FOR_ONE, ..Reach::ALL };
+        let sources = view.program_at_time(self.scope.to)?.sources(view.node(), keys);
+        for beliefs in sources.iter().filter(|it| it.is_message()) {
+            let changes =
+                under_prefix(view, beliefs, start..self.end, MAX_VERSIONS, reach)?.versions;
+            let last: BTreeMap<_, _> = changes.iter().map(|change| (&change.key, change)).collect();
+            for end in last.into_values().filter(|it| !it.live && belongs(beliefs, it)) {
+                offers.extend(replaced_by(view, end)?.as_ref().and_then(row_of).map(|it| it.1));
+            }
+        }
+        Ok(offers)
+    }
+
     /// If a change takes away what was not there, the one that did take it away.
     fn without_repeats(&self, change: Version) -> Read<Version> {
         let (log, floor) = (&self.view.log, self.view.floor);

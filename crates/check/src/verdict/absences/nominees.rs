@@ -17,6 +17,7 @@ use super::fleet::{Fleet, grounds};
 use crate::Cluster;
 use crate::notes::{Note, Noted};
 use crate::verdict::graph::Graph;
+use crate::verdict::notes::unnoted_offers;
 
 /// How many cures of several changes are sought, besides those that share all but one.
 const MAX_LONG_CURES: usize = 256;
@@ -87,19 +88,21 @@ impl<'w> Graph<'w> {
         let (own, shared) = self.own_and_shared(&slice);
         let (notes, links) = (self.noted(own), self.noted(shared.clone()));
         let (mut notes, links) = (notes?, links?);
-        let has_cuts = !self.cut_ends(roster, [&links, &notes]).is_empty();
-        if !self.filters_in(&notes).is_empty() || has_cuts {
+        let has_cuts = || !self.cut_ends(roster, [&links, &notes]).is_empty();
+        if !notes.is_own_word && (!self.filters_in(&notes).is_empty() || has_cuts()) {
             notes = self.load_fleet(roster, &asked)?.0.own;
         }
+        let offers = self.why_not.outset.map_or(&[][..], |it| &it.offers);
+        let unnoted = unnoted_offers(program, (node, offers), [&notes, &links]);
         let is_new = |it: &&Noted| !found.cures.contains(&(it.node, it.position));
         if let Some(sources) = self.sources_in(&notes, program, &shared)
             && !sources.iter().any(is_new)
         {
             self.doubt_notes(roster, &[&notes], |_| true);
-            let nominees = if sources.is_empty() {
+            let nominees = if sources.is_empty() && unnoted.is_empty() {
                 Nominees::NoSource
             } else {
-                Nominees::Links(vec![], vec![])
+                Nominees::Links(vec![], unnoted)
             };
             return Some((nominees, 0));
         }
@@ -128,6 +131,7 @@ impl<'w> Graph<'w> {
         let undoings = undoings.chain(severed.map(Undo::Mend)).chain(excluded.map(Undo::Readmit));
         let is_done = trials.try_once(undoings.collect(), self.cluster);
         self.spend(node, self.verifier.max_tried - trials.work_left as usize);
+        trials.paths.extend(unnoted);
         let is_hopeless = trials.links.is_empty() && trials.paths.is_empty() && !found.has_cure;
         let nominees = match is_hopeless.then(|| trials.border(&fleet)).flatten() {
             _ if !is_done => Nominees::All,

@@ -51,8 +51,8 @@ pub(super) enum Unfit {
 pub(super) struct Past<'w> {
     pub verifier: &'w Verifier,
     /// The node that is asked, and the vertex that gaps are listed under.
-    node: NodeId,
-    under: usize,
+    pub node: NodeId,
+    pub under: usize,
     pub period: Period,
     /// The part of it that the question is most about. A peer that was given up at another time is
     /// not asked, and a key that only came and went at another time is left out.
@@ -186,6 +186,22 @@ impl<'w> Past<'w> {
     /// Whether a node's notes may lack a change of the period.
     pub fn is_unknown(&self, node: NodeId) -> bool {
         self.unknown.contains_key(&node) || self.verifier.seal().row(node).is_none()
+    }
+
+    /// See [`FleetNotes::is_own_word`].
+    pub fn takes_their_word(&self) -> bool {
+        self.notes.iter().all(|it| it.is_own_word)
+    }
+
+    /// The nodes that note an input for the asked keys alone, such as an origin or a filter.
+    pub fn with_own_inputs(&self) -> impl Iterator<Item = NodeId> {
+        let parts = self.queries.iter().zip(&self.notes);
+        let own = parts.filter(|(query, _)| !query.keys.iter().any(Pattern::is_whole_table));
+        own.flat_map(|(_, notes)| notes.givers())
+    }
+
+    pub fn has_unknown(&self) -> bool {
+        !self.unknown.is_empty()
     }
 
     pub fn has_lost_notes(&self) -> bool {
@@ -381,10 +397,10 @@ impl<'w> Past<'w> {
             programs.map(|it| !std::ptr::eq(&**it, own) && slice.differs_between(own, it));
         let differs = Some(differs.collect_vec()).filter(|differs| differs.contains(&true))?;
         let Period { since, until } = self.period;
-        let [first, last] = [since, until].map(|it| graph.chains_at(it));
+        let [first, last] = [since, until].map(|it| graph.versions_at(it));
         let (first, last) = first.zip(last)?;
         for node in graph.seal.rows().map(|row| row.head.signer) {
-            let versions = first.roster_version(node, since).zip(last.roster_version(node, until));
+            let versions = first.of(node).zip(last.of(node));
             let differs =
                 versions.and_then(|(first, last)| differs.get(first as usize..=last as usize));
             let task = Task::Query(TrailQuery::Upgrades(self.period).into());

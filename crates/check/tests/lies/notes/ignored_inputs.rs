@@ -4,7 +4,7 @@
 
 use inquest_check::answer::Vertex;
 use inquest_check::notes::Note;
-use inquest_check::{Answer, Subject};
+use inquest_check::{Answer, Row, Subject};
 use inquest_log::Entry;
 use inquest_roster::Time;
 use inquest_rules::{Cause, Event, STANDARD, Tuple, Value};
@@ -20,8 +20,13 @@ const ASKED: usize = 0;
 
 #[test]
 fn a_liars_notes_hide_no_cause_that_the_logs_show() {
-    let once_wrong = [1077, 1081, 1140, 1191, 1279, 1339, 1469, 1603, 1815];
+    let once_wrong = [1021, 1077, 1081, 1140, 1191, 1249, 1279, 1339, 1452, 1469, 1603, 1815];
     assert_eq!((0..40).chain(once_wrong).flat_map(mistakes).join("\n"), "");
+}
+
+#[test]
+fn a_complete_answer_beside_a_liar_has_the_same_vertices_under_a_later_seal() {
+    assert_eq!((0..8).flat_map(changes_with_the_seal).join("\n"), "");
 }
 
 #[test]
@@ -30,7 +35,45 @@ fn sweep() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let first = number("INQUEST_SEED", 1_000);
     let seeds = first..first + number("INQUEST_QUESTIONS", 1_000);
-    assert_eq!(seeds.flat_map(mistakes).inspect(|it| println!("{it}")).count(), 0);
+    let all = seeds.flat_map(|it| [mistakes(it), changes_with_the_seal(it)].concat());
+    assert_eq!(all.inspect(|it| println!("{it}")).count(), 0);
+}
+
+/// Asks with each router's log sealed only up to some earlier second, and with each log withheld.
+fn changes_with_the_seal(seed: u64) -> Vec<String> {
+    let story = Story::random(seed);
+    let Played { mut stage, from, rows, .. } = story.play(None);
+    let node = id([ASKED, story.liar][seed as usize / 2 % 2]);
+    let mut why = stage.question(Subject::Burst { node, pattern: stage.pattern(ROUTE) });
+    why.scope.from = from;
+    let facts = |answer: Answer| {
+        let vertices = answer.vertices.into_iter().map(|it| (it.id, it.status as u8)).sorted();
+        (answer.digest, answer.root_causes, answer.leads, vertices.collect_vec(), answer.limits)
+    };
+    let whole = facts(stage.finish(stage.start(why.clone())).1.answer);
+    let mut found = Vec::new();
+    for (node, second) in (0..ROUTERS).cartesian_product(0..rows.len()) {
+        let mut all = stage.rows();
+        all[node] = rows[second][node].clone();
+        let answer = stage.finish(stage.start_under(all, why.clone())).1.answer;
+        if answer.complete && facts(answer.clone()) != whole {
+            found.push(format!(
+                "{seed}: r-{node} sealed to {second}: {:?} for {whole:?}; {story:?}",
+                facts(answer)
+            ));
+        }
+    }
+    for node in 0..ROUTERS {
+        stage.meddle = Box::new(move |_, it, reply| (it.head.signer != id(node)).then_some(reply));
+        let answer = stage.finish(stage.start(why.clone())).1.answer;
+        if answer.complete && facts(answer.clone()) != whole {
+            found.push(format!(
+                "{seed}: r-{node} withheld: {:?} for {whole:?}; {story:?}",
+                facts(answer)
+            ));
+        }
+    }
+    found
 }
 
 /// A node, a tuple, and whether it is put or dropped.
@@ -63,11 +106,13 @@ struct Played {
     /// The routes of the liar's peers when the window opens.
     offers: Vec<Tuple>,
     records: Vec<String>,
+    /// What a seal had before each change.
+    rows: Vec<Vec<Row>>,
 }
 
 fn mistakes(seed: u64) -> Vec<String> {
     let story = Story::random(seed);
-    let Played { stage, from, before, offers, records } = story.play(None);
+    let Played { stage, from, before, offers, records, .. } = story.play(None);
     let after = route(&stage);
     if before == after {
         return Vec::new();
@@ -179,17 +224,18 @@ impl Story {
         stage.wait(7);
         let (from, before) = (stage.now, route(&stage));
         let offers = held(&stage, self.liar, "advert(to _)");
-        let records = self.change(&mut stage, left_out);
-        Played { stage, from, before, offers, records }
+        let (rows, records) = self.change(&mut stage, left_out).into_iter().unzip();
+        Played { stage, from, before, offers, records, rows }
     }
 
-    fn change(&self, stage: &mut Stage, left_out: Option<usize>) -> Vec<String> {
+    fn change(&self, stage: &mut Stage, left_out: Option<usize>) -> Vec<(Vec<Row>, String)> {
         let changes = self.changes.iter().enumerate().filter(|it| Some(it.0) != left_out);
         let write = |(_, (node, text, present)): (_, &Write)| {
+            let rows = stage.rows();
             let position =
                 if *present { stage.put(*node, text) } else { stage.retract(*node, text) };
             stage.wait(1);
-            format!("r-{node}@{position}")
+            (rows, format!("r-{node}@{position}"))
         };
         changes.map(write).collect()
     }

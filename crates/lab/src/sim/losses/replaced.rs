@@ -18,7 +18,7 @@ use inquest_roster::{
 use inquest_seal::Halt;
 
 use super::{Fault, Trial};
-use crate::sim::asking::{ask_through, reply};
+use crate::sim::asking::{ask_through, everyone};
 use crate::sim::plan::{Action, Stop};
 use crate::sim::setup::root_key;
 
@@ -372,10 +372,7 @@ impl Trial {
             let question =
                 Question { subject, scope: Scope { from: time, to: time, lookback_ms: 0 } };
             let seal = world.history.latest_seal().unwrap();
-            let asked =
-                ask_through(cluster, seal, 8, &question, false, &known, |source, request| {
-                    reply(world, source, request)
-                });
+            let asked = ask_through(cluster, seal, 8, &question, false, &known, everyone(world));
             let asked = asked.unwrap();
             assert!(asked.checks_offline == Some(true));
             asked.verdict.answer

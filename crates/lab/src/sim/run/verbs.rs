@@ -128,7 +128,8 @@ impl Run {
         let question = &self.questions[number];
         let walk = Walk::new(gateway.cluster.clone(), seal.clone(), question.clone());
         let mut walk = walk.expect("it is not refused").with_cache(gateway.cache.clone());
-        let own = walk.run(|source, request| asking::reply(&self.world, source, request)).answer;
+        let (nodes, notaries) = asking::everyone(&self.world);
+        let own = walk.run_with_notary(nodes, notaries).answer;
         let checked = walk.proof().check_knowing(&self.fresh_cluster(), None, walk.hints());
         let (mut verdict, _) = checked.expect("the proof is whole");
         verdict.answer.stats = own.stats;

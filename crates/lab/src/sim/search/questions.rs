@@ -26,16 +26,22 @@ pub fn ask_all(stage: &Stage, script: &Script, cuts: Cuts) -> Vec<Asked> {
         let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
         Some(serve(&stage.cluster, signer, &stage.nodes[owner.index()].pages, request))
     };
-    let ask =
-        |(edit, (number, question)): (Option<Replies>, (usize, &Question))| {
-            ask_through(&stage.cluster, &seal, number, question, true, &[], |source, request| {
-                match edit.filter(|_| source == LIAR) {
-                    Some(edit) => edit.edit(served(source, request)?),
-                    None => served(source, request),
-                }
-            })
-            .map(|asked| asked.with_other_cells(&stage.cluster, &seal, served))
+    let ask = |(edit, (number, question)): (Option<Replies>, (usize, &Question))| {
+        let edited = |source, request: &_| match edit.filter(|_| source == LIAR) {
+            Some(edit) => edit.edit(served(source, request)?),
+            None => served(source, request),
         };
+        ask_through(
+            &stage.cluster,
+            &seal,
+            number,
+            question,
+            true,
+            &[],
+            (edited, |_: &_| Vec::new()),
+        )
+        .map(|asked| asked.with_other_cells(&stage.cluster, &seal, served))
+    };
     let tellings = [None, stage.edits.replies].into_iter().dedup();
     let whole =
         tellings.cartesian_product(questions.iter().enumerate()).filter_map(ask).collect_vec();

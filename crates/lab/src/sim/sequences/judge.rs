@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::Site;
 use super::writes::{Confirmation, Write};
 use crate::sim::Violation;
-use crate::sim::asking::{ask_through, reply};
+use crate::sim::asking::{ask_through, everyone};
 
 const NOBODY_IS_ACCUSED: &str = "no correct node is accused";
 const SETTLES: &str = "the manual leads to a ready fleet";
@@ -163,9 +163,7 @@ impl Site {
         let (world, cluster) = (&self.world, &self.world.cluster);
         let scope = Scope { from, to, lookback_ms: cluster.roster().timing.lookback_ms };
         let (question, seal) = (Question { subject, scope }, self.seal().unwrap());
-        let asked = ask_through(cluster, seal, 1, &question, true, &[], |source, request| {
-            reply(world, source, request)
-        });
+        let asked = ask_through(cluster, seal, 1, &question, true, &[], everyone(world));
         asked.expect("the time is sealed").verdict.answer
     }
 }

@@ -277,12 +277,17 @@ pub fn of_logs<'a>(
     let (horizon, limits) = (Time(0), Limits::of(roster));
     let mut round = Round { height: 1, time: Time(0), elapsed_ms: 0, horizon, limits };
     let mut builder = Builder::new(horizon).next(&round, [], &[]).0;
+    let (mut ends, mut pages) = (std::collections::BTreeMap::new(), Vec::new());
     for arrivals in arrivals.chunk_by(|one, other| one.closed == other.closed) {
-        let (height, time) = (round.height + 1, arrivals[0].closed);
-        round = Round { height, time, elapsed_ms: time.ms_since(round.time), ..round };
-        builder = builder.next(&round, [], arrivals).0;
+        let (height, time, horizon) = (round.height + 1, arrivals[0].closed, round.time);
+        round = Round { height, time, elapsed_ms: time.ms_since(horizon), horizon, limits };
+        let volume;
+        (builder, volume) = builder.next(&round, ends.clone(), arrivals);
+        ends.extend(arrivals.iter().map(|it| (it.node, it.closed)));
+        let page = |index| volume.as_ref()?.page_in_memory(crate::PageId::new(height, index));
+        pages.extend((0..).map_while(page));
     }
-    let pages = builder.pages().flat_map(|(_, pages)| pages.iter().cloned()).collect();
+    pages.extend(builder.pages().flat_map(|(_, pages)| pages.iter().cloned()));
     (builder.head().expect("it has had a seal"), pages)
 }
 

@@ -1,0 +1,64 @@
+//! Which notes a query asks for, wherever they are read.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use inquest_log::Key;
+use inquest_roster::Time;
+use inquest_rules::{Kind, Pattern, Program, TableId};
+use itertools::Itertools;
+
+use super::{FleetNotes, Note, Noted, NotesQuery};
+
+pub(super) struct Selection<'a> {
+    query: &'a NotesQuery,
+    exact: HashSet<Key>,
+    others: BTreeMap<TableId, Vec<Pattern>>,
+}
+
+impl<'a> Selection<'a> {
+    pub fn new(query: &'a NotesQuery) -> Self {
+        let (exact, others): (Vec<_>, Vec<_>) = query.plain_keys().partition(Pattern::is_exact);
+        let exact = exact.iter().filter_map(Pattern::exact_key).map(Key::from_slice).collect();
+        let others = BTreeMap::from_iter(others.into_iter().into_group_map_by(Pattern::table));
+        Self { query, exact, others }
+    }
+
+    /// For a note that is the last of its key at the query's start, or is later. `previous` is when the
+    /// note before it came.
+    pub fn has(&self, what: &Note, time: Time, previous: Time) -> bool {
+        let &NotesQuery { since, from, to, .. } = self.query;
+        let is_listed = match what {
+            Note::Input { tuple, present, .. } => {
+                let mut others = self.others.get(&tuple.table()).into_iter().flatten();
+                (*present || time > since)
+                    && (others.any(|it| it.matches_key(tuple.key()))
+                        || self.exact.contains(tuple.key()))
+            }
+            Note::Reset { .. } => time > since,
+            // The end of a reset is listed only if that is.
+            Note::Opened { .. } => time > from && previous > since,
+        };
+        is_listed && time <= to
+    }
+
+    pub fn add(&self, mut noted: Noted, fleet: &mut FleetNotes) {
+        if let Note::Input { before, .. } = &mut noted.what {
+            before.take_if(|_| noted.time <= self.query.since);
+        }
+        let is_earlier = noted.time <= self.query.from;
+        if is_earlier { &mut fleet.earlier } else { &mut fleet.changes }.push(noted);
+    }
+}
+
+impl NotesQuery {
+    /// Tells whether a node that notes some tables, each with its removals after a time, lacks what this asks for.
+    pub(super) fn is_beyond(&self, program: &Program) -> impl Fn(&BTreeMap<TableId, Time>) -> bool {
+        let own = || self.keys.iter().map(Pattern::table);
+        let is_message =
+            |&id: &TableId| program.table(id).is_some_and(|it| it.kind == Kind::Message);
+        let messages = program.joined_with(own()).into_iter().filter(is_message);
+        let needed = messages.chain(own()).unique().collect_vec();
+        move |tables| needed.iter().any(|it| tables.get(it).is_none_or(|&after| after > self.since))
+    }
+}
