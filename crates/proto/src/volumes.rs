@@ -152,7 +152,13 @@ impl Volumes {
         let Some((&volume, lacking)) = self.lacking.iter_mut().rfind(|it| it.1.due <= now) else {
             return;
         };
-        lacking.tries += 1;
+        lacking.tries = lacking.tries.saturating_add(1);
+        if lacking.tries == 2 * QUICK_TRIES && is_notary {
+            let time = volume.time.timestamp();
+            tracing::warn!(
+                "this notary lacks the fleet's notes from around {time}, and still seeks them"
+            );
+        }
         let pause_ms = (1_u64 << lacking.tries.saturating_sub(QUICK_TRIES).min(20)) * REPLY_MS / 2;
         lacking.due =
             now.plus_ms(if lacking.tries < QUICK_TRIES { 0 } else { pause_ms.min(MAX_PAUSE_MS) });

@@ -23,6 +23,7 @@ fn main() {
 
     let mut fleet = Fleet::with_history(nodes, 1, BLOCKS);
     fleet.network = Network { delay_ms: 5..=10, loss: 0.0, metered: true };
+    fleet.machines.iter_mut().for_each(|machine| machine.has_notes = true);
     fleet.start_all();
     let first_ms = fleet.run_until(60_000, |fleet| fleet.promises.height() > 0);
     let all_ms = first_ms + fleet.run_until(60_000, Fleet::is_healthy);

@@ -173,7 +173,7 @@ impl Tip {
     }
 
     /// Whether the next seal may have this head. Its signature is not checked.
-    pub fn admits(&self, head: &Signed<Head>, extension: &Extension) -> bool {
+    fn admits(&self, head: &Signed<Head>, extension: &Extension) -> bool {
         self.lists(head) && self.peaks_after(head, extension).is_some()
     }
 
@@ -203,6 +203,27 @@ impl Tip {
             let sealed = self.table().row(node).and_then(|row| row.notes.as_ref());
             notes.check(sealed, &report.head.body, &report.extension).is_some()
         })
+    }
+
+    /// Whether the next seal may have this head, with what else the report has.
+    pub fn takes_head_of(&self, report: &Report) -> bool {
+        let Report { head, extension, holding, .. } = report;
+        self.admits(head, extension)
+            && (self.excuses_notes(head, holding.as_ref()) || self.takes_notes_of(report))
+    }
+
+    /// From roster format 5 on, a head is sealed only with its notes, so that no leader can leave those out.
+    /// A node that has none to show says so by naming its holders again. One that is long overdue need not,
+    /// so notes never keep a head out for good.
+    fn excuses_notes(&self, head: &Signed<Head>, holding: Option<&Signed<Holding>>) -> bool {
+        let is_overdue = |row: &Row| {
+            let grace_ms =
+                self.rosters.version(head.roster_version).map(|it| Intervals::of(it).grace_ms());
+            Some(self.header().horizon.ms_since(row.head.body.closed)) > grace_ms
+        };
+        !self.rosters.has_format(head.roster_version, Format::Fifth)
+            || holding.is_some_and(|holding| holding.body.blocks >= head.body.blocks)
+            || self.table().row(head.signer).is_none_or(is_overdue)
     }
 
     /// Whether more nodes than may lie are sealed past the horizon, and further than their notes.
@@ -241,7 +262,7 @@ impl Tip {
         self.lists(head)
             && holding_fits
             && self.has_room_for_notes(report)
-            && (self.admits(head, extension) || only_holders())
+            && (self.takes_head_of(report) || only_holders())
     }
 
     /// Whether the next seal may have this statement. Its signature is not checked.
@@ -288,6 +309,9 @@ impl Tip {
             let at = notes.binary_search_by_key(&head.signer, |(node, _)| *node).ok();
             let check = |at: usize| notes[at].1.check(row.notes.as_ref(), &head.body, &extension);
             let (sealed, new) = at.and_then(check).unzip();
+            let holding = holdings.binary_search_by_key(&head.signer, |it| it.signer).ok();
+            (sealed.is_some() || self.excuses_notes(head, holding.map(|at| &holdings[at])))
+                .then_some(())?;
             row.notes = sealed.or(row.notes);
             pages.extend(new.iter().flatten().map(|page| (head.signer, page.clone())));
             let old = table.row(head.signer).map(|old| (old.head.body.closed, old.notes));

@@ -71,14 +71,18 @@ impl Offers {
     ) -> Changes {
         let heads = self.heads.values().map(|report| (report.head.clone(), tip.abridge(report)));
         let notes = self.heads.values().filter_map(|report| tip.abridge_notes(report)).collect();
-        let holdings = self.holdings.values().cloned().collect();
+        let mut holdings = self.holdings.clone();
+        // A head without notes needs its own.
+        holdings
+            .extend(self.heads.iter().filter_map(|(&node, it)| Some((node, it.holding.clone()?))));
+        let holdings = holdings.into_values().collect();
         Changes { heads: heads.collect(), holdings, lot_proof, admissions, notes }
     }
 
     /// Forgets what the new `tip` has settled or ruled out.
     pub fn sealed(&mut self, tip: &Tip) {
         self.unchecked.values_mut().for_each(|all| all.retain(|(_, report)| tip.lacks(report)));
-        self.heads.retain(|_, report| tip.admits(&report.head, &report.extension));
+        self.heads.retain(|_, report| tip.takes_head_of(report));
         self.holdings.retain(|node, holding| {
             self.heads.get(node).is_some_and(|report| report.holding.as_ref() == Some(holding))
         });

@@ -127,7 +127,11 @@ impl Reporter {
         holders.truncate(MAX_HOLDERS);
         holders.sort_unstable();
         let named = self.row().is_some_and(|row| row.holders.starts_with(&holders));
-        let holding = (!named).then(|| {
+        let sealed = self.row().and_then(|row| row.notes.as_ref());
+        let has_notes = |it: &NotesProof| it.check(sealed, &head.body, &extension).is_some();
+        let owes_notes = self.rosters.has_format(head.roster_version, Format::Fifth)
+            && !notes.as_ref().is_some_and(has_notes);
+        let holding = (!named || owes_notes).then(|| {
             let signer = Signer { roster_version: head.roster_version, ..self.signer.clone() };
             signer.sign(Holding { blocks: head.body.blocks, holders })
         });

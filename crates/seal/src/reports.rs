@@ -125,7 +125,7 @@ impl Reports {
         let mut due = self.watched.values().filter(|(_, since)| *since <= told_by);
         due.any(|(report, _)| {
             let unsealed = sealed_blocks(table, report.head.signer) < report.head.body.blocks;
-            unsealed && tip.admits(&report.head, &report.extension) || lacks_holding(table, report)
+            unsealed && tip.takes_head_of(report) || lacks_holding(table, report)
         })
     }
 

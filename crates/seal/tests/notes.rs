@@ -67,6 +67,56 @@ fn a_leader_that_leaves_out_the_notes_is_replaced_before_any_are_lost() {
 }
 
 #[test]
+fn no_leader_can_seal_one_nodes_head_without_its_notes() {
+    for (nodes, seed) in [7, 20, 60].into_iter().flat_map(|it| seeds(2).map(move |seed| (it, seed)))
+    {
+        let mut fleet = noting(Fleet::healthy(nodes, seed));
+        fleet.run_until(10_000, all_are_in_step);
+        let liar = fleet.leader();
+        let victim = NodeId(u16::from(liar == NodeId(0)));
+        fleet.machine(liar).lie = Some(Lie::LeavesOutNotesOf(victim));
+        for _ in 0..100 {
+            assert!(
+                fleet.run(200) < 10_000 && all_are_in_step(&fleet),
+                "{nodes} nodes, seed {seed}"
+            );
+        }
+        assert!(fleet.leader() != liar && fleet.is_healthy(), "{nodes} nodes, seed {seed}");
+    }
+}
+
+#[test]
+fn no_leader_can_alter_the_fleets_notes() {
+    for seed in seeds(3) {
+        let mut fleet = noting(Fleet::healthy(20, seed));
+        let liar = fleet.leader();
+        fleet.machine(liar).lie = Some(Lie::AltersFleetNotes);
+        fleet.run(1_500);
+        let height = fleet.promises.height();
+        assert!(fleet.run(10_000) < 6_000 && fleet.promises.height() > height + 5);
+        let later = fleet.promises.seals.range(height + 1..);
+        assert!(later.into_iter().all(|(_, (seal, _))| seal.header.leader != liar), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_notary_that_was_away_votes_again_although_a_liar_withholds_the_fleets_notes() {
+    for seed in seeds(4) {
+        let mut fleet = noting(Fleet::healthy(20, seed));
+        let [away, liar, one, other, ..] = fleet.notaries()[..] else { panic!() };
+        fleet.machine(liar).lie = Some(Lie::WithholdsFleetNotes);
+        fleet.machine(away).crash();
+        fleet.run(10_000);
+        fleet.start(away);
+        fleet.run(5_000);
+        // No quorum is left without it.
+        [one, other].into_iter().for_each(|node| fleet.machine(node).crash());
+        let height = fleet.promises.height();
+        fleet.run_until(15_000, |fleet| fleet.promises.height() > height + 5);
+    }
+}
+
+#[test]
 fn a_notary_that_passes_on_heads_without_notes_keeps_none_out_and_unseats_no_leader() {
     for seed in seeds(4) {
         let mut fleet = noting(Fleet::healthy(20, seed));

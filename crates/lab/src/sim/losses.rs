@@ -9,6 +9,7 @@ mod choices;
 mod clocks;
 mod cold;
 mod doubts;
+mod fleet_notes;
 mod histories;
 mod holes;
 mod left_branches;

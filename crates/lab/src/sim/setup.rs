@@ -57,10 +57,14 @@ pub(super) fn cluster(
 }
 
 pub(super) fn world(seed: u64, plan: &Plan) -> World {
+    let format = if SECOND_FORMAT_SEEDS.contains(&seed) { Format::Second } else { Format::LATEST };
+    world_in(format, seed, plan)
+}
+
+pub(super) fn world_in(format: Format, seed: u64, plan: &Plan) -> World {
     let mut rng = seeded(seed, "world", 0);
     let keys: Vec<_> =
         plan.topology.names.iter().map(|_| SecretKey::from_seed(rng.random())).collect();
-    let format = if SECOND_FORMAT_SEEDS.contains(&seed) { Format::Second } else { Format::LATEST };
     let cluster = cluster(
         format,
         plan.topology.names.iter().cloned().zip(keys.iter().map(SecretKey::public)),
