@@ -53,7 +53,7 @@
 - Answers: The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
   In a partition, a node's past was a gap although its usual witnesses were in reach. A `LIMIT` line of `why-late` said that a hold was lifted, which it was not.
   Nothing proves that the exit code is as stable as the digest.
-- Availability: a lying keeper holds up a restored node, and a lying leader can leave out the notes of a few nodes. The horizon was 20 s behind after all notaries were restored.
+- Availability: a lying keeper holds up a restored node. The horizon was 20 s behind after all notaries were restored.
   A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.
 - Feeds: `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
 - Recovery: damage in the middle of a notary's journal passes for a torn write, so that disk goes back unmarked.

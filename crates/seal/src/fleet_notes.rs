@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::seal::{Header, Seal, Summary, next_field};
+use inquest_check::seal::{CutOff, Header, Seal, Summary, next_field};
 use inquest_log::notes::fleet::{Arrival, Builder, Limits, Round, Volume};
 use inquest_roster::Time;
 use serde::de::{SeqAccess, Visitor};
@@ -10,6 +10,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Ledger;
 use crate::ledger::Tip;
+
+/// A node that is cut off lags, so its notes stay as they were.
+const _: () = assert!(Limits::LATE_MS <= CutOff::AFTER_MS);
 
 /// The log of the fleet's notes as of one seal.
 #[derive(Clone, Debug)]

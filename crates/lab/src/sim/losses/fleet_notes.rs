@@ -22,13 +22,13 @@ fn notaries_that_were_away_wiped_restored_or_damaged_get_every_volume_back() {
         }
         other => Some(other),
     });
-    let from = trial.world.now;
+    let from = trial.horizon();
     trial.world.act(Action::Backup(restored));
     trial.world.act(Action::Stop(away, Stop::Kill));
     let changes = trial.flip_origins(170, &[away]);
     let (period, volumes) = ([from, trial.horizon()], trial.shelf(liar).volumes());
     let found = trial.read(liar, period).unwrap().unwrap();
-    assert!(volumes.len() >= 2 && changes_in(&found) == changes, "{volumes:?}");
+    assert_eq!((volumes.len() >= 2, changes_in(&found)), (true, changes));
 
     trial.recover();
     for (node, stop) in [(wiped, Stop::Wipe), (restored, Stop::MarkedRestore)] {

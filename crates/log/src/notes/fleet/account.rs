@@ -2,7 +2,8 @@
 //!
 //! A node lags from the end of its last head if the next comes without notes, if those have a gap or
 //! are over a limit, or if it comes late. The lag ends at the time of the first seal that has all the
-//! node's notes. What has changed meanwhile is restated, and holds from that time.
+//! node's notes. What has changed meanwhile is restated, and holds from that time. Every question reads
+//! the lags, so one that follows soon after the last lasts for a while, and a liar can make only few.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ const MAX_AHEAD_MS: u64 = 60_000;
 pub struct Limits {
     /// A head that is this far behind the horizon is late.
     pub late_ms: u64,
+    /// Also the least length of a lag that begins this soon after the last.
     pub min_segment_ms: u64,
     /// What may stand for one node. It may bring twice as much at once.
     pub node_bytes: usize,
@@ -70,6 +72,8 @@ pub(super) struct Facts {
 pub(super) struct Account {
     /// No entry may hold from before the last start or end of a lag.
     floor: Time,
+    /// Its lag does not end before this.
+    held_until: Time,
     /// What it has brought, and time has not yet paid for.
     pub debt_bytes: usize,
     lag: Option<Latest>,
@@ -103,11 +107,13 @@ struct Replay {
 }
 
 impl Limits {
+    pub const LATE_MS: u64 = 18_000;
+
     pub fn of(roster: &Roster) -> Self {
         let nodes = roster.nodes.len().max(1);
         let share_bytes = STANDING_BYTES / nodes;
         Self {
-            late_ms: 18_000,
+            late_ms: Self::LATE_MS,
             min_segment_ms: roster.timing.seal_ms.saturating_mul(SEALS_PER_SEGMENT),
             node_bytes: report_bytes(roster).min(SHARES_PER_NODE * share_bytes),
             fleet_bytes: STANDING_BYTES,
@@ -212,7 +218,9 @@ impl Filing<'_> {
             steps.is_some_and(|steps| self.file(node, account, steps)) || {
                 self.lag(node, account, first, false);
                 let end = round.time.max(closed).max(first);
-                is_timely && self.catch_up(node, account, end, filed.changes_to(facts))
+                is_timely
+                    && account.held_until <= end
+                    && self.catch_up(node, account, end, filed.changes_to(facts))
             }
         });
         match facts {
@@ -238,6 +246,10 @@ impl Filing<'_> {
         if !account.lags() {
             let (topic, value) = Topic::Lags.with(&is_frozen);
             let at = from.max(account.floor).max(self.floor);
+            let pause_ms = self.round.limits.min_segment_ms;
+            if account.floor > Time(0) && at < account.floor.plus_ms(pause_ms) {
+                account.held_until = at.plus_ms(pause_ms);
+            }
             (account.lag, account.floor) = (Some(Latest::Filed), at);
             account.debt_bytes += cost(&topic, &value);
             self.entries.push(Entry { topic, node, at, value });

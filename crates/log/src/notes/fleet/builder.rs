@@ -57,7 +57,7 @@ pub struct Round {
 impl Round {
     /// Every node has brought its notes up to here, or lags.
     pub(super) fn settled(&self) -> Time {
-        self.horizon.minus_ms(self.limits.late_ms)
+        self.horizon.plus_ms(1).minus_ms(self.limits.late_ms)
     }
 }
 

@@ -278,6 +278,21 @@ fn nodes_that_flood_lag_within_the_limit_and_a_busy_one_keeps_its_share() {
 }
 
 #[test]
+fn a_node_that_withholds_every_other_page_makes_few_lags() {
+    let mut fleet = Fleet::new(6, 2);
+    fleet.round.limits.min_segment_ms = 30_000;
+    for second in 0..100 {
+        fleet.write();
+        fleet.seal(|node| [Report::Whole, Report::WithoutNotes][node * (second % 2)]);
+    }
+    let lags = fleet.all([Time(0), fleet.round.time]).lags();
+    assert!(
+        lags.iter().all(|it| it.node == NodeId(1)) && (2..=5).contains(&lags.len()),
+        "{lags:?}"
+    );
+}
+
+#[test]
 fn a_log_that_begins_late_has_each_node_from_its_next_checkpoint() {
     let mut fleet = Fleet::new(3, 5);
     fleet.run(20);
